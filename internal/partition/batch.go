@@ -1,0 +1,71 @@
+package partition
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// Operation is the type of a Mutation.
+type Operation byte
+
+// The operations of a Batch. The values are part of the disk and wire formats.
+const (
+	OperationPut         Operation = 1
+	OperationDelete      Operation = 2
+	OperationDeleteRange Operation = 3
+)
+
+// Mutation is one evaluated change to storage. For OperationDeleteRange, Key is the inclusive start and Value the
+// exclusive end.
+type Mutation struct {
+	Operation  Operation
+	Key, Value []byte
+}
+
+// Batch is an encoded sequence of mutations: an operation byte, then the key and the value, each preceded by its
+// length as a varint. Applying a batch twice has the same result as applying it once.
+type Batch []byte
+
+// Put appends a mutation that stores the concatenation of valueParts under key.
+func (b *Batch) Put(key []byte, valueParts ...[]byte) {
+	b.appendMutation(OperationPut, key, valueParts...)
+}
+
+// Delete appends a mutation that removes key.
+func (b *Batch) Delete(key []byte) { b.appendMutation(OperationDelete, key) }
+
+// DeleteRange appends a mutation that removes the keys in [start, end).
+func (b *Batch) DeleteRange(start, end []byte) { b.appendMutation(OperationDeleteRange, start, end) }
+
+func (b *Batch) appendMutation(operation Operation, key []byte, valueParts ...[]byte) {
+	valueLength := 0
+	for _, part := range valueParts {
+		valueLength += len(part)
+	}
+	data := append(binary.AppendUvarint(append(*b, byte(operation)), uint64(len(key))), key...)
+	data = binary.AppendUvarint(data, uint64(valueLength))
+	for _, part := range valueParts {
+		data = append(data, part...)
+	}
+	*b = data
+}
+
+// All iterates over the mutations in order. Keys and values alias the batch, which must be well formed.
+func (b Batch) All() iter.Seq[Mutation] {
+	return func(yield func(Mutation) bool) {
+		for rest := []byte(b); len(rest) > 0; {
+			mutation := Mutation{Operation: Operation(rest[0])}
+			mutation.Key, rest = splitField(rest[1:])
+			mutation.Value, rest = splitField(rest)
+			if !yield(mutation) {
+				return
+			}
+		}
+	}
+}
+
+func splitField(data []byte) (field, rest []byte) {
+	length, start := binary.Uvarint(data)
+	end := start + int(length)
+	return data[start:end:end], data[end:]
+}
