@@ -1,0 +1,91 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/keys"
+	"github.com/dilworth-freight/keelson/internal/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// A stored item is its version, big-endian, followed by its value.
+const versionBytes = 8
+
+func decodeItem(stored []byte) (value []byte, version uint64) {
+	return stored[versionBytes:], binary.BigEndian.Uint64(stored)
+}
+
+// makeItemKey returns the storage key of an item. It is valid until the next call.
+func (s *Service) makeItemKey(table id.Table, partitionKey, sortKey string) []byte {
+	s.keyBuffer = append(keys.AppendKeyPrefix(s.keyBuffer[:0], table, partitionKey, keys.KindItem), sortKey...)
+	return s.keyBuffer
+}
+
+// ReadItem returns a copy of an item, or nil if it is absent.
+func (s *Service) ReadItem(reader partition.Reader, table id.Table, partitionKey, sortKey string) *keelsonv1.Item {
+	stored, found := reader.Get(s.makeItemKey(table, partitionKey, sortKey))
+	if !found {
+		return nil
+	}
+	value, version := decodeItem(stored)
+	return &keelsonv1.Item{SortKey: sortKey, Value: bytes.Clone(value), Version: version}
+}
+
+// pageTokenPrefix keeps the token of an empty sort key distinct from the absence of a token.
+const pageTokenPrefix = 'k'
+
+// ScanItems returns one page for a validated request. It fails only if the page token is malformed.
+func ScanItems(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error) {
+	prefix := keys.AppendKeyPrefix(nil, table, request.PartitionKey, keys.KindItem)
+	bounds, err := makeScanRange(prefix, request)
+	if err != nil {
+		return nil, err
+	}
+	limit := int(request.Limit)
+	if limit == 0 {
+		limit = DefaultScanItems
+	}
+	page := &keelsonv1.ScanResponse{}
+	if bytes.Compare(bounds.Start, bounds.End) >= 0 {
+		return page, nil
+	}
+	pageBytes := 0
+	reader.Scan(bounds.Start, bounds.End, request.Reverse, func(key, stored []byte) bool {
+		sortKey := key[len(prefix):]
+		value, version := decodeItem(stored)
+		pageBytes += len(sortKey) + len(value)
+		if len(page.Items) == limit || pageBytes > MaxScanBytes {
+			page.NextPageToken = base64.RawURLEncoding.EncodeToString(append([]byte{pageTokenPrefix}, sortKey...))
+			return false
+		}
+		page.Items = append(page.Items, &keelsonv1.Item{SortKey: string(sortKey), Value: bytes.Clone(value), Version: version})
+		return true
+	})
+	return page, nil
+}
+
+// makeScanRange intersects the request's bounds with its page token, which names the first sort key of the page.
+func makeScanRange(prefix []byte, request *keelsonv1.ScanRequest) (keys.Range, error) {
+	startKey, endKey := request.StartKey, request.EndKey
+	if request.PageToken != "" {
+		token, err := base64.RawURLEncoding.DecodeString(request.PageToken)
+		if err != nil || len(token) == 0 || len(token) > 1+MaxKeyBytes || token[0] != pageTokenPrefix {
+			return keys.Range{}, fmt.Errorf("page token %.64q did not come from a scan response", request.PageToken)
+		}
+		firstKey := string(token[1:])
+		if !request.Reverse {
+			startKey = max(startKey, firstKey)
+		} else if endKey == "" || firstKey < endKey {
+			endKey = firstKey + "\x00"
+		}
+	}
+	prefix = prefix[:len(prefix):len(prefix)]
+	if endKey == "" {
+		return keys.Range{Start: append(prefix, startKey...), End: keys.MakePrefixEnd(prefix)}, nil
+	}
+	return keys.Range{Start: append(prefix, startKey...), End: append(prefix, endKey...)}, nil
+}

@@ -1,0 +1,91 @@
+// Package kv implements items on a partition's primary: reads, scans, conditional atomic writes and deduplication.
+// It is pure logic. Workflows reuse its evaluation and deduplication.
+package kv
+
+import (
+	"bytes"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Service serves the primaries of one shard. Its methods take requests that passed validation.
+type Service struct {
+	states map[id.Partition]*deduplicationState
+	// Scratch space that is reused between requests.
+	keyBuffer, valueBuffer []byte
+	batchBuffer            partition.Batch
+}
+
+// NewService returns a Service without primaries.
+func NewService() *Service {
+	return &Service{states: map[id.Partition]*deduplicationState{}}
+}
+
+// StopPrimary discards what the service holds for primary.
+func (s *Service) StopPrimary(primary partition.Primary) { delete(s.states, primary.ID()) }
+
+// MakeError returns a response without a body.
+func MakeError(code wire.Code, message string) *wire.Response {
+	return &wire.Response{Code: code, Message: message}
+}
+
+// RespondAfter returns a completion that sends result, or CODE_INTERRUPTED if the primary stopped first.
+func RespondAfter(result *wire.Response, respond partition.Responder) partition.Completion {
+	return func(succeeded bool) {
+		if succeeded {
+			respond(result)
+		} else {
+			respond(MakeError(wire.Code_CODE_INTERRUPTED, ""))
+		}
+	}
+}
+
+func confirmRead(primary partition.Primary, result *wire.Response, respond partition.Responder) {
+	primary.Confirm(func(succeeded bool) {
+		if succeeded {
+			respond(result)
+		} else {
+			respond(MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
+		}
+	})
+}
+
+// HandleGet reads one item.
+func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetRequest, respond partition.Responder) {
+	item := s.ReadItem(primary.Committed(), primary.ID().Table(), request.PartitionKey, request.SortKey)
+	confirmRead(primary, &wire.Response{Get: &keelsonv1.GetResponse{Item: item}}, respond)
+}
+
+// HandleScan reads one page of items.
+func (s *Service) HandleScan(primary partition.Primary, request *keelsonv1.ScanRequest, respond partition.Responder) {
+	page, err := ScanItems(primary.Committed(), primary.ID().Table(), request)
+	if err != nil {
+		respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+		return
+	}
+	confirmRead(primary, &wire.Response{Scan: page}, respond)
+}
+
+// HandleWrite executes request.Write at most once.
+func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, respond partition.Responder) {
+	write := request.Write
+	operation := Operation{PartitionKey: write.PartitionKey, RequestID: write.RequestId, Session: request.Session, Retry: request.Retry}
+	if operation.RequestID != "" {
+		operation.BodyHash = HashBody(&keelsonv1.WriteRequest{Conditions: write.Conditions, Mutations: write.Mutations})
+	}
+	if !s.Admit(primary, &operation, respond) {
+		return
+	}
+	s.batchBuffer = s.batchBuffer[:0]
+	counters, err := s.Evaluate(primary, &s.batchBuffer, write.PartitionKey, write.Conditions, write.Mutations)
+	if err != nil {
+		s.Reject(primary, &operation, MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error()), respond)
+		return
+	}
+	result := &wire.Response{Write: &keelsonv1.WriteResponse{Version: primary.NextVersion(), Counters: counters}}
+	s.RecordResult(primary, &s.batchBuffer, &operation, result)
+	primary.Propose(bytes.Clone(s.batchBuffer), RespondAfter(result, respond))
+}
