@@ -1,0 +1,69 @@
+package nodecontrol
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// ErrStoreRetired is wrapped by the error of Run if the node must continue with a new, empty store.
+var ErrStoreRetired = errors.New("store is retired")
+
+// Config configures a Control.
+type Config struct {
+	Name, Rack           string
+	Address, HTTPAddress string
+	SoftwareVersion      string
+	// ManagerAddresses lists advertised addresses of manager members. The node learns the current list from any of them.
+	ManagerAddresses []string
+
+	// ClusterID and Generation are the values of the last Disk.SaveCluster, or 0.
+	ClusterID  uint64
+	Generation id.Generation
+	Store      id.Store
+	// RecoveredPosition is the end of the WAL when this process opened it.
+	RecoveredPosition id.Position
+	RetiredStores     []id.Store
+
+	DataPlane DataPlane
+	Disk      Disk
+	Network   Network
+	Logger    *slog.Logger
+}
+
+// Health describes the node's disk.
+type Health struct {
+	DurablePosition id.Position
+	Stalled, Full   bool
+	UsedBytes       uint64
+}
+
+// DataPlane is the part of the node that holds replicas. Activate, HandleOrders and ListReplicas are called in order
+// on one goroutine and may call any method of Control.
+type DataPlane interface {
+	// Activate is called once, after the disk has been checked and before any other of the three.
+	Activate()
+	HandleOrders(orders []*wire.Order)
+	// ListReplicas returns a STATUS report for every replica and an ABSENT report for every tombstone.
+	ListReplicas() []*wire.Report
+	// GetPeerMark returns the highest durable position that store has acknowledged. It is called on any goroutine,
+	// also before Activate.
+	GetPeerMark(store id.Store) id.Position
+	// GetHealth is called ten times a second on any goroutine, also before Activate. It must not block.
+	GetHealth() Health
+}
+
+// Disk is the node's data directory. Its methods may block.
+type Disk interface {
+	// SaveCluster durably records the cluster ID and the highest manager generation.
+	SaveCluster(clusterID uint64, generation id.Generation) error
+	DeleteRetiredStore(store id.Store) error
+}
+
+// Network sends CONTROL frames. It resolves peer with Control.LookupAddress; manager members have peer IDs too.
+type Network interface {
+	// SendControl queues and flushes message on the default lane without blocking. It does not retain message.
+	SendControl(peer id.Node, message *wire.ControlMessage)
+}
