@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -21,6 +22,62 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+type WorkflowStatus int32
+
+const (
+	WorkflowStatus_WORKFLOW_STATUS_UNSPECIFIED WorkflowStatus = 0
+	WorkflowStatus_WORKFLOW_STATUS_RUNNING     WorkflowStatus = 1
+	// A message, a timer or the Run function failed max_attempts times. Nothing is lost; Retry resumes.
+	WorkflowStatus_WORKFLOW_STATUS_PARKED    WorkflowStatus = 2
+	WorkflowStatus_WORKFLOW_STATUS_COMPLETED WorkflowStatus = 3
+	WorkflowStatus_WORKFLOW_STATUS_CANCELLED WorkflowStatus = 4
+)
+
+// Enum value maps for WorkflowStatus.
+var (
+	WorkflowStatus_name = map[int32]string{
+		0: "WORKFLOW_STATUS_UNSPECIFIED",
+		1: "WORKFLOW_STATUS_RUNNING",
+		2: "WORKFLOW_STATUS_PARKED",
+		3: "WORKFLOW_STATUS_COMPLETED",
+		4: "WORKFLOW_STATUS_CANCELLED",
+	}
+	WorkflowStatus_value = map[string]int32{
+		"WORKFLOW_STATUS_UNSPECIFIED": 0,
+		"WORKFLOW_STATUS_RUNNING":     1,
+		"WORKFLOW_STATUS_PARKED":      2,
+		"WORKFLOW_STATUS_COMPLETED":   3,
+		"WORKFLOW_STATUS_CANCELLED":   4,
+	}
+)
+
+func (x WorkflowStatus) Enum() *WorkflowStatus {
+	p := new(WorkflowStatus)
+	*p = x
+	return p
+}
+
+func (x WorkflowStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (WorkflowStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_v1_workflow_proto_enumTypes[0].Descriptor()
+}
+
+func (WorkflowStatus) Type() protoreflect.EnumType {
+	return &file_keelson_v1_workflow_proto_enumTypes[0]
+}
+
+func (x WorkflowStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use WorkflowStatus.Descriptor instead.
+func (WorkflowStatus) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{0}
+}
 
 type CallRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -286,12 +343,784 @@ func (*SendResponse) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{3}
 }
 
+type DescribeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Table         string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeRequest) Reset() {
+	*x = DescribeRequest{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeRequest) ProtoMessage() {}
+
+func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
+func (*DescribeRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DescribeRequest) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *DescribeRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DescribeRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+// DescribeResponse lists at most 100 inbox messages, timers and outboxes each.
+type DescribeResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status WorkflowStatus         `protobuf:"varint,1,opt,name=status,proto3,enum=keelson.v1.WorkflowStatus" json:"status,omitempty"`
+	// The number of the live activation, or of the last one that committed a step.
+	ActivationNumber uint64 `protobuf:"varint,2,opt,name=activation_number,json=activationNumber,proto3" json:"activation_number,omitempty"`
+	// The worker of the live activation. Empty if the workflow is not active.
+	Worker     string            `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	StepCount  uint64            `protobuf:"varint,4,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
+	State      []byte            `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Resident   bool              `protobuf:"varint,6,opt,name=resident,proto3" json:"resident,omitempty"`
+	InboxCount uint64            `protobuf:"varint,7,opt,name=inbox_count,json=inboxCount,proto3" json:"inbox_count,omitempty"`
+	Inbox      []*PendingMessage `protobuf:"bytes,8,rep,name=inbox,proto3" json:"inbox,omitempty"`
+	// Includes delayed messages.
+	TimerCount uint64            `protobuf:"varint,9,opt,name=timer_count,json=timerCount,proto3" json:"timer_count,omitempty"`
+	Timers     []*PendingMessage `protobuf:"bytes,10,rep,name=timers,proto3" json:"timers,omitempty"`
+	// Effects for sinks and messages for other workflows.
+	UndeliveredEffectCount uint64           `protobuf:"varint,11,opt,name=undelivered_effect_count,json=undeliveredEffectCount,proto3" json:"undelivered_effect_count,omitempty"`
+	Outboxes               []*OutboxSummary `protobuf:"bytes,12,rep,name=outboxes,proto3" json:"outboxes,omitempty"`
+	LastError              string           `protobuf:"bytes,13,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	// Consecutive failed attempts.
+	FailureCount uint32 `protobuf:"varint,14,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	// The method of the handler that is running now.
+	RunningMethod string `protobuf:"bytes,15,opt,name=running_method,json=runningMethod,proto3" json:"running_method,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeResponse) Reset() {
+	*x = DescribeResponse{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeResponse) ProtoMessage() {}
+
+func (x *DescribeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeResponse.ProtoReflect.Descriptor instead.
+func (*DescribeResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DescribeResponse) GetStatus() WorkflowStatus {
+	if x != nil {
+		return x.Status
+	}
+	return WorkflowStatus_WORKFLOW_STATUS_UNSPECIFIED
+}
+
+func (x *DescribeResponse) GetActivationNumber() uint64 {
+	if x != nil {
+		return x.ActivationNumber
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *DescribeResponse) GetStepCount() uint64 {
+	if x != nil {
+		return x.StepCount
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetResident() bool {
+	if x != nil {
+		return x.Resident
+	}
+	return false
+}
+
+func (x *DescribeResponse) GetInboxCount() uint64 {
+	if x != nil {
+		return x.InboxCount
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetInbox() []*PendingMessage {
+	if x != nil {
+		return x.Inbox
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetTimerCount() uint64 {
+	if x != nil {
+		return x.TimerCount
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetTimers() []*PendingMessage {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetUndeliveredEffectCount() uint64 {
+	if x != nil {
+		return x.UndeliveredEffectCount
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetOutboxes() []*OutboxSummary {
+	if x != nil {
+		return x.Outboxes
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
+func (x *DescribeResponse) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetRunningMethod() string {
+	if x != nil {
+		return x.RunningMethod
+	}
+	return ""
+}
+
+type PendingMessage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty unless the message is a timer.
+	TimerName string `protobuf:"bytes,1,opt,name=timer_name,json=timerName,proto3" json:"timer_name,omitempty"`
+	Method    string `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
+	// The arrival time of an inbox message, or the due time of a timer.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingMessage) Reset() {
+	*x = PendingMessage{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingMessage) ProtoMessage() {}
+
+func (x *PendingMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingMessage.ProtoReflect.Descriptor instead.
+func (*PendingMessage) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PendingMessage) GetTimerName() string {
+	if x != nil {
+		return x.TimerName
+	}
+	return ""
+}
+
+func (x *PendingMessage) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *PendingMessage) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+// OutboxSummary describes the undelivered effects for one sink or one other workflow.
+type OutboxSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sink          string                 `protobuf:"bytes,1,opt,name=sink,proto3" json:"sink,omitempty"`
+	WorkflowType  string                 `protobuf:"bytes,2,opt,name=workflow_type,json=workflowType,proto3" json:"workflow_type,omitempty"`
+	WorkflowId    string                 `protobuf:"bytes,3,opt,name=workflow_id,json=workflowId,proto3" json:"workflow_id,omitempty"`
+	EffectCount   uint64                 `protobuf:"varint,4,opt,name=effect_count,json=effectCount,proto3" json:"effect_count,omitempty"`
+	FailureCount  uint32                 `protobuf:"varint,5,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	LastError     string                 `protobuf:"bytes,6,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutboxSummary) Reset() {
+	*x = OutboxSummary{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutboxSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutboxSummary) ProtoMessage() {}
+
+func (x *OutboxSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutboxSummary.ProtoReflect.Descriptor instead.
+func (*OutboxSummary) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OutboxSummary) GetSink() string {
+	if x != nil {
+		return x.Sink
+	}
+	return ""
+}
+
+func (x *OutboxSummary) GetWorkflowType() string {
+	if x != nil {
+		return x.WorkflowType
+	}
+	return ""
+}
+
+func (x *OutboxSummary) GetWorkflowId() string {
+	if x != nil {
+		return x.WorkflowId
+	}
+	return ""
+}
+
+func (x *OutboxSummary) GetEffectCount() uint64 {
+	if x != nil {
+		return x.EffectCount
+	}
+	return 0
+}
+
+func (x *OutboxSummary) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
+func (x *OutboxSummary) GetLastError() string {
+	if x != nil {
+		return x.LastError
+	}
+	return ""
+}
+
+type ListRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Optional filters.
+	Type   string         `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Status WorkflowStatus `protobuf:"varint,3,opt,name=status,proto3,enum=keelson.v1.WorkflowStatus" json:"status,omitempty"`
+	// Maximum number of workflows in the page. 0 means 1,000.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Empty, or a next_page_token: a decimal partition index, a period and a position in that partition.
+	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRequest) Reset() {
+	*x = ListRequest{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRequest) ProtoMessage() {}
+
+func (x *ListRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
+func (*ListRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ListRequest) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *ListRequest) GetStatus() WorkflowStatus {
+	if x != nil {
+		return x.Status
+	}
+	return WorkflowStatus_WORKFLOW_STATUS_UNSPECIFIED
+}
+
+func (x *ListRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ListResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Workflows []*WorkflowSummary     `protobuf:"bytes,1,rep,name=workflows,proto3" json:"workflows,omitempty"`
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListResponse) Reset() {
+	*x = ListResponse{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListResponse) ProtoMessage() {}
+
+func (x *ListResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
+func (*ListResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListResponse) GetWorkflows() []*WorkflowSummary {
+	if x != nil {
+		return x.Workflows
+	}
+	return nil
+}
+
+func (x *ListResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+type WorkflowSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Status        WorkflowStatus         `protobuf:"varint,3,opt,name=status,proto3,enum=keelson.v1.WorkflowStatus" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WorkflowSummary) Reset() {
+	*x = WorkflowSummary{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WorkflowSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WorkflowSummary) ProtoMessage() {}
+
+func (x *WorkflowSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WorkflowSummary.ProtoReflect.Descriptor instead.
+func (*WorkflowSummary) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WorkflowSummary) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *WorkflowSummary) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *WorkflowSummary) GetStatus() WorkflowStatus {
+	if x != nil {
+		return x.Status
+	}
+	return WorkflowStatus_WORKFLOW_STATUS_UNSPECIFIED
+}
+
+type RetryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	// Discards the message or timer that failed before the workflow resumes.
+	SkipMessage   bool `protobuf:"varint,4,opt,name=skip_message,json=skipMessage,proto3" json:"skip_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryRequest) Reset() {
+	*x = RetryRequest{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryRequest) ProtoMessage() {}
+
+func (x *RetryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
+func (*RetryRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RetryRequest) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *RetryRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RetryRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *RetryRequest) GetSkipMessage() bool {
+	if x != nil {
+		return x.SkipMessage
+	}
+	return false
+}
+
+type RetryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryResponse) Reset() {
+	*x = RetryResponse{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryResponse) ProtoMessage() {}
+
+func (x *RetryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
+func (*RetryResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{12}
+}
+
+type CancelRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	// Also deletes the state, so that the next message creates the workflow again.
+	Delete        bool `protobuf:"varint,4,opt,name=delete,proto3" json:"delete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelRequest) Reset() {
+	*x = CancelRequest{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelRequest) ProtoMessage() {}
+
+func (x *CancelRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
+func (*CancelRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CancelRequest) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *CancelRequest) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
+type CancelResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelResponse) Reset() {
+	*x = CancelResponse{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelResponse) ProtoMessage() {}
+
+func (x *CancelResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
+func (*CancelResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{14}
+}
+
 var File_keelson_v1_workflow_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\n" +
 	"\x19keelson/v1/workflow.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\x94\x01\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x94\x01\n" +
 	"\vCallRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -312,10 +1141,85 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05table\x18\x06 \x01(\tR\x05table\x12/\n" +
 	"\x05delay\x18\a \x01(\v2\x19.google.protobuf.DurationR\x05delay\"\x0e\n" +
-	"\fSendResponse2\x87\x01\n" +
+	"\fSendResponse\"K\n" +
+	"\x0fDescribeRequest\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\"\xe0\x04\n" +
+	"\x10DescribeResponse\x122\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12+\n" +
+	"\x11activation_number\x18\x02 \x01(\x04R\x10activationNumber\x12\x16\n" +
+	"\x06worker\x18\x03 \x01(\tR\x06worker\x12\x1d\n" +
+	"\n" +
+	"step_count\x18\x04 \x01(\x04R\tstepCount\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\fR\x05state\x12\x1a\n" +
+	"\bresident\x18\x06 \x01(\bR\bresident\x12\x1f\n" +
+	"\vinbox_count\x18\a \x01(\x04R\n" +
+	"inboxCount\x120\n" +
+	"\x05inbox\x18\b \x03(\v2\x1a.keelson.v1.PendingMessageR\x05inbox\x12\x1f\n" +
+	"\vtimer_count\x18\t \x01(\x04R\n" +
+	"timerCount\x122\n" +
+	"\x06timers\x18\n" +
+	" \x03(\v2\x1a.keelson.v1.PendingMessageR\x06timers\x128\n" +
+	"\x18undelivered_effect_count\x18\v \x01(\x04R\x16undeliveredEffectCount\x125\n" +
+	"\boutboxes\x18\f \x03(\v2\x19.keelson.v1.OutboxSummaryR\boutboxes\x12\x1d\n" +
+	"\n" +
+	"last_error\x18\r \x01(\tR\tlastError\x12#\n" +
+	"\rfailure_count\x18\x0e \x01(\rR\ffailureCount\x12%\n" +
+	"\x0erunning_method\x18\x0f \x01(\tR\rrunningMethod\"w\n" +
+	"\x0ePendingMessage\x12\x1d\n" +
+	"\n" +
+	"timer_name\x18\x01 \x01(\tR\ttimerName\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\tR\x06method\x12.\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xd0\x01\n" +
+	"\rOutboxSummary\x12\x12\n" +
+	"\x04sink\x18\x01 \x01(\tR\x04sink\x12#\n" +
+	"\rworkflow_type\x18\x02 \x01(\tR\fworkflowType\x12\x1f\n" +
+	"\vworkflow_id\x18\x03 \x01(\tR\n" +
+	"workflowId\x12!\n" +
+	"\feffect_count\x18\x04 \x01(\x04R\veffectCount\x12#\n" +
+	"\rfailure_count\x18\x05 \x01(\rR\ffailureCount\x12\x1d\n" +
+	"\n" +
+	"last_error\x18\x06 \x01(\tR\tlastError\"\xa0\x01\n" +
+	"\vListRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x122\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"q\n" +
+	"\fListResponse\x129\n" +
+	"\tworkflows\x18\x01 \x03(\v2\x1b.keelson.v1.WorkflowSummaryR\tworkflows\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"i\n" +
+	"\x0fWorkflowSummary\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x122\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\"k\n" +
+	"\fRetryRequest\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12!\n" +
+	"\fskip_message\x18\x04 \x01(\bR\vskipMessage\"\x0f\n" +
+	"\rRetryResponse\"a\n" +
+	"\rCancelRequest\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12\x16\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06delete\"\x10\n" +
+	"\x0eCancelResponse*\xa8\x01\n" +
+	"\x0eWorkflowStatus\x12\x1f\n" +
+	"\x1bWORKFLOW_STATUS_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17WORKFLOW_STATUS_RUNNING\x10\x01\x12\x1a\n" +
+	"\x16WORKFLOW_STATUS_PARKED\x10\x02\x12\x1d\n" +
+	"\x19WORKFLOW_STATUS_COMPLETED\x10\x03\x12\x1d\n" +
+	"\x19WORKFLOW_STATUS_CANCELLED\x10\x042\x88\x03\n" +
 	"\x0fWorkflowService\x129\n" +
 	"\x04Call\x12\x17.keelson.v1.CallRequest\x1a\x18.keelson.v1.CallResponse\x129\n" +
-	"\x04Send\x12\x17.keelson.v1.SendRequest\x1a\x18.keelson.v1.SendResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
+	"\x04Send\x12\x17.keelson.v1.SendRequest\x1a\x18.keelson.v1.SendResponse\x12E\n" +
+	"\bDescribe\x12\x1b.keelson.v1.DescribeRequest\x1a\x1c.keelson.v1.DescribeResponse\x129\n" +
+	"\x04List\x12\x17.keelson.v1.ListRequest\x1a\x18.keelson.v1.ListResponse\x12<\n" +
+	"\x05Retry\x12\x18.keelson.v1.RetryRequest\x1a\x19.keelson.v1.RetryResponse\x12?\n" +
+	"\x06Cancel\x12\x19.keelson.v1.CancelRequest\x1a\x1a.keelson.v1.CancelResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
 
 var (
 	file_keelson_v1_workflow_proto_rawDescOnce sync.Once
@@ -329,25 +1233,55 @@ func file_keelson_v1_workflow_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_workflow_proto_rawDescData
 }
 
-var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_keelson_v1_workflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_keelson_v1_workflow_proto_goTypes = []any{
-	(*CallRequest)(nil),         // 0: keelson.v1.CallRequest
-	(*CallResponse)(nil),        // 1: keelson.v1.CallResponse
-	(*SendRequest)(nil),         // 2: keelson.v1.SendRequest
-	(*SendResponse)(nil),        // 3: keelson.v1.SendResponse
-	(*durationpb.Duration)(nil), // 4: google.protobuf.Duration
+	(WorkflowStatus)(0),           // 0: keelson.v1.WorkflowStatus
+	(*CallRequest)(nil),           // 1: keelson.v1.CallRequest
+	(*CallResponse)(nil),          // 2: keelson.v1.CallResponse
+	(*SendRequest)(nil),           // 3: keelson.v1.SendRequest
+	(*SendResponse)(nil),          // 4: keelson.v1.SendResponse
+	(*DescribeRequest)(nil),       // 5: keelson.v1.DescribeRequest
+	(*DescribeResponse)(nil),      // 6: keelson.v1.DescribeResponse
+	(*PendingMessage)(nil),        // 7: keelson.v1.PendingMessage
+	(*OutboxSummary)(nil),         // 8: keelson.v1.OutboxSummary
+	(*ListRequest)(nil),           // 9: keelson.v1.ListRequest
+	(*ListResponse)(nil),          // 10: keelson.v1.ListResponse
+	(*WorkflowSummary)(nil),       // 11: keelson.v1.WorkflowSummary
+	(*RetryRequest)(nil),          // 12: keelson.v1.RetryRequest
+	(*RetryResponse)(nil),         // 13: keelson.v1.RetryResponse
+	(*CancelRequest)(nil),         // 14: keelson.v1.CancelRequest
+	(*CancelResponse)(nil),        // 15: keelson.v1.CancelResponse
+	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 }
 var file_keelson_v1_workflow_proto_depIdxs = []int32{
-	4, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
-	0, // 1: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
-	2, // 2: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
-	1, // 3: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
-	3, // 4: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	16, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
+	0,  // 1: keelson.v1.DescribeResponse.status:type_name -> keelson.v1.WorkflowStatus
+	7,  // 2: keelson.v1.DescribeResponse.inbox:type_name -> keelson.v1.PendingMessage
+	7,  // 3: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
+	8,  // 4: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
+	17, // 5: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
+	0,  // 6: keelson.v1.ListRequest.status:type_name -> keelson.v1.WorkflowStatus
+	11, // 7: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
+	0,  // 8: keelson.v1.WorkflowSummary.status:type_name -> keelson.v1.WorkflowStatus
+	1,  // 9: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
+	3,  // 10: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
+	5,  // 11: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
+	9,  // 12: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
+	12, // 13: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
+	14, // 14: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
+	2,  // 15: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
+	4,  // 16: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
+	6,  // 17: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
+	10, // 18: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
+	13, // 19: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
+	15, // 20: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_workflow_proto_init() }
@@ -360,13 +1294,14 @@ func file_keelson_v1_workflow_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_workflow_proto_rawDesc), len(file_keelson_v1_workflow_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   4,
+			NumEnums:      1,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_keelson_v1_workflow_proto_goTypes,
 		DependencyIndexes: file_keelson_v1_workflow_proto_depIdxs,
+		EnumInfos:         file_keelson_v1_workflow_proto_enumTypes,
 		MessageInfos:      file_keelson_v1_workflow_proto_msgTypes,
 	}.Build()
 	File_keelson_v1_workflow_proto = out.File

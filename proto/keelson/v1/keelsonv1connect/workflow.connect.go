@@ -37,6 +37,15 @@ const (
 	WorkflowServiceCallProcedure = "/keelson.v1.WorkflowService/Call"
 	// WorkflowServiceSendProcedure is the fully-qualified name of the WorkflowService's Send RPC.
 	WorkflowServiceSendProcedure = "/keelson.v1.WorkflowService/Send"
+	// WorkflowServiceDescribeProcedure is the fully-qualified name of the WorkflowService's Describe
+	// RPC.
+	WorkflowServiceDescribeProcedure = "/keelson.v1.WorkflowService/Describe"
+	// WorkflowServiceListProcedure is the fully-qualified name of the WorkflowService's List RPC.
+	WorkflowServiceListProcedure = "/keelson.v1.WorkflowService/List"
+	// WorkflowServiceRetryProcedure is the fully-qualified name of the WorkflowService's Retry RPC.
+	WorkflowServiceRetryProcedure = "/keelson.v1.WorkflowService/Retry"
+	// WorkflowServiceCancelProcedure is the fully-qualified name of the WorkflowService's Cancel RPC.
+	WorkflowServiceCancelProcedure = "/keelson.v1.WorkflowService/Cancel"
 )
 
 // WorkflowServiceClient is a client for the keelson.v1.WorkflowService service.
@@ -45,6 +54,14 @@ type WorkflowServiceClient interface {
 	Call(context.Context, *v1.CallRequest) (*v1.CallResponse, error)
 	// Send returns after the message is stored in the workflow's inbox.
 	Send(context.Context, *v1.SendRequest) (*v1.SendResponse, error)
+	// Describe returns the workflow's state and pending work, or not_found.
+	Describe(context.Context, *v1.DescribeRequest) (*v1.DescribeResponse, error)
+	// List returns one page of a table's workflows. A page before the last one may be empty.
+	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
+	// Retry resumes a parked workflow, and ends the backoff of its messages and effects.
+	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
+	// Cancel fences the activation and discards the inbox and the timers. Committed effects are still delivered.
+	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 }
 
 // NewWorkflowServiceClient constructs a client for the keelson.v1.WorkflowService service. By
@@ -70,13 +87,41 @@ func NewWorkflowServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(workflowServiceMethods.ByName("Send")),
 			connect.WithClientOptions(opts...),
 		),
+		describe: connect.NewClient[v1.DescribeRequest, v1.DescribeResponse](
+			httpClient,
+			baseURL+WorkflowServiceDescribeProcedure,
+			connect.WithSchema(workflowServiceMethods.ByName("Describe")),
+			connect.WithClientOptions(opts...),
+		),
+		list: connect.NewClient[v1.ListRequest, v1.ListResponse](
+			httpClient,
+			baseURL+WorkflowServiceListProcedure,
+			connect.WithSchema(workflowServiceMethods.ByName("List")),
+			connect.WithClientOptions(opts...),
+		),
+		retry: connect.NewClient[v1.RetryRequest, v1.RetryResponse](
+			httpClient,
+			baseURL+WorkflowServiceRetryProcedure,
+			connect.WithSchema(workflowServiceMethods.ByName("Retry")),
+			connect.WithClientOptions(opts...),
+		),
+		cancel: connect.NewClient[v1.CancelRequest, v1.CancelResponse](
+			httpClient,
+			baseURL+WorkflowServiceCancelProcedure,
+			connect.WithSchema(workflowServiceMethods.ByName("Cancel")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // workflowServiceClient implements WorkflowServiceClient.
 type workflowServiceClient struct {
-	call *connect.Client[v1.CallRequest, v1.CallResponse]
-	send *connect.Client[v1.SendRequest, v1.SendResponse]
+	call     *connect.Client[v1.CallRequest, v1.CallResponse]
+	send     *connect.Client[v1.SendRequest, v1.SendResponse]
+	describe *connect.Client[v1.DescribeRequest, v1.DescribeResponse]
+	list     *connect.Client[v1.ListRequest, v1.ListResponse]
+	retry    *connect.Client[v1.RetryRequest, v1.RetryResponse]
+	cancel   *connect.Client[v1.CancelRequest, v1.CancelResponse]
 }
 
 // Call calls keelson.v1.WorkflowService.Call.
@@ -97,12 +142,56 @@ func (c *workflowServiceClient) Send(ctx context.Context, req *v1.SendRequest) (
 	return nil, err
 }
 
+// Describe calls keelson.v1.WorkflowService.Describe.
+func (c *workflowServiceClient) Describe(ctx context.Context, req *v1.DescribeRequest) (*v1.DescribeResponse, error) {
+	response, err := c.describe.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// List calls keelson.v1.WorkflowService.List.
+func (c *workflowServiceClient) List(ctx context.Context, req *v1.ListRequest) (*v1.ListResponse, error) {
+	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Retry calls keelson.v1.WorkflowService.Retry.
+func (c *workflowServiceClient) Retry(ctx context.Context, req *v1.RetryRequest) (*v1.RetryResponse, error) {
+	response, err := c.retry.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Cancel calls keelson.v1.WorkflowService.Cancel.
+func (c *workflowServiceClient) Cancel(ctx context.Context, req *v1.CancelRequest) (*v1.CancelResponse, error) {
+	response, err := c.cancel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WorkflowServiceHandler is an implementation of the keelson.v1.WorkflowService service.
 type WorkflowServiceHandler interface {
 	// Call runs one step and returns its output after the step has committed.
 	Call(context.Context, *v1.CallRequest) (*v1.CallResponse, error)
 	// Send returns after the message is stored in the workflow's inbox.
 	Send(context.Context, *v1.SendRequest) (*v1.SendResponse, error)
+	// Describe returns the workflow's state and pending work, or not_found.
+	Describe(context.Context, *v1.DescribeRequest) (*v1.DescribeResponse, error)
+	// List returns one page of a table's workflows. A page before the last one may be empty.
+	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
+	// Retry resumes a parked workflow, and ends the backoff of its messages and effects.
+	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
+	// Cancel fences the activation and discards the inbox and the timers. Committed effects are still delivered.
+	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
 }
 
 // NewWorkflowServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -124,12 +213,44 @@ func NewWorkflowServiceHandler(svc WorkflowServiceHandler, opts ...connect.Handl
 		connect.WithSchema(workflowServiceMethods.ByName("Send")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workflowServiceDescribeHandler := connect.NewUnaryHandlerSimple(
+		WorkflowServiceDescribeProcedure,
+		svc.Describe,
+		connect.WithSchema(workflowServiceMethods.ByName("Describe")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workflowServiceListHandler := connect.NewUnaryHandlerSimple(
+		WorkflowServiceListProcedure,
+		svc.List,
+		connect.WithSchema(workflowServiceMethods.ByName("List")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workflowServiceRetryHandler := connect.NewUnaryHandlerSimple(
+		WorkflowServiceRetryProcedure,
+		svc.Retry,
+		connect.WithSchema(workflowServiceMethods.ByName("Retry")),
+		connect.WithHandlerOptions(opts...),
+	)
+	workflowServiceCancelHandler := connect.NewUnaryHandlerSimple(
+		WorkflowServiceCancelProcedure,
+		svc.Cancel,
+		connect.WithSchema(workflowServiceMethods.ByName("Cancel")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.WorkflowService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WorkflowServiceCallProcedure:
 			workflowServiceCallHandler.ServeHTTP(w, r)
 		case WorkflowServiceSendProcedure:
 			workflowServiceSendHandler.ServeHTTP(w, r)
+		case WorkflowServiceDescribeProcedure:
+			workflowServiceDescribeHandler.ServeHTTP(w, r)
+		case WorkflowServiceListProcedure:
+			workflowServiceListHandler.ServeHTTP(w, r)
+		case WorkflowServiceRetryProcedure:
+			workflowServiceRetryHandler.ServeHTTP(w, r)
+		case WorkflowServiceCancelProcedure:
+			workflowServiceCancelHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -145,4 +266,20 @@ func (UnimplementedWorkflowServiceHandler) Call(context.Context, *v1.CallRequest
 
 func (UnimplementedWorkflowServiceHandler) Send(context.Context, *v1.SendRequest) (*v1.SendResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.Send is not implemented"))
+}
+
+func (UnimplementedWorkflowServiceHandler) Describe(context.Context, *v1.DescribeRequest) (*v1.DescribeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.Describe is not implemented"))
+}
+
+func (UnimplementedWorkflowServiceHandler) List(context.Context, *v1.ListRequest) (*v1.ListResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.List is not implemented"))
+}
+
+func (UnimplementedWorkflowServiceHandler) Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.Retry is not implemented"))
+}
+
+func (UnimplementedWorkflowServiceHandler) Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.Cancel is not implemented"))
 }
