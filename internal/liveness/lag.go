@@ -1,0 +1,50 @@
+// Package liveness decides which nodes are dead. It is pure.
+//
+// Each node sends beacons to watchers in other racks (Watcher). A watcher reports missing beacons to every manager
+// member, and the leader confirms the report with a probe (Detector). The cost per node is constant, and the manager
+// receives nothing from this path while all nodes are healthy. A wrong verdict costs a reconfiguration, never data.
+package liveness
+
+import "time"
+
+const (
+	// toleratedLag is the scheduling delay that the base timeouts already allow for.
+	toleratedLag = 25 * time.Millisecond
+	// maxLag separates overload, which predicts more delays, from a single pause, which does not.
+	maxLag    = time.Second
+	lagWindow = 3 * time.Second
+	// lagMultiplier converts the worst recent delay of a process into an extension of the timeouts applied to it.
+	lagMultiplier = 3
+)
+
+// lagMeter holds the maximum delay of the current and the previous lagWindow.
+type lagMeter struct {
+	window            int64
+	current, previous time.Duration
+}
+
+func (m *lagMeter) observe(now, delay time.Duration) {
+	m.rotate(now)
+	if delay <= maxLag {
+		m.current = max(m.current, delay-toleratedLag)
+	}
+}
+
+func (m *lagMeter) getLag(now time.Duration) time.Duration {
+	m.rotate(now)
+	return max(m.current, m.previous)
+}
+
+func (m *lagMeter) rotate(now time.Duration) {
+	switch window := int64(now / lagWindow); window - m.window {
+	case 0:
+	case 1:
+		*m = lagMeter{window: window, previous: m.current}
+	default:
+		*m = lagMeter{window: window}
+	}
+}
+
+func decodeLag(milliseconds uint32) time.Duration {
+	return min(time.Duration(milliseconds)*time.Millisecond, maxLag)
+}
