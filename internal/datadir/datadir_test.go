@@ -1,0 +1,136 @@
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openNodeDirectory(t *testing.T, path string) *Directory {
+	t.Helper()
+	directory, err := Open(path, RoleNode, "node-0")
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, directory.Close()) })
+	return directory
+}
+
+func requireRetiredStores(t *testing.T, directory *Directory, expected ...id.Store) {
+	t.Helper()
+	if stores, err := directory.ListRetiredStores(); err != nil || !slices.Equal(stores, expected) {
+		t.Fatalf("retired stores %x and error %v, expected %x", stores, err, expected)
+	}
+}
+
+func TestIdentitySurvivesReopening(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "a", "b")
+	directory := openNodeDirectory(t, path)
+	requireNoError(t, directory.JoinCluster(7, 9))
+	requireNoError(t, directory.JoinCluster(7, 3))
+	expected := Identity{FormatVersion, RoleNode, "node-0", 7, directory.GetIdentity().StoreID, 9}
+	requireNoError(t, directory.Close())
+	if actual := openNodeDirectory(t, path).GetIdentity(); actual != expected || actual.StoreID == 0 {
+		t.Fatalf("identity %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestOtherOwnersAreRefused(t *testing.T) {
+	path := t.TempDir()
+	directory := openNodeDirectory(t, path)
+	if _, err := Open(path, RoleNode, "node-0"); !errors.Is(err, ErrInUse) {
+		t.Errorf("second Open: error %v, expected ErrInUse", err)
+	}
+	requireNoError(t, directory.JoinCluster(7, 1))
+	if err := directory.JoinCluster(8, 2); !errors.Is(err, ErrMismatch) {
+		t.Errorf("other cluster: error %v, expected ErrMismatch", err)
+	}
+	requireNoError(t, directory.Close())
+	if _, err := Open(path, RoleNode, "node-1"); !errors.Is(err, ErrMismatch) {
+		t.Errorf("other name: error %v, expected ErrMismatch", err)
+	}
+	if _, err := Open(path, RoleManager, "node-0"); !errors.Is(err, ErrMismatch) {
+		t.Errorf("other role: error %v, expected ErrMismatch", err)
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	path := t.TempDir()
+	requireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), []byte(`{"format_version": 2, "name": []}`)))
+	if _, err := Open(path, RoleNode, "node-0"); !errors.Is(err, ErrUnsupportedFormat) || !strings.Contains(err.Error(), "version 2") {
+		t.Fatalf("error %v, expected ErrUnsupportedFormat that names version 2", err)
+	}
+}
+
+func TestRetiredStoreIsKeptUntilDeleted(t *testing.T) {
+	directory := openNodeDirectory(t, t.TempDir())
+	previous := directory.GetIdentity().StoreID
+	requireNoError(t, directory.RetireStore())
+	requireRetiredStores(t, directory, previous)
+	if directory.DeleteRetiredStore(directory.GetIdentity().StoreID) == nil {
+		t.Fatal("the current store was deleted")
+	}
+	requireNoError(t, directory.DeleteRetiredStore(previous))
+	requireNoError(t, directory.DeleteRetiredStore(previous))
+	requireRetiredStores(t, directory)
+}
+
+func TestDamagedIdentityRetiresStore(t *testing.T) {
+	path := t.TempDir()
+	directory := openNodeDirectory(t, path)
+	requireNoError(t, directory.Close())
+	data, err := os.ReadFile(filepath.Join(path, identityName))
+	requireNoError(t, err)
+	data = bytes.Replace(data, []byte(`"generation": "0"`), []byte(`"generation": "1"`), 1)
+	requireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), data))
+	requireRetiredStores(t, openNodeDirectory(t, path), directory.GetIdentity().StoreID)
+}
+
+func TestMissingStoreGetsNewID(t *testing.T) {
+	path := t.TempDir()
+	directory := openNodeDirectory(t, path)
+	requireNoError(t, directory.Close())
+	requireNoError(t, os.RemoveAll(directory.GetStorePath()))
+	if store := openNodeDirectory(t, path).GetIdentity().StoreID; store == directory.GetIdentity().StoreID {
+		t.Fatalf("an empty store kept the ID %x", store)
+	}
+}
+
+type fixedUsageFS struct {
+	vfs.FS
+	availableBytes uint64
+}
+
+func (fs *fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fs.availableBytes, TotalBytes: 100 << 20}, nil
+}
+
+func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
+	fs := &fixedUsageFS{FS: vfs.Default}
+	monitor := &SpaceMonitor{fs: fs, directory: t.TempDir()}
+	for _, step := range []struct {
+		availableMiB  uint64
+		full, ballast bool
+	}{{50, false, true}, {17, false, true}, {15, true, true}, {1, true, false}, {20, true, false}, {30, false, true}} {
+		fs.availableBytes = step.availableMiB << 20
+		space, err := monitor.Check()
+		requireNoError(t, err)
+		_, err = os.Stat(filepath.Join(monitor.directory, ballastName))
+		if space.Full != step.full || (err == nil) != step.ballast {
+			t.Fatalf("full %v and ballast %v, expected %+v", space.Full, err == nil, step)
+		}
+	}
+}

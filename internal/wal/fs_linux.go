@@ -1,0 +1,41 @@
+package wal
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// openDirectWriter returns a descriptor with O_DIRECT, or buffered itself if the file system does not support it.
+// journal/wal.md compares the write modes.
+func openDirectWriter(buffered *os.File) (*os.File, error) {
+	writer, err := os.OpenFile(buffered.Name(), os.O_WRONLY|unix.O_DIRECT, 0)
+	if errors.Is(err, unix.EINVAL) {
+		return buffered, nil
+	}
+	return writer, err
+}
+
+func (f *systemFile) Allocate(size int64) error {
+	err := f.callWithRetry("fallocate", func(descriptor int) error { return unix.Fallocate(descriptor, 0, 0, size) })
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		return f.appendZeroes(size)
+	}
+	return err
+}
+
+func (f *systemFile) Sync() error { return f.callWithRetry("fdatasync", unix.Fdatasync) }
+
+// callWithRetry repeats a system call that a signal interrupted.
+func (f *systemFile) callWithRetry(operation string, call func(descriptor int) error) error {
+	for {
+		err := call(int(f.Fd()))
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, unix.EINTR) {
+			return &os.PathError{Op: operation, Path: f.Name(), Err: err}
+		}
+	}
+}

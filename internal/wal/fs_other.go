@@ -1,0 +1,9 @@
+//go:build !linux
+
+package wal
+
+import "os"
+
+func openDirectWriter(buffered *os.File) (*os.File, error) { return buffered, nil }
+
+func (f *systemFile) Allocate(size int64) error { return f.appendZeroes(size) }
