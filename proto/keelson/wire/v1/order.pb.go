@@ -628,9 +628,11 @@ type Reports struct {
 	StoreId uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Reports []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	// If not 0, reports has a STATUS for every replica and an ABSENT for every tombstone on the store.
-	InventoryId   uint64 `protobuf:"varint,4,opt,name=inventory_id,json=inventoryId,proto3" json:"inventory_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InventoryId uint64 `protobuf:"varint,4,opt,name=inventory_id,json=inventoryId,proto3" json:"inventory_id,omitempty"`
+	// The durable WAL position when the message was sent. It makes the manager a witness of the reported promises.
+	DurablePosition uint64 `protobuf:"varint,5,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reports) Reset() {
@@ -687,6 +689,13 @@ func (x *Reports) GetReports() []*Report {
 func (x *Reports) GetInventoryId() uint64 {
 	if x != nil {
 		return x.InventoryId
+	}
+	return 0
+}
+
+func (x *Reports) GetDurablePosition() uint64 {
+	if x != nil {
+		return x.DurablePosition
 	}
 	return 0
 }
@@ -754,12 +763,13 @@ const file_keelson_wire_v1_order_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12.\n" +
 	"\x06orders\x18\x03 \x03(\v2\x16.keelson.wire.v1.OrderR\x06orders\x12!\n" +
-	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\"\x93\x01\n" +
+	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\"\xbe\x01\n" +
 	"\aReports\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x121\n" +
 	"\areports\x18\x03 \x03(\v2\x17.keelson.wire.v1.ReportR\areports\x12!\n" +
-	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId*\xce\x01\n" +
+	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\x12)\n" +
+	"\x10durable_position\x18\x05 \x01(\x04R\x0fdurablePosition*\xce\x01\n" +
 	"\tOrderType\x12\x1a\n" +
 	"\x16ORDER_TYPE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fORDER_TYPE_SEAL\x10\x01\x12\x16\n" +

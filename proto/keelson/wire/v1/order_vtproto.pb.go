@@ -471,6 +471,11 @@ func (m *Reports) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DurablePosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurablePosition))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.InventoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InventoryId))
 		i--
@@ -687,6 +692,9 @@ func (m *Reports) SizeVT() (n int) {
 	}
 	if m.InventoryId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InventoryId))
+	}
+	if m.DurablePosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DurablePosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1748,6 +1756,25 @@ func (m *Reports) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InventoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DurablePosition", wireType)
+			}
+			m.DurablePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DurablePosition |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -98,7 +98,10 @@ const (
 	PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED PeerMessageType = 13
 	// Asks the primary for its commit, stable and retain indexes.
 	PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST PeerMessageType = 14
-	PeerMessageType_PEER_MESSAGE_TYPE_DIGEST         PeerMessageType = 15
+	// The digest of the sender's data for the scrub entry at index.
+	PeerMessageType_PEER_MESSAGE_TYPE_DIGEST PeerMessageType = 15
+	// A quorum agreed on another digest than the receiver's.
+	PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED PeerMessageType = 16
 )
 
 // Enum value maps for PeerMessageType.
@@ -120,6 +123,7 @@ var (
 		13: "PEER_MESSAGE_TYPE_CHUNK_REFUSED",
 		14: "PEER_MESSAGE_TYPE_COMMIT_REQUEST",
 		15: "PEER_MESSAGE_TYPE_DIGEST",
+		16: "PEER_MESSAGE_TYPE_DIVERGED",
 	}
 	PeerMessageType_value = map[string]int32{
 		"PEER_MESSAGE_TYPE_UNSPECIFIED":     0,
@@ -138,6 +142,7 @@ var (
 		"PEER_MESSAGE_TYPE_CHUNK_REFUSED":   13,
 		"PEER_MESSAGE_TYPE_COMMIT_REQUEST":  14,
 		"PEER_MESSAGE_TYPE_DIGEST":          15,
+		"PEER_MESSAGE_TYPE_DIVERGED":        16,
 	}
 )
 
@@ -679,8 +684,10 @@ type Progress struct {
 	// The first key that the copy lacks. Empty when no chunk is missing.
 	CopyCursor []byte `protobuf:"bytes,3,opt,name=copy_cursor,json=copyCursor,proto3" json:"copy_cursor,omitempty"`
 	// The highest applied index of any installed chunk.
-	CopyIndex     uint64 `protobuf:"varint,4,opt,name=copy_index,json=copyIndex,proto3" json:"copy_index,omitempty"`
-	CopiedBytes   uint64 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	CopyIndex   uint64 `protobuf:"varint,4,opt,name=copy_index,json=copyIndex,proto3" json:"copy_index,omitempty"`
+	CopiedBytes uint64 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// The first key of the next scrub entry. Empty means the start of the partition.
+	ScrubCursor   []byte `protobuf:"bytes,6,opt,name=scrub_cursor,json=scrubCursor,proto3" json:"scrub_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +757,13 @@ func (x *Progress) GetCopiedBytes() uint64 {
 	return 0
 }
 
+func (x *Progress) GetScrubCursor() []byte {
+	if x != nil {
+		return x.ScrubCursor
+	}
+	return nil
+}
+
 // PeerMessage passes between two replicas of a partition. The connection identifies the sender's node and store.
 type PeerMessage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -783,9 +797,13 @@ type PeerMessage struct {
 	// RESET
 	Base *LogBase `protobuf:"bytes,18,opt,name=base,proto3" json:"base,omitempty"`
 	// RESET: the receiver is a learner.
-	Learner       bool   `protobuf:"varint,19,opt,name=learner,proto3" json:"learner,omitempty"`
-	Chunk         *Chunk `protobuf:"bytes,20,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	Digest        uint64 `protobuf:"fixed64,21,opt,name=digest,proto3" json:"digest,omitempty"`
+	Learner bool   `protobuf:"varint,19,opt,name=learner,proto3" json:"learner,omitempty"`
+	Chunk   *Chunk `protobuf:"bytes,20,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	Digest  uint64 `protobuf:"fixed64,21,opt,name=digest,proto3" json:"digest,omitempty"`
+	// APPEND: the receiver answers even if its matching index is unchanged.
+	Probe bool `protobuf:"varint,22,opt,name=probe,proto3" json:"probe,omitempty"`
+	// APPEND_ACCEPTED: the sender's disk is nearly full.
+	DiskFull      bool `protobuf:"varint,23,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +985,20 @@ func (x *PeerMessage) GetDigest() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
+func (x *PeerMessage) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
 // Chunk is the content of the key range [start_key, end_key) at one applied index.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -975,7 +1007,9 @@ type Chunk struct {
 	// An encoded partition.Batch of puts in key order.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// The source's estimate of the partition's size.
-	TotalBytes    uint64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	TotalBytes uint64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// CHUNK_REQUEST: the size after which the source ends the chunk.
+	MaxBytes      uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1072,13 @@ func (x *Chunk) GetTotalBytes() uint64 {
 	return 0
 }
 
+func (x *Chunk) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_replica_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_replica_proto_rawDesc = "" +
@@ -1085,7 +1126,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"copy_epoch\x18\x04 \x01(\x04R\tcopyEpoch\x12\x1c\n" +
 	"\ttombstone\x18\x05 \x01(\bR\ttombstone\x12#\n" +
-	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\"\xb1\x01\n" +
+	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\"\xd4\x01\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -1094,7 +1135,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"copyCursor\x12\x1d\n" +
 	"\n" +
 	"copy_index\x18\x04 \x01(\x04R\tcopyIndex\x12!\n" +
-	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\"\xcf\x05\n" +
+	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12!\n" +
+	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\"\x82\x06\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1119,18 +1161,21 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x04base\x18\x12 \x01(\v2\x18.keelson.wire.v1.LogBaseR\x04base\x12\x18\n" +
 	"\alearner\x18\x13 \x01(\bR\alearner\x12,\n" +
 	"\x05chunk\x18\x14 \x01(\v2\x16.keelson.wire.v1.ChunkR\x05chunk\x12\x16\n" +
-	"\x06digest\x18\x15 \x01(\x06R\x06digest\"r\n" +
+	"\x06digest\x18\x15 \x01(\x06R\x06digest\x12\x14\n" +
+	"\x05probe\x18\x16 \x01(\bR\x05probe\x12\x1b\n" +
+	"\tdisk_full\x18\x17 \x01(\bR\bdiskFull\"\x8f\x01\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
-	"totalBytes*r\n" +
+	"totalBytes\x12\x1b\n" +
+	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes*r\n" +
 	"\tEntryKind\x12\x14\n" +
 	"\x10ENTRY_KIND_WRITE\x10\x00\x12\x1c\n" +
 	"\x18ENTRY_KIND_CONFIG_CHANGE\x10\x01\x12\x1b\n" +
 	"\x17ENTRY_KIND_CONFIG_FINAL\x10\x02\x12\x14\n" +
-	"\x10ENTRY_KIND_SCRUB\x10\x03*\xa5\x04\n" +
+	"\x10ENTRY_KIND_SCRUB\x10\x03*\xc5\x04\n" +
 	"\x0fPeerMessageType\x12!\n" +
 	"\x1dPEER_MESSAGE_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_MESSAGE_TYPE_APPEND\x10\x01\x12%\n" +
@@ -1148,7 +1193,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x17PEER_MESSAGE_TYPE_CHUNK\x10\f\x12#\n" +
 	"\x1fPEER_MESSAGE_TYPE_CHUNK_REFUSED\x10\r\x12$\n" +
 	" PEER_MESSAGE_TYPE_COMMIT_REQUEST\x10\x0e\x12\x1c\n" +
-	"\x18PEER_MESSAGE_TYPE_DIGEST\x10\x0fB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x18PEER_MESSAGE_TYPE_DIGEST\x10\x0f\x12\x1e\n" +
+	"\x1aPEER_MESSAGE_TYPE_DIVERGED\x10\x10B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_replica_proto_rawDescOnce sync.Once

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const fetchRetryInterval = 100 * time.Millisecond
+
+// fetch is the state of a promoted replica that lacks a suffix of the source's log.
+type fetch struct {
+	order *wire.Order
+	// cursor is the highest index known to match the source's log.
+	cursor id.Index
+}
+
+func (r *replica) continueFetch() {
+	order := r.fetch.order
+	if r.log.contains(id.Number(order.LastNumber), id.Index(order.LastIndex)) {
+		r.fetch = nil
+		r.startPrimary(order.Configuration)
+	} else {
+		r.sendFetch()
+	}
+}
+
+func (r *replica) sendFetch() {
+	source := getAddress(r.fetch.order.Source)
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH, source, r.promised)
+	message.Index = uint64(r.fetch.cursor)
+	r.send(source, message)
+	r.schedule(r.host.now + fetchRetryInterval)
+}
+
+func (r *replica) abortFetch() {
+	r.fetch = nil
+	r.report(wire.ReportType_REPORT_TYPE_REFUSED, r.promised)
+}
+
+// handleFetch serves the log that this replica reported for the promised number. Only the primary of that number can
+// change it, and that primary is the requester.
+func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
+	if id.Number(request.Number) != r.promised {
+		return
+	}
+	previous := min(max(id.Index(request.Index), r.log.getBaseIndex()), r.log.getLastIndex())
+	entries, byteCount := r.readEntries(previous+1, maxAppendBytes)
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED, from, r.promised)
+	message.Index, message.IndexNumber, message.Entries = uint64(previous), uint64(r.log.findRun(previous).number), entries
+	r.host.environment.Send(from.Node, selectLane(byteCount), message)
+}
+
+func (r *replica) handleFetched(message *wire.PeerMessage) {
+	previous := id.Index(message.Index)
+	end := previous + id.Index(len(message.Entries))
+	if end <= r.fetch.cursor {
+		return
+	}
+	if previous > r.fetch.cursor && !r.log.contains(id.Number(message.IndexNumber), previous) {
+		// The source no longer has the entries that this replica lacks.
+		r.abortFetch()
+		return
+	}
+	r.mergeEntries(message.Entries)
+	r.fetch.cursor = end
+	r.continueFetch()
+}

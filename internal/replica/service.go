@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/keys"
+	"github.com/dilworth-freight/keelson/internal/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Limits of admission control. One partition can take only a part of a Host's capacity.
+const (
+	maxHostUnappliedBytes      = 32 << 20
+	maxPartitionUnappliedBytes = 16 << 20
+	maxWaitingReads            = 16 << 10
+)
+
+var _ partition.Primary = (*Primary)(nil)
+
+// ID implements partition.Primary.
+func (p *Primary) ID() id.Partition { return p.replica.partition }
+
+// Table implements partition.Primary.
+func (p *Primary) Table() *wire.Table { return p.configuration.Table }
+
+// Range implements partition.Primary.
+func (p *Primary) Range() keys.Range { return p.replica.keyRange }
+
+// Number implements partition.Primary.
+func (p *Primary) Number() id.Number { return id.Number(p.configuration.Number) }
+
+// Configuration returns the term's ConfigChange entry.
+func (p *Primary) Configuration() *wire.Configuration { return p.configuration }
+
+// Committed implements partition.Primary.
+func (p *Primary) Committed() partition.Reader { return p.host.config.Store }
+
+// NextVersion implements partition.Primary.
+func (p *Primary) NextVersion() uint64 {
+	return uint64(p.configuration.RecoveryCount)<<partition.VersionIndexBits | uint64(p.replica.log.getLastIndex()+1)
+}
+
+// Propose implements partition.Primary.
+func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
+	index := p.appendEntry(wire.EntryKind_ENTRY_KIND_WRITE, batch)
+	if done != nil {
+		p.completions = append(p.completions, indexedCompletion{index, done})
+	}
+}
+
+// Barrier implements partition.Primary.
+func (p *Primary) Barrier(done partition.Completion) {
+	index := p.replica.log.getLastIndex()
+	p.Confirm(func(succeeded bool) {
+		if !succeeded || p.replica.getApplied() >= index {
+			done(succeeded)
+			return
+		}
+		position, _ := slices.BinarySearchFunc(p.completions, index, func(completion indexedCompletion, index id.Index) int {
+			if completion.index <= index {
+				return -1
+			}
+			return 1
+		})
+		p.completions = slices.Insert(p.completions, position, indexedCompletion{index, done})
+	})
+}
+
+// CheckCapacity implements partition.Primary.
+func (p *Primary) CheckCapacity() (wire.Code, string) {
+	h := p.host
+	diskState := h.environment.GetDiskState()
+	switch {
+	case diskState == DiskFull:
+		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disk of the partition's primary is full"
+	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isDiskFull }) && !p.hasWritableQuorum():
+		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
+	case p.areWritesStalled():
+		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
+	case diskState == DiskBacklogged || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes:
+		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
+	default:
+		return wire.Code_CODE_OK, ""
+	}
+}
+
+// CheckReadCapacity is CheckCapacity for a read.
+func (p *Primary) CheckReadCapacity() (wire.Code, string) {
+	switch {
+	case p.AreReadsStalled():
+		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot reach a quorum"
+	case p.host.waitingReadCount > maxWaitingReads:
+		return wire.Code_CODE_OVERLOADED, "too many reads wait for a quorum"
+	default:
+		return wire.Code_CODE_OK, ""
+	}
+}
