@@ -1,0 +1,70 @@
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// keyTimeout bounds the preload or the verification of one key.
+const keyTimeout = time.Minute
+
+// KeyPassOptions configure a pass over the keys of a workload.
+type KeyPassOptions struct {
+	// Concurrency is the number of keys in progress. The default is the workload's.
+	Concurrency int
+	// The pass visits the keys whose index modulo GeneratorCount is GeneratorIndex. The default is all keys.
+	GeneratorIndex, GeneratorCount int
+}
+
+// Preload writes the initial data of workload. It stops at the first error.
+func Preload(ctx context.Context, workload Workload, targets []Target, options KeyPassOptions) error {
+	if err := visitKeys(ctx, workload.GetParameters(), targets, options, workload.preloadKey); err != nil {
+		return fmt.Errorf("preload: %w", err)
+	}
+	return nil
+}
+
+// Verify runs the checks that need all operations to have ended: it reads keys back, and compares counters with the
+// acknowledged increments.
+func Verify(ctx context.Context, workload Workload, targets []Target, options KeyPassOptions) error {
+	verifier, found := workload.(keyVerifier)
+	if !found {
+		return nil
+	}
+	if err := visitKeys(ctx, workload.GetParameters(), targets, options, verifier.verifyKey); err != nil {
+		return fmt.Errorf("verify: %w", err)
+	}
+	return nil
+}
+
+func visitKeys(
+	ctx context.Context, parameters Parameters, targets []Target, options KeyPassOptions,
+	visit func(context.Context, *worker, uint64) error,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	stride := uint64(max(options.GeneratorCount, 1))
+	var visitCount atomic.Uint64
+	for workerIndex := range cmp.Or(options.Concurrency, definitions[parameters.Name].Concurrency) {
+		group.Go(func() error {
+			w := newWorker(targets[workerIndex%len(targets)], rand.Uint64(), uint64(workerIndex))
+			defer func() { w.cancelContext() }()
+			for ctx.Err() == nil {
+				index := (visitCount.Add(1)-1)*stride + uint64(options.GeneratorIndex)
+				if index >= parameters.KeyCount {
+					return nil
+				}
+				if err := visit(w.getContext(ctx, time.Now(), keyTimeout), w, index); err != nil {
+					return fmt.Errorf("key %q: %w", parameters.formatKey(index), err)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}

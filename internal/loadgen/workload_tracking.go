@@ -1,0 +1,162 @@
+package loadgen
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const (
+	trackingGetFraction  = 0.55
+	trackingScanFraction = 0.19
+	trackingScanLimit    = 20
+
+	// The newest shipment is the most popular, so arrivals also make the hot set drift: the 1,000 most popular
+	// shipments are replaced every 10 s.
+	arrivalInterval = 10 * time.Millisecond
+	// Arrivals stop after about 2.9 hours, which bounds the memory of the checks.
+	maxArrivalCount = 1 << 20
+
+	statusSortKey = "status"
+	// An event's sort key is eventPrefix and its event number in hexadecimal. eventRangeEnd follows all of them.
+	eventPrefix   = "event/"
+	eventRangeEnd = "event0"
+	// An event number is the time in microseconds, followed by this many random bits.
+	eventRandomBits = 12
+)
+
+// trackingWorkload is the shipment traffic: a shipment is a partition key with a status item and a list of events.
+type trackingWorkload struct {
+	Parameters
+	popularity *zipf
+	getEpoch   func() time.Time
+	shipments  []shipmentHistory
+}
+
+type shipmentHistory struct {
+	status itemHistory
+	// The highest event number whose write was acknowledged.
+	newestEvent atomic.Uint64
+}
+
+func newTrackingWorkload(parameters Parameters, exponent float64) *trackingWorkload {
+	t := &trackingWorkload{
+		Parameters: parameters,
+		popularity: newZipf(parameters.KeyCount, exponent),
+		getEpoch:   sync.OnceValue(time.Now),
+		shipments:  make([]shipmentHistory, parameters.KeyCount+maxArrivalCount),
+	}
+	if !parameters.Epoch.IsZero() {
+		t.getEpoch = func() time.Time { return parameters.Epoch }
+	}
+	return t
+}
+
+func formatEventKey(number uint64) string {
+	var digits [8]byte
+	var key [len(eventPrefix) + 2*len(digits)]byte
+	binary.BigEndian.PutUint64(digits[:], number)
+	hex.Encode(key[copy(key[:], eventPrefix):], digits[:])
+	return string(key[:])
+}
+
+// getPreloadedEventCount returns a count between 1 and 2*ItemCount-1 whose mean over the shipments is ItemCount.
+func (t *trackingWorkload) getPreloadedEventCount(index uint64) int {
+	if index >= t.KeyCount {
+		return 0
+	}
+	return 1 + int(index%uint64(2*t.ItemCount-1))
+}
+
+func (t *trackingWorkload) addPut(w *worker, sortKey string) *keelsonv1.Put {
+	size := drawLogNormalSize(w.random, t.ValueSize)
+	return w.addPut(sortKey, size, size/2)
+}
+
+func (t *trackingWorkload) preloadKey(ctx context.Context, w *worker, index uint64) error {
+	w.beginWrite(t.Table, t.formatKey(index))
+	for number := range t.getPreloadedEventCount(index) {
+		t.addPut(w, formatEventKey(uint64(number)))
+	}
+	return w.commitWrite(ctx, t.addPut(w, statusSortKey), &t.shipments[index].status)
+}
+
+func (t *trackingWorkload) executeOperation(ctx context.Context, w *worker) (Class, error) {
+	arrivalCount := uint64(min(max(time.Since(t.getEpoch())/arrivalInterval, 0), maxArrivalCount))
+	index := t.KeyCount + arrivalCount - 1 - t.popularity.drawRank(w.random)
+	switch draw := w.random.Float64(); {
+	case draw < trackingGetFraction:
+		return ClassRead, t.getStatus(ctx, w, index)
+	case draw < trackingGetFraction+trackingScanFraction:
+		return ClassRead, t.scanEvents(ctx, w, index)
+	default:
+		return ClassWrite, t.writeEvent(ctx, w, index)
+	}
+}
+
+func (t *trackingWorkload) getStatus(ctx context.Context, w *worker, index uint64) error {
+	key, history := t.formatKey(index), &t.shipments[index].status
+	minVersion := history.getVersion()
+	item, err := w.getItem(ctx, t.Table, key, statusSortKey)
+	if err != nil {
+		return err
+	}
+	return history.checkRead(key, statusSortKey, item, minVersion, index < t.KeyCount)
+}
+
+func (t *trackingWorkload) writeEvent(ctx context.Context, w *worker, index uint64) error {
+	shipment := &t.shipments[index]
+	number := uint64(time.Now().UnixMicro())<<eventRandomBits | w.random.Uint64N(1<<eventRandomBits)
+	w.beginWrite(t.Table, t.formatKey(index))
+	t.addPut(w, formatEventKey(number))
+	if err := w.commitWrite(ctx, t.addPut(w, statusSortKey), &shipment.status); err != nil {
+		return err
+	}
+	for {
+		newest := shipment.newestEvent.Load()
+		if number <= newest || shipment.newestEvent.CompareAndSwap(newest, number) {
+			return nil
+		}
+	}
+}
+
+func (t *trackingWorkload) scanEvents(ctx context.Context, w *worker, index uint64) error {
+	key, newestEvent := t.formatKey(index), t.shipments[index].newestEvent.Load()
+	request := &w.scanRequest
+	request.Table, request.PartitionKey, request.StartKey, request.EndKey = t.Table, key, eventPrefix, eventRangeEnd
+	request.Reverse, request.Limit = true, trackingScanLimit
+	response, err := w.target.Scan(ctx, request)
+	if err != nil {
+		return err
+	}
+	return checkEvents(key, response.GetItems(), min(t.getPreloadedEventCount(index), trackingScanLimit), newestEvent)
+}
+
+// checkEvents checks a page of the newest events. If newestEvent is not 0, the page must hold that event or be full
+// of newer ones.
+func checkEvents(key string, events []*keelsonv1.Item, minCount int, newestEvent uint64) error {
+	if len(events) < minCount || len(events) > trackingScanLimit {
+		return newWrongAnswer("scan of %q returned %d events, expected %d to %d", key, len(events), minCount, trackingScanLimit)
+	}
+	requiredKey, found := formatEventKey(newestEvent), newestEvent == 0
+	previousKey := eventRangeEnd
+	for _, event := range events {
+		sortKey := event.GetSortKey()
+		if sortKey >= previousKey || sortKey < eventPrefix {
+			return newWrongAnswer("scan of %q returned the sort key %q after %q", key, sortKey, previousKey)
+		}
+		if err := checkValue(key, sortKey, event.GetValue()); err != nil {
+			return err
+		}
+		previousKey, found = sortKey, found || sortKey == requiredKey
+	}
+	if !found && (len(events) < trackingScanLimit || previousKey < requiredKey) {
+		return newWrongAnswer("scan of %q lacks the acknowledged event %q", key, requiredKey)
+	}
+	return nil
+}
