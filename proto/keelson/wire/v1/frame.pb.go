@@ -212,7 +212,9 @@ type Hello struct {
 	// Bearer token of a client that has no certificate.
 	Token string `protobuf:"bytes,9,opt,name=token,proto3" json:"token,omitempty"`
 	// Set by the accepting end when it refuses the connection.
-	Error         string `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
+	// The refusal is due to load, so a later dial may succeed.
+	Temporary     bool `protobuf:"varint,11,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,11 +319,18 @@ func (x *Hello) GetError() string {
 	return ""
 }
 
+func (x *Hello) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
+}
+
 var File_keelson_wire_v1_frame_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/frame.proto\x12\x0fkeelson.wire.v1\"\xb8\x02\n" +
+	"\x1bkeelson/wire/v1/frame.proto\x12\x0fkeelson.wire.v1\"\xd6\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vmin_version\x18\x01 \x01(\rR\n" +
 	"minVersion\x12\x1f\n" +
@@ -336,7 +345,8 @@ const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\aaddress\x18\b \x01(\tR\aaddress\x12\x14\n" +
 	"\x05token\x18\t \x01(\tR\x05token\x12\x14\n" +
 	"\x05error\x18\n" +
-	" \x01(\tR\x05error*\xcc\x01\n" +
+	" \x01(\tR\x05error\x12\x1c\n" +
+	"\ttemporary\x18\v \x01(\bR\ttemporary*\xcc\x01\n" +
 	"\tFrameType\x12\x1a\n" +
 	"\x16FRAME_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10FRAME_TYPE_HELLO\x10\x01\x12\x16\n" +

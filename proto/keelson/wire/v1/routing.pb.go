@@ -164,6 +164,10 @@ type RoutingUpdate struct {
 	Tables        []*Table          `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
 	DroppedTables []uint64          `protobuf:"varint,7,rep,packed,name=dropped_tables,json=droppedTables,proto3" json:"dropped_tables,omitempty"`
 	Partitions    []*PartitionRoute `protobuf:"bytes,8,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The compact form of partitions, used in full updates.
+	PackedRoutes []*PackedRoutes `protobuf:"bytes,9,rep,name=packed_routes,json=packedRoutes,proto3" json:"packed_routes,omitempty"`
+	// The nodes that packed_routes refers to. Reference i is packed_nodes[i-1], and reference 0 is no node.
+	PackedNodes   []uint64 `protobuf:"fixed64,10,rep,packed,name=packed_nodes,json=packedNodes,proto3" json:"packed_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +258,75 @@ func (x *RoutingUpdate) GetPartitions() []*PartitionRoute {
 	return nil
 }
 
+func (x *RoutingUpdate) GetPackedRoutes() []*PackedRoutes {
+	if x != nil {
+		return x.PackedRoutes
+	}
+	return nil
+}
+
+func (x *RoutingUpdate) GetPackedNodes() []uint64 {
+	if x != nil {
+		return x.PackedNodes
+	}
+	return nil
+}
+
+// PackedRoutes holds the routes of all partitions of a table, in index order.
+type PackedRoutes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Varints. For each partition: the signed difference from the previous partition's number, the primary's
+	// reference, the voter count, and each voter's reference.
+	Routes        []byte `protobuf:"bytes,2,opt,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedRoutes) Reset() {
+	*x = PackedRoutes{}
+	mi := &file_keelson_wire_v1_routing_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedRoutes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedRoutes) ProtoMessage() {}
+
+func (x *PackedRoutes) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_routing_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedRoutes.ProtoReflect.Descriptor instead.
+func (*PackedRoutes) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_routing_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PackedRoutes) GetTable() uint64 {
+	if x != nil {
+		return x.Table
+	}
+	return 0
+}
+
+func (x *PackedRoutes) GetRoutes() []byte {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 type NodeRoute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -269,7 +342,7 @@ type NodeRoute struct {
 
 func (x *NodeRoute) Reset() {
 	*x = NodeRoute{}
-	mi := &file_keelson_wire_v1_routing_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_routing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +354,7 @@ func (x *NodeRoute) String() string {
 func (*NodeRoute) ProtoMessage() {}
 
 func (x *NodeRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_routing_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_routing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +367,7 @@ func (x *NodeRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRoute.ProtoReflect.Descriptor instead.
 func (*NodeRoute) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_routing_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_routing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeRoute) GetId() uint64 {
@@ -359,7 +432,7 @@ type PartitionRoute struct {
 
 func (x *PartitionRoute) Reset() {
 	*x = PartitionRoute{}
-	mi := &file_keelson_wire_v1_routing_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_routing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +444,7 @@ func (x *PartitionRoute) String() string {
 func (*PartitionRoute) ProtoMessage() {}
 
 func (x *PartitionRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_routing_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_routing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +457,7 @@ func (x *PartitionRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRoute.ProtoReflect.Descriptor instead.
 func (*PartitionRoute) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_routing_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_routing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionRoute) GetPartition() uint64 {
@@ -430,7 +503,7 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xdb\x02\n" +
+	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xc2\x03\n" +
 	"\rRoutingUpdate\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -443,7 +516,13 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"\x0edropped_tables\x18\a \x03(\x04R\rdroppedTables\x12?\n" +
 	"\n" +
 	"partitions\x18\b \x03(\v2\x1f.keelson.wire.v1.PartitionRouteR\n" +
-	"partitions\"\xb2\x01\n" +
+	"partitions\x12B\n" +
+	"\rpacked_routes\x18\t \x03(\v2\x1d.keelson.wire.v1.PackedRoutesR\fpackedRoutes\x12!\n" +
+	"\fpacked_nodes\x18\n" +
+	" \x03(\x06R\vpackedNodes\"<\n" +
+	"\fPackedRoutes\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
+	"\x06routes\x18\x02 \x01(\fR\x06routes\"\xb2\x01\n" +
 	"\tNodeRoute\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -470,23 +549,25 @@ func file_keelson_wire_v1_routing_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_routing_proto_rawDescData
 }
 
-var file_keelson_wire_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_keelson_wire_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_keelson_wire_v1_routing_proto_goTypes = []any{
 	(*Table)(nil),          // 0: keelson.wire.v1.Table
 	(*RoutingRequest)(nil), // 1: keelson.wire.v1.RoutingRequest
 	(*RoutingUpdate)(nil),  // 2: keelson.wire.v1.RoutingUpdate
-	(*NodeRoute)(nil),      // 3: keelson.wire.v1.NodeRoute
-	(*PartitionRoute)(nil), // 4: keelson.wire.v1.PartitionRoute
+	(*PackedRoutes)(nil),   // 3: keelson.wire.v1.PackedRoutes
+	(*NodeRoute)(nil),      // 4: keelson.wire.v1.NodeRoute
+	(*PartitionRoute)(nil), // 5: keelson.wire.v1.PartitionRoute
 }
 var file_keelson_wire_v1_routing_proto_depIdxs = []int32{
-	3, // 0: keelson.wire.v1.RoutingUpdate.nodes:type_name -> keelson.wire.v1.NodeRoute
+	4, // 0: keelson.wire.v1.RoutingUpdate.nodes:type_name -> keelson.wire.v1.NodeRoute
 	0, // 1: keelson.wire.v1.RoutingUpdate.tables:type_name -> keelson.wire.v1.Table
-	4, // 2: keelson.wire.v1.RoutingUpdate.partitions:type_name -> keelson.wire.v1.PartitionRoute
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 2: keelson.wire.v1.RoutingUpdate.partitions:type_name -> keelson.wire.v1.PartitionRoute
+	3, // 3: keelson.wire.v1.RoutingUpdate.packed_routes:type_name -> keelson.wire.v1.PackedRoutes
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_routing_proto_init() }
@@ -500,7 +581,7 @@ func file_keelson_wire_v1_routing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_routing_proto_rawDesc), len(file_keelson_wire_v1_routing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,255 @@
+// Package security authenticates and authorizes remotes with TLS certificates and bearer tokens, creates those
+// credentials, and reloads them when their files change.
+//
+// A certificate's common name is the identity's name, and each organizational unit of its subject is a Grant.
+// A nil *Config means plaintext, and all of its methods are valid.
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// reloadInterval is the minimum time between two checks of the files. They are checked on use, so an idle process
+// does no work for them.
+const reloadInterval = time.Second
+
+// Files names the credential files of a process.
+type Files struct {
+	// CAFile holds the PEM certificates of the trusted authorities.
+	CAFile string
+	// CertFile and KeyFile hold the process's own PEM certificate chain and key. A client with a token needs neither.
+	CertFile, KeyFile string
+	// TokensFile, which is optional, lists the bearer tokens that a server accepts.
+	TokensFile string
+}
+
+// Config holds the current credentials of a process. It is goroutine-safe.
+type Config struct {
+	files  Files
+	logger *slog.Logger
+
+	mutex     sync.Mutex
+	current   *credentials
+	checkTime time.Time
+	// stamps identifies the file versions of the last load attempt.
+	stamps [4]fileStamp
+}
+
+// credentials is one immutable version of the files' content.
+type credentials struct {
+	authorities *x509.CertPool
+	// certificates has at most one element.
+	certificates []tls.Certificate
+	tokens       tokenSet
+}
+
+type fileStamp struct{ size, modificationTime int64 }
+
+// Load reads the files of a client. It returns nil if no file is named. logger, which may be nil, reports reloads.
+func Load(files Files, logger *slog.Logger) (*Config, error) {
+	if files == (Files{}) {
+		return nil, nil //nolint:nilnil // A nil Config is the valid plaintext configuration.
+	}
+	if files.CAFile == "" {
+		return nil, errors.New("TLS requires a CA file")
+	}
+	if (files.CertFile == "") != (files.KeyFile == "") {
+		return nil, fmt.Errorf("TLS certificate file %q and key file %q must be given together", files.CertFile, files.KeyFile)
+	}
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	config := &Config{files: files, logger: logger, checkTime: time.Now(), stamps: files.readStamps()}
+	var err error
+	if config.current, err = files.readCredentials(); err != nil {
+		return nil, err
+	}
+	return config, nil
+}
+
+// LoadServer is Load for a node or a manager member. It requires a valid certificate with RoleNode, and refuses to run
+// without TLS if any listen address is beyond loopback, unless insecure is set.
+func LoadServer(files Files, insecure bool, logger *slog.Logger, listenAddresses ...string) (*Config, error) {
+	config, err := Load(files, logger)
+	if err != nil {
+		return nil, err
+	}
+	if config == nil {
+		for _, address := range listenAddresses {
+			if host, _, err := net.SplitHostPort(address); err == nil && !insecure && !IsLoopbackHost(host) {
+				return nil, fmt.Errorf("refusing to listen on %s without TLS: the address is not a loopback address; "+
+					"pass --tls-ca, --tls-cert and --tls-key, or --insecure", address)
+			}
+		}
+		return config, nil
+	}
+	if files.CertFile == "" {
+		return nil, errors.New("a server with TLS requires a certificate file and a key file")
+	}
+	if err := config.current.checkServerCertificate(); err != nil {
+		return nil, fmt.Errorf("certificate file %s: %w", files.CertFile, err)
+	}
+	return config, nil
+}
+
+// IsLoopbackHost reports whether host is "localhost" or a loopback IP address.
+func IsLoopbackHost(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+func (c *credentials) checkServerCertificate() error {
+	var chain []*x509.Certificate
+	for _, encoded := range c.certificates[0].Certificate {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return err
+		}
+		chain = append(chain, certificate)
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth} {
+		if err := errors.Join(checkNodeRole(chain[0]), c.verifyChain(chain, usage)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkNodeRole(certificate *x509.Certificate) error {
+	if !slices.Contains(certificate.Subject.OrganizationalUnit, string(RoleNode)) {
+		return fmt.Errorf("server certificate %q lacks the role %q", certificate.Subject.CommonName, RoleNode)
+	}
+	return nil
+}
+
+func (c *credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+	options := x509.VerifyOptions{Roots: c.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := chain[0].Verify(options)
+	return err
+}
+
+func (f Files) readStamps() (stamps [4]fileStamp) {
+	for index, path := range []string{f.CAFile, f.CertFile, f.KeyFile, f.TokensFile} {
+		if info, err := os.Stat(path); err == nil {
+			stamps[index] = fileStamp{info.Size(), info.ModTime().UnixNano()}
+		}
+	}
+	return stamps
+}
+
+func (f Files) readCredentials() (*credentials, error) {
+	authorities, err := os.ReadFile(f.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("read CA file: %w", err)
+	}
+	loaded := &credentials{authorities: x509.NewCertPool()}
+	if !loaded.authorities.AppendCertsFromPEM(authorities) {
+		return nil, fmt.Errorf("CA file %s holds no PEM certificate", f.CAFile)
+	}
+	if f.CertFile != "" {
+		certificate, err := tls.LoadX509KeyPair(f.CertFile, f.KeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("load certificate %s with key %s: %w", f.CertFile, f.KeyFile, err)
+		}
+		loaded.certificates = []tls.Certificate{certificate}
+	}
+	if f.TokensFile != "" {
+		if loaded.tokens, err = readTokens(f.TokensFile); err != nil {
+			return nil, err
+		}
+	}
+	return loaded, nil
+}
+
+// getCredentials returns the current credentials, after reloading files that changed. If the new files are invalid,
+// as they are between the replacement of a certificate and that of its key, the previous credentials stay in use.
+func (c *Config) getCredentials() *credentials {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.checkTime) < reloadInterval {
+		return c.current
+	}
+	c.checkTime = time.Now()
+	// Only this caller waits for the disk. The others continue with the current credentials.
+	previousStamps := c.stamps
+	c.mutex.Unlock()
+	var loaded *credentials
+	stamps := c.files.readStamps()
+	if stamps != previousStamps {
+		var err error
+		if loaded, err = c.files.readCredentials(); err != nil {
+			c.logger.Error("credential reload failed; the previous credentials stay in use", "error", err)
+		} else {
+			c.logger.Info("credentials reloaded", "certificate_file", c.files.CertFile)
+		}
+	}
+	c.mutex.Lock()
+	c.stamps = stamps
+	if loaded != nil {
+		c.current = loaded
+	}
+	return c.current
+}
+
+// MakeServerTLS returns the configuration for accepting connections, or nil for plaintext. It follows reloads. A client
+// certificate is optional in the handshake because a token may replace it; Authenticate requires one of the two.
+func (c *Config) MakeServerTLS(protocols ...string) *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		NextProtos: protocols,
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			current := c.getCredentials()
+			return &tls.Config{
+				MinVersion:                  tls.VersionTLS13,
+				NextProtos:                  protocols,
+				Certificates:                current.certificates,
+				ClientCAs:                   current.authorities,
+				ClientAuth:                  tls.VerifyClientCertIfGiven,
+				SessionTicketsDisabled:      true,
+				DynamicRecordSizingDisabled: true,
+			}, nil
+		},
+	}
+}
+
+// MakeClientTLS returns the configuration for one dial, or nil for plaintext. The server needs a certificate for the
+// dialled host with RoleNode.
+func (c *Config) MakeClientTLS() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	current := c.getCredentials()
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		RootCAs:    current.authorities,
+		// With Certificates, crypto/tls would silently omit a foreign certificate, and the error would say "missing".
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			if len(current.certificates) == 0 {
+				return &tls.Certificate{}, nil
+			}
+			return &current.certificates[0], nil
+		},
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if err := checkNodeRole(state.PeerCertificates[0]); err != nil {
+				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+)
+
+// maxIdleBatchCapacity bounds the Frame slice that a connection keeps while it reads into its small buffer.
+const maxIdleBatchCapacity = 64
+
+// ReadFrames passes the complete frames of each read to handle, until the connection closes. It returns the reason.
+// Only one goroutine may call it. handle must not retain the slice or the payloads.
+func (c *Conn) ReadFrames(handle func(frames []Frame)) error {
+	r := reader{conn: c, handle: handle, small: make([]byte, 0, smallBufferBytes)}
+	r.data = r.small
+	err := r.extendIdleDeadline()
+	for err == nil {
+		err = r.readBatch()
+	}
+	r.releaseLargeBuffer()
+	c.CloseWithError(err)
+	return c.Err()
+}
+
+// reader reads into a small buffer of its own while traffic is light, and into a pooled large one otherwise.
+type reader struct {
+	conn   *Conn
+	handle func([]Frame)
+	frames []Frame
+	small  []byte
+	large  *buffer
+	// data is the start of an incomplete frame, at the start of small or large.
+	data []byte
+	// active is true if a frame has arrived since the idle deadline was set.
+	active bool
+}
+
+func (r *reader) readBatch() error {
+	count, err := r.conn.socket.stream.Read(r.data[len(r.data):cap(r.data)])
+	if count == 0 && err != nil {
+		return r.handleReadError(err)
+	}
+	r.data = r.data[:len(r.data)+count]
+	frames, remaining, nextLength, err := r.conn.inputPolicy.decodeFrames(r.frames[:0], r.data)
+	if err != nil {
+		return err
+	}
+	r.deliverFrames(frames)
+
+	busy := len(r.data) > smallBufferBytes/2
+	if nextLength <= largeBufferBytes && (busy || nextLength > smallBufferBytes) && r.acquireLargeBuffer() {
+		r.data = append(r.large.data[:0], remaining...)
+		return nil
+	}
+	if nextLength > smallBufferBytes {
+		// The large buffer is released first, so that no reader waits for the budget while it holds a part of it.
+		if r.large != nil {
+			remaining = append([]byte(nil), remaining...)
+			r.releaseLargeBuffer()
+		}
+		r.data = r.small
+		return r.readLargeFrame(remaining, nextLength)
+	}
+	r.data = append(r.small, remaining...)
+	r.releaseLargeBuffer()
+	return nil
+}
+
+func (r *reader) deliverFrames(frames []Frame) {
+	if len(frames) != 0 {
+		r.active = true
+		r.handle(frames)
+		clear(frames)
+	}
+	r.frames = frames
+}
+
+func (r *reader) handleReadError(err error) error {
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	if !r.active {
+		return fmt.Errorf("connection was idle for %v", r.conn.idleTimeout)
+	}
+	r.active = false
+	return r.extendIdleDeadline()
+}
+
+// extendIdleDeadline runs once per idle timeout, not once per read, to keep timer updates off the request path.
+func (r *reader) extendIdleDeadline() error {
+	var deadline time.Time
+	if r.conn.idleTimeout != 0 {
+		deadline = time.Now().Add(r.conn.idleTimeout)
+	}
+	return r.conn.socket.tcp.SetReadDeadline(deadline)
+}
+
+func (r *reader) acquireLargeBuffer() bool {
+	if budget := r.conn.inputBudget; r.large == nil && (budget == nil || budget.TryAcquire(largeBufferBytes)) {
+		r.large = acquireBuffer(largeBufferBytes)
+	}
+	return r.large != nil
+}
+
+func (r *reader) releaseLargeBuffer() {
+	if r.large == nil {
+		return
+	}
+	r.large.release()
+	r.large = nil
+	if cap(r.frames) > maxIdleBatchCapacity {
+		r.frames = nil
+	}
+	if r.conn.inputBudget != nil {
+		r.conn.inputBudget.Release(largeBufferBytes)
+	}
+}
+
+// readLargeFrame reads the rest of the frame that begins with prefix into a buffer of its own, and delivers it.
+func (r *reader) readLargeFrame(prefix []byte, length int) error {
+	timeout := r.conn.limits.FrameTimeout * time.Duration(1+length/MaxClientFrameBytes)
+	deadline := time.Now().Add(timeout)
+	if budget := r.conn.inputBudget; budget != nil {
+		ctx, cancel := context.WithDeadline(r.conn.lifetime, deadline)
+		err := budget.Acquire(ctx, int64(length))
+		cancel()
+		if err != nil {
+			return fmt.Errorf("wait for memory for a frame of %d bytes: %w", length, err)
+		}
+		defer budget.Release(int64(length))
+	}
+	frame := acquireBuffer(length)
+	defer frame.release()
+	data := frame.data[:length]
+	if err := r.conn.socket.tcp.SetReadDeadline(deadline); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(r.conn.socket.stream, data[copy(data, prefix):]); err != nil {
+		return fmt.Errorf("read a frame of %d bytes within %v: %w", length, timeout, err)
+	}
+	frames, _, _, err := r.conn.inputPolicy.decodeFrames(r.frames[:0], data)
+	if err != nil {
+		return err
+	}
+	r.deliverFrames(frames)
+	return r.extendIdleDeadline()
+}

@@ -1,0 +1,144 @@
+package transport
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Keep-alive probes find a half-open connection that carries no data.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interval: time.Second, Count: 3}
+
+// socket is a TCP connection with optional TLS and a non-blocking write.
+type socket struct {
+	tcp *net.TCPConn
+	raw syscall.RawConn
+	// stream is tcp, or the TLS connection on top of it.
+	stream net.Conn
+	// recorder is nil without TLS.
+	recorder *ciphertextRecorder
+
+	// The argument and result of writeOnce. Fields and a bound method avoid a closure allocation for each write.
+	unwritten []byte
+	writeOnce func(descriptor uintptr) bool
+}
+
+func newSocket(connection net.Conn, acknowledgeTimeout time.Duration) (*socket, error) {
+	tcp, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return nil, fmt.Errorf("connection has type %T, expected *net.TCPConn", connection)
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	if err := tcp.SetKeepAliveConfig(keepAlive); err != nil {
+		return nil, err
+	}
+	if err := setAcknowledgeTimeout(raw, acknowledgeTimeout); err != nil {
+		return nil, err
+	}
+	s := &socket{tcp: tcp, raw: raw, stream: tcp}
+	s.writeOnce = func(descriptor uintptr) bool {
+		// The blocking write that follows a short one reports any error.
+		if count, err := syscall.Write(int(descriptor), s.unwritten); err == nil {
+			s.unwritten = s.unwritten[count:]
+		}
+		return true
+	}
+	return s, nil
+}
+
+// startTLS wraps the socket with tls.Client or tls.Server.
+func (s *socket) startTLS(wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *tls.Conn {
+	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true
+	s.recorder = &ciphertextRecorder{Conn: s.tcp}
+	secured := wrap(s.recorder, config)
+	s.stream = secured
+	return secured
+}
+
+// finishHandshake clears the deadline. From here on, writes must go through encrypt.
+func (s *socket) finishHandshake() error {
+	if s.recorder != nil {
+		s.recorder.recording = true
+	}
+	return s.tcp.SetDeadline(time.Time{})
+}
+
+// encrypt returns the bytes to write for plaintext. If owner is not nil, the caller releases it after the write.
+func (s *socket) encrypt(plaintext []byte) (data []byte, owner *buffer, err error) {
+	if s.recorder == nil || len(plaintext) == 0 {
+		return plaintext, nil, nil
+	}
+	s.recorder.reserve(len(plaintext) + len(plaintext)/tlsOverheadDivisor + tlsOverheadBytes)
+	if _, err := s.stream.Write(plaintext); err != nil {
+		return nil, nil, err
+	}
+	owner = s.recorder.takeCiphertext()
+	return owner.data, owner, nil
+}
+
+// tryWrite writes as much of data as the kernel accepts without blocking, and returns the rest.
+func (s *socket) tryWrite(data []byte) []byte {
+	s.unwritten = data
+	_ = s.raw.Write(s.writeOnce) // On a closed socket nothing is written, and the blocking write reports the error.
+	data, s.unwritten = s.unwritten, nil
+	return data
+}
+
+// A TLS 1.3 record adds 22 bytes to at most 16 KiB.
+const (
+	tlsOverheadDivisor = 512
+	tlsOverheadBytes   = 64
+)
+
+// ciphertextRecorder collects the output of crypto/tls in memory once the handshake is complete. Encryption therefore
+// never blocks, and many records share one system call.
+type ciphertextRecorder struct {
+	net.Conn
+	recording bool
+	// mutex is necessary because tls.Conn.Read writes too, to answer a key update.
+	mutex      sync.Mutex
+	ciphertext *buffer
+}
+
+func (r *ciphertextRecorder) Write(data []byte) (int, error) {
+	if !r.recording {
+		return r.Conn.Write(data)
+	}
+	r.reserve(len(data))
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ciphertext == nil { // takeCiphertext ran after reserve.
+		r.ciphertext = acquireBuffer(len(data))
+	}
+	r.ciphertext.data = append(r.ciphertext.data, data...)
+	return len(data), nil
+}
+
+// reserve makes room for byteCount more bytes in a pooled buffer.
+func (r *ciphertextRecorder) reserve(byteCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.ciphertext
+	if previous == nil {
+		r.ciphertext = acquireBuffer(max(byteCount, smallBufferBytes))
+	} else if cap(previous.data)-len(previous.data) < byteCount {
+		r.ciphertext = acquireBuffer(len(previous.data) + byteCount)
+		r.ciphertext.data = append(r.ciphertext.data, previous.data...)
+		previous.release()
+	}
+}
+
+func (r *ciphertextRecorder) takeCiphertext() *buffer {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	ciphertext := r.ciphertext
+	r.ciphertext = nil
+	return ciphertext
+}
