@@ -41,7 +41,7 @@ type follower struct {
 
 	inflight      []inflightAppend
 	inflightBytes int
-	// bulkIndex is the last index sent on the bulk lane. Later entries follow on that lane until it is acknowledged,
+	// bulkIndex is the last index sent on the bulk lane. Later messages follow on that lane until it is acknowledged,
 	// so that they do not overtake it.
 	bulkIndex id.Index
 	// The indexes that the follower was last told.
@@ -72,6 +72,13 @@ func selectLane(byteCount int) wire.Lane {
 	return wire.Lane_LANE_DEFAULT
 }
 
+func (f *follower) selectLane(byteCount int) wire.Lane {
+	if f.bulkIndex > f.match {
+		return wire.Lane_LANE_BULK
+	}
+	return selectLane(byteCount)
+}
+
 func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 	r := p.replica
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, f.address, r.promised)
@@ -96,17 +103,14 @@ func (p *Primary) sendEntries(f *follower) {
 			return
 		}
 		entries, byteCount := r.readEntries(f.next, maxAppendBytes)
-		lastIndex, lane := f.next-1+id.Index(len(entries)), selectLane(byteCount)
-		if f.bulkIndex > f.match {
-			lane = wire.Lane_LANE_BULK
-		}
+		lastIndex := f.next - 1 + id.Index(len(entries))
 		message := p.makeAppend(f)
 		message.Entries = entries
 		if len(f.inflight) == 0 {
 			f.deadline = h.now + appendTimeout
 		}
 		p.startWaiting(f)
-		if !h.environment.Send(f.Node, lane, message) {
+		if !h.environment.Send(f.Node, f.selectLane(byteCount), message) {
 			h.congested[f.Node] = true
 			return
 		}
@@ -130,7 +134,7 @@ func (p *Primary) sendIndexes(f *follower, isProbe bool) {
 	f.next = max(f.next, p.replica.log.getBaseIndex()+1)
 	message := p.makeAppend(f)
 	message.Probe = isProbe
-	p.replica.send(f.address, message)
+	p.host.environment.Send(f.Node, f.selectLane(0), message)
 	if isProbe {
 		f.probeInterval = min(max(2*f.probeInterval, maintenanceInterval), maxProbeInterval)
 		f.deadline = p.host.now + f.probeInterval
@@ -141,7 +145,7 @@ func (p *Primary) sendIndexes(f *follower, isProbe bool) {
 // startProbing forgets the entries in flight and asks whether f holds the entry at previous.
 func (p *Primary) startProbing(f *follower, previous id.Index) {
 	f.isProbing, f.next = true, previous+1
-	f.inflight, f.inflightBytes, f.bulkIndex = nil, 0, 0
+	f.inflight, f.inflightBytes = nil, 0
 	p.sendIndexes(f, true)
 }
 
