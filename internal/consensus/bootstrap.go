@@ -1,0 +1,212 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// newClusterDelay exceeds the interval at which a node without a leader contacts every member, so that a running
+	// node of an existing cluster is heard before a new cluster is created.
+	newClusterDelay = 300 * time.Millisecond
+	// rebuildDelay gives every reachable node time to report its generation.
+	rebuildDelay = time.Second
+	// rebuildRetryWindow is the time after a rebuild in which a repeated request succeeds without a second rebuild.
+	rebuildRetryWindow = 30 * time.Second
+)
+
+// birth is the state from which a group is created. Only the peer with the lowest address creates one, and only while
+// every configured peer is reachable and has no group: any of them could otherwise be part of a live quorum.
+type birth struct {
+	newNodeSeen bool
+	// lostGroup holds the cluster and the highest generation that nodes have reported.
+	lostGroup *wire.Group
+	// joined is true if this process went from no group to a group, at joinTime.
+	joined   bool
+	joinTime time.Duration
+}
+
+// ObserveNode records the cluster of a node that has contacted the member. Members with empty disks create a cluster
+// when only new nodes do; a node of an existing cluster proves that the manager's state was lost.
+func (m *Member) ObserveNode(now time.Duration, clusterID uint64, generation id.Generation) {
+	m.now = now
+	if clusterID == 0 {
+		m.birth.newNodeSeen = true
+	} else if m.birth.lostGroup == nil || uint64(generation) > m.birth.lostGroup.Generation {
+		m.birth.lostGroup = &wire.Group{ClusterId: clusterID, Generation: uint64(generation)}
+	}
+	m.maybeCreateGroup()
+}
+
+func (m *Member) isCoordinator() bool { return m.config.Address == slices.Min(m.config.Peers) }
+
+// listConfiguredPeers returns the other configured peers, or an error if the status of one is not current.
+func (m *Member) listConfiguredPeers() ([]*peer, error) {
+	var peers []*peer
+	for _, address := range m.config.Peers {
+		if address == m.config.Address {
+			continue
+		}
+		other := m.ensurePeer(address)
+		if m.now >= other.statusUntil {
+			return nil, fmt.Errorf("member %s is unreachable", address)
+		}
+		peers = append(peers, other)
+	}
+	return peers, nil
+}
+
+func (m *Member) isStateLost() bool {
+	return m.birth.lostGroup != nil ||
+		slices.ContainsFunc(m.peers, func(other *peer) bool { return other.status.GetLostGroup() != nil })
+}
+
+func (m *Member) maybeCreateGroup() {
+	if m.group != nil || m.err != nil || m.check != nil || !m.isCoordinator() || !m.birth.newNodeSeen ||
+		m.now < m.startTime+newClusterDelay || m.isStateLost() ||
+		slices.ContainsFunc(m.peers, func(other *peer) bool { return other.group != nil }) {
+		return
+	}
+	if peers, err := m.listConfiguredPeers(); err == nil {
+		generation := id.Generation(0).Next(m.config.Random.Uint64())
+		m.createGroup(&wire.Group{ClusterId: m.config.Random.Uint64() | 1, Generation: uint64(generation)}, peers)
+	}
+}
+
+// createGroup writes the first snapshot. The other members receive it from this one after they have elected it.
+func (m *Member) createGroup(group *wire.Group, peers []*peer) {
+	membership := &wire.Membership{Slots: []*wire.ManagerSlot{{Address: m.config.Address, MemberId: m.id, Voter: true}}}
+	for _, other := range peers {
+		membership.Slots = append(membership.Slots, &wire.ManagerSlot{Address: other.address, MemberId: other.memberID, Voter: true})
+	}
+	m.config.Logger.Info("creating the manager group", "cluster_id", fmt.Sprintf("%016x", group.ClusterId),
+		"generation", fmt.Sprintf("%x", group.Generation), "rebuilt", group.Rebuilt)
+	snapshot := encodeSnapshot(&wire.ConsensusSnapshot{Group: group, Membership: membership}, 1, 1)
+	mustSucceed(m.installSnapshot(snapshot))
+	m.log.hardState = &raftpb.HardState{Term: new(max(1, m.log.hardState.GetTerm())), Vote: m.log.hardState.Vote, Commit: new(uint64(1))}
+	mustSucceed(m.log.SetHardState(m.log.hardState))
+	m.writeCheckpoint(snapshot)
+	mustSucceed(m.startRaft())
+	m.birth.joinTime, m.birth.joined = m.now, true
+	mustSucceed(m.raft.Campaign())
+	m.postponeCampaign(preVoteTimeout)
+}
+
+// Rebuild replaces a group that has no quorum with an empty one of a higher generation. It needs every configured
+// peer, and discards the logs that remain. Every member may be asked; all but the coordinator only check.
+func (m *Member) Rebuild(clusterID uint64) error {
+	if m.group.GetRebuilt() && m.birth.joined && m.now < m.birth.joinTime+rebuildRetryWindow {
+		if !m.hasLeader() {
+			return ErrInProgress
+		}
+		return nil
+	}
+	if m.hasLeader() {
+		return errors.New("the manager has a leader, so its state is not lost")
+	}
+	if m.now < m.startTime+rebuildDelay {
+		return ErrInProgress
+	}
+	peers, err := m.listConfiguredPeers()
+	if err != nil {
+		return fmt.Errorf("%w; a rebuild needs every member in the --managers list", err)
+	}
+	highest, err := m.checkRebuild(clusterID, peers)
+	if err != nil {
+		return err
+	}
+	if m.isCoordinator() && m.check == nil && !m.discardGroups(peers) {
+		generation := highest.Next(m.config.Random.Uint64())
+		m.createGroup(&wire.Group{ClusterId: clusterID, Generation: uint64(generation), Rebuilt: true}, peers)
+	}
+	return ErrInProgress
+}
+
+// checkRebuild returns the highest known generation of the cluster, or the reason why a rebuild is refused.
+func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, error) {
+	self := &peer{
+		address: m.config.Address, memberID: m.id, group: m.group,
+		status: &wire.MemberStatus{Membership: m.membership, LostGroup: m.birth.lostGroup},
+	}
+	peers = append(slices.Clone(peers), self)
+	var highest uint64
+	for _, other := range peers {
+		if other.group.GetRebuilt() && m.group == nil && findSlot(other.status.Membership, m.config.Address).GetMemberId() == m.id {
+			return 0, ErrInProgress
+		}
+		if other.group != nil && other.group.ClusterId != clusterID {
+			return 0, fmt.Errorf("member %s holds the state of cluster %016x, not of cluster %016x", other.address, other.group.ClusterId, clusterID)
+		}
+		if other.status.HasLeader || other.group != nil && hasVoterQuorum(other.status.Membership, peers) {
+			return 0, fmt.Errorf("member %s belongs to a quorum that still has the manager's state", other.address)
+		}
+		highest = max(highest, other.group.GetGeneration(), other.status.LostGroup.GetGeneration())
+	}
+	if clusterID == 0 || highest == 0 {
+		return 0, errors.New("the node has never joined a cluster, so there is nothing to rebuild")
+	}
+	return id.Generation(highest), nil
+}
+
+func hasVoterQuorum(membership *wire.Membership, peers []*peer) bool {
+	voters := buildConfState(membership).Voters
+	presentCount := 0
+	for _, other := range peers {
+		if slices.Contains(voters, other.memberID) {
+			presentCount++
+		}
+	}
+	return 2*presentCount > len(voters)
+}
+
+// discardGroups reports whether any member, including this one, still had a group.
+func (m *Member) discardGroups(peers []*peer) bool {
+	found := m.group != nil
+	for _, other := range peers {
+		if other.group != nil {
+			found = true
+			message := m.newMessage()
+			message.DiscardMemberId = other.memberID
+			m.config.Network.SendConsensus(other.address, message)
+		}
+	}
+	if m.group != nil {
+		m.discardDisk("the manager is being rebuilt")
+	}
+	return found
+}
+
+// CheckReady returns nil if the member has a leader or waits only for the first node of a new cluster.
+func (m *Member) CheckReady() error {
+	switch {
+	case m.check != nil:
+		return errors.New("the log is being compared with the marks of the other members and the nodes")
+	case m.group != nil && m.hasLeader():
+		return nil
+	case m.group != nil:
+		return errors.New("no leader is known")
+	}
+	for _, other := range m.peers {
+		if other.group == nil || m.now >= other.statusUntil {
+			continue
+		}
+		if findSlot(other.status.Membership, m.config.Address) == nil {
+			return fmt.Errorf("%s is not a member; run 'keelson manager add %[1]s'", m.config.Address)
+		}
+		return errors.New("the log is empty, and the member waits for a leader to admit it")
+	}
+	if _, err := m.listConfiguredPeers(); err != nil {
+		return fmt.Errorf("the log is empty, and %w", err)
+	}
+	if m.isStateLost() {
+		return errors.New("every member's log is empty, but nodes belong to an existing cluster; run 'keelson manager rebuild'")
+	}
+	return nil
+}

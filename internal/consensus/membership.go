@@ -1,0 +1,214 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	changeRetryInterval = 500 * time.Millisecond
+	// incumbentTimeout keeps a delayed message of an earlier disk from evicting the member at the same address.
+	incumbentTimeout = 500 * time.Millisecond
+	// maxLearnerLag is the number of committed entries that a learner may lack when it becomes a voter.
+	maxLearnerLag = 16
+	maxSlotCount  = 9
+)
+
+// ErrInProgress means that the caller repeats the call after the next event or tick.
+var ErrInProgress = errors.New("the operation is in progress")
+
+// SlotStatus describes a member as the leader sees it.
+type SlotStatus struct {
+	Address                  string
+	MemberID                 uint64
+	Voter, Leader, Reachable bool
+}
+
+// ListSlots returns the members.
+func (m *Member) ListSlots() []SlotStatus {
+	lead := m.raft.BasicStatus().Lead
+	statuses := make([]SlotStatus, len(m.membership.Slots))
+	for index, slot := range m.membership.Slots {
+		statuses[index] = SlotStatus{
+			Address: slot.Address, MemberID: slot.MemberId, Voter: slot.Voter,
+			Leader: slot.MemberId != 0 && slot.MemberId == lead, Reachable: m.isReachable(slot),
+		}
+	}
+	return statuses
+}
+
+// ListAddresses returns the addresses of the members.
+func (m *Member) ListAddresses() []string { return listSlotAddresses(m.membership) }
+
+// AddMember permits the process at address to join. The quorum changes only after that process has caught up.
+func (m *Member) AddMember(address string) error {
+	if findSlot(m.membership, address) != nil {
+		return nil
+	}
+	if len(m.membership.Slots) == maxSlotCount {
+		return fmt.Errorf("the manager already has the maximum of %d members", maxSlotCount)
+	}
+	m.proposeChange(raftpb.ConfChangeUpdateNode, 0, &wire.ManagerSlot{Address: address})
+	return ErrInProgress
+}
+
+// RemoveMember removes the member at address, if there is one. A leader that is to be removed transfers its leadership.
+func (m *Member) RemoveMember(address string) error {
+	slot := findSlot(m.membership, address)
+	if slot == nil {
+		return nil
+	}
+	voterCount, reachableCount := 0, 0
+	for _, other := range m.membership.Slots {
+		if other != slot && other.Voter {
+			voterCount++
+			if m.isReachable(other) {
+				reachableCount++
+			}
+		}
+	}
+	if 2*reachableCount <= voterCount {
+		return fmt.Errorf("without member %s, only %d of %d voters are reachable, which is not a quorum", address, reachableCount, voterCount)
+	}
+	if slot.MemberId == m.id {
+		m.transferLeadership("the member is being removed", func(*peer, uint64) bool { return true })
+	} else {
+		m.proposeChange(raftpb.ConfChangeRemoveNode, slot.MemberId, &wire.ManagerSlot{Address: address, MemberId: slot.MemberId})
+	}
+	return ErrInProgress
+}
+
+// repairMembership takes one step towards a voter in every slot: it retires an ID whose process now has an empty disk,
+// adds that process as a learner, or promotes the learner.
+func (m *Member) repairMembership() {
+	for _, slot := range m.membership.Slots {
+		if slot.Address == m.config.Address {
+			continue
+		}
+		other := m.ensurePeer(slot.Address)
+		isApplicant := m.now < other.contactUntil && other.group == nil && other.memberID != slot.MemberId &&
+			!slices.Contains(m.membership.RetiredIds, other.memberID)
+		switch {
+		case slot.MemberId == 0 && isApplicant:
+			m.proposeChange(raftpb.ConfChangeAddLearnerNode, other.memberID, &wire.ManagerSlot{Address: slot.Address, MemberId: other.memberID})
+		case slot.MemberId == 0:
+			m.requestStatus(slot.Address)
+		case isApplicant && m.now >= other.incumbentUntil:
+			m.proposeChange(raftpb.ConfChangeRemoveNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address})
+		case !slot.Voter && m.isReachable(slot):
+			if index := m.getMatchIndex(slot.MemberId); index > 0 && index+maxLearnerLag >= m.applied {
+				m.proposeChange(raftpb.ConfChangeAddNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address, MemberId: slot.MemberId, Voter: true})
+			}
+		}
+	}
+}
+
+// proposeChange proposes a Raft change with the membership that results from it. slot replaces the slot with its
+// address, except that a removal whose slot still names the member deletes the slot. Raft drops the proposal if an
+// earlier change is unapplied, so the membership is never computed from a stale one.
+func (m *Member) proposeChange(changeType raftpb.ConfChangeType, memberID uint64, slot *wire.ManagerSlot) {
+	if m.leaderTerm == 0 || m.now < m.proposedChangeTime+changeRetryInterval {
+		return
+	}
+	next := &wire.Membership{Slots: slices.Clone(m.membership.Slots), RetiredIds: slices.Clone(m.membership.RetiredIds)}
+	switch index := slices.Index(next.Slots, findSlot(next, slot.Address)); {
+	case index < 0:
+		next.Slots = append(next.Slots, slot)
+	case changeType == raftpb.ConfChangeRemoveNode && slot.MemberId == memberID:
+		next.Slots = slices.Delete(next.Slots, index, index+1)
+	default:
+		next.Slots[index] = slot
+	}
+	if changeType == raftpb.ConfChangeRemoveNode && memberID != 0 {
+		next.RetiredIds = append(next.RetiredIds, memberID)
+	}
+	if m.raft.ProposeConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &memberID, Context: mustGet(next.MarshalVT())}) == nil {
+		m.proposedChangeTime = m.now
+	}
+}
+
+func (m *Member) applyMembershipChange(entry *raftpb.Entry) {
+	change, membership := &raftpb.ConfChange{}, &wire.Membership{}
+	mustSucceed(proto.Unmarshal(entry.Data, change))
+	mustSucceed(membership.UnmarshalVT(change.Context))
+	m.raft.ApplyConfChange(change)
+	m.setMembership(membership)
+	m.proposedChangeTime = m.now - changeRetryInterval
+	if m.leaderTerm != 0 {
+		m.config.Logger.Info("manager membership changed", "change", change.GetType().String(),
+			"member_id", fmt.Sprintf("%x", change.GetNodeId()), "addresses", m.ListAddresses())
+	}
+}
+
+func (m *Member) setMembership(membership *wire.Membership) {
+	m.membership = membership
+	m.marks.marks = slices.DeleteFunc(m.marks.marks, func(mark *wire.Mark) bool { return slices.Contains(membership.RetiredIds, mark.Id) })
+	m.checkOwnRetirement(membership)
+}
+
+func (m *Member) checkOwnRetirement(membership *wire.Membership) {
+	switch {
+	case !slices.Contains(membership.GetRetiredIds(), m.id):
+	case findSlot(membership, m.config.Address) != nil:
+		m.discardDisk("its member ID %x has been replaced", m.id)
+	default:
+		m.stopWithError(fmt.Errorf("%w: address %s, member ID %x", ErrRemoved, m.config.Address, m.id))
+	}
+}
+
+// listOtherMembers returns the addresses of the other members, or of the configured peers if there is no group.
+func (m *Member) listOtherMembers() []string {
+	addresses := m.ListAddresses()
+	if m.group == nil {
+		addresses = slices.Clone(m.config.Peers)
+	}
+	return slices.DeleteFunc(addresses, func(address string) bool { return address == m.config.Address })
+}
+
+// listKnownAddresses returns every other address at which a member may be.
+func (m *Member) listKnownAddresses() []string {
+	addresses := append(m.ListAddresses(), m.config.Peers...)
+	for _, known := range m.peers {
+		if m.now < known.statusUntil {
+			addresses = append(addresses, listSlotAddresses(known.status.Membership)...)
+		}
+	}
+	slices.Sort(addresses)
+	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return address == m.config.Address })
+}
+
+func listSlotAddresses(membership *wire.Membership) []string {
+	addresses := make([]string, len(membership.GetSlots()))
+	for index, slot := range membership.GetSlots() {
+		addresses[index] = slot.Address
+	}
+	return addresses
+}
+
+func findSlot(membership *wire.Membership, address string) *wire.ManagerSlot {
+	for _, slot := range membership.GetSlots() {
+		if slot.Address == address {
+			return slot
+		}
+	}
+	return nil
+}
+
+func buildConfState(membership *wire.Membership) *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, slot := range membership.Slots {
+		if slot.Voter {
+			state.Voters = append(state.Voters, slot.MemberId)
+		} else if slot.MemberId != 0 {
+			state.Learners = append(state.Learners, slot.MemberId)
+		}
+	}
+	return raftpb.EnsureConfState(state)
+}
