@@ -109,6 +109,15 @@ func (m Milliseconds) MarshalJSON() ([]byte, error) {
 	return json.Marshal(float64(m))
 }
 
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Milliseconds) UnmarshalJSON(text []byte) error {
+	if string(text) == `"Infinity"` {
+		*m = Milliseconds(math.Inf(1))
+		return nil
+	}
+	return json.Unmarshal(text, (*float64)(m))
+}
+
 // String formats the latency with its unit.
 func (m Milliseconds) String() string {
 	if math.IsInf(float64(m), 1) {
