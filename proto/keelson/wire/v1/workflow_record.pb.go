@@ -32,9 +32,11 @@ type WorkflowControl struct {
 	InboxTail  uint64 `protobuf:"varint,4,opt,name=inbox_tail,json=inboxTail,proto3" json:"inbox_tail,omitempty"`
 	TimerCount uint32 `protobuf:"varint,5,opt,name=timer_count,json=timerCount,proto3" json:"timer_count,omitempty"`
 	// The time of the workflow's entry in the schedule; 0 if it has none.
-	WakeTime      int64  `protobuf:"varint,6,opt,name=wake_time,json=wakeTime,proto3" json:"wake_time,omitempty"`
-	FailureCount  uint32 `protobuf:"varint,7,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	LastError     string `protobuf:"bytes,8,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	WakeTime     int64  `protobuf:"varint,6,opt,name=wake_time,json=wakeTime,proto3" json:"wake_time,omitempty"`
+	FailureCount uint32 `protobuf:"varint,7,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	LastError    string `protobuf:"bytes,8,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	// failure_count counts failures of the Run function, not of a message.
+	RunFailed     bool `protobuf:"varint,9,opt,name=run_failed,json=runFailed,proto3" json:"run_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +125,13 @@ func (x *WorkflowControl) GetLastError() string {
 		return x.LastError
 	}
 	return ""
+}
+
+func (x *WorkflowControl) GetRunFailed() bool {
+	if x != nil {
+		return x.RunFailed
+	}
+	return false
 }
 
 // StoredMessage is an inbox message, a timer or an outbox entry.
@@ -541,7 +550,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xa1\x02\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xc0\x02\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -554,7 +563,9 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\twake_time\x18\x06 \x01(\x03R\bwakeTime\x12#\n" +
 	"\rfailure_count\x18\a \x01(\rR\ffailureCount\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\b \x01(\tR\tlastError\"\xad\x01\n" +
+	"last_error\x18\b \x01(\tR\tlastError\x12\x1d\n" +
+	"\n" +
+	"run_failed\x18\t \x01(\bR\trunFailed\"\xad\x01\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +

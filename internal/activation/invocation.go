@@ -1,0 +1,276 @@
+package activation
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/dilworth-freight/keelson/internal/keys"
+	"github.com/dilworth-freight/keelson/internal/kv"
+	"github.com/dilworth-freight/keelson/internal/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// maxDescribedEntries bounds each list in a DescribeResponse.
+	maxDescribedEntries = 100
+	defaultListLimit    = 1000
+	// maxListedEntries bounds the entries that one page visits, whether or not they match the filter.
+	maxListedEntries = 10_000
+	maxListBytes     = 1 << 20
+)
+
+func (s *Service) handleInvocation(primary *primaryState, request *wire.Request, respond partition.Responder) error {
+	body := request.Workflow.GetBody()
+	switch method := request.Workflow.GetMethod(); method {
+	case MethodTransfer:
+		return invoke(body, func(decoded *wire.TransferRequest) error { return s.handleTransfer(primary, decoded, respond) })
+	case MethodStartResident:
+		return invoke(body, func(decoded *wire.StartResidentRequest) error {
+			return s.handleStartResident(primary, decoded, respond)
+		})
+	case MethodDescribe:
+		return invoke(body, func(decoded *keelsonv1.DescribeRequest) error { return s.handleDescribe(primary, decoded, respond) })
+	case MethodList:
+		return invoke(body, func(decoded *keelsonv1.ListRequest) error { return handleList(primary, decoded, respond) })
+	case MethodRetry:
+		return invoke(body, func(decoded *keelsonv1.RetryRequest) error {
+			return s.changeWorkflow(primary, request, instanceKey{decoded.Type, decoded.Id}, respond, func(workflow *instance, batch *partition.Batch) error {
+				return s.retryWorkflow(workflow, batch, decoded.SkipMessage)
+			})
+		})
+	case MethodCancel:
+		return invoke(body, func(decoded *keelsonv1.CancelRequest) error {
+			return s.changeWorkflow(primary, request, instanceKey{decoded.Type, decoded.Id}, respond, func(workflow *instance, batch *partition.Batch) error {
+				s.cancelWorkflow(workflow, batch, decoded.Delete)
+				return nil
+			})
+		})
+	default:
+		return fmt.Errorf("workflow method %.64q is unknown", method)
+	}
+}
+
+func invoke[T any, P interface {
+	*T
+	record
+}](body []byte, handle func(P) error) error {
+	decoded := P(new(T))
+	if err := decoded.UnmarshalVT(body); err != nil {
+		return fmt.Errorf("decode %T: %w", decoded, err)
+	}
+	return handle(decoded)
+}
+
+func makeBodyResponse(body interface{ MarshalVT() ([]byte, error) }) *wire.Response {
+	data, err := body.MarshalVT()
+	if err != nil {
+		panic(fmt.Errorf("encode %T: %w", body, err))
+	}
+	return &wire.Response{Body: data}
+}
+
+// respondAfterBarrier answers a request that changed nothing.
+func respondAfterBarrier(primary *primaryState, response *wire.Response, respond partition.Responder) {
+	primary.Barrier(func(succeeded bool) {
+		if !succeeded {
+			response = kv.MakeError(wire.Code_CODE_NOT_PRIMARY, "")
+		}
+		respond(response)
+	})
+}
+
+func makeNotFound(key instanceKey) *wire.Response {
+	return kv.MakeError(wire.Code_CODE_NOT_FOUND, fmt.Sprintf("workflow %q of type %q does not exist", key.workflowID, key.workflowType))
+}
+
+// changeWorkflow runs an operator's change at most once. If change fails, it must have changed nothing.
+func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, key instanceKey, respond partition.Responder,
+	change func(*instance, *partition.Batch) error,
+) error {
+	if err := validateInstanceKey(primary, key); err != nil {
+		return err
+	}
+	operation := kv.Operation{PartitionKey: key.workflowID, Session: request.Session, Retry: request.Retry}
+	if !s.config.Items.Admit(primary.Primary, &operation, respond) {
+		return nil
+	}
+	workflow, batch, response := s.loadInstance(primary, key), s.beginBatch(), &wire.Response{}
+	if !workflow.control.exists() && workflow.step == nil && len(s.listOutboxes(workflow)) == 0 {
+		response = makeNotFound(key)
+	} else if err := change(workflow, batch); err != nil {
+		response = kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error())
+	}
+	s.config.Items.RecordResult(primary.Primary, batch, &operation, response)
+	propose(primary, batch, kv.RespondAfter(response, respond))
+	s.advance(workflow)
+	return nil
+}
+
+func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skipMessage bool) error {
+	next, primary := workflow.control, workflow.primary
+	if skipMessage {
+		workflow.timersSkipped = true
+		failed := s.findOldestMessage(workflow)
+		if next.failureCount == 0 || next.runFailed || failed.message == nil {
+			return fmt.Errorf("workflow %q has no failed message to skip", workflow.key.workflowID)
+		}
+		s.fence(workflow, ReasonEnded)
+		s.stats.DiscardedMessages++
+		if failed.timer.name == "" {
+			s.removeFirstMessage(workflow, batch, &next)
+		} else {
+			s.removeTimer(workflow, batch, &next, failed.timer)
+		}
+	}
+	if next.failureCount > 0 {
+		next.clearFailures()
+		next.status, next.wakeTime, workflow.timersSkipped = statusRunning, 0, true
+	}
+	s.saveControl(workflow, batch, next)
+	for _, stored := range s.listOutboxes(workflow) {
+		if stored.control.FailureCount > 0 && len(*batch) < MaxStepBytes {
+			s.moveOutbox(primary, batch, stored, 0)
+		}
+	}
+	return nil
+}
+
+func (s *Service) cancelWorkflow(workflow *instance, batch *partition.Batch, deleteState bool) {
+	s.fence(workflow, ReasonEnded)
+	next := workflow.control
+	if !next.hasEnded() {
+		s.endWorkflow(workflow, batch, &next, statusCancelled)
+	}
+	if deleteState {
+		batch.Delete(s.makeKey(workflow.primary, workflow.key, kindState))
+		next = initialControl
+	}
+	s.saveControl(workflow, batch, next)
+}
+
+func (s *Service) handleDescribe(primary *primaryState, request *keelsonv1.DescribeRequest, respond partition.Responder) error {
+	key := instanceKey{request.Type, request.Id}
+	if err := validateInstanceKey(primary, key); err != nil {
+		return err
+	}
+	workflow := s.loadInstance(primary, key)
+	description, response := s.describeWorkflow(workflow), makeNotFound(key)
+	if workflow.control.exists() || workflow.step != nil || description.UndeliveredEffectCount > 0 {
+		response = makeBodyResponse(description)
+	}
+	respondAfterBarrier(primary, response, respond)
+	if workflow.idleLink.owner == nil {
+		s.retainInstance(workflow)
+	}
+	return nil
+}
+
+func describeMessage(timerName string, message *wire.StoredMessage) *keelsonv1.PendingMessage {
+	if isDelayedMessage(timerName) {
+		timerName = ""
+	}
+	return &keelsonv1.PendingMessage{TimerName: timerName, Method: message.Method, Time: timestamppb.New(time.UnixMicro(message.Time))}
+}
+
+func (s *Service) describeWorkflow(workflow *instance) *keelsonv1.DescribeResponse {
+	current := workflow.control
+	state, _ := s.readState(workflow)
+	description := &keelsonv1.DescribeResponse{
+		Status: current.status, ActivationNumber: state.activationNumber, StepCount: state.stepCount, State: bytes.Clone(state.data),
+		Resident: current.resident, InboxCount: current.inboxTail - current.inboxHead, TimerCount: uint64(current.timerCount),
+		LastError: current.lastError, FailureCount: current.failureCount,
+	}
+	if workflow.member != nil && (!workflow.member.removed || workflow.step != nil) {
+		description.ActivationNumber, description.Worker = workflow.number, workflow.member.worker.name
+	}
+	if workflow.step != nil {
+		description.RunningMethod = workflow.step.method
+	}
+	for sequence := current.inboxHead; sequence < min(current.inboxTail, current.inboxHead+maxDescribedEntries); sequence++ {
+		description.Inbox = append(description.Inbox, describeMessage("", readMessage(workflow.primary, s.makeInboxKey(workflow, sequence))))
+	}
+	s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+		description.Timers = append(description.Timers, describeMessage(name, timer))
+		return len(description.Timers) < maxDescribedEntries
+	})
+	for index, stored := range s.listOutboxes(workflow) {
+		summary := &keelsonv1.OutboxSummary{
+			EffectCount: stored.control.Tail - stored.control.Head, FailureCount: stored.control.FailureCount, LastError: stored.control.LastError,
+		}
+		if stored.key.destination.kind == poolOfSink {
+			summary.Sink = stored.key.destination.name
+		} else {
+			summary.WorkflowType, summary.WorkflowId = stored.key.destination.name, stored.key.destinationID
+		}
+		description.UndeliveredEffectCount += summary.EffectCount
+		if index < maxDescribedEntries {
+			description.Outboxes = append(description.Outboxes, summary)
+		}
+	}
+	return description
+}
+
+// makeListRange returns the part of the listing that remains after the request's page token.
+func makeListRange(primary *primaryState, prefix []byte, request *keelsonv1.ListRequest) (keys.Range, error) {
+	start := bytes.Clone(prefix)
+	if request.Type != "" {
+		if err := validateName("workflow type", request.Type); err != nil {
+			return keys.Range{}, err
+		}
+		start = appendName(start, request.Type)
+	}
+	bounds := keys.Range{Start: start, End: makePrefixEnd(start)}
+	if request.PageToken == "" {
+		return bounds, nil
+	}
+	index, position, found := strings.Cut(request.PageToken, ".")
+	suffix, err := base64.RawURLEncoding.DecodeString(position)
+	first := append(bytes.Clone(prefix), suffix...)
+	if !found || err != nil || index != strconv.Itoa(int(primary.ID().Index())) || len(suffix) > 0 && !bytes.HasPrefix(first, start) {
+		return keys.Range{}, fmt.Errorf("page token %.64q did not come from a list response with the same filter", request.PageToken)
+	}
+	if len(suffix) > 0 {
+		bounds.Start = first
+	}
+	return bounds, nil
+}
+
+func handleList(primary *primaryState, request *keelsonv1.ListRequest, respond partition.Responder) error {
+	limit := int(request.Limit)
+	if limit == 0 {
+		limit = defaultListLimit
+	} else if limit > maxListedEntries {
+		return fmt.Errorf("list limit is %d workflows; the limit is %d workflows", limit, maxListedEntries)
+	}
+	prefix := keys.AppendPartitionPrefix(nil, primary.Range(), kindListing)
+	bounds, err := makeListRange(primary, prefix, request)
+	if err != nil {
+		return err
+	}
+	page, index, visitedCount, size := &keelsonv1.ListResponse{}, primary.ID().Index(), 0, 0
+	if index+1 < primary.Table().GetPartitionCount() {
+		page.NextPageToken = fmt.Sprintf("%d.", index+1)
+	}
+	primary.Committed().Scan(bounds.Start, bounds.End, false, func(key, value []byte) bool {
+		if len(page.Workflows) == limit || visitedCount == maxListedEntries || size >= maxListBytes {
+			page.NextPageToken = fmt.Sprintf("%d.%s", index, base64.RawURLEncoding.EncodeToString(key[len(prefix):]))
+			return false
+		}
+		visitedCount++
+		if status := keelsonv1.WorkflowStatus(value[0]); request.Status == 0 || request.Status == status {
+			workflowType, workflowID := splitName(key[len(prefix):])
+			page.Workflows = append(page.Workflows, &keelsonv1.WorkflowSummary{Type: workflowType, Id: string(workflowID), Status: status})
+			size += len(key)
+		}
+		return true
+	})
+	respondAfterBarrier(primary, makeBodyResponse(page), respond)
+	return nil
+}

@@ -1,0 +1,99 @@
+package activation
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/kv"
+	"github.com/dilworth-freight/keelson/internal/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// runMethod names a Run function in errors and reports.
+	runMethod = "Run"
+	// stableRunDuration is the time after which the failure of a Run function no longer adds to the earlier ones.
+	stableRunDuration = time.Minute
+	fencedMessage     = "the activation is fenced"
+)
+
+func (s *Service) handleStartResident(primary *primaryState, request *wire.StartResidentRequest, respond partition.Responder) error {
+	key := instanceKey{request.Type, request.Id}
+	if err := validateInstanceKey(primary, key); err != nil {
+		return err
+	}
+	workflow, batch := s.loadInstance(primary, key), s.beginBatch()
+	if next := workflow.control; !next.hasEnded() {
+		next.resident = true
+		s.saveControl(workflow, batch, next)
+	}
+	commit(primary, batch, kv.RespondAfter(&wire.Response{}, respond))
+	s.advance(workflow)
+	return nil
+}
+
+// commit runs done after batch, which may be empty, and everything before it has committed.
+func commit(primary *primaryState, batch *partition.Batch, done partition.Completion) {
+	if len(*batch) == 0 {
+		primary.Barrier(done)
+	} else {
+		propose(primary, batch, done)
+	}
+}
+
+func (s *Service) startRun(workflow *instance) {
+	workflow.run = &task{method: runMethod}
+	s.sendTask(workflow, workflow.run, keelsonv1.TaskKind_TASK_KIND_RUN, nil)
+	// A Run task lasts indefinitely, so it must not use up the capacity for steps.
+	workflow.run.worker.taskBytes -= workflow.run.size
+	workflow.run.size = 0
+}
+
+// handleStepRequest queues a step of a Run function like a call, so that it never conflicts with a message.
+func (s *Service) handleStepRequest(sender *worker, request *keelsonv1.StepRequest) {
+	requestID := request.Id
+	respond := func(response *wire.Response) {
+		outcome := &keelsonv1.StepOutcome{Id: requestID, Error: response.Message}
+		if response.Code != wire.Code_CODE_OK && outcome.Error == "" {
+			outcome.Error = fencedMessage
+		}
+		s.sendToWorker(sender, &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{outcome}})
+	}
+	run := s.tasks[request.RunTaskId]
+	if run == nil || run.worker != sender || run.instance == nil || run.instance.run != run || requestID == 0 {
+		s.stats.RejectedResults++
+		respond(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
+		return
+	}
+	if code, message := run.instance.primary.CheckCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
+		respond(kv.MakeError(code, message))
+		return
+	}
+	s.pushCall(run.instance, &call{respond: respond, stepRequestID: requestID})
+}
+
+// dropResidentSteps refuses the queued steps of a Run function that has ended.
+func (s *Service) dropResidentSteps(workflow *instance) {
+	for queued := range workflow.calls.all() {
+		if queued.stepRequestID != 0 {
+			s.removeCall(queued).respond(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
+		}
+	}
+}
+
+// finishRun handles the return of a live Run function.
+func (s *Service) finishRun(run *task, failure string) {
+	workflow := run.instance
+	maxAttempts := getMaxAttempts(workflow.member)
+	s.dropResidentSteps(workflow)
+	workflow.run = nil
+	s.fence(workflow, ReasonEnded)
+	if failure != "" {
+		s.recordFailure(workflow, failure, maxAttempts, true, s.config.Now()-run.since >= stableRunDuration)
+		return
+	}
+	next, batch := workflow.control, s.beginBatch()
+	s.endWorkflow(workflow, batch, &next, statusCompleted)
+	s.saveControl(workflow, batch, next)
+	propose(workflow.primary, batch, nil)
+}

@@ -1,0 +1,152 @@
+package activation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const (
+	defaultHandlerTimeout = 30 * time.Second
+	// taskOverheadBytes is added to the payload size of each task, so that MaxWorkerBytes also bounds their number.
+	taskOverheadBytes = 256
+	// maxFencedTasks bounds the unanswered fenced tasks that are remembered for ListStuckHandlers.
+	maxFencedTasks = 1024
+)
+
+// task is a step, a Run function, a delivery or a transfer in progress.
+type task struct {
+	id uint64
+	// worker is nil for a transfer.
+	worker     *worker
+	workerLink link[*task]
+	// stateLink is in Service.timedTasks or Service.fencedTasks.
+	stateLink link[*task]
+	// since is the start time, or the time of the fence.
+	since, timeout time.Duration
+	size           int
+
+	// Exactly one of instance and outbox is set.
+	instance *instance
+	outbox   *outbox
+
+	number uint64
+	// stepCount is the version of the state that the task received.
+	stepCount uint64
+	method    string
+	// A step consumes call if it is set, else the timer if it has a name, else the first inbox message.
+	call  *call
+	timer dueTimer
+	reads []itemRead
+}
+
+// startTask registers a task that has its worker, size and timeout set. A timeout of 0 means none.
+func (s *Service) startTask(started *task) {
+	s.lastTaskID += 1 << 8
+	started.id, started.since = s.lastTaskID, s.config.Now()
+	s.tasks[started.id] = started
+	if owner := started.worker; owner != nil {
+		started.size += taskOverheadBytes
+		owner.taskBytes += started.size
+		owner.tasks.push(&started.workerLink, started)
+	}
+	if started.timeout > 0 {
+		s.timedTasks.push(&started.stateLink, started)
+		s.requestSweep()
+	}
+}
+
+func (s *Service) releaseTask(released *task) {
+	released.stateLink.unlink()
+	if released.workerLink.owner != nil {
+		released.workerLink.unlink()
+		released.worker.taskBytes -= released.size
+		s.checkDrained(released.worker)
+	}
+}
+
+func (s *Service) forgetTask(finished *task) {
+	s.releaseTask(finished)
+	delete(s.tasks, finished.id)
+}
+
+// cancelTask tells the worker that the task is fenced. The worker's answer resumes the worker's waiters; if the handler
+// never returns, its next answer to a ping does.
+func (s *Service) cancelTask(cancelled *task) {
+	if cancelled.worker == nil || cancelled.worker.removed {
+		s.forgetTask(cancelled)
+		return
+	}
+	s.sendToWorker(cancelled.worker, &keelsonv1.NodeBatch{CancelledIds: []uint64{cancelled.id}})
+	s.releaseTask(cancelled)
+	cancelled.since, cancelled.call, cancelled.reads = s.config.Now(), nil, nil
+	s.fencedTasks.push(&cancelled.stateLink, cancelled)
+	if s.fencedTasks.length > maxFencedTasks {
+		s.forgetTask(s.fencedTasks.first.value)
+	}
+}
+
+func (s *Service) expireTasks(now time.Duration) {
+	var expired []*task
+	for running := range s.timedTasks.all() {
+		if now-running.since >= running.timeout {
+			expired = append(expired, running)
+		}
+	}
+	for _, running := range expired {
+		message := fmt.Sprintf("no result within the timeout of %v", running.timeout)
+		if running.instance != nil {
+			message = fmt.Sprintf("handler %q on worker %q was fenced: %s", running.method, running.worker.name, message)
+		}
+		s.abortTask(running, ReasonTimeout, message)
+		if running.worker != nil {
+			s.resumeWaiters(&running.worker.waiters, running.worker.hasCapacity)
+		}
+	}
+	if s.timedTasks.length > 0 {
+		s.requestSweep()
+	}
+}
+
+// abortTask ends a task that will get no usable result. A call that lost its worker runs again on another one. A
+// message counts a failure even then, because it may be the cause.
+func (s *Service) abortTask(aborted *task, reason Reason, message string) {
+	if aborted.outbox != nil {
+		s.cancelTask(aborted)
+		s.settleOutbox(aborted.outbox, 0, message)
+		return
+	}
+	workflow := aborted.instance
+	step, maxAttempts := workflow.step, getMaxAttempts(workflow.member)
+	if step != nil && step.call == nil {
+		s.fence(workflow, reason)
+		s.recordFailure(workflow, message, maxAttempts, false, false)
+	} else {
+		if step != nil && reason == ReasonTimeout {
+			s.failCall(workflow, makeHandlerError(message))
+		}
+		s.fence(workflow, reason)
+	}
+	s.advance(workflow)
+}
+
+// StuckHandler is a fenced handler that has not returned.
+type StuckHandler struct {
+	Worker, Type, ID, Method string
+	// FencedFor is the time since the fence.
+	FencedFor time.Duration
+}
+
+// ListStuckHandlers returns the handlers that have not returned within minDuration of their fence, oldest first.
+func (s *Service) ListStuckHandlers(minDuration time.Duration) []StuckHandler {
+	var handlers []StuckHandler
+	for fenced := range s.fencedTasks.all() {
+		if duration := s.config.Now() - fenced.since; duration >= minDuration && fenced.instance != nil {
+			key := fenced.instance.key
+			handlers = append(handlers, StuckHandler{fenced.worker.name, key.workflowType, key.workflowID, fenced.method, duration})
+		}
+	}
+	return slices.Clip(handlers)
+}

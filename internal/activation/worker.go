@@ -1,0 +1,144 @@
+package activation
+
+import (
+	"fmt"
+	"slices"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// MaxWorkerBytes is the size of the unanswered tasks above which a shard sends a worker no more.
+const MaxWorkerBytes = 4 << 20
+
+// worker is one connection of a worker process.
+type worker struct {
+	id      WorkerID
+	name    string
+	members []*member
+	// tasks are unanswered and not fenced. taskBytes is the sum of their sizes.
+	tasks     list[*task]
+	taskBytes int
+	// waiters wait until taskBytes falls.
+	waiters           list[waiter]
+	draining, removed bool
+}
+
+func (w *worker) hasCapacity() bool { return w.taskBytes < MaxWorkerBytes }
+
+// AddWorker makes a worker eligible for tasks. It retains registration, which must have passed ValidateRegistration.
+func (s *Service) AddWorker(workerID WorkerID, registration *keelsonv1.Registration) {
+	added := &worker{id: workerID, name: registration.WorkerName}
+	s.workers[workerID] = added
+	join := func(key poolKey, definition *keelsonv1.WorkflowType) {
+		joined := &member{worker: added, pool: s.loadPool(key), definition: definition}
+		joined.pool.referenceCount++
+		joined.pool.members = append(joined.pool.members, joined)
+		added.members = append(added.members, joined)
+	}
+	for _, definition := range registration.Types {
+		join(poolKey{poolOfType, definition.Name}, definition)
+	}
+	for _, sink := range registration.Sinks {
+		join(poolKey{poolOfSink, sink}, nil)
+	}
+	for _, joined := range added.members {
+		s.resumeWaiters(&joined.pool.waiters, func() bool { return true })
+		s.resumeLane(joined.pool)
+	}
+}
+
+// leavePools ends the worker's activations, except for steps in progress. The instances notice it at their next step,
+// so the cost does not depend on the number of idle activations.
+func (s *Service) leavePools(leaving *worker, reason Reason) {
+	for _, left := range leaving.members {
+		left.pool.members = slices.DeleteFunc(left.pool.members, func(candidate *member) bool { return candidate == left })
+		if left.definition != nil {
+			s.stats.Deactivations[reason] += uint64(left.load)
+		}
+		left.addLoad(-left.load)
+		left.removed = true
+		s.releasePool(left.pool)
+	}
+	leaving.members = nil
+	s.resumeWaiters(&leaving.waiters, func() bool { return true })
+}
+
+// RemoveWorker fences every activation of a worker whose connection has ended, and moves its work to other workers.
+func (s *Service) RemoveWorker(workerID WorkerID) {
+	removed := s.workers[workerID]
+	if removed == nil {
+		return
+	}
+	delete(s.workers, workerID)
+	removed.removed = true
+	s.leavePools(removed, ReasonWorkerLost)
+	for removed.tasks.first != nil {
+		s.abortTask(removed.tasks.first.value, ReasonWorkerLost, fmt.Sprintf("the connection to worker %q ended", removed.name))
+	}
+	for fenced := range s.fencedTasks.all() {
+		if fenced.worker == removed {
+			s.forgetTask(fenced)
+		}
+	}
+}
+
+// DrainWorker stops sending tasks to a worker and moves its resident workflows. Output.ReportDrained follows once.
+func (s *Service) DrainWorker(workerID WorkerID) {
+	draining := s.workers[workerID]
+	if draining == nil {
+		return
+	}
+	s.leavePools(draining, ReasonMoved)
+	for _, running := range slices.Collect(draining.tasks.all()) {
+		if workflow := running.instance; workflow != nil && workflow.run == running {
+			s.fence(workflow, ReasonMoved)
+			s.advance(workflow)
+		}
+	}
+	draining.draining = true
+	s.checkDrained(draining)
+}
+
+func (s *Service) checkDrained(target *worker) {
+	if target.draining && target.tasks.length == 0 && !target.removed {
+		target.draining = false
+		s.config.Output.ReportDrained(target.id)
+	}
+}
+
+// HandleWorkerBatch handles the parts of batch whose task IDs this service issued. It ignores batch.Registration and
+// batch.Drain, and retains only batch.Reads.
+func (s *Service) HandleWorkerBatch(workerID WorkerID, batch *keelsonv1.WorkerBatch) {
+	sender := s.workers[workerID]
+	if sender == nil {
+		return
+	}
+	isLocal := func(taskID uint64) bool { return GetShardIndex(taskID) == int(s.config.ShardIndex) }
+	for _, result := range batch.Results {
+		if isLocal(result.Id) {
+			s.handleResult(sender, result)
+		}
+	}
+	for _, read := range batch.Reads {
+		if isLocal(read.TaskId) {
+			s.handleRead(sender, read)
+		}
+	}
+	for _, request := range batch.StepRequests {
+		if isLocal(request.RunTaskId) {
+			s.handleStepRequest(sender, request)
+		}
+	}
+	for _, result := range batch.DeliveryResults {
+		if isLocal(result.Id) {
+			s.finishDelivery(sender, result.Id, result.DeliveredCount, result.Error)
+		}
+	}
+	s.resumeWaiters(&sender.waiters, sender.hasCapacity)
+}
+
+func (s *Service) sendToWorker(receiver *worker, batch *keelsonv1.NodeBatch) {
+	if !receiver.removed {
+		s.config.Output.SendToWorker(receiver.id, batch)
+	}
+}
