@@ -1,0 +1,78 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/checker"
+)
+
+const (
+	// requestIDPercent of the writes and steps have a caller-supplied request ID, and repeatPercent of those are sent
+	// again after their success.
+	requestIDPercent = 30
+	repeatPercent    = 20
+	// maxAttemptCount bounds the calls with one request ID until the outcome is known.
+	maxAttemptCount = 2
+)
+
+// chooseRequestID returns a request ID that is unique on the key, or "".
+func (c *caller) chooseRequestID(sequence int) string {
+	if c.random.IntN(100) >= requestIDPercent {
+		return ""
+	}
+	return fmt.Sprintf("request-%d", sequence)
+}
+
+// classifyError returns what err tells its caller, and records an error that the load's requests must never get.
+func (c *caller) classifyError(operation *checker.Operation, err error) checker.Outcome {
+	code := connect.CodeOf(err)
+	switch {
+	case err == nil:
+		return checker.OutcomeOK
+	case code == connect.CodeFailedPrecondition && len(operation.Conditions) > 0:
+		return checker.OutcomeConditionFailed
+	case code == connect.CodeResourceExhausted:
+		return checker.OutcomeNotApplied
+	case code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded && !errors.Is(err, context.DeadlineExceeded):
+		c.recordFailure(operation, fmt.Errorf("unexpected error: %w", err))
+	}
+	return checker.OutcomeUnknown
+}
+
+// executeOperation calls method, sets the times and the outcome of operation, and returns the response of a success.
+// With a requestID, it retries after an unknown outcome, and sometimes requires that a repetition returns the same.
+func executeOperation[Request any, Response proto.Message](
+	c *caller, operation *checker.Operation, method func(context.Context, Request) (Response, error), request Request, requestID string,
+) Response {
+	attempt := func() (Response, checker.Outcome) {
+		ctx, cancel := context.WithTimeout(context.Background(), c.options.OperationTimeout)
+		defer cancel()
+		response, err := method(ctx, request)
+		return response, c.classifyError(operation, err)
+	}
+	operation.Start = c.GetTime()
+	response, outcome := attempt()
+	for count := 1; outcome == checker.OutcomeUnknown && requestID != "" && count < maxAttemptCount; count++ {
+		if response, outcome = attempt(); outcome == checker.OutcomeNotApplied {
+			outcome = checker.OutcomeUnknown // The earlier attempt may still have been applied.
+		}
+	}
+	operation.End, operation.Outcome = c.GetTime(), outcome
+	if requestID != "" && hasResult(outcome) && c.random.IntN(100) < repeatPercent {
+		repeated, repeatedOutcome := attempt()
+		if hasResult(repeatedOutcome) && (repeatedOutcome != outcome || (outcome == checker.OutcomeOK && !proto.Equal(repeated, response))) {
+			c.recordFailure(operation, fmt.Errorf("request ID %q returned %s {%v}, and then %s {%v}",
+				requestID, outcome, response, repeatedOutcome, repeated))
+		}
+	}
+	return response
+}
+
+func hasResult(outcome checker.Outcome) bool {
+	return outcome == checker.OutcomeOK || outcome == checker.OutcomeConditionFailed
+}

@@ -1,0 +1,256 @@
+package harness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/test/harness/faultfs"
+	"github.com/dilworth-freight/keelson/test/harness/sandbox"
+)
+
+// RecoveryTimeout is the promised time in which a partition with a connected quorum gets a primary.
+const RecoveryTimeout = 30 * time.Second
+
+const (
+	defaultPartitionCount = 8
+	logTailLineCount      = 15
+)
+
+// Options configures Start. The zero value is 3 managers, 5 nodes in 5 racks, no worker, and 8 partitions of 3 replicas.
+type Options struct {
+	devcluster.Shape
+	// NetworkFaults runs each process in its own network namespace.
+	NetworkFaults bool
+	// DiskFaults puts each data directory on a faultfs.Disk, which is slower than the real disk.
+	DiskFaults bool
+	// NodeFlags and ManagerFlags are appended to the command lines.
+	NodeFlags, ManagerFlags []string
+	// Configure, if not nil, changes each Spec after the harness has.
+	Configure func(*devcluster.Spec)
+	// Seed seeds Cluster.Random. 0 derives it from the test's name.
+	Seed uint64
+}
+
+// Cluster is a running cluster that the end of its test removes.
+type Cluster struct {
+	// Directory holds the logs and data directories.
+	Directory string
+	// Random makes the random choices of faults. Tests may use it too.
+	Random *rand.Rand
+
+	t       testing.TB
+	options Options
+	dev     *devcluster.Cluster
+
+	mutex        sync.Mutex
+	processes    []*Process
+	droppedLinks map[sandbox.Link]bool
+	exitErrors   []error
+
+	// adminNodeIndex selects the node that last answered an admin call.
+	adminNodeIndex atomic.Uint32
+}
+
+// Start starts a cluster and waits until it is healthy. It first waits for a free slot, so tests can call t.Parallel.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	if GetBinary() == "" {
+		t.Fatal(errNoSandbox)
+	}
+	if options.NetworkFaults || options.DiskFaults {
+		RequireFeature(t, "user, mount and network namespaces with nftables", errNoSandbox)
+	}
+	registerSources()
+	acquireSlot(t)
+	if options.PartitionCount == 0 {
+		options.PartitionCount = defaultPartitionCount
+	}
+	if options.Seed == 0 {
+		options.Seed = xxh3.HashString(t.Name())
+	}
+	c := &Cluster{
+		Random: rand.New(rand.NewPCG(options.Seed, 0)), t: t, options: options, droppedLinks: map[sandbox.Link]bool{},
+	}
+	var err error
+	c.Directory, err = os.MkdirTemp("", "keelson-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
+	c.requireNoError(err)
+	t.Cleanup(c.removeDirectory)
+	c.dev, err = devcluster.New(devcluster.Options{
+		Shape: options.Shape, Binary: GetBinary(), Directory: c.Directory, Configure: c.configureProcess, OnExit: c.handleExit,
+	})
+	c.requireNoError(err)
+	t.Cleanup(c.stopProcesses)
+	c.StartProcesses(c.adoptProcesses(c.dev.ListProcesses())...)
+	ctx, cancel := context.WithTimeout(t.Context(), RecoveryTimeout)
+	defer cancel()
+	c.requireNoError(c.dev.WaitReady(ctx))
+	c.WaitUntilHealthy()
+	return c
+}
+
+func (c *Cluster) requireNoError(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Logf logs a line with the wall-clock time, for comparison with the logs of the processes.
+func (c *Cluster) Logf(format string, arguments ...any) {
+	c.t.Helper()
+	c.t.Logf("%s %s", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+}
+
+func (c *Cluster) configureProcess(spec *devcluster.Spec) {
+	process := &Process{name: spec.Name, BackingDirectory: spec.DataDirectory}
+	isServer := spec.Role != devcluster.RoleWorker
+	if isServer {
+		spec.Flags = append(spec.Flags, "--log-level", "debug")
+	}
+	if c.options.NetworkFaults {
+		process.host = c.NewHost()
+		spec.Prefix = process.host.GetCommandPrefix()
+		if isServer {
+			spec.Host = process.host.Address.String()
+			spec.Flags = append(spec.Flags, "--insecure")
+		}
+	}
+	if c.options.DiskFaults && isServer {
+		spec.DataDirectory += ".mount"
+		disk, err := faultfs.Mount(process.BackingDirectory, spec.DataDirectory)
+		RequireFeature(c.t, "FUSE", err)
+		process.Disk = disk
+	}
+	switch spec.Role {
+	case devcluster.RoleNode:
+		spec.Flags = append(spec.Flags, c.options.NodeFlags...)
+	case devcluster.RoleManager:
+		spec.Flags = append(spec.Flags, c.options.ManagerFlags...)
+	case devcluster.RoleWorker:
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(spec)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.processes = append(c.processes, process)
+}
+
+// adoptProcesses completes the Process values that configureProcess created.
+func (c *Cluster) adoptProcesses(created []*devcluster.Process) []*Process {
+	adopted := make([]*Process, len(created))
+	for index, process := range created {
+		adopted[index] = c.FindProcess(process.Name)
+		adopted[index].Process = process
+	}
+	return adopted
+}
+
+// AddProcesses starts count more processes of role. They are not affected by earlier network faults.
+func (c *Cluster) AddProcesses(role devcluster.Role, count int) []*Process {
+	c.t.Helper()
+	created, err := c.dev.AddProcesses(role, count)
+	c.requireNoError(err)
+	return c.adoptProcesses(created)
+}
+
+// FindProcess returns the process with the given name, such as "node-0", or nil.
+func (c *Cluster) FindProcess(name string) *Process {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index := slices.IndexFunc(c.processes, func(p *Process) bool { return p.name == name }); index >= 0 {
+		return c.processes[index]
+	}
+	return nil
+}
+
+// ListProcesses returns the processes with one of roles, or all processes if roles is empty, in order of creation.
+func (c *Cluster) ListProcesses(roles ...devcluster.Role) []*Process {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.processes), func(p *Process) bool {
+		return len(roles) > 0 && !slices.Contains(roles, p.Role)
+	})
+}
+
+// ListNodes returns the nodes.
+func (c *Cluster) ListNodes() []*Process { return c.ListProcesses(devcluster.RoleNode) }
+
+// ListManagers returns the manager members.
+func (c *Cluster) ListManagers() []*Process { return c.ListProcesses(devcluster.RoleManager) }
+
+// ListWorkers returns the workers.
+func (c *Cluster) ListWorkers() []*Process { return c.ListProcesses(devcluster.RoleWorker) }
+
+// ListEndpoints returns the native address of every node.
+func (c *Cluster) ListEndpoints() []string { return c.dev.ListEndpoints() }
+
+// Exclude returns processes without excluded.
+func Exclude(processes []*Process, excluded ...*Process) []*Process {
+	return slices.DeleteFunc(slices.Clone(processes), func(p *Process) bool { return slices.Contains(excluded, p) })
+}
+
+func (c *Cluster) handleExit(exited *devcluster.Process, err error) {
+	if c.FindProcess(exited.Name).isExitAllowed.Load() {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.exitErrors = append(c.exitErrors, errors.Join(fmt.Errorf("%s exited unexpectedly at %s; end of its log:\n%s",
+		exited.Name, time.Now().Format("15:04:05.000"), exited.ReadLogTail(logTailLineCount)), err))
+}
+
+func (c *Cluster) stopProcesses() {
+	processes := c.ListProcesses()
+	c.killProcesses(processes)
+	c.HealNetwork()
+	c.mutex.Lock()
+	err := errors.Join(c.exitErrors...)
+	c.mutex.Unlock()
+	err = errors.Join(err, c.dev.Close())
+	for _, process := range processes {
+		err = errors.Join(err, process.findPanic())
+	}
+	if err != nil {
+		c.t.Error(err)
+	}
+}
+
+func (c *Cluster) removeDirectory() {
+	var err error
+	for _, process := range c.ListProcesses() {
+		if process.Disk != nil {
+			err = errors.Join(err, process.Disk.Unmount())
+		}
+	}
+	switch {
+	case os.Getenv(keepVariable) != "":
+		c.t.Logf("logs and data are in %s", c.Directory)
+	case c.t.Failed():
+		c.t.Logf("logs are in %s; set %s to keep the data too", c.Directory, keepVariable)
+		entries, _ := os.ReadDir(c.Directory)
+		for _, entry := range entries {
+			if entry.IsDir() {
+				err = errors.Join(err, os.RemoveAll(filepath.Join(c.Directory, entry.Name())))
+			}
+		}
+	default:
+		err = errors.Join(err, os.RemoveAll(c.Directory))
+	}
+	if err != nil {
+		c.t.Error(err)
+	}
+}

@@ -1,0 +1,143 @@
+// Package harness runs clusters of real keelson processes for tests, and injects process, network, disk and clock
+// faults into them from outside. A test package calls Main from its TestMain, and each test calls Start:
+//
+//	cluster := harness.Start(t, harness.Options{NetworkFaults: true})
+//	load := cluster.StartLoad(verify.Options{})
+//	cluster.Isolate(cluster.FindPrimary(0))
+//	load.WaitForProgress()
+//	cluster.HealNetwork()
+//	load.Check()
+//
+// Methods fail the test instead of returning an error, so only the test's goroutine may call them. A test also fails
+// if a process panics or exits unexpectedly. A failed test keeps its logs, history and pictures, and prints their path.
+//
+// Environment variables:
+//
+//	HARNESS_BINARY  the keelson executable to test, instead of a new build
+//	HARNESS_KEEP    if set, every test keeps its logs and data directories
+//	CI              if "true", a test fails instead of skipping when the kernel lacks a feature
+package harness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/test/harness/sandbox"
+)
+
+const (
+	binaryVariable = "HARNESS_BINARY"
+	keepVariable   = "HARNESS_KEEP"
+)
+
+// errNoSandbox is nil if the tests run in the sandbox, and otherwise tells why they do not.
+var errNoSandbox = errors.New("TestMain does not call harness.Main")
+
+// Main builds the keelson executable, runs the tests in private namespaces if the kernel allows it, and exits.
+func Main(m *testing.M) {
+	sandbox.RunSubcommand()
+	exitCode, err := runTests(m)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "harness:", err)
+		os.Exit(1)
+	}
+	os.Exit(exitCode)
+}
+
+func runTests(m *testing.M) (int, error) {
+	if sandbox.IsInside() {
+		if errNoSandbox = sandbox.InitializeRouter(); errNoSandbox != nil {
+			return 0, errNoSandbox
+		}
+		return m.Run(), nil
+	}
+	// The build precedes the sandbox, which cannot download modules.
+	if GetBinary() == "" {
+		directory, err := os.MkdirTemp("", "keelson-binary-")
+		if err != nil {
+			return 0, err
+		}
+		defer func() { _ = os.RemoveAll(directory) }()
+		binary, err := devcluster.BuildBinary(context.Background(), directory)
+		if err != nil {
+			return 0, err
+		}
+		if err := os.Setenv(binaryVariable, binary); err != nil {
+			return 0, err
+		}
+	}
+	var exitCode int
+	if exitCode, errNoSandbox = sandbox.Reexecute(); errNoSandbox != nil {
+		return m.Run(), nil
+	}
+	return exitCode, nil
+}
+
+// GetBinary returns the path of the keelson executable.
+func GetBinary() string { return os.Getenv(binaryVariable) }
+
+// RequireFeature skips the test if err, the result of probing for a kernel feature, is not nil. In CI it fails.
+func RequireFeature(t testing.TB, feature string, err error) {
+	t.Helper()
+	if err == nil {
+		return
+	}
+	if os.Getenv("CI") == "true" {
+		t.Fatalf("CI requires %s: %v", feature, err)
+	}
+	t.Skipf("this test requires %s: %v", feature, err)
+}
+
+// registerSources reads the metadata of the module's Go files. "go test" records that access, and so does not reuse
+// a cached result after a change to the executable's source.
+var registerSources = sync.OnceFunc(func() {
+	root, _ := os.Getwd()
+	for ; root != filepath.Dir(root); root = filepath.Dir(root) {
+		if _, err := os.Stat(filepath.Join(root, "go.mod")); err != nil {
+			continue
+		}
+		for _, directory := range []string{"client", "cmd", "examples", "internal", "proto", "workflow"} {
+			_ = filepath.WalkDir(filepath.Join(root, directory), func(path string, _ fs.DirEntry, _ error) error {
+				if strings.HasSuffix(path, ".go") {
+					_, _ = os.Stat(path)
+				}
+				return nil
+			})
+		}
+		return
+	}
+})
+
+// acquireSlot limits the clusters of all test processes of this user to one for two cores, and at least two.
+func acquireSlot(t testing.TB) {
+	const pollInterval = 50 * time.Millisecond
+	directory := filepath.Join(os.TempDir(), "keelson-harness-"+os.Getenv("USER"))
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for ; ; time.Sleep(pollInterval) {
+		for slot := range max(2, runtime.NumCPU()/2) {
+			lock := flock.New(filepath.Join(directory, fmt.Sprintf("slot-%d", slot)))
+			isLocked, err := lock.TryLock()
+			if err != nil {
+				t.Fatalf("acquire a cluster slot: %v", err)
+			}
+			if isLocked {
+				t.Cleanup(func() { _ = lock.Close() })
+				return
+			}
+		}
+	}
+}

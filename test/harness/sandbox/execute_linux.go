@@ -1,0 +1,91 @@
+package sandbox
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// First arguments with which this package runs the test binary.
+const (
+	probeSubcommand = "sandbox-probe"
+	enterSubcommand = "sandbox-enter"
+)
+
+// RunSubcommand does not return if this package started the process as a subcommand. TestMain calls it first.
+func RunSubcommand() {
+	var err error
+	switch {
+	case len(os.Args) == 2 && os.Args[1] == probeSubcommand:
+		if err = InitializeRouter(); err == nil {
+			_, err = NewHost()
+		}
+	case len(os.Args) > 3 && os.Args[1] == enterSubcommand:
+		err = executeInNamespace(os.Args[2], os.Args[3:])
+	default:
+		return
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+func executeInNamespace(namespacePath string, argv []string) error {
+	runtime.LockOSThread()
+	namespace, err := os.Open(namespacePath)
+	if err != nil {
+		return err
+	}
+	if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err != nil {
+		return fmt.Errorf("enter network namespace %s: %w", namespacePath, err)
+	}
+	// The parent-death signal belongs to a thread, and exec keeps only this one.
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
+		return fmt.Errorf("set the parent-death signal: %w", err)
+	}
+	path, err := exec.LookPath(argv[0])
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(path, argv, os.Environ())
+}
+
+// Reexecute runs this program again in new namespaces, with extra environment variables, and returns its exit code.
+// An error means that the kernel does not offer the namespaces, and that the program has not run.
+func Reexecute(environment ...string) (int, error) {
+	// The parent-death signal is sent when the forking thread exits.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if output, err := newCommand(probeSubcommand).CombinedOutput(); err != nil {
+		return 0, fmt.Errorf("create namespaces: %w %s", err, bytes.TrimSpace(output))
+	}
+	command := newCommand(os.Args[1:]...)
+	command.Env = append(command.Env, environment...)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	err := command.Run()
+	if exit, hasRun := errors.AsType[*exec.ExitError](err); hasRun {
+		return exit.ExitCode(), nil
+	}
+	return 0, err
+}
+
+func newCommand(arguments ...string) *exec.Cmd {
+	command := exec.Command("/proc/self/exe", arguments...)
+	command.Args[0] = os.Args[0]
+	command.Env = append(os.Environ(), insideVariable+"=1")
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS | syscall.CLONE_NEWNET,
+		UidMappings: []syscall.SysProcIDMap{{ContainerID: 0, HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{ContainerID: 0, HostID: os.Getgid(), Size: 1}},
+		Pdeathsig:   syscall.SIGKILL,
+	}
+	return command
+}

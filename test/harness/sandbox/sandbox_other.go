@@ -1,0 +1,39 @@
+//go:build !linux
+
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+)
+
+var errUnsupported = errors.New("namespaces require Linux")
+
+// RunSubcommand does nothing.
+func RunSubcommand() {}
+
+// Reexecute always fails.
+func Reexecute(...string) (int, error) { return 0, errUnsupported }
+
+// InitializeRouter always fails.
+func InitializeRouter() error { return errUnsupported }
+
+// Host cannot be created.
+type Host struct{ Address netip.Addr }
+
+// NewHost always fails.
+func NewHost() (*Host, error) { return nil, errUnsupported }
+
+// GetCommandPrefix returns nil.
+func (*Host) GetCommandPrefix() []string { return nil }
+
+// Dial always fails.
+func (*Host) Dial(context.Context, string, string) (net.Conn, error) { return nil, errUnsupported }
+
+// Close does nothing.
+func (*Host) Close() error { return nil }
+
+// SetDropped always fails.
+func SetDropped([]Link, bool) error { return errUnsupported }
