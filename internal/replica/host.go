@@ -39,6 +39,8 @@ type Environment interface {
 	GetDiskState() DiskState
 	// ReserveCopyBandwidth accounts for a received chunk and returns the delay before the next request.
 	ReserveCopyBandwidth(byteCount int) time.Duration
+	// RaisePeerMark records that a peer's WAL was durable up to position, before its acknowledgement counts.
+	RaisePeerMark(store id.Store, position id.Position)
 	// HandleDivergence is called if a quorum agrees that the local data of a partition is wrong.
 	HandleDivergence(partition id.Partition)
 }
@@ -83,7 +85,6 @@ type Host struct {
 
 	// congested holds the nodes whose bulk queue was full since the last Tick.
 	congested map[id.Node]bool
-	peerMarks map[id.Store]id.Position
 
 	// Totals over all primaries, for admission control.
 	unappliedBytes, waitingReadCount int
@@ -107,7 +108,6 @@ func NewHost(config Config) *Host {
 		environment: config.Environment,
 		replicas:    map[id.Partition]*replica{},
 		congested:   map[id.Node]bool{},
-		peerMarks:   map[id.Store]id.Position{},
 	}
 }
 
@@ -200,9 +200,6 @@ func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHin
 		return nil, nil
 	}
 }
-
-// GetPeerMark returns the highest durable WAL position that store has acknowledged to this Host.
-func (h *Host) GetPeerMark(store id.Store) id.Position { return h.peerMarks[store] }
 
 // GetStatistics returns the current statistics.
 func (h *Host) GetStatistics() Statistics {

@@ -11,8 +11,8 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 	if id.Store(message.ToStore) != h.config.StoreID {
 		return
 	}
-	if position := id.Position(message.DurablePosition); position != 0 && position > h.peerMarks[peer.Store] {
-		h.peerMarks[peer.Store] = position
+	if message.DurablePosition != 0 {
+		h.environment.RaisePeerMark(peer.Store, id.Position(message.DurablePosition))
 	}
 	from := address{peer, id.Replica(message.FromReplica)}
 	r := h.replicas[id.Partition(message.Partition)]
