@@ -3,9 +3,11 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/activation"
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
 	"github.com/dilworth-freight/keelson/internal/kv"
@@ -15,23 +17,12 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Workflows is the workflow service of a shard.
-type Workflows interface {
-	partition.Observer
-	// HandleRequest serves a request whose call, send or workflow field is set.
-	HandleRequest(primary partition.Primary, request *wire.Request, respond partition.Responder)
-	SetTime(now time.Duration)
-	Tick()
-	GetDeadline() time.Duration
-	Flush()
-}
-
 // Config holds the dependencies of a Shard.
 type Config struct {
 	// Host configures the replicas. Its Observer is set by New.
-	Host      replica.Config
-	Items     *kv.Service
-	Workflows Workflows
+	Host replica.Config
+	// Workflows configures the workflow service. Its Items and Now are set by New.
+	Workflows activation.Config
 	// OnPrimaryStart runs when a replica starts to serve.
 	OnPrimaryStart func(primary *replica.Primary)
 }
@@ -39,12 +30,18 @@ type Config struct {
 // Shard is a replica.Host with services. The driver calls it as it would call the Host.
 type Shard struct {
 	*replica.Host
-	config Config
+	// Workflows receives the events of workers, between SetTime and Flush.
+	Workflows *activation.Service
+	items     *kv.Service
+	config    Config
+	now       time.Duration
 }
 
 // New returns a Shard without replicas.
 func New(config Config) *Shard {
-	s := &Shard{config: config}
+	s := &Shard{config: config, items: kv.NewService()}
+	config.Workflows.Items, config.Workflows.Now = s.items, func() time.Duration { return s.now }
+	s.Workflows = activation.NewService(config.Workflows)
 	config.Host.Observer = s
 	s.Host = replica.NewHost(config.Host)
 	return s
@@ -60,42 +57,34 @@ func FindIndex(partitionID id.Partition, shardCount int) int {
 func (s *Shard) StartPrimary(primary partition.Primary) {
 	started, _ := s.FindPrimary(primary.ID())
 	s.config.OnPrimaryStart(started)
-	s.config.Workflows.StartPrimary(primary)
+	s.Workflows.StartPrimary(primary)
 }
 
 // StopPrimary implements partition.Observer.
 func (s *Shard) StopPrimary(primary partition.Primary) {
-	s.config.Workflows.StopPrimary(primary)
-	s.config.Items.StopPrimary(primary)
+	s.Workflows.StopPrimary(primary)
+	s.items.StopPrimary(primary)
 }
 
 // SetTime is replica.Host.SetTime for the whole shard.
 func (s *Shard) SetTime(now time.Duration, wallTime id.Time) {
 	s.Host.SetTime(now, wallTime)
-	s.config.Workflows.SetTime(now)
+	s.now = now
 }
 
 // Tick is replica.Host.Tick for the whole shard.
 func (s *Shard) Tick() {
 	s.Host.Tick()
-	s.config.Workflows.Tick()
+	s.Workflows.Tick()
 }
 
 // GetDeadline is replica.Host.GetDeadline for the whole shard.
 func (s *Shard) GetDeadline() time.Duration {
-	replicas, workflows := s.Host.GetDeadline(), s.config.Workflows.GetDeadline()
-	if replicas == 0 || workflows == 0 {
-		return max(replicas, workflows)
+	replicas, workflows := s.Host.GetDeadline(), s.Workflows.GetDeadline()
+	if workflows == activation.NoDeadline {
+		return replicas
 	}
-	return min(replicas, workflows)
-}
-
-// Flush is replica.Host.Flush for the whole shard.
-func (s *Shard) Flush() {
-	for isDirty := true; isDirty; isDirty = s.NeedsFlush() {
-		s.Host.Flush()
-		s.config.Workflows.Flush()
-	}
+	return max(1, min(cmp.Or(replicas, workflows), workflows))
 }
 
 // HandleRequest serves a request for a partition of this shard, and takes ownership of it.
@@ -122,13 +111,13 @@ func (s *Shard) HandleRequest(request *wire.Request, respond partition.Responder
 	}
 	switch {
 	case request.Get != nil:
-		s.config.Items.HandleGet(primary, request.Get, respond)
+		s.items.HandleGet(primary, request.Get, respond)
 	case request.Scan != nil:
-		s.config.Items.HandleScan(primary, request.Scan, respond)
+		s.items.HandleScan(primary, request.Scan, respond)
 	case request.Write != nil:
-		s.config.Items.HandleWrite(primary, request, respond)
+		s.items.HandleWrite(primary, request, respond)
 	default:
-		s.config.Workflows.HandleRequest(primary, request, respond)
+		s.Workflows.Handle(primary, request, respond)
 	}
 }
 
