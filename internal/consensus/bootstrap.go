@@ -22,9 +22,12 @@ const (
 	rebuildRetryWindow = 30 * time.Second
 )
 
-// birth is the state from which a group is created. Only the peer with the lowest address creates one, and only while
+// ErrRebuildRequired means that the manager cannot recover by itself.
+var ErrRebuildRequired = errors.New("the manager's state is lost; run 'keelson manager rebuild'")
+
+// creation is the state from which a group is created. Only the peer with the lowest address creates one, and only while
 // every configured peer is reachable and has no group: any of them could otherwise be part of a live quorum.
-type birth struct {
+type creation struct {
 	newNodeSeen bool
 	// lostGroup holds the cluster and the highest generation that nodes have reported.
 	lostGroup *wire.Group
@@ -38,14 +41,15 @@ type birth struct {
 func (m *Member) ObserveNode(now time.Duration, clusterID uint64, generation id.Generation) {
 	m.now = now
 	if clusterID == 0 {
-		m.birth.newNodeSeen = true
-	} else if m.birth.lostGroup == nil || uint64(generation) > m.birth.lostGroup.Generation {
-		m.birth.lostGroup = &wire.Group{ClusterId: clusterID, Generation: uint64(generation)}
+		m.creation.newNodeSeen = true
+	} else if m.creation.lostGroup == nil || uint64(generation) > m.creation.lostGroup.Generation {
+		m.creation.lostGroup = &wire.Group{ClusterId: clusterID, Generation: uint64(generation)}
 	}
 	m.maybeCreateGroup()
 }
 
-func (m *Member) isCoordinator() bool { return m.config.Address == slices.Min(m.config.Peers) }
+// IsCoordinator reports whether this member is the one that creates a group.
+func (m *Member) IsCoordinator() bool { return m.config.Address == slices.Min(m.config.Peers) }
 
 // listConfiguredPeers returns the other configured peers, or an error if the status of one is not current.
 func (m *Member) listConfiguredPeers() ([]*peer, error) {
@@ -64,12 +68,12 @@ func (m *Member) listConfiguredPeers() ([]*peer, error) {
 }
 
 func (m *Member) isStateLost() bool {
-	return m.birth.lostGroup != nil ||
+	return m.creation.lostGroup != nil ||
 		slices.ContainsFunc(m.peers, func(other *peer) bool { return other.status.GetLostGroup() != nil })
 }
 
 func (m *Member) maybeCreateGroup() {
-	if m.group != nil || m.err != nil || m.check != nil || !m.isCoordinator() || !m.birth.newNodeSeen ||
+	if m.group != nil || m.err != nil || m.check != nil || !m.IsCoordinator() || !m.creation.newNodeSeen ||
 		m.now < m.startTime+newClusterDelay || m.isStateLost() ||
 		slices.ContainsFunc(m.peers, func(other *peer) bool { return other.group != nil }) {
 		return
@@ -94,7 +98,7 @@ func (m *Member) createGroup(group *wire.Group, peers []*peer) {
 	mustSucceed(m.log.SetHardState(m.log.hardState))
 	m.writeCheckpoint(snapshot)
 	mustSucceed(m.startRaft())
-	m.birth.joinTime, m.birth.joined = m.now, true
+	m.creation.joinTime, m.creation.joined = m.now, true
 	mustSucceed(m.raft.Campaign())
 	m.postponeCampaign(preVoteTimeout)
 }
@@ -102,7 +106,11 @@ func (m *Member) createGroup(group *wire.Group, peers []*peer) {
 // Rebuild replaces a group that has no quorum with an empty one of a higher generation. It needs every configured
 // peer, and discards the logs that remain. Every member may be asked; all but the coordinator only check.
 func (m *Member) Rebuild(clusterID uint64) error {
-	if m.group.GetRebuilt() && m.birth.joined && m.now < m.birth.joinTime+rebuildRetryWindow {
+	if lost := m.creation.lostGroup; m.group != nil && lost.GetClusterId() == m.group.ClusterId && lost.Generation > m.group.Generation {
+		m.discardDisk("it has generation %x, but a node has seen generation %x", m.group.Generation, lost.Generation)
+		return ErrInProgress
+	}
+	if m.group.GetRebuilt() && m.creation.joined && m.now < m.creation.joinTime+rebuildRetryWindow {
 		if !m.hasLeader() {
 			return ErrInProgress
 		}
@@ -122,7 +130,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 	if err != nil {
 		return err
 	}
-	if m.isCoordinator() && m.check == nil && !m.discardGroups(peers) {
+	if m.IsCoordinator() && m.check == nil && !m.discardGroups(peers) {
 		generation := highest.Next(m.config.Random.Uint64())
 		m.createGroup(&wire.Group{ClusterId: clusterID, Generation: uint64(generation), Rebuilt: true}, peers)
 	}
@@ -133,7 +141,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, error) {
 	self := &peer{
 		address: m.config.Address, memberID: m.id, group: m.group,
-		status: &wire.MemberStatus{Membership: m.membership, LostGroup: m.birth.lostGroup},
+		status: &wire.MemberStatus{Membership: m.membership, LostGroup: m.creation.lostGroup},
 	}
 	peers = append(slices.Clone(peers), self)
 	var highest uint64
@@ -183,6 +191,20 @@ func (m *Member) discardGroups(peers []*peer) bool {
 	return found
 }
 
+// isQuorumLost reports whether so many voters have a new ID that the others are no majority.
+func (m *Member) isQuorumLost() bool {
+	voterCount, lostCount := 0, 0
+	for _, slot := range m.membership.Slots {
+		if slot.Voter {
+			voterCount++
+			if other := m.ensurePeer(slot.Address); m.now < other.statusUntil && other.group == nil && other.memberID != slot.MemberId {
+				lostCount++
+			}
+		}
+	}
+	return 2*lostCount >= voterCount
+}
+
 // CheckReady returns nil if the member has a leader or waits only for the first node of a new cluster.
 func (m *Member) CheckReady() error {
 	switch {
@@ -190,6 +212,8 @@ func (m *Member) CheckReady() error {
 		return errors.New("the log is being compared with the marks of the other members and the nodes")
 	case m.group != nil && m.hasLeader():
 		return nil
+	case m.group != nil && m.isQuorumLost():
+		return fmt.Errorf("%w: a majority of the members has lost its log", ErrRebuildRequired)
 	case m.group != nil:
 		return errors.New("no leader is known")
 	}
@@ -206,7 +230,7 @@ func (m *Member) CheckReady() error {
 		return fmt.Errorf("the log is empty, and %w", err)
 	}
 	if m.isStateLost() {
-		return errors.New("every member's log is empty, but nodes belong to an existing cluster; run 'keelson manager rebuild'")
+		return fmt.Errorf("%w: every member's log is empty, but nodes belong to an existing cluster", ErrRebuildRequired)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/marks"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -50,7 +51,7 @@ type Recovery struct {
 	snapshot  []byte
 	hardState []byte
 	entries   []*raftpb.Entry
-	marks     Marks
+	marks     marks.Set
 }
 
 // VisitRecord takes the records in log order. It does not retain data.
@@ -151,7 +152,7 @@ func (m *Member) writeToLog(message *raftpb.Message) {
 	}
 	if message.Snapshot != nil {
 		if m.group == nil {
-			m.birth.joinTime, m.birth.joined = m.now, true
+			m.creation.joinTime, m.creation.joined = m.now, true
 		}
 		if err := m.installSnapshot(message.Snapshot); err != nil {
 			m.stopWithError(fmt.Errorf("install the leader's snapshot at index %d: %w", message.Snapshot.Metadata.GetIndex(), err))

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/marks"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -57,7 +58,8 @@ type Application interface {
 	// Restore replaces the state. An empty snapshot is the initial state of group.
 	Restore(group *wire.Group, snapshot []byte) error
 	Snapshot() []byte
-	Apply(command []byte)
+	// Apply fails only for a command that this release cannot read, which stops the member.
+	Apply(command []byte) error
 	// StartLeading is called once every entry of the earlier terms has been applied.
 	StartLeading(term uint64)
 	StopLeading()
@@ -99,10 +101,10 @@ type Member struct {
 	leaderTerm uint64
 
 	peers    []*peer
-	marks    Marks
+	marks    marks.Set
 	check    *diskCheck
 	election election
-	birth    birth
+	creation creation
 	// proposedChangeTime limits the rate of membership proposals, which Raft drops while one is pending.
 	proposedChangeTime time.Duration
 }
@@ -206,10 +208,13 @@ func (m *Member) dispatchRaftMessage(message *raftpb.Message) {
 func (m *Member) applyEntry(entry *raftpb.Entry) {
 	m.applied = entry.GetIndex()
 	switch {
+	case m.err != nil:
 	case entry.GetType() == raftpb.EntryConfChange:
 		m.applyMembershipChange(entry)
 	case len(entry.Data) > 0:
-		m.config.Application.Apply(entry.Data)
+		if err := m.config.Application.Apply(entry.Data); err != nil {
+			m.stopWithError(fmt.Errorf("apply the manager's log entry %d: %w", m.applied, err))
+		}
 	case m.leaderTerm == 0:
 		if status := m.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.GetTerm() == entry.GetTerm() {
 			m.leaderTerm = entry.GetTerm()

@@ -149,7 +149,7 @@ func (m *Member) applyMembershipChange(entry *raftpb.Entry) {
 
 func (m *Member) setMembership(membership *wire.Membership) {
 	m.membership = membership
-	m.marks.marks = slices.DeleteFunc(m.marks.marks, func(mark *wire.Mark) bool { return slices.Contains(membership.RetiredIds, mark.Id) })
+	m.marks.Remove(membership.RetiredIds)
 	m.checkOwnRetirement(membership)
 }
 

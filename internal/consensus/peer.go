@@ -224,7 +224,7 @@ func (m *Member) sendStatus(request *wire.ConsensusMessage) {
 	message := m.newMessage()
 	message.Status = &wire.MemberStatus{
 		Incarnation: request.Incarnation, Membership: m.membership, HasLeader: m.hasLeader(),
-		NodeCount: uint32(m.config.Application.CountNodes()), LostGroup: m.birth.lostGroup,
+		NodeCount: uint32(m.config.Application.CountNodes()), LostGroup: m.creation.lostGroup,
 	}
 	m.config.Network.SendConsensus(request.Address, message)
 }

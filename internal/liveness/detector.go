@@ -105,13 +105,8 @@ func (d *Detector) StartLeading(now time.Duration, nodes func(yield func(node id
 // StopLeading discards all verdicts.
 func (d *Detector) StopLeading() { *d = Detector{output: d.output, contactTime: d.contactTime} }
 
-// RemoveNode forgets a node that has left the cluster.
-func (d *Detector) RemoveNode(node id.Node) {
-	if index, found := d.findNode(node); found {
-		d.nodes[index].probe = nil
-		d.nodes = slices.Delete(d.nodes, index, index+1)
-	}
-}
+// CountNodes returns the number of nodes that the member has heard from or of.
+func (d *Detector) CountNodes() int { return len(d.nodes) }
 
 // IsAlive returns the leader's verdict on node.
 func (d *Detector) IsAlive(node id.Node) bool {

@@ -9,44 +9,13 @@ import (
 )
 
 const (
-	// maxMarkCount exceeds any member count. The mark that was received least recently is dropped first.
-	maxMarkCount = 16
-	// nodeWitnessDelay gives the other members time to answer before every node is asked.
-	nodeWitnessDelay = 100 * time.Millisecond
+	// nodeRequestDelay gives the other members time to answer before every node is asked.
+	nodeRequestDelay = 20 * time.Millisecond
+	// nodeWitnessDelay gives the nodes time to answer. Only they can tell if every member's disk was rolled back.
+	nodeWitnessDelay = 150 * time.Millisecond
 	// unknownNodesDelay gives nodes time to contact a member that knows of none.
 	unknownNodesDelay = 2 * time.Second
 )
-
-// Marks holds the highest durable position that a witness has seen from each member. The zero value is empty.
-type Marks struct{ marks []*wire.Mark }
-
-// Merge raises the marks. It retains its arguments.
-func (s *Marks) Merge(marks ...*wire.Mark) {
-	for _, mark := range marks {
-		if index := slices.IndexFunc(s.marks, func(known *wire.Mark) bool { return known.Id == mark.Id }); index >= 0 {
-			if s.marks[index].Position > mark.Position {
-				mark = s.marks[index]
-			}
-			s.marks = slices.Delete(s.marks, index, index+1)
-		} else if len(s.marks) == maxMarkCount {
-			s.marks = slices.Delete(s.marks, 0, 1)
-		}
-		s.marks = append(s.marks, mark)
-	}
-}
-
-// GetPosition returns 0 for an unknown member.
-func (s *Marks) GetPosition(memberID uint64) id.Position {
-	for _, mark := range s.marks {
-		if mark.Id == memberID {
-			return id.Position(mark.Position)
-		}
-	}
-	return 0
-}
-
-// List returns a copy of the marks.
-func (s *Marks) List() []*wire.Mark { return slices.Clone(s.marks) }
 
 // diskCheck is the state of a restarted member until enough witnesses have seen nothing beyond the end of its log.
 // Meanwhile the member takes no part in Raft and appends nothing, so a second restart finds the same end.
@@ -56,7 +25,7 @@ type diskCheck struct {
 
 // GetMarkRequest returns the request that the owner should send to the nodes, or nil if no answer is needed.
 func (m *Member) GetMarkRequest() *wire.MarkRequest {
-	if m.check == nil || m.now < m.startTime+nodeWitnessDelay {
+	if m.check == nil || m.now < m.startTime+nodeRequestDelay {
 		return nil
 	}
 	return &wire.MarkRequest{Id: m.id, Incarnation: m.incarnation}
@@ -76,8 +45,8 @@ func (m *Member) HandleMarkResponse(now time.Duration, node id.Node, response *w
 	m.maybeFinishCheck()
 }
 
-func (m *Member) mergeMarks(marks []*wire.Mark, witness string) {
-	for _, mark := range marks {
+func (m *Member) mergeMarks(received []*wire.Mark, witness string) {
+	for _, mark := range received {
 		if mark.Id == m.id {
 			m.compareOwnMark(mark, witness)
 		} else if !slices.Contains(m.membership.RetiredIds, mark.Id) {
@@ -98,22 +67,25 @@ func (m *Member) maybeFinishCheck() {
 	if m.check == nil || m.err != nil {
 		return
 	}
-	memberCount, memberAnswerCount := 1, 1
+	memberCount, memberAnswerCount, hasLeader := 1, 1, false
 	nodeCount, nodeAnswerCount := m.config.Application.CountNodes(), len(m.check.nodes)
 	for _, address := range m.listOtherMembers() {
 		memberCount++
 		if status := m.ensurePeer(address).status; status != nil {
 			memberAnswerCount++
+			hasLeader = hasLeader || status.HasLeader
 			nodeCount = max(nodeCount, int(status.NodeCount))
 		}
 	}
 	delay := nodeWitnessDelay
-	if nodeCount == 0 {
+	if memberAnswerCount == memberCount && hasLeader {
+		delay = 0
+	} else if memberAnswerCount < memberCount && nodeCount == 0 {
 		delay = unknownNodesDelay
 	}
 	nodeCount = max(nodeCount, nodeAnswerCount)
 	hasMajority := 2*nodeAnswerCount > nodeCount || 2*(nodeAnswerCount+memberAnswerCount) > nodeCount+memberCount
-	if memberAnswerCount == memberCount || hasMajority && m.now >= m.startTime+delay {
+	if (memberAnswerCount == memberCount || hasMajority) && m.now >= m.startTime+delay {
 		m.config.Logger.Info("manager log checked", "position", m.log.durable,
 			"member_witnesses", memberAnswerCount-1, "node_witnesses", nodeAnswerCount)
 		m.check = nil

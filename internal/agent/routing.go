@@ -1,0 +1,112 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/liveness"
+	"github.com/dilworth-freight/keelson/internal/relay"
+	"github.com/dilworth-freight/keelson/internal/routing"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// routingRetryInterval allows for a relay that sends a full table to its whole rack.
+	routingRetryInterval = 500 * time.Millisecond
+	// relayTimeout behind the leader's version makes the node ask the leader itself.
+	relayTimeout = 1400 * time.Millisecond
+)
+
+// routingState keeps one request open at the relay, which answers it with the next change.
+type routingState struct {
+	table       *routing.Table
+	subscribers relay.Subscribers
+	relay       id.Node
+	subscribed  bool
+	// The target is a version that the leader announced at targetTime.
+	targetGeneration, targetVersion uint64
+	targetTime, retryAt             time.Duration
+}
+
+// GetRouting returns the routing table. Only HandleMessage with a RoutingUpdate changes it.
+func (a *Agent) GetRouting() *routing.Table { return a.routing.table }
+
+func (a *Agent) isRoutingBehind() bool {
+	table := a.routing.table
+	return a.routing.targetVersion != 0 && !table.IsNewerThan(a.routing.targetGeneration, a.routing.targetVersion-1)
+}
+
+func (a *Agent) assignRelay(assignment *wire.Assignment) {
+	state := &a.routing
+	if assignment.RelayId == 0 {
+		return
+	}
+	if generation := uint64(a.managers.generation); !a.isRoutingBehind() || generation != state.targetGeneration {
+		state.targetTime, state.retryAt = a.now, a.now+routingRetryInterval
+		state.targetGeneration, state.targetVersion = generation, assignment.RoutingVersion
+	}
+	if state.relay != id.Node(assignment.RelayId) {
+		state.relay, state.subscribed = id.Node(assignment.RelayId), false
+	}
+	a.host.SetNodeAddress(state.relay, assignment.RelayAddress)
+	if !state.subscribed {
+		a.requestRouting()
+	}
+}
+
+func (a *Agent) retryRouting() {
+	if a.routing.relay != 0 && (!a.routing.subscribed || a.isRoutingBehind() && a.now >= a.routing.retryAt) {
+		a.requestRouting()
+	}
+}
+
+func (a *Agent) requestRouting() {
+	state := &a.routing
+	state.subscribed, state.retryAt = true, a.now+routingRetryInterval
+	message := &wire.ControlMessage{
+		RoutingRequest: &wire.RoutingRequest{Generation: state.table.Generation(), Version: state.table.Version()},
+	}
+	if state.relay == a.node || a.isRoutingBehind() && a.now >= state.targetTime+relayTimeout {
+		a.sendToLeader(message)
+	} else if state.relay != 0 {
+		a.sendToNode(state.relay, message)
+	}
+}
+
+func (a *Agent) applyRouting(update *wire.RoutingUpdate) {
+	table := a.routing.table
+	generation, version := table.Generation(), table.Version()
+	if err := table.Apply(update); err != nil {
+		a.logger.Warn("routing update ignored", "error", err)
+	}
+	if !table.IsNewerThan(generation, version) {
+		return
+	}
+	for _, node := range update.Nodes {
+		a.host.SetNodeAddress(id.Node(node.Id), node.Address)
+	}
+	if len(update.Nodes) > 0 || len(update.RemovedNodes) > 0 {
+		a.chooseWatchers()
+	}
+	a.serveSubscribers()
+	a.requestRouting()
+	a.advancePeerCheck()
+}
+
+func (a *Agent) chooseWatchers() {
+	nodes := a.routing.table.ListNodes()
+	candidates := make([]liveness.Candidate, 0, len(nodes))
+	for _, node := range nodes {
+		if node.Alive {
+			candidates = append(candidates, liveness.Candidate{ID: id.Node(node.Id), Rack: node.Rack})
+		}
+	}
+	a.watcher.SetCandidates(a.now, candidates)
+}
+
+func (a *Agent) serveSubscribers() {
+	table := a.routing.table
+	a.routing.subscribers.Serve(table.Generation(), table.Version(), table.MakeUpdate, func(node id.Node, update *wire.RoutingUpdate) {
+		a.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
+	})
+}

@@ -1,0 +1,144 @@
+package managermember
+
+import (
+	"math"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/liveness"
+	"github.com/dilworth-freight/keelson/internal/manager"
+	"github.com/dilworth-freight/keelson/internal/relay"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// Every routing update wakes every node, so the interval between updates grows with their number.
+	routingIntervalPerNode = 100 * time.Microsecond
+	// announceInterval applies to dead nodes. One whose configured members are all gone learns the leader from it.
+	announceInterval = 2 * time.Second
+)
+
+// leadership is the state of one term as the leader.
+type leadership struct {
+	number      uint64
+	leader      *manager.Leader
+	subscribers relay.Subscribers
+	routingAt   time.Duration
+	announceAt  time.Duration
+	// relays maps each rack to its relay. lostRelayRacks lists the racks that must be told of a new one.
+	relays         map[string]id.Node
+	lostRelayRacks []string
+}
+
+func (m *Member) startLeading(number uint64) {
+	m.hasNewInput = true
+	m.term = &leadership{number: number, relays: map[string]id.Node{}, announceAt: m.now + announceInterval}
+	m.term.leader = manager.NewLeader(m.now, m.state, m.config.Options, leaderOutput{m}, m.config.Random)
+	nodes := m.getNodes().sorted
+	m.detector.StartLeading(m.now, func(yield func(id.Node, bool) bool) {
+		for _, node := range nodes {
+			if !yield(id.Node(node.Id), node.Alive) {
+				return
+			}
+		}
+	})
+	for _, node := range nodes {
+		m.announceLeader(node)
+	}
+}
+
+func (m *Member) stopLeading() {
+	term := m.term
+	m.term = nil
+	m.detector.StopLeading()
+	term.leader.Stop()
+}
+
+func (m *Member) announceLeader(node *wire.NodeRoute) {
+	assignment := &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses(), HeartbeatRequested: true}
+	m.sendToNode(id.Node(node.Id), &wire.ControlMessage{Assignment: assignment})
+}
+
+func (m *Member) flushLeader() time.Duration {
+	term := m.term
+	if term == nil {
+		return math.MaxInt64
+	}
+	deadline := term.leader.Flush(m.now)
+	m.replaceLostRelays(term)
+	if m.now >= term.announceAt {
+		term.announceAt = m.now + announceInterval
+		for _, node := range m.getNodes().sorted {
+			if !m.detector.IsAlive(id.Node(node.Id)) || m.detector.IsIsolated(m.now) {
+				m.announceLeader(node)
+			}
+		}
+	}
+	generation, version := m.consensus.GetGroup().Generation, m.state.GetRoutingVersion()
+	if !term.subscribers.HasStale(generation, version) {
+		return deadline
+	}
+	if m.now < term.routingAt {
+		return min(deadline, term.routingAt)
+	}
+	term.routingAt = m.now + time.Duration(len(m.getNodes().sorted))*routingIntervalPerNode
+	term.subscribers.Serve(generation, version,
+		func(generation, version uint64) *wire.RoutingUpdate {
+			return m.state.MakeRoutingUpdate(id.Generation(generation), version)
+		},
+		func(node id.Node, update *wire.RoutingUpdate) {
+			m.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
+		})
+	return deadline
+}
+
+// makeAssignment makes node the relay of its rack if the rack has none.
+func (m *Member) makeAssignment(term *leadership, node id.Node) *wire.Assignment {
+	assignment := &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses(), RoutingVersion: m.state.GetRoutingVersion()}
+	nodes := m.getNodes().byID
+	if route := nodes[node]; route != nil {
+		chosen := nodes[term.relays[route.Rack]]
+		if chosen == nil || chosen.Rack != route.Rack || !m.detector.IsAlive(id.Node(chosen.Id)) {
+			chosen, term.relays[route.Rack] = route, node
+		}
+		assignment.RelayId, assignment.RelayAddress = chosen.Id, chosen.Address
+	}
+	return assignment
+}
+
+func (m *Member) replaceLostRelays(term *leadership) {
+	for _, rack := range term.lostRelayRacks {
+		for _, route := range m.getNodes().sorted {
+			if node := id.Node(route.Id); route.Rack == rack && m.detector.IsAlive(node) {
+				m.sendToNode(node, &wire.ControlMessage{Assignment: m.makeAssignment(term, node)})
+			}
+		}
+	}
+	term.lostRelayRacks = nil
+}
+
+// leaderOutput is the Member as a manager.Output.
+type leaderOutput struct{ *Member }
+
+func (o leaderOutput) Propose(command []byte) { o.consensus.Propose(command) }
+
+func (o leaderOutput) SendOrders(node id.Node, orders *wire.Orders) {
+	o.sendToNode(node, &wire.ControlMessage{Orders: orders})
+}
+
+// detectorOutput is the Member as a liveness.DetectorOutput.
+type detectorOutput struct{ *Member }
+
+func (o detectorOutput) SendProbe(node id.Node) {
+	o.sendToNode(node, &wire.ControlMessage{Probe: true})
+}
+
+func (o detectorOutput) SetAlive(node id.Node, alive bool, cause liveness.Cause) {
+	if route := o.getNodes().byID[node]; route != nil {
+		o.config.Logger.Info("node liveness changed", "node", route.Name, "alive", alive, "cause", string(cause))
+		if !alive && o.term.relays[route.Rack] == node {
+			o.term.lostRelayRacks = append(o.term.lostRelayRacks, route.Rack)
+		}
+	}
+	o.term.leader.SetAlive(o.now, node, alive)
+}
