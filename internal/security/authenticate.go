@@ -17,7 +17,7 @@ const recheckInterval = 5 * time.Second
 // Errors wrap ErrUnauthenticated. Without TLS the result is nil, which has all permissions.
 func (c *Config) Authenticate(state *tls.ConnectionState, token string) (*Identity, error) {
 	if c == nil {
-		return nil, nil //nolint:nilnil // A nil Identity is the valid identity of a plaintext remote.
+		return nil, nil // A nil Identity is the valid identity of a plaintext remote.
 	}
 	switch {
 	case state == nil:

@@ -149,7 +149,7 @@ func writeCertificate(files Files, template *x509.Certificate, validity time.Dur
 }
 
 func writeFile(path string, content []byte, openFlag int, mode os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|openFlag, mode) //nolint:gosec // The operator names the file.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|openFlag, mode)
 	if err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ type fileStamp struct{ size, modificationTime int64 }
 // Load reads the files of a client. It returns nil if no file is named. logger, which may be nil, reports reloads.
 func Load(files Files, logger *slog.Logger) (*Config, error) {
 	if files == (Files{}) {
-		return nil, nil //nolint:nilnil // A nil Config is the valid plaintext configuration.
+		return nil, nil // A nil Config is the valid plaintext configuration.
 	}
 	if files.CAFile == "" {
 		return nil, errors.New("TLS requires a CA file")

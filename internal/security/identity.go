@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
@@ -161,15 +162,22 @@ func (i *Identity) AuthorizeRequest(request *wire.Request, table string) error {
 			return err
 		}
 	}
+	if request.Workflow != nil {
+		if err := i.AuthorizeTable(cmp.Or(workflowMethodRoles[request.Workflow.Method], RoleNode), table); err != nil {
+			return err
+		}
+	}
 	switch {
-	case request.Write != nil, request.Call != nil, request.Send != nil,
-		request.Workflow != nil && !wire.IsReadOnlyMethod(request.Workflow.Method):
+	case request.Write != nil, request.Call != nil, request.Send != nil:
 		return i.AuthorizeTable(RoleWriter, table)
-	case request.Get != nil, request.Scan != nil, request.Workflow != nil:
+	case request.Get != nil, request.Scan != nil:
 		return i.AuthorizeTable(RoleReader, table)
 	}
 	return nil
 }
+
+// workflowMethodRoles lists the public methods of wire.Request.Workflow. Any other method requires RoleNode.
+var workflowMethodRoles = map[string]Role{"Describe": RoleReader, "List": RoleReader, "Retry": RoleWriter, "Cancel": RoleWriter}
 
 // AuthorizeAdmin checks a method of AdminService. Read-only methods require RoleReader on all tables.
 func (i *Identity) AuthorizeAdmin(method string) error {

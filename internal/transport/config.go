@@ -7,8 +7,10 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"log/slog"
+	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +45,8 @@ type Config struct {
 	Security *security.Config
 	// MakeClientTLS, if set, replaces Security for Dial. A nil result means plaintext.
 	MakeClientTLS func() *tls.Config
+	// DialContext, if set, replaces net.Dialer.DialContext. It must return a *net.TCPConn.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Registerer receives the metrics of Serve. It may be nil.
@@ -81,6 +85,9 @@ func (c Config) applyDefaults() *Config {
 	}
 	if c.MakeClientTLS == nil {
 		c.MakeClientTLS = c.Security.MakeClientTLS
+	}
+	if c.DialContext == nil {
+		c.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
 	c.Limits = Limits{
 		MaxClientConnections: cmp.Or(c.Limits.MaxClientConnections, 16384),

@@ -35,7 +35,7 @@ type Conn struct {
 	// idleTimeout is 0 for a connection that may stay idle.
 	idleTimeout time.Duration
 
-	lifetime context.Context //nolint:containedctx // It is the connection's own closed signal and cause.
+	lifetime context.Context // It is the connection's own closed signal and cause.
 	cancel   context.CancelCauseFunc
 
 	mutex  sync.Mutex

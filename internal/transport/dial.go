@@ -26,7 +26,7 @@ func Dial(ctx context.Context, address string, config Config) (*Conn, error) {
 }
 
 func dialWithHello(ctx context.Context, address string, config *Config, local *wire.Hello) (*Conn, error) {
-	connection, err := connectTCP(ctx, address)
+	connection, err := connectTCP(ctx, address, config)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +43,7 @@ func dialWithHello(ctx context.Context, address string, config *Config, local *w
 }
 
 // connectTCP starts an attempt every connectInterval, and returns the result of the first that finishes.
-func connectTCP(ctx context.Context, address string) (net.Conn, error) {
+func connectTCP(ctx context.Context, address string, config *Config) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	type result struct {
@@ -56,8 +56,7 @@ func connectTCP(ctx context.Context, address string) (net.Conn, error) {
 	defer ticker.Stop()
 	for {
 		go func() {
-			dialer := net.Dialer{KeepAlive: -1}
-			connection, err := dialer.DialContext(ctx, "tcp", address)
+			connection, err := config.DialContext(ctx, "tcp", address)
 			select {
 			case results <- result{connection, err}:
 			case <-finished:

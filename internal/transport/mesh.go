@@ -22,7 +22,7 @@ const (
 	simultaneousDialWindow = time.Second
 )
 
-// Peer identifies the remote end of a Link: a node by ID, or a manager member by address.
+// Peer identifies the remote end of a Link: by node ID or, if its Hello has none, by address.
 type Peer struct {
 	// Node is 0 if Address is set.
 	Node    id.Node
@@ -47,7 +47,7 @@ type MeshConfig struct {
 type Mesh struct {
 	callbacks MeshConfig
 	config    *Config
-	lifetime  context.Context //nolint:containedctx // It ends the dials and connections that the Mesh owns.
+	lifetime  context.Context // It ends the dials and connections that the Mesh owns.
 	cancel    context.CancelFunc
 
 	mutex    sync.RWMutex
@@ -66,7 +66,7 @@ func (m *Mesh) GetNodeLink(node id.Node, lane wire.Lane) *Link {
 	return m.GetLink(Peer{Node: node, Lane: lane})
 }
 
-// GetAddressLink returns the link to the manager member at address, on the default lane.
+// GetAddressLink returns the link to the peer at address, on the default lane.
 func (m *Mesh) GetAddressLink(address string) *Link { return m.GetLink(Peer{Address: address}) }
 
 // GetLink returns the link to peer.
@@ -88,7 +88,7 @@ func (m *Mesh) GetLink(peer Peer) *Link {
 // Serve adopts an accepted connection from a node or a manager member, and reads it until it closes.
 func (m *Mesh) Serve(conn *Conn) {
 	peer := Peer{Address: conn.remote.Address, Lane: conn.remote.Lane}
-	if conn.remote.Role == wire.Role_ROLE_NODE {
+	if conn.remote.NodeId != 0 {
 		peer = Peer{Node: id.Node(conn.remote.NodeId), Lane: conn.remote.Lane}
 	}
 	m.GetLink(peer).serveConnection(conn, false)

@@ -27,8 +27,10 @@ type Table struct {
 	Name           string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	ReplicaCount   uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Rises with each change of any table. A manager rebuild keeps the highest.
+	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -85,6 +87,13 @@ func (x *Table) GetPartitionCount() uint32 {
 func (x *Table) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *Table) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -492,12 +501,13 @@ var File_keelson_wire_v1_routing_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/routing.proto\x12\x0fkeelson.wire.v1\"y\n" +
+	"\x1dkeelson/wire/v1/routing.proto\x12\x0fkeelson.wire.v1\"\x95\x01\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12#\n" +
-	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\"c\n" +
+	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"c\n" +
 	"\x0eRoutingRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
