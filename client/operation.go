@@ -1,0 +1,297 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/keys"
+	"github.com/dilworth-freight/keelson/internal/kv"
+	"github.com/dilworth-freight/keelson/internal/retry"
+	"github.com/dilworth-freight/keelson/internal/transport"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// tableWait is how long an operation waits for an unknown table, whose creation may not have reached the nodes' routing.
+const tableWait = 500 * time.Millisecond
+
+// destination says where an operation runs.
+type destination struct {
+	// table is empty for an operation that any node can serve.
+	table string
+	// The partition is the one with index if byIndex is set, and otherwise the one that holds key.
+	key     string
+	index   uint32
+	byIndex bool
+}
+
+// operation is the state of one client operation across its attempts. It is pooled, and it embeds the messages of
+// reads and small writes, so that those allocate only their results.
+type operation struct {
+	call
+	cluster     *cluster
+	destination destination
+	retry       retry.Operation
+
+	// ctx is the caller's context until getBoundedContext replaces it.
+	ctx         context.Context
+	stopContext func()
+	deadline    time.Time
+	// partition is 0 before the table is resolved, and for an operation that any node can serve.
+	partition id.Partition
+	search    *search
+	// fallbackCount rotates the target among replicas or servers when there is no known primary.
+	fallbackCount int
+	throttleTime  time.Time
+	// lastFailure explains the latest failed attempt in a timeout error.
+	lastFailure error
+
+	get           keelsonv1.GetRequest
+	getResponse   keelsonv1.GetResponse
+	item          keelsonv1.Item
+	write         keelsonv1.WriteRequest
+	writeResponse keelsonv1.WriteResponse
+	mutations     *inlineMutations
+}
+
+var operationPool = sync.Pool{New: func() any {
+	return &operation{call: call{events: makeEventChannel()}, mutations: &inlineMutations{}}
+}}
+
+func (c *cluster) newOperation(target destination) *operation {
+	o := operationPool.Get().(*operation) //nolint:errcheck // The pool holds no other type.
+	o.cluster, o.destination = c, target
+	return o
+}
+
+func (o *operation) release() {
+	clear(o.mutations.storage[:min(len(o.write.Mutations), maxInlineMutations)])
+	*o = operation{call: call{events: o.events}, mutations: o.mutations}
+	operationPool.Put(o)
+}
+
+// execute runs o.request until it has a result. If it returns nil, o.response has CODE_OK.
+func (o *operation) execute(ctx context.Context) error {
+	now := time.Now()
+	o.setDeadline(ctx, now)
+	var sequence uint64
+	if o.request.IsMutation() {
+		sequence = o.cluster.sequence.Add(1)
+	}
+	o.retry.Start(&o.request, o.cluster.sessionID, sequence, id.Time(o.cluster.clockOffset.Load()))
+
+	finished, err := o.runAttempt(now)
+	for !finished {
+		finished, err = o.runAttempt(time.Now())
+	}
+	o.stopWaiting()
+	return err
+}
+
+func (o *operation) setDeadline(ctx context.Context, now time.Time) {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		deadline = now.Add(o.cluster.defaultTimeout)
+	}
+	o.ctx, o.deadline = ctx, deadline
+}
+
+// runAttempt sends the request once, and after a failure waits until the next attempt is due.
+func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
+	remaining := o.deadline.Sub(now)
+	if remaining <= 0 || o.ctx.Err() != nil || o.cluster.lifetime.Err() != nil {
+		return true, o.makeInterruptionError()
+	}
+	target, err := o.selectTarget()
+	if err != nil || target == nil {
+		return err != nil, err
+	}
+	connected := target.connection.Load()
+	if connected == nil {
+		return o.connectTarget(target)
+	}
+
+	o.request.Partition = uint64(o.partition)
+	o.request.TimeoutMs = uint32(min(remaining/time.Millisecond+1, math.MaxUint32))
+	o.retry.PrepareAttempt(&o.request, id.Time(now.UnixMicro()))
+	o.resetResponse()
+	if err := connected.startCall(o.ctx, &o.call); err != nil {
+		if o.request.SizeVT() > transport.MaxClientFrameBytes {
+			return true, o.makeError(ErrInvalidArgument, describeOversizedRequest(&o.request))
+		}
+		o.lastFailure = fmt.Errorf("send to %s: %w", target.address, err)
+		o.waitForRetry(target)
+		return false, nil
+	}
+	if !o.waitForResponse(target, connected, remaining) {
+		o.retry.AbandonAttempt()
+		return false, nil
+	}
+	if o.response.Code == wire.Code_CODE_OK {
+		o.cluster.successCount.Add(1)
+		return true, nil
+	}
+	return o.handleFailure(target)
+}
+
+// resetResponse presets the embedded messages, which UnmarshalVT then fills instead of allocating.
+func (o *operation) resetResponse() {
+	o.response = wire.Response{}
+	if o.request.Get == &o.get {
+		o.item, o.getResponse = keelsonv1.Item{}, keelsonv1.GetResponse{Item: &o.item}
+		o.response.Get = &o.getResponse
+	} else if o.request.Write == &o.write {
+		o.writeResponse = keelsonv1.WriteResponse{}
+		o.response.Write = &o.writeResponse
+	}
+}
+
+// selectTarget returns the node for the next attempt. If there is none yet, it waits briefly and returns nil.
+func (o *operation) selectTarget() (*peer, error) {
+	if o.destination.table == "" {
+		return o.selectServer(), nil
+	}
+	cache := o.cluster.findTable(o.destination.table)
+	if cache == nil {
+		return nil, o.waitForTable()
+	}
+	index := o.destination.index
+	if !o.destination.byIndex {
+		index = keys.FindPartitionIndex(o.destination.key, cache.table.PartitionCount)
+	} else if index >= cache.table.PartitionCount {
+		return nil, o.makeError(ErrInvalidArgument,
+			fmt.Sprintf("partition index %d is out of range: table %q has %d partitions", index, cache.table.Name, cache.table.PartitionCount))
+	}
+	if partition := id.MakePartition(id.Table(cache.table.Id), index); partition != o.partition {
+		if o.retry.IsUncertain() {
+			return nil, o.makeError(ErrUnavailable, fmt.Sprintf("table %q was dropped and created again", cache.table.Name))
+		}
+		o.leaveSearch()
+		o.partition = partition
+	}
+	if primary := o.cluster.findPrimary(cache, o.partition); primary != nil {
+		return primary, nil
+	}
+	o.cluster.mutex.Lock()
+	replicas := o.cluster.listReplicasLocked(o.partition)
+	o.cluster.mutex.Unlock()
+	if len(replicas) == 0 {
+		o.lastFailure = fmt.Errorf("partition %d of table %q has no known replica", index, cache.table.Name)
+		o.waitForRetry(nil)
+		return nil, nil
+	}
+	return replicas[o.fallbackCount%len(replicas)], nil
+}
+
+func (o *operation) selectServer() *peer {
+	servers := o.cluster.listServers()
+	// The order changes with each call, so after a failure the choice among all servers is random.
+	if o.fallbackCount != 0 {
+		return servers[random.IntN(len(servers))]
+	}
+	return servers[0]
+}
+
+// waitForTable refreshes the routing until it has the table. It returns nil if the next attempt should decide.
+func (o *operation) waitForTable() error {
+	var notFoundTime time.Time
+	for ctx := o.getBoundedContext(); ctx.Err() == nil; {
+		err := o.cluster.refreshRouting(ctx)
+		switch {
+		case errors.Is(err, transport.ErrRefused):
+			return o.makeError(ErrUnauthenticated, err.Error())
+		case err != nil:
+			if ctx.Err() == nil || o.lastFailure == nil {
+				o.lastFailure = err
+			}
+		case o.cluster.findTable(o.destination.table) != nil:
+			return nil
+		case notFoundTime.IsZero():
+			notFoundTime = time.Now().Add(min(tableWait, time.Until(o.deadline)/2))
+			o.lastFailure = fmt.Errorf("table %q does not exist", o.destination.table)
+		case time.Now().After(notFoundTime):
+			return o.makeError(ErrNotFound, fmt.Sprintf("table %q does not exist", o.destination.table))
+		}
+	}
+	return nil
+}
+
+// handleFailure acts on a response with a code other than CODE_OK.
+func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
+	o.lastFailure = describeResponse(target, &o.response)
+	switch o.retry.HandleResponse(&o.response, id.Time(time.Now().UnixMicro())) {
+	case retry.Finish:
+		if o.response.Code == wire.Code_CODE_NOT_FOUND && o.wasTableReplaced() {
+			return false, nil
+		}
+		return true, &Error{Code: codesByWireCode[o.response.Code], Message: o.response.Message}
+	case retry.FinishUnknown:
+		return true, o.makeError(ErrUnavailable, o.lastFailure.Error())
+	case retry.Relocate:
+		if o.partition != 0 {
+			o.cluster.applyHint(o.partition, o.response.Primary)
+		}
+		o.waitForRetry(target)
+	case retry.Throttle:
+		if !o.waitForBudget() {
+			return true, o.makeError(ErrResourceExhausted, o.lastFailure.Error())
+		}
+	case retry.RetryNow:
+		o.cluster.clockOffset.Store(int64(o.retry.GetClockOffset()))
+	}
+	return false, nil
+}
+
+// wasTableReplaced reports whether the table's name now has another ID than the one that the last attempt used.
+func (o *operation) wasTableReplaced() bool {
+	if o.partition == 0 || o.response.Logged || o.cluster.refreshRouting(o.getBoundedContext()) != nil {
+		return false
+	}
+	cache := o.cluster.findTable(o.destination.table)
+	return cache != nil && id.Table(cache.table.Id) != o.partition.Table()
+}
+
+// makeError returns an error with code, or ErrUnavailable if an attempt may have been applied.
+func (o *operation) makeError(code Code, message string) error {
+	if o.retry.IsUncertain() {
+		code = ErrUnavailable
+	}
+	return &Error{Code: code, Message: message, OutcomeUnknown: o.retry.IsUncertain()}
+}
+
+// makeInterruptionError returns the error after the deadline, a cancellation or Close.
+func (o *operation) makeInterruptionError() error {
+	failure := &Error{Code: ErrDeadlineExceeded, OutcomeUnknown: o.retry.IsUncertain(), cause: context.DeadlineExceeded}
+	if o.cluster.lifetime.Err() != nil {
+		failure.Code, failure.cause = ErrCanceled, errClosed
+	} else if errors.Is(o.ctx.Err(), context.Canceled) {
+		failure.Code, failure.cause = ErrCanceled, context.Canceled
+	}
+	failure.Message = failure.cause.Error()
+	if o.lastFailure != nil {
+		failure.Message += "; last attempt: " + o.lastFailure.Error()
+	}
+	return failure
+}
+
+// describeOversizedRequest names the limit of the data model that a request above the frame size limit breaks.
+func describeOversizedRequest(request *wire.Request) string {
+	var err error
+	switch {
+	case request.Get != nil:
+		err = kv.ValidateGet(request.Get)
+	case request.Scan != nil:
+		err = kv.ValidateScan(request.Scan)
+	case request.Write != nil:
+		err = kv.ValidateWrite(request.Write)
+	}
+	if err != nil {
+		return err.Error()
+	}
+	return fmt.Sprintf("request is %d bytes; the limit is %d bytes", request.SizeVT(), transport.MaxClientFrameBytes)
+}

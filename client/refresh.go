@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/retry"
+	"github.com/dilworth-freight/keelson/internal/transport"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The client fetches routing only on demand, so an idle one causes no load.
+const (
+	// The pause after a refresh starts at minRefreshPause and doubles while refreshes fail.
+	minRefreshPause = 20 * time.Millisecond
+	maxRefreshPause = 400 * time.Millisecond
+	// backgroundRefreshInterval bounds the rate of refreshes for which no operation waits.
+	backgroundRefreshInterval = 100 * time.Millisecond
+	// firstHedgeDelay is the time before a refresh also asks a second node. It doubles for each further node.
+	firstHedgeDelay = 100 * time.Millisecond
+	refreshTimeout  = 10 * time.Second
+	// maxRefreshSources bounds the nodes that one refresh asks.
+	maxRefreshSources = 16
+)
+
+// refreshRound is one routing fetch that any number of operations share. err is set before done is closed.
+type refreshRound struct {
+	done chan struct{}
+	err  error
+}
+
+type refreshState struct {
+	running bool
+	// next is the round that has been requested and has not started.
+	next      *refreshRound
+	startTime time.Time
+}
+
+// requestRefreshLocked returns a round that starts after the call.
+func (c *cluster) requestRefreshLocked() *refreshRound {
+	if c.refresh.next != nil {
+		return c.refresh.next
+	}
+	round := &refreshRound{done: make(chan struct{})}
+	if c.refresh.running = c.refresh.running || c.startGoroutineLocked(c.runRefreshes); c.refresh.running {
+		c.refresh.next = round
+	} else {
+		round.err = errClosed
+		close(round.done)
+	}
+	return round
+}
+
+func (c *cluster) suggestRefreshLocked() {
+	if time.Since(c.refresh.startTime) >= backgroundRefreshInterval {
+		c.requestRefreshLocked()
+	}
+}
+
+// refreshRouting waits for one round.
+func (c *cluster) refreshRouting(ctx context.Context) error {
+	c.mutex.Lock()
+	round := c.requestRefreshLocked()
+	c.mutex.Unlock()
+	select {
+	case <-round.done:
+		return round.err
+	case <-ctx.Done():
+		return fmt.Errorf("no node at %v has returned the routing table: %w", c.endpoints, ctx.Err())
+	}
+}
+
+func (c *cluster) runRefreshes() {
+	failureCount := 0
+	for {
+		c.mutex.Lock()
+		round := c.refresh.next
+		if round == nil {
+			c.refresh.running = false
+			c.mutex.Unlock()
+			return
+		}
+		c.refresh = refreshState{running: true, startTime: time.Now()}
+		c.mutex.Unlock()
+
+		if round.err = c.fetchRouting(); round.err != nil {
+			failureCount++
+		} else {
+			failureCount = 0
+		}
+		close(round.done)
+		sleep(c.lifetime, retry.ComputeBackoff(failureCount+1, minRefreshPause, maxRefreshPause, random))
+	}
+}
+
+// fetchRouting asks one node, and a further one after each failure or hedge delay, until one answers. The error wraps
+// transport.ErrRefused only if a node refused the handshake and none accepted it.
+func (c *cluster) fetchRouting() error {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ctx, cancel := context.WithTimeout(c.lifetime, refreshTimeout)
+	defer cancel()
+	sources := c.listServers()
+	sources = sources[:min(len(sources), maxRefreshSources)]
+	results := make(chan error, len(sources))
+	var lastError, refusal error
+	for startedCount, finishedCount, hedgeDelay := 0, 0, firstHedgeDelay; finishedCount < len(sources); {
+		var hedge <-chan time.Time
+		if startedCount < len(sources) {
+			source := sources[startedCount]
+			requests.Go(func() { results <- c.fetchRoutingFrom(ctx, source) })
+			startedCount++
+			hedge = time.After(hedgeDelay)
+		}
+		select {
+		case <-hedge:
+			hedgeDelay *= 2
+		case err := <-results:
+			finishedCount++
+			if err == nil {
+				return nil
+			} else if errors.Is(err, transport.ErrRefused) {
+				refusal = err
+			} else {
+				lastError = err
+			}
+		}
+	}
+	// A refusal counts only from an endpoint's cluster: after one has been joined, an unreachable node may return.
+	if refusal != nil && (lastError == nil || c.clusterID.Load() == 0) {
+		return refusal
+	}
+	return lastError
+}
+
+func (c *cluster) fetchRoutingFrom(ctx context.Context, source *peer) error {
+	connected, err := c.connectPeer(ctx, source)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	request := &wire.RoutingRequest{Generation: c.router.Table().Generation(), Version: c.router.Table().Version()}
+	c.mutex.Unlock()
+	response, err := connected.exchange(ctx, &call{request: wire.Request{Routing: request}})
+	switch {
+	case err != nil:
+		return fmt.Errorf("fetch routing from %s: %w", source.address, err)
+	case response.Code != wire.Code_CODE_OK:
+		return describeResponse(source, response)
+	case request.Version == 0 && response.Routing.GetVersion() == 0:
+		return fmt.Errorf("node %s has not received routing from the manager", source.address)
+	}
+	return c.applyRouting(response.Routing)
+}
+
+// describeResponse returns the error text of a response that is not final.
+func describeResponse(source *peer, response *wire.Response) error {
+	if response.Message == "" {
+		return fmt.Errorf("node %s answered %v", source.address, response.Code)
+	}
+	return fmt.Errorf("node %s answered %v: %s", source.address, response.Code, response.Message)
+}

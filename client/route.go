@@ -1,0 +1,177 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/retry"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// tableCache lets operations find a primary without a lock. Its entries change under cluster.mutex.
+type tableCache struct {
+	table *wire.Table
+	// primaries has nil for a partition whose primary is unknown or has not been looked up.
+	primaries []atomic.Pointer[peer]
+}
+
+// findTable returns nil if the routing table has no such table.
+func (c *cluster) findTable(name string) *tableCache {
+	if cache := (*c.tables.Load())[name]; cache != nil {
+		return cache
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	tables, table := *c.tables.Load(), c.router.Table().FindTable(name)
+	if tables[name] == nil && table != nil {
+		tables = maps.Clone(tables)
+		tables[name] = &tableCache{table, make([]atomic.Pointer[peer], table.PartitionCount)}
+		c.tables.Store(&tables)
+	}
+	return tables[name]
+}
+
+// findPrimary returns nil if the primary or its address is unknown.
+func (c *cluster) findPrimary(cache *tableCache, partition id.Partition) *peer {
+	if primary := cache.primaries[partition.Index()].Load(); primary != nil {
+		return primary
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	primary := c.findPrimaryLocked(partition)
+	cache.primaries[partition.Index()].Store(primary)
+	return primary
+}
+
+func (c *cluster) findPrimaryLocked(partition id.Partition) *peer {
+	_, primary := c.router.FindPrimary(partition)
+	if node := c.router.Table().GetNode(primary); node != nil {
+		return c.getPeerLocked(node.Address)
+	}
+	return nil
+}
+
+func (c *cluster) listReplicasLocked(partition id.Partition) []*peer {
+	var replicas []*peer
+	for _, replica := range c.router.ListReplicas(partition) {
+		if node := c.router.Table().GetNode(replica); node != nil {
+			replicas = append(replicas, c.getPeerLocked(node.Address))
+		}
+	}
+	return replicas
+}
+
+func (c *cluster) applyRouting(update *wire.RoutingUpdate) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	table := c.router.Table()
+	generation, version := table.Generation(), table.Version()
+	if err := c.router.ApplyUpdate(update); err != nil || !table.IsNewerThan(generation, version) {
+		return err
+	}
+	if update.BaseVersion == 0 || len(update.Nodes)+len(update.RemovedNodes)+len(update.Tables)+len(update.DroppedTables) != 0 {
+		c.tables.Store(&map[string]*tableCache{})
+	} else {
+		for _, route := range update.Partitions {
+			c.invalidatePrimaryLocked(id.Partition(route.Partition))
+		}
+	}
+	for _, active := range c.searches {
+		active.notifyWatchers()
+	}
+	return nil
+}
+
+func (c *cluster) applyHint(partition id.Partition, hint *wire.PrimaryHint) {
+	if hint == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.router.ApplyHint(partition, hint) {
+		return
+	}
+	c.invalidatePrimaryLocked(partition)
+	if active := c.searches[partition]; active != nil {
+		active.notifyWatchers()
+	}
+	// Other partitions have probably moved too.
+	c.suggestRefreshLocked()
+}
+
+func (c *cluster) invalidatePrimaryLocked(partition id.Partition) {
+	cache := (*c.tables.Load())[c.router.Table().GetTable(partition.Table()).GetName()]
+	if cache != nil && int(partition.Index()) < len(cache.primaries) {
+		cache.primaries[partition.Index()].Store(nil)
+	}
+}
+
+// search asks the replicas of one partition for its primary, for as long as any operation watches the partition.
+// cluster.mutex guards it.
+type search struct {
+	partition    id.Partition
+	startTime    time.Time
+	cancel       context.CancelFunc
+	watcherCount int
+	// changed is closed and replaced when the primary may have changed.
+	changed chan struct{}
+	// asked holds the replicas with a locate request or a dial in progress.
+	asked map[*peer]bool
+}
+
+func (s *search) notifyWatchers() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+func (c *cluster) joinSearchLocked(partition id.Partition) *search {
+	joined := c.searches[partition]
+	if joined == nil {
+		ctx, cancel := context.WithCancel(c.lifetime)
+		joined = &search{partition: partition, startTime: time.Now(), cancel: cancel, changed: make(chan struct{}), asked: map[*peer]bool{}}
+		c.searches[partition] = joined
+		c.startGoroutineLocked(func() {
+			for sleep(ctx, c.askReplicas(ctx, joined)) {
+			}
+		})
+	}
+	joined.watcherCount++
+	return joined
+}
+
+func (c *cluster) leaveSearch(left *search) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if left.watcherCount--; left.watcherCount == 0 {
+		left.cancel()
+		delete(c.searches, left.partition)
+	}
+}
+
+// askReplicas sends locate to each replica that has answered the previous one, and returns the time until the next round.
+func (c *cluster) askReplicas(ctx context.Context, active *search) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.suggestRefreshLocked()
+	for _, replica := range c.listReplicasLocked(active.partition) {
+		if !active.asked[replica] {
+			active.asked[replica] = c.startGoroutineLocked(func() { c.askReplica(ctx, active, replica) })
+		}
+	}
+	return retry.ComputeLocateInterval(time.Since(active.startTime), len(c.searches))
+}
+
+// askReplica ignores errors: the next round asks again, and the operations report their own failures.
+func (c *cluster) askReplica(ctx context.Context, active *search, replica *peer) {
+	if connected, err := c.connectPeer(ctx, replica); err == nil {
+		if response, err := connected.exchange(ctx, &call{request: wire.Request{Partition: uint64(active.partition), Locate: true}}); err == nil {
+			c.applyHint(active.partition, response.Primary)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(active.asked, replica)
+}

@@ -1,0 +1,200 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/retry"
+	"github.com/dilworth-freight/keelson/internal/transport"
+)
+
+// serverDialTimeout is how long an operation that any node can serve waits for one node's dial.
+const serverDialTimeout = 300 * time.Millisecond
+
+// getBoundedContext returns a context that also ends at the default timeout and with Close. An operation creates it
+// only when it has to wait for something other than a prompt response.
+func (o *operation) getBoundedContext() context.Context {
+	if o.stopContext == nil {
+		ctx, cancel := context.WithDeadline(o.ctx, o.deadline)
+		stopWatching := context.AfterFunc(o.cluster.lifetime, cancel)
+		o.ctx, o.stopContext = ctx, func() {
+			stopWatching()
+			cancel()
+		}
+	}
+	return o.ctx
+}
+
+// watchPrimary joins the search for the partition's primary. If a node other than target is known to be the primary,
+// it leaves the search and returns moved. Otherwise changed is closed when that may have changed. For an operation that
+// any node can serve, changed is nil.
+func (o *operation) watchPrimary(target *peer) (changed <-chan struct{}, moved bool) {
+	if o.partition == 0 {
+		return nil, false
+	}
+	o.cluster.mutex.Lock()
+	primary := o.cluster.findPrimaryLocked(o.partition)
+	if moved = primary != nil && primary != target; !moved {
+		if o.search == nil {
+			o.search = o.cluster.joinSearchLocked(o.partition)
+		}
+		changed = o.search.changed
+	}
+	o.cluster.mutex.Unlock()
+	if moved {
+		o.leaveSearch()
+	}
+	return changed, moved
+}
+
+// stopWaiting releases what getBoundedContext and watchPrimary acquired.
+func (o *operation) stopWaiting() {
+	o.leaveSearch()
+	if o.stopContext != nil {
+		o.stopContext()
+	}
+}
+
+func (o *operation) leaveSearch() {
+	if o.search != nil {
+		o.cluster.leaveSearch(o.search)
+		o.search = nil
+	}
+}
+
+// waitForResponse reports whether o.response has arrived. If not, the call is abandoned and the next attempt is due.
+func (o *operation) waitForResponse(target *peer, connected *connection, remaining time.Duration) bool {
+	// A plain receive is much cheaper than a select on a context that many goroutines share. The connection's timer
+	// watches the context instead, except when the deadline is too close for its resolution.
+	event := callDelayed
+	if remaining > retry.SlowTimeout+2*tickInterval {
+		event = <-o.events
+	} else {
+		select {
+		case event = <-o.events:
+		case <-o.getBoundedContext().Done():
+		}
+	}
+	if event == callDelayed {
+		event = o.waitForDelayedResponse(target, connected)
+	}
+	switch event {
+	case callAnswered:
+		return true
+	case callFailed:
+		o.lastFailure = fmt.Errorf("connection to %s closed: %w", target.address, connected.conn.Err())
+		o.waitForRetry(target)
+		return false
+	default:
+		o.lastFailure = fmt.Errorf("node %s did not answer", target.address)
+		o.fallbackCount++
+		return connected.cancelCall(&o.call)
+	}
+}
+
+// waitForDelayedResponse returns the final event, or callDelayed if the caller should abandon the call.
+func (o *operation) waitForDelayedResponse(target *peer, connected *connection) callEvent {
+	var poll <-chan time.Time
+	if o.partition == 0 {
+		poll = time.Tick(retry.SlowTimeout)
+	}
+	for ctx := o.getBoundedContext(); ctx.Err() == nil; {
+		changed, moved := o.watchPrimary(target)
+		if moved || o.partition == 0 && connected.isUnresponsive() && len(o.cluster.listServers()) > 1 {
+			break
+		}
+		select {
+		case event := <-o.events:
+			if event != callDelayed {
+				return event
+			}
+		case <-changed:
+		case <-poll:
+		case <-ctx.Done():
+		}
+	}
+	return callDelayed
+}
+
+// waitForRetry waits for a backoff, or until a node other than target becomes the primary.
+func (o *operation) waitForRetry(target *peer) {
+	o.fallbackCount++
+	changed, moved := o.watchPrimary(target)
+	if moved {
+		return
+	}
+	timer := time.NewTimer(o.retry.NextBackoff(random))
+	defer timer.Stop()
+	for !moved {
+		select {
+		case <-changed:
+			changed, moved = o.watchPrimary(target)
+		case <-timer.C:
+			return
+		case <-o.getBoundedContext().Done():
+			return
+		}
+	}
+}
+
+// waitForBudget waits until a retry after an overload is allowed. It returns false if the operation should fail.
+func (o *operation) waitForBudget() bool {
+	o.leaveSearch()
+	if o.throttleTime.IsZero() {
+		o.throttleTime = time.Now()
+	}
+	for c := o.cluster; sleep(o.getBoundedContext(), o.retry.NextBackoff(random)); {
+		c.mutex.Lock()
+		allowed := c.budget.Withdraw(time.Since(c.startTime), c.successCount.Load())
+		c.mutex.Unlock()
+		if allowed || time.Since(o.throttleTime) > retry.MaxThrottleTime {
+			return allowed
+		}
+	}
+	return true
+}
+
+// connectTarget waits until target is connected, its dial has failed, or another node is the better target.
+func (o *operation) connectTarget(target *peer) (finished bool, _ error) {
+	started := o.cluster.startDial(target)
+	timeout := retry.SilenceTimeout
+	if o.partition == 0 {
+		timeout = serverDialTimeout
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	var changed <-chan struct{}
+	for moved := false; !moved; changed, moved = o.watchPrimary(target) {
+		select {
+		case <-started.done:
+			return o.handleDialResult(target, started.err)
+		case <-changed:
+			continue
+		case <-timer.C:
+		case <-o.getBoundedContext().Done():
+		}
+		if o.lastFailure == nil {
+			o.lastFailure = fmt.Errorf("the connection to %s was not established", target.address)
+		}
+		if o.partition == 0 || o.ctx.Err() != nil {
+			o.fallbackCount++
+			break
+		}
+	}
+	return false, nil
+}
+
+func (o *operation) handleDialResult(target *peer, err error) (finished bool, _ error) {
+	if err == nil {
+		return false, nil
+	}
+	o.lastFailure = err
+	// One node's refusal is not final: its address may now belong to another cluster. The refresh asks other nodes.
+	if errors.Is(err, transport.ErrRefused) && errors.Is(o.cluster.refreshRouting(o.getBoundedContext()), transport.ErrRefused) {
+		return true, o.makeError(ErrUnauthenticated, err.Error())
+	}
+	o.waitForRetry(target)
+	return false, nil
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Message invokes Method of the workflow (Type, ID).
+type Message struct {
+	Type, ID, Method string
+	Input            []byte
+	// RequestID is optional. For 24 hours, a message with the same RequestID and ID returns the first result.
+	RequestID string
+	// Delay postpones the delivery. Only Send uses it.
+	Delay time.Duration
+}
+
+// CallResult is the result of a committed workflow step.
+type CallResult struct {
+	Output           []byte
+	ActivationNumber uint64
+}
+
+// Call runs one step of a workflow at most once, and returns its output after the step has committed. If the handler
+// returns an error, the error is ErrHandlerFailed.
+func (c *Client) Call(ctx context.Context, message Message) (CallResult, error) {
+	o := c.cluster.newOperation(destination{table: c.table, key: message.ID})
+	defer o.release()
+	o.request.Call = &keelsonv1.CallRequest{
+		Table: c.table, Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
+	}
+	if err := o.execute(ctx); err != nil {
+		return CallResult{}, err
+	}
+	return CallResult{Output: o.response.Call.GetOutput(), ActivationNumber: o.response.Call.GetActivationNumber()}, nil
+}
+
+// Send returns after message is stored in the workflow's inbox.
+func (c *Client) Send(ctx context.Context, message Message) error {
+	o := c.cluster.newOperation(destination{table: c.table, key: message.ID})
+	defer o.release()
+	o.request.Send = &keelsonv1.SendRequest{
+		Table: c.table, Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
+	}
+	if message.Delay != 0 {
+		o.request.Send.Delay = durationpb.New(message.Delay)
+	}
+	return o.execute(ctx)
+}
+
+// DescribeWorkflow returns a workflow's state and pending work, or ErrNotFound. In this and the following methods, an
+// empty request.Table is the client's table.
+func (c *Client) DescribeWorkflow(ctx context.Context, request *keelsonv1.DescribeRequest) (*keelsonv1.DescribeResponse, error) {
+	return invokeMethod[keelsonv1.DescribeResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "Describe", request)
+}
+
+// RetryWorkflow resumes a parked workflow.
+func (c *Client) RetryWorkflow(ctx context.Context, request *keelsonv1.RetryRequest) (*keelsonv1.RetryResponse, error) {
+	return invokeMethod[keelsonv1.RetryResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "Retry", request)
+}
+
+// CancelWorkflow fences a workflow's activation and discards its inbox and timers.
+func (c *Client) CancelWorkflow(ctx context.Context, request *keelsonv1.CancelRequest) (*keelsonv1.CancelResponse, error) {
+	return invokeMethod[keelsonv1.CancelResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "Cancel", request)
+}
+
+// ListWorkflows returns one page of a table's workflows. It visits partitions until the page has request.Limit
+// workflows or maxPartitionsPerPage partitions are done, so a page before the last one may be short or empty.
+func (c *Client) ListWorkflows(ctx context.Context, request *keelsonv1.ListRequest) (*keelsonv1.ListResponse, error) {
+	const defaultLimit, maxPartitionsPerPage = 1000, 256
+	limit := cmp.Or(request.Limit, defaultLimit)
+	page := &keelsonv1.ListResponse{NextPageToken: request.PageToken}
+	for range maxPartitionsPerPage {
+		target := c.locateWorkflow(request.Table, "")
+		if err := target.selectPageTokenPartition(page.NextPageToken); err != nil {
+			return nil, err
+		}
+		part, err := invokeMethod[keelsonv1.ListResponse](ctx, c, target, "List", &keelsonv1.ListRequest{
+			Table: target.table, Type: request.Type, Status: request.Status,
+			Limit: limit - uint32(len(page.Workflows)), PageToken: page.NextPageToken,
+		})
+		if err != nil {
+			return nil, err
+		}
+		page.Workflows, page.NextPageToken = append(page.Workflows, part.Workflows...), part.NextPageToken
+		if page.NextPageToken == "" || len(page.Workflows) >= int(limit) {
+			break
+		}
+	}
+	return page, nil
+}
+
+// InvokeWorkflow sends a serialized request to the primary of a workflow's partition, and returns the serialized
+// response. Nodes use it for methods that have no typed form here.
+func (c *Client) InvokeWorkflow(ctx context.Context, table, workflowID, method string, body []byte) ([]byte, error) {
+	return c.invokeSerialized(ctx, c.locateWorkflow(table, workflowID), &wire.Invocation{Method: method, Body: body})
+}
+
+func (c *Client) locateWorkflow(table, workflowID string) destination {
+	return destination{table: cmp.Or(table, c.table), key: workflowID}
+}
