@@ -27,6 +27,7 @@ const RecoveryTimeout = 30 * time.Second
 const (
 	defaultPartitionCount = 8
 	logTailLineCount      = 15
+	picturesDirectoryName = "pictures"
 )
 
 // Options configures Start. The zero value is 3 managers, 5 nodes in 5 racks, no worker, and 8 partitions of 3 replicas.
@@ -243,7 +244,7 @@ func (c *Cluster) removeDirectory() {
 		c.t.Logf("logs are in %s; set %s to keep the data too", c.Directory, keepVariable)
 		entries, _ := os.ReadDir(c.Directory)
 		for _, entry := range entries {
-			if entry.IsDir() {
+			if entry.IsDir() && entry.Name() != picturesDirectoryName {
 				err = errors.Join(err, os.RemoveAll(filepath.Join(c.Directory, entry.Name())))
 			}
 		}
