@@ -484,13 +484,15 @@ func (x *StartResidentRequest) GetId() string {
 	return ""
 }
 
-// RecruitRequest asks a node to invite one of its workers to the sender.
+// RecruitRequest asks a node to invite some of its workers to the sender. It is the payload of a WORKER frame between nodes.
 type RecruitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exactly one of type and sink is set.
-	Type          string `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
-	Sink          string `protobuf:"bytes,2,opt,name=sink,proto3" json:"sink,omitempty"`
-	NodeId        uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Type   string `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Sink   string `protobuf:"bytes,2,opt,name=sink,proto3" json:"sink,omitempty"`
+	NodeId uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Rises while the sender has no worker, so that later requests select other workers.
+	Round         uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *RecruitRequest) GetNodeId() uint64 {
 	return 0
 }
 
+func (x *RecruitRequest) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
@@ -592,11 +601,12 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\":\n" +
 	"\x14StartResidentRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"Q\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"g\n" +
 	"\x0eRecruitRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\x06R\x06nodeIdB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\x12\x14\n" +
+	"\x05round\x18\x04 \x01(\rR\x05roundB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_workflow_record_proto_rawDescOnce sync.Once
