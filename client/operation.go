@@ -64,7 +64,7 @@ var operationPool = sync.Pool{New: func() any {
 }}
 
 func (c *cluster) newOperation(target destination) *operation {
-	o := operationPool.Get().(*operation) //nolint:errcheck // The pool holds no other type.
+	o := operationPool.Get().(*operation) // The pool holds no other type.
 	o.cluster, o.destination = c, target
 	return o
 }
