@@ -48,8 +48,8 @@ type Host interface {
 	// SetNodeAddress precedes the first message to a node that has not connected itself.
 	SetNodeAddress(node id.Node, address string)
 	GetHealth() Health
-	// LookupPeerMark calls respond, now or later, with the highest durable position that store has acknowledged.
-	LookupPeerMark(store id.Store, respond func(id.Position))
+	// GetPeerMark returns the highest durable position that store has acknowledged.
+	GetPeerMark(store id.Store) id.Position
 	DeleteRetiredStore(store id.Store)
 	// Stop ends the node. err wraps ErrStoreRetired if it must continue with a new store.
 	Stop(err error)
@@ -140,11 +140,8 @@ func (a *Agent) handleNodeMessage(from id.Node, message *wire.ControlMessage) {
 	case message.RoutingUpdate != nil:
 		a.applyRouting(message.RoutingUpdate)
 	case message.MarkRequest != nil:
-		request, response := message.MarkRequest, a.setSender(&wire.ControlMessage{})
-		a.host.LookupPeerMark(id.Store(request.Id), func(position id.Position) {
-			response.MarkResponse = newMarkResponse(request, position)
-			a.host.SendToNode(from, response)
-		})
+		response := newMarkResponse(message.MarkRequest, a.host.GetPeerMark(id.Store(message.MarkRequest.Id)))
+		a.sendToNode(from, &wire.ControlMessage{MarkResponse: response})
 	case message.MarkResponse != nil:
 		a.handlePeerMark(from, message.MarkResponse)
 	}

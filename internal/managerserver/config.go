@@ -1,7 +1,15 @@
 package managerserver
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/manager"
+	"github.com/dilworth-freight/keelson/internal/security"
 )
 
 // Config configures one manager process.
@@ -23,5 +31,39 @@ type Config struct {
 	DefaultReplicaCount   int
 	InitialNodeCount      int
 
+	// ReplaceDelay, BalanceDelay and CopiesPerNode are as in manager.Options.
+	ReplaceDelay  time.Duration
+	BalanceDelay  time.Duration
+	CopiesPerNode int
+
+	// Security is nil for plaintext.
+	Security *security.Config
+	// Logger may be nil.
 	Logger *slog.Logger
+}
+
+// complete validates the configuration and sets its defaults.
+func (c *Config) complete() error {
+	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if len(c.Peers) == 0 {
+		c.Peers = []string{c.AdvertiseAddress}
+	}
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("the data directory is not set")
+	case !slices.Contains(c.Peers, c.AdvertiseAddress):
+		return fmt.Errorf("the member's advertised address %s is not in the manager list %v", c.AdvertiseAddress, c.Peers)
+	case len(slices.Compact(slices.Sorted(slices.Values(c.Peers)))) != len(c.Peers):
+		return fmt.Errorf("the manager list %v repeats an address", c.Peers)
+	}
+	return nil
+}
+
+func (c *Config) getOptions() manager.Options {
+	return manager.Options{
+		BootstrapPartitionCount: c.DefaultPartitionCount, BootstrapReplicaCount: c.DefaultReplicaCount,
+		BootstrapNodeCount: c.InitialNodeCount, ReplaceDelay: c.ReplaceDelay, BalanceDelay: c.BalanceDelay,
+		CopiesPerNode: c.CopiesPerNode,
+	}
 }

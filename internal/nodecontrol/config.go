@@ -1,15 +1,16 @@
 package nodecontrol
 
 import (
-	"errors"
 	"log/slog"
 
+	"github.com/dilworth-freight/keelson/internal/agent"
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // ErrStoreRetired is wrapped by the error of Run if the node must continue with a new, empty store.
-var ErrStoreRetired = errors.New("store is retired")
+var ErrStoreRetired = agent.ErrStoreRetired
 
 // Config configures a Control.
 type Config struct {
@@ -31,14 +32,12 @@ type Config struct {
 	Disk      Disk
 	Network   Network
 	Logger    *slog.Logger
+	// OnRoutingChange, which may be nil, is called on any goroutine and without any lock after the table has changed.
+	OnRoutingChange func()
 }
 
 // Health describes the node's disk.
-type Health struct {
-	DurablePosition id.Position
-	Stalled, Full   bool
-	UsedBytes       uint64
-}
+type Health = agent.Health
 
 // DataPlane is the part of the node that holds replicas. Activate, HandleOrders and ListReplicas are called in order
 // on one goroutine and may call any method of Control.
@@ -49,7 +48,7 @@ type DataPlane interface {
 	// ListReplicas returns a STATUS report for every replica and an ABSENT report for every tombstone.
 	ListReplicas() []*wire.Report
 	// GetPeerMark returns the highest durable position that store has acknowledged. It is called on any goroutine,
-	// also before Activate.
+	// also before Activate. It must not block.
 	GetPeerMark(store id.Store) id.Position
 	// GetHealth is called ten times a second on any goroutine, also before Activate. It must not block.
 	GetHealth() Health
@@ -62,8 +61,8 @@ type Disk interface {
 	DeleteRetiredStore(store id.Store) error
 }
 
-// Network sends CONTROL frames. It resolves peer with Control.LookupAddress; manager members have peer IDs too.
+// Network sends CONTROL frames. It resolves nodes with Control.LookupAddress.
 type Network interface {
-	// SendControl queues and flushes message on the default lane without blocking. It does not retain message.
-	SendControl(peer id.Node, message *wire.ControlMessage)
+	// SendControl queues and flushes message without blocking. It does not retain message.
+	SendControl(peer transport.Peer, message *wire.ControlMessage)
 }
