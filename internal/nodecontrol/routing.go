@@ -78,3 +78,9 @@ func (c *Control) makeRoutingResponse(requestID, generation, version uint64) *wi
 	}
 	return &wire.Response{Id: requestID, Routing: c.lastUpdate.update}
 }
+
+// ListNodes returns the nodes of the routing table in ID order. The caller must not modify them.
+func (c *Control) ListNodes() (nodes []*wire.NodeRoute) {
+	c.ReadRouting(func(table *routing.Table) { nodes = table.ListNodes() })
+	return nodes
+}
