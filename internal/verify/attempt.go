@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/checker"
 )
 
@@ -30,16 +31,21 @@ func (c *caller) chooseRequestID(sequence int) string {
 
 // classifyError returns what err tells its caller, and records an error that the load's requests must never get.
 func (c *caller) classifyError(operation *checker.Operation, err error) checker.Outcome {
-	code := connect.CodeOf(err)
-	switch {
-	case err == nil:
+	if err == nil {
 		return checker.OutcomeOK
-	case code == connect.CodeFailedPrecondition && len(operation.Conditions) > 0:
+	}
+	code := client.Code(connect.CodeOf(err).String())
+	isUnknown := code != client.ErrConditionFailed && code != client.ErrResourceExhausted
+	if native, isNative := errors.AsType[*client.Error](err); isNative {
+		code, isUnknown = native.Code, native.OutcomeUnknown
+	}
+	switch {
+	case code == client.ErrConditionFailed && len(operation.Conditions) > 0 && !isUnknown:
 		return checker.OutcomeConditionFailed
-	case code == connect.CodeResourceExhausted:
-		return checker.OutcomeNotApplied
-	case code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded && !errors.Is(err, context.DeadlineExceeded):
+	case code != client.ErrUnavailable && code != client.ErrDeadlineExceeded && (code != client.ErrResourceExhausted || isUnknown):
 		c.recordFailure(operation, fmt.Errorf("unexpected error: %w", err))
+	case !isUnknown:
+		return checker.OutcomeNotApplied
 	}
 	return checker.OutcomeUnknown
 }

@@ -73,10 +73,11 @@ func StartLoad(clients []Client, table Table, options Options) *Load {
 	slotCount := l.options.KeyCount + l.options.WorkflowCount
 	period := time.Duration(slotCount*callersPerSlot*burstLength) * time.Second / time.Duration(l.options.Rate)
 	for index := range slotCount {
-		partitionIndex := index % len(partitions)
-		s := &slot{index: index, partition: partitions[partitionIndex], isWorkflow: index >= l.options.KeyCount}
+		// Two slots share a partition and a phase, which exercises the order across keys.
+		pair := index / 2
+		s := &slot{index: index, partition: partitions[pair%len(partitions)], isWorkflow: index >= l.options.KeyCount}
 		l.slots = append(l.slots, s)
-		phase := period * time.Duration(partitionIndex) / time.Duration(len(partitions))
+		phase := period * time.Duration(2*pair) / time.Duration(slotCount)
 		for offset := range callersPerSlot {
 			c := l.newCaller(index*callersPerSlot + offset)
 			l.callers.Go(func() { c.runBursts(ctx, s, max(period, 1), phase) })

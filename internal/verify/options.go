@@ -4,21 +4,10 @@ package verify
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
-	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
-
-// Client is the API under test. Its errors have Connect codes. The generated Connect clients have these methods.
-type Client interface {
-	Get(context.Context, *keelsonv1.GetRequest) (*keelsonv1.GetResponse, error)
-	Scan(context.Context, *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error)
-	Write(context.Context, *keelsonv1.WriteRequest) (*keelsonv1.WriteResponse, error)
-	Call(context.Context, *keelsonv1.CallRequest) (*keelsonv1.CallResponse, error)
-	Send(context.Context, *keelsonv1.SendRequest) (*keelsonv1.SendResponse, error)
-}
 
 // Table identifies the table under test.
 type Table struct {

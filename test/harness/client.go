@@ -3,15 +3,33 @@ package harness
 import (
 	"net/http"
 
+	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
 
+// NewClient returns a Go client that knows every node. The end of the test closes it.
+func (c *Cluster) NewClient(options ...client.Option) *client.Client {
+	c.t.Helper()
+	created, err := client.New(c.ListEndpoints(), options...)
+	c.requireNoError(err)
+	c.t.Cleanup(func() { _ = created.Close() })
+	return created
+}
+
 // NewLoadClient returns a Go client for a load. It connects from host, or from the test's host if host is nil.
 func (c *Cluster) NewLoadClient(host *sandbox.Host) verify.Client {
-	transport := &http.Transport{}
-	if host != nil {
-		transport.DialContext = host.Dial
+	c.t.Helper()
+	if host == nil {
+		return verify.NewNativeClient(c.NewClient())
 	}
-	return verify.NewGatewayClient(&http.Client{Transport: transport}, "http://"+c.ListNodes()[0].HTTPAddress)
+	return verify.NewNativeClient(c.NewClient(client.WithDialer(host.Dial)))
+}
+
+// NewGatewayClient returns a client for a load that calls the HTTP gateway of node.
+func (c *Cluster) NewGatewayClient(node *Process) verify.Client {
+	const maxIdleConnections = 64
+	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections}
+	c.t.Cleanup(transport.CloseIdleConnections)
+	return verify.NewGatewayClient(&http.Client{Transport: transport}, "http://"+node.HTTPAddress)
 }

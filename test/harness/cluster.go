@@ -119,7 +119,7 @@ func (c *Cluster) configureProcess(spec *devcluster.Spec) {
 	process := &Process{name: spec.Name, BackingDirectory: spec.DataDirectory}
 	isServer := spec.Role != devcluster.RoleWorker
 	if isServer {
-		spec.Flags = append(spec.Flags, "--log-level", "debug")
+		spec.Flags = append(spec.Flags, "--json", "--log-level", "debug")
 	}
 	if c.options.NetworkFaults {
 		process.host = c.NewHost()

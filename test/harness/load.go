@@ -9,8 +9,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/checker"
 	"github.com/dilworth-freight/keelson/internal/verify"
-	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
-	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 )
 
 const defaultWorkflowCount = 8
@@ -31,8 +29,7 @@ func (c *Cluster) StartLoad(options verify.Options, clients ...verify.Client) *L
 // cluster has workers, a WorkflowCount of 0 means 8, and a negative one means none.
 func (c *Cluster) StartTableLoad(tableName string, options verify.Options, clients ...verify.Client) *Load {
 	c.t.Helper()
-	tables := CallAdmin(c, keelsonv1connect.AdminServiceClient.ListTables, &keelsonv1.ListTablesRequest{}).Tables
-	table, err := verify.FindTable(tables, tableName)
+	table, _, err := verify.FetchTable(c.t.Context(), c.NewClient(), tableName)
 	c.requireNoError(err)
 	if options.WorkflowCount == 0 && len(c.ListWorkers()) > 0 {
 		options.WorkflowCount = defaultWorkflowCount
