@@ -49,7 +49,7 @@ func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance
 	if workflow := primary.instances[key]; workflow != nil {
 		return workflow
 	}
-	workflow := &instance{primary: primary, key: key, pool: s.loadPool(poolKey{poolOfType, key.workflowType})}
+	workflow := &instance{primary: primary, key: key, pool: s.loadPool(primary, poolKey{poolOfType, key.workflowType})}
 	workflow.key.workflowType = workflow.pool.key.name
 	workflow.pool.referenceCount++
 	workflow.control = s.readControl(workflow)

@@ -142,7 +142,7 @@ func (s *Service) releaseEffects(primary *primaryState, outboxes []storedOutbox)
 			s.deliver(loaded)
 		case !changed.created:
 			// The outbox is in the schedule.
-		case s.loadPool(changed.key.destination).acceptsNewWork(s.config.Now()):
+		case s.loadPool(primary, changed.key.destination).acceptsNewWork(s.config.Now()):
 			s.startOutbox(primary, changed.key)
 		default:
 			s.scheduleEntry(primary, changed.key.destination, makeOutboxEntry(primary, changed.key, changed.control.WakeTime))
@@ -154,7 +154,7 @@ func (s *Service) startOutbox(primary *primaryState, key outboxKey) {
 	if primary.outboxes[key] != nil {
 		return
 	}
-	started := &outbox{primary: primary, key: key, pool: s.loadPool(key.destination)}
+	started := &outbox{primary: primary, key: key, pool: s.loadPool(primary, key.destination)}
 	started.pool.referenceCount++
 	started.pool.slotCount++
 	if primary.outboxes == nil {

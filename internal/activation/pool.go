@@ -37,14 +37,20 @@ type poolKey struct {
 	name string
 }
 
+// poolID separates the pools of different tables, because a worker may be restricted to some tables.
+type poolID struct {
+	table string
+	key   poolKey
+}
+
 // waiter is an instance or an outbox that needs a worker.
 type waiter interface{ resume(s *Service) }
 
 // pool holds the workers for one workflow type or sink, and the work that waits for them.
 type pool struct {
-	key  poolKey
+	poolID
 	link link[*pool]
-	// referenceCount counts the lanes, instances, outboxes and members.
+	// referenceCount counts the lanes, instances and outboxes.
 	referenceCount int
 	members        []*member
 	// loadSum is the sum of member.load.
@@ -80,12 +86,16 @@ func (m *member) supports(method string) bool {
 	return method == "" || slices.Contains(m.definition.GetMethods(), method)
 }
 
-func (s *Service) loadPool(key poolKey) *pool {
-	result := s.pools[key]
+func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
+	identifier := poolID{primary.Table().GetName(), key}
+	result := s.pools[identifier]
 	if result == nil {
-		result = &pool{key: key}
-		s.pools[key] = result
+		result = &pool{poolID: identifier}
+		s.pools[identifier] = result
 		s.poolList.push(&result.link, result)
+		for candidate := range s.workerList.all() {
+			candidate.joinPool(result)
+		}
 	}
 	return result
 }
@@ -165,15 +175,18 @@ func (s *Service) reportWaiting(target *pool) {
 		return
 	}
 	if target.key.kind == poolOfType {
-		s.config.Output.RequestWorker(target.key.name, "")
+		s.config.Output.RequestWorker(target.table, target.key.name, "")
 	} else {
-		s.config.Output.RequestWorker("", target.key.name)
+		s.config.Output.RequestWorker(target.table, "", target.key.name)
 	}
 }
 
 func (s *Service) sweepPool(target *pool, now time.Duration) {
 	if target.referenceCount == 0 {
-		delete(s.pools, target.key)
+		for _, left := range target.members {
+			left.worker.members = slices.DeleteFunc(left.worker.members, func(candidate *member) bool { return candidate == left })
+		}
+		delete(s.pools, target.poolID)
 		target.link.unlink()
 		return
 	}

@@ -55,7 +55,7 @@ func (s *Service) handleStepRequest(sender *worker, request *keelsonv1.StepReque
 	respond := func(response *wire.Response) {
 		outcome := &keelsonv1.StepOutcome{Id: requestID, Error: response.Message}
 		if response.Code != wire.Code_CODE_OK && outcome.Error == "" {
-			outcome.Error = fencedMessage
+			outcome.Error, outcome.Fenced = fencedMessage, true
 		}
 		s.sendToWorker(sender, &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{outcome}})
 	}

@@ -84,7 +84,7 @@ func (s *Service) loadLanes(primary *primaryState) {
 func (s *Service) scheduleEntry(primary *primaryState, key poolKey, entry []byte) {
 	index := slices.IndexFunc(primary.lanes, func(candidate *lane) bool { return candidate.pool.key == key })
 	if index < 0 {
-		created := &lane{primary: primary, pool: s.loadPool(key), cursor: entry, heapIndex: -1}
+		created := &lane{primary: primary, pool: s.loadPool(primary, key), cursor: entry, heapIndex: -1}
 		created.prefixLength = len(makeLanePrefix(primary, key, 0))
 		created.pool.referenceCount++
 		primary.lanes = append(primary.lanes, created)

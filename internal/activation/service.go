@@ -54,7 +54,7 @@ type Output interface {
 	// passed to FinishTransfer; if none arrives, the service retries.
 	SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest)
 	// RequestWorker reports that work waits for a worker with a workflow type or a sink. One of them is empty.
-	RequestWorker(workflowType, sink string)
+	RequestWorker(table, workflowType, sink string)
 	// ReportDrained reports that a draining worker has no task left on this shard.
 	ReportDrained(worker WorkerID)
 }
@@ -80,11 +80,12 @@ func GetShardIndex(taskID uint64) int { return int(uint8(taskID)) }
 // Service serves the workflows of one shard. Its caller serializes all calls with those of the primaries, and calls
 // GetDeadline again after each call and each completion.
 type Service struct {
-	config    Config
-	primaries map[id.Partition]*primaryState
-	workers   map[WorkerID]*worker
-	pools     map[poolKey]*pool
-	poolList  list[*pool]
+	config     Config
+	primaries  map[id.Partition]*primaryState
+	workers    map[WorkerID]*worker
+	pools      map[poolID]*pool
+	poolList   list[*pool]
+	workerList list[*worker]
 
 	tasks      map[uint64]*task
 	lastTaskID uint64
@@ -131,7 +132,7 @@ func NewService(config Config) *Service {
 		config:     config,
 		primaries:  map[id.Partition]*primaryState{},
 		workers:    map[WorkerID]*worker{},
-		pools:      map[poolKey]*pool{},
+		pools:      map[poolID]*pool{},
 		tasks:      map[uint64]*task{},
 		lastTaskID: uint64(config.ShardIndex),
 		nextSweep:  NoDeadline,

@@ -126,12 +126,12 @@ func validateEffect(effect *keelsonv1.Effect) error {
 
 // ValidateRegistration checks the names and sizes in a worker's registration.
 func ValidateRegistration(registration *keelsonv1.Registration) error {
-	count := len(registration.Types) + len(registration.Sinks)
+	count := len(registration.Tables) + len(registration.Types) + len(registration.Sinks)
 	for _, definition := range registration.Types {
 		count += len(definition.Methods) + len(definition.ResidentIds)
 	}
 	if count > maxRegistrationNames {
-		return fmt.Errorf("the registration has %d types, sinks, methods and resident IDs; the limit is %d", count, maxRegistrationNames)
+		return fmt.Errorf("the registration has %d tables, types, sinks, methods and resident IDs; the limit is %d", count, maxRegistrationNames)
 	}
 	problems := []error{validateName("worker name", registration.WorkerName)}
 	registered := map[poolKey]bool{}

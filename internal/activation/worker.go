@@ -12,8 +12,11 @@ const MaxWorkerBytes = 4 << 20
 
 // worker is one connection of a worker process.
 type worker struct {
-	id      WorkerID
-	name    string
+	id           WorkerID
+	name         string
+	registration *keelsonv1.Registration
+	// link is in Service.workerList until the worker drains or is removed.
+	link    link[*worker]
 	members []*member
 	// tasks are unanswered and not fenced. taskBytes is the sum of their sizes.
 	tasks     list[*task]
@@ -25,21 +28,29 @@ type worker struct {
 
 func (w *worker) hasCapacity() bool { return w.taskBytes < MaxWorkerBytes }
 
+// joinPool makes the worker a member of the pool if it has registered the pool's table, and its type or sink.
+func (w *worker) joinPool(target *pool) {
+	if tables := w.registration.Tables; len(tables) > 0 && !slices.Contains(tables, target.table) {
+		return
+	}
+	joined := &member{worker: w, pool: target}
+	for _, definition := range w.registration.Types {
+		if target.key == (poolKey{poolOfType, definition.Name}) {
+			joined.definition = definition
+		}
+	}
+	if joined.definition != nil || target.key.kind == poolOfSink && slices.Contains(w.registration.Sinks, target.key.name) {
+		target.members, w.members = append(target.members, joined), append(w.members, joined)
+	}
+}
+
 // AddWorker makes a worker eligible for tasks. It retains registration, which must have passed ValidateRegistration.
 func (s *Service) AddWorker(workerID WorkerID, registration *keelsonv1.Registration) {
-	added := &worker{id: workerID, name: registration.WorkerName}
+	added := &worker{id: workerID, name: registration.WorkerName, registration: registration}
 	s.workers[workerID] = added
-	join := func(key poolKey, definition *keelsonv1.WorkflowType) {
-		joined := &member{worker: added, pool: s.loadPool(key), definition: definition}
-		joined.pool.referenceCount++
-		joined.pool.members = append(joined.pool.members, joined)
-		added.members = append(added.members, joined)
-	}
-	for _, definition := range registration.Types {
-		join(poolKey{poolOfType, definition.Name}, definition)
-	}
-	for _, sink := range registration.Sinks {
-		join(poolKey{poolOfSink, sink}, nil)
+	s.workerList.push(&added.link, added)
+	for candidate := range s.poolList.all() {
+		added.joinPool(candidate)
 	}
 	for _, joined := range added.members {
 		s.resumeWaiters(&joined.pool.waiters, func() bool { return true })
@@ -57,9 +68,9 @@ func (s *Service) leavePools(leaving *worker, reason Reason) {
 		}
 		left.addLoad(-left.load)
 		left.removed = true
-		s.releasePool(left.pool)
 	}
 	leaving.members = nil
+	leaving.link.unlink()
 	s.resumeWaiters(&leaving.waiters, func() bool { return true })
 }
 

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/security"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -67,7 +68,7 @@ func (h *Hub) Attach(ctx context.Context, remote *connect.BidiStream[keelsonv1.W
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	output := &grpcStream{cancel: cancel, wake: make(chan struct{}, 1)}
-	served := h.newSession(output)
+	served := h.newSession(output, security.GetIdentity(ctx))
 	// Neither Receive nor Send can be interrupted, so the fence must not wait for them.
 	var handling sync.Mutex
 	context.AfterFunc(ctx, func() {

@@ -149,7 +149,9 @@ func (o *output) ReportDrained(worker activation.WorkerID) {
 	}
 }
 
-func (o *output) RequestWorker(workflowType, sink string) { o.hub.addNeed(need{workflowType, sink}) }
+func (o *output) RequestWorker(table, workflowType, sink string) {
+	o.hub.addNeed(need{table, workflowType, sink})
+}
 
 func (o *output) SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest) {
 	go o.hub.runTransfer(transferID, table.Name, request)

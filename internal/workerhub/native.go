@@ -20,7 +20,7 @@ func (s nativeStream) Close(reason error) { s.conn.CloseWithError(reason) }
 
 // ServeConn serves an accepted connection with the worker role until it closes, and returns the reason.
 func (h *Hub) ServeConn(conn *transport.Conn) error {
-	served := h.newSession(nativeStream{conn})
+	served := h.newSession(nativeStream{conn}, conn.Identity())
 	batch := &keelsonv1.WorkerBatch{}
 	err := conn.ReadFrames(func(frames []transport.Frame) {
 		err := mergeFrames(batch, frames)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/activation"
+	"github.com/dilworth-freight/keelson/internal/security"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -31,8 +33,9 @@ type stream interface {
 
 // session is one stream of a worker.
 type session struct {
-	hub    *Hub
-	stream stream
+	hub      *Hub
+	stream   stream
+	identity *security.Identity
 	// These fields belong to the receiving goroutine until the session is in Hub.sessions, and are constant then.
 	id           activation.WorkerID
 	registration *keelsonv1.Registration
@@ -54,8 +57,8 @@ type session struct {
 	isAssignmentChecked                  bool
 }
 
-func (h *Hub) newSession(output stream) *session {
-	return &session{hub: h, stream: output, registrationTimer: time.AfterFunc(closeDelay, func() {
+func (h *Hub) newSession(output stream, identity *security.Identity) *session {
+	return &session{hub: h, stream: output, identity: identity, registrationTimer: time.AfterFunc(closeDelay, func() {
 		output.Close(errors.New("the worker did not enroll"))
 	})}
 }
@@ -115,7 +118,7 @@ func findShards(batch *keelsonv1.WorkerBatch) (mask uint64) {
 func (s *session) register(registration *keelsonv1.Registration) {
 	h := s.hub
 	s.registration = registration
-	if err := activation.ValidateRegistration(registration); err != nil {
+	if err := errors.Join(activation.ValidateRegistration(registration), authorizeTables(s.identity, registration)); err != nil {
 		s.send(&keelsonv1.NodeBatch{Error: err.Error()})
 		return
 	}
@@ -142,6 +145,36 @@ func (s *session) register(registration *keelsonv1.Registration) {
 			go h.startResidents(ctx, definition)
 		}
 	}
+}
+
+// authorizeTables checks the registration's tables. If it names none, it restricts it to those of the credential.
+func authorizeTables(identity *security.Identity, registration *keelsonv1.Registration) error {
+	clusterError := identity.AuthorizeCluster(security.RoleWorker)
+	if clusterError == nil {
+		return nil
+	}
+	if len(registration.Tables) == 0 {
+		for _, grant := range identity.Grants {
+			if grant.Role == security.RoleWorker {
+				registration.Tables = append(registration.Tables, grant.Table)
+			}
+		}
+	}
+	if len(registration.Tables) == 0 {
+		return clusterError
+	}
+	tables := slices.Clone(registration.Tables)
+	for _, definition := range registration.Types {
+		if len(definition.ResidentIds) > 0 {
+			tables = append(tables, definition.ResidentTable)
+		}
+	}
+	for _, table := range tables {
+		if err := identity.AuthorizeTable(security.RoleWorker, table); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // drain holds one count of its own, so that the total cannot reach 0 before every shard has been asked.

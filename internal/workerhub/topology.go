@@ -114,7 +114,7 @@ func (h *Hub) refreshAssignments(previous *topology) *topology {
 }
 
 // need is a workflow type or a sink for which this node has work and no worker.
-type need struct{ workflowType, sink string }
+type need struct{ table, workflowType, sink string }
 
 type needState struct {
 	// isReported is true if a shard has reported the need since the last request.
@@ -148,7 +148,9 @@ func (h *Hub) takeDueNeeds() (requests []*wire.RecruitRequest) {
 		case !state.isReported:
 			delete(h.needs, key)
 		default:
-			requests = append(requests, &wire.RecruitRequest{Type: key.workflowType, Sink: key.sink, NodeId: uint64(h.config.Node), Round: state.round})
+			requests = append(requests, &wire.RecruitRequest{
+				Table: key.table, Type: key.workflowType, Sink: key.sink, NodeId: uint64(h.config.Node), Round: state.round,
+			})
 			state.isReported, state.nextRequest = false, now.Add(recruitInterval)
 			if state.round++; state.round > fastRoundCount {
 				state.nextRequest = now.Add(slowFactor * recruitInterval)
@@ -179,8 +181,11 @@ func (h *Hub) recruitWorkers() {
 }
 
 func (s *session) satisfies(request *wire.RecruitRequest) bool {
-	return !s.isDraining.Load() && (slices.Contains(s.registration.Sinks, request.Sink) ||
-		slices.ContainsFunc(s.registration.Types, func(definition *keelsonv1.WorkflowType) bool { return definition.Name == request.Type }))
+	if tables := s.registration.Tables; s.isDraining.Load() || len(tables) > 0 && !slices.Contains(tables, request.Table) {
+		return false
+	}
+	return slices.Contains(s.registration.Sinks, request.Sink) ||
+		slices.ContainsFunc(s.registration.Types, func(definition *keelsonv1.WorkflowType) bool { return definition.Name == request.Type })
 }
 
 // HandleRecruit handles the payload of a WORKER frame from another node. It does not retain payload. All directory

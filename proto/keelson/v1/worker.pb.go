@@ -347,8 +347,10 @@ type Registration struct {
 	Sinks    []string        `protobuf:"bytes,4,rep,name=sinks,proto3" json:"sinks,omitempty"`
 	// The number of tasks that the worker cancelled when its previous stream to this node ended.
 	RetiredTaskCount uint32 `protobuf:"varint,5,opt,name=retired_task_count,json=retiredTaskCount,proto3" json:"retired_task_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The tables that the worker serves. Empty means all that its credential allows.
+	Tables        []string `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -414,6 +416,13 @@ func (x *Registration) GetRetiredTaskCount() uint32 {
 		return x.RetiredTaskCount
 	}
 	return 0
+}
+
+func (x *Registration) GetTables() []string {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
 }
 
 type WorkflowType struct {
@@ -1232,7 +1241,9 @@ type StepOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Empty if the step has committed.
-	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The activation has ended, and the step may or may not have committed. Otherwise an error means that it has not.
+	Fenced        bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1290,13 @@ func (x *StepOutcome) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *StepOutcome) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
 }
 
 // Delivery carries committed effects of one workflow. The worker passes them to the sink in order, and stops at the
@@ -1509,14 +1527,15 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x04ping\x18\b \x01(\bR\x04ping\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x14\n" +
 	"\x05error\x18\n" +
-	" \x01(\tR\x05error\"\xbf\x01\n" +
+	" \x01(\tR\x05error\"\xd7\x01\n" +
 	"\fRegistration\x12\x1f\n" +
 	"\vworker_name\x18\x01 \x01(\tR\n" +
 	"workerName\x12\x1a\n" +
 	"\bdiscover\x18\x02 \x01(\bR\bdiscover\x12.\n" +
 	"\x05types\x18\x03 \x03(\v2\x18.keelson.v1.WorkflowTypeR\x05types\x12\x14\n" +
 	"\x05sinks\x18\x04 \x03(\tR\x05sinks\x12,\n" +
-	"\x12retired_task_count\x18\x05 \x01(\rR\x10retiredTaskCount\"\xf3\x01\n" +
+	"\x12retired_task_count\x18\x05 \x01(\rR\x10retiredTaskCount\x12\x16\n" +
+	"\x06tables\x18\x06 \x03(\tR\x06tables\"\xf3\x01\n" +
 	"\fWorkflowType\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x02 \x03(\tR\amethods\x12,\n" +
@@ -1588,10 +1607,11 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x04scan\x18\x04 \x01(\v2\x18.keelson.v1.ScanResponseR\x04scan\"=\n" +
 	"\vStepRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
-	"\vrun_task_id\x18\x02 \x01(\x04R\trunTaskId\"3\n" +
+	"\vrun_task_id\x18\x02 \x01(\x04R\trunTaskId\"K\n" +
 	"\vStepOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xab\x01\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xab\x01\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x12\n" +

@@ -493,6 +493,7 @@ type RecruitRequest struct {
 	NodeId uint64 `protobuf:"fixed64,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Rises while the sender has no worker, so that later requests select other workers.
 	Round         uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	Table         string `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +556,13 @@ func (x *RecruitRequest) GetRound() uint32 {
 	return 0
 }
 
+func (x *RecruitRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
 var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
@@ -601,12 +609,13 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\":\n" +
 	"\x14StartResidentRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"g\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"}\n" +
 	"\x0eRecruitRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\rR\x05roundB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x05round\x18\x04 \x01(\rR\x05round\x12\x14\n" +
+	"\x05table\x18\x05 \x01(\tR\x05tableB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_workflow_record_proto_rawDescOnce sync.Once

@@ -1,0 +1,170 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/security"
+	"github.com/dilworth-freight/keelson/internal/transport"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// reconnectInterval is the mean time between two attempts to reach a node.
+const reconnectInterval = 250 * time.Millisecond
+
+// connector keeps the streams of one Worker.Run.
+type connector struct {
+	worker    *Worker
+	transport transport.Config
+	// stop ends the run with an error.
+	stop     context.CancelCauseFunc
+	children sync.WaitGroup
+
+	mutex sync.Mutex
+	// assigned holds the addresses of the latest assignment, and maintained those that have a maintainStream goroutine.
+	assigned, maintained map[string]bool
+	openCount            int
+}
+
+// Run connects to the cluster and runs handlers until ctx ends. It then drains: it takes no new task, hands its
+// resident workflows over, waits for running handlers, and returns nil. It waits for a cluster that is unreachable, and
+// returns an error if the cluster refuses its credential or its registration.
+func (w *Worker) Run(ctx context.Context) error {
+	config, err := w.makeTransportConfig()
+	if err != nil {
+		return err
+	}
+	w.runners.addUsers(1)
+	defer w.runners.addUsers(-1)
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	c := &connector{worker: w, transport: config, stop: stop, maintained: map[string]bool{}}
+	for attempt := rand.IntN(len(w.config.Endpoints)); running.Err() == nil; attempt++ {
+		c.mutex.Lock()
+		isConnected := c.openCount > 0
+		c.mutex.Unlock()
+		if !isConnected {
+			c.discoverNodes(running, w.config.Endpoints[attempt%len(w.config.Endpoints)], attempt)
+		}
+		sleep(running, reconnectInterval)
+	}
+	c.children.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+func (w *Worker) makeTransportConfig() (transport.Config, error) {
+	config := transport.Config{
+		Hello:         func() *wire.Hello { return &wire.Hello{Role: wire.Role_ROLE_WORKER, Token: w.config.Token} },
+		MakeClientTLS: w.config.MakeTLSConfig,
+	}
+	if len(w.config.Endpoints) == 0 {
+		return config, errors.New("worker has no endpoints")
+	}
+	if len(w.types)+len(w.sinks) == 0 {
+		return config, errors.New("worker has no workflow type and no sink")
+	}
+	for _, endpoint := range w.config.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return config, fmt.Errorf("endpoint %q is not HOST:PORT: %w", endpoint, err)
+		}
+	}
+	var err error
+	config.Security, err = security.Load(security.Files{CAFile: w.config.CAFile, CertFile: w.config.CertFile, KeyFile: w.config.KeyFile}, w.config.Logger)
+	return config, err
+}
+
+// discoverNodes asks one endpoint for an assignment.
+func (c *connector) discoverNodes(ctx context.Context, endpoint string, attempt int) {
+	const attemptsPerWarning = 40
+	stream, err := dialStream(ctx, endpoint, c.transport)
+	if err == nil {
+		defer context.AfterFunc(ctx, func() { stream.Close(ctx.Err()) })()
+		registration := c.worker.makeRegistration()
+		registration.Discover = true
+		stream.Send(&keelsonv1.WorkerBatch{Registration: registration})
+		err = stream.Receive(func(batch *keelsonv1.NodeBatch) {
+			c.followDirections(ctx, batch)
+			if batch.Error != "" {
+				stream.Close(fmt.Errorf("%w: %s", ErrRefused, batch.Error))
+			}
+			stream.Close(errors.New("no assigned node is reachable"))
+		})
+	}
+	if errors.Is(err, ErrRefused) || errors.Is(err, transport.ErrRefused) {
+		c.stop(err)
+	} else if attempt%attemptsPerWarning == attemptsPerWarning-1 {
+		c.worker.config.Logger.Warn("worker is not connected to any node", "endpoint", endpoint, "error", err)
+	}
+}
+
+// followDirections opens streams to the nodes of an assignment or of invitations.
+func (c *connector) followDirections(ctx context.Context, batch *keelsonv1.NodeBatch) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if nodes := batch.Assignment.GetNodes(); len(nodes) > 0 {
+		c.assigned = make(map[string]bool, len(nodes))
+		for _, node := range nodes {
+			c.assigned[node.Address] = true
+		}
+	}
+	for _, nodes := range [][]*keelsonv1.NodeAddress{batch.Assignment.GetNodes(), batch.Invitations} {
+		for _, node := range nodes {
+			if !c.maintained[node.Address] && ctx.Err() == nil {
+				c.maintained[node.Address] = true
+				c.children.Go(func() { c.maintainStream(ctx, node.Address) })
+			}
+		}
+	}
+}
+
+// maintainStream serves one node, and reconnects while the node is assigned or has not yet received the count of the
+// tasks that its last stream retired.
+func (c *connector) maintainStream(ctx context.Context, address string) {
+	const reportAttemptCount = 40
+	for retiredCount, failureCount := 0, 0; ; {
+		if stream, err := dialStream(ctx, address, c.transport); err == nil {
+			retiredCount, failureCount = c.serveStream(ctx, stream, address, retiredCount), 0
+		} else {
+			failureCount++
+		}
+		c.mutex.Lock()
+		isNeeded := c.assigned[address] || retiredCount > 0 && failureCount < reportAttemptCount
+		if !isNeeded {
+			delete(c.maintained, address)
+		}
+		c.mutex.Unlock()
+		if !isNeeded || !sleep(ctx, reconnectInterval/2+rand.N(reconnectInterval)) {
+			return
+		}
+	}
+}
+
+func (c *connector) serveStream(ctx context.Context, stream Stream, address string, retiredCount int) int {
+	c.addOpenCount(1)
+	defer c.addOpenCount(-1)
+	registration := c.worker.makeRegistration()
+	registration.RetiredTaskCount = uint32(retiredCount)
+	served := &session{worker: c.worker, stream: stream, follow: func(batch *keelsonv1.NodeBatch) { c.followDirections(ctx, batch) }}
+	retiredCount, err := served.serve(ctx, registration)
+	if errors.Is(err, ErrRefused) {
+		c.stop(err)
+	} else if !errors.Is(err, errDrained) {
+		c.worker.config.Logger.Info("connection to a node ended", "address", address, "retired_tasks", retiredCount, "reason", err)
+	}
+	return retiredCount
+}
+
+func (c *connector) addOpenCount(delta int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.openCount += delta
+}

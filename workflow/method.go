@@ -1,0 +1,112 @@
+package workflow
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/client"
+)
+
+// Method names a method of a workflow type, with input I and output O. Callers and workers can share it.
+type Method[I, O any] struct{ workflowType, name string }
+
+// NewMethod returns the method with the given name. Use struct{} for an I or an O that carries nothing.
+func NewMethod[I, O any](workflowType, name string) Method[I, O] {
+	return Method[I, O]{workflowType, name}
+}
+
+// Caller is a *client.Client, or a *workflowtest.Harness.
+type Caller interface {
+	Call(ctx context.Context, message client.Message) (client.CallResult, error)
+	Send(ctx context.Context, message client.Message) error
+}
+
+// CallOption configures Method.Call and Method.Send.
+type CallOption func(*client.Message)
+
+// WithRequestID makes a repetition within 24 hours return the first result. Use it to repeat a call whose outcome is
+// unknown.
+func WithRequestID(requestID string) CallOption {
+	return func(message *client.Message) { message.RequestID = requestID }
+}
+
+// WithDelay postpones the delivery of Method.Send.
+func WithDelay(delay time.Duration) CallOption {
+	return func(message *client.Message) { message.Delay = delay }
+}
+
+func (m Method[I, O]) makeRequest(workflowID string, input I, options []CallOption) (client.Message, error) {
+	message := m.With(input)
+	request := client.Message{Type: m.workflowType, ID: workflowID, Method: m.name, Input: message.input}
+	for _, option := range options {
+		option(&request)
+	}
+	return request, message.err
+}
+
+// Call runs the method as one step of a workflow, and returns its output after the step has committed.
+func (m Method[I, O]) Call(ctx context.Context, caller Caller, workflowID string, input I, options ...CallOption) (output O, _ error) {
+	request, err := m.makeRequest(workflowID, input, options)
+	if err != nil {
+		return output, err
+	}
+	result, err := caller.Call(ctx, request)
+	if err != nil {
+		return output, err
+	}
+	if err := decodeValue(result.Output, &output); err != nil {
+		return output, fmt.Errorf("method %q has committed, but its output cannot be decoded: %w", m.name, err)
+	}
+	return output, nil
+}
+
+// Send returns after the message is stored in the workflow's inbox.
+func (m Method[I, O]) Send(ctx context.Context, caller Caller, workflowID string, input I, options ...CallOption) error {
+	request, err := m.makeRequest(workflowID, input, options)
+	if err != nil {
+		return err
+	}
+	return caller.Send(ctx, request)
+}
+
+// Message is a method with its input, for StepContext.Send and StepContext.SetTimer.
+type Message struct {
+	workflowType, method string
+	input                []byte
+	err                  error
+}
+
+// With returns the message that invokes the method with input.
+func (m Method[I, O]) With(input I) Message {
+	encoded, err := encodeValue(&input)
+	if err != nil {
+		err = fmt.Errorf("encode the input of method %q: %w", m.name, err)
+	}
+	return Message{m.workflowType, m.name, encoded, err}
+}
+
+// encodeValue returns a non-nil encoding of value.
+func encodeValue(value any) ([]byte, error) {
+	switch raw := value.(type) {
+	case *[]byte:
+		return append([]byte{}, *raw...), nil
+	case []byte:
+		return append([]byte{}, raw...), nil
+	default:
+		return json.Marshal(value)
+	}
+}
+
+// decodeValue leaves the value unchanged if data is empty.
+func decodeValue(data []byte, pointer any) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if raw, isRaw := pointer.(*[]byte); isRaw {
+		*raw = data
+		return nil
+	}
+	return json.Unmarshal(data, pointer)
+}

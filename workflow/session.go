@@ -1,0 +1,245 @@
+package workflow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"strings"
+	"sync"
+
+	"github.com/dilworth-freight/keelson/internal/transport"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// Stream is a connection to a node, for the protocol in proto/keelson/v1/worker.proto. Worker.Run uses the native
+// transport; Worker.Serve accepts any other.
+type Stream interface {
+	// Send is goroutine-safe and does not retain batch. If it cannot send the batch, it closes the stream.
+	Send(batch *keelsonv1.WorkerBatch)
+	// Receive passes each batch to handle until the stream closes, and returns the reason. handle retains the elements
+	// of the batch's lists, but not the batch.
+	Receive(handle func(batch *keelsonv1.NodeBatch)) error
+	// Close ends Receive. It may be called more than once.
+	Close(reason error)
+}
+
+var errDrained = errors.New("the worker has drained")
+
+// ErrRefused means that a node refused the worker's registration.
+var ErrRefused = errors.New("the node refused the worker")
+
+// session runs the tasks of one stream.
+type session struct {
+	worker *Worker
+	stream Stream
+	// follow receives assignments and invitations. It may be nil.
+	follow func(batch *keelsonv1.NodeBatch)
+
+	mutex         sync.Mutex
+	executions    map[uint64]*execution
+	requests      map[uint64]*pendingRequest
+	lastRequestID uint64
+}
+
+// execution is a task or a delivery in progress.
+type execution struct {
+	session *session
+	// Exactly one of task and delivery is set.
+	task     *keelsonv1.Task
+	delivery *keelsonv1.Delivery
+	result   keelsonv1.TaskResult
+
+	// The context is created on demand, because most handlers never use it. session.mutex guards these fields.
+	ctx       context.Context //nolint:containedctx // It is the execution's own cancellation signal.
+	cancel    context.CancelCauseFunc
+	cancelled bool
+}
+
+// pendingRequest is an item read or a resident's step that waits for the node's answer.
+type pendingRequest struct {
+	done       chan struct{}
+	readResult *keelsonv1.ItemReadResult
+	outcome    *keelsonv1.StepOutcome
+
+	stepMutex sync.Mutex
+	step      stepFunction
+	stepError error
+}
+
+// serve registers and runs tasks until the stream closes. When ctx ends it asks for a drain. It returns the number of
+// executions that the end of the stream cancelled.
+func (s *session) serve(ctx context.Context, registration *keelsonv1.Registration) (retiredCount int, _ error) {
+	s.executions, s.requests = map[uint64]*execution{}, map[uint64]*pendingRequest{}
+	s.stream.Send(&keelsonv1.WorkerBatch{Registration: registration})
+	finished, finish := context.WithCancel(context.Background())
+	defer finish()
+	defer context.AfterFunc(ctx, func() {
+		s.stream.Send(&keelsonv1.WorkerBatch{Drain: true})
+		if sleep(finished, s.worker.config.DrainTimeout) {
+			s.stream.Close(fmt.Errorf("the drain exceeded its timeout of %v", s.worker.config.DrainTimeout))
+		}
+	})()
+	err := s.stream.Receive(s.handleBatch)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, running := range s.executions {
+		if !running.cancelled {
+			running.cancelLocked()
+			retiredCount++
+		}
+	}
+	return retiredCount, err
+}
+
+func (s *session) handleBatch(batch *keelsonv1.NodeBatch) {
+	if batch.Ping {
+		s.stream.Send(&keelsonv1.WorkerBatch{})
+	}
+	s.mutex.Lock()
+	var buffer [16]*execution
+	started := buffer[:0]
+	for _, task := range batch.Tasks {
+		started = append(started, &execution{session: s, task: task})
+		s.executions[task.Id] = started[len(started)-1]
+	}
+	for _, delivery := range batch.Deliveries {
+		started = append(started, &execution{session: s, delivery: delivery})
+		s.executions[delivery.Id] = started[len(started)-1]
+	}
+	for _, result := range batch.ReadResults {
+		s.answerLocked(result.Id, result, nil)
+	}
+	for _, outcome := range batch.StepOutcomes {
+		s.answerLocked(outcome.Id, nil, outcome)
+	}
+	for _, taskID := range batch.CancelledIds {
+		if running := s.executions[taskID]; running != nil {
+			running.cancelLocked()
+		}
+	}
+	s.mutex.Unlock()
+	for _, next := range started {
+		s.worker.runners.start(next)
+	}
+	if s.follow != nil && (batch.Assignment != nil || len(batch.Invitations) > 0) {
+		s.follow(batch)
+	}
+	if batch.Error != "" {
+		s.stream.Close(fmt.Errorf("%w: %s", ErrRefused, batch.Error))
+	} else if batch.Drained {
+		s.stream.Close(errDrained)
+	}
+}
+
+func (s *session) answerLocked(requestID uint64, readResult *keelsonv1.ItemReadResult, outcome *keelsonv1.StepOutcome) {
+	if pending := s.requests[requestID]; pending != nil {
+		delete(s.requests, requestID)
+		pending.readResult, pending.outcome = readResult, outcome
+		close(pending.done)
+	}
+}
+
+// exchange sends a request of owner and waits for its answer. It returns ErrFenced if owner is cancelled first.
+func (s *session) exchange(owner *execution, pending *pendingRequest, makeBatch func(requestID uint64) *keelsonv1.WorkerBatch) error {
+	ctx := owner.getContext()
+	if ctx.Err() != nil {
+		return ErrFenced
+	}
+	pending.done = make(chan struct{})
+	s.mutex.Lock()
+	s.lastRequestID++
+	requestID := s.lastRequestID
+	s.requests[requestID] = pending
+	s.mutex.Unlock()
+	s.stream.Send(makeBatch(requestID))
+	select {
+	case <-pending.done:
+		return nil
+	case <-ctx.Done():
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.requests, requestID)
+		return ErrFenced
+	}
+}
+
+func (e *execution) getContext() context.Context {
+	e.session.mutex.Lock()
+	defer e.session.mutex.Unlock()
+	if e.ctx == nil {
+		if e.ctx, e.cancel = context.WithCancelCause(context.Background()); e.cancelled {
+			e.cancel(ErrFenced)
+		}
+	}
+	return e.ctx
+}
+
+func (e *execution) cancelLocked() {
+	if e.cancelled = true; e.cancel != nil {
+		e.cancel(ErrFenced)
+	}
+}
+
+func (e *execution) read(request *keelsonv1.ItemRead) (*keelsonv1.ItemReadResult, error) {
+	pending := &pendingRequest{}
+	err := e.session.exchange(e, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
+		request.Id, request.TaskId = requestID, e.task.Id
+		return &keelsonv1.WorkerBatch{Reads: []*keelsonv1.ItemRead{request}}
+	})
+	if err == nil && pending.readResult.GetError() != "" {
+		err = fmt.Errorf("read items: %s", pending.readResult.Error)
+	}
+	return pending.readResult, err
+}
+
+// run executes the task or the delivery and sends its result, also after a panic or runtime.Goexit.
+func (e *execution) run(reply *keelsonv1.WorkerBatch) {
+	worker, deliveredCount, err := e.session.worker, 0, errGoroutineExited
+	defer func() {
+		if value := recover(); value != nil {
+			err = fmt.Errorf("panic: %v", value)
+			worker.config.Logger.Error("handler panicked", "type", e.task.GetType(), "method", e.task.GetMethod(),
+				"sink", e.delivery.GetSink(), "panic", value, "stack", string(debug.Stack()))
+		}
+		e.finish(reply, deliveredCount, err)
+	}()
+	if e.task != nil {
+		err = worker.executeTask(e)
+	} else {
+		err = worker.executeDelivery(e, &deliveredCount)
+	}
+}
+
+var errGoroutineExited = errors.New("the handler's goroutine exited")
+
+// finish sends the result. reply is scratch space.
+func (e *execution) finish(reply *keelsonv1.WorkerBatch, deliveredCount int, err error) {
+	const maxResultBytes, maxErrorBytes = transport.MaxClientFrameBytes - 1024, 2 << 10
+	if size := e.result.SizeVT(); err == nil && size > maxResultBytes {
+		err = fmt.Errorf("the step's result is %d bytes; the limit is %d bytes", size, maxResultBytes)
+	}
+	var message string
+	if err != nil {
+		if message = err.Error(); message == "" {
+			message = fmt.Sprintf("error of type %T", err)
+		}
+		message = strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], "?")
+		e.result = keelsonv1.TaskResult{Error: message}
+	}
+	s := e.session
+	s.mutex.Lock()
+	delete(s.executions, e.task.GetId()+e.delivery.GetId())
+	e.cancelLocked()
+	s.mutex.Unlock()
+	if e.task == nil {
+		s.stream.Send(&keelsonv1.WorkerBatch{
+			DeliveryResults: []*keelsonv1.DeliveryResult{{Id: e.delivery.Id, DeliveredCount: uint32(deliveredCount), Error: message}},
+		})
+		return
+	}
+	e.result.Id = e.task.Id
+	reply.Results = append(reply.Results[:0], &e.result)
+	s.stream.Send(reply)
+	clear(reply.Results)
+}

@@ -1,0 +1,155 @@
+package workflow
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// Config configures a Worker.
+type Config struct {
+	// Endpoints are native HOST:PORT addresses of nodes. One reachable endpoint is enough.
+	Endpoints []string
+	// Name must be unique among the running workers. The default is the host name with a random suffix.
+	Name string
+	// Tables restricts the worker to some tables, and the first one holds its singleton residents. By default the worker
+	// serves every table that its credential allows, with the singletons in "default".
+	Tables []string
+	// DrainTimeout bounds the wait for running handlers at shutdown. The default is 10 s.
+	DrainTimeout time.Duration
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+
+	// CAFile enables TLS. The worker authenticates with CertFile and KeyFile, or with Token. The files are PEM, and are
+	// reloaded when they change.
+	CAFile, CertFile, KeyFile string
+	Token                     string
+	// MakeTLSConfig, if set, replaces the files. A nil result means plaintext.
+	MakeTLSConfig func() *tls.Config
+}
+
+// Effect is one attempt to deliver an effect to a sink.
+type Effect struct {
+	// IdempotencyKey is the same on every attempt, and different for every other effect.
+	IdempotencyKey string
+	// Table, Type and WorkflowID identify the workflow that emitted the effect.
+	Table, Type, WorkflowID string
+	Payload                 []byte
+}
+
+// Decode decodes the payload into the value that pointer points to.
+func (e Effect) Decode(pointer any) error { return decodeValue(e.Payload, pointer) }
+
+// Sink passes an effect to an outside system. After an error the effect is retried, and the workflow's later effects
+// for this sink wait. It is called concurrently for different workflows.
+type Sink func(ctx context.Context, effect Effect) error
+
+// Worker runs workflow handlers and sinks. Register them all before Run.
+type Worker struct {
+	config  Config
+	types   map[string]Definition
+	sinks   map[string]Sink
+	runners runnerPool
+}
+
+// NewWorker returns a worker without types or sinks.
+func NewWorker(config Config) *Worker {
+	if config.Name == "" {
+		hostName, _ := os.Hostname() // The suffix alone makes the name unique.
+		config.Name = fmt.Sprintf("%.64s-%.8s", hostName, rand.Text())
+	}
+	config.DrainTimeout = cmp.Or(config.DrainTimeout, 10*time.Second)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	return &Worker{config: config, types: map[string]Definition{}, sinks: map[string]Sink{}}
+}
+
+// Register adds workflow types. It panics if a name is already registered.
+func (w *Worker) Register(definitions ...Definition) {
+	for _, definition := range definitions {
+		name := definition.describe().Name
+		if w.types[name] != nil {
+			panic(fmt.Sprintf("workflow: type %q is already registered", name))
+		}
+		w.types[name] = definition
+	}
+}
+
+// RegisterSink adds a sink. It panics if the name is already registered.
+func (w *Worker) RegisterSink(name string, sink Sink) {
+	if w.sinks[name] != nil {
+		panic(fmt.Sprintf("workflow: sink %q is already registered", name))
+	}
+	w.sinks[name] = sink
+}
+
+func (w *Worker) makeRegistration() *keelsonv1.Registration {
+	registration := &keelsonv1.Registration{WorkerName: w.config.Name, Tables: w.config.Tables, Sinks: slices.Sorted(maps.Keys(w.sinks))}
+	for _, name := range slices.Sorted(maps.Keys(w.types)) {
+		description := w.types[name].describe()
+		if len(w.config.Tables) > 0 {
+			description.ResidentTable = w.config.Tables[0]
+		}
+		registration.Types = append(registration.Types, description)
+	}
+	return registration
+}
+
+// Serve runs the worker on one stream until that closes. When ctx ends, it drains and returns nil. Most programs call
+// Run instead.
+func (w *Worker) Serve(ctx context.Context, stream Stream) error {
+	w.runners.addUsers(1)
+	defer w.runners.addUsers(-1)
+	if _, err := (&session{worker: w, stream: stream}).serve(ctx, w.makeRegistration()); !errors.Is(err, errDrained) {
+		return err
+	}
+	return nil
+}
+
+func (w *Worker) executeTask(current *execution) error {
+	definition := w.types[current.task.Type]
+	if definition == nil {
+		return fmt.Errorf("worker %q has no workflow type %q", w.config.Name, current.task.Type)
+	}
+	return definition.execute(current)
+}
+
+func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error {
+	delivery, ctx := current.delivery, current.getContext()
+	sink := w.sinks[delivery.Sink]
+	if sink == nil {
+		return fmt.Errorf("worker %q has no sink %q", w.config.Name, delivery.Sink)
+	}
+	for _, effect := range delivery.Effects {
+		if ctx.Err() != nil {
+			return ErrFenced
+		}
+		err := sink(ctx, Effect{
+			IdempotencyKey: effect.IdempotencyKey, Table: delivery.Table, Type: delivery.Type, WorkflowID: delivery.WorkflowId, Payload: effect.Payload,
+		})
+		if err != nil {
+			return err
+		}
+		*deliveredCount++
+	}
+	return nil
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
