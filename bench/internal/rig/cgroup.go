@@ -1,0 +1,68 @@
+package rig
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/procfs"
+)
+
+const cgroupRoot = "/sys/fs/cgroup"
+
+// MemoryGroup is a cgroup that limits the memory of its processes, page cache included.
+type MemoryGroup struct {
+	directory, limitFile string
+}
+
+// NewMemoryGroup creates a cgroup without a limit, as a child of the caller's own. Version 2 requires that the
+// caller's cgroup delegates the memory controller.
+func NewMemoryGroup() (*MemoryGroup, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, err
+	}
+	cgroups, err := self.Cgroups()
+	if err != nil {
+		return nil, err
+	}
+	var group MemoryGroup
+	for _, cgroup := range cgroups {
+		if slices.Contains(cgroup.Controllers, "memory") {
+			group = MemoryGroup{filepath.Join(cgroupRoot, "memory", cgroup.Path), "memory.limit_in_bytes"}
+			break
+		}
+		if cgroup.HierarchyID == 0 {
+			group = MemoryGroup{filepath.Join(cgroupRoot, cgroup.Path), "memory.max"}
+		}
+	}
+	if group.directory == "" {
+		return nil, errors.New("this process is in no memory cgroup")
+	}
+	group.directory = filepath.Join(group.directory, "keelson-bench-"+strconv.Itoa(os.Getpid()))
+	if err := os.Mkdir(group.directory, 0o755); err != nil {
+		return nil, fmt.Errorf("create a memory cgroup: %w", err)
+	}
+	return &group, nil
+}
+
+// FormatPrefix returns the start of an argv that runs the rest in the cgroup.
+func (g *MemoryGroup) FormatPrefix() []string {
+	return []string{"sh", "-c", `echo $$ > "$0" && exec "$@"`, filepath.Join(g.directory, "cgroup.procs")}
+}
+
+// SetLimit evicts page cache until the cgroup uses at most limitBytes.
+func (g *MemoryGroup) SetLimit(limitBytes int64) error {
+	if err := os.WriteFile(filepath.Join(g.directory, g.limitFile), strconv.AppendInt(nil, limitBytes, 10), 0o644); err != nil {
+		return fmt.Errorf("limit the memory cgroup to %d bytes: %w", limitBytes, err)
+	}
+	return nil
+}
+
+// Close removes the cgroup, whose processes must have exited.
+func (g *MemoryGroup) Close() error {
+	return os.Remove(g.directory)
+}
