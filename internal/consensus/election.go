@@ -102,7 +102,7 @@ func (m *Member) Tick(now time.Duration) {
 func (m *Member) HandleDisconnect(now time.Duration, address string) {
 	m.now = now
 	from := m.ensurePeer(address)
-	from.queue, from.contactUntil, from.incumbentUntil = nil, now, now
+	from.queue, from.contactUntil = nil, now
 	if lead := m.raft.BasicStatus().Lead; lead != raft.None && lead == from.memberID {
 		m.forgetLeader(resetCampaignDelay)
 	}
@@ -187,6 +187,9 @@ func (m *Member) handleRoleChange() {
 	}
 	if status.RaftState == raft.StateLeader && m.election.role != raft.StateLeader {
 		m.election.voteTimeout, m.election.isolatedAt = 0, m.now
+		for _, other := range m.peers {
+			other.discardStatus(m.now)
+		}
 	}
 	m.election.role, m.election.term = status.RaftState, status.GetTerm()
 }

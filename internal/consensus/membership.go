@@ -14,8 +14,6 @@ import (
 
 const (
 	changeRetryInterval = 500 * time.Millisecond
-	// incumbentTimeout keeps a delayed message of an earlier disk from evicting the member at the same address.
-	incumbentTimeout = 500 * time.Millisecond
 	// maxLearnerLag is the number of committed entries that a learner may lack when it becomes a voter.
 	maxLearnerLag = 16
 	maxSlotCount  = 9
@@ -93,15 +91,15 @@ func (m *Member) repairMembership() {
 			continue
 		}
 		other := m.ensurePeer(slot.Address)
-		isApplicant := m.now < other.contactUntil && other.group == nil && other.memberID != slot.MemberId &&
+		isApplicant := m.now < other.statusUntil && other.group == nil && other.memberID != slot.MemberId &&
 			!slices.Contains(m.membership.RetiredIds, other.memberID)
 		switch {
 		case slot.MemberId == 0 && isApplicant:
 			m.proposeChange(raftpb.ConfChangeAddLearnerNode, other.memberID, &wire.ManagerSlot{Address: slot.Address, MemberId: other.memberID})
-		case slot.MemberId == 0:
-			m.requestStatus(slot.Address)
-		case isApplicant && m.now >= other.incumbentUntil:
+		case isApplicant:
 			m.proposeChange(raftpb.ConfChangeRemoveNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address})
+		case slot.MemberId == 0 || other.memberID != slot.MemberId:
+			m.requestStatus(slot.Address)
 		case !slot.Voter && m.isReachable(slot):
 			if index := m.getMatchIndex(slot.MemberId); index > 0 && index+maxLearnerLag >= m.applied {
 				m.proposeChange(raftpb.ConfChangeAddNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address, MemberId: slot.MemberId, Voter: true})

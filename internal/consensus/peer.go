@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,9 +28,9 @@ type peer struct {
 	group          *wire.Group
 	nodesReachable bool
 	contactUntil   time.Duration
-	// incumbentUntil protects the ID in the address's slot from replacement.
-	incumbentUntil time.Duration
-	// status answers a request of this incarnation.
+	// status answers a request of this incarnation that was sent after changeTime. It therefore comes from the current
+	// process at address, and is not a delayed message of an earlier one.
+	changeTime  time.Duration
 	status      *wire.MemberStatus
 	statusUntil time.Duration
 
@@ -38,6 +39,8 @@ type peer struct {
 	queue            []*wire.Fragment
 	snapshotDeadline time.Duration
 }
+
+func (p *peer) discardStatus(now time.Duration) { p.changeTime, p.status, p.statusUntil = now, nil, 0 }
 
 func (m *Member) ensurePeer(address string) *peer {
 	for _, known := range m.peers {
@@ -82,14 +85,15 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 		return
 	}
 	from := m.ensurePeer(message.Address)
-	from.memberID, from.group, from.nodesReachable = message.MemberId, message.Group, message.NodesReachable
-	from.contactUntil = now + reachableTimeout
-	if slot := findSlot(m.membership, message.Address); slot != nil && slot.MemberId == message.MemberId {
-		from.incumbentUntil = now + incumbentTimeout
+	if from.memberID != 0 && from.memberID != message.MemberId {
+		from.group = nil
+		from.discardStatus(now)
 	}
+	from.memberID, from.group, from.nodesReachable = message.MemberId, cmp.Or(message.Group, from.group), message.NodesReachable
+	from.contactUntil = now + reachableTimeout
 	m.mergeMarks(message.Marks, "member "+message.Address)
 	sameGroup := m.compareGroup(message)
-	if message.Status != nil && message.Status.Incarnation == m.incarnation {
+	if request := message.Status.GetRequest(); request != nil && request.Incarnation == m.incarnation && time.Duration(request.Time) >= from.changeTime {
 		m.handleStatus(from, message.Status)
 	}
 	if message.DiscardMemberId == m.id && !m.hasLeader() {
@@ -98,7 +102,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	if m.err != nil || m.log.durable < m.log.identityEnd {
 		return
 	}
-	if message.StatusRequest {
+	if message.StatusRequest != nil {
 		m.sendStatus(message)
 	}
 	if sameGroup && m.check == nil {
@@ -145,12 +149,13 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 	default:
 		// Raft refuses only responses from members that it no longer lists.
 		_ = m.raft.Step(message)
+		m.handleRoleChange()
 	}
 }
 
 func (m *Member) newMessage() *wire.ConsensusMessage {
 	message := &wire.ConsensusMessage{
-		Address: m.config.Address, MemberId: m.id, Incarnation: m.incarnation, Group: m.group, Marks: m.GetMarks(),
+		Address: m.config.Address, MemberId: m.id, Group: m.group, Marks: m.GetMarks(),
 		NodesReachable: m.election.nodesReachable,
 	}
 	if status := m.raft.BasicStatus(); status.RaftState == raft.StateLeader {
@@ -216,21 +221,23 @@ func (m *Member) continueTransfers() {
 
 func (m *Member) requestStatus(address string) {
 	message := m.newMessage()
-	message.StatusRequest = true
+	message.StatusRequest = &wire.StatusRequest{Incarnation: m.incarnation, Time: int64(m.now)}
 	m.config.Network.SendConsensus(address, message)
 }
 
 func (m *Member) sendStatus(request *wire.ConsensusMessage) {
 	message := m.newMessage()
 	message.Status = &wire.MemberStatus{
-		Incarnation: request.Incarnation, Membership: m.membership, HasLeader: m.hasLeader(),
+		Request: request.StatusRequest, Membership: m.membership, HasLeader: m.hasLeader(),
 		NodeCount: uint32(m.config.Application.CountNodes()), LostGroup: m.creation.lostGroup,
 	}
 	m.config.Network.SendConsensus(request.Address, message)
 }
 
 func (m *Member) handleStatus(from *peer, status *wire.MemberStatus) {
-	from.status, from.statusUntil = status, m.now+reachableTimeout
+	if until := time.Duration(status.Request.Time) + reachableTimeout; until > from.statusUntil {
+		from.status, from.statusUntil = status, until
+	}
 	m.checkOwnRetirement(status.Membership)
 	m.maybeFinishCheck()
 	m.maybeCreateGroup()

@@ -470,8 +470,6 @@ type ConsensusMessage struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Address  string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	MemberId uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	// Random for each start of the sender.
-	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Unset if the sender's disk holds no snapshot.
 	Group *Group `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	// Includes the sender's own durable position.
@@ -481,10 +479,9 @@ type ConsensusMessage struct {
 	// The sender has received a message from a node recently.
 	NodesReachable bool `protobuf:"varint,7,opt,name=nodes_reachable,json=nodesReachable,proto3" json:"nodes_reachable,omitempty"`
 	// A raftpb.Message.
-	Raft *Fragment `protobuf:"bytes,8,opt,name=raft,proto3" json:"raft,omitempty"`
-	// Requests status. A leader also admits a sender that has no group.
-	StatusRequest bool          `protobuf:"varint,9,opt,name=status_request,json=statusRequest,proto3" json:"status_request,omitempty"`
-	Status        *MemberStatus `protobuf:"bytes,10,opt,name=status,proto3" json:"status,omitempty"`
+	Raft          *Fragment      `protobuf:"bytes,8,opt,name=raft,proto3" json:"raft,omitempty"`
+	StatusRequest *StatusRequest `protobuf:"bytes,9,opt,name=status_request,json=statusRequest,proto3" json:"status_request,omitempty"`
+	Status        *MemberStatus  `protobuf:"bytes,10,opt,name=status,proto3" json:"status,omitempty"`
 	// A rebuild asks the member with this ID to discard its disk. It does so only if it has no leader.
 	DiscardMemberId uint64 `protobuf:"fixed64,11,opt,name=discard_member_id,json=discardMemberId,proto3" json:"discard_member_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -535,13 +532,6 @@ func (x *ConsensusMessage) GetMemberId() uint64 {
 	return 0
 }
 
-func (x *ConsensusMessage) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
 func (x *ConsensusMessage) GetGroup() *Group {
 	if x != nil {
 		return x.Group
@@ -577,11 +567,11 @@ func (x *ConsensusMessage) GetRaft() *Fragment {
 	return nil
 }
 
-func (x *ConsensusMessage) GetStatusRequest() bool {
+func (x *ConsensusMessage) GetStatusRequest() *StatusRequest {
 	if x != nil {
 		return x.StatusRequest
 	}
-	return false
+	return nil
 }
 
 func (x *ConsensusMessage) GetStatus() *MemberStatus {
@@ -598,13 +588,66 @@ func (x *ConsensusMessage) GetDiscardMemberId() uint64 {
 	return 0
 }
 
-type MemberStatus struct {
+type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The incarnation of the request.
-	Incarnation uint64      `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Membership  *Membership `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
-	HasLeader   bool        `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
-	NodeCount   uint32      `protobuf:"varint,4,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	// Random for each start of the sender.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The sender's monotonic time, in nanoseconds.
+	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatusRequest) Reset() {
+	*x = StatusRequest{}
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatusRequest) ProtoMessage() {}
+
+func (x *StatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
+func (*StatusRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StatusRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *StatusRequest) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+type MemberStatus struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Request    *StatusRequest         `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Membership *Membership            `protobuf:"bytes,2,opt,name=membership,proto3" json:"membership,omitempty"`
+	HasLeader  bool                   `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	NodeCount  uint32                 `protobuf:"varint,4,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
 	// A member without a group: the cluster and the highest generation of the nodes that have contacted it.
 	LostGroup     *Group `protobuf:"bytes,5,opt,name=lost_group,json=lostGroup,proto3" json:"lost_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -613,7 +656,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +668,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,14 +681,14 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *MemberStatus) GetIncarnation() uint64 {
+func (x *MemberStatus) GetRequest() *StatusRequest {
 	if x != nil {
-		return x.Incarnation
+		return x.Request
 	}
-	return 0
+	return nil
 }
 
 func (x *MemberStatus) GetMembership() *Membership {
@@ -717,23 +760,25 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xc9\x03\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xc7\x03\n" +
 	"\x10ConsensusMessage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
-	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12,\n" +
+	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12,\n" +
 	"\x05group\x18\x04 \x01(\v2\x16.keelson.wire.v1.GroupR\x05group\x12+\n" +
 	"\x05marks\x18\x05 \x03(\v2\x15.keelson.wire.v1.MarkR\x05marks\x12\x1f\n" +
 	"\vleader_term\x18\x06 \x01(\x04R\n" +
 	"leaderTerm\x12'\n" +
 	"\x0fnodes_reachable\x18\a \x01(\bR\x0enodesReachable\x12-\n" +
-	"\x04raft\x18\b \x01(\v2\x19.keelson.wire.v1.FragmentR\x04raft\x12%\n" +
-	"\x0estatus_request\x18\t \x01(\bR\rstatusRequest\x125\n" +
+	"\x04raft\x18\b \x01(\v2\x19.keelson.wire.v1.FragmentR\x04raft\x12E\n" +
+	"\x0estatus_request\x18\t \x01(\v2\x1e.keelson.wire.v1.StatusRequestR\rstatusRequest\x125\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1d.keelson.wire.v1.MemberStatusR\x06status\x12*\n" +
-	"\x11discard_member_id\x18\v \x01(\x06R\x0fdiscardMemberId\"\xe2\x01\n" +
-	"\fMemberStatus\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12;\n" +
+	"\x11discard_member_id\x18\v \x01(\x06R\x0fdiscardMemberId\"E\n" +
+	"\rStatusRequest\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\xfa\x01\n" +
+	"\fMemberStatus\x128\n" +
+	"\arequest\x18\x01 \x01(\v2\x1e.keelson.wire.v1.StatusRequestR\arequest\x12;\n" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1b.keelson.wire.v1.MembershipR\n" +
 	"membership\x12\x1d\n" +
@@ -756,7 +801,7 @@ func file_keelson_wire_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_consensus_proto_rawDescData
 }
 
-var file_keelson_wire_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_keelson_wire_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelson_wire_v1_consensus_proto_goTypes = []any{
 	(*Mark)(nil),              // 0: keelson.wire.v1.Mark
 	(*Group)(nil),             // 1: keelson.wire.v1.Group
@@ -766,7 +811,8 @@ var file_keelson_wire_v1_consensus_proto_goTypes = []any{
 	(*ConsensusRecord)(nil),   // 5: keelson.wire.v1.ConsensusRecord
 	(*Fragment)(nil),          // 6: keelson.wire.v1.Fragment
 	(*ConsensusMessage)(nil),  // 7: keelson.wire.v1.ConsensusMessage
-	(*MemberStatus)(nil),      // 8: keelson.wire.v1.MemberStatus
+	(*StatusRequest)(nil),     // 8: keelson.wire.v1.StatusRequest
+	(*MemberStatus)(nil),      // 9: keelson.wire.v1.MemberStatus
 }
 var file_keelson_wire_v1_consensus_proto_depIdxs = []int32{
 	3,  // 0: keelson.wire.v1.Membership.slots:type_name -> keelson.wire.v1.ManagerSlot
@@ -776,14 +822,16 @@ var file_keelson_wire_v1_consensus_proto_depIdxs = []int32{
 	1,  // 4: keelson.wire.v1.ConsensusMessage.group:type_name -> keelson.wire.v1.Group
 	0,  // 5: keelson.wire.v1.ConsensusMessage.marks:type_name -> keelson.wire.v1.Mark
 	6,  // 6: keelson.wire.v1.ConsensusMessage.raft:type_name -> keelson.wire.v1.Fragment
-	8,  // 7: keelson.wire.v1.ConsensusMessage.status:type_name -> keelson.wire.v1.MemberStatus
-	2,  // 8: keelson.wire.v1.MemberStatus.membership:type_name -> keelson.wire.v1.Membership
-	1,  // 9: keelson.wire.v1.MemberStatus.lost_group:type_name -> keelson.wire.v1.Group
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 7: keelson.wire.v1.ConsensusMessage.status_request:type_name -> keelson.wire.v1.StatusRequest
+	9,  // 8: keelson.wire.v1.ConsensusMessage.status:type_name -> keelson.wire.v1.MemberStatus
+	8,  // 9: keelson.wire.v1.MemberStatus.request:type_name -> keelson.wire.v1.StatusRequest
+	2,  // 10: keelson.wire.v1.MemberStatus.membership:type_name -> keelson.wire.v1.Membership
+	1,  // 11: keelson.wire.v1.MemberStatus.lost_group:type_name -> keelson.wire.v1.Group
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_consensus_proto_init() }
@@ -797,7 +845,7 @@ func file_keelson_wire_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_consensus_proto_rawDesc), len(file_keelson_wire_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
