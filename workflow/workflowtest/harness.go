@@ -1,0 +1,245 @@
+// Package workflowtest runs a worker's handlers and sinks inside a unit test. It uses the same workflow engine as a
+// node, on memory and a simulated clock.
+//
+//	worker := workflow.NewWorker(workflow.Config{})
+//	worker.Register(freight.NewShipmentType())
+//	worker.RegisterSink("billing", recordCharge)
+//	harness := workflowtest.Start(t, worker)
+//	_, err := freight.Invoice.Call(t.Context(), harness, "shipment-1", freight.InvoiceTerms{Cents: 500, DelayMs: 60_000})
+//	harness.Advance(time.Minute)
+package workflowtest
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/activation"
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/kv"
+	"github.com/dilworth-freight/keelson/internal/memprimary"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+	"github.com/dilworth-freight/keelson/workflow"
+)
+
+// StartTime is the simulated time at which a Harness starts.
+var StartTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+const (
+	workerID = activation.WorkerID(1)
+	// settleTimeout is the real time for which Settle waits for handlers.
+	settleTimeout = 30 * time.Second
+)
+
+// Harness is a one-partition cluster with one worker. It implements workflow.Caller. Call and Send are goroutine-safe;
+// the methods that can fail the test must be called from the test's goroutine.
+type Harness struct {
+	t      testing.TB
+	stream *stream
+
+	mutex    sync.Mutex
+	items    *kv.Service
+	service  *activation.Service
+	primary  *memprimary.Primary
+	elapsed  time.Duration
+	sequence uint64
+	// deferred holds the calls into the service that its own outputs caused.
+	deferred []func()
+	// changed receives a signal after each use of the service.
+	changed chan struct{}
+}
+
+// Start runs worker until the end of the test. The worker needs no endpoints.
+func Start(t testing.TB, worker *workflow.Worker) *Harness {
+	t.Helper()
+	h := &Harness{t: t, items: kv.NewService(), primary: memprimary.New(id.Time(StartTime.UnixMicro())), changed: make(chan struct{}, 1)}
+	h.stream = newStream(h)
+	h.service = activation.NewService(activation.Config{Items: h.items, Output: h.stream, Now: func() time.Duration { return h.elapsed }})
+	h.service.StartPrimary(h.primary)
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = worker.Serve(context.Background(), h.stream) }) // The error is the reason passed to Close.
+	t.Cleanup(func() {
+		h.stream.Close(context.Canceled)
+		serving.Wait()
+	})
+	if err := <-h.stream.registered; err != nil {
+		t.Fatalf("register the worker: %v", err)
+	}
+	return h
+}
+
+// run runs action on the service, and then everything that is due without a change of time.
+func (h *Harness) run(action func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.deferred = append(h.deferred, action)
+	for len(h.deferred) > 0 {
+		next := h.deferred[0]
+		h.deferred = h.deferred[1:]
+		next()
+		h.primary.Commit()
+		if h.service.GetDeadline() <= h.elapsed {
+			h.deferred = append(h.deferred, h.service.Tick)
+		}
+	}
+	select {
+	case h.changed <- struct{}{}:
+	default:
+	}
+}
+
+var errorCodes = map[wire.Code]client.Code{
+	wire.Code_CODE_FAILED_PRECONDITION: client.ErrConditionFailed,
+	wire.Code_CODE_INVALID_ARGUMENT:    client.ErrInvalidArgument,
+	wire.Code_CODE_NOT_FOUND:           client.ErrNotFound,
+	wire.Code_CODE_RESOURCE_EXHAUSTED:  client.ErrResourceExhausted,
+	wire.Code_CODE_HANDLER_FAILED:      client.ErrHandlerFailed,
+}
+
+func (h *Harness) execute(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	responses := make(chan *wire.Response, 1)
+	respond := func(response *wire.Response) { responses <- response }
+	h.run(func() {
+		h.sequence++
+		request.Session = &wire.Session{Id: 1, Sequence: h.sequence, IssueTime: int64(h.primary.Time)}
+		switch workflowType := request.Call.GetType(); {
+		case request.Write != nil:
+			h.items.HandleWrite(h.primary, request, respond)
+		case request.Call != nil && !h.stream.hasType(workflowType):
+			// A node would wait for a worker, but simulated time does not pass during a call.
+			respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, "the worker has no workflow type "+workflowType))
+		default:
+			h.service.Handle(h.primary, request, respond)
+		}
+	})
+	select {
+	case <-ctx.Done():
+		return nil, &client.Error{Code: client.ErrCanceled, Message: ctx.Err().Error(), OutcomeUnknown: true}
+	case response := <-responses:
+		if response.Code == wire.Code_CODE_OK {
+			return response, nil
+		}
+		if code, found := errorCodes[response.Code]; found {
+			return nil, &client.Error{Code: code, Message: response.Message}
+		}
+		return nil, &client.Error{Code: client.ErrUnavailable, Message: response.Code.String() + ": " + response.Message}
+	}
+}
+
+// Call is client.Client.Call. Call Settle to wait for the step's effects and messages.
+func (h *Harness) Call(ctx context.Context, message client.Message) (client.CallResult, error) {
+	response, err := h.execute(ctx, &wire.Request{Call: &keelsonv1.CallRequest{
+		Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
+	}})
+	return client.CallResult{Output: response.GetCall().GetOutput(), ActivationNumber: response.GetCall().GetActivationNumber()}, err
+}
+
+// Send is client.Client.Send.
+func (h *Harness) Send(ctx context.Context, message client.Message) error {
+	_, err := h.execute(ctx, &wire.Request{Send: &keelsonv1.SendRequest{
+		Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
+		Delay: durationpb.New(message.Delay),
+	}})
+	return err
+}
+
+// Settle waits until no handler and no sink is running, and nothing is due. It does not wait for Run functions.
+func (h *Harness) Settle() {
+	h.t.Helper()
+	var timeout <-chan time.Time
+	for {
+		h.mutex.Lock()
+		runningCount := h.service.GetStats().RunningTasks
+		h.mutex.Unlock()
+		if runningCount == 0 {
+			return
+		}
+		if timeout == nil {
+			timeout = time.After(settleTimeout)
+		}
+		select {
+		case <-h.changed:
+		case <-timeout:
+			h.t.Fatalf("%d handlers or sinks are still running after %v", runningCount, settleTimeout)
+		}
+	}
+}
+
+// Advance moves the simulated clock forward. It runs each timer and each retry at its own time, and then settles.
+func (h *Harness) Advance(duration time.Duration) {
+	h.t.Helper()
+	for h.Settle(); duration > 0; h.Settle() {
+		h.run(func() {
+			increment := min(duration, h.service.GetDeadline()-h.elapsed)
+			h.elapsed, duration = h.elapsed+increment, duration-increment
+			h.primary.Time = id.Time(StartTime.Add(h.elapsed).UnixMicro())
+		})
+	}
+}
+
+// Failover replaces the primary. Every workflow gets a new activation, and Run functions start again.
+func (h *Harness) Failover() {
+	h.run(func() {
+		next := h.primary.Stop(false)
+		h.service.StopPrimary(h.primary)
+		h.items.StopPrimary(h.primary)
+		h.primary = next
+		h.service.StartPrimary(next)
+	})
+}
+
+func (h *Harness) invoke(method string, request interface{ MarshalVT() ([]byte, error) }) []byte {
+	h.t.Helper()
+	body, err := request.MarshalVT()
+	var response *wire.Response
+	if err == nil {
+		response, err = h.execute(context.Background(), &wire.Request{Workflow: &wire.Invocation{Method: method, Body: body}})
+	}
+	if err != nil {
+		h.t.Fatalf("%s {%v}: %v", method, request, err)
+	}
+	return response.Body
+}
+
+// Describe settles, and returns a workflow's state and pending work. The workflow must exist.
+func (h *Harness) Describe(workflowType, workflowID string) *keelsonv1.DescribeResponse {
+	h.t.Helper()
+	h.Settle()
+	description := &keelsonv1.DescribeResponse{}
+	if err := description.UnmarshalVT(h.invoke(activation.MethodDescribe, &keelsonv1.DescribeRequest{Type: workflowType, Id: workflowID})); err != nil {
+		h.t.Fatal(err)
+	}
+	return description
+}
+
+// Retry resumes a parked workflow, and settles.
+func (h *Harness) Retry(workflowType, workflowID string) {
+	h.t.Helper()
+	h.invoke(activation.MethodRetry, &keelsonv1.RetryRequest{Type: workflowType, Id: workflowID})
+	h.Settle()
+}
+
+// GetItem returns an item. An absent one has version 0.
+func (h *Harness) GetItem(partitionKey, sortKey string) client.Item {
+	var item *keelsonv1.Item
+	h.run(func() { item = h.items.ReadItem(h.primary, h.primary.ID().Table(), partitionKey, sortKey) })
+	return client.Item{SortKey: sortKey, Value: item.GetValue(), Version: item.GetVersion()}
+}
+
+// PutItem stores an item, as a client outside the workflow would. A handler may call it to cause a conflict.
+func (h *Harness) PutItem(partitionKey, sortKey string, value []byte) {
+	put := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: &keelsonv1.Put{SortKey: sortKey, Value: value}}}
+	write := &keelsonv1.WriteRequest{PartitionKey: partitionKey, Mutations: []*keelsonv1.Mutation{put}}
+	err := kv.ValidateWrite(write)
+	if err == nil {
+		_, err = h.execute(context.Background(), &wire.Request{Write: write})
+	}
+	if err != nil {
+		h.t.Errorf("put the item (%q, %q): %v", partitionKey, sortKey, err)
+	}
+}

@@ -1,0 +1,112 @@
+package workflowtest
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/activation"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// stream is the worker's workflow.Stream and the service's activation.Output.
+type stream struct {
+	harness *Harness
+	// registered receives the result of the registration.
+	registered   chan error
+	registration *keelsonv1.Registration
+	lifetime     context.Context //nolint:containedctx // It is the stream's own closed signal and cause.
+	cancel       context.CancelCauseFunc
+
+	mutex   sync.Mutex
+	pending *keelsonv1.NodeBatch
+	wake    chan struct{}
+}
+
+func newStream(harness *Harness) *stream {
+	s := &stream{harness: harness, registered: make(chan error, 1), pending: &keelsonv1.NodeBatch{}, wake: make(chan struct{}, 1)}
+	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
+	return s
+}
+
+func (s *stream) hasType(name string) bool {
+	return slices.ContainsFunc(s.registration.Types, func(definition *keelsonv1.WorkflowType) bool { return definition.Name == name })
+}
+
+func (s *stream) Send(batch *keelsonv1.WorkerBatch) {
+	batch = proto.CloneOf(batch)
+	if batch.Registration == nil {
+		s.harness.run(func() { s.harness.service.HandleWorkerBatch(workerID, batch) })
+		return
+	}
+	s.registration, batch.Registration.Tables = batch.Registration, nil
+	err := activation.ValidateRegistration(s.registration)
+	if err == nil {
+		s.harness.run(func() {
+			s.harness.service.AddWorker(workerID, s.registration)
+			for _, definition := range s.registration.Types {
+				for _, workflowID := range definition.ResidentIds {
+					s.deferInvocation(activation.MethodStartResident, &wire.StartResidentRequest{Type: definition.Name, Id: workflowID}, func(*wire.Response) {})
+				}
+			}
+		})
+	}
+	s.registered <- err
+}
+
+// deferInvocation runs a node's own request after the present call into the service has returned.
+func (s *stream) deferInvocation(method string, request interface{ MarshalVT() ([]byte, error) }, respond func(*wire.Response)) {
+	h := s.harness
+	body, err := request.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	h.deferred = append(h.deferred, func() {
+		h.service.Handle(h.primary, &wire.Request{Workflow: &wire.Invocation{Method: method, Body: body}}, respond)
+	})
+}
+
+func (s *stream) Receive(handle func(*keelsonv1.NodeBatch)) error {
+	for {
+		select {
+		case <-s.lifetime.Done():
+			return context.Cause(s.lifetime)
+		case <-s.wake:
+		}
+		s.mutex.Lock()
+		batch := s.pending
+		s.pending = &keelsonv1.NodeBatch{}
+		s.mutex.Unlock()
+		handle(batch)
+	}
+}
+
+func (s *stream) Close(reason error) { s.cancel(reason) }
+
+func (s *stream) SendToWorker(_ activation.WorkerID, batch *keelsonv1.NodeBatch) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	proto.Merge(s.pending, batch)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *stream) SendTransfer(transferID uint64, _ *wire.Table, request *wire.TransferRequest) {
+	h := s.harness
+	s.deferInvocation(activation.MethodTransfer, request, func(response *wire.Response) {
+		result := &wire.TransferResponse{Error: response.Message}
+		if err := result.UnmarshalVT(response.Body); err != nil {
+			panic(err)
+		}
+		h.deferred = append(h.deferred, func() { h.service.FinishTransfer(transferID, result) })
+	})
+}
+
+// RequestWorker and ReportDrained do nothing: the harness has its one worker for the whole test.
+func (s *stream) RequestWorker(_, _, _ string)      {}
+func (s *stream) ReportDrained(activation.WorkerID) {}
