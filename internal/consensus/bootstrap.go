@@ -59,6 +59,9 @@ func (m *Member) listConfiguredPeers() ([]*peer, error) {
 			continue
 		}
 		other := m.ensurePeer(address)
+		if m.now >= other.statusUntil && other.changeTime != 0 && m.now < other.changeTime+reachableTimeout {
+			return nil, fmt.Errorf("%w: member %s has just replaced its log", ErrInProgress, address)
+		}
 		if m.now >= other.statusUntil {
 			return nil, fmt.Errorf("member %s is unreachable", address)
 		}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/dilworth-freight/keelson/internal/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -15,6 +17,7 @@ const (
 	nodeWitnessDelay = 150 * time.Millisecond
 	// unknownNodesDelay gives nodes time to contact a member that knows of none.
 	unknownNodesDelay = 2 * time.Second
+	skippedTermCount  = 1 << 16
 )
 
 // diskCheck is the state of a restarted member until enough witnesses have seen nothing beyond the end of its log.
@@ -89,6 +92,38 @@ func (m *Member) maybeFinishCheck() {
 		m.config.Logger.Info("manager log checked", "position", m.log.durable,
 			"member_witnesses", memberAnswerCount-1, "node_witnesses", nodeAnswerCount)
 		m.check = nil
+		if memberAnswerCount < memberCount && !hasLeader {
+			m.skipTerms()
+		}
 		m.scheduleCampaign(0)
+	}
+}
+
+// skipTerms moves past every term in which this member may have cast a vote that only an unreachable member has seen.
+// A second vote in such a term could elect two leaders, whose different entries Raft could not tell apart.
+func (m *Member) skipTerms() {
+	term := m.raft.BasicStatus().GetTerm() + skippedTermCount + m.config.Random.Uint64N(skippedTermCount)
+	// Any message with a higher term raises the term. Raft refuses this one only if the member has no group.
+	_ = m.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &m.id, To: &m.id, Term: &term})
+	m.handleRoleChange()
+}
+
+// contradictsLeader reports whether message shows that this member has lost an entry that it acknowledged, or has
+// applied one that the leader lacks. Raft would panic on the first and not notice the second.
+func (m *Member) contradictsLeader(message *raftpb.Message) bool {
+	if message.GetTerm() < m.raft.BasicStatus().GetTerm() {
+		return false
+	}
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		return message.GetCommit() > mustGet(m.log.LastIndex())
+	case raftpb.MsgApp:
+		appliedTerm := mustGet(m.log.Term(m.applied))
+		return message.GetIndex() <= m.applied && message.GetLogTerm() > appliedTerm ||
+			slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool {
+				return entry.GetIndex() <= m.applied && entry.GetTerm() > appliedTerm
+			})
+	default:
+		return false
 	}
 }

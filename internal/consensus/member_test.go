@@ -269,7 +269,7 @@ func runFaultRound(c *testCluster) {
 	oldDisk := damaged.copyDisk()
 	for range 30 {
 		process := c.processes[c.random.IntN(len(c.processes))]
-		switch c.random.IntN(8) {
+		switch c.random.IntN(9) {
 		case 0:
 			process.restartWithDisk(process.disk)
 		case 1:
@@ -279,8 +279,15 @@ func runFaultRound(c *testCluster) {
 		case 3:
 			process.stalled = true
 		case 4:
-			damaged.restartWithDisk([]testDisk{{}, oldDisk}[c.random.IntN(2)])
+			damaged.restartWithDisk(testDisk{})
+		case 5:
+			// A rollback is detectable only while its witnesses are reachable.
+			for _, witness := range c.processes {
+				witness.paused, witness.isolated = false, false
+			}
+			damaged.restartWithDisk(oldDisk)
 			oldDisk.records = slices.Clone(oldDisk.records)
+			c.runFor(nodeWitnessDelay)
 		default:
 			process.paused, process.isolated, process.stalled = false, false, false
 		}

@@ -107,7 +107,10 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	}
 	if sameGroup && m.check == nil {
 		m.handleRaftFragment(from, message.Raft)
-		m.handleLeaderContact(message)
+		if message.StatusRequest == nil && message.Status == nil {
+			// A leader also exchanges status with a member that it has retired.
+			m.handleLeaderContact(message)
+		}
 	}
 }
 
@@ -142,10 +145,8 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 	switch {
 	case message.GetTo() != m.id || message.GetFrom() != from.memberID:
 	case message.GetType() == raftpb.MsgTimeoutNow && !m.canLead():
-	case message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() >= m.raft.BasicStatus().GetTerm() &&
-		message.GetCommit() > mustGet(m.log.LastIndex()):
-		// Raft would panic. The witnesses of this rollback were unreachable during the check.
-		m.discardDisk("it lacks entry %d, which it has acknowledged to member %s", message.GetCommit(), from.address)
+	case m.contradictsLeader(message):
+		m.discardDisk("it contradicts the log of leader %s, after a disk rollback that no reachable witness had seen", from.address)
 	default:
 		// Raft refuses only responses from members that it no longer lists.
 		_ = m.raft.Step(message)
