@@ -1,0 +1,145 @@
+// Package store holds the applied data of all replicas of a node in one Pebble instance, behind a row cache.
+//
+// Pebble's own WAL is off, because the node's WAL can redo every call. A Shard coalesces the writes of a partition
+// in its cache and later commits them, with the partition's progress, as one Pebble batch. Pebble flushes batches in
+// commit order, so a crash loses a suffix of each partition's calls.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// DefaultMemoryBytes is the default of Options.MemoryBytes.
+	DefaultMemoryBytes = 512 << 20
+	// rowCachePercent is the part of the memory for the row caches. Pebble's block cache and memtables get the rest.
+	rowCachePercent = 50
+)
+
+// ErrCorrupt means that stored data is damaged or missing. The store must be retired.
+var ErrCorrupt = errors.New("store is corrupt")
+
+// Options configures a DB.
+type Options struct {
+	// MemoryBytes limits the live bytes of all caches and write buffers. They grow on demand.
+	MemoryBytes int64
+	// OnFailure receives an error after which the store must not be used; errors.Is(err, ErrCorrupt) identifies
+	// corruption. It can run on any goroutine and must not return or call the store. The default panics.
+	OnFailure func(error)
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+}
+
+// DB is the store of a node. Its methods are safe for concurrent use.
+type DB struct {
+	pebble  *pebble.DB
+	options Options
+	// shardBudget is the row cache size of each shard, in bytes.
+	shardBudget atomic.Int64
+	closing     atomic.Bool
+	committers  sync.WaitGroup
+
+	mutex  sync.Mutex
+	shards []*Shard
+}
+
+// Open opens or creates the store in directory. It returns ErrCorrupt if the store is damaged.
+func Open(directory string, options Options) (*DB, error) {
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, DefaultMemoryBytes)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.FS = cmp.Or(options.FS, vfs.Default)
+	if options.OnFailure == nil {
+		options.OnFailure = func(err error) { panic(err) }
+	}
+	db := &DB{options: options}
+	var err error
+	if db.pebble, err = pebble.Open(directory, db.makePebbleOptions(directory)); err != nil {
+		// Pebble does not mark every failure to parse its metadata as corruption.
+		if errno := syscall.Errno(0); !errors.As(err, &errno) || errno == syscall.ENOENT {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	return db, nil
+}
+
+// NewShard adds a shard. All shards have an equal part of the memory.
+func (db *DB) NewShard() *Shard {
+	db.mutex.Lock()
+	defer db.mutex.Unlock()
+	shard := newShard(db)
+	db.shards = append(db.shards, shard)
+	db.shardBudget.Store(db.options.MemoryBytes * rowCachePercent / 100 / int64(len(db.shards)))
+	db.committers.Go(shard.runCommitter)
+	return shard
+}
+
+// Flush makes durable everything that preceded the latest WriteBack of each shard. Call it without a shard's lock:
+// it waits for I/O, and for as long as the disk is full.
+func (db *DB) Flush() error {
+	db.mutex.Lock()
+	shards := db.shards
+	db.mutex.Unlock()
+	for _, shard := range shards {
+		barrier := &commitJob{done: make(chan struct{})}
+		shard.jobs <- barrier
+		<-barrier.done
+	}
+	return db.pebble.Flush()
+}
+
+// Close stops the store without flushing it. No other call may be in progress or follow.
+func (db *DB) Close() error {
+	db.closing.Store(true)
+	for _, shard := range db.shards {
+		close(shard.jobs)
+	}
+	db.committers.Wait()
+	return db.pebble.Close()
+}
+
+// Metrics describes the state of Pebble.
+type Metrics struct {
+	DiskBytes, CompactionDebtBytes   uint64
+	ReadAmplification                int
+	BlockCacheHits, BlockCacheMisses int64
+}
+
+// GetMetrics returns the current metrics. It takes Pebble's mutex, so it is not for a hot path.
+func (db *DB) GetMetrics() Metrics {
+	metrics := db.pebble.Metrics()
+	return Metrics{
+		DiskBytes:           metrics.DiskSpaceUsage(),
+		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
+		ReadAmplification:   metrics.ReadAmp(),
+		BlockCacheHits:      metrics.BlockCache.Hits,
+		BlockCacheMisses:    metrics.BlockCache.Misses,
+	}
+}
+
+// failOnError passes a non-nil err to OnFailure, and does not return in that case.
+func (db *DB) failOnError(operation string, err error) {
+	if err == nil {
+		return
+	}
+	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	err = fmt.Errorf("store: %s: %w", operation, err)
+	db.options.OnFailure(err)
+	panic(err)
+}
+
+// GetDiskUsage returns the size of the store's files in bytes.
+func (db *DB) GetDiskUsage() uint64 { return db.pebble.Metrics().DiskSpaceUsage() }

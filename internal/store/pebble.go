@@ -1,0 +1,127 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	minMemTableSize    = 1 << 20
+	maxMemTableSize    = 64 << 20
+	maxMemTableCount   = 4
+	blockSize          = 8 << 10
+	indexBlockSize     = 32 << 10
+	bloomBitsPerKey    = 10
+	minTableSize       = 8 << 20
+	maxTableSize       = 64 << 20
+	maxOpenFiles       = 16384
+	diskFullRetryDelay = 500 * time.Millisecond
+	// minMetadataSpace is the available space at which a write of Pebble's metadata is retried.
+	minMetadataSpace = 1 << 20
+)
+
+func (db *DB) makePebbleOptions(directory string) *pebble.Options {
+	// Pebble charges its memtables to the block cache.
+	cacheSize := db.options.MemoryBytes * (100 - rowCachePercent) / 100
+	memTableSize := min(max(cacheSize/(2*maxMemTableCount), minMemTableSize), maxMemTableSize)
+	options := &pebble.Options{
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		FS:                          db.makeDiskFullFS(directory),
+		Logger:                      pebbleLogger{db},
+		CacheSize:                   cacheSize,
+		MemTableSize:                uint64(memTableSize),
+		MemTableStopWritesThreshold: maxMemTableCount,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       32,
+		LBaseMaxBytes:               max(4*memTableSize, 64<<20),
+		MaxOpenFiles:                maxOpenFiles,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
+		EventListener: &pebble.EventListener{
+			BackgroundError: db.handleBackgroundError,
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				db.failOnError("read "+info.Path, fmt.Errorf("%w: %w", ErrCorrupt, info.Details))
+			},
+		},
+	}
+	// Reads must not trigger compactions: they would compete with requests for the CPU.
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), 8)
+	for level := range options.Levels {
+		compression := sstable.FastestCompression
+		if level == 0 {
+			// Level 0 is small and is rewritten soon.
+			compression = sstable.NoCompression
+		}
+		// Filters cover whole keys. A prefix filter would weaken point reads, and reverse scans cannot use one.
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize:      blockSize,
+			IndexBlockSize: indexBlockSize,
+			FilterPolicy:   bloom.FilterPolicy(bloomBitsPerKey),
+			Compression:    func() *sstable.CompressionProfile { return compression },
+		}
+		options.TargetFileSizes[level] = min(int64(minTableSize)<<level, maxTableSize)
+	}
+	return options
+}
+
+func (db *DB) handleBackgroundError(err error) {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, pebble.ErrCancelledCompaction) {
+		db.options.Logger.Warn("Pebble will retry a flush or compaction", "error", err)
+		return
+	}
+	db.failOnError("flush or compaction", err)
+}
+
+// diskFullFS handles ENOSPC. A table write fails after a delay, so that Pebble frees its partial output and does not
+// retry in a busy loop. Any other write waits for space, because Pebble treats its failure as fatal.
+type diskFullFS struct {
+	vfs.FS
+	tableFS vfs.FS
+}
+
+func (db *DB) makeDiskFullFS(directory string) vfs.FS {
+	waitForSpace := func() {
+		db.options.Logger.Warn("the disk is full; Pebble waits for space", "directory", directory)
+		for !db.closing.Load() {
+			time.Sleep(diskFullRetryDelay)
+			if usage, err := db.options.FS.GetDiskUsage(directory); err != nil || usage.AvailBytes >= minMetadataSpace {
+				return
+			}
+		}
+	}
+	return diskFullFS{
+		FS:      vfs.OnDiskFull(db.options.FS, waitForSpace),
+		tableFS: vfs.OnDiskFull(db.options.FS, func() { time.Sleep(diskFullRetryDelay) }),
+	}
+}
+
+func (fs diskFullFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") {
+		return fs.tableFS.Create(name, category)
+	}
+	return fs.FS.Create(name, category)
+}
+
+type pebbleLogger struct{ db *DB }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.db.options.Logger.Debug("Pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.db.options.Logger.Error("Pebble", "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.db.failOnError("Pebble", fmt.Errorf(format, arguments...))
+}
