@@ -1,0 +1,69 @@
+package node
+
+import (
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/nodecontrol"
+	"github.com/dilworth-freight/keelson/internal/transport"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// controlAdapter offers the node to its agent: it implements the interfaces of nodecontrol.Config.
+type controlAdapter struct{ *node }
+
+func (a controlAdapter) Activate() {
+	a.isActive.Store(true)
+	a.logger.Info("node is active")
+	a.runOnAllShards(func(*shardRunner) {})
+}
+
+func (a controlAdapter) HandleOrders(orders []*wire.Order) {
+	ordersByShard := make(map[*shardRunner][]*wire.Order, len(a.shards))
+	for _, order := range orders {
+		runner := a.findShard(order.Partition)
+		ordersByShard[runner] = append(ordersByShard[runner], order)
+	}
+	out := acquireOutput(a.node)
+	defer out.flushAndRelease()
+	for runner, orders := range ordersByShard {
+		runner.lock(out)
+		for _, order := range orders {
+			runner.shard.HandleOrder(order)
+		}
+		runner.flushAndUnlock()
+	}
+}
+
+func (a controlAdapter) ListReplicas() (reports []*wire.Report) {
+	a.runOnAllShards(func(runner *shardRunner) { reports = append(reports, runner.shard.ListReplicas()...) })
+	return reports
+}
+
+func (a controlAdapter) GetPeerMark(store id.Store) id.Position {
+	// The marks are copied out of the shards, whose locks a stalled disk can hold.
+	if mark, found := a.disk.peerMarks.Load(store); found {
+		return id.Position(mark.(*peerMark).Load())
+	}
+	return 0
+}
+
+func (a controlAdapter) GetHealth() nodecontrol.Health {
+	return nodecontrol.Health{
+		DurablePosition: a.log.Durable(), Stalled: a.isDiskStalled(), Full: a.disk.isFull.Load(), UsedBytes: a.disk.usedBytes.Load(),
+	}
+}
+
+func (a controlAdapter) SaveCluster(clusterID uint64, generation id.Generation) error {
+	if err := a.directory.JoinCluster(clusterID, generation); err != nil {
+		return err
+	}
+	a.clusterID.Store(clusterID)
+	return nil
+}
+
+func (a controlAdapter) DeleteRetiredStore(store id.Store) error {
+	return a.directory.DeleteRetiredStore(store)
+}
+
+func (a controlAdapter) SendControl(peer transport.Peer, message *wire.ControlMessage) {
+	a.mesh.GetLink(peer).Send(wire.FrameType_FRAME_TYPE_CONTROL, message)
+}

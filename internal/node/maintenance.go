@@ -1,0 +1,86 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/replica"
+)
+
+const (
+	maintenanceInterval = 10 * time.Second
+	// scrubPeriod is the time in which the primaries of a node compare all their data once.
+	scrubPeriod = 14 * 24 * time.Hour
+	// minScrubInterval limits the rate of scrub entries on a very large store.
+	minScrubInterval = 20 * time.Millisecond
+)
+
+// runMaintenance runs checkpoints and paces scrubbing.
+func (n *node) runMaintenance(ctx context.Context) error {
+	ticker, scrubTimer := time.NewTicker(maintenanceInterval), time.NewTimer(maintenanceInterval)
+	defer ticker.Stop()
+	defer scrubTimer.Stop()
+	for scrubCount := 0; ; {
+		isDue := false
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-scrubTimer.C:
+			runner := n.shards[scrubCount%len(n.shards)]
+			runner.run(runner.shard.StartScrub)
+			scrubCount++
+			scrubTimer.Reset(n.getScrubInterval())
+		case <-ticker.C:
+			n.disk.usedBytes.Store(n.database.GetMetrics().DiskBytes + uint64(n.log.End()-n.log.First()))
+			isDue = n.disk.isFull.Load() && n.log.End()-n.log.First() > n.disk.checkpointBytes
+		case <-n.maintenanceSignal:
+		}
+		isDue = isDue || n.disk.needsCheckpoint.Load() || n.log.End()-id.Position(n.disk.checkpointPosition.Load()) >= n.disk.checkpointBytes
+		if isDue && n.isActive.Load() {
+			if err := n.runCheckpoint(ctx); err != nil {
+				return fmt.Errorf("checkpoint: %w", err)
+			}
+		}
+	}
+}
+
+// getScrubInterval assumes that the node is the primary of a third of its data.
+func (n *node) getScrubInterval() time.Duration {
+	entryCount := n.disk.usedBytes.Load()/3/replica.ScrubBytes + 1
+	return min(max(scrubPeriod/time.Duration(entryCount), minScrubInterval), maintenanceInterval)
+}
+
+// runCheckpoint flushes the store and recycles the WAL segments that no replica needs afterwards.
+func (n *node) runCheckpoint(ctx context.Context) error {
+	disk, start := &n.disk, n.log.End()
+	disk.checkpointPosition.Store(uint64(start))
+	disk.needsCheckpoint.Store(false)
+	for _, runner := range n.shards {
+		runner.run(func() {
+			runner.shard.BeginCheckpoint()
+			runner.store.WriteBack()
+		})
+	}
+	if err := n.database.Flush(); err != nil {
+		return err
+	}
+	// Recent entries stay for a learner whose new primary has not been told of it yet.
+	oldPosition, limitPosition := start-min(start, disk.checkpointBytes/8), start-min(start, disk.retentionBytes)
+	needed := start
+	for _, runner := range n.shards {
+		runner.run(func() { needed = min(needed, runner.shard.FinishCheckpoint(oldPosition, limitPosition)) })
+	}
+	// The sync loop is the only caller of Sync.
+	for end := n.log.End(); n.log.Durable() < end; {
+		n.syncSignal.notify()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(time.Millisecond):
+		}
+	}
+	n.metrics.checkpoints.Inc()
+	return n.log.Release(needed)
+}

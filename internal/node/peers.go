@@ -1,0 +1,102 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/replica"
+	"github.com/dilworth-freight/keelson/internal/transport"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// peerMark is the highest durable WAL position that a peer's store has acknowledged.
+type peerMark struct{ atomic.Uint64 }
+
+// peerBatch holds the decoded messages of one read, by shard. Its messages are reused.
+type peerBatch struct {
+	byShard [maxShardCount][]*wire.PeerMessage
+	unused  []*wire.PeerMessage
+}
+
+var peerBatchPool = sync.Pool{New: func() any { return &peerBatch{} }}
+
+func (b *peerBatch) takeMessage() *wire.PeerMessage {
+	if len(b.unused) == 0 {
+		return &wire.PeerMessage{}
+	}
+	message := b.unused[len(b.unused)-1]
+	b.unused = b.unused[:len(b.unused)-1]
+	return message
+}
+
+func (b *peerBatch) release() {
+	for index, messages := range b.byShard {
+		for _, message := range messages {
+			clear(message.Entries)
+			*message = wire.PeerMessage{Entries: message.Entries[:0]}
+		}
+		b.unused, b.byShard[index] = append(b.unused, messages...), messages[:0]
+	}
+	peerBatchPool.Put(b)
+}
+
+// handlePeerFrames handles the frames of one read from a node or a manager member.
+func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) {
+	batch := peerBatchPool.Get().(*peerBatch)
+	defer batch.release()
+	for _, frame := range frames {
+		var err error
+		switch {
+		case frame.Type == wire.FrameType_FRAME_TYPE_CONTROL:
+			err = n.control.HandleFrame(frame.Payload)
+		case frame.Type == wire.FrameType_FRAME_TYPE_WORKER:
+			err = n.hub.HandleRecruit(frame.Payload)
+		case frame.Type != wire.FrameType_FRAME_TYPE_PEER:
+			err = transport.ErrProtocol
+		case n.isActive.Load():
+			message := batch.takeMessage()
+			err = message.UnmarshalVT(frame.Payload)
+			index := n.findShard(message.Partition).index
+			batch.byShard[index] = append(batch.byShard[index], message)
+		}
+		if err != nil {
+			conn.CloseWithError(fmt.Errorf("frame of type %v: %w", frame.Type, err))
+			return
+		}
+	}
+	peer := replica.Peer{Node: id.Node(conn.Remote().NodeId), Store: id.Store(conn.Remote().StoreId)}
+	out := acquireOutput(n)
+	defer out.flushAndRelease()
+	for index, runner := range n.shards {
+		if len(batch.byShard[index]) == 0 {
+			continue
+		}
+		runner.lock(out)
+		for _, message := range batch.byShard[index] {
+			runner.shard.HandleMessage(peer, message)
+		}
+		runner.flushAndUnlock()
+	}
+}
+
+// RaisePeerMark implements replica.Environment.
+func (r *shardRunner) RaisePeerMark(store id.Store, position id.Position) {
+	n := r.node
+	stored, found := n.disk.peerMarks.Load(store)
+	if !found {
+		stored, _ = n.disk.peerMarks.LoadOrStore(store, &peerMark{})
+	}
+	mark := stored.(*peerMark)
+	for old := mark.Load(); old < uint64(position) && !mark.CompareAndSwap(old, uint64(position)); {
+		old = mark.Load()
+	}
+}
+
+func (n *node) handleDisconnect(peer transport.Peer, reason error) {
+	n.control.HandleDisconnect(peer, reason)
+	if peer.Node != 0 && n.isActive.Load() {
+		n.runOnAllShards(func(runner *shardRunner) { runner.shard.HandleDisconnect(peer.Node) })
+	}
+}

@@ -1,0 +1,241 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/replica"
+	"github.com/dilworth-freight/keelson/internal/shard"
+	"github.com/dilworth-freight/keelson/internal/store"
+	"github.com/dilworth-freight/keelson/internal/transport"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// shardRunner serializes the events of one shard and implements its replica.Environment.
+type shardRunner struct {
+	node  *node
+	index int
+
+	// lockTime is the monotonic time at which the present holder took mutex, or 0.
+	lockTime atomic.Int64
+	// needsFlush tells the flush loop that requests have left unsent messages.
+	needsFlush atomic.Bool
+	// writtenEnd and handledDurable tell the sync loop whether the shard waits for a sync.
+	writtenEnd     atomic.Uint64
+	handledDurable id.Position
+
+	mutex sync.Mutex
+	shard *shard.Shard
+	store *store.Shard
+	// output collects the I/O of the holder of mutex.
+	output *output
+	links  map[transport.Peer]*transport.Link
+	timer  *time.Timer
+	// timerDeadline is the monotonic time for which timer is set, or 0.
+	timerDeadline time.Duration
+}
+
+func (n *node) newShardRunner(index, shardCount int) *shardRunner {
+	runner := &shardRunner{node: n, index: index, store: n.database.NewShard(), links: map[transport.Peer]*transport.Link{}}
+	runner.shard = shard.New(shard.Config{
+		Host:      replica.Config{Node: n.id, StoreID: n.storeID, Environment: runner, Store: runner.store, ChunkBytes: n.getChunkBytes()},
+		Workflows: n.configureWorkflows(runner, shardCount), OnPrimaryStart: n.logPrimaryStart,
+	})
+	runner.timer = time.AfterFunc(time.Hour, runner.handleTimer)
+	runner.timer.Stop()
+	return runner
+}
+
+func (n *node) logPrimaryStart(primary *replica.Primary) {
+	voters := make([]uint64, len(primary.Configuration().NewVoters))
+	for index, voter := range primary.Configuration().NewVoters {
+		voters[index] = voter.NodeId
+	}
+	n.logger.Debug("primary started", "partition", primary.ID().String(), "number", primary.Number().String(), "voters", voters)
+}
+
+// getChunkBytes sizes a chunk of a copy so that it holds a shard's lock briefly if copies are throttled.
+func (n *node) getChunkBytes() int {
+	const minBytes, maxBytes, chunksPerSecond = 16 << 10, 4 << 20, 500
+	if n.config.CopyBytesPerSecond == 0 {
+		return maxBytes
+	}
+	return int(min(max(n.config.CopyBytesPerSecond/chunksPerSecond, minBytes), maxBytes))
+}
+
+func (n *node) findShard(partition uint64) *shardRunner {
+	return n.shards[shard.FindIndex(id.Partition(partition), len(n.shards))]
+}
+
+func (n *node) runOnAllShards(action func(*shardRunner)) {
+	out := acquireOutput(n)
+	defer out.flushAndRelease()
+	for _, runner := range n.shards {
+		runner.lock(out)
+		action(runner)
+		runner.flushAndUnlock()
+	}
+}
+
+// run runs action under the lock and performs the resulting I/O.
+func (r *shardRunner) run(action func()) {
+	out := acquireOutput(r.node)
+	r.lock(out)
+	action()
+	r.flushAndUnlock()
+	out.flushAndRelease()
+}
+
+// lock takes the shard. Until the unlock, its I/O is recorded in out.
+func (r *shardRunner) lock(out *output) {
+	r.mutex.Lock()
+	now := time.Now()
+	monotonic := now.Sub(r.node.startTime)
+	r.lockTime.Store(int64(monotonic))
+	r.output = out
+	r.shard.SetTime(monotonic, id.Time(now.UnixMicro()))
+}
+
+func (r *shardRunner) flushAndUnlock() {
+	r.needsFlush.Store(false)
+	r.shard.Flush()
+	if deadline := r.shard.GetDeadline(); deadline != 0 && (r.timerDeadline == 0 || deadline < r.timerDeadline) && r.node.isActive.Load() {
+		r.timerDeadline = deadline
+		r.timer.Reset(deadline - time.Duration(r.lockTime.Load()))
+	}
+	if r.shard.NeedsCheckpoint() && !r.node.disk.needsCheckpoint.Swap(true) {
+		r.node.maintenanceSignal.notify()
+	}
+	r.unlock()
+}
+
+// unlockForFlushLoop leaves the shard's messages to the flush loop, which batches the requests of many connections.
+func (r *shardRunner) unlockForFlushLoop() {
+	r.needsFlush.Store(true)
+	r.output.wakesFlushLoop = true
+	r.unlock()
+}
+
+func (r *shardRunner) unlock() {
+	r.output = nil
+	r.lockTime.Store(0)
+	r.mutex.Unlock()
+}
+
+func (r *shardRunner) handleTimer() {
+	r.run(func() {
+		r.timerDeadline = 0
+		r.shard.Tick()
+	})
+}
+
+// runFlushLoop sends the messages that client requests caused. It yields first, so under load it runs after every
+// connection that is ready, and one message per peer carries them all. On an idle node it runs at once.
+func (n *node) runFlushLoop(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.flushSignal:
+		}
+		runtime.Gosched()
+		out := acquireOutput(n)
+		for _, runner := range n.shards {
+			switch {
+			case !runner.needsFlush.Load():
+			case runner.isLockedSince(maxFlushWait):
+				// A slow disk read in one shard must not delay the others.
+				runner.needsFlush.Store(false)
+				go runner.run(func() {})
+			default:
+				runner.lock(out)
+				runner.flushAndUnlock()
+			}
+		}
+		out.flushAndRelease()
+	}
+}
+
+const maxFlushWait = time.Millisecond
+
+func (r *shardRunner) isLockedSince(duration time.Duration) bool {
+	lockTime := time.Duration(r.lockTime.Load())
+	return lockTime != 0 && r.node.getMonotonicTime()-lockTime > duration
+}
+
+// Send implements replica.Environment.
+func (r *shardRunner) Send(to id.Node, lane wire.Lane, message *wire.PeerMessage) bool {
+	peer := transport.Peer{Node: to, Lane: lane}
+	link := r.links[peer]
+	if link == nil {
+		link = r.node.mesh.GetLink(peer)
+		r.links[peer] = link
+	}
+	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST {
+		// The source reads the next chunk while this shard stores the previous one.
+		return link.Send(wire.FrameType_FRAME_TYPE_PEER, message)
+	}
+	r.output.addFlusher(link)
+	return link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, message)
+}
+
+// Report implements replica.Environment.
+func (r *shardRunner) Report(report *wire.Report) {
+	r.output.reports = append(r.output.reports, report)
+}
+
+// AppendRecord implements replica.Environment.
+func (r *shardRunner) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
+	// The sync loop must see the shard as waiting before it can sync the record.
+	r.writtenEnd.Store(^uint64(0))
+	start, end = r.node.log.Append(record)
+	r.writtenEnd.Store(uint64(end))
+	r.output.wakesSyncLoop = true
+	return start, end
+}
+
+// ReadRecord implements replica.Environment.
+func (r *shardRunner) ReadRecord(start id.Position) *wire.LogRecord {
+	record := &wire.LogRecord{}
+	data, err := r.node.log.Read(start)
+	if err == nil {
+		err = record.UnmarshalVT(data)
+	}
+	if err != nil {
+		r.node.fail(fmt.Errorf("read the WAL record at position %d: %w", start, err))
+	}
+	return record
+}
+
+// GetDiskState implements replica.Environment.
+func (r *shardRunner) GetDiskState() replica.DiskState {
+	disk := &r.node.disk
+	switch {
+	case r.writtenEnd.Load() > disk.durable.Load()+uint64(r.node.config.MemoryBytes/16), r.store.IsOverloaded():
+		return replica.DiskBacklogged
+	case disk.isFull.Load():
+		return replica.DiskFull
+	default:
+		return replica.DiskReady
+	}
+}
+
+// ReserveCopyBandwidth implements replica.Environment.
+func (r *shardRunner) ReserveCopyBandwidth(byteCount int) (delay time.Duration) {
+	limiter, now := r.node.copyLimiter, time.Now()
+	// A chunk exceeds the burst by up to one item.
+	for ; byteCount > 0 && limiter.Burst() > 0; byteCount -= limiter.Burst() {
+		delay = limiter.ReserveN(now, min(byteCount, limiter.Burst())).DelayFrom(now)
+	}
+	return delay
+}
+
+// HandleDivergence implements replica.Environment.
+func (r *shardRunner) HandleDivergence(partition id.Partition) {
+	r.node.fail(fmt.Errorf("scrub of partition %v: %w", partition, errDiverged))
+}

@@ -1,0 +1,178 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/datadir"
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/store"
+	"github.com/dilworth-freight/keelson/internal/wal"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	maxShardCount = 16
+	// diskStallTimeout is the duration of one sync, or of one event of a shard, after which the disk counts as stalled.
+	diskStallTimeout   = time.Second
+	diskFullRetryDelay = 100 * time.Millisecond
+	spaceCheckInterval = time.Second
+)
+
+// diskStatus is what the node's goroutines know about its disk and its peers' disks.
+type diskStatus struct {
+	durable atomic.Uint64
+	// syncStart is the monotonic time at which the running sync began, or 0.
+	syncStart atomic.Int64
+	// sizes are set before any goroutine starts.
+	checkpointBytes, retentionBytes id.Position
+	// checkpointPosition is the end of the WAL at the start of the last checkpoint.
+	checkpointPosition atomic.Uint64
+	needsCheckpoint    atomic.Bool
+
+	spaceMutex sync.Mutex
+	space      *datadir.SpaceMonitor
+	// nextSpaceCheck is the WAL position at which the free space is measured again, so that fast writes cannot use
+	// up the reserve between two periodic checks.
+	nextSpaceCheck atomic.Uint64
+	isFull         atomic.Bool
+	usedBytes      atomic.Uint64
+
+	// peerMarks maps id.Store to *peerMark.
+	peerMarks sync.Map
+}
+
+// openStorage opens the store, replays the WAL into the shards, and applies what the store had not flushed.
+func (n *node) openStorage() error {
+	n.disk.space = n.directory.NewSpaceMonitor()
+	space, err := n.checkSpace()
+	if err != nil {
+		return err
+	}
+	n.disk.retentionBytes = id.Position(min(uint64(n.config.LogRetentionBytes), space.TotalBytes/4))
+	n.disk.checkpointBytes = n.disk.retentionBytes / 8
+	n.database, err = store.Open(n.directory.GetPebblePath(), store.Options{MemoryBytes: n.config.MemoryBytes / 2, OnFailure: n.fail, Logger: n.logger})
+	if err != nil {
+		return err
+	}
+	shardCount := min(2*runtime.GOMAXPROCS(0), maxShardCount)
+	for index := range shardCount {
+		n.shards = append(n.shards, n.newShardRunner(index, shardCount))
+	}
+	options := wal.Options{SegmentSize: min(wal.DefaultSegmentSize, int64(n.disk.checkpointBytes))}
+	n.log, err = wal.Open(n.directory.GetWALPath(), options, func(start id.Position, data []byte) error {
+		record := &wire.LogRecord{}
+		if err := record.UnmarshalVT(data); err != nil {
+			return fmt.Errorf("%w: record at position %d: %w", wal.ErrCorrupt, start, err)
+		}
+		n.findShard(record.Partition).shard.Replay(start, record)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	n.disk.durable.Store(uint64(n.log.Durable()))
+	n.disk.checkpointPosition.Store(uint64(n.log.First()))
+	errs := make([]error, len(n.shards))
+	var group sync.WaitGroup
+	for index, runner := range n.shards {
+		group.Go(func() { runner.run(func() { errs[index] = runner.shard.Recover(n.log.End()) }) })
+	}
+	group.Wait()
+	return errors.Join(errs...)
+}
+
+// runSyncLoop is the group commit: each sync covers the records that all shards appended during the previous one.
+func (n *node) runSyncLoop(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.syncSignal:
+		}
+		start := n.getMonotonicTime()
+		n.disk.syncStart.Store(int64(start))
+		durable, err := n.log.Sync()
+		n.disk.syncStart.Store(0)
+		if errors.Is(err, wal.ErrDiskFull) {
+			n.disk.isFull.Store(true)
+			time.AfterFunc(diskFullRetryDelay, n.syncSignal.notify)
+		} else if err != nil {
+			return fmt.Errorf("sync the WAL: %w", err)
+		}
+		if uint64(durable) <= n.disk.durable.Load() {
+			continue
+		}
+		n.disk.durable.Store(uint64(durable))
+		n.metrics.syncDuration.Observe((n.getMonotonicTime() - start).Seconds())
+		n.announceDurable(durable)
+		if durable-id.Position(n.disk.checkpointPosition.Load()) >= n.disk.checkpointBytes {
+			n.maintenanceSignal.notify()
+		}
+		if uint64(durable) >= n.disk.nextSpaceCheck.Load() {
+			if _, err := n.checkSpace(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (n *node) announceDurable(durable id.Position) {
+	out := acquireOutput(n)
+	defer out.flushAndRelease()
+	for _, runner := range n.shards {
+		if id.Position(runner.writtenEnd.Load()) > runner.handledDurable {
+			runner.handledDurable = durable
+			runner.lock(out)
+			runner.shard.HandleDurable(durable)
+			runner.flushAndUnlock()
+		}
+	}
+}
+
+func (n *node) isDiskStalled() bool {
+	if start := time.Duration(n.disk.syncStart.Load()); start != 0 && n.getMonotonicTime()-start > diskStallTimeout {
+		return true
+	}
+	for _, runner := range n.shards {
+		if runner.isLockedSince(diskStallTimeout) {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *node) checkSpace() (datadir.Space, error) {
+	disk := &n.disk
+	disk.spaceMutex.Lock()
+	defer disk.spaceMutex.Unlock()
+	space, err := disk.space.Check()
+	if err != nil {
+		return space, err
+	}
+	disk.nextSpaceCheck.Store(disk.durable.Load() + space.ReserveBytes/8)
+	if disk.isFull.Swap(space.Full) != space.Full {
+		n.logger.Warn("disk space changed", "full", space.Full, "available_bytes", space.AvailableBytes)
+	}
+	return space, nil
+}
+
+func (n *node) runDiskMonitor(ctx context.Context) error {
+	ticker := time.NewTicker(spaceCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			if _, err := n.checkSpace(); err != nil {
+				return err
+			}
+		}
+	}
+}
