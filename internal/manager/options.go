@@ -13,8 +13,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// DefaultTableName is the table that an empty name selects.
-const DefaultTableName = "default"
+const defaultReplicaCount = 3
 
 // Identity names one lifetime of the manager's state. All members pass the same value to NewState.
 type Identity struct {
@@ -69,5 +68,6 @@ type Output interface {
 	SendOrders(node id.Node, orders *wire.Orders)
 }
 
-// HeartbeatResponder sends the answer to one heartbeat. It is called at most once, possibly in a later Flush.
+// HeartbeatResponder sends the answer to a heartbeat, possibly from a later Flush. The responder of a stopping node's
+// latest heartbeat is called a second time when its handover completes.
 type HeartbeatResponder func(response *wire.HeartbeatResponse)

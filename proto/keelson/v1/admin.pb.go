@@ -1196,7 +1196,9 @@ type NodeInfo struct {
 	SoftwareVersion string  `protobuf:"bytes,12,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	DownSeconds     float64 `protobuf:"fixed64,13,opt,name=down_seconds,json=downSeconds,proto3" json:"down_seconds,omitempty"`
 	// The number of nodes with which it shares a partition.
-	PeerCount     uint32 `protobuf:"varint,14,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	PeerCount uint32 `protobuf:"varint,14,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	// Changes when the process restarts.
+	Incarnation   string `protobuf:"bytes,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1327,6 +1329,13 @@ func (x *NodeInfo) GetPeerCount() uint32 {
 		return x.PeerCount
 	}
 	return 0
+}
+
+func (x *NodeInfo) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
 }
 
 type ListNodesRequest struct {
@@ -2917,7 +2926,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"(\n" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"\x13\n" +
-	"\x11DropTableResponse\"\xaf\x03\n" +
+	"\x11DropTableResponse\"\xd1\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
@@ -2935,7 +2944,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x10software_version\x18\f \x01(\tR\x0fsoftwareVersion\x12!\n" +
 	"\fdown_seconds\x18\r \x01(\x01R\vdownSeconds\x12\x1d\n" +
 	"\n" +
-	"peer_count\x18\x0e \x01(\rR\tpeerCount\"\x12\n" +
+	"peer_count\x18\x0e \x01(\rR\tpeerCount\x12 \n" +
+	"\vincarnation\x18\x0f \x01(\tR\vincarnation\"\x12\n" +
 	"\x10ListNodesRequest\"?\n" +
 	"\x11ListNodesResponse\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.keelson.v1.NodeInfoR\x05nodes\"K\n" +

@@ -71,14 +71,14 @@ func (DrainMode) EnumDescriptor() ([]byte, []int) {
 }
 
 // ManagerCommand is an entry of the manager's log. It holds the new values of records, applied in field order. A
-// snapshot is a sequence of length-prefixed commands.
+// snapshot is one command with every record.
 type ManagerCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each leadership term. Sequence 1 makes it the only leader whose commands apply.
 	LeaderId uint64 `protobuf:"fixed64,1,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	// A command applies only directly after its predecessor.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The bootstrap table has been created.
+	// The bootstrap table has been created, or a manager rebuild has heard from the nodes.
 	Bootstrapped  bool               `protobuf:"varint,3,opt,name=bootstrapped,proto3" json:"bootstrapped,omitempty"`
 	Nodes         []*NodeRecord      `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Marks         []*StoreMark       `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
@@ -337,7 +337,8 @@ func (x *NodeRecord) GetDown() bool {
 type StoreMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +376,13 @@ func (*StoreMark) Descriptor() ([]byte, []int) {
 func (x *StoreMark) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
+	}
+	return 0
+}
+
+func (x *StoreMark) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
 	}
 	return 0
 }
@@ -622,10 +630,11 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x05drain\x18\n" +
 	" \x01(\x0e2\x1a.keelson.wire.v1.DrainModeR\x05drain\x12\x18\n" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x12\n" +
-	"\x04down\x18\f \x01(\bR\x04down\"@\n" +
+	"\x04down\x18\f \x01(\bR\x04down\"[\n" +
 	"\tStoreMark\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"[\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"[\n" +
 	"\vTableRecord\x12,\n" +
 	"\x05table\x18\x01 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12\x1e\n" +
 	"\n" +

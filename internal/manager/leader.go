@@ -1,0 +1,270 @@
+package manager
+
+import (
+	"container/heap"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/placement"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// tickInterval paces the work that no failover waits for: expiry, marks, inventories and balance.
+	tickInterval = 100 * time.Millisecond
+	// maxDeferredCount bounds the inputs that wait for the Leader's first command.
+	maxDeferredCount = 16384
+	// maxOrderCount bounds the orders in one message.
+	maxOrderCount = 2048
+	// never is a time before any input.
+	never = -1000 * time.Hour
+)
+
+// Leader is the logic of one leadership term.
+//
+// Once its first command is applied, it copies the records of State and from then on decides on that copy, which runs
+// ahead of State by the commands in flight. Nothing that depends on a change leaves the Leader before State has applied
+// it. An input only marks the partitions that it affects, and Flush reconciles those, so the work is proportional to
+// what changed.
+type Leader struct {
+	state   *State
+	options Options
+	output  Output
+	random  *rand.Rand
+	now     time.Duration
+
+	commands commandLog
+	// deferred holds the inputs that arrive before isLoaded is set.
+	deferred  []func()
+	isLoaded  bool
+	loadTime  time.Duration
+	nextTick  time.Duration
+	nextMarks time.Duration
+
+	isBootstrapped bool
+	// highestGeneration is the highest generation that a node has reported.
+	highestGeneration id.Generation
+	nodesByID         map[id.Node]*node
+	nodes             []*node
+	// loads[i] is &nodes[i].Node.
+	loads         []*placement.Node
+	tablesByID    map[id.Table]*table
+	tables        []*table
+	droppedTables map[id.Table]bool
+	// tableRevision is the highest revision of any table.
+	tableRevision uint64
+
+	dirty []*partitionState
+	// active lists the partitions that have a task.
+	active []*partitionState
+	timers timerHeap
+	// addressed lists the nodes that have orders to send.
+	addressed []*node
+	stopping  []*node
+	// leavingCount is the highest leavingRank of any node.
+	leavingCount int
+
+	repairs  repairQueue
+	balancer balancer
+	calls    []*adminCall
+}
+
+// NewLeader starts a term. state may still lack committed commands: the Leader waits until its own first command is
+// applied. It assumes that nodes keep the liveness that state records until SetAlive says otherwise.
+func NewLeader(now time.Duration, state *State, options Options, output Output, random *rand.Rand) *Leader {
+	l := &Leader{
+		state: state, options: options.withDefaults(), output: output, random: random, now: now,
+		commands:  commandLog{leaderID: random.Uint64() | 1},
+		nodesByID: map[id.Node]*node{}, tablesByID: map[id.Table]*table{},
+	}
+	l.commands.getOpen()
+	l.commands.runAfterCommit(l.load)
+	return l
+}
+
+// load copies the records of State. Every partition is then reconciled once, which restarts the reconfigurations that
+// an earlier Leader left pending.
+func (l *Leader) load() {
+	l.isLoaded, l.loadTime = true, l.now
+	l.isBootstrapped, l.droppedTables = l.state.isBootstrapped, maps.Clone(l.state.droppedTables)
+	for _, nodeID := range slices.Sorted(maps.Keys(l.state.nodes)) {
+		n := l.getNode(nodeID)
+		n.record, n.isActive = proto.CloneOf(l.state.nodes[nodeID]), true
+		n.Rack, n.committedMark = n.record.Rack, n.record.Mark
+		l.refreshNode(n)
+		n.reachableSince, n.flaps = never, damper{}
+	}
+	l.balancer.rackCount = placement.CountEligibleRacks(l.loads)
+	l.balancer.nextTime = l.now + l.options.BalanceDelay
+	for _, tableID := range slices.Sorted(maps.Keys(l.state.tables)) {
+		stored := l.state.tables[tableID]
+		t := l.addTable(stored.TableRecord)
+		for index := range t.partitions {
+			l.replaceRecord(&t.partitions[index], stored.records[index])
+			l.markDirty(&t.partitions[index])
+		}
+	}
+	for _, input := range l.deferred {
+		input()
+	}
+	l.deferred = nil
+}
+
+// deferInput queues input until the records are loaded, and reports whether there was room.
+func (l *Leader) deferInput(input func()) bool {
+	if len(l.deferred) >= maxDeferredCount {
+		return false
+	}
+	l.deferred = append(l.deferred, input)
+	return true
+}
+
+// Flush acts on all inputs and applied commands since the last call, and returns the time by which it must be called
+// again. Call it after every batch of inputs and of State.Apply calls.
+func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
+	l.now = now
+	for applied := l.commands.popApplied(now, l.state); applied != nil; applied = l.commands.popApplied(now, l.state) {
+		for _, p := range applied.partitions {
+			l.markDirty(p)
+		}
+		for _, callback := range applied.callbacks {
+			callback()
+		}
+	}
+	deadline = now + tickInterval
+	if l.isLoaded {
+		l.fireTimers()
+		l.reconcileDirty()
+		l.scheduleRepairs()
+		if now >= l.nextTick {
+			l.tick()
+		}
+		l.reconcileDirty()
+		l.completeHandovers()
+		l.pollCalls()
+		deadline = min(l.nextTick, l.repairs.getDeadline(l.nextTick))
+	}
+	l.commands.propose(now, l.output)
+	l.sendOrders()
+	if len(l.timers) > 0 {
+		deadline = min(deadline, l.timers[0].time)
+	}
+	return deadline
+}
+
+func (l *Leader) tick() {
+	l.nextTick = l.now + tickInterval
+	for _, n := range l.nodes {
+		l.refreshNode(n)
+	}
+	l.commitMarks()
+	l.requestInventories()
+	l.bootstrap()
+	for _, t := range l.tables {
+		l.placePartitions(t)
+	}
+	l.balance()
+}
+
+// Stop ends the term and fails the admin calls in progress.
+func (l *Leader) Stop() {
+	for _, call := range l.calls {
+		call.interrupt()
+	}
+	l.calls = nil
+}
+
+func (l *Leader) markDirty(p *partitionState) {
+	if !p.isDirty {
+		p.isDirty = true
+		l.dirty = append(l.dirty, p)
+	}
+}
+
+func (l *Leader) reconcileDirty() {
+	for index := 0; index < len(l.dirty); index++ {
+		p := l.dirty[index]
+		p.isDirty = false
+		if !p.table.isDropped {
+			l.reconcile(p)
+		}
+	}
+	clear(l.dirty)
+	l.dirty = l.dirty[:0]
+}
+
+// wakeAt makes Flush reconcile p again no later than at deadline.
+func (l *Leader) wakeAt(p *partitionState, deadline time.Duration) {
+	if t := l.getTask(p); t.wakeTime <= l.now || deadline < t.wakeTime {
+		t.wakeTime = deadline
+		heap.Push(&l.timers, timer{deadline, p})
+	}
+}
+
+// waitUntil reports whether deadline is in the future, and if so reconciles p again then.
+func (l *Leader) waitUntil(p *partitionState, deadline time.Duration) (isWaiting bool) {
+	if l.now < deadline {
+		l.wakeAt(p, deadline)
+	}
+	return l.now < deadline
+}
+
+func (l *Leader) fireTimers() {
+	for len(l.timers) > 0 && l.timers[0].time <= l.now {
+		fired := heap.Pop(&l.timers).(timer)
+		if t := fired.partition.task; t != nil && t.wakeTime == fired.time {
+			l.markDirty(fired.partition)
+		}
+	}
+}
+
+type timer struct {
+	time      time.Duration
+	partition *partitionState
+}
+
+type timerHeap []timer
+
+func (h timerHeap) Len() int           { return len(h) }
+func (h timerHeap) Less(i, j int) bool { return h[i].time < h[j].time }
+func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap) Push(value any)    { *h = append(*h, value.(timer)) }
+
+func (h *timerHeap) Pop() any {
+	index := len(*h) - 1
+	last := (*h)[index]
+	(*h)[index], *h = timer{}, (*h)[:index]
+	return last
+}
+
+// sendOrder addresses order to the replica m of p. An order for a retired store is dropped.
+func (l *Leader) sendOrder(p *partitionState, m member, order *wire.Order) {
+	order.Partition, order.ReplicaId = uint64(p.id), uint64(m.replica)
+	if n := l.getNode(m.node); n.holdsStore(m.store) {
+		l.queueOrder(n, order)
+	}
+}
+
+func (l *Leader) queueOrder(n *node, order *wire.Order) {
+	if len(n.orders) == 0 {
+		l.addressed = append(l.addressed, n)
+	}
+	n.orders = append(n.orders, order)
+}
+
+func (l *Leader) sendOrders() {
+	for _, n := range l.addressed {
+		for orders := range slices.Chunk(n.orders, maxOrderCount) {
+			l.output.SendOrders(n.ID, &wire.Orders{Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, Orders: orders})
+		}
+		n.orders = nil
+	}
+	l.addressed = l.addressed[:0]
+}
+
+func (l *Leader) getGeneration() id.Generation { return l.state.identity.Generation }

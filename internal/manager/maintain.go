@@ -1,0 +1,228 @@
+package manager
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/placement"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// pollInterval is the time between two status requests to a primary, and between two DELETE orders.
+	pollInterval = time.Second
+	// movePollInterval replaces pollInterval while the primary is to move.
+	movePollInterval = 100 * time.Millisecond
+	// moveTimeout is how long the move of a primary waits for its target to be level.
+	moveTimeout = 5 * time.Second
+	// catchUpTimeout is how long the handover of a stopping primary waits until all other voters are level, so that
+	// they form a quorum at once.
+	catchUpTimeout = 3 * time.Second
+)
+
+// maintain handles a partition that has a working primary. A planned reconfiguration pauses the partition, so it
+// starts only on a status of the primary that shows it will be brief.
+func (l *Leader) maintain(p *partitionState) {
+	if p.hasLearner() && !l.isLearnerUseful(p) {
+		l.cancelLearner(p)
+		return
+	}
+	_, needsCopy := l.findDeficit(p)
+	l.repairs.setPriority(p, needsCopy && !p.hasLearner(), countMembers(p.voters, l.isReachable))
+	isLeaving := l.getNode(p.primary).condition.isLeaving && l.canMovePrimary(p, p.primary)
+	isResizing := p.hasLearner() || len(p.voters) > int(p.table.info.ReplicaCount)
+	if p.task == nil && !isLeaving && !isResizing {
+		return
+	}
+	t := l.getTask(p)
+	t.attempt = nil
+	if t.moveTarget != 0 && (l.now >= t.moveDeadline || t.moveTarget == p.primary || !l.getNode(t.moveTarget).canLead()) {
+		t.moveTarget = 0
+	}
+	if t.failureCount > 0 && l.now >= t.failureTime+failureMemory {
+		t.failureCount, t.failedPrimaries = 0, nil
+	}
+	if status := t.status; status != nil {
+		t.status, t.needsStatus = nil, !l.hasRecordedLearner(p, status)
+		if l.startPlannedChange(p, status, isLeaving) {
+			return
+		}
+	}
+	switch {
+	case isLeaving || t.moveTarget != 0:
+		l.pollPrimary(p, movePollInterval)
+	case isResizing || t.needsStatus:
+		l.pollPrimary(p, pollInterval)
+	}
+	if !t.needsStatus {
+		l.deleteGarbage(p)
+	}
+	if t.failureCount > 0 {
+		l.wakeAt(p, t.failureTime+failureMemory)
+	} else if !isLeaving && !isResizing && !t.needsStatus && t.moveTarget == 0 && len(t.garbage) == 0 {
+		l.releaseTask(p)
+	}
+}
+
+// hasRecordedLearner reports whether the primary's learners are those of the record. If not, it corrects them.
+func (l *Leader) hasRecordedLearner(p *partitionState, status *wire.Report) bool {
+	var reported, recorded []member
+	for _, follower := range status.Followers {
+		if follower.Learner {
+			reported = append(reported, decodeMember(follower.Member))
+		}
+	}
+	if p.hasLearner() {
+		recorded = []member{p.learner}
+	}
+	if slices.Equal(reported, recorded) {
+		return true
+	}
+	l.sendOrder(p, p.getPrimaryMember(), &wire.Order{
+		Type: wire.OrderType_ORDER_TYPE_SET_LEARNERS, Number: uint64(p.number), Learners: encodeMembers(recorded),
+	})
+	return false
+}
+
+// pollPrimary sends FINALIZE, whose answer is a status of the settled primary however often it is repeated.
+func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
+	t := p.task
+	if l.waitUntil(p, t.pollTime+interval) {
+		return
+	}
+	t.pollTime = l.now
+	l.wakeAt(p, l.now+interval)
+	l.sendOrder(p, p.getPrimaryMember(), &wire.Order{Type: wire.OrderType_ORDER_TYPE_FINALIZE, Number: uint64(p.number)})
+	if p.hasLearner() && l.isReachable(p.learner) {
+		l.inspect(p, p.learner)
+	}
+}
+
+// canMovePrimary reports whether the voters on other nodes than from have a quorum and a possible primary. A single
+// voter cannot hand over.
+func (l *Leader) canMovePrimary(p *partitionState, from id.Node) bool {
+	return p.hasQuorum(l.isReachable) && slices.ContainsFunc(p.voters, func(m member) bool {
+		return m.node != from && l.isReachable(m) && l.getNode(m.node).canLead()
+	})
+}
+
+// startPlannedChange proposes a change of the voters or of the primary if one is due and status permits it.
+func (l *Leader) startPlannedChange(p *partitionState, status *wire.Report, isLeaving bool) bool {
+	t := p.task
+	if t.failureCount > 0 && l.now < t.failureTime+computeBackoff(pollInterval/4, t.failureCount, failureMemory/2) {
+		return false
+	}
+	isLevel := func(m member) bool {
+		return l.isReachable(m) && (m == p.getPrimaryMember() || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
+			return decodeMember(f.Member) == m && f.Level && !f.Unresponsive
+		}))
+	}
+	if !hasMajority(p.voters, isLevel) {
+		return false
+	}
+	if voters := l.planVoters(p, isLevel); voters != nil && hasMajority(voters, isLevel) {
+		preferred := p.primary
+		if !slices.Contains(voters, p.getPrimaryMember()) || isLeaving {
+			preferred = l.chooseSuccessor(voters, p.primary, isLevel)
+		}
+		next := p.record
+		next.editChange().pendingVoters = voters
+		l.propose(p, next, &attempt{reason: reasonMembers, preferred: preferred})
+		return true
+	}
+	target := id.Node(0)
+	primary := l.getNode(p.primary)
+	isCatchingUp := primary.isStopping && l.now < primary.stoppingSince+catchUpTimeout &&
+		countMembers(p.voters, isLevel) < countMembers(p.voters, l.isReachable)
+	if slices.ContainsFunc(p.voters, func(m member) bool { return m.node == t.moveTarget && isLevel(m) }) {
+		target = t.moveTarget
+	} else if isLeaving && !isCatchingUp {
+		target = l.chooseSuccessor(p.voters, p.primary, isLevel)
+	}
+	if target != 0 {
+		l.propose(p, p.record, &attempt{reason: reasonMove, preferred: target})
+	}
+	return target != 0
+}
+
+// chooseSuccessor returns the level voter on another node than primary that has the fewest primaries, or 0.
+func (l *Leader) chooseSuccessor(voters []member, primary id.Node, isLevel func(member) bool) id.Node {
+	var best *node
+	for _, m := range voters {
+		n := l.getNode(m.node)
+		if m.node == primary || !isLevel(m) || !n.canLead() {
+			continue
+		}
+		if best == nil || cmp.Or(orderTrueFirst(!n.isDamped(l.now), !best.isDamped(l.now)), n.PrimaryCount-best.PrimaryCount) < 0 {
+			best = n
+		}
+	}
+	if best == nil {
+		return 0
+	}
+	return best.ID
+}
+
+// planVoters returns the voters that p should change to now, or nil. It chooses the voter to drop only now, so a copy
+// that began for balance replaces a voter that has died since.
+func (l *Leader) planVoters(p *partitionState, isLevel func(member) bool) []member {
+	replicaCount, voters := int(p.table.info.ReplicaCount), slices.Clone(p.voters)
+	var learner []member
+	if p.hasLearner() {
+		if !isLevel(p.learner) {
+			return nil
+		}
+		learner = []member{p.learner}
+		// A node's retired store leaves when its new store joins.
+		voters = slices.DeleteFunc(voters, func(m member) bool { return m.node == p.learner.node })
+	} else if len(voters) <= replicaCount {
+		return nil
+	}
+	for len(voters)+len(learner) > replicaCount {
+		nodes := l.listLoads(nil, slices.Concat(voters, learner))
+		surplus := slices.MinFunc(voters, func(a, b member) int {
+			nodeA, nodeB := l.getNode(a.node), l.getNode(b.node)
+			return cmp.Or(
+				orderTrueFirst(l.isAbandoned(a), l.isAbandoned(b)),
+				orderTrueFirst(nodeA.condition.isEvacuating, nodeB.condition.isEvacuating),
+				orderTrueFirst(a.replica == p.replaced, b.replica == p.replaced),
+				orderTrueFirst(!isLevel(a), !isLevel(b)),
+				placement.CountInRack(nodes, nodeB.Rack, nil)-placement.CountInRack(nodes, nodeA.Rack, nil),
+				nodeB.CountReplicas()-nodeA.CountReplicas(),
+			)
+		})
+		voters = slices.DeleteFunc(voters, func(m member) bool { return m == surplus })
+	}
+	return append(voters, learner...)
+}
+
+// listLoads appends the nodes of members to nodes.
+func (l *Leader) listLoads(nodes []*placement.Node, members []member) []*placement.Node {
+	for _, m := range members {
+		nodes = append(nodes, &l.getNode(m.node).Node)
+	}
+	return nodes
+}
+
+// deleteGarbage requires a settled primary. It forgets the replicas of unreachable nodes, which the next inventory
+// finds again.
+func (l *Leader) deleteGarbage(p *partitionState) {
+	t := p.task
+	t.garbage = slices.DeleteFunc(t.garbage, func(m member) bool { return !l.isReachable(m) || slices.Contains(p.listMembers(), m) })
+	if len(t.garbage) == 0 || l.waitUntil(p, t.deleteTime+pollInterval) {
+		return
+	}
+	t.deleteTime = l.now
+	l.wakeAt(p, l.now+pollInterval)
+	for _, m := range t.garbage {
+		l.sendOrder(p, m, &wire.Order{
+			Type: wire.OrderType_ORDER_TYPE_DELETE, Number: uint64(p.number),
+			Configuration: &wire.Configuration{
+				Number: uint64(p.number), NewVoters: encodeMembers(p.voters), PrimaryNodeId: uint64(p.primary),
+				Table: p.table.info, RecoveryCount: p.recoveryCount,
+			},
+		})
+	}
+}

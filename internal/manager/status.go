@@ -1,0 +1,188 @@
+package manager
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	defaultOperationLimit = 100
+	maxOperationLimit     = 10_000
+	// maxNamedNodeCount bounds the nodes that one warning names.
+	maxNamedNodeCount = 5
+)
+
+// GetStatus returns the cluster's status, or nil before the Leader's first command is applied.
+func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
+	if !l.isLoaded {
+		return nil
+	}
+	l.now = now
+	status := &keelsonv1.GetStatusResponse{
+		ClusterId: fmt.Sprintf("%016x", l.state.identity.ClusterID), Generation: fmt.Sprintf("%x", uint64(l.getGeneration())),
+		TableCount: uint32(len(l.tables)), ReconfigurationsTotal: l.state.reconfigurationCount, CopiesTotal: l.state.copyCount,
+		CopiesQueued: uint32(l.repairs.countQueued()), PartitionsRebuilding: uint32(l.countRebuilding()),
+		RebuildRequired: l.highestGeneration > l.getGeneration(),
+	}
+	for _, n := range l.nodes {
+		if n.record.Removed || !n.isRegistered() && len(n.partitions) == 0 {
+			continue
+		}
+		status.NodeCount++
+		if !n.condition.isReachable {
+			status.NodesDown++
+		}
+		if n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE {
+			status.NodesDraining++
+		}
+	}
+	for _, t := range l.tables {
+		status.PartitionCount += t.info.PartitionCount
+		status.PartitionsWithoutPrimary += uint32(t.unavailableCount)
+		status.PartitionsUnderReplicated += uint32(t.underReplicatedCount)
+	}
+	l.summarizeOperations(status)
+	status.Warnings = l.listWarnings(status)
+	return status
+}
+
+// summarizeOperations assumes that the queued copies resemble the active ones and run as many at a time.
+func (l *Leader) summarizeOperations(status *keelsonv1.GetStatusResponse) {
+	bytesPerSecond := 0.0
+	for _, p := range l.active {
+		if p.pendingNumber != 0 {
+			status.ReconfigurationsActive++
+		}
+		if progress := &p.task.copy; p.hasLearner() {
+			status.CopiesActive++
+			status.CopiedBytes, status.CopyTotalBytes = status.CopiedBytes+progress.copiedBytes, status.CopyTotalBytes+progress.totalBytes
+			status.CopySecondsLeft = max(status.CopySecondsLeft, progress.estimateSecondsLeft())
+			bytesPerSecond += progress.bytesPerSecond
+		}
+	}
+	if status.CopiesActive == 0 {
+		return
+	}
+	secondsPerRound := l.repairs.meanDuration.Seconds()
+	if secondsPerRound == 0 && bytesPerSecond > 0 {
+		secondsPerRound = float64(status.CopyTotalBytes) / bytesPerSecond
+	}
+	status.CopySecondsLeft += secondsPerRound * float64(status.CopiesQueued) / float64(status.CopiesActive)
+}
+
+func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
+	var warnings []string
+	if status.RebuildRequired {
+		warnings = append(warnings, fmt.Sprintf("A node has seen manager generation %x, which is above this manager's %s. "+
+			"Stop any other manager of this cluster, then run `keelson manager rebuild`.", uint64(l.highestGeneration), status.Generation))
+	}
+	if l.isRebuildStarting() || status.PartitionsRebuilding > 0 {
+		warnings = append(warnings, fmt.Sprintf("A manager rebuild is in progress; the configuration of %d known partitions is not recovered yet.",
+			status.PartitionsRebuilding))
+	} else if !l.isBootstrapped && l.options.BootstrapPartitionCount > 0 {
+		warnings = append(warnings, fmt.Sprintf("The default table is created once %d nodes are up; %d are.",
+			max(l.options.BootstrapNodeCount, l.options.BootstrapReplicaCount), l.countEligibleNodes()))
+	}
+	warnAboutNodes := func(problem string, matches func(*node) bool) {
+		var names []string
+		for _, n := range l.nodes {
+			if n.isRegistered() && !n.record.Down && matches(n) {
+				names = append(names, n.getName())
+			}
+		}
+		if slices.Sort(names); len(names) > 0 {
+			warnings = append(warnings, fmt.Sprintf("Nodes with %s: %d, including %q.", problem, len(names), names[:min(len(names), maxNamedNodeCount)]))
+		}
+	}
+	warnAboutNodes("a full disk", func(n *node) bool { return n.isFull })
+	warnAboutNodes("a stalled disk", func(n *node) bool { return n.isStalled })
+	if status.CopiesQueued > 0 && status.CopiesActive == 0 {
+		warnings = append(warnings, fmt.Sprintf("%d partitions need a copy, and none is in progress. They may lack a quorum or a node to copy to.", status.CopiesQueued))
+	}
+	return warnings
+}
+
+func (l *Leader) handleGetPartitionMap(call *adminCall, request *keelsonv1.GetPartitionMapRequest) {
+	if t := call.requireTable(request.Table); t != nil {
+		response := &keelsonv1.GetPartitionMapResponse{Health: make([]byte, len(t.partitions))}
+		for index := range t.partitions {
+			response.Health[index] = byte(t.partitions[index].health.state)
+		}
+		call.succeed(response)
+	}
+}
+
+func (l *Leader) handleListOperations(call *adminCall, request *keelsonv1.ListOperationsRequest) {
+	limit := int(min(cmp.Or(request.Limit, defaultOperationLimit), maxOperationLimit))
+	var reconfiguring, copying []*partitionState
+	for _, p := range l.active {
+		if p.task.attempt != nil {
+			reconfiguring = append(reconfiguring, p)
+		}
+		if p.hasLearner() {
+			copying = append(copying, p)
+		}
+	}
+	slices.SortFunc(reconfiguring, func(a, b *partitionState) int {
+		return cmp.Or(cmp.Compare(a.task.attempt.startTime, b.task.attempt.startTime), cmp.Compare(a.id, b.id))
+	})
+	slices.SortFunc(copying, func(a, b *partitionState) int {
+		return cmp.Or(cmp.Compare(a.task.copy.startTime, b.task.copy.startTime), cmp.Compare(a.id, b.id))
+	})
+	response := &keelsonv1.ListOperationsResponse{}
+	for _, p := range reconfiguring[:min(len(reconfiguring), limit)] {
+		response.Reconfigurations = append(response.Reconfigurations, l.describeReconfiguration(p))
+	}
+	for _, p := range copying[:min(len(copying), limit)] {
+		response.Copies = append(response.Copies, l.describeCopy(p))
+	}
+	call.succeed(response)
+}
+
+// describeReconfiguration returns nil if p has none in progress.
+func (l *Leader) describeReconfiguration(p *partitionState) *keelsonv1.Reconfiguration {
+	if p.task == nil || p.task.attempt == nil {
+		return nil
+	}
+	a, step := p.task.attempt, "propose"
+	switch {
+	case a.isReady:
+		step = "finalize"
+	case a.primary.replica != 0:
+		step = "promote"
+	case len(a.slots) > 0:
+		step = "seal"
+	}
+	return &keelsonv1.Reconfiguration{
+		Table: p.table.info.Name, Partition: p.id.Index(), Number: cmp.Or(p.pendingNumber, p.number).String(), Step: step, Reason: string(a.reason),
+		OldVoters: l.listNames(p.voters), NewVoters: l.listNames(p.getNewVoters()), ElapsedSeconds: (l.now - a.startTime).Seconds(),
+	}
+}
+
+// describeCopy returns nil if p has no learner.
+func (l *Leader) describeCopy(p *partitionState) *keelsonv1.Copy {
+	if !p.hasLearner() {
+		return nil
+	}
+	var progress copyProgress
+	if p.task != nil {
+		progress = p.task.copy
+	}
+	description := &keelsonv1.Copy{
+		Table: p.table.info.Name, Partition: p.id.Index(), Node: l.getNode(p.learner.node).getName(), Reason: "repair",
+		CopiedBytes: progress.copiedBytes, TotalBytes: progress.totalBytes, SecondsLeft: progress.estimateSecondsLeft(),
+		ElapsedSeconds: (l.now - max(progress.startTime, l.loadTime)).Seconds(),
+	}
+	if p.isBalancing {
+		description.Reason = "balance"
+	}
+	if index := slices.IndexFunc(p.voters, func(m member) bool { return m.replica == p.replaced }); index >= 0 {
+		description.ReplacedNode = l.getNode(p.voters[index].node).getName()
+	}
+	return description
+}
