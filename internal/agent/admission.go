@@ -84,14 +84,16 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse) {
 		if a.identity.ClusterID == 0 {
 			a.saveCluster(response.ClusterId, id.Generation(response.Generation))
 		}
-		a.admission.phase = phaseLoadingRouting
+		a.admission.phase, a.admission.checkTime = phaseLoadingRouting, a.now
 		a.advancePeerCheck()
 	}
 }
 
 func (a *Agent) advancePeerCheck() {
 	check := &a.admission
-	if check.phase == phaseLoadingRouting && !a.isRoutingBehind() {
+	// A manager that is being rebuilt has no table yet. The relay has one unless it has restarted too.
+	hasTable := a.routing.table.Version() != 0 || a.now >= check.checkTime+routingRetryInterval
+	if check.phase == phaseLoadingRouting && hasTable && !a.isRoutingBehind() {
 		check.phase, check.pendingPeers, check.checkTime, check.retryAt = phaseCheckingPeers, a.listPeers(), a.now, a.now
 	}
 	if check.phase != phaseCheckingPeers {

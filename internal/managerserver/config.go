@@ -56,6 +56,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("the member's advertised address %s is not in the manager list %v", c.AdvertiseAddress, c.Peers)
 	case len(slices.Compact(slices.Sorted(slices.Values(c.Peers)))) != len(c.Peers):
 		return fmt.Errorf("the manager list %v repeats an address", c.Peers)
+	case c.DefaultPartitionCount != 0:
+		return manager.ValidateTableShape(c.DefaultPartitionCount, cmp.Or(c.DefaultReplicaCount, 3))
 	}
 	return nil
 }
