@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/dilworth-freight/keelson/client"
 )
 
 // Role is the job of a process.
@@ -49,6 +51,8 @@ type Options struct {
 	Directory string
 	// Configure, if not nil, changes the Spec of each process before its first start.
 	Configure func(*Spec)
+	// ClientOptions configure the client of WaitReady, such as with credentials.
+	ClientOptions []client.Option
 	// OnExit, if not nil, is called when a process exits without a preceding Stop, Kill or Close.
 	OnExit func(process *Process, err error)
 }

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+func newManagerCommand(connection *connectionFlags) *cobra.Command {
+	command := newManagerServerCommand(connection)
+	command.AddCommand(newManagerListCommand(connection), newManagerAddCommand(connection), newManagerRemoveCommand(connection),
+		newManagerRebuildCommand(connection))
+	return command
+}
+
+func newManagerListCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List the manager's members", Example: "  keelson manager list", Args: requireArguments,
+		RunE: connection.withSession(func(s *session, _ []string) error {
+			response, err := invoke(s, s.admin.ListManagers, &keelsonv1.ListManagersRequest{})
+			if err != nil {
+				return err
+			}
+			rows := [][]any{{"ADDRESS", "MEMBER ID", "ROLE", "REACHABLE"}}
+			for _, member := range response.Managers {
+				role := "follower"
+				if member.Leader {
+					role = "leader"
+				} else if !member.Voter {
+					role = "learner"
+				}
+				rows = append(rows, []any{member.Address, member.MemberId, role, member.Reachable})
+			}
+			return s.printTable(response, rows)
+		}),
+	}
+}
+
+func newManagerAddCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "add ADDRESS",
+		Short:   "Add a member to the manager",
+		Example: "  keelson manager add 10.0.4.10:7400",
+		Args:    requireArguments,
+		RunE: connection.withSession(func(s *session, arguments []string) error {
+			response, err := invoke(s, s.admin.AddManager, &keelsonv1.AddManagerRequest{Address: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return s.printResult(response, "Added manager member %s", arguments[0])
+		}),
+	}
+}
+
+func newManagerRemoveCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "remove ADDRESS",
+		Short:   "Remove a member from the manager",
+		Example: "  keelson manager remove 10.0.1.10:7400",
+		Args:    requireArguments,
+	}
+	confirm := requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+		if err := confirm("This removes manager member " + arguments[0] + "."); err != nil {
+			return err
+		}
+		response, err := invoke(s, s.admin.RemoveManager, &keelsonv1.RemoveManagerRequest{Address: arguments[0]})
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, "Removed manager member %s", arguments[0])
+	})
+	return command
+}
+
+func newManagerRebuildCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rebuild",
+		Short: "Recover the manager's lost state from the nodes",
+		Long: `Recover the manager's lost state from the nodes. Start all members with empty data directories first.
+The rebuild starts a new generation, and the nodes then refuse orders from every earlier one.`,
+		Example: "  keelson manager rebuild",
+		Args:    requireArguments,
+	}
+	wait, confirm := addWaitFlag(command), requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *session, _ []string) error {
+		if err := confirm("This replaces the manager's state with what the nodes report, and reconfigures every partition."); err != nil {
+			return err
+		}
+		response, err := invoke(s, s.admin.RebuildManager, &keelsonv1.RebuildManagerRequest{})
+		if err == nil && *wait {
+			err = s.waitUntil(s.checkRebuilt)
+		}
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, "Started manager generation %s with %d nodes", response.Generation, response.NodeCount)
+	})
+	return command
+}
+
+func (s *session) checkRebuilt() (waitState, error) {
+	status, err := invoke(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
+	if err != nil {
+		return waitState{}, err
+	}
+	return waitState{
+		done: !status.RebuildRequired && status.PartitionCount > 0 && status.PartitionsRebuilding == 0, description: "Recovered partitions",
+		doneCount: int(status.PartitionCount) - int(status.PartitionsRebuilding), totalCount: int(status.PartitionCount),
+	}, nil
+}

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+func newNodeCommand(connection *connectionFlags) *cobra.Command {
+	command := newNodeServerCommand(connection)
+	command.AddCommand(newNodeListCommand(connection), newNodeDrainCommand(connection), newNodeUndrainCommand(connection),
+		newNodeRemoveCommand(connection), newNodeUpgradeCommand(connection))
+	return command
+}
+
+func newNodeListCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List the nodes", Example: "  keelson node list", Args: requireArguments,
+		RunE: connection.withSession(func(s *session, _ []string) error {
+			response, err := invoke(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
+			if err != nil {
+				return err
+			}
+			rows := [][]any{{"NAME", "RACK", "ADDRESS", "STATE", "REPLICAS", "PRIMARIES", "USED", "VERSION"}}
+			for _, node := range response.Nodes {
+				rows = append(rows, []any{node.Name, node.Rack, node.Address, formatNodeState(node), node.ReplicaCount,
+					node.PrimaryCount, humanize.IBytes(node.UsedBytes), node.SoftwareVersion})
+			}
+			return s.printTable(response, rows)
+		}),
+	}
+}
+
+func formatNodeState(node *keelsonv1.NodeInfo) string {
+	state := node.State
+	if node.DownSeconds > 0 {
+		state += " for " + formatSeconds(node.DownSeconds)
+	}
+	if node.Draining {
+		state += ", draining"
+	}
+	if node.DiskFull {
+		state += ", disk full"
+	}
+	return state
+}
+
+func newNodeDrainCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move a node's primaries and replicas to other nodes",
+		Long: `Move a node's primaries and replicas to other nodes. A drain that would break a quorum waits and says why.
+It continues if this command is interrupted; "keelson node undrain" ends it.`,
+		Example: `  keelson node drain node-3
+  keelson node drain node-3 --keep-replicas`,
+		Args:              requireArguments,
+		ValidArgsFunction: connection.completeNames(listNodeNames),
+	}
+	request := &keelsonv1.DrainNodeRequest{}
+	command.Flags().BoolVar(&request.KeepReplicas, "keep-replicas", false, "move only the primaries, for a restart")
+	wait := addWaitFlag(command)
+	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+		request.Node = arguments[0]
+		response, err := s.drainNode(request, *wait)
+		if err != nil {
+			return err
+		}
+		if !response.Complete {
+			return s.printResult(response, "Draining %s: %d replicas and %d primaries left. %s",
+				request.Node, response.ReplicaCount, response.PrimaryCount, strings.Join(response.Blockers, " "))
+		}
+		return s.printResult(response, "Drained %s", request.Node)
+	})
+	return command
+}
+
+func (s *session) drainNode(request *keelsonv1.DrainNodeRequest, wait bool) (*keelsonv1.DrainNodeResponse, error) {
+	var response *keelsonv1.DrainNodeResponse
+	totalCount := 0
+	err := s.waitUntil(func() (waitState, error) {
+		var err error
+		if response, err = invoke(s, s.admin.DrainNode, request); err != nil {
+			return waitState{}, err
+		}
+		pendingCount := int(response.ReplicaCount)
+		if request.KeepReplicas {
+			pendingCount = int(response.PrimaryCount)
+		}
+		totalCount = max(totalCount, pendingCount)
+		return waitState{
+			done: response.Complete || !wait, description: "Draining " + request.Node, blockers: response.Blockers,
+			doneCount: totalCount - pendingCount, totalCount: totalCount,
+		}, nil
+	})
+	return response, err
+}
+
+func newNodeUndrainCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:               "undrain NAME",
+		Short:             "Let a drained node take replicas and primaries again",
+		Example:           "  keelson node undrain node-3",
+		Args:              requireArguments,
+		ValidArgsFunction: connection.completeNames(listNodeNames),
+		RunE: connection.withSession(func(s *session, arguments []string) error {
+			response, err := invoke(s, s.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return s.printResult(response, "Undrained %s", arguments[0])
+		}),
+	}
+}
+
+func newNodeRemoveCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:               "remove NAME...",
+		Short:             "Remove drained or dead nodes permanently",
+		Long:              "Remove drained or dead nodes permanently. The replicas of a dead node are replaced at once.",
+		Example:           "  keelson node remove node-3",
+		Args:              requireArguments,
+		ValidArgsFunction: connection.completeNames(listNodeNames),
+	}
+	force := command.Flags().Bool("force", false, "remove a dead node even if a partition needs it for a quorum")
+	confirm := requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *session, names []string) error {
+		if err := confirm(fmt.Sprintf("This removes %s. The data on a removed node is never used again.", strings.Join(names, ", "))); err != nil {
+			return err
+		}
+		for index, name := range names {
+			if _, err := invoke(s, s.admin.RemoveNode, &keelsonv1.RemoveNodeRequest{Node: name, Force: *force}); err != nil {
+				return fmt.Errorf("remove %s, after %d of %d nodes: %w", name, index, len(names), err)
+			}
+		}
+		return s.printResult(&keelsonv1.RemoveNodeResponse{}, "Removed %s", strings.Join(names, ", "))
+	})
+	return command
+}

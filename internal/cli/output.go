@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+)
+
+// output prints a command's result as text or as JSON.
+type output struct {
+	writer io.Writer
+	json   bool
+}
+
+// printLine prints one line of escaped text.
+func (o output) printLine(format string, arguments ...any) error {
+	_, err := fmt.Fprintln(o.writer, escapeText(fmt.Sprintf(format, arguments...)))
+	return err
+}
+
+// printResult prints message for --json, and otherwise one line of text.
+func (o output) printResult(message proto.Message, format string, arguments ...any) error {
+	if o.json {
+		return o.printMessage(message)
+	}
+	return o.printLine(format, arguments...)
+}
+
+// printValue prints a stored value and a line feed. Only a terminal gets it escaped.
+func (o output) printValue(value []byte) error {
+	text := string(value)
+	if isTerminal(o.writer) {
+		text = escapeLines(text)
+	}
+	_, err := fmt.Fprintln(o.writer, text)
+	return err
+}
+
+// printRows prints escaped cells in aligned columns.
+func (o output) printRows(rows [][]any) error {
+	columns := tabwriter.NewWriter(o.writer, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		cells := make([]string, len(row))
+		for index, cell := range row {
+			cells[index] = escapeText(fmt.Sprint(cell))
+		}
+		fmt.Fprintln(columns, strings.Join(cells, "\t"))
+	}
+	return columns.Flush()
+}
+
+// printTable prints message for --json, and otherwise rows.
+func (o output) printTable(message proto.Message, rows [][]any) error {
+	if o.json {
+		return o.printMessage(message)
+	}
+	return o.printRows(rows)
+}
+
+func (o output) printMessage(message proto.Message) error {
+	return o.printJSON(convertMessage(message.ProtoReflect()))
+}
+
+// printJSON prints value on one line.
+func (o output) printJSON(value any) error {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	// encoding/json escapes only C0 controls. Terminals also interpret DEL, C1 controls and bidirectional overrides.
+	var escaped strings.Builder
+	for _, character := range encoded.String() {
+		if character >= 0x7f && character <= 0xffff && escapeText(string(character)) != string(character) {
+			fmt.Fprintf(&escaped, `\u%04x`, character)
+		} else {
+			escaped.WriteRune(character)
+		}
+	}
+	_, err := io.WriteString(o.writer, escaped.String())
+	return err
+}
+
+// convertMessage returns the JSON form of message. Unlike protojson, it keeps 64-bit counts as numbers and is stable
+// across runs. Fields have their .proto names, and zero values are present.
+func convertMessage(message protoreflect.Message) any {
+	if !message.IsValid() {
+		return nil
+	}
+	if timestamp, ok := message.Interface().(*timestamppb.Timestamp); ok {
+		return timestamp.AsTime()
+	}
+	object := map[string]any{}
+	fields := message.Descriptor().Fields()
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		object[string(field.Name())] = convertField(field, message.Get(field))
+	}
+	return object
+}
+
+func convertField(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
+	switch {
+	case field.IsList():
+		elements := make([]any, value.List().Len())
+		for index := range elements {
+			elements[index] = convertElement(field, value.List().Get(index))
+		}
+		return elements
+	case field.IsMap():
+		entries := map[string]any{}
+		for key, element := range value.Map().Range {
+			entries[key.String()] = convertElement(field.MapValue(), element)
+		}
+		return entries
+	default:
+		return convertElement(field, value)
+	}
+}
+
+func convertElement(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		return convertMessage(value.Message())
+	case protoreflect.EnumKind:
+		if known := field.Enum().Values().ByNumber(value.Enum()); known != nil {
+			return known.Name()
+		}
+	case protoreflect.BytesKind:
+		return append([]byte{}, value.Bytes()...)
+	}
+	return value.Interface()
+}

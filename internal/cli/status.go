@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const listedOperationCount = 10
+
+func newStatusCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the cluster, and its reconfigurations and copies",
+		Example: `  keelson status
+  keelson status --json
+  keelson status --wait`,
+		Args: requireArguments,
+	}
+	wait := command.Flags().Bool("wait", false, "first wait until every partition has a primary and all its replicas")
+	command.RunE = connection.withSession(func(s *session, _ []string) error {
+		if *wait {
+			if err := s.waitUntil(s.checkFullyReplicated); err != nil {
+				return err
+			}
+		}
+		status, err := invoke(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
+		if err != nil {
+			return err
+		}
+		if s.json {
+			return s.printMessage(status)
+		}
+		operations, err := invoke(s, s.admin.ListOperations, &keelsonv1.ListOperationsRequest{Limit: listedOperationCount})
+		if err != nil {
+			return err
+		}
+		return s.printRows(formatStatus(status, operations))
+	})
+	return command
+}
+
+func (s *session) checkFullyReplicated() (waitState, error) {
+	status, err := invoke(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
+	if err != nil {
+		return waitState{}, err
+	}
+	pendingCount := max(status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated, status.PartitionsRebuilding)
+	return waitState{
+		done: status.PartitionCount > 0 && pendingCount == 0, description: "Healthy partitions",
+		doneCount: int(status.PartitionCount) - int(pendingCount), totalCount: int(status.PartitionCount),
+	}, nil
+}
+
+func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.ListOperationsResponse) [][]any {
+	rows := [][]any{
+		{"Cluster", fmt.Sprintf("%s, manager generation %s", status.ClusterId, status.Generation)},
+		{"Nodes", fmt.Sprintf("%d, %d down, %d draining", status.NodeCount, status.NodesDown, status.NodesDraining)},
+		{"Tables", status.TableCount},
+		{"Partitions", fmt.Sprintf("%d, %d without a primary, %d under-replicated",
+			status.PartitionCount, status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated)},
+		{"Reconfigurations", fmt.Sprintf("%d active, %d finished", status.ReconfigurationsActive, status.ReconfigurationsTotal)},
+	}
+	for _, change := range operations.Reconfigurations {
+		rows = append(rows, []any{fmt.Sprintf("  %s/%d", change.Table, change.Partition), formatReconfiguration(change)})
+	}
+	copies := fmt.Sprintf("%d active, %d queued, %d finished", status.CopiesActive, status.CopiesQueued, status.CopiesTotal)
+	if status.CopiesActive > 0 {
+		copies += "; " + formatCopyProgress(status.CopiedBytes, status.CopyTotalBytes, status.CopySecondsLeft)
+	}
+	rows = append(rows, []any{"Copies", copies})
+	for _, replicaCopy := range operations.Copies {
+		rows = append(rows, []any{fmt.Sprintf("  %s/%d", replicaCopy.Table, replicaCopy.Partition), formatCopy(replicaCopy)})
+	}
+	if status.PartitionsRebuilding > 0 {
+		rows = append(rows, []any{"Manager rebuild", fmt.Sprintf("%d partitions left", status.PartitionsRebuilding)})
+	}
+	for _, warning := range status.Warnings {
+		rows = append(rows, []any{"Warning", warning})
+	}
+	return rows
+}
+
+func formatReconfiguration(change *keelsonv1.Reconfiguration) string {
+	return fmt.Sprintf("%s: %v to %v, step %s after %s",
+		change.Reason, change.OldVoters, change.NewVoters, change.Step, formatSeconds(change.ElapsedSeconds))
+}
+
+func formatCopy(replicaCopy *keelsonv1.Copy) string {
+	return fmt.Sprintf("%s to %s: %s", replicaCopy.Reason, replicaCopy.Node,
+		formatCopyProgress(replicaCopy.CopiedBytes, replicaCopy.TotalBytes, replicaCopy.SecondsLeft))
+}

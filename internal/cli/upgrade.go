@@ -1,0 +1,213 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const nodeStateUp = "up"
+
+// restartOutputTimeout bounds the wait for a restart command's output after its exit, because a server that it started
+// may inherit the pipe.
+const restartOutputTimeout = 100 * time.Millisecond
+
+// rollingUpgrade restarts every node once, in batches that the manager considers safe.
+type rollingUpgrade struct {
+	*session
+	request        *keelsonv1.PlanUpgradeRequest
+	restartCommand string
+	restartTimeout time.Duration
+}
+
+func newNodeUpgradeCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "upgrade",
+		Short: "Restart all nodes in batches that keep every quorum",
+		Long: `Restart all nodes in batches that keep every quorum. Without --restart-command, only print the batches.
+
+For each batch it moves the primaries away, runs the restart command with "sh -c" for each node, waits until each node is
+up in a new process, and undrains it. It plans again before each batch, and stops at the first failure. The restart
+command gets the variables NODE_NAME, NODE_RACK and NODE_ADDRESS.`,
+		Example: `  keelson node upgrade
+  keelson node upgrade --target-version v1.1.0 --restart-command 'ssh "$NODE_NAME" sudo systemctl restart keelson-node'`,
+		Args: requireArguments,
+	}
+	upgrade := rollingUpgrade{request: &keelsonv1.PlanUpgradeRequest{}}
+	command.Flags().Uint32Var(&upgrade.request.BatchPercent, "batch-percent", 5, "maximum size of a batch, as a percentage of the nodes")
+	command.Flags().StringVar(&upgrade.request.TargetVersion, "target-version", "", "skip nodes that run this version, and require it after a restart")
+	command.Flags().StringVar(&upgrade.restartCommand, "restart-command", "", "shell command that restarts the node $NODE_NAME")
+	command.Flags().DurationVar(&upgrade.restartTimeout, "restart-timeout", 10*time.Minute, "time in which a batch must be up again")
+	confirm := requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *session, _ []string) error {
+		upgrade.session = s
+		plan, err := invoke(s, s.admin.PlanUpgrade, upgrade.request)
+		if err != nil {
+			return err
+		}
+		if upgrade.restartCommand == "" {
+			return s.printTable(plan, formatUpgradePlan(plan))
+		}
+		nodes, err := s.getNodesByName()
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(nodes, func(_ string, node *keelsonv1.NodeInfo) bool {
+			return node.State == "down" || node.State == "removed" || upgrade.request.TargetVersion != "" && node.SoftwareVersion == upgrade.request.TargetVersion
+		})
+		if err := confirm(fmt.Sprintf("This restarts %d nodes in about %d batches. Nodes that are down are skipped.", len(nodes), len(plan.Batches))); err != nil {
+			return err
+		}
+		executed, err := upgrade.restartNodes(nodes)
+		if err != nil {
+			return err
+		}
+		return s.printResult(executed, "Restarted %d nodes in %d batches", len(nodes), len(executed.Batches))
+	})
+	return command
+}
+
+func formatUpgradePlan(plan *keelsonv1.PlanUpgradeResponse) [][]any {
+	rows := [][]any{{"BATCH", "NODES"}}
+	for index, batch := range plan.Batches {
+		rows = append(rows, []any{index + 1, strings.Join(batch.Nodes, " ")})
+	}
+	for _, blocker := range plan.Blockers {
+		rows = append(rows, []any{"blocked", blocker})
+	}
+	return rows
+}
+
+func (s *session) getNodesByName() (map[string]*keelsonv1.NodeInfo, error) {
+	response, err := invoke(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	nodes := map[string]*keelsonv1.NodeInfo{}
+	for _, node := range response.Nodes {
+		nodes[node.Name] = node
+	}
+	return nodes, nil
+}
+
+// restartNodes returns the batches that it restarted.
+func (u rollingUpgrade) restartNodes(nodes map[string]*keelsonv1.NodeInfo) (*keelsonv1.PlanUpgradeResponse, error) {
+	executed := &keelsonv1.PlanUpgradeResponse{}
+	for pending := maps.Clone(nodes); len(pending) > 0; {
+		batch, err := u.waitForSafeBatch(pending)
+		if err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(u.command.ErrOrStderr(), "Batch %d, %d of %d nodes done: %s\n",
+			len(executed.Batches)+1, len(nodes)-len(pending), len(nodes), escapeText(strings.Join(batch, " ")))
+		if err := u.restartBatch(batch); err != nil {
+			return nil, fmt.Errorf("the upgrade stopped, and %s may still be drained: %w", strings.Join(batch, ", "), err)
+		}
+		for _, name := range batch {
+			delete(pending, name)
+		}
+		executed.Batches = append(executed.Batches, &keelsonv1.UpgradeBatch{Nodes: batch})
+	}
+	return executed, nil
+}
+
+// waitForSafeBatch returns the largest set of pending nodes that can restart together now. A subset of a safe batch is
+// safe.
+func (u rollingUpgrade) waitForSafeBatch(pending map[string]*keelsonv1.NodeInfo) ([]string, error) {
+	var largest []string
+	err := u.waitUntil(func() (waitState, error) {
+		plan, err := invoke(u.session, u.admin.PlanUpgrade, &keelsonv1.PlanUpgradeRequest{BatchPercent: u.request.BatchPercent})
+		if err != nil {
+			return waitState{}, err
+		}
+		for _, batch := range plan.Batches {
+			names := slices.DeleteFunc(batch.Nodes, func(name string) bool { return pending[name] == nil })
+			if len(names) > len(largest) {
+				largest = names
+			}
+		}
+		description := "Waiting until one of " + strings.Join(slices.Sorted(maps.Keys(pending))[:min(len(pending), 5)], ", ") + " can restart"
+		return waitState{done: len(largest) > 0, description: description, totalCount: len(pending), blockers: plan.Blockers}, nil
+	})
+	return largest, err
+}
+
+func (u rollingUpgrade) restartBatch(names []string) error {
+	before, err := u.getNodesByName()
+	if err != nil {
+		return err
+	}
+	// A node that an operator is draining keeps that drain.
+	undrained := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return before[name].GetDraining() })
+	for _, wait := range []bool{false, true} {
+		for _, name := range undrained {
+			if _, err := u.drainNode(&keelsonv1.DrainNodeRequest{Node: name, KeepReplicas: true}, wait); err != nil {
+				return err
+			}
+		}
+	}
+	errs := make([]error, len(names))
+	var group sync.WaitGroup
+	for index, name := range names {
+		group.Go(func() { errs[index] = u.runRestartCommand(before[name]) })
+	}
+	group.Wait()
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	if err := u.waitUntilRestarted(names, before); err != nil {
+		return err
+	}
+	for _, name := range undrained {
+		if _, err := invoke(u.session, u.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: name}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (u rollingUpgrade) runRestartCommand(node *keelsonv1.NodeInfo) error {
+	ctx, cancel := context.WithTimeout(u.command.Context(), u.restartTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "sh", "-c", u.restartCommand)
+	command.Env = append(os.Environ(), "NODE_NAME="+node.GetName(), "NODE_RACK="+node.GetRack(), "NODE_ADDRESS="+node.GetAddress())
+	command.WaitDelay = restartOutputTimeout
+	if output, err := command.CombinedOutput(); err != nil && !errors.Is(err, exec.ErrWaitDelay) {
+		return fmt.Errorf("--restart-command for %s: %w\n%s", node.GetName(), err, strings.TrimSpace(string(output)))
+	}
+	return nil
+}
+
+func (u rollingUpgrade) waitUntilRestarted(names []string, before map[string]*keelsonv1.NodeInfo) error {
+	deadline := time.Now().Add(u.restartTimeout)
+	return u.waitUntil(func() (waitState, error) {
+		nodes, err := u.getNodesByName()
+		if err != nil {
+			return waitState{}, err
+		}
+		var pending []string
+		for _, name := range names {
+			node := nodes[name]
+			if node.GetState() != nodeStateUp {
+				pending = append(pending, name)
+			} else if u.request.TargetVersion != "" && node.SoftwareVersion != u.request.TargetVersion {
+				return waitState{}, fmt.Errorf("%s restarted with version %s, not --target-version %s", name, node.SoftwareVersion, u.request.TargetVersion)
+			}
+		}
+		if len(pending) > 0 && time.Now().After(deadline) {
+			return waitState{}, fmt.Errorf("%s did not restart within --restart-timeout %s", strings.Join(pending, ", "), u.restartTimeout)
+		}
+		return waitState{done: len(pending) == 0, description: "Restarted nodes", doneCount: len(names) - len(pending), totalCount: len(names)}, nil
+	})
+}

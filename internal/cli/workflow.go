@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const workflowStatusPrefix = "WORKFLOW_STATUS_"
+
+func newWorkflowCommand(connection *connectionFlags) *cobra.Command {
+	return newParentCommand("workflow", "Call and inspect workflows",
+		newWorkflowCallCommand(connection), newWorkflowSendCommand(connection), newWorkflowDescribeCommand(connection),
+		newWorkflowListCommand(connection), newWorkflowRetryCommand(connection), newWorkflowCancelCommand(connection))
+}
+
+func newWorkflowCallCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "call TYPE ID METHOD [INPUT]",
+		Short: "Run one step and print its output",
+		Example: `  keelson workflow call shipment shipment-42 charge '{"cents": 500}' --request-id order-9
+  keelson workflow call shipment shipment-42 get`,
+		Args: requireArguments,
+	}
+	readInput, requestID := addPayloadFlag(command, "INPUT", false), addRequestIDFlag(command)
+	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+		input, err := readInput(arguments[3:])
+		if err != nil {
+			return err
+		}
+		reply, err := s.execute(&wire.Request{Call: &keelsonv1.CallRequest{
+			Table: s.table, Type: arguments[0], Id: arguments[1], Method: arguments[2], Input: input, RequestId: *requestID,
+		}})
+		if err != nil {
+			return err
+		}
+		if s.json {
+			return s.printMessage(reply.Call)
+		}
+		return s.printValue(reply.Call.GetOutput())
+	})
+	return command
+}
+
+func newWorkflowSendCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "send TYPE ID METHOD [INPUT]",
+		Short:   "Store a message in a workflow's inbox",
+		Example: `  keelson workflow send shipment shipment-42 charge '{"cents": 500}' --delay 10m`,
+		Args:    requireArguments,
+	}
+	readInput, requestID := addPayloadFlag(command, "INPUT", false), addRequestIDFlag(command)
+	delay := command.Flags().Duration("delay", 0, "deliver the message after this time")
+	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+		input, err := readInput(arguments[3:])
+		if err != nil {
+			return err
+		}
+		_, err = s.execute(&wire.Request{Send: &keelsonv1.SendRequest{
+			Table: s.table, Type: arguments[0], Id: arguments[1], Method: arguments[2], Input: input, RequestId: *requestID,
+			Delay: durationpb.New(*delay),
+		}})
+		if err != nil {
+			return err
+		}
+		return s.printResult(&keelsonv1.SendResponse{}, "OK")
+	})
+	return command
+}
+
+func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "describe TYPE ID",
+		Short:   "Show a workflow's activation, inbox, timers, undelivered effects and last error",
+		Example: "  keelson workflow describe shipment shipment-42",
+		Args:    requireArguments,
+		RunE: connection.withSession(func(s *session, arguments []string) error {
+			workflow, err := invoke(s, s.client.DescribeWorkflow, &keelsonv1.DescribeRequest{Table: s.table, Type: arguments[0], Id: arguments[1]})
+			if err != nil {
+				return err
+			}
+			rows := [][]any{
+				{"Status", formatEnum(workflow.Status, workflowStatusPrefix)},
+				{"Activation number", workflow.ActivationNumber},
+				{"Worker", cmp.Or(workflow.Worker, "none")},
+				{"Running method", cmp.Or(workflow.RunningMethod, "none")},
+				{"Resident", workflow.Resident},
+				{"Steps", workflow.StepCount},
+				{"State", string(workflow.State)},
+				{"Inbox", workflow.InboxCount},
+			}
+			for _, message := range workflow.Inbox {
+				rows = append(rows, []any{"  " + message.Method, "received " + message.Time.AsTime().Format(time.RFC3339)})
+			}
+			rows = append(rows, []any{"Timers", workflow.TimerCount})
+			for _, timer := range workflow.Timers {
+				rows = append(rows, []any{"  " + cmp.Or(timer.TimerName, "delayed message"), timer.Method + " at " + timer.Time.AsTime().Format(time.RFC3339)})
+			}
+			rows = append(rows, []any{"Undelivered effects", workflow.UndeliveredEffectCount})
+			for _, outbox := range workflow.Outboxes {
+				rows = append(rows, []any{"  " + cmp.Or(outbox.Sink, outbox.WorkflowType+"/"+outbox.WorkflowId),
+					fmt.Sprintf("%d effects, %d failures %s", outbox.EffectCount, outbox.FailureCount, outbox.LastError)})
+			}
+			rows = append(rows, []any{"Failures", workflow.FailureCount}, []any{"Last error", cmp.Or(workflow.LastError, "none")})
+			return s.printTable(workflow, rows)
+		}),
+	}
+}
+
+func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "list [TYPE]",
+		Short: "List the workflows of a table",
+		Example: `  keelson workflow list
+  keelson workflow list shipment --status parked --limit 0`,
+		Args: requireArguments,
+	}
+	request := &keelsonv1.ListRequest{}
+	statusNames := []string{"running", "parked", "completed", "cancelled"}
+	status := command.Flags().String("status", "", "list only this status: "+strings.Join(statusNames, ", "))
+	registerChoices(command, "status", statusNames...)
+	limit := command.Flags().Uint32("limit", 1000, "maximum number of workflows (0: all)")
+	command.Flags().StringVar(&request.PageToken, "page-token", "", "continue after the next_page_token of an earlier --json result")
+	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+		request.Table, request.Type = s.table, getArgument(arguments, 0)
+		request.Status = keelsonv1.WorkflowStatus(keelsonv1.WorkflowStatus_value[workflowStatusPrefix+strings.ToUpper(*status)])
+		if *status != "" && request.Status == keelsonv1.WorkflowStatus_WORKFLOW_STATUS_UNSPECIFIED {
+			return newUsageError("--status %q is not one of %s", *status, strings.Join(statusNames, ", "))
+		}
+		result := &keelsonv1.ListResponse{}
+		for more := true; more; more = request.PageToken != "" && getPageSize(*limit, len(result.Workflows)) > 0 {
+			request.Limit = getPageSize(*limit, len(result.Workflows))
+			page, err := invoke(s, s.client.ListWorkflows, request)
+			if err != nil {
+				return err
+			}
+			result.Workflows = append(result.Workflows, page.Workflows...)
+			request.PageToken, result.NextPageToken = page.NextPageToken, page.NextPageToken
+		}
+		rows := [][]any{{"TYPE", "ID", "STATUS"}}
+		for _, workflow := range result.Workflows {
+			rows = append(rows, []any{workflow.Type, workflow.Id, formatEnum(workflow.Status, workflowStatusPrefix)})
+		}
+		if result.NextPageToken != "" && !s.json {
+			fmt.Fprintf(command.ErrOrStderr(), "The list ends at --limit %d; --limit 0 lists all workflows.\n", *limit)
+		}
+		return s.printTable(result, rows)
+	})
+	return command
+}
+
+func newWorkflowRetryCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "retry TYPE ID",
+		Short: "Resume a parked workflow, and end the backoff of its messages and effects",
+		Example: `  keelson workflow retry shipment shipment-42
+  keelson workflow retry shipment shipment-42 --skip-message`,
+		Args: requireArguments,
+	}
+	skipMessage := command.Flags().Bool("skip-message", false, "first discard the message or timer that failed")
+	confirm := requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+		request := &keelsonv1.RetryRequest{Table: s.table, Type: arguments[0], Id: arguments[1], SkipMessage: *skipMessage}
+		if request.SkipMessage {
+			if err := confirm(fmt.Sprintf("This discards the failed message of %s workflow %q.", request.Type, request.Id)); err != nil {
+				return err
+			}
+		}
+		response, err := invoke(s, s.client.RetryWorkflow, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, "Resumed %s workflow %q", request.Type, request.Id)
+	})
+	return command
+}
+
+func newWorkflowCancelCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "cancel TYPE ID",
+		Short:   "Fence a workflow and discard its inbox and timers",
+		Long:    "Fence a workflow and discard its inbox and timers. Committed effects are still delivered.",
+		Example: "  keelson workflow cancel shipment shipment-42 --yes",
+		Args:    requireArguments,
+	}
+	deleteState := command.Flags().Bool("delete", false, "also delete the state, so that the next message creates the workflow again")
+	confirm := requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+		request := &keelsonv1.CancelRequest{Table: s.table, Type: arguments[0], Id: arguments[1], Delete: *deleteState}
+		discarded := "inbox and timers"
+		if request.Delete {
+			discarded = "state, inbox and timers"
+		}
+		if err := confirm(fmt.Sprintf("This discards the %s of %s workflow %q.", discarded, request.Type, request.Id)); err != nil {
+			return err
+		}
+		response, err := invoke(s, s.client.CancelWorkflow, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, "Cancelled %s workflow %q", request.Type, request.Id)
+	})
+	return command
+}
