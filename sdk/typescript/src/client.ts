@@ -1,0 +1,266 @@
+import { randomInt, randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { durationFromMs } from "@bufbuild/protobuf/wkt";
+import { type CallOptions, Code, ConnectError, createClient } from "@connectrpc/connect";
+import { Connection, type ConnectionOptions, getEndpoints } from "./connection.js";
+import { decodeJson, encodeJson, type Value } from "./encoding.js";
+import { type Item, StoreService } from "./gen/keelson/v1/store_pb.js";
+import {
+  type DescribeResponse,
+  WorkflowService,
+  type WorkflowStatus,
+  type WorkflowSummary,
+} from "./gen/keelson/v1/workflow_pb.js";
+import { type Condition, encodeMutation, type Mutation, type ScanOptions, scanPages } from "./items.js";
+import type { InputOf, MethodName, OutputOf, WorkflowReference } from "./workflow.js";
+
+const DEFAULT_TIMEOUT_MS = 10_000;
+const MIN_BACKOFF_MS = 10;
+const MAX_BACKOFF_MS = 500;
+
+/** With these codes, a node states that the attempt applied nothing and that a repetition may succeed. */
+const NOT_APPLIED_RETRY_CODES = [Code.ResourceExhausted];
+const OUTCOME_UNKNOWN_CODES = [Code.Unavailable, Code.DeadlineExceeded, Code.Canceled];
+
+export interface ClientOptions extends ConnectionOptions {
+  /** The default is "default". */
+  table?: string;
+  /** The deadline of a call with all its retries. The default is 10,000. */
+  timeoutMs?: number;
+}
+
+export interface RequestOptions {
+  timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
+export interface WriteOptions extends RequestOptions {
+  /** For 24 hours, a repetition with this ID returns the first result. The default is a random ID. */
+  requestId?: string;
+  conditions?: Condition[];
+}
+
+/** The call may or may not have been applied. Repeating it with `requestId` is safe. */
+export class OutcomeUnknownError extends ConnectError {
+  override name = "OutcomeUnknownError";
+
+  constructor(
+    readonly requestId: string,
+    cause: ConnectError,
+  ) {
+    const code = cause.code === Code.DeadlineExceeded ? Code.DeadlineExceeded : Code.Unavailable;
+    super(`the outcome of request ${requestId} is unknown: ${cause.rawMessage}`, code, undefined, undefined, cause);
+  }
+
+  /** ConnectError's own check accepts every ConnectError. */
+  static override [Symbol.hasInstance](value: unknown): boolean {
+    return Object.prototype.isPrototypeOf.call(OutcomeUnknownError.prototype, value as object);
+  }
+}
+
+function createStubs(connection: Connection) {
+  return {
+    connection,
+    store: createClient(StoreService, connection.transport),
+    workflows: createClient(WorkflowService, connection.transport),
+  };
+}
+
+type Stubs = ReturnType<typeof createStubs>;
+
+/** How a call that changes state is repeated. */
+interface Deduplication {
+  requestId: string;
+  /** An error with this code is the logged result of requestId, whichever attempt produced it. */
+  loggedCode?: Code;
+}
+
+/**
+ * Reads and writes items and invokes workflows. It retries on the other endpoints until the deadline, and every
+ * attempt of a call has the same request ID. A failure is a ConnectError.
+ */
+export class Client {
+  readonly #stubs: Stubs[];
+  readonly #table: string;
+  readonly #timeoutMs: number;
+  #preferredIndex: number;
+
+  constructor(options: ClientOptions = {}) {
+    this.#stubs = getEndpoints(options).map((endpoint) => createStubs(new Connection(endpoint, options)));
+    this.#preferredIndex = randomInt(this.#stubs.length);
+    this.#table = options.table ?? "";
+    this.#timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
+  }
+
+  /** Returns undefined if the item is absent. */
+  async get(partitionKey: string, sortKey: string, options: RequestOptions = {}): Promise<Item | undefined> {
+    return (
+      await this.#invoke(options, ({ store }, call) => store.get({ table: this.#table, partitionKey, sortKey }, call))
+    ).item;
+  }
+
+  /** Yields items in sort key order. Each page of 1,000 items is one snapshot. */
+  scan(partitionKey: string, options: ScanOptions & RequestOptions = {}): AsyncGenerator<Item> {
+    return scanPages(options, (page) =>
+      this.#invoke(options, ({ store }, call) => store.scan({ ...page, table: this.#table, partitionKey }, call)),
+    );
+  }
+
+  /** Applies mutations atomically and in order if every condition holds. */
+  write(
+    partitionKey: string,
+    mutations: Mutation[],
+    options: WriteOptions = {},
+  ): Promise<{ version: bigint; counters: bigint[] }> {
+    const requestId = options.requestId || randomUUID();
+    const request = {
+      table: this.#table,
+      partitionKey,
+      requestId,
+      conditions: options.conditions,
+      mutations: mutations.map(encodeMutation),
+    };
+    return this.#invoke(options, ({ store }, call) => store.write(request, call), {
+      requestId,
+      loggedCode: Code.FailedPrecondition,
+    });
+  }
+
+  /** Returns the item's new version. */
+  async put(partitionKey: string, sortKey: string, value: Value, options?: WriteOptions): Promise<bigint> {
+    return (await this.write(partitionKey, [{ put: sortKey, value }], options)).version;
+  }
+
+  async delete(partitionKey: string, sortKey: string, options?: WriteOptions): Promise<void> {
+    await this.write(partitionKey, [{ delete: sortKey }], options);
+  }
+
+  /** Returns the counter's new value. */
+  async increment(
+    partitionKey: string,
+    sortKey: string,
+    delta: bigint | number = 1,
+    options?: WriteOptions,
+  ): Promise<bigint> {
+    return (await this.write(partitionKey, [{ increment: sortKey, delta }], options)).counters[0] as bigint;
+  }
+
+  /** Runs one step and returns its output after the step has committed. */
+  async call<W extends WorkflowReference, M extends MethodName<W>>(
+    workflow: W,
+    id: string,
+    method: M,
+    input: InputOf<W, M>,
+    options: Omit<WriteOptions, "conditions"> = {},
+  ): Promise<OutputOf<W, M>> {
+    const requestId = options.requestId || randomUUID();
+    const request = { table: this.#table, type: workflow.name, id, method, input: encodeJson(input), requestId };
+    return decodeJson(
+      (await this.#invoke(options, ({ workflows }, call) => workflows.call(request, call), { requestId })).output,
+    );
+  }
+
+  /** Returns once the message is stored in the workflow's inbox. */
+  async send<W extends WorkflowReference, M extends MethodName<W>>(
+    workflow: W,
+    id: string,
+    method: M,
+    input: InputOf<W, M>,
+    options: Omit<WriteOptions, "conditions"> & { delayMs?: number } = {},
+  ): Promise<void> {
+    const requestId = options.requestId || randomUUID();
+    const request = {
+      table: this.#table,
+      type: workflow.name,
+      id,
+      method,
+      input: encodeJson(input),
+      requestId,
+      delay: durationFromMs(options.delayMs ?? 0),
+    };
+    await this.#invoke(options, ({ workflows }, call) => workflows.send(request, call), { requestId });
+  }
+
+  describeWorkflow(type: string, id: string, options: RequestOptions = {}): Promise<DescribeResponse> {
+    return this.#invoke(options, ({ workflows }, call) => workflows.describe({ table: this.#table, type, id }, call));
+  }
+
+  async *listWorkflows({
+    type,
+    status,
+    ...options
+  }: { type?: string; status?: WorkflowStatus } & RequestOptions = {}): AsyncGenerator<WorkflowSummary> {
+    let pageToken = "";
+    do {
+      const page = await this.#invoke(options, ({ workflows }, call) =>
+        workflows.list({ table: this.#table, type, status, pageToken }, call),
+      );
+      yield* page.workflows;
+      pageToken = page.nextPageToken;
+    } while (pageToken);
+  }
+
+  /** Resumes a parked workflow. The request has no ID, so it is sent only once. */
+  async retryWorkflow(
+    type: string,
+    id: string,
+    { skipMessage, ...options }: { skipMessage?: boolean } & RequestOptions = {},
+  ): Promise<void> {
+    await this.#getPreferredStubs().workflows.retry(
+      { table: this.#table, type, id, skipMessage },
+      { timeoutMs: this.#timeoutMs, ...options },
+    );
+  }
+
+  /** Fences a workflow and discards its inbox and timers. The request has no ID, so it is sent only once. */
+  async cancelWorkflow(
+    type: string,
+    id: string,
+    { deleteState, ...options }: { deleteState?: boolean } & RequestOptions = {},
+  ): Promise<void> {
+    await this.#getPreferredStubs().workflows.cancel(
+      { table: this.#table, type, id, delete: deleteState },
+      { timeoutMs: this.#timeoutMs, ...options },
+    );
+  }
+
+  close(): void {
+    for (const { connection } of this.#stubs) connection.close();
+  }
+
+  #getPreferredStubs(): Stubs {
+    return this.#stubs[this.#preferredIndex] as Stubs;
+  }
+
+  async #invoke<T>(
+    { timeoutMs = this.#timeoutMs, signal }: RequestOptions,
+    attempt: (stubs: Stubs, options: CallOptions) => Promise<T>,
+    deduplication?: Deduplication,
+  ): Promise<T> {
+    const deadline = performance.now() + timeoutMs;
+    let anyOutcomeUnknown = false;
+    for (let backoffMs = MIN_BACKOFF_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
+      const stubs = this.#getPreferredStubs();
+      try {
+        return await attempt(stubs, { signal, timeoutMs: Math.max(Math.ceil(deadline - performance.now()), 1) });
+      } catch (thrown) {
+        const error = ConnectError.from(thrown);
+        // An error without a gRPC status comes from the transport, and its code says nothing about the request.
+        const outcomeUnknown = !error.metadata.has("grpc-status") || OUTCOME_UNKNOWN_CODES.includes(error.code);
+        anyOutcomeUnknown ||= outcomeUnknown;
+        if (outcomeUnknown && stubs === this.#getPreferredStubs())
+          this.#preferredIndex = (this.#preferredIndex + 1) % this.#stubs.length;
+        const isRetryable = outcomeUnknown || (anyOutcomeUnknown && NOT_APPLIED_RETRY_CODES.includes(error.code));
+        if (isRetryable && !signal?.aborted && performance.now() + backoffMs < deadline) {
+          await sleep(backoffMs * (0.5 + Math.random() / 2));
+          continue;
+        }
+        // "Not applied" describes only the last attempt: an earlier one may have been applied.
+        const isLoggedResult = !outcomeUnknown && error.code === deduplication?.loggedCode;
+        throw deduplication && anyOutcomeUnknown && !isLoggedResult
+          ? new OutcomeUnknownError(deduplication.requestId, error)
+          : error;
+      }
+    }
+  }
+}

@@ -1,0 +1,163 @@
+import { create, toBinary } from "@bufbuild/protobuf";
+import { decodeJson, formatError } from "./encoding.js";
+import {
+  type Delivery,
+  type ItemReadResult,
+  type NodeBatch,
+  type StepOutcome,
+  type Task,
+  TaskKind,
+  type TaskResult,
+  TaskResultSchema,
+} from "./gen/keelson/v1/worker_pb.js";
+import { type ItemReader, Step } from "./step.js";
+import type { Stream } from "./stream.js";
+import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
+
+/** The node checks the exact limits of a step. A result above this size would instead close the whole stream. */
+const MAX_RESULT_BYTES = 6 << 20;
+
+export interface Registry {
+  workflows: Map<string, AnyWorkflow>;
+  sinks: Map<string, Sink>;
+}
+
+/** Runs the tasks and deliveries of one stream. */
+export class Executor {
+  readonly #running = new Map<bigint, AbortController>();
+  readonly #awaitedAnswers = new Map<bigint, (answer: ItemReadResult | StepOutcome) => void>();
+  readonly #residentSteps = new Map<bigint, (step: Step<unknown>) => unknown>();
+  #lastRequestId = 0n;
+
+  constructor(
+    private readonly stream: Stream,
+    private readonly registry: Registry,
+  ) {}
+
+  handleBatch(batch: NodeBatch): void {
+    for (const task of batch.tasks) void this.#trackWork(task.id, (signal) => this.#answerTask(task, signal));
+    for (const answer of [...batch.readResults, ...batch.stepOutcomes]) this.#awaitedAnswers.get(answer.id)?.(answer);
+    for (const delivery of batch.deliveries)
+      void this.#trackWork(delivery.id, (signal) => this.#answerDelivery(delivery, signal));
+    for (const id of batch.cancelledIds) this.#running.get(id)?.abort(new Error("the node cancelled the task"));
+  }
+
+  /** Cancels everything that is running, and returns how many tasks and deliveries that was. */
+  cancelAll(): number {
+    for (const controller of this.#running.values()) controller.abort(new Error("the stream to the node ended"));
+    return this.#running.size;
+  }
+
+  async #trackWork(id: bigint, work: (signal: AbortSignal) => Promise<void>): Promise<void> {
+    const controller = new AbortController();
+    this.#running.set(id, controller);
+    await work(controller.signal);
+    this.#running.delete(id);
+    controller.abort(new Error("the task has ended"));
+  }
+
+  async #answerTask(task: Task, signal: AbortSignal): Promise<void> {
+    try {
+      const result = await this.#executeTask(task, signal);
+      // Encoding here also turns a value that protobuf refuses into a failure of this task alone.
+      const byteCount = toBinary(TaskResultSchema, result).length;
+      if (byteCount > MAX_RESULT_BYTES)
+        throw new RangeError(`the step's result has ${byteCount} bytes; the limit of a write is 4 MiB`);
+      this.stream.send({ results: [result] });
+    } catch (error) {
+      this.stream.send({ results: [{ id: task.id, error: formatError(error) }] });
+    }
+  }
+
+  async #executeTask(task: Task, signal: AbortSignal): Promise<TaskResult> {
+    const workflow = this.registry.workflows.get(task.type);
+    if (!workflow) throw new Error(`workflow type "${task.type}" is not registered`);
+    if (task.kind === TaskKind.RUN) {
+      if (!workflow.run) throw new Error(`workflow type "${task.type}" has no run function`);
+      await workflow.run(this.#createResident(task, signal));
+      // A run function that returns because it was cancelled has not completed its workflow.
+      signal.throwIfAborted();
+      return create(TaskResultSchema, { id: task.id });
+    }
+    const readItems: ItemReader = (read) =>
+      this.#sendRequest(signal, (id) => this.stream.send({ reads: [{ ...read, id, taskId: task.id }] }));
+    return Step.execute(task, workflow.createState, readItems, signal, this.#findHandler(workflow, task));
+  }
+
+  #findHandler(workflow: AnyWorkflow, task: Task): (step: Step<unknown>) => unknown {
+    if (task.kind === TaskKind.RESIDENT_STEP) {
+      const handler = this.#residentSteps.get(task.stepRequestId);
+      if (!handler) throw new Error(`step request ${task.stepRequestId} was cancelled`);
+      return handler;
+    }
+    // A method name comes from a caller, and must not select an inherited property such as "constructor".
+    const handler = Object.hasOwn(workflow.methods, task.method) ? workflow.methods[task.method] : undefined;
+    if (!handler) throw new Error(`workflow type "${task.type}" has no method "${task.method}"`);
+    return (step) => handler(step, decodeJson<never>(task.input));
+  }
+
+  #createResident(task: Task, signal: AbortSignal): Resident<unknown> {
+    const commitStep = async <T>(handler: (step: Step<unknown>) => T | Promise<T>): Promise<T> => {
+      let requestId = 0n;
+      let latestRun: T | Promise<T> | undefined;
+      try {
+        await this.#sendRequest(signal, (id) => {
+          requestId = id;
+          this.#residentSteps.set(id, async (step) => {
+            latestRun = handler(step);
+            await latestRun;
+          });
+          this.stream.send({ stepRequests: [{ id, runTaskId: task.id }] });
+        });
+      } finally {
+        this.#residentSteps.delete(requestId);
+      }
+      return latestRun as T;
+    };
+    return { id: task.workflowId, activationNumber: task.activationNumber, signal, commitStep };
+  }
+
+  /** Calls send with a new request ID, and waits for the node's answer with that ID. */
+  #sendRequest<Answer extends ItemReadResult | StepOutcome>(
+    signal: AbortSignal,
+    send: (id: bigint) => void,
+  ): Promise<Answer> {
+    const id = ++this.#lastRequestId;
+    return new Promise<Answer>((resolve, reject) => {
+      signal.throwIfAborted();
+      const handleAbort = () => reject(signal.reason);
+      signal.addEventListener("abort", handleAbort, { once: true });
+      this.#awaitedAnswers.set(id, (answer) => {
+        signal.removeEventListener("abort", handleAbort);
+        if (answer.error) reject(new Error(answer.error));
+        else resolve(answer as Answer);
+      });
+      send(id);
+    }).finally(() => this.#awaitedAnswers.delete(id));
+  }
+
+  async #answerDelivery(delivery: Delivery, signal: AbortSignal): Promise<void> {
+    const result = { id: delivery.id, deliveredCount: 0, error: "" };
+    try {
+      const sink = this.registry.sinks.get(delivery.sink);
+      if (!sink) throw new Error(`sink "${delivery.sink}" is not registered`);
+      for (const { idempotencyKey, payload } of delivery.effects) {
+        signal.throwIfAborted();
+        await sink(
+          {
+            idempotencyKey,
+            workflowType: delivery.type,
+            workflowId: delivery.workflowId,
+            table: delivery.table,
+            payload: decodeJson<never>(payload),
+          },
+          signal,
+        );
+        result.deliveredCount++;
+      }
+    } catch (error) {
+      result.error = formatError(error);
+    }
+    this.stream.send({ deliveryResults: [result] });
+  }
+}

@@ -1,0 +1,20 @@
+export { Code, ConnectError } from "@connectrpc/connect";
+export { Client, type ClientOptions, OutcomeUnknownError, type RequestOptions, type WriteOptions } from "./client.js";
+export type { ConnectionOptions } from "./connection.js";
+export type { Value } from "./encoding.js";
+export type { Item } from "./gen/keelson/v1/store_pb.js";
+export { type DescribeResponse, WorkflowStatus, type WorkflowSummary } from "./gen/keelson/v1/workflow_pb.js";
+export type { Condition, Mutation, ScanOptions } from "./items.js";
+export type { Step } from "./step.js";
+export { RegistrationError } from "./stream.js";
+export { runWorker, type WorkerOptions } from "./worker.js";
+export {
+  declareWorkflow,
+  defineWorkflow,
+  type Handler,
+  type Resident,
+  type Sink,
+  type SinkEffect,
+  type Workflow,
+  type WorkflowReference,
+} from "./workflow.js";

@@ -1,0 +1,104 @@
+import { create, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { createClient } from "@connectrpc/connect";
+import { Connection, type ConnectionOptions } from "./connection.js";
+import {
+  type NodeBatch,
+  type Registration,
+  type WorkerBatch,
+  WorkerBatchSchema,
+  WorkerService,
+} from "./gen/keelson/v1/worker_pb.js";
+
+/** The node pings more often than this, so a longer silence means that the stream is broken. */
+const RECEIVE_TIMEOUT_MS = 3000;
+/** A batch holds what became ready in one turn of the event loop, up to this size plus one message. */
+const MAX_BATCH_BYTES = 1 << 20;
+
+/** The node refuses the registration, and would refuse it again. */
+export class RegistrationError extends Error {
+  override name = "RegistrationError";
+}
+
+/** One Attach stream to a node. */
+export class Stream {
+  readonly #closed = new AbortController();
+  /** Its length is bounded by the node, which limits the unanswered tasks and deliveries of a stream. */
+  #outgoing: WorkerBatch[] = [];
+  #wakeSender: (() => void) | undefined;
+
+  constructor(
+    private readonly address: string,
+    private readonly options: ConnectionOptions,
+    registration: Registration,
+  ) {
+    this.send({ registration });
+  }
+
+  send(content: MessageInitShape<typeof WorkerBatchSchema>): void {
+    if (this.#closed.signal.aborted) return;
+    this.#outgoing.push(create(WorkerBatchSchema, content));
+    this.#wakeSender?.();
+  }
+
+  close(reason = new Error("the stream was closed")): void {
+    this.#closed.abort(reason);
+    this.#wakeSender?.();
+  }
+
+  /** Opens the stream and yields the node's batches. The stream closes when the iteration ends. */
+  async *receiveBatches(): AsyncGenerator<NodeBatch> {
+    const connection = new Connection(this.address, this.options);
+    const watchdog = setTimeout(
+      () => this.close(new Error(`${this.address} sent nothing for ${RECEIVE_TIMEOUT_MS} ms`)),
+      RECEIVE_TIMEOUT_MS,
+    );
+    // A connection attempt does not observe the signal of the call.
+    this.#closed.signal.addEventListener("abort", () => connection.close());
+    try {
+      for await (const batch of createClient(WorkerService, connection.transport).attach(this.#generateBatches(), {
+        signal: this.#closed.signal,
+      })) {
+        watchdog.refresh();
+        if (batch.error) throw new RegistrationError(batch.error);
+        if (batch.ping) this.send({});
+        yield batch;
+      }
+    } finally {
+      clearTimeout(watchdog);
+      this.close();
+    }
+  }
+
+  async *#generateBatches(): AsyncGenerator<WorkerBatch> {
+    while (!this.#closed.signal.aborted) {
+      if (this.#outgoing.length === 0) {
+        await new Promise<void>((resolve) => {
+          this.#wakeSender = resolve;
+        });
+        await new Promise(setImmediate);
+      }
+      yield* mergeBatches(this.#outgoing.splice(0));
+    }
+  }
+}
+
+function* mergeBatches(batches: WorkerBatch[]): Generator<WorkerBatch> {
+  let merged: WorkerBatch | undefined;
+  let byteCount = 0;
+  for (const batch of batches) {
+    if (merged) {
+      merged.results.push(...batch.results);
+      merged.reads.push(...batch.reads);
+      merged.stepRequests.push(...batch.stepRequests);
+      merged.deliveryResults.push(...batch.deliveryResults);
+      merged.drain ||= batch.drain;
+    }
+    merged ??= batch;
+    byteCount += toBinary(WorkerBatchSchema, batch).length;
+    if (byteCount >= MAX_BATCH_BYTES) {
+      yield merged;
+      [merged, byteCount] = [undefined, 0];
+    }
+  }
+  if (merged) yield merged;
+}

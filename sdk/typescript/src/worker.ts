@@ -1,0 +1,162 @@
+import { randomInt, randomUUID } from "node:crypto";
+import { hostname } from "node:os";
+import { setTimeout as sleep } from "node:timers/promises";
+import { create } from "@bufbuild/protobuf";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { type ConnectionOptions, getEndpoints } from "./connection.js";
+import { formatError } from "./encoding.js";
+import { Executor, type Registry } from "./executor.js";
+import { type NodeBatch, type Registration, RegistrationSchema } from "./gen/keelson/v1/worker_pb.js";
+import { RegistrationError, Stream } from "./stream.js";
+import type { AnyWorkflow, Sink } from "./workflow.js";
+
+const RECONNECT_DELAY_MS = 250;
+const DEFAULT_DRAIN_TIMEOUT_MS = 10_000;
+
+export interface WorkerOptions extends ConnectionOptions {
+  /** Unique among the running workers. The default is the host name with a random suffix. */
+  name?: string;
+  workflows?: AnyWorkflow[];
+  sinks?: Record<string, Sink>;
+  /** Aborting it drains the worker: running handlers finish, and `runWorker` returns. */
+  signal?: AbortSignal;
+  /** Handlers that still run this long after the drain began are fenced. The default is 10,000. */
+  drainTimeoutMs?: number;
+  /** Receives each change of a connection's error. The default writes to standard error. */
+  onWarning?: (message: string) => void;
+}
+
+/** Runs workflow handlers and sinks until `options.signal` aborts. It rejects if the cluster refuses the worker. */
+export async function runWorker(options: WorkerOptions): Promise<void> {
+  await new Worker(options).run();
+}
+
+class Worker {
+  readonly #registry: Registry;
+  readonly #registration: Registration;
+  readonly #refused = new AbortController();
+  readonly #stopping: AbortSignal;
+  /** The HTTP addresses of the assigned nodes. */
+  #assigned = new Set<string>();
+  /** The reconnection loop of each assigned or inviting node. */
+  readonly #attachments = new Map<string, Promise<void>>();
+  /** Every stream, by node address. `isOpen` is set once the node has answered. */
+  readonly #streams = new Map<Stream, { address: string; isOpen: boolean }>();
+  readonly #lastWarnings = new Map<string, string>();
+
+  constructor(private readonly options: WorkerOptions) {
+    const { workflows = [], sinks = {} } = options;
+    this.#registry = {
+      workflows: new Map(workflows.map((workflow) => [workflow.name, workflow])),
+      sinks: new Map(Object.entries(sinks)),
+    };
+    if (this.#registry.workflows.size < workflows.length) throw new TypeError("two workflows have the same name");
+    this.#registration = create(RegistrationSchema, {
+      workerName: options.name ?? `${hostname()}-${randomUUID().slice(0, 8)}`,
+      sinks: Object.keys(sinks),
+      types: workflows.map(({ name, methods, handlerTimeoutMs, maxAttempts, run, residentIds, residentTable }) => ({
+        name,
+        methods: Object.keys(methods),
+        handlerTimeoutMs,
+        maxAttempts,
+        resident: run !== undefined,
+        residentIds,
+        residentTable,
+      })),
+    });
+    this.#stopping = AbortSignal.any([this.#refused.signal, ...(options.signal ? [options.signal] : [])]);
+  }
+
+  async run(): Promise<void> {
+    const endpoints = getEndpoints(this.options);
+    for (let attempt = randomInt(endpoints.length); !this.#stopping.aborted; attempt++) {
+      if (![...this.#streams.values()].some(({ isOpen }) => isOpen))
+        await this.#discoverNodes(endpoints[attempt % endpoints.length] as string);
+      await this.#waitBeforeReconnect();
+    }
+    for (const stream of this.#streams.keys()) stream.send({ drain: true });
+    const timeout = setTimeout(
+      () => {
+        for (const stream of this.#streams.keys()) stream.close();
+      },
+      this.#refused.signal.aborted ? 0 : (this.options.drainTimeoutMs ?? DEFAULT_DRAIN_TIMEOUT_MS),
+    );
+    await Promise.all(this.#attachments.values());
+    clearTimeout(timeout);
+    this.#refused.signal.throwIfAborted();
+  }
+
+  async #waitBeforeReconnect(): Promise<void> {
+    // The only rejection is the abort, which every caller checks next.
+    await sleep(RECONNECT_DELAY_MS * (0.75 + Math.random() / 2), undefined, { signal: this.#stopping }).catch(() => {});
+  }
+
+  async #discoverNodes(endpoint: string): Promise<void> {
+    try {
+      for await (const batch of new Stream(endpoint, this.options, {
+        ...this.#registration,
+        discover: true,
+      }).receiveBatches()) {
+        if (batch.assignment) return this.#applyTopology(batch);
+      }
+    } catch (error) {
+      this.#handleFailure(endpoint, error);
+    }
+  }
+
+  #applyTopology({ assignment, invitations }: NodeBatch): void {
+    if (assignment) {
+      const previous = this.#assigned;
+      this.#assigned = new Set(assignment.nodes.map((node) => node.httpAddress));
+      for (const [stream, { address }] of this.#streams) {
+        if (previous.has(address) && !this.#assigned.has(address)) stream.send({ drain: true });
+      }
+    }
+    for (const { httpAddress } of [...(assignment?.nodes ?? []), ...invitations]) {
+      if (this.#attachments.has(httpAddress) || this.#stopping.aborted) continue;
+      this.#attachments.set(httpAddress, this.#attachRepeatedly(httpAddress));
+    }
+  }
+
+  async #attachRepeatedly(address: string): Promise<void> {
+    let retiredTaskCount = 0;
+    do {
+      retiredTaskCount = await this.#serveStream(address, retiredTaskCount);
+      await this.#waitBeforeReconnect();
+    } while (this.#assigned.has(address) && !this.#stopping.aborted);
+    this.#attachments.delete(address);
+  }
+
+  /** Returns the number of cancelled tasks that the node has not been told about. */
+  async #serveStream(address: string, retiredTaskCount: number): Promise<number> {
+    const stream = new Stream(address, this.options, { ...this.#registration, retiredTaskCount });
+    const executor = new Executor(stream, this.#registry);
+    const status = { address, isOpen: false };
+    this.#streams.set(stream, status);
+    try {
+      for await (const batch of stream.receiveBatches()) {
+        status.isOpen = true;
+        this.#lastWarnings.delete(address);
+        executor.handleBatch(batch);
+        this.#applyTopology(batch);
+        if (batch.drained) break;
+      }
+    } catch (error) {
+      this.#handleFailure(address, error);
+    }
+    this.#streams.delete(stream);
+    return executor.cancelAll() + (status.isOpen ? 0 : retiredTaskCount);
+  }
+
+  #handleFailure(address: string, error: unknown): void {
+    const { code } = ConnectError.from(error);
+    if (error instanceof RegistrationError || code === Code.Unauthenticated || code === Code.PermissionDenied) {
+      this.#refused.abort(error);
+      return;
+    }
+    const warning = `keelson worker: stream to ${address}: ${formatError(error)}`;
+    if (this.#lastWarnings.get(address) !== warning && !this.#stopping.aborted)
+      (this.options.onWarning ?? console.warn)(warning);
+    this.#lastWarnings.set(address, warning);
+  }
+}
