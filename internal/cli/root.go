@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/loadgen"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	"github.com/dilworth-freight/keelson/internal/version"
 )
@@ -101,10 +102,11 @@ func newRootCommand() *cobra.Command {
 	connection.register(root.PersistentFlags())
 	addGroup(root, "Items and workflows", newGetCommand(connection), newPutCommand(connection), newDeleteCommand(connection),
 		newIncrementCommand(connection), newScanCommand(connection), newWorkflowCommand(connection))
-	addGroup(root, "Servers and membership", newDevCommand(connection), newNodeCommand(connection), newManagerCommand(connection))
+	addGroup(root, "Servers and membership", newDevCommand(connection), newNodeCommand(connection), newManagerCommand(connection),
+		newExampleWorkerCommand(connection))
 	addGroup(root, "Administration", newStatusCommand(connection), newTableCommand(connection), newPartitionCommand(connection),
 		newCertCommand(connection))
-	addGroup(root, "Measurement", verify.NewCommand(func() verify.Connection {
+	addGroup(root, "Measurement", loadgen.NewCommand(), verify.NewCommand(func() verify.Connection {
 		return verify.Connection{NewClient: connection.newClient, Table: connection.table, JSON: connection.json}
 	}))
 	root.AddCommand(newVersionCommand(connection))

@@ -17,6 +17,11 @@ import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
 /** The node checks the exact limits of a step. A result above this size would instead close the whole stream. */
 const MAX_RESULT_BYTES = 6 << 20;
 
+/** The activation has ended. A step that was in progress may or may not have committed. */
+export class FencedError extends Error {
+  override name = "FencedError";
+}
+
 export interface Registry {
   workflows: Map<string, AnyWorkflow>;
   sinks: Map<string, Sink>;
@@ -39,12 +44,12 @@ export class Executor {
     for (const answer of [...batch.readResults, ...batch.stepOutcomes]) this.#awaitedAnswers.get(answer.id)?.(answer);
     for (const delivery of batch.deliveries)
       void this.#trackWork(delivery.id, (signal) => this.#answerDelivery(delivery, signal));
-    for (const id of batch.cancelledIds) this.#running.get(id)?.abort(new Error("the node cancelled the task"));
+    for (const id of batch.cancelledIds) this.#running.get(id)?.abort(new FencedError("the node cancelled the task"));
   }
 
   /** Cancels everything that is running, and returns how many tasks and deliveries that was. */
   cancelAll(): number {
-    for (const controller of this.#running.values()) controller.abort(new Error("the stream to the node ended"));
+    for (const controller of this.#running.values()) controller.abort(new FencedError("the stream to the node ended"));
     return this.#running.size;
   }
 
@@ -129,7 +134,8 @@ export class Executor {
       signal.addEventListener("abort", handleAbort, { once: true });
       this.#awaitedAnswers.set(id, (answer) => {
         signal.removeEventListener("abort", handleAbort);
-        if (answer.error) reject(new Error(answer.error));
+        if ("fenced" in answer && answer.fenced) reject(new FencedError(answer.error));
+        else if (answer.error) reject(new Error(answer.error));
         else resolve(answer as Answer);
       });
       send(id);

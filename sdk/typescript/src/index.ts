@@ -2,6 +2,7 @@ export { Code, ConnectError } from "@connectrpc/connect";
 export { Client, type ClientOptions, OutcomeUnknownError, type RequestOptions, type WriteOptions } from "./client.js";
 export type { ConnectionOptions } from "./connection.js";
 export type { Value } from "./encoding.js";
+export { FencedError } from "./executor.js";
 export type { Item } from "./gen/keelson/v1/store_pb.js";
 export { type DescribeResponse, WorkflowStatus, type WorkflowSummary } from "./gen/keelson/v1/workflow_pb.js";
 export type { Condition, Mutation, ScanOptions } from "./items.js";

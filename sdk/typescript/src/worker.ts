@@ -16,6 +16,8 @@ const DEFAULT_DRAIN_TIMEOUT_MS = 10_000;
 export interface WorkerOptions extends ConnectionOptions {
   /** Unique among the running workers. The default is the host name with a random suffix. */
   name?: string;
+  /** The tables to serve. The default is all that the credential allows. */
+  tables?: string[];
   workflows?: AnyWorkflow[];
   sinks?: Record<string, Sink>;
   /** Aborting it drains the worker: running handlers finish, and `runWorker` returns. */
@@ -53,15 +55,16 @@ class Worker {
     if (this.#registry.workflows.size < workflows.length) throw new TypeError("two workflows have the same name");
     this.#registration = create(RegistrationSchema, {
       workerName: options.name ?? `${hostname()}-${randomUUID().slice(0, 8)}`,
+      tables: options.tables,
       sinks: Object.keys(sinks),
-      types: workflows.map(({ name, methods, handlerTimeoutMs, maxAttempts, run, residentIds, residentTable }) => ({
+      types: workflows.map(({ name, methods, handlerTimeoutMs, maxAttempts, run, residentIds }) => ({
         name,
         methods: Object.keys(methods),
         handlerTimeoutMs,
         maxAttempts,
         resident: run !== undefined,
         residentIds,
-        residentTable,
+        residentTable: options.tables?.[0],
       })),
     });
     this.#stopping = AbortSignal.any([this.#refused.signal, ...(options.signal ? [options.signal] : [])]);

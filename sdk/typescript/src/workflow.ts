@@ -30,10 +30,8 @@ export interface Workflow<State, Methods extends Handlers<State> = Handlers<Stat
   maxAttempts?: number;
   /** Makes the type resident. It starts on each activation, and the workflow completes when it returns. */
   run?: (resident: Resident<State>) => Promise<void>;
-  /** Resident workflows that the cluster creates unless they exist. */
+  /** Resident workflows that the cluster creates unless they exist, in the first of the worker's tables. */
   residentIds?: string[];
-  /** The table of `residentIds`. The default is "default". */
-  residentTable?: string;
 }
 
 // biome-ignore lint/suspicious/noExplicitAny: State is invariant, so only "any" admits workflows of every state type.

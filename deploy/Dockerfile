@@ -1,0 +1,18 @@
+# From the repository root: docker build -f deploy/Dockerfile --build-arg VERSION=v0.1.0 -t keelson:v0.1.0 .
+FROM golang:1.26 AS build
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG VERSION=devel
+RUN mkdir /data && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o /keelson \
+    -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/version.release=${VERSION}" ./cmd/keelson
+
+FROM scratch
+COPY --from=build /keelson /usr/local/bin/keelson
+COPY --from=build --chown=65532:65532 /data /data
+USER 65532:65532
+ENV KEELSON_DATA_DIR=/data/keelson
+VOLUME /data
+EXPOSE 7400 7401 7410 7411
+ENTRYPOINT ["/usr/local/bin/keelson"]

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Builds keelson-VERSION-OS-ARCH.tar.gz and its checksum: a static binary, the manual and the deployment files.
+#
+# Usage: deploy/build-archive.sh [VERSION [OUTPUT_DIRECTORY]]
+# VERSION defaults to "git describe", OUTPUT_DIRECTORY to dist/. GOOS and GOARCH select the platform.
+set -euo pipefail
+
+repository=$(cd "$(dirname "$0")/.." && pwd)
+version=${1:-$(git -C "$repository" describe --tags --match 'v*' --always --dirty)}
+output_directory=${2:-$repository/dist}
+if [[ ! $version =~ ^[0-9A-Za-z][0-9A-Za-z.+-]*$ ]]; then
+  echo "VERSION \"$version\" may hold only letters, digits, periods, plus signs and hyphens" >&2
+  exit 2
+fi
+
+name=keelson-$version-$(go env GOOS)-$(go env GOARCH)
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+mkdir -p "$staging_directory/$name/deploy" "$output_directory"
+
+CGO_ENABLED=0 go -C "$repository" build -buildvcs=false -o "$staging_directory/$name/keelson" \
+  -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/version.release=$version" ./cmd/keelson
+cp -R "$repository"/{README.md,CHANGELOG.md,docs} "$staging_directory/$name/"
+cp -R "$repository"/deploy/{kubernetes,prometheus,systemd} "$staging_directory/$name/deploy/"
+
+tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
+(cd "$output_directory" && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
+echo "$output_directory/$name.tar.gz"

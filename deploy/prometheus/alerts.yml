@@ -1,0 +1,92 @@
+# Alert rules for one Keelson cluster. Scrape /metrics of every node and manager member.
+groups:
+  - name: keelson
+    rules:
+      - alert: KeelsonQuorumLoss
+        expr: max(keelson_partitions_without_primary) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions refuse reads and writes."
+          runbook: docs/operations.md#a-partition-is-unavailable
+      - alert: KeelsonNoManagerLeader
+        expr: max(keelson_manager_is_leader) == 0 or absent(keelson_manager_is_leader)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The manager has no leader, so no failover or repair can happen."
+          runbook: docs/operations.md#the-manager-has-no-leader
+      - alert: KeelsonNodesDown
+        expr: max(keelson_nodes_down) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes are down."
+          runbook: docs/operations.md#a-node-is-down
+      - alert: KeelsonRepairBacklog
+        expr: max(keelson_partitions_under_replicated) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} partitions are under-replicated."
+          runbook: docs/operations.md#repair-is-slow
+      - alert: KeelsonRepairStalled
+        expr: >-
+          max(keelson_copies_active + keelson_copies_queued) > 0
+          and sum(rate(keelson_copy_received_bytes_total[5m])) == 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "Copies are pending, but no data moves."
+          runbook: docs/operations.md#repair-is-slow
+      - alert: KeelsonDiskFull
+        expr: keelson_disk_full > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes because its disk is full."
+          runbook: docs/operations.md#a-disk-is-full-stalled-or-corrupt
+      - alert: KeelsonDiskStalled
+        expr: keelson_disk_stalled > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not complete operations."
+          runbook: docs/operations.md#a-disk-is-full-stalled-or-corrupt
+      - alert: KeelsonStoreRetired
+        expr: keelson_retired_stores > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found its data old or corrupt, and is being rebuilt."
+          runbook: docs/operations.md#a-disk-is-full-stalled-or-corrupt
+      - alert: KeelsonOverload
+        expr: rate(keelson_requests_shed_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because of overload."
+          runbook: docs/operations.md#a-node-is-overloaded
+      - alert: KeelsonTimerLag
+        expr: max(keelson_workflow_timer_lag_seconds) > 30
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Workflow timers fire {{ $value }} s late."
+          runbook: docs/operations.md#timers-are-late
+      - alert: KeelsonUndeliveredEffects
+        expr: >-
+          keelson_workflow_undelivered_effects > 0
+          and (rate(keelson_workflow_delivered_effects_total[5m]) == 0
+          or rate(keelson_workflow_failed_deliveries_total[5m]) > 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value }} effects, and deliveries fail or have stopped."
+          runbook: docs/operations.md#effects-are-not-delivered
+      - alert: KeelsonWorkflowsParked
+        expr: sum(increase(keelson_workflows_parked_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Workflows were parked after repeated handler failures."
+          runbook: docs/operations.md#a-workflow-is-parked
