@@ -276,7 +276,9 @@ func (c *testCluster) finalize(primary int) {
 	}
 }
 
-func makeKey(name string) []byte { return append(keys.AppendKeyPrefix(nil, 1, "key", keys.KindItem), name...) }
+func makeKey(name string) []byte {
+	return append(keys.AppendKeyPrefix(nil, 1, "key", keys.KindItem), name...)
+}
 
 type outcome string
 

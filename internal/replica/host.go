@@ -117,7 +117,7 @@ func (h *Host) SetTime(now time.Duration, wallTime id.Time) { h.now, h.wallTime 
 // Flush sends the messages that the preceding events caused. Events between two calls share messages.
 func (h *Host) Flush() {
 	// Completions that run here can extend h.dirty.
-	for index := 0; index < len(h.dirty); index++ {
+	for index := 0; index < len(h.dirty); index++ { //nolint:intrange // The length is not constant.
 		r := h.dirty[index]
 		r.isDirty = false
 		if r.primary != nil {
