@@ -55,7 +55,9 @@ or a timeout of the checker.`,
 		Example: `  keelson verify --duration 1m
   keelson verify --workflows 8 --billing-files 'keelson-data/billing-*.jsonl' --save history.jsonl.gz
   keelson verify first.jsonl.gz second.jsonl.gz --node-logs 'logs/node-*.log'`,
-		RunE: func(command *cobra.Command, paths []string) error { return f.runCommand(command, getConnection(), paths) },
+		RunE: func(command *cobra.Command, paths []string) error {
+			return f.runCommand(command, getConnection(), paths)
+		},
 	}
 	flags := command.Flags()
 	flags.DurationVarP(&f.duration, "duration", "d", 10*time.Second, "length of the load; SIGINT ends it early")

@@ -15,19 +15,19 @@ const (
 	markedCounterKey = "c"
 	plainCounterKey  = "d"
 	blindKey         = "e"
-	markerPrefix     = "log/"
+	MarkerPrefix     = "log/"
 	// maxScanLimit is the largest page that the API offers.
 	maxScanLimit = 10000
 )
 
 var scanRanges = []checker.Scan{
-	{EndKey: markerPrefix, Limit: maxScanLimit},
+	{EndKey: MarkerPrefix, Limit: maxScanLimit},
 	{StartKey: companionKey, EndKey: blindKey, Reverse: true, Limit: maxScanLimit},
-	{StartKey: markerPrefix, Reverse: true, Limit: 4},
+	{StartKey: MarkerPrefix, Reverse: true, Limit: 4},
 	{Limit: 2},
 }
 
-func formatMarker(sequence int) string { return fmt.Sprintf("%s%04d", markerPrefix, sequence) }
+func formatMarker(sequence int) string { return fmt.Sprintf("%s%04d", MarkerPrefix, sequence) }
 
 func (c *caller) accessItems(operation *checker.Operation, sequence int) {
 	switch percentile := c.random.IntN(100); {

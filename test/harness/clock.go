@@ -24,14 +24,18 @@ func (c *Cluster) SetClockOffset(process *Process, offset time.Duration) {
 	c.t.Helper()
 	address, err := findEpochConstant()
 	RequireFeature(c.t, "a linux/amd64 executable with symbols", err)
+	expected, err := os.Stat(GetBinary())
+	c.requireNoError(err)
+	c.WaitUntil(RecoveryTimeout, fmt.Sprintf("%s runs %s", process, GetBinary()), func() error {
+		executable, err := os.Stat(fmt.Sprintf("/proc/%d/exe", process.GetPID()))
+		if err == nil && !os.SameFile(executable, expected) {
+			return errors.New("it runs another executable")
+		}
+		return err
+	})
 	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", process.GetPID()), os.O_RDWR, 0)
 	RequireFeature(c.t, "debugger access to child processes", err)
 	defer memory.Close()
-	executable, err := os.Stat(fmt.Sprintf("/proc/%d/exe", process.GetPID()))
-	c.requireNoError(err)
-	if expected, err := os.Stat(GetBinary()); err != nil || !os.SameFile(executable, expected) {
-		c.t.Fatalf("%s does not run %s", process, GetBinary())
-	}
 	c.Logf("set the clock offset of %v to %v", process, offset)
 	_, err = memory.WriteAt(binary.LittleEndian.AppendUint32(nil, uint32(wallEpochOffset+offset/time.Second)), address)
 	RequireFeature(c.t, "debugger access to child processes", err)

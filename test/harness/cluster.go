@@ -214,20 +214,25 @@ func (c *Cluster) handleExit(exited *devcluster.Process, err error) {
 		exited.Name, time.Now().Format("15:04:05.000"), exited.ReadLogTail(logTailLineCount)), err))
 }
 
-func (c *Cluster) stopProcesses() {
-	processes := c.ListProcesses()
-	c.killProcesses(processes)
-	c.HealNetwork()
+// CheckProcesses marks the test as failed if a process has panicked or exited unexpectedly. The end of the test calls it.
+func (c *Cluster) CheckProcesses() {
+	c.t.Helper()
 	c.mutex.Lock()
 	err := errors.Join(c.exitErrors...)
 	c.mutex.Unlock()
-	err = errors.Join(err, c.dev.Close())
-	for _, process := range processes {
+	for _, process := range c.ListProcesses() {
 		err = errors.Join(err, process.findPanic())
 	}
 	if err != nil {
 		c.t.Error(err)
 	}
+}
+
+func (c *Cluster) stopProcesses() {
+	c.killProcesses(c.ListProcesses())
+	c.HealNetwork()
+	c.CheckProcesses()
+	c.requireNoError(c.dev.Close())
 }
 
 func (c *Cluster) removeDirectory() {

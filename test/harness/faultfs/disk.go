@@ -20,8 +20,8 @@ const (
 	pageSize = 4096
 	// defaultCapacity is the size in bytes of a disk that has not been filled.
 	defaultCapacity = 256 << 30
-	// defaultSyncDelay gives a power loss a realistic chance to interrupt a sync.
-	defaultSyncDelay = 200 * time.Microsecond
+	// DefaultSyncDelay gives a power loss a realistic chance to interrupt a sync.
+	DefaultSyncDelay = 200 * time.Microsecond
 )
 
 // Disk is one mounted file system. Its methods are goroutine-safe.
@@ -52,7 +52,7 @@ type Disk struct {
 func Mount(backingDirectory, mountPoint string) (*Disk, error) {
 	disk := &Disk{
 		backingDirectory: backingDirectory, trashDirectory: backingDirectory + ".trash",
-		syncDelay: defaultSyncDelay, capacity: defaultCapacity, unsyncedFiles: map[uint64]*unsyncedFile{},
+		syncDelay: DefaultSyncDelay, capacity: defaultCapacity, unsyncedFiles: map[uint64]*unsyncedFile{},
 	}
 	disk.changed = sync.NewCond(&disk.mutex)
 	for _, directory := range []string{backingDirectory, disk.trashDirectory, mountPoint} {
