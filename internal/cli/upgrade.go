@@ -199,7 +199,7 @@ func (u rollingUpgrade) waitUntilRestarted(names []string, before map[string]*ke
 		var pending []string
 		for _, name := range names {
 			node := nodes[name]
-			if node.GetState() != nodeStateUp {
+			if node.GetState() != nodeStateUp || node.GetIncarnation() == before[name].GetIncarnation() {
 				pending = append(pending, name)
 			} else if u.request.TargetVersion != "" && node.SoftwareVersion != u.request.TargetVersion {
 				return waitState{}, fmt.Errorf("%s restarted with version %s, not --target-version %s", name, node.SoftwareVersion, u.request.TargetVersion)
