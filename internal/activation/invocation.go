@@ -143,6 +143,9 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 }
 
 func (s *Service) cancelWorkflow(workflow *instance, batch *partition.Batch, deleteState bool) {
+	if workflow.step != nil && workflow.step.call != nil {
+		s.failCall(workflow, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, "the workflow was cancelled during the step"))
+	}
 	s.fence(workflow, ReasonEnded)
 	next := workflow.control
 	if !next.hasEnded() {

@@ -192,7 +192,7 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 	}
 	s.resumeLane(target)
 	for entry := range target.waiters.all() {
-		if workflow, isInstance := entry.(*instance); isInstance {
+		if workflow, isInstance := entry.(*instance); isInstance && workflow.calls.length > 0 {
 			s.refuseWaitingCalls(workflow, now)
 		}
 	}
@@ -209,7 +209,5 @@ func (s *Service) refuseWaitingCalls(workflow *instance, now time.Duration) {
 		s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE,
 			fmt.Sprintf("no worker has registered the workflow type %q", workflow.key.workflowType)))
 	}
-	if !workflow.hasSlot && !workflow.control.resident && workflow.control.inboxTail == 0 {
-		s.advance(workflow)
-	}
+	s.advance(workflow)
 }

@@ -44,9 +44,12 @@ func commit(primary *primaryState, batch *partition.Batch, done partition.Comple
 func (s *Service) startRun(workflow *instance) {
 	workflow.run = &task{method: runMethod}
 	s.sendTask(workflow, workflow.run, keelsonv1.TaskKind_TASK_KIND_RUN, nil)
-	// A Run task lasts indefinitely, so it must not use up the capacity for steps.
-	workflow.run.worker.taskBytes -= workflow.run.size
-	workflow.run.size = 0
+	// A Run task lasts indefinitely, so it uses the worker's capacity only until the next sweep.
+	run := workflow.run
+	run.worker.taskBytes -= run.size
+	run.worker.runBytes += run.size
+	run.size = 0
+	s.requestSweep()
 }
 
 // handleStepRequest queues a step of a Run function like a call, so that it never conflicts with a message.

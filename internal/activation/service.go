@@ -221,7 +221,7 @@ func (s *Service) Tick() {
 	}
 	if now >= s.nextSweep {
 		s.nextSweep = NoDeadline
-		s.expireTasks(now)
+		s.sweepTasks(now)
 		for candidate := range s.poolList.all() {
 			s.sweepPool(candidate, now)
 		}

@@ -2,7 +2,6 @@ package activation
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -72,8 +71,7 @@ func (s *Service) forgetTask(finished *task) {
 	delete(s.tasks, finished.id)
 }
 
-// cancelTask tells the worker that the task is fenced. The worker's answer resumes the worker's waiters; if the handler
-// never returns, its next answer to a ping does.
+// cancelTask tells the worker that the task is fenced. The next sweep passes the freed capacity on.
 func (s *Service) cancelTask(cancelled *task) {
 	if cancelled.worker == nil || cancelled.worker.removed {
 		s.forgetTask(cancelled)
@@ -81,6 +79,7 @@ func (s *Service) cancelTask(cancelled *task) {
 	}
 	s.sendToWorker(cancelled.worker, &keelsonv1.NodeBatch{CancelledIds: []uint64{cancelled.id}})
 	s.releaseTask(cancelled)
+	s.requestSweep()
 	cancelled.since, cancelled.call, cancelled.reads = s.config.Now(), nil, nil
 	s.fencedTasks.push(&cancelled.stateLink, cancelled)
 	if s.fencedTasks.length > maxFencedTasks {
@@ -88,7 +87,8 @@ func (s *Service) cancelTask(cancelled *task) {
 	}
 }
 
-func (s *Service) expireTasks(now time.Duration) {
+// sweepTasks aborts the tasks that exceeded their timeout, and resumes the work that waits for a busy worker.
+func (s *Service) sweepTasks(now time.Duration) {
 	var expired []*task
 	for running := range s.timedTasks.all() {
 		if now-running.since >= running.timeout {
@@ -101,9 +101,10 @@ func (s *Service) expireTasks(now time.Duration) {
 			message = fmt.Sprintf("handler %q on worker %q was fenced: %s", running.method, running.worker.name, message)
 		}
 		s.abortTask(running, ReasonTimeout, message)
-		if running.worker != nil {
-			s.resumeWaiters(&running.worker.waiters, running.worker.hasCapacity)
-		}
+	}
+	for candidate := range s.workerList.all() {
+		candidate.runBytes = 0
+		s.resumeWaiters(&candidate.waiters, candidate.hasCapacity)
 	}
 	if s.timedTasks.length > 0 {
 		s.requestSweep()
@@ -148,5 +149,5 @@ func (s *Service) ListStuckHandlers(minDuration time.Duration) []StuckHandler {
 			handlers = append(handlers, StuckHandler{fenced.worker.name, key.workflowType, key.workflowID, fenced.method, duration})
 		}
 	}
-	return slices.Clip(handlers)
+	return handlers
 }

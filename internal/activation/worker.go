@@ -21,12 +21,14 @@ type worker struct {
 	// tasks are unanswered and not fenced. taskBytes is the sum of their sizes.
 	tasks     list[*task]
 	taskBytes int
-	// waiters wait until taskBytes falls.
+	// runBytes is the size of the Run tasks that were sent since the last sweep.
+	runBytes int
+	// waiters wait until the worker has capacity.
 	waiters           list[waiter]
 	draining, removed bool
 }
 
-func (w *worker) hasCapacity() bool { return w.taskBytes < MaxWorkerBytes }
+func (w *worker) hasCapacity() bool { return w.taskBytes+w.runBytes < MaxWorkerBytes }
 
 // joinPool makes the worker a member of the pool if it has registered the pool's table, and its type or sink.
 func (w *worker) joinPool(target *pool) {

@@ -153,7 +153,9 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 func (p *Primary) Confirm(done partition.Completion) { p.Barrier(done) }
 
 // Barrier implements partition.Primary.
-func (p *Primary) Barrier(done partition.Completion) { p.pending = append(p.pending, operation{done: done}) }
+func (p *Primary) Barrier(done partition.Completion) {
+	p.pending = append(p.pending, operation{done: done})
+}
 
 // CheckCapacity implements partition.Primary.
 func (p *Primary) CheckCapacity() (wire.Code, string) { return wire.Code_CODE_OK, "" }

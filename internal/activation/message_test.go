@@ -1,0 +1,182 @@
+package activation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestCallFollowsEarlierMessages(t *testing.T) {
+	f := newFixture(t)
+	f.expectCode(f.submit(makeSend("a", "1")), wire.Code_CODE_OK)
+	f.expectCode(f.submit(makeSend("a", "2")), wire.Code_CODE_OK)
+	f.failOver(false)
+	f.submit(makeCall("a", "3"))
+	f.addWorker(1)
+	for _, expected := range []string{"1", "2", "3"} {
+		sent := f.takeTask()
+		expectEqual(f, "the input", string(sent.Input), expected)
+		f.finish(sent, makeState(expected))
+	}
+	f.advance(time.Minute)
+	expectEqual(f, "the stored kinds", f.listKinds(), "alw")
+	f.expectIdle()
+}
+
+func TestDueTimerCanBeCancelled(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("cancelled", time.Second), f.makeTimer("moved", time.Second)}})
+	f.submit(makeCall("a", ""))
+	sent := f.takeTask()
+	f.advance(2 * time.Second)
+	f.finish(sent, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{{Name: "cancelled", Cancel: true}, f.makeTimer("moved", time.Hour)}})
+	f.failOver(true)
+	f.advance(time.Hour - time.Microsecond)
+	expectEqual(f, "the task count before the due time", len(f.tasks), 0)
+	f.advance(time.Millisecond)
+	sent = f.takeTask()
+	expectEqual(f, "the input", string(sent.Input), "moved")
+	f.finish(sent, makeState("1"))
+	f.advance(time.Minute)
+	f.expectIdle()
+}
+
+func TestFailingTimerParksAndLosesNothing(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("first", time.Second), f.makeTimer("second", time.Minute)}})
+	for attempt, delay := range []time.Duration{time.Second, initialBackoff, 2 * initialBackoff} {
+		f.advance(delay - time.Millisecond)
+		expectEqual(f, "the task count during the backoff", len(f.tasks), 0)
+		f.advance(time.Millisecond)
+		sent := f.takeTask()
+		expectEqual(f, "the failure count", int(sent.FailureCount), attempt)
+		f.finish(sent, &keelsonv1.TaskResult{Error: "the cause"})
+	}
+	f.submit(makeSend("a", "inbox"))
+	f.advance(time.Hour)
+	f.expectIdle()
+	description := f.describe("a")
+	expectEqual(f, "the description", fmt.Sprint(description.Status, description.InboxCount, description.TimerCount, " ", description.LastError),
+		"WORKFLOW_STATUS_PARKED 1 2 method: the cause")
+	f.expectCode(f.invoke(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: "a"}), wire.Code_CODE_OK)
+	for _, expected := range []string{"first", "inbox", "second"} {
+		sent := f.takeTask()
+		expectEqual(f, "the input", string(sent.Input), expected)
+		f.finish(sent, makeState(expected))
+	}
+}
+
+func TestFullInboxRefusesAndCancelDiscards(t *testing.T) {
+	f := newFixture(t)
+	for range MaxInboxMessages {
+		f.submit(makeSend("a", ""))
+	}
+	f.expectCode(f.submit(makeSend("a", "")), wire.Code_CODE_RESOURCE_EXHAUSTED)
+	f.expectCode(f.invoke(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a"}), wire.Code_CODE_OK)
+	expectEqual(f, "the stored kinds", f.listKinds(), "cl")
+	f.expectCode(f.submit(makeSend("a", "")), wire.Code_CODE_FAILED_PRECONDITION)
+	f.expectCode(f.invoke(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a", Delete: true}), wire.Code_CODE_OK)
+	expectEqual(f, "the stored kinds", f.listKinds(), "")
+	f.expectCode(f.invoke(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a"}), wire.Code_CODE_NOT_FOUND)
+}
+
+func TestDeletionKeepsDelayedMessages(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	delayed := makeSend("a", "delayed")
+	delayed.Send.Delay = durationpb.New(time.Hour)
+	f.submit(delayed)
+	f.runCall("a", &keelsonv1.TaskResult{State: []byte("old"), Timers: []*keelsonv1.TimerChange{f.makeTimer("t", time.Minute)}})
+	f.runCall("a", &keelsonv1.TaskResult{Disposition: keelsonv1.Disposition_DISPOSITION_DELETE})
+	f.advance(time.Hour)
+	sent := f.takeTask()
+	expectEqual(f, "the input and the state", string(sent.Input)+string(sent.State), "delayed")
+	f.finish(sent, &keelsonv1.TaskResult{Disposition: keelsonv1.Disposition_DISPOSITION_DELETE})
+	f.advance(0)
+	expectEqual(f, "the stored kinds", f.listKinds(), "a")
+}
+
+func TestFailingSinkDelaysOnlyItsEffects(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, func(registration *keelsonv1.Registration) { registration.Sinks = []string{"down", "up"} })
+	f.runCall("a", &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{Sink: "down"}, {Sink: "down"}, {Sink: "absent"}}})
+	first := f.deliveries[0]
+	f.finishDelivery(first, 1)
+	f.runCall("a", &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{Sink: "down"}, {Sink: "up"}}})
+	expectEqual(f, "the sink of the next delivery", f.deliveries[1].Sink, "up")
+	f.finishDelivery(f.deliveries[1], 1)
+	f.failOver(true)
+	expectEqual(f, "the undelivered effect count", f.service.GetStats().UndeliveredEffects, 3)
+	f.advance(initialBackoff)
+	expectEqual(f, "the idempotency key of the retry", f.deliveries[2].Effects[0].IdempotencyKey, first.Effects[1].IdempotencyKey)
+	expectEqual(f, "the effect count of the retry", len(f.deliveries[2].Effects), 2)
+	expectEqual(f, "the request for the absent sink", slices.Contains(f.requestedNames, "absent"), true)
+}
+
+func TestScheduleBoundsWorkInMemory(t *testing.T) {
+	f := newFixture(t)
+	const workflowCount = 3 * maxPoolSlots
+	for index := range workflowCount {
+		f.submit(makeSend(fmt.Sprint(index), ""))
+	}
+	f.advance(time.Minute)
+	expectEqual(f, "the instance count without a worker", len(f.service.primaries[f.primary.ID()].instances), 0)
+	expectEqual(f, "the schedule lag", f.service.GetStats().ScheduleLag, time.Minute)
+	f.addWorker(1)
+	for finishedCount := 0; finishedCount < workflowCount; {
+		f.advance(0)
+		tasks := f.tasks
+		if f.tasks = nil; len(tasks) == 0 || len(tasks) > maxPoolSlots {
+			t.Fatalf("%d tasks run after %d have finished, expected 1 to %d", len(tasks), finishedCount, maxPoolSlots)
+		}
+		for _, sent := range tasks {
+			f.finish(sent, makeState("1"))
+			finishedCount++
+		}
+	}
+	f.advance(time.Minute)
+	f.expectIdle()
+}
+
+func TestResidentRestartsWithoutMessage(t *testing.T) {
+	f := newFixture(t)
+	makeResident := func(registration *keelsonv1.Registration) { registration.Types[0].Resident = true }
+	f.addWorker(1, makeResident)
+	f.invoke(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "a"})
+	run := f.takeTask()
+	requestStep := func(owner sentTask) {
+		f.service.HandleWorkerBatch(owner.worker, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 7, RunTaskId: owner.Id}}})
+	}
+	requestStep(run)
+	f.finish(f.takeTask(), makeState("1"))
+	expectEqual(f, "the outcome count before the commit", len(f.outcomes), 0)
+	f.advance(time.Hour)
+	expectEqual(f, "the outcome", f.outcomes[0].Error, "")
+
+	f.addWorker(2, makeResident)
+	for _, disturb := range []func(){
+		func() { f.service.RemoveWorker(1) },
+		func() { f.failOver(false) },
+		func() { f.finish(run, &keelsonv1.TaskResult{Error: "the cause"}); f.advance(initialBackoff) },
+	} {
+		disturb()
+		previous := run
+		if run = f.takeTask(); run.Kind != keelsonv1.TaskKind_TASK_KIND_RUN || run.ActivationNumber <= previous.ActivationNumber {
+			t.Fatalf("the task after activation %d is {%v}", previous.ActivationNumber, run)
+		}
+		requestStep(sentTask{previous.Task, 2})
+		expectEqual(f, "the fence of the previous Run", f.outcomes[len(f.outcomes)-1].Fenced, true)
+	}
+	f.finish(run, &keelsonv1.TaskResult{})
+	expectEqual(f, "the status", f.describe("a").Status, statusCompleted)
+	f.advance(time.Minute)
+	f.expectIdle()
+}
