@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -38,6 +39,9 @@ func (c *caller) classifyError(operation *checker.Operation, err error) checker.
 	isUnknown := code != client.ErrConditionFailed && code != client.ErrResourceExhausted
 	if native, isNative := errors.AsType[*client.Error](err); isNative {
 		code, isUnknown = native.Code, native.OutcomeUnknown
+	} else if !connect.IsWireError(err) {
+		// The HTTP connection failed. Connect's code for that depends on the system call that noticed.
+		code, isUnknown = client.ErrUnavailable, !errors.Is(err, syscall.ECONNREFUSED)
 	}
 	switch {
 	case code == client.ErrConditionFailed && len(operation.Conditions) > 0 && !isUnknown:

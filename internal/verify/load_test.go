@@ -46,7 +46,7 @@ type memoryStore struct {
 	results map[[2]string]*keelsonv1.WriteResponse
 }
 
-var errUnavailable = connect.NewError(connect.CodeUnavailable, errors.New("message lost"))
+var errUnavailable = connect.NewWireError(connect.CodeUnavailable, errors.New("message lost"))
 
 func (s *memoryStore) hasDefect(defect defect) bool {
 	return s.defect == defect && s.random.IntN(10) == 0
@@ -94,7 +94,7 @@ func (s *memoryStore) Write(_ context.Context, request *keelsonv1.WriteRequest) 
 	case s.random.IntN(10) == 0:
 		return nil, errUnavailable
 	case response == nil:
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("condition failed"))
+		return nil, connect.NewWireError(connect.CodeFailedPrecondition, errors.New("condition failed"))
 	}
 	return response, nil
 }
