@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -32,82 +34,69 @@ const responseIDTag = 1 << 3
 
 var errSendQueueFull = errors.New("send queue is full")
 
-type callEvent uint8
+type eventKind uint8
 
 const (
-	// callAnswered and callFailed are final.
-	callAnswered callEvent = iota
-	callFailed
 	// callDelayed is sent at most once, when the context has ended or the response is overdue.
-	callDelayed
+	callDelayed eventKind = iota
+	// callAnswered and callFailed are final.
+	callAnswered
+	callFailed
 )
 
-// call is one request in flight. From startCall until a final event or cancelCall, the connection
-// owns response.
-type call struct {
-	request  wire.Request
-	response wire.Response
-	// events has room for callDelayed and a final event, so that the connection never blocks on it.
-	events chan callEvent
-
-	// The connection's mutex guards these fields.
-	callerContext context.Context
-	startTick     uint64
-	delayed       bool
+type callEvent struct {
+	kind eventKind
+	// payload is the encoded response of callAnswered. The receiver owns it.
+	payload []byte
 }
 
+// makeEventChannel leaves room for callDelayed and a final event, so that the connection never blocks on the channel.
 func makeEventChannel() chan callEvent { return make(chan callEvent, 2) }
 
 // connection multiplexes calls over one transport connection.
 type connection struct {
-	conn           *transport.Conn
-	flushScheduled atomic.Bool
-	// answers is scratch space of the reading goroutine.
-	answers []*call
+	conn *transport.Conn
+	// receivers is scratch space of the reading goroutine.
+	receivers []chan<- callEvent
 
-	mutex sync.Mutex
-	// pending is nil after the connection has closed.
-	pending map[uint64]*call
-	lastID  uint64
-	timer   *time.Timer
-	ticking bool
+	mutex          sync.Mutex
+	flushScheduled atomic.Bool
+	ticking        bool
+	closed         bool
+	pending        pendingTable
 	// tick advances only while calls are pending.
 	tick, lastReceiveTick uint64
+	timer                 *time.Timer
 }
 
 func newConnection(conn *transport.Conn) *connection {
-	c := &connection{conn: conn, pending: map[uint64]*call{}}
+	c := &connection{conn: conn}
 	c.timer = time.AfterFunc(time.Hour, c.checkPendingCalls)
 	c.timer.Stop()
 	return c
 }
 
-// startCall sends the call's request. After an error nothing was sent and no event follows.
-func (c *connection) startCall(ctx context.Context, started *call) error {
+// startCall sets request.Id and sends request. After an error nothing was sent and no event follows.
+func (c *connection) startCall(ctx context.Context, request *wire.Request, events chan callEvent) error {
 	c.mutex.Lock()
-	if c.pending == nil {
+	if c.closed {
 		c.mutex.Unlock()
 		return c.conn.Err()
 	}
-	c.lastID++
-	started.request.Id, started.callerContext, started.startTick, started.delayed = c.lastID, ctx, c.tick, false
-	c.pending[c.lastID] = started
-	concurrent := len(c.pending) > 1
+	request.Id = c.pending.addCall(pendingCall{events: events, callerContext: ctx, startTick: c.tick})
+	// With concurrent calls, one caller yields before it flushes, so that the runnable goroutines add their requests to
+	// its system call. This adds no delay when nothing else is runnable.
+	concurrent := c.pending.count > 1
 	if !c.ticking {
 		c.ticking = true
 		c.timer.Reset(tickInterval)
 	}
 	c.mutex.Unlock()
 
-	if !c.conn.Enqueue(wire.FrameType_FRAME_TYPE_REQUEST, &started.request) {
-		c.cancelCall(started)
-		if err := c.conn.Err(); err != nil {
-			return err
-		}
-		return errSendQueueFull
+	if !c.conn.Enqueue(wire.FrameType_FRAME_TYPE_REQUEST, request) {
+		c.cancelCall(request.Id, events)
+		return cmp.Or(c.conn.Err(), errSendQueueFull)
 	}
-	// With concurrent calls, the first caller yields once, so that the runnable goroutines add their requests to its
-	// system call. This adds no delay when nothing else is runnable.
 	if !concurrent {
 		c.conn.Flush()
 	} else if !c.flushScheduled.Load() && c.flushScheduled.CompareAndSwap(false, true) {
@@ -118,75 +107,78 @@ func (c *connection) startCall(ctx context.Context, started *call) error {
 	return nil
 }
 
-// cancelCall ends a call that has not received its final event, and drains its events. It reports whether the
-// response arrived first.
-func (c *connection) cancelCall(canceled *call) (answered bool) {
+// cancelCall ends a call whose final event has not been received, and drains events. It returns the final event if
+// that was already on its way, and otherwise callDelayed.
+func (c *connection) cancelCall(requestID uint64, events <-chan callEvent) (event callEvent) {
 	c.mutex.Lock()
-	_, isPending := c.pending[canceled.request.Id]
-	delete(c.pending, canceled.request.Id)
+	wasPending := c.pending.removeCall(requestID) != nil
 	c.mutex.Unlock()
-	for !isPending || len(canceled.events) != 0 {
-		if event := <-canceled.events; event != callDelayed {
-			return event == callAnswered
-		}
+	for event.kind == callDelayed && (!wasPending || len(events) != 0) {
+		event = <-events
 	}
-	return false
+	return event
 }
 
-// exchange sends the request of a new call, and waits for the response.
-func (c *connection) exchange(ctx context.Context, exchanged *call) (*wire.Response, error) {
-	exchanged.events = makeEventChannel()
-	if err := c.startCall(ctx, exchanged); err != nil {
+// decodeResponse decodes the payload of callAnswered. The strings and byte slices of response alias payload.
+func (c *connection) decodeResponse(payload []byte, response *wire.Response) error {
+	err := response.UnmarshalVTUnsafe(payload)
+	if err != nil {
+		c.conn.CloseWithError(fmt.Errorf("malformed response: %w", err))
+	}
+	return err
+}
+
+// exchange sends request and waits for the response.
+func (c *connection) exchange(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	events := makeEventChannel()
+	if err := c.startCall(ctx, request, events); err != nil {
 		return nil, err
 	}
-	for {
+	var event callEvent
+	for event.kind == callDelayed {
 		select {
 		case <-ctx.Done():
-			c.cancelCall(exchanged)
+			c.cancelCall(request.Id, events)
 			return nil, ctx.Err()
-		case event := <-exchanged.events:
-			if event == callAnswered {
-				return &exchanged.response, nil
-			} else if event == callFailed {
-				return nil, c.conn.Err()
-			}
+		case event = <-events:
 		}
 	}
+	if event.kind == callFailed {
+		return nil, c.conn.Err()
+	}
+	// This decoder copies, so that the node names in the routing table do not keep a whole update alive.
+	response := &wire.Response{}
+	return response, response.UnmarshalVT(event.payload)
 }
 
 // failPendingCalls runs after the transport connection has closed.
 func (c *connection) failPendingCalls() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, failed := range c.pending {
-		failed.events <- callFailed
+	for _, failed := range c.pending.slots {
+		if failed.id != 0 {
+			failed.events <- callEvent{kind: callFailed}
+		}
 	}
-	c.pending = nil
+	c.closed, c.pending = true, pendingTable{}
 	c.timer.Stop()
 }
 
+// deliverResponses leaves the decoding to the callers, because this goroutine is the serial part of the connection.
 func (c *connection) deliverResponses(frames []transport.Frame) {
-	c.answers = c.answers[:0]
+	receivers := c.receivers[:0]
 	c.mutex.Lock()
 	c.lastReceiveTick = c.tick
 	for _, frame := range frames {
-		requestID := readResponseID(frame)
-		c.answers = append(c.answers, c.pending[requestID])
-		delete(c.pending, requestID)
+		receivers = append(receivers, c.pending.removeCall(readResponseID(frame)))
 	}
 	c.mutex.Unlock()
-	for index, answered := range c.answers {
-		if answered == nil {
-			continue
-		}
-		if err := answered.response.UnmarshalVT(frames[index].Payload); err != nil {
-			c.conn.CloseWithError(fmt.Errorf("malformed response: %w", err))
-			answered.events <- callFailed
-		} else {
-			answered.events <- callAnswered
+	for index, events := range receivers {
+		if events != nil {
+			events <- callEvent{callAnswered, bytes.Clone(frames[index].Payload)}
 		}
 	}
-	clear(c.answers)
+	c.receivers = receivers
 }
 
 // readResponseID returns the ID, which is the first field of a response, or 0, which no call has.
@@ -200,17 +192,23 @@ func readResponseID(frame transport.Frame) uint64 {
 
 func (c *connection) checkPendingCalls() {
 	c.mutex.Lock()
-	if c.ticking = len(c.pending) != 0; !c.ticking {
+	if c.ticking = c.pending.count != 0; !c.ticking {
+		if len(c.pending.slots) > initialPendingCapacity {
+			c.pending.slots = nil // After a burst, this frees the memory and shortens the next scans.
+		}
 		c.mutex.Unlock()
 		return
 	}
 	c.tick++
 	silentTicks := c.tick - c.lastReceiveTick
-	for _, waiting := range c.pending {
-		age := c.tick - waiting.startTick
-		if !waiting.delayed && (silentTicks > silenceTicks || age > slowTicks || waiting.callerContext.Err() != nil) {
+	for index := range c.pending.slots {
+		waiting := &c.pending.slots[index]
+		if waiting.id == 0 || waiting.delayed {
+			continue
+		}
+		if silentTicks > silenceTicks || c.tick-waiting.startTick > slowTicks || waiting.callerContext.Err() != nil {
 			waiting.delayed = true
-			waiting.events <- callDelayed
+			waiting.events <- callEvent{kind: callDelayed}
 		}
 	}
 	c.timer.Reset(tickInterval)

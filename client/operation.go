@@ -33,7 +33,9 @@ type destination struct {
 // operation is the state of one client operation across its attempts. It is pooled, and it embeds the messages of
 // reads and small writes, so that those allocate only their results.
 type operation struct {
-	call
+	events      chan callEvent
+	request     wire.Request
+	response    wire.Response
 	cluster     *cluster
 	destination destination
 	retry       retry.Operation
@@ -60,7 +62,7 @@ type operation struct {
 }
 
 var operationPool = sync.Pool{New: func() any {
-	return &operation{call: call{events: makeEventChannel()}, mutations: &inlineMutations{}}
+	return &operation{events: makeEventChannel(), mutations: &inlineMutations{}}
 }}
 
 func (c *cluster) newOperation(target destination) *operation {
@@ -71,7 +73,7 @@ func (c *cluster) newOperation(target destination) *operation {
 
 func (o *operation) release() {
 	clear(o.mutations.storage[:min(len(o.write.Mutations), maxInlineMutations)])
-	*o = operation{call: call{events: o.events}, mutations: o.mutations}
+	*o = operation{events: o.events, mutations: o.mutations}
 	operationPool.Put(o)
 }
 
@@ -119,8 +121,7 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 	o.request.Partition = uint64(o.partition)
 	o.request.TimeoutMs = uint32(min(remaining/time.Millisecond+1, math.MaxUint32))
 	o.retry.PrepareAttempt(&o.request, id.Time(now.UnixMicro()))
-	o.resetResponse()
-	if err := connected.startCall(o.ctx, &o.call); err != nil {
+	if err := connected.startCall(o.ctx, &o.request, o.events); err != nil {
 		if o.request.SizeVT() > transport.MaxClientFrameBytes {
 			return true, o.makeError(ErrInvalidArgument, describeOversizedRequest(&o.request))
 		}

@@ -144,7 +144,7 @@ func (c *cluster) fetchRoutingFrom(ctx context.Context, source *peer) error {
 	c.mutex.Lock()
 	request := &wire.RoutingRequest{Generation: c.router.Table().Generation(), Version: c.router.Table().Version()}
 	c.mutex.Unlock()
-	response, err := connected.exchange(ctx, &call{request: wire.Request{Routing: request}})
+	response, err := connected.exchange(ctx, &wire.Request{Routing: request})
 	switch {
 	case err != nil:
 		return fmt.Errorf("fetch routing from %s: %w", source.address, err)

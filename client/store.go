@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -29,7 +30,7 @@ func (c *Client) Get(ctx context.Context, partitionKey, sortKey string) (Item, e
 	if err := o.execute(ctx); err != nil {
 		return Item{}, err
 	}
-	return Item{SortKey: sortKey, Value: o.item.Value, Version: o.item.Version}, nil
+	return Item{SortKey: sortKey, Value: slices.Clip(o.item.Value), Version: o.item.Version}, nil
 }
 
 // ScanOptions selects a range of sort keys. The zero value selects all of them.
@@ -43,7 +44,7 @@ type ScanOptions struct {
 	PageToken string
 }
 
-// Page is one snapshot of a part of a range.
+// Page is one snapshot of a part of a range. Its items share one buffer, so copy an item that you keep for long.
 type Page struct {
 	Items []Item
 	// NextPageToken is empty on the last page.
@@ -66,7 +67,7 @@ func (c *Client) Scan(ctx context.Context, partitionKey string, options ScanOpti
 	}
 	page := Page{Items: make([]Item, len(o.response.Scan.GetItems())), NextPageToken: o.response.Scan.GetNextPageToken()}
 	for index, item := range o.response.Scan.GetItems() {
-		page.Items[index] = Item{SortKey: item.SortKey, Value: item.Value, Version: item.Version}
+		page.Items[index] = Item{SortKey: item.SortKey, Value: slices.Clip(item.Value), Version: item.Version}
 	}
 	return page, nil
 }

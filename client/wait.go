@@ -68,7 +68,7 @@ func (o *operation) leaveSearch() {
 func (o *operation) waitForResponse(target *peer, connected *connection, remaining time.Duration) bool {
 	// A plain receive is much cheaper than a select on a context that many goroutines share. The connection's timer
 	// watches the context instead, except when the deadline is too close for its resolution.
-	event := callDelayed
+	var event callEvent
 	if remaining > retry.SlowTimeout+2*tickInterval {
 		event = <-o.events
 	} else {
@@ -77,24 +77,23 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 		case <-o.getBoundedContext().Done():
 		}
 	}
-	if event == callDelayed {
+	if event.kind == callDelayed {
 		event = o.waitForDelayedResponse(target, connected)
 	}
-	switch event {
-	case callAnswered:
-		return true
-	case callFailed:
-		o.lastFailure = fmt.Errorf("connection to %s closed: %w", target.address, connected.conn.Err())
-		o.waitForRetry(target)
-		return false
-	default:
+	if event.kind == callDelayed {
 		o.lastFailure = fmt.Errorf("node %s did not answer", target.address)
 		o.fallbackCount++
-		return connected.cancelCall(&o.call)
+		return false
 	}
+	if o.resetResponse(); event.kind == callAnswered && connected.decodeResponse(event.payload, &o.response) == nil {
+		return true
+	}
+	o.lastFailure = fmt.Errorf("connection to %s closed: %w", target.address, connected.conn.Err())
+	o.waitForRetry(target)
+	return false
 }
 
-// waitForDelayedResponse returns the final event, or callDelayed if the caller should abandon the call.
+// waitForDelayedResponse returns the final event, or callDelayed if it has abandoned the call.
 func (o *operation) waitForDelayedResponse(target *peer, connected *connection) callEvent {
 	var poll <-chan time.Time
 	if o.partition == 0 {
@@ -107,7 +106,7 @@ func (o *operation) waitForDelayedResponse(target *peer, connected *connection) 
 		}
 		select {
 		case event := <-o.events:
-			if event != callDelayed {
+			if event.kind != callDelayed {
 				return event
 			}
 		case <-changed:
@@ -115,7 +114,7 @@ func (o *operation) waitForDelayedResponse(target *peer, connected *connection) 
 		case <-ctx.Done():
 		}
 	}
-	return callDelayed
+	return connected.cancelCall(o.request.Id, o.events)
 }
 
 // waitForRetry waits for a backoff, or until a node other than target becomes the primary.

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -38,7 +39,7 @@ func (c *Client) Call(ctx context.Context, message Message) (CallResult, error) 
 	if err := o.execute(ctx); err != nil {
 		return CallResult{}, err
 	}
-	return CallResult{Output: o.response.Call.GetOutput(), ActivationNumber: o.response.Call.GetActivationNumber()}, nil
+	return CallResult{Output: slices.Clip(o.response.Call.GetOutput()), ActivationNumber: o.response.Call.GetActivationNumber()}, nil
 }
 
 // Send returns after message is stored in the workflow's inbox.

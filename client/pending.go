@@ -1,0 +1,59 @@
+package client
+
+import "context"
+
+const initialPendingCapacity = 16
+
+// pendingCall is what a connection knows of a request in flight. It holds no pointer into the caller's operation, so
+// that the reading goroutine does not pull the operation's cache lines to its own core.
+type pendingCall struct {
+	// id is 0 in a free slot.
+	id            uint64
+	events        chan<- callEvent
+	callerContext context.Context
+	startTick     uint64
+	delayed       bool
+}
+
+// pendingTable assigns request IDs and holds the call with ID i at index i modulo its power-of-two capacity. It skips
+// the IDs of occupied slots, so a lookup needs neither hashing nor probing.
+type pendingTable struct {
+	slots  []pendingCall
+	count  int
+	lastID uint64
+}
+
+func (t *pendingTable) getSlot(requestID uint64) *pendingCall {
+	return &t.slots[requestID&uint64(len(t.slots)-1)]
+}
+
+// addCall stores added under a new ID, which it returns.
+func (t *pendingTable) addCall(added pendingCall) uint64 {
+	if 2*t.count >= len(t.slots) {
+		previous := t.slots
+		t.slots = make([]pendingCall, max(2*len(previous), initialPendingCapacity))
+		for _, moved := range previous {
+			if moved.id != 0 {
+				*t.getSlot(moved.id) = moved
+			}
+		}
+	}
+	for t.lastID++; t.getSlot(t.lastID).id != 0; t.lastID++ {
+	}
+	added.id = t.lastID
+	*t.getSlot(added.id) = added
+	t.count++
+	return added.id
+}
+
+// removeCall returns the event channel of the call with requestID, or nil if there is no such call.
+func (t *pendingTable) removeCall(requestID uint64) chan<- callEvent {
+	if requestID == 0 || t.count == 0 || t.getSlot(requestID).id != requestID {
+		return nil
+	}
+	slot := t.getSlot(requestID)
+	events := slot.events
+	*slot = pendingCall{}
+	t.count--
+	return events
+}
