@@ -28,12 +28,14 @@ func (h *Histogram) allocateCounts() {
 	}
 }
 
-func (h *Histogram) recordLatency(latency time.Duration) {
+// RecordLatency adds one latency.
+func (h *Histogram) RecordLatency(latency time.Duration) {
 	h.allocateCounts()
 	_ = h.counts.RecordValue(min(latency, maxLatency).Microseconds()) // It fails only outside the clamped range.
 }
 
-func (h *Histogram) mergeHistogram(other Histogram) {
+// MergeHistogram adds the latencies of other.
+func (h *Histogram) MergeHistogram(other Histogram) {
 	if other.counts != nil {
 		h.allocateCounts()
 		h.counts.Merge(other.counts)
@@ -62,8 +64,8 @@ func (h *Histogram) CountAbove(limit time.Duration) int64 {
 	return count
 }
 
-// getQuantile returns the latency at quantile (0 to 1) among the recorded latencies and errorCount infinite ones.
-func (h *Histogram) getQuantile(quantile float64, errorCount int64) Milliseconds {
+// GetQuantile returns the latency at quantile (0 to 1) among the recorded latencies and errorCount infinite ones.
+func (h *Histogram) GetQuantile(quantile float64, errorCount int64) Milliseconds {
 	count := h.GetCount()
 	rank := math.Ceil(quantile * float64(count+errorCount))
 	switch {

@@ -34,13 +34,14 @@ type Cluster struct {
 
 // BindFlags implements System.
 func (c *Cluster) BindFlags(flags *pflag.FlagSet) {
-	c.bindNativeFlags(flags)
+	c.BindNativeFlags(flags)
 	flags.StringVar((*string)(&c.Protocol), "protocol", string(ProtocolNative), "native, grpc or http")
 	flags.StringSliceVar(&c.HTTPEndpoints, "http-endpoints", []string{"127.0.0.1:7411", "127.0.0.1:7413", "127.0.0.1:7415"},
 		"HTTP addresses of nodes, for grpc and http")
 }
 
-func (c *Cluster) bindNativeFlags(flags *pflag.FlagSet) {
+// BindNativeFlags declares the flags that NewClient needs.
+func (c *Cluster) BindNativeFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&c.Endpoints, "endpoints", []string{"127.0.0.1:7410", "127.0.0.1:7412", "127.0.0.1:7414"}, "native addresses of nodes")
 	flags.StringVar(&c.Credentials.CAFile, "tls-ca", "", "PEM file of the cluster's CA; enables TLS")
 	flags.StringVar(&c.Credentials.CertFile, "tls-cert", "", "PEM file of the client certificate")
@@ -62,7 +63,7 @@ func (c *Cluster) OpenTarget(_ context.Context, index int) (Target, error) {
 		if err != nil {
 			return nil, err
 		}
-		return nativeTarget{native}, nil
+		return NewNativeTarget(native), nil
 	case c.Protocol != ProtocolGRPC && c.Protocol != ProtocolHTTP:
 		return nil, fmt.Errorf("unknown protocol %q; the protocols are native, grpc and http", c.Protocol)
 	case len(c.HTTPEndpoints) == 0:
@@ -129,7 +130,7 @@ func newWorkerCommand() *cobra.Command {
 			return cluster.RunWorker(command.Context())
 		},
 	}
-	cluster.bindNativeFlags(command.Flags())
+	cluster.BindNativeFlags(command.Flags())
 	return command
 }
 

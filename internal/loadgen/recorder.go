@@ -87,6 +87,6 @@ func (r *recorder) recordSample(s sample) {
 		interval.ErrorCount++
 		r.errorCount++
 	} else {
-		interval.Latency.recordLatency(s.latency)
+		interval.Latency.RecordLatency(s.latency)
 	}
 }

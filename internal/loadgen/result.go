@@ -87,17 +87,17 @@ func (r *Result) SummarizeRange(begin, end time.Duration, classes ...Class) Summ
 		for index := first; index < min(limit, len(series)); index++ {
 			completedCount += series[index].CompletedCount
 			summary.ErrorCount += series[index].ErrorCount
-			summary.Latency.mergeHistogram(series[index].Latency)
+			summary.Latency.MergeHistogram(series[index].Latency)
 		}
 	}
 	if duration := min(time.Duration(limit)*r.Interval, r.Duration) - time.Duration(first)*r.Interval; duration > 0 {
 		summary.Throughput = float64(completedCount) / duration.Seconds()
 	}
 	summary.SuccessCount = summary.Latency.GetCount()
-	summary.P50 = summary.Latency.getQuantile(0.5, summary.ErrorCount)
-	summary.P99 = summary.Latency.getQuantile(0.99, summary.ErrorCount)
-	summary.P999 = summary.Latency.getQuantile(0.999, summary.ErrorCount)
-	summary.Max = summary.Latency.getQuantile(1, summary.ErrorCount)
+	summary.P50 = summary.Latency.GetQuantile(0.5, summary.ErrorCount)
+	summary.P99 = summary.Latency.GetQuantile(0.99, summary.ErrorCount)
+	summary.P999 = summary.Latency.GetQuantile(0.999, summary.ErrorCount)
+	summary.Max = summary.Latency.GetQuantile(1, summary.ErrorCount)
 	return summary
 }
 
@@ -137,7 +137,7 @@ func (r *Result) MergeResult(other *Result) error {
 			interval := r.getInterval(class, index)
 			interval.CompletedCount += source.CompletedCount
 			interval.ErrorCount += source.ErrorCount
-			interval.Latency.mergeHistogram(source.Latency)
+			interval.Latency.MergeHistogram(source.Latency)
 		}
 	}
 	return nil

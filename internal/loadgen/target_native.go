@@ -13,6 +13,11 @@ type nativeTarget struct {
 	client *client.Client
 }
 
+// NewNativeTarget returns a Target that takes ownership of c.
+func NewNativeTarget(c *client.Client) Target {
+	return nativeTarget{c}
+}
+
 func (t nativeTarget) Get(ctx context.Context, request *keelsonv1.GetRequest) (*keelsonv1.GetResponse, error) {
 	response, err := t.client.Do(ctx, &wire.Request{Get: request})
 	return response.GetGet(), err

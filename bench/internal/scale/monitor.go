@@ -1,0 +1,177 @@
+package scale
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/checker"
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/verify"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const (
+	statusInterval  = 100 * time.Millisecond
+	routingInterval = 2 * time.Second
+	metricsInterval = time.Second
+	sampleTimeout   = 3 * time.Second
+)
+
+// StatusSample is one answer of the manager.
+type StatusSample struct {
+	// RequestTime and ResponseTime are relative to the start. The manager was in this state at some time between them.
+	RequestTime    time.Duration `json:"request_time_ns"`
+	ResponseTime   time.Duration `json:"response_time_ns"`
+	NodesDown      int           `json:"nodes_down"`
+	WithoutPrimary int           `json:"partitions_without_primary"`
+	// WithoutQuorum is part of WithoutPrimary. It is sampled only after the second fault, because it costs the manager more.
+	WithoutQuorum    int    `json:"partitions_without_quorum"`
+	UnderReplicated  int    `json:"partitions_under_replicated"`
+	Reconfigurations uint64 `json:"reconfigurations_total"`
+}
+
+// CPUSample is the CPU use of one process since its previous sample.
+type CPUSample struct {
+	Time  time.Duration `json:"time_ns"`
+	Cores float64       `json:"cores"`
+}
+
+// monitor samples a cluster from start to end.
+type monitor struct {
+	client           *client.Client
+	start, end       time.Time
+	tables           []string
+	quorumSampleTime time.Duration
+	managerAddresses []string
+
+	mutex     sync.Mutex
+	statuses  []StatusSample
+	cpu       map[string][]CPUSample
+	primaries []checker.Primary
+}
+
+func (m *monitor) runSamplers(ctx context.Context) {
+	m.cpu = map[string][]CPUSample{}
+	var group sync.WaitGroup
+	group.Go(func() {
+		// Each status request has its own goroutine, so that one that waits for a dead node delays no later sample.
+		m.repeatSample(ctx, statusInterval, func() { group.Go(func() { m.sampleStatus(ctx) }) })
+	})
+	group.Go(func() { m.sampleRouting(ctx) })
+	for _, address := range m.managerAddresses {
+		group.Go(func() { m.sampleCPU(ctx, address) })
+	}
+	group.Wait()
+	slices.SortFunc(m.statuses, func(a, b StatusSample) int { return cmp.Compare(a.ResponseTime, b.ResponseTime) })
+}
+
+func (m *monitor) repeatSample(ctx context.Context, interval time.Duration, sample func()) {
+	for next := m.start; !next.After(m.end) && sleepUntil(ctx, next); {
+		sample()
+		next = m.start.Add((time.Since(m.start)/interval + 1) * interval)
+	}
+}
+
+// sampleStatus records nothing if the manager does not answer, which leaves a gap in the series.
+func (m *monitor) sampleStatus(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+	defer cancel()
+	requestTime := time.Since(m.start)
+	status, err := m.client.Admin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+	if err != nil {
+		return
+	}
+	sample := StatusSample{
+		RequestTime: requestTime, NodesDown: int(status.GetNodesDown()), WithoutPrimary: int(status.GetPartitionsWithoutPrimary()),
+		UnderReplicated: int(status.GetPartitionsUnderReplicated()), Reconfigurations: status.GetReconfigurationsTotal(),
+	}
+	if sample.WithoutPrimary > 0 && requestTime >= m.quorumSampleTime {
+		for _, table := range m.tables {
+			response, err := m.client.Admin().GetPartitionMap(ctx, &keelsonv1.GetPartitionMapRequest{Table: table})
+			if err != nil {
+				return
+			}
+			sample.WithoutQuorum += bytes.Count(response.GetHealth(), []byte{byte(keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM)})
+		}
+	}
+	sample.ResponseTime = time.Since(m.start)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.statuses = append(m.statuses, sample)
+}
+
+// sampleRouting collects the distinct primaries and member lists that the routing names for each configuration number.
+func (m *monitor) sampleRouting(ctx context.Context) {
+	type observation struct {
+		partition id.Partition
+		number    id.Number
+		node      id.Node
+	}
+	knownVoters := map[observation][]string{}
+	m.repeatSample(ctx, routingInterval, func() {
+		ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+		defer cancel()
+		for _, table := range m.tables {
+			_, primaries, _ := verify.FetchTable(ctx, m.client, table) // A fault can cost a sample.
+			for _, primary := range primaries {
+				key := observation{primary.Partition, primary.Number, primary.Node}
+				if voters, found := knownVoters[key]; !found || !slices.Equal(voters, primary.Voters) {
+					knownVoters[key], m.primaries = primary.Voters, append(m.primaries, primary)
+				}
+			}
+		}
+	})
+}
+
+func (m *monitor) sampleCPU(ctx context.Context, address string) {
+	httpClient := &http.Client{Transport: loadgen.NewHTTPTransport(false, nil), Timeout: sampleTimeout}
+	defer httpClient.CloseIdleConnections()
+	var previousSeconds float64
+	var previousTime time.Time
+	m.repeatSample(ctx, metricsInterval, func() {
+		seconds, err := fetchCPUSeconds(ctx, httpClient, address)
+		if err != nil {
+			return
+		}
+		now := time.Now()
+		if !previousTime.IsZero() && seconds >= previousSeconds {
+			m.mutex.Lock()
+			m.cpu[address] = append(m.cpu[address], CPUSample{Time: now.Sub(m.start), Cores: (seconds - previousSeconds) / now.Sub(previousTime).Seconds()})
+			m.mutex.Unlock()
+		}
+		previousSeconds, previousTime = seconds, now
+	})
+}
+
+func fetchCPUSeconds(ctx context.Context, httpClient *http.Client, address string) (float64, error) {
+	const name = "process_cpu_seconds_total"
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	if err != nil {
+		return 0, err
+	}
+	if metrics := families[name].GetMetric(); len(metrics) > 0 {
+		return metrics[0].GetCounter().GetValue(), nil
+	}
+	return 0, fmt.Errorf("%s exports no %s", address, name)
+}

@@ -1,0 +1,133 @@
+package scale
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/checker"
+	"github.com/dilworth-freight/keelson/internal/loadgen"
+)
+
+const (
+	recordPath      = "/records"
+	maxRecordBytes  = 1 << 30
+	maxFailureCount = 10
+)
+
+// Record is what one generator has measured, or the merge of several.
+type Record struct {
+	Result *loadgen.Result `json:"result"`
+	// Affected has one element for each fault.
+	Affected []AffectedCalls  `json:"affected"`
+	History  *checker.History `json:"history"`
+	Failure  string           `json:"failure"`
+}
+
+// uploadRecord makes one attempt, because the collector would count a repeated record twice.
+func uploadRecord(ctx context.Context, address string, record *Record) error {
+	const timeout = 2 * time.Minute
+	var body bytes.Buffer
+	compressor := gzip.NewWriter(&body)
+	if err := errors.Join(json.NewEncoder(compressor).Encode(record), compressor.Close()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+recordPath, &body)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Client{Transport: loadgen.NewHTTPTransport(false, nil)}).Do(request)
+	if err != nil {
+		return fmt.Errorf("upload the results: %w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(response.Body)
+		return fmt.Errorf("the collector refused the results: %s: %s", response.Status, message)
+	}
+	return nil
+}
+
+// recordMerger is the HTTP handler that merges the generators' records.
+type recordMerger struct {
+	expectedCount int
+	// complete is closed when expectedCount records have arrived.
+	complete chan struct{}
+
+	mutex        sync.Mutex
+	result       *loadgen.Result
+	affected     []AffectedCalls
+	history      checker.History
+	recordCount  int
+	failureCount int
+	failures     []string
+}
+
+func newRecordMerger(expectedCount, faultCount int) *recordMerger {
+	m := &recordMerger{expectedCount: expectedCount, complete: make(chan struct{}), affected: make([]AffectedCalls, faultCount)}
+	if expectedCount == 0 {
+		close(m.complete)
+	}
+	return m
+}
+
+func (m *recordMerger) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// Records are decoded one at a time, because a decoded histogram is a hundred times larger than its encoding.
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRecordBytes))
+	if err == nil {
+		err = m.mergeRecord(body)
+	}
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusBadRequest)
+	}
+}
+
+func (m *recordMerger) mergeRecord(body []byte) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	decompressor, err := gzip.NewReader(bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	var record Record
+	if err := json.NewDecoder(io.LimitReader(decompressor, maxRecordBytes)).Decode(&record); err != nil {
+		return err
+	}
+	if len(record.Affected) > len(m.affected) {
+		return fmt.Errorf("the record has %d faults, and the collector has %d", len(record.Affected), len(m.affected))
+	}
+	if m.result == nil {
+		m.result = record.Result
+	} else if record.Result != nil {
+		if err := m.result.MergeResult(record.Result); err != nil {
+			return err
+		}
+	}
+	for index, calls := range record.Affected {
+		m.affected[index].ErrorCount += calls.ErrorCount
+		m.affected[index].Latency.MergeHistogram(calls.Latency)
+	}
+	if record.History != nil {
+		m.history.Merge(record.History)
+	}
+	if record.Failure != "" {
+		m.failureCount++
+		if len(m.failures) < maxFailureCount && !slices.Contains(m.failures, record.Failure) {
+			m.failures = append(m.failures, record.Failure)
+		}
+	}
+	if m.recordCount++; m.recordCount == m.expectedCount {
+		close(m.complete)
+	}
+	return nil
+}

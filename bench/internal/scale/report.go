@@ -1,0 +1,199 @@
+package scale
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dilworth-freight/keelson/bench/internal/chart"
+	"github.com/dilworth-freight/keelson/internal/checker"
+	"github.com/dilworth-freight/keelson/internal/loadgen"
+)
+
+// Report is the outcome of one run.
+type Report struct {
+	Title    string        `json:"title"`
+	Duration time.Duration `json:"duration_ns"`
+	// FailedGeneratorCount includes generators that uploaded nothing.
+	FailedGeneratorCount int                    `json:"failed_generator_count"`
+	GeneratorFailures    []string               `json:"generator_failures"`
+	Faults               []FaultReport          `json:"faults"`
+	Check                *checker.Report        `json:"check"`
+	Statuses             []StatusSample         `json:"statuses"`
+	ManagerCPU           map[string][]CPUSample `json:"manager_cpu"`
+	// Result is nil if no generator ran.
+	Result *loadgen.Result `json:"result"`
+}
+
+// FaultReport describes the time from one fault to the next. Its delays are upper bounds, and are infinite if the
+// state was not observed.
+type FaultReport struct {
+	Fault
+	NodeCount int `json:"node_count"`
+	// PrimaryDelay ends when the manager first reports the victims as down and a primary for every partition with a quorum.
+	PrimaryDelay loadgen.Milliseconds `json:"primary_delay_ms"`
+	// RedundancyDelay ends when it first reports no under-replicated partition after that. It may end after the next fault.
+	RedundancyDelay loadgen.Milliseconds `json:"redundancy_delay_ms"`
+	// ExtraNodesDown is the highest number of nodes that were down at one time and were no victims.
+	ExtraNodesDown int `json:"extra_nodes_down"`
+	// MaxWithoutPrimary and MaxUnderReplicated count partitions.
+	MaxWithoutPrimary  int           `json:"max_without_primary"`
+	MaxUnderReplicated int           `json:"max_under_replicated"`
+	Affected           AffectedCalls `json:"affected"`
+}
+
+func (r *Report) analyzeFaults(faults []Fault, victims [][]string, affected []AffectedCalls) {
+	for index, fault := range faults {
+		end := time.Duration(math.MaxInt64)
+		if index+1 < len(faults) {
+			end = faults[index+1].After
+		}
+		report := analyzeFault(r.Statuses, fault, end, len(victims[index]))
+		report.Affected = affected[index]
+		r.Faults = append(r.Faults, report)
+	}
+}
+
+// analyzeFault evaluates the samples that were requested after fault. statuses is ordered by response time.
+func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victimCount int) FaultReport {
+	infinity := loadgen.Milliseconds(math.Inf(1))
+	report := FaultReport{Fault: fault, NodeCount: victimCount, PrimaryDelay: infinity, RedundancyDelay: infinity}
+	// Nodes that are down before the fault stay down until they are removed.
+	downBefore := 0
+	for _, sample := range statuses {
+		if sample.ResponseTime <= fault.After && victimCount > 0 {
+			downBefore = sample.NodesDown
+		}
+		if sample.RequestTime < fault.After {
+			continue
+		}
+		delay := loadgen.Milliseconds((sample.ResponseTime - fault.After).Seconds() * 1000)
+		if sample.ResponseTime < end {
+			report.ExtraNodesDown = max(report.ExtraNodesDown, sample.NodesDown-downBefore-victimCount)
+			report.MaxWithoutPrimary = max(report.MaxWithoutPrimary, sample.WithoutPrimary)
+			report.MaxUnderReplicated = max(report.MaxUnderReplicated, sample.UnderReplicated)
+			if sample.NodesDown >= downBefore+victimCount && sample.WithoutPrimary <= sample.WithoutQuorum {
+				report.PrimaryDelay = min(report.PrimaryDelay, delay)
+			}
+		}
+		if report.PrimaryDelay <= delay && sample.UnderReplicated == 0 {
+			report.RedundancyDelay = min(report.RedundancyDelay, delay)
+		}
+	}
+	return report
+}
+
+// checkRun fails for a wrong answer, a violation or a generator without a complete result.
+func (r *Report) checkRun() error {
+	err := r.Check.Err()
+	if r.Result != nil {
+		err = errors.Join(err, r.Result.CheckAnswers())
+	}
+	if r.FailedGeneratorCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d generators failed or uploaded nothing: %q", r.FailedGeneratorCount, r.GeneratorFailures))
+	}
+	return err
+}
+
+func (r *Report) writeText(output io.Writer, window time.Duration) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "from\tops/s\terrors\tp50\tread p99\twrite p99\tstep p99\tmax\tdown\tno primary\tunder-replicated\treconfigurations\tmanager cores")
+	for begin := time.Duration(0); begin < r.Duration; begin += window {
+		r.writeWindow(table, begin, begin+window)
+	}
+	if r.Result != nil {
+		summary := r.Result.Summarize()
+		fmt.Fprintf(table, "%d generators: %d calls succeeded, %d of them after more than %v; %d errors; %d wrong answers\n", r.Result.GeneratorCount,
+			summary.SuccessCount, summary.Latency.CountAbove(affectedDeadline), affectedDeadline, summary.ErrorCount, r.Result.WrongAnswerCount)
+		for _, message := range r.Result.Errors[:min(len(r.Result.Errors), 3)] {
+			fmt.Fprintf(table, "error: %q\n", message)
+		}
+	}
+	for _, fault := range r.Faults {
+		fmt.Fprintf(table, "fault at %v %q, %d nodes: primaries after %v, full redundancy after %v; at most %d other nodes down, %d partitions under-replicated\n",
+			fault.After, fault.Victims, fault.NodeCount, fault.PrimaryDelay, fault.RedundancyDelay, fault.ExtraNodesDown, fault.MaxUnderReplicated)
+		latency, errorCount := &fault.Affected.Latency, fault.Affected.ErrorCount
+		if count := latency.GetCount() + errorCount; count > 0 {
+			fmt.Fprintf(table, "  %d affected calls: %.3f%% succeeded within %v; %d errors; p50 %v, p99.9 %v, max %v\n", count,
+				100*float64(latency.GetCount()-latency.CountAbove(affectedDeadline))/float64(count), affectedDeadline, errorCount,
+				latency.GetQuantile(0.5, errorCount), latency.GetQuantile(0.999, errorCount), latency.GetQuantile(1, errorCount))
+		}
+	}
+	fmt.Fprintln(table, r.Check)
+	return table.Flush()
+}
+
+// writeWindow writes one row. Its counts are the highest in the window, and its CPU is that of the busiest manager.
+func (r *Report) writeWindow(table io.Writer, begin, end time.Duration) {
+	fmt.Fprintf(table, "%v\t", begin)
+	if r.Result == nil {
+		fmt.Fprint(table, "\t\t\t\t\t\t\t")
+	} else {
+		getP99 := func(class loadgen.Class) loadgen.Milliseconds { return r.Result.SummarizeRange(begin, end, class).P99 }
+		summary := r.Result.SummarizeRange(begin, end)
+		fmt.Fprintf(table, "%.0f\t%d\t%v\t%v\t%v\t%v\t%v\t", summary.Throughput, summary.ErrorCount, summary.P50,
+			getP99(loadgen.ClassRead), getP99(loadgen.ClassWrite), getP99(loadgen.ClassStep), summary.Max)
+	}
+	var highest StatusSample
+	for _, sample := range r.Statuses {
+		if sample.ResponseTime >= begin && sample.ResponseTime < end {
+			highest.NodesDown, highest.WithoutPrimary = max(highest.NodesDown, sample.NodesDown), max(highest.WithoutPrimary, sample.WithoutPrimary)
+			highest.UnderReplicated = max(highest.UnderReplicated, sample.UnderReplicated)
+			highest.Reconfigurations = max(highest.Reconfigurations, sample.Reconfigurations-r.Statuses[0].Reconfigurations)
+		}
+	}
+	var highestCores float64
+	for _, samples := range r.ManagerCPU {
+		var total, count float64
+		for _, sample := range samples {
+			if sample.Time > begin && sample.Time <= end {
+				total, count = total+sample.Cores, count+1
+			}
+		}
+		highestCores = max(highestCores, total/max(count, 1))
+	}
+	fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%.2f\n", highest.NodesDown, highest.WithoutPrimary, highest.UnderReplicated, highest.Reconfigurations, highestCores)
+}
+
+func (r *Report) buildPanels() []chart.Panel {
+	var panels []chart.Panel
+	if r.Result != nil {
+		panels = chart.BuildTimeline(r.Title, r.Result)
+	}
+	withoutPrimary, underReplicated := chart.Line{Name: "without a primary"}, chart.Line{Name: "under-replicated"}
+	for _, sample := range r.Statuses {
+		seconds := sample.ResponseTime.Seconds()
+		withoutPrimary.Points = append(withoutPrimary.Points, chart.Point{X: seconds, Y: float64(sample.WithoutPrimary)})
+		underReplicated.Points = append(underReplicated.Points, chart.Point{X: seconds, Y: float64(sample.UnderReplicated)})
+	}
+	panels = append(panels, chart.Panel{XLabel: "time (s)", YLabel: "partitions", Lines: []chart.Line{underReplicated, withoutPrimary}})
+	managers := chart.Panel{XLabel: "time (s)", YLabel: "CPU (cores)"}
+	for index, address := range slices.Sorted(maps.Keys(r.ManagerCPU)) {
+		line := chart.Line{Name: fmt.Sprint("manager ", index)}
+		for _, sample := range r.ManagerCPU[address] {
+			line.Points = append(line.Points, chart.Point{X: sample.Time.Seconds(), Y: sample.Cores})
+		}
+		managers.Lines = append(managers.Lines, line)
+	}
+	if len(managers.Lines) > 0 {
+		panels = append(panels, managers)
+	}
+	return panels
+}
+
+func (r *Report) writeFiles(directory string) error {
+	content, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(filepath.Join(directory, "report.json"), content, 0o644),
+		chart.WriteSVG(filepath.Join(directory, "timeline.svg"), r.buildPanels()...))
+}
