@@ -39,7 +39,9 @@ func newCollectCommand() *cobra.Command {
 	var c collector
 	command := &cobra.Command{
 		Use: "collect", Short: "Sample the cluster, merge the generators' results, check their histories and plot the run", Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return c.collectRun(command.Context(), command.OutOrStdout()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			return c.collectRun(command.Context(), command.OutOrStdout())
+		},
 	}
 	flags := command.Flags()
 	c.cluster.BindNativeFlags(flags)
@@ -97,7 +99,7 @@ func (c *collector) collectRun(ctx context.Context, output io.Writer) error {
 	report := &Report{
 		Title: c.title, Duration: c.duration, Statuses: m.statuses, ManagerCPU: m.cpu, Result: merger.result,
 		FailedGeneratorCount: merger.failureCount + max(c.generatorCount-merger.recordCount, 0), GeneratorFailures: merger.failures,
-		Check:                checker.Check(&merger.history, checker.Options{SkipLedger: true, PictureDirectory: c.outputDirectory}),
+		Check: checker.Check(&merger.history, checker.Options{SkipLedger: true, PictureDirectory: c.outputDirectory}),
 	}
 	report.analyzeFaults(faults, victims, merger.affected)
 	return errors.Join(report.writeText(output, c.reportWindow), report.writeFiles(c.outputDirectory), report.checkRun())

@@ -19,15 +19,15 @@ import (
 
 // generator is one machine's share of the load.
 type generator struct {
-	plan          loadgen.Plan
-	cluster       loadgen.Cluster
-	faultTexts    []string
-	collectorAddress  string
-	stepRate      float64
-	workflowCount uint64
-	historyRate   int
-	finalTimeout  time.Duration
-	logPatterns   []string
+	plan             loadgen.Plan
+	cluster          loadgen.Cluster
+	faultTexts       []string
+	collectorAddress string
+	stepRate         float64
+	workflowCount    uint64
+	historyRate      int
+	finalTimeout     time.Duration
+	logPatterns      []string
 }
 
 func newLoadCommand() *cobra.Command {
