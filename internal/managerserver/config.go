@@ -57,7 +57,7 @@ func (c *Config) complete() error {
 	case len(slices.Compact(slices.Sorted(slices.Values(c.Peers)))) != len(c.Peers):
 		return fmt.Errorf("the manager list %v repeats an address", c.Peers)
 	case c.DefaultPartitionCount != 0:
-		return manager.ValidateTableShape(c.DefaultPartitionCount, cmp.Or(c.DefaultReplicaCount, 3))
+		return manager.ValidateTableShape(c.DefaultPartitionCount, c.DefaultReplicaCount)
 	}
 	return nil
 }

@@ -1,0 +1,86 @@
+package control_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/verify"
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+func TestPausedOrIsolatedLeaderEvictsNobody(t *testing.T) {
+	cluster := startCluster(t, harness.Options{NetworkFaults: true})
+	load := cluster.StartLoad(verify.Options{})
+	// Each fault outlasts the heartbeat timeout.
+	const faultDuration = 3 * time.Second
+
+	leader := cluster.FindManagerLeader()
+	cluster.Pause(leader)
+	time.Sleep(faultDuration)
+	cluster.Resume(leader)
+	waitForVoters(cluster, cluster.ListManagers())
+
+	leader = cluster.FindManagerLeader()
+	cluster.Split([]*harness.Process{leader}, cluster.ListNodes())
+	time.Sleep(faultDuration)
+	waitForNewLeader(cluster, leader)
+	cluster.HealNetwork()
+	waitForVoters(cluster, cluster.ListManagers())
+	load.Check()
+	requireNoDeaths(t, cluster)
+}
+
+func TestSilentNodeIsReplacedTogetherWithTheLeader(t *testing.T) {
+	cluster := startCluster(t, harness.Options{NetworkFaults: true})
+	load := cluster.StartLoad(verify.Options{})
+	leader, primary := cluster.FindManagerLeader(), cluster.FindPrimary(0)
+	cluster.Disconnect(leader, primary)
+	load.WaitForProgress()
+	cluster.HealNetwork()
+	cluster.WaitUntilHealthy()
+	load.Check()
+	// The old leader, which still reached the primary, may have given verdicts that it could not commit.
+	for _, member := range harness.Exclude(cluster.ListManagers(), leader) {
+		if deaths := slices.Compact(listDeaths(t, member)); len(deaths) > 0 && !slices.Equal(deaths, []string{primary.Name}) {
+			t.Fatalf("%s declared %v dead, expected only %s", member, deaths, primary)
+		}
+	}
+}
+
+// TestFlappingDiesDown pauses two nodes again and again for slightly longer than the failure timeout, in a cluster
+// whose processes each have one thread.
+func TestFlappingDiesDown(t *testing.T) {
+	const (
+		partitionCount = 20000
+		cycleCount     = 16
+		pauseDuration  = 450 * time.Millisecond
+		maxDeathCount  = 4
+	)
+	cluster := startCluster(t, harness.Options{
+		Shape:     devcluster.Shape{NodeCount: 8, RackCount: 4, PartitionCount: partitionCount},
+		NodeFlags: []string{"--log-level", "info"}, ManagerFlags: []string{"--log-level", "info"},
+		Configure: func(spec *devcluster.Spec) { spec.Environment = append(spec.Environment, "GOMAXPROCS=1") },
+	})
+	load, nodes := cluster.StartLoad(verify.Options{}), cluster.ListNodes()
+	flapping := []*harness.Process{nodes[0], nodes[4]}
+	for range cycleCount {
+		cluster.Pause(flapping...)
+		time.Sleep(pauseDuration)
+		cluster.Resume(flapping...)
+		time.Sleep(pauseDuration)
+	}
+	cluster.WaitUntilHealthy()
+	load.Check()
+	deathCounts := map[string]int{}
+	for _, name := range listDeaths(t, cluster.ListManagers()...) {
+		deathCounts[name]++
+	}
+	t.Logf("%d pauses caused the deaths %v and %d reconfigurations", cycleCount, deathCounts, cluster.GetStatus().ReconfigurationsTotal-partitionCount)
+	for _, node := range nodes {
+		if count := deathCounts[node.Name]; count > maxDeathCount || count > 0 && !slices.Contains(flapping, node) {
+			t.Errorf("%s was declared dead %d times", node, count)
+		}
+	}
+}
