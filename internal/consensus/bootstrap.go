@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -107,7 +108,8 @@ func (m *Member) createGroup(group *wire.Group, peers []*peer) {
 }
 
 // Rebuild replaces a group that has no quorum with an empty one of a higher generation. It needs every configured
-// peer, and discards the logs that remain. Every member may be asked; all but the coordinator only check.
+// peer, and discards the logs that remain. clusterID is that of the calling node, or 0.
+// Every member may be asked; all but the coordinator only check.
 func (m *Member) Rebuild(clusterID uint64) error {
 	if lost := m.creation.lostGroup; m.group != nil && lost.GetClusterId() == m.group.ClusterId && lost.Generation > m.group.Generation {
 		m.discardDisk("it has generation %x, but a node has seen generation %x", m.group.Generation, lost.Generation)
@@ -129,6 +131,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 	if err != nil {
 		return fmt.Errorf("%w; a rebuild needs every member in the --managers list", err)
 	}
+	clusterID = cmp.Or(clusterID, m.group.GetClusterId(), m.creation.lostGroup.GetClusterId())
 	highest, err := m.checkRebuild(clusterID, peers)
 	if err != nil {
 		return err
@@ -158,10 +161,12 @@ func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, e
 		if other.status.HasLeader || other.group != nil && hasVoterQuorum(other.status.Membership, peers) {
 			return 0, fmt.Errorf("member %s belongs to a quorum that still has the manager's state", other.address)
 		}
-		highest = max(highest, other.group.GetGeneration(), other.status.LostGroup.GetGeneration())
+		if highest = max(highest, other.group.GetGeneration()); other.status.LostGroup.GetClusterId() == clusterID {
+			highest = max(highest, other.status.LostGroup.GetGeneration())
+		}
 	}
 	if clusterID == 0 || highest == 0 {
-		return 0, errors.New("the node has never joined a cluster, so there is nothing to rebuild")
+		return 0, errors.New("no node of an existing cluster has contacted the manager, so there is nothing to rebuild")
 	}
 	return id.Generation(highest), nil
 }

@@ -60,7 +60,6 @@ func TestFlappingDiesDown(t *testing.T) {
 	)
 	cluster := startCluster(t, harness.Options{
 		Shape:     devcluster.Shape{NodeCount: 8, RackCount: 4, PartitionCount: partitionCount},
-		NodeFlags: []string{"--log-level", "info"}, ManagerFlags: []string{"--log-level", "info"},
 		Configure: func(spec *devcluster.Spec) { spec.Environment = append(spec.Environment, "GOMAXPROCS=1") },
 	})
 	load, nodes := cluster.StartLoad(verify.Options{}), cluster.ListNodes()
