@@ -37,7 +37,6 @@ func (l *Leader) maintain(p *partitionState) {
 		return
 	}
 	t := l.getTask(p)
-	t.attempt = nil
 	if t.moveTarget != 0 && (l.now >= t.moveDeadline || t.moveTarget == p.primary || !l.getNode(t.moveTarget).canLead()) {
 		t.moveTarget = 0
 	}

@@ -94,8 +94,13 @@ func (l *Leader) releaseTask(p *partitionState) {
 // reconcile takes the next step towards a partition that has a primary and the voters it should have. It depends only
 // on the record, the task and the nodes' conditions, so calling it again is harmless.
 func (l *Leader) reconcile(p *partitionState) {
+	isApplied := p.sequence <= l.commands.appliedSequence
+	if isApplied && p.pendingNumber == 0 && p.task != nil && p.task.attempt != nil {
+		l.logStep(p, "finalization committed")
+		p.task.attempt = nil
+	}
 	switch {
-	case p.sequence > l.commands.appliedSequence:
+	case !isApplied:
 	case p.pendingNumber != 0:
 		l.advanceAttempt(p)
 	case len(p.voters) == 0:

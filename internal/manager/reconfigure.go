@@ -1,6 +1,9 @@
 package manager
 
 import (
+	"cmp"
+	"context"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -167,7 +170,7 @@ func (l *Leader) recordFailure(p *partitionState, culprit id.Node) {
 }
 
 func (l *Leader) failAttempt(p *partitionState, culprit id.Node, cause string) {
-	l.options.Logger.Debug("reconfiguration failed", "partition", p.getName(), "number", p.pendingNumber.String(), "cause", cause)
+	l.logStep(p, "reconfiguration failed", "cause", cause)
 	p.task.attempt.hasFailed = true
 	l.recordFailure(p, culprit)
 	l.retry(p, reasonRetry)
@@ -186,6 +189,9 @@ func (l *Leader) advanceAttempt(p *partitionState) {
 	case len(p.voters) == 0:
 		l.discoverConfiguration(p, a)
 	default:
+		if a.slots == nil {
+			l.logStep(p, "proposal committed")
+		}
 		l.seal(p, a, p.voters, p.voters)
 		l.seal(p, a, p.pendingVoters, nil)
 		l.tryPromotion(p, a)
@@ -231,6 +237,7 @@ func (s *slot) getReport() *wire.Report {
 }
 
 func (l *Leader) promote(p *partitionState, a *attempt, primary, source *slot) {
+	l.logStep(p, "quorum sealed", "primary", l.getNode(primary.node).record.Name, "source", l.getNode(source.node).record.Name)
 	a.primary, a.source, a.promoteTime = primary.member, *source, l.now
 	a.incarnation, a.slots = l.getNode(primary.node).condition.incarnation, nil
 	l.awaitReady(p, a)
@@ -276,6 +283,7 @@ func (a *attempt) getRecoveryCount(p *partitionState) uint32 {
 
 // finalize makes the pending configuration current. The primary is told once that is applied.
 func (l *Leader) finalize(p *partitionState, a *attempt) {
+	l.logStep(p, "primary ready")
 	t, next := p.task, p.record
 	next.number, next.voters, next.recoveryCount = p.pendingNumber, p.getNewVoters(), a.getRecoveryCount(p)
 	next.primary, next.incarnation = a.primary.node, a.incarnation
@@ -296,4 +304,16 @@ func (l *Leader) finalize(p *partitionState, a *attempt) {
 	}
 	t.isDeposed, t.needsStatus, t.pollTime, t.status, t.sightings = false, true, never, nil, nil
 	l.writeRecord(p, next)
+}
+
+// logStep logs the progress of the partition's attempt. The real-process tests use these messages as breakpoints.
+func (l *Leader) logStep(p *partitionState, message string, details ...string) {
+	if !l.options.Logger.Enabled(context.Background(), slog.LevelDebug) {
+		return
+	}
+	arguments := []any{"partition", p.getName(), "number", cmp.Or(p.pendingNumber, p.number).String(), "reason", string(p.task.attempt.reason)}
+	for _, detail := range details {
+		arguments = append(arguments, detail)
+	}
+	l.options.Logger.Debug(message, arguments...)
 }

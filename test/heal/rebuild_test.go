@@ -1,0 +1,93 @@
+package heal
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/verify"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+func eraseManagers(cluster *harness.Cluster) {
+	cluster.Kill(cluster.ListManagers()...)
+	for _, member := range cluster.ListManagers() {
+		cluster.WipeData(member)
+	}
+}
+
+// rebuildManager starts the erased members, and waits until the new generation serves expectedCount partitions.
+func rebuildManager(t *testing.T, cluster *harness.Cluster, expectedCount uint32) {
+	cluster.StartProcesses(cluster.ListManagers()...)
+	cluster.WaitForStatus(harness.RecoveryTimeout, "the status asks for a rebuild", (*keelsonv1.GetStatusResponse).GetRebuildRequired)
+	start := time.Now()
+	if output, err := cluster.RunCommand(t.Context(), "manager", "rebuild", "--yes"); err != nil {
+		t.Fatalf("%v; output: %s", err, output)
+	}
+	cluster.WaitForStatus(harness.RecoveryTimeout, "every partition is recovered", func(s *keelsonv1.GetStatusResponse) bool {
+		return s.PartitionCount == expectedCount && s.PartitionsWithoutPrimary == 0 && len(s.Warnings) == 0
+	})
+	cluster.Logf("the rebuild of %d partitions took %v", expectedCount, time.Since(start).Round(time.Millisecond))
+}
+
+func TestManagerRebuildCompletesInterruptedReconfiguration(t *testing.T) {
+	runAtEachStep(t, func(t *testing.T, s *swap, _ step) {
+		eraseManagers(s.cluster)
+		s.breakpoints.release()
+		rebuildManager(t, s.cluster, 1)
+		s.requireRecovery()
+	})
+}
+
+func TestManagerRebuildRecoversEveryTable(t *testing.T) {
+	t.Parallel()
+	breakpoints := newBreakpoints(t)
+	partitionCount := selectSize(48, 1000)
+	cluster := harness.Start(t, harness.Options{
+		Shape: devcluster.Shape{NodeCount: 6, RackCount: 6, PartitionCount: partitionCount}, Configure: breakpoints.configure,
+	})
+	for _, name := range []string{"resized", "dropped"} {
+		harness.CallAdmin(cluster, admin.CreateTable, &keelsonv1.CreateTableRequest{Name: name, PartitionCount: 4})
+	}
+	harness.CallAdmin(cluster, admin.SetReplicas, &keelsonv1.SetReplicasRequest{Table: "resized", ReplicaCount: 5})
+	harness.CallAdmin(cluster, admin.DropTable, &keelsonv1.DropTableRequest{Table: "dropped"})
+	waitUntilIdle(cluster)
+	waitUntilNoGarbage(cluster)
+	tables := listTables(cluster)
+	loads := []*harness.Load{cluster.StartLoad(verify.Options{KeyCount: 96}), cluster.StartTableLoad("resized", verify.Options{Rate: 200})}
+
+	// The drain moves the node's primaries and replicas, so many reconfigurations are at different steps.
+	drained := cluster.ListNodes()[0]
+	breakpoints.arm(catchUpStep.message)
+	startDrain(cluster, drained)
+	breakpoints.waitForHit(cluster)
+	eraseManagers(cluster)
+	breakpoints.release()
+	rebuildManager(t, cluster, uint32(partitionCount+4))
+	for _, load := range loads {
+		load.WaitForProgress()
+	}
+	drainNode(cluster, drained)
+	waitUntilIdle(cluster)
+	waitUntilNoGarbage(cluster)
+	for index, table := range listTables(cluster) {
+		if index >= len(tables) || table.String() != tables[index].String() {
+			t.Fatalf("the rebuild recovered the table {%v}, expected the tables %v", table, tables)
+		}
+	}
+
+	// A second rebuild, of an idle cluster, must find exactly the same members.
+	cluster.Kill(drained)
+	before := listVoters(cluster, tables[1])
+	eraseManagers(cluster)
+	rebuildManager(t, cluster, uint32(partitionCount+4))
+	if after := listVoters(cluster, tables[1]); !reflect.DeepEqual(after, before) {
+		t.Fatalf("the voters changed from %v to %v", before, after)
+	}
+	for _, load := range loads {
+		load.WaitForProgress()
+		load.Check()
+	}
+}
