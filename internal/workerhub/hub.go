@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -42,7 +43,8 @@ const (
 	tickInterval   = 100 * time.Millisecond
 	ticksPerSecond = int(time.Second / tickInterval)
 	// stuckDuration is the time after its fence at which a handler is reported as stuck.
-	stuckDuration = time.Second
+	stuckDuration    = time.Second
+	maxStuckHandlers = 4
 )
 
 // Hub is the worker endpoint of one node. Its methods are goroutine-safe.
@@ -55,7 +57,9 @@ type Hub struct {
 	metrics  *metrics
 
 	// sessions maps an activation.WorkerID to its *session.
-	sessions sync.Map
+	sessions      sync.Map
+	stuckHandlers atomic.Pointer[[]string]
+	isRefreshing  atomic.Bool
 
 	mutex        sync.Mutex
 	lastWorkerID activation.WorkerID
@@ -85,12 +89,13 @@ func (h *Hub) Run(ctx context.Context) error {
 			ticks = nil
 			if tickCount++; tickCount%ticksPerSecond == 0 {
 				topology = h.refreshAssignments(topology)
+				h.refreshStuckHandlers()
 			}
 			h.forEachSession(func(s *session) { s.checkLiveness() })
 		}
 		h.recruitWorkers()
 		h.mutex.Lock()
-		if ticks == nil && (h.sessionCount > 0 || len(h.needs) > 0) {
+		if ticks == nil && (h.sessionCount > 0 || len(h.needs) > 0 || h.ListStuckHandlers() != nil) {
 			ticks = time.After(tickInterval)
 		}
 		h.mutex.Unlock()
@@ -111,18 +116,38 @@ func (h *Hub) forEachSession(visit func(*session)) {
 	})
 }
 
-// ListStuckHandlers describes up to limit fenced handlers that have not returned. It takes every shard's lock.
-func (h *Hub) ListStuckHandlers(limit int) []string {
-	var descriptions []string
-	h.config.RunOnShards(allShards, func(service *activation.Service) {
-		for _, stuck := range service.ListStuckHandlers(stuckDuration) {
-			if len(descriptions) < limit {
-				descriptions = append(descriptions, fmt.Sprintf("handler %q of workflow %q (type %q) on worker %q was fenced and has not returned",
-					stuck.Method, stuck.ID, stuck.Type, stuck.Worker))
+// ListStuckHandlers describes a few of the fenced handlers that have not returned, as of about a second ago. It never blocks.
+func (h *Hub) ListStuckHandlers() []string {
+	if descriptions := h.stuckHandlers.Load(); descriptions != nil {
+		return *descriptions
+	}
+	return nil
+}
+
+// refreshStuckHandlers does not wait for the shards, because a stalled disk can hold their locks.
+func (h *Hub) refreshStuckHandlers() {
+	hasTasks := false
+	h.forEachSession(func(s *session) { hasTasks = hasTasks || s.unansweredCount.Load() > 0 })
+	if !hasTasks {
+		h.stuckHandlers.Store(nil)
+		return
+	}
+	if h.isRefreshing.Swap(true) {
+		return
+	}
+	go func() {
+		defer h.isRefreshing.Store(false)
+		var descriptions []string
+		h.config.RunOnShards(allShards, func(service *activation.Service) {
+			for _, stuck := range service.ListStuckHandlers(stuckDuration) {
+				if len(descriptions) < maxStuckHandlers {
+					descriptions = append(descriptions, fmt.Sprintf("Handler %q of workflow %.128q (type %q) on worker %q was fenced and has not returned.",
+						stuck.Method, stuck.ID, stuck.Type, stuck.Worker))
+				}
 			}
-		}
-	})
-	return descriptions
+		})
+		h.stuckHandlers.Store(&descriptions)
+	}()
 }
 
 // output is the activation.Output of one shard. Its methods run under that shard's lock.
