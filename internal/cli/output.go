@@ -1,12 +1,13 @@
 package cli
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -70,23 +71,28 @@ func (o output) printMessage(message proto.Message) error {
 
 // printJSON prints value on one line.
 func (o output) printJSON(value any) error {
-	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
+	encoder := json.NewEncoder(jsonEscaper{o.writer})
 	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(value); err != nil {
-		return err
-	}
-	// encoding/json escapes only C0 controls. Terminals also interpret DEL, C1 controls and bidirectional overrides.
-	var escaped strings.Builder
-	for _, character := range encoded.String() {
-		if character >= 0x7f && character <= 0xffff && escapeText(string(character)) != string(character) {
-			fmt.Fprintf(&escaped, `\u%04x`, character)
+	return encoder.Encode(value)
+}
+
+// jsonEscaper escapes DEL, C1 controls and bidirectional overrides in whole JSON values. Terminals interpret them, but
+// JSON encoders escape only C0 controls.
+type jsonEscaper struct{ writer io.Writer }
+
+func (e jsonEscaper) Write(encoded []byte) (int, error) {
+	escaped := make([]byte, 0, len(encoded))
+	for _, character := range string(encoded) {
+		if character >= 0x7f && character <= 0xffff && !strconv.IsGraphic(character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, character)
 		} else {
-			escaped.WriteRune(character)
+			escaped = utf8.AppendRune(escaped, character)
 		}
 	}
-	_, err := io.WriteString(o.writer, escaped.String())
-	return err
+	if _, err := e.writer.Write(escaped); err != nil {
+		return 0, err
+	}
+	return len(encoded), nil
 }
 
 // convertMessage returns the JSON form of message. Unlike protojson, it keeps 64-bit counts as numbers and is stable

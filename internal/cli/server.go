@@ -37,7 +37,7 @@ func (f *processFlags) startLogging(command *cobra.Command, json bool) (*slog.Lo
 	options := &slog.HandlerOptions{Level: level}
 	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
 	if json || !isTerminal(command.ErrOrStderr()) {
-		logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
+		logger = slog.New(slog.NewJSONHandler(jsonEscaper{command.ErrOrStderr()}, options))
 	}
 	slog.SetDefault(logger)
 	logger.Info("starting", "command", command.Name(), "name", f.name, "version", version.Get(), "pid", os.Getpid())

@@ -33,14 +33,16 @@ func (c *Cluster) newSpec(role Role) (Spec, error) {
 
 func (c *Cluster) assignPorts(spec *Spec) error {
 	if c.options.BasePort == 0 {
-		for _, target := range []*int{&spec.Port, &spec.HTTPPort} {
-			port, lock, err := reservePort()
+		ports := c.reservedPorts[spec.Name]
+		for index := range ports {
+			port, lock, err := reservePort(ports[index])
 			if err != nil {
 				return err
 			}
-			*target = port
+			ports[index] = port
 			c.locks = append(c.locks, lock)
 		}
+		c.reservedPorts[spec.Name], spec.Port, spec.HTTPPort = ports, ports[0], ports[1]
 		return nil
 	}
 	spec.Port = c.options.BasePort + 2*spec.Index

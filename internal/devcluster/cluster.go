@@ -23,6 +23,8 @@ type Cluster struct {
 	mutex     sync.Mutex
 	specs     map[Role][]Spec
 	processes []*Process
+	// reservedPorts holds the native and the HTTP port by process name, for a BasePort of 0.
+	reservedPorts map[string][2]int
 	// locks holds the directory lock and the port reservations.
 	locks []io.Closer
 }
@@ -53,7 +55,7 @@ func New(options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{options: options, specs: map[Role][]Spec{}, locks: []io.Closer{lock}}
+	cluster := &Cluster{options: options, specs: map[Role][]Spec{}, reservedPorts: map[string][2]int{}, locks: []io.Closer{lock}}
 	if err := cluster.defineInitialProcesses(); err != nil {
 		return nil, errors.Join(err, cluster.Close())
 	}
@@ -79,6 +81,9 @@ func (c *Cluster) defineInitialProcesses() error {
 	if err := c.removeClusterFile(); err != nil {
 		return err
 	}
+	if err := c.loadLayout(); err != nil {
+		return err
+	}
 	if _, err := c.defineProcesses(RoleManager, c.options.ManagerCount); err != nil {
 		return err
 	}
@@ -91,7 +96,7 @@ func (c *Cluster) defineInitialProcesses() error {
 	if err := c.checkPortsFree(); err != nil {
 		return err
 	}
-	return storeShape(c.options.Directory, c.options.Shape)
+	return writeJSON(filepath.Join(c.options.Directory, layoutFileName), layout{c.options.Shape, c.reservedPorts})
 }
 
 // checkPortsFree prevents new nodes from joining the managers of another cluster with the same base port.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 )
@@ -13,7 +14,7 @@ import (
 const (
 	// ClusterFileName exists only while the cluster runs, and only after it became ready.
 	ClusterFileName = "cluster.json"
-	shapeFileName   = "shape.json"
+	layoutFileName  = "layout.json"
 	lockFileName    = "lock"
 )
 
@@ -38,32 +39,42 @@ func (c *Cluster) WriteClusterFile() error {
 	return writeJSON(filepath.Join(c.options.Directory, ClusterFileName), file)
 }
 
-// ReadShape returns the shape with which the cluster in directory was last started, if there is one.
-func ReadShape(directory string) (shape Shape, found bool, err error) {
-	err = readJSON(filepath.Join(directory, shapeFileName), &shape)
-	if errors.Is(err, fs.ErrNotExist) {
-		return Shape{}, false, nil
-	}
-	return shape, err == nil, err
+// layout is what reopening a directory needs. It includes the ports, because a manager's address is its identity.
+type layout struct {
+	Shape
+	ReservedPorts map[string][2]int `json:"reserved_ports,omitempty"`
 }
 
-// storeShape records shape in directory. It refuses a shape that would orphan or misplace existing data.
-func storeShape(directory string, shape Shape) error {
-	stored, found, err := ReadShape(directory)
-	if err != nil {
+func readLayout(directory string) (stored layout, found bool, err error) {
+	err = readJSON(filepath.Join(directory, layoutFileName), &stored)
+	if errors.Is(err, fs.ErrNotExist) {
+		return layout{}, false, nil
+	}
+	return stored, err == nil, err
+}
+
+// ReadShape returns the shape with which the cluster in directory was last started, if there is one.
+func ReadShape(directory string) (shape Shape, found bool, err error) {
+	stored, found, err := readLayout(directory)
+	return stored.Shape, found, err
+}
+
+// loadLayout adopts the ports of an existing directory. It refuses a shape that would orphan or misplace its data.
+func (c *Cluster) loadLayout() error {
+	stored, found, err := readLayout(c.options.Directory)
+	if !found {
 		return err
 	}
-	if found {
-		expected := stored
-		expected.WorkerCount = shape.WorkerCount
-		expected.NodeCount = max(stored.NodeCount, shape.NodeCount)
-		if shape != expected {
-			return fmt.Errorf("%s holds a cluster with %d managers, %d nodes, %d racks, %d partitions, %d replicas and base "+
-				"port %d; only the worker count can change and the node count can rise", directory, stored.ManagerCount,
-				stored.NodeCount, stored.RackCount, stored.PartitionCount, stored.ReplicaCount, stored.BasePort)
-		}
+	expected := stored.Shape
+	expected.WorkerCount = c.options.WorkerCount
+	expected.NodeCount = max(stored.NodeCount, c.options.NodeCount)
+	if c.options.Shape != expected {
+		return fmt.Errorf("%s holds a cluster with %d managers, %d nodes, %d racks, %d partitions, %d replicas and base "+
+			"port %d; only the worker count can change and the node count can rise", c.options.Directory, stored.ManagerCount,
+			stored.NodeCount, stored.RackCount, stored.PartitionCount, stored.ReplicaCount, stored.BasePort)
 	}
-	return writeJSON(filepath.Join(directory, shapeFileName), shape)
+	maps.Copy(c.reservedPorts, stored.ReservedPorts)
+	return nil
 }
 
 func readJSON(path string, value any) error {

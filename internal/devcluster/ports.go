@@ -1,6 +1,8 @@
 package devcluster
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -17,22 +19,31 @@ const (
 	firstNodePortOffset = 2 * maxManagerCount
 )
 
-// reservePort returns a free TCP port. It binds the UDP port of the same number as a lock against other clusters on
-// this machine, which lasts while the port's server is down. The caller closes the lock.
-func reservePort() (int, io.Closer, error) {
+// reservePort returns a free TCP port: storedPort, or any if that is 0. It binds the UDP port of the same number as a
+// lock against other clusters on this machine, which lasts while the port's server is down. The caller closes the lock.
+func reservePort(storedPort int) (port int, lock io.Closer, err error) {
 	for range maxReserveAttempts {
-		port := firstReservedPort + rand.IntN(reservedPortCount)
-		address := joinHostPort(loopbackHost, port)
-		lock, err := net.ListenPacket("udp", address)
-		if err != nil {
-			continue
+		port = cmp.Or(storedPort, firstReservedPort+rand.IntN(reservedPortCount))
+		if lock, err = lockPort(port); err == nil || storedPort != 0 {
+			break
 		}
-		if checkAddressFree(address) == nil {
-			return port, lock, nil
-		}
-		_ = lock.Close()
 	}
-	return 0, nil, fmt.Errorf("no free port found in %d attempts", maxReserveAttempts)
+	if err != nil {
+		return 0, nil, fmt.Errorf("reserve port %d: %w", port, err)
+	}
+	return port, lock, nil
+}
+
+func lockPort(port int) (io.Closer, error) {
+	address := joinHostPort(loopbackHost, port)
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkAddressFree(address); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
 }
 
 func checkAddressFree(address string) error {

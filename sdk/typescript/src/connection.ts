@@ -1,10 +1,14 @@
+import { type ClientHttp2Session, type ClientHttp2Stream, connect, type OutgoingHttpHeaders } from "node:http2";
 import type { SecureContextOptions } from "node:tls";
-import type { Interceptor, Transport } from "@connectrpc/connect";
-import { createGrpcTransport, Http2SessionManager } from "@connectrpc/connect-node";
+import type { Transport } from "@connectrpc/connect";
+import { createGrpcTransport } from "@connectrpc/connect-node";
 
-/** An unanswered HTTP/2 ping closes the connection, which detects a node that died without closing its sockets. */
 const PING_INTERVAL_MS = 500;
-const PING_TIMEOUT_MS = 1000;
+/** Counting intervals instead of time keeps a blocked event loop from closing a healthy connection. */
+const MAX_SILENT_INTERVAL_COUNT = 3;
+
+/** Node.js refuses new streams above this much queued data. Its default is 10, which is three large writes. */
+const MAX_SESSION_MEGABYTES = 1024;
 
 const DEVELOPMENT_ENDPOINTS = ["127.0.0.1:7411", "127.0.0.1:7413", "127.0.0.1:7415"];
 
@@ -17,32 +21,71 @@ export interface ConnectionOptions {
   token?: string;
 }
 
-/** A gRPC connection to one node, which is dialled on first use and again after a failure. */
+/**
+ * A gRPC connection to one node, which is dialled on first use and again after a failure. Pings detect a node that
+ * died without closing its sockets.
+ *
+ * It replaces Connect's Http2SessionManager, which has no timeout for a dial, and which removes its error listener
+ * early enough that a ping timeout can become an uncaught exception.
+ */
 export class Connection {
   readonly transport: Transport;
-  readonly #sessions: Http2SessionManager;
+  readonly #baseUrl: string;
+  #session: { http2: ClientHttp2Session; streamCount: number; silentIntervalCount: number } | undefined;
 
-  constructor(address: string, { tls, token }: ConnectionOptions) {
-    const baseUrl = `${tls ? "https" : "http"}://${address}`;
-    const addToken: Interceptor = (next) => (request) => {
-      if (token) request.header.set("Authorization", `Bearer ${token}`);
-      return next(request);
-    };
-    this.#sessions = new Http2SessionManager(
-      baseUrl,
-      { pingIntervalMs: PING_INTERVAL_MS, pingTimeoutMs: PING_TIMEOUT_MS },
-      tls,
-    );
+  constructor(
+    address: string,
+    private readonly options: ConnectionOptions,
+  ) {
+    this.#baseUrl = `${options.tls ? "https" : "http"}://${address}`;
     this.transport = createGrpcTransport({
-      baseUrl,
-      sessionManager: this.#sessions,
-      interceptors: [addToken],
+      baseUrl: this.#baseUrl,
       acceptCompression: [],
+      sessionManager: {
+        authority: new URL(this.#baseUrl).origin,
+        request: async (method, path, headers) => this.#openStream({ ...headers, ":method": method, ":path": path }),
+        notifyResponseByteRead: () => {
+          if (this.#session) this.#session.silentIntervalCount = 0;
+        },
+      },
     });
   }
 
   close(): void {
-    this.#sessions.abort();
+    this.#session?.http2.destroy(new Error("the connection was closed"));
+  }
+
+  #openStream(headers: OutgoingHttpHeaders): ClientHttp2Stream {
+    if (!this.#session || this.#session.http2.closed || this.#session.http2.destroyed) this.#session = this.#dial();
+    const session = this.#session;
+    const stream = session.http2.request(
+      this.options.token ? { ...headers, authorization: `Bearer ${this.options.token}` } : headers,
+    );
+    // An idle connection does not keep the process alive.
+    if (session.streamCount++ === 0) session.http2.ref();
+    stream.once("close", () => {
+      if (--session.streamCount === 0) session.http2.unref();
+    });
+    return stream;
+  }
+
+  #dial() {
+    const http2 = connect(this.#baseUrl, { ...this.options.tls, maxSessionMemory: MAX_SESSION_MEGABYTES });
+    const session = { http2, streamCount: 0, silentIntervalCount: 0 };
+    const timer = setInterval(() => {
+      if (session.streamCount === 0 || http2.destroyed) return;
+      if (++session.silentIntervalCount > MAX_SILENT_INTERVAL_COUNT) {
+        http2.destroy(new Error(`${this.#baseUrl} does not answer pings`));
+      } else if (!http2.connecting) {
+        http2.ping((error) => {
+          if (!error) session.silentIntervalCount = 0;
+        });
+      }
+    }, PING_INTERVAL_MS).unref();
+    // Each open stream gets the same error.
+    http2.on("error", () => {});
+    http2.once("close", () => clearInterval(timer));
+    return session;
   }
 }
 

@@ -1,0 +1,190 @@
+// Drives the dashboard of a real cluster in headless Chromium. CHROMIUM overrides the browser's path, and
+// SCREENSHOT_DIRECTORY keeps a picture of each test's last state.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { Client } from "@dilworth-freight/keelson";
+import { type Cluster, startCluster, waitUntil } from "@dilworth-freight/keelson/test/cluster";
+import { type Browser, chromium, type Page } from "playwright-core";
+import type { admin } from "../src/api.js";
+
+let cluster: Cluster;
+let browser: Browser;
+
+before(async () => {
+  cluster = await startCluster();
+  const executablePath =
+    process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
+  browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster.stop();
+});
+
+/** Defines a test that also fails on a script error, a policy violation or a request to another origin. */
+function testPage(name: string, run: (page: Page, url: string) => Promise<void>): void {
+  test(name, async () => {
+    const url = `http://${cluster.endpoints[0]}/`;
+    const page = await browser.newPage({ viewport: { width: 1400, height: 1000 } });
+    const problems: string[] = [];
+    page.on("pageerror", (error) => problems.push(error.message));
+    page.on(
+      "console",
+      (message) => /Content Security Policy|Trusted/.test(message.text()) && problems.push(message.text()),
+    );
+    page.on("request", (request) => request.url().startsWith(url) || problems.push(request.url()));
+    try {
+      await run(page, url);
+      assert.deepEqual(problems, []);
+    } finally {
+      const directory = process.env.SCREENSHOT_DIRECTORY;
+      if (directory)
+        await page.screenshot({ path: join(directory, `${name.replaceAll(/\W+/g, "-")}.png`), fullPage: true });
+      await page.close();
+    }
+  });
+}
+
+function waitForText(page: Page, selector: string, hasText: string): Promise<void> {
+  return page.locator(selector, { hasText }).first().waitFor();
+}
+
+testPage("a healthy cluster", async (page, url) => {
+  await page.goto(url);
+  await waitForText(page, "#verdict", "Healthy");
+  await waitForText(page, "#legend", "64 healthy");
+  await page.getByRole("button", { name: "node-3" }).click();
+  await waitForText(page, "#details", "rack-3");
+  await page.locator("#map").click({ position: { x: 45, y: 5 } });
+  await waitForText(page, "#details", "Partition default/1");
+  assert.equal(await page.locator("#details td", { hasText: "secondary" }).count(), 2);
+
+  const client = new Client({ endpoints: cluster.endpoints });
+  await waitUntil("the latency of reads and writes is plotted", async () => {
+    await Promise.all(
+      Array.from({ length: 64 }, (_, index) =>
+        client.put(`key-${index}`, "", "value").then(() => client.get(`key-${index}`, "")),
+      ),
+    );
+    const paths = await page
+      .locator("#latency path")
+      .evaluateAll((elements) => elements.map((element) => element.getAttribute("d") ?? ""));
+    return paths.filter((path) => path.split("L").length > 3).length >= 4;
+  }).finally(() => client.close());
+});
+
+testPage("markup and control characters stay text", async (page, url) => {
+  const key = '<img src=x onerror="alert(1)"><b>\u202eid';
+  const shownKey = '<img src=x onerror="alert(1)"><b>\\u202eid';
+  cluster.runCommand("workflow", "call", "shipment", key, "invoice", '{"cents": 500, "delay_ms": 3600000}');
+  await page.goto(url);
+  await page.getByLabel("Partition key or index").fill(key);
+  await page.getByRole("button", { name: "Find partition" }).click();
+  await waitForText(page, "#details dd", shownKey);
+  await page.getByLabel("Workflow type").fill("shipment");
+  await page.getByLabel("Workflow ID").fill(`${key}-absent`);
+  await page.getByRole("button", { name: "Find workflow" }).click();
+  await waitForText(page, "#details .notice", "<img");
+  assert.equal(await page.locator("img, b").count(), 0);
+  await page.getByLabel("Workflow ID").fill(key);
+  await page.getByRole("button", { name: "Find workflow" }).click();
+  await waitForText(page, "#details h3", `shipment/${shownKey}`);
+  await waitForText(page, "#details td", "timer invoice");
+  assert.equal(await page.locator("img, b").count(), 0);
+});
+
+testPage("100000 partitions on 1000 nodes", async (page, url) => {
+  const health = Buffer.alloc(100_000, 1);
+  for (let index = 50_000; index < 62_000; index += 3) health[index] = index < 61_000 ? 3 : 2;
+  health[7] = 5;
+  const nodes: admin.NodeInfoJson[] = Array.from({ length: 1000 }, (_, index) => ({
+    name: `node-${index}`,
+    rack: `rack-${Math.floor(index / 40)}`,
+    state: Math.floor(index / 40) === 7 ? "down" : "up",
+  }));
+  const operations: admin.ListOperationsResponseJson = {
+    reconfigurations: [
+      {
+        table: "default",
+        partition: 61_001,
+        step: "seal",
+        reason: "repair",
+        oldVoters: ["node-1", "node-281"],
+        newVoters: ["node-1", "node-9"],
+        elapsedSeconds: 0.004,
+      },
+    ],
+    copies: Array.from({ length: 100 }, (_, index) => ({
+      table: "default",
+      partition: 50_000 + index,
+      node: `node-${index}`,
+      reason: "repair",
+      copiedBytes: `${(100 - index) * 2e8}`,
+      totalBytes: "21474836480",
+      secondsLeft: 3 * index + 20,
+    })),
+  };
+  const status: admin.GetStatusResponseJson = {
+    clusterId: "synthetic",
+    nodeCount: 1000,
+    nodesDown: 40,
+    tableCount: 1,
+    partitionCount: 100_000,
+    partitionsWithoutPrimary: 1,
+    partitionsUnderReplicated: 3667,
+    reconfigurationsActive: 1,
+    copiesActive: 100,
+    copiesQueued: 3567,
+    copySecondsLeft: 9000,
+  };
+  const responses = {
+    GetStatus: status,
+    ListNodes: { nodes },
+    ListOperations: operations,
+    GetPartitionMap: { health: health.toString("base64") },
+  };
+  for (const [method, json] of Object.entries(responses))
+    await page.route(`**/${method}`, (route) => route.fulfill({ json }));
+  await page.goto(url);
+  await waitForText(page, "#legend", "1 no quorum");
+  await waitForText(page, "#racks h3", "rack-7 0/40 up");
+  await waitForText(page, "#reconfigurations", "+node-9 −node-281");
+  assert.equal(await page.locator("#unhealthy button").first().textContent(), "7");
+  const firstCellColor = await page
+    .locator("#map")
+    .evaluate((canvas: HTMLCanvasElement) => [...(canvas.getContext("2d")?.getImageData(1, 1, 1, 1).data ?? [])]);
+  assert.deepEqual(firstCellColor, [0xc8, 0x1e, 0x4a, 0xff]);
+  await page.locator("#map").click({ position: { x: 2, y: 2 } });
+  await waitForText(page, "#map-caption", "Partitions 0 to 39.");
+  await page.locator("#map").click({ position: { x: 7 * 36 + 5, y: 5 } });
+  await waitForText(page, "#details", "Partition default/7");
+  await page.getByRole("button", { name: "Show all" }).click();
+  await waitForText(page, "#map-caption", "Partitions 0 to 99999.");
+});
+
+testPage("a refused request asks for a token", async (page, url) => {
+  await page.route("**/keelson.v1.*/*", (route) =>
+    route.request().headers().authorization === "Bearer secret"
+      ? route.continue()
+      : route.fulfill({ status: 401, json: { message: "no credential" } }),
+  );
+  await page.goto(url);
+  await waitForText(page, "#warnings", "no credential");
+  await page.getByLabel("Token").fill("secret");
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await waitForText(page, "#verdict", "Healthy");
+});
+
+testPage("two dead nodes", async (page, url) => {
+  await page.goto(url);
+  await waitForText(page, "#verdict", "Healthy");
+  for (const node of cluster.nodes.slice(3)) process.kill(node.pid, "SIGKILL");
+  await waitForText(page, "#verdict", "Partitions unavailable");
+  await waitForText(page, "#tiles", "2 down");
+  await page.locator("#unhealthy button.unavailable").first().click();
+  await waitForText(page, "#details", "Remedy");
+});

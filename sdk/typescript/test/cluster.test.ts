@@ -1,0 +1,139 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { after, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import {
+  Client,
+  Code,
+  declareWorkflow,
+  defineWorkflow,
+  runWorker,
+  type SinkEffect,
+  WorkflowStatus,
+} from "../src/index.js";
+import { type Cluster, startCluster, waitUntil } from "./cluster.js";
+
+let cluster: Cluster;
+let client: Client;
+
+before(async () => {
+  cluster = await startCluster();
+  client = new Client({ endpoints: cluster.endpoints, timeoutMs: 30_000 });
+});
+
+after(async () => {
+  client.close();
+  await cluster.stop();
+});
+
+async function collectValues<T>(values: AsyncIterable<T>): Promise<T[]> {
+  const collected = [];
+  for await (const value of values) collected.push(value);
+  return collected;
+}
+
+test("items", async () => {
+  assert.equal(await client.get("shipment-1", "status"), undefined);
+  const conditions = [{ sortKey: "status", version: 0n }];
+  const version = await client.put("shipment-1", "status", "Zürich", { conditions });
+  await assert.rejects(client.put("shipment-1", "status", "lost", { conditions }), { code: Code.FailedPrecondition });
+  const item = await client.get("shipment-1", "status");
+  assert.deepEqual([new TextDecoder().decode(item?.value), item?.version], ["Zürich", version]);
+  for (const _ of [1, 2])
+    assert.equal(await client.increment("shipment-1", "count", 2n ** 60n + 1n, { requestId: "r1" }), 2n ** 60n + 1n);
+  await client.delete("shipment-1", "status");
+  assert.equal(await client.get("shipment-1", "status"), undefined);
+  await assert.rejects(client.put("shipment-1", "large", new Uint8Array(2 ** 20 + 1)), { code: Code.InvalidArgument });
+});
+
+test("a scan crosses pages", async () => {
+  const sortKeys = Array.from({ length: 1200 }, (_, index) => String(index).padStart(4, "0"));
+  for (const half of [sortKeys.slice(0, 600), sortKeys.slice(600)])
+    await client.write(
+      "shipment-2",
+      half.map((put) => ({ put, value: "" })),
+    );
+  const items = await collectValues(client.scan("shipment-2", { reverse: true, limit: 1100 }));
+  assert.deepEqual(
+    items.map((item) => item.sortKey),
+    sortKeys.slice(100).reverse(),
+  );
+});
+
+test("a workflow that is implemented in Go", async () => {
+  const shipment = declareWorkflow<{ charge(input: { cents: number }): { step: number; billed_cents: number } }>(
+    "shipment",
+  );
+  assert.equal((await client.call(shipment, "shipment-3", "charge", { cents: 500 })).billed_cents, 500);
+  // @ts-expect-error The input has the wrong type.
+  await assert.rejects(client.call(shipment, "shipment-3", "charge", { cents: "500" }), { code: Code.Aborted });
+  await client.send(shipment, "shipment-3", "charge", { cents: 1 }, { delayMs: 3_600_000 });
+  assert.equal((await client.describeWorkflow("shipment", "shipment-3")).timerCount, 1n);
+  await client.retryWorkflow("shipment", "shipment-3");
+  await client.cancelWorkflow("shipment", "shipment-3");
+  const cancelled = await collectValues(client.listWorkflows({ status: WorkflowStatus.CANCELLED }));
+  assert.deepEqual(
+    cancelled.map((workflow) => workflow.id),
+    ["shipment-3"],
+  );
+});
+
+test("the example", async () => {
+  const path = fileURLToPath(new URL("../examples/parcel.js", import.meta.url));
+  const { stdout } = await promisify(execFile)(process.execPath, [path, ...cluster.endpoints], { timeout: 30_000 });
+  assert.match(stdout, /billed 500 cents with key \S+/);
+  assert.match(stdout, /total 500 cents/);
+});
+
+test("each step and effect counts once while a node dies silently", async () => {
+  const counter = defineWorkflow({
+    name: "counter",
+    createState: () => ({ count: 0 }),
+    methods: {
+      add(step) {
+        step.emit("counts", ++step.state.count);
+        return step.state.count;
+      },
+    },
+  });
+  const effects = new Map<string, string>();
+  const recordEffect = ({ idempotencyKey, workflowId, payload }: SinkEffect<number>) =>
+    void effects.set(idempotencyKey, `${workflowId}/${payload}`);
+  const shutdown = new AbortController();
+  const worker = runWorker({
+    endpoints: cluster.endpoints,
+    workflows: [counter],
+    sinks: { counts: recordEffect },
+    signal: shutdown.signal,
+    onWarning: () => {},
+  });
+  const [victim, ...others] = cluster.nodes;
+  assert.ok(victim);
+  // Half of the clients prefer the victim.
+  const clients = Array.from(
+    { length: 20 },
+    (_, index) =>
+      new Client({
+        endpoints: [victim.http_address, others[index % others.length]?.http_address ?? ""],
+        timeoutMs: 30_000,
+      }),
+  );
+  try {
+    await Promise.all(
+      clients.map(async (caller, index) => {
+        for (let expected = 1; expected <= 20; expected++) {
+          if (index === 0 && expected === 5) process.kill(victim.pid, "SIGSTOP");
+          assert.equal(await caller.call(counter, `counter-${index}`, "add", undefined), expected);
+        }
+      }),
+    );
+    await waitUntil("every effect is delivered", () => new Set(effects.values()).size === 400);
+    assert.equal(effects.size, 400);
+  } finally {
+    process.kill(victim.pid, "SIGCONT");
+    for (const caller of clients) caller.close();
+    shutdown.abort();
+    await worker;
+  }
+});

@@ -1,0 +1,134 @@
+// The program that test/conformance/README.md specifies.
+
+import { once } from "node:events";
+import { appendFileSync, existsSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, declareWorkflow, defineWorkflow, runWorker, type SinkEffect, type Step } from "../src/index.js";
+
+interface Action {
+  op: string;
+  key?: string;
+  value?: string;
+  number?: number;
+  actions?: Action[];
+}
+
+interface State {
+  log: string[];
+}
+
+const {
+  KEELSON_HTTP_ENDPOINTS = "",
+  CONFORMANCE_WORKER: name = "",
+  CONFORMANCE_DIRECTORY: directory = "",
+} = process.env;
+const endpoints = KEELSON_HTTP_ENDPOINTS.split(",");
+const client = new Client({ endpoints });
+const peer = declareWorkflow<{ execute(actions: Action[]): State }>("conformance");
+const decoder = new TextDecoder();
+
+function recordEvent(event: string, workflowId: string, key = "", value = ""): void {
+  appendFileSync(
+    join(directory, "events.jsonl"),
+    `${JSON.stringify({ event, worker: name, workflow_id: workflowId, key, value })}\n`,
+  );
+}
+
+async function waitForAbort(signal: AbortSignal): Promise<void> {
+  if (!signal.aborted) await once(signal, "abort");
+}
+
+async function executeAction(
+  step: Step<State>,
+  reads: string[],
+  { op, key = "", value = "", number = 0, actions = [] }: Action,
+): Promise<unknown> {
+  switch (op) {
+    case "append":
+      return step.state.log.push(value);
+    case "fail":
+      return step.failureCount <= number && Promise.reject(new Error(value));
+    case "panic":
+      throw value;
+    case "sleep":
+      recordEvent("sleeping", step.id);
+      return sleep(number);
+    case "await_cancel":
+      await waitForAbort(step.signal);
+      return recordEvent("cancelled", step.id);
+    case "emit":
+      return step.emit("conformance", value);
+    case "send":
+      return step.send(peer, key, "execute", actions, { delayMs: number });
+    case "set_timer":
+      return step.setTimer(key, number, "execute", actions);
+    case "cancel_timer":
+      return step.cancelTimer(key);
+    case "put":
+      return step.putItem(key, value);
+    case "delete":
+      return step.deleteItem(key);
+    case "increment":
+      return step.incrementItem(key, number);
+    case "require":
+      return step.requireVersion(key, BigInt(number));
+    case "get":
+      return reads.push(decoder.decode((await step.getItem(key))?.value));
+    case "scan":
+      for await (const item of step.scanItems({ startKey: key, endKey: value }))
+        reads.push(`${item.sortKey}=${decoder.decode(item.value)}`);
+      return;
+    case "call":
+      return reads.push(...(await client.call(peer, key, "execute", actions, { requestId: value })).log);
+    case "complete":
+      return step.completeWorkflow();
+    case "delete_workflow":
+      return step.deleteWorkflow();
+    default:
+      throw new Error(`unknown op "${op}"`);
+  }
+}
+
+const conformance = defineWorkflow({
+  name: "conformance",
+  handlerTimeoutMs: 2000,
+  maxAttempts: 3,
+  createState: (): State => ({ log: [] }),
+  methods: {
+    async execute(step, actions: Action[] | null) {
+      const reads: string[] = [];
+      for (const action of actions ?? []) await executeAction(step, reads, action);
+      return { log: step.state.log, reads, worker: name };
+    },
+  },
+});
+
+const resident = defineWorkflow({
+  name: "conformance_resident",
+  createState: (): State => ({ log: [] }),
+  methods: {},
+  residentIds: ["singleton"],
+  async run({ id, signal, commitStep }) {
+    recordEvent("run_started", id);
+    await commitStep((step) => step.state.log.push(name));
+    await waitForAbort(signal);
+    recordEvent("run_cancelled", id);
+  },
+});
+
+function recordDelivery({ workflowId, idempotencyKey, payload }: SinkEffect<string>): void {
+  if (existsSync(join(directory, "sink-down"))) throw new Error("the sink is down");
+  recordEvent("delivered", workflowId, idempotencyKey, payload);
+}
+
+const shutdown = new AbortController();
+process.once("SIGTERM", () => shutdown.abort());
+await runWorker({
+  endpoints,
+  name,
+  workflows: [conformance, resident],
+  sinks: { conformance: recordDelivery },
+  signal: shutdown.signal,
+});
+client.close();
