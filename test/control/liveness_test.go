@@ -49,14 +49,15 @@ func TestSilentNodeIsReplacedTogetherWithTheLeader(t *testing.T) {
 	}
 }
 
-// TestFlappingDiesDown pauses two nodes again and again for slightly longer than the failure timeout, in a cluster
-// whose processes each have one thread.
+// TestFlappingDiesDown pauses two nodes of one rack again and again: one for slightly longer than the failure timeout,
+// and one for so long that it does not count its pauses as overload. Each process has one thread.
 func TestFlappingDiesDown(t *testing.T) {
 	const (
 		partitionCount = 20000
-		cycleCount     = 16
-		pauseDuration  = 450 * time.Millisecond
-		maxDeathCount  = 4
+		cycleCount     = 10
+		shortPause     = 450 * time.Millisecond
+		longPause      = 1300 * time.Millisecond
+		maxDeathCount  = 5
 	)
 	cluster := startCluster(t, harness.Options{
 		Shape:     devcluster.Shape{NodeCount: 8, RackCount: 4, PartitionCount: partitionCount},
@@ -66,9 +67,11 @@ func TestFlappingDiesDown(t *testing.T) {
 	flapping := []*harness.Process{nodes[0], nodes[4]}
 	for range cycleCount {
 		cluster.Pause(flapping...)
-		time.Sleep(pauseDuration)
-		cluster.Resume(flapping...)
-		time.Sleep(pauseDuration)
+		time.Sleep(shortPause)
+		cluster.Resume(flapping[0])
+		time.Sleep(longPause - shortPause)
+		cluster.Resume(flapping[1])
+		time.Sleep(shortPause)
 	}
 	cluster.WaitUntilHealthy()
 	load.Check()
@@ -77,6 +80,9 @@ func TestFlappingDiesDown(t *testing.T) {
 		deathCounts[name]++
 	}
 	t.Logf("%d pauses caused the deaths %v and %d reconfigurations", cycleCount, deathCounts, cluster.GetStatus().ReconfigurationsTotal-partitionCount)
+	if deathCounts[flapping[1].Name] == 0 {
+		t.Errorf("no pause of %v was detected", longPause)
+	}
 	for _, node := range nodes {
 		if count := deathCounts[node.Name]; count > maxDeathCount || count > 0 && !slices.Contains(flapping, node) {
 			t.Errorf("%s was declared dead %d times", node, count)

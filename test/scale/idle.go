@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/dilworth-freight/keelson/internal/devcluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// settleDuration lets the work of the previous phase end.
+const settleDuration = 3 * time.Second
+
+type usage struct {
+	cpuTime time.Duration
+	// residentBytes includes the pages of the executable, which all processes share.
+	residentBytes, anonymousBytes uint64
+}
+
+// readUsage sums the threads' scheduler statistics, whose resolution is finer than the clock ticks in "stat".
+func readUsage(process *devcluster.Process) (usage, error) {
+	proc, err := procfs.NewProc(process.GetPID())
+	if err != nil {
+		return usage{}, err
+	}
+	status, statusErr := proc.NewStatus()
+	threads, err := procfs.AllThreads(proc.PID)
+	result := usage{residentBytes: status.VmRSS, anonymousBytes: status.RssAnon}
+	for _, thread := range threads {
+		statistics, threadErr := thread.Schedstat()
+		result.cpuTime, err = result.cpuTime+time.Duration(statistics.RunningNanoseconds), errors.Join(err, threadErr)
+	}
+	return result, errors.Join(statusErr, err)
+}
+
+func (s *scenario) measureIdle(ctx context.Context) error {
+	if _, err := s.waitForStatus(ctx, func(status *keelsonv1.GetStatusResponse) bool { return status.ReconfigurationsActive == 0 }); err != nil {
+		return err
+	}
+	time.Sleep(settleDuration)
+	processes := s.cluster.ListProcesses()
+	before, times := make([]usage, len(processes)), make([]time.Time, len(processes))
+	for index, process := range processes {
+		var err error
+		if before[index], err = readUsage(process); err != nil {
+			return err
+		}
+		times[index] = time.Now()
+	}
+	time.Sleep(s.idleDuration)
+	percents, residentSizes, anonymousSizes := map[devcluster.Role][]float64{}, map[devcluster.Role][]uint64{}, map[devcluster.Role][]uint64{}
+	for index, process := range processes {
+		after, err := readUsage(process)
+		if err != nil {
+			return err
+		}
+		role := process.Role
+		percents[role] = append(percents[role], 100*float64(after.cpuTime-before[index].cpuTime)/float64(time.Since(times[index])))
+		residentSizes[role], anonymousSizes[role] = append(residentSizes[role], after.residentBytes>>20), append(anonymousSizes[role], after.anonymousBytes>>20)
+	}
+	for _, role := range []devcluster.Role{devcluster.RoleNode, devcluster.RoleManager} {
+		slices.Sort(percents[role])
+		slices.Sort(residentSizes[role])
+		slices.Sort(anonymousSizes[role])
+		median, last := len(percents[role])/2, len(percents[role])-1
+		printResult("idle %s, median / maximum: %.2f / %.2f%% of a core, %d / %d MiB resident, of which %d / %d MiB anonymous", role,
+			percents[role][median], percents[role][last], residentSizes[role][median], residentSizes[role][last],
+			anonymousSizes[role][median], anonymousSizes[role][last])
+	}
+	return nil
+}
