@@ -32,10 +32,31 @@ func (c *Cluster) WaitUntil(timeout time.Duration, description string, check fun
 	deadline := time.Now().Add(timeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			c.Logf("timeout")
+			c.logClusterState()
 			c.t.Fatalf("waited %v until %s: %v", timeout, description, err)
 		}
 		time.Sleep(pollInterval)
+	}
+}
+
+// logClusterState logs what the manager knows, as evidence for a timeout.
+func (c *Cluster) logClusterState() {
+	c.t.Helper()
+	status, err := TryAdmin(c, keelsonv1connect.AdminServiceClient.GetStatus, &keelsonv1.GetStatusRequest{})
+	c.Logf("timeout; status {%v}, error %v", status, err)
+	if err != nil {
+		return
+	}
+	nodes, _ := TryAdmin(c, keelsonv1connect.AdminServiceClient.ListNodes, &keelsonv1.ListNodesRequest{})
+	for _, node := range nodes.GetNodes() {
+		c.Logf("node {%v}", node)
+	}
+	operations, _ := TryAdmin(c, keelsonv1connect.AdminServiceClient.ListOperations, &keelsonv1.ListOperationsRequest{})
+	c.Logf("operations {%v}", operations)
+	for index := range min(c.options.PartitionCount, defaultPartitionCount) {
+		request := &keelsonv1.DescribePartitionRequest{Partition: uint32(index)}
+		description, _ := TryAdmin(c, keelsonv1connect.AdminServiceClient.DescribePartition, request)
+		c.Logf("partition {%v}", description)
 	}
 }
 
