@@ -131,8 +131,8 @@ func (s *session) measureIdleCost(ctx context.Context) error {
 	if s.systemName == systemDragonboat {
 		settleTime = 23 * time.Second // A shard stops its heartbeats after 20 s.
 	}
-	// Five keys for each partition prove that the partitions serve.
-	if err := s.preloadOnce(ctx, newLoad("kv", "--keys", 5*s.layout.partitionCount)); err != nil {
+	// The writes prove that the partitions serve. They are few, because a replica may allocate buffers at its first write.
+	if err := s.preloadOnce(ctx, newLoad("kv", "--keys", 100)); err != nil {
 		return err
 	}
 	sleepUntil(ctx, time.Now().Add(settleTime))

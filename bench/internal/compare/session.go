@@ -113,9 +113,17 @@ func (s *session) preloadOnce(ctx context.Context, l load) error {
 	return nil
 }
 
+// getWarmup is longer on the rigs with 256 clients, whose 3,840 connections open during the warmup.
+func (s *session) getWarmup() time.Duration {
+	if len(s.nodes) == trackingNodeCount {
+		return 3 * s.options.Warmup
+	}
+	return s.options.Warmup
+}
+
 // planStart returns the earliest time at which a generator that starts now can begin its measurement.
 func (s *session) planStart() time.Time {
-	return time.Now().Add(generatorStartTime + s.options.Warmup)
+	return time.Now().Add(generatorStartTime + s.getWarmup())
 }
 
 // measureLoad runs l for the configured duration.
@@ -138,7 +146,7 @@ func (s *session) measureLoadAt(ctx context.Context, l load, start time.Time, du
 		cpuTimes <- sumCPUTime(s.servers) - before
 	}()
 	arguments := l.addFlags("--start-at", start.Format(time.RFC3339Nano), "--epoch", s.epoch.Format(time.RFC3339Nano),
-		"--warmup", s.options.Warmup, "--duration", duration)
+		"--warmup", s.getWarmup(), "--duration", duration)
 	if !slices.Contains(l, "--phases") {
 		arguments = arguments.addFlags("--phases", loadgen.PhaseRun)
 	}

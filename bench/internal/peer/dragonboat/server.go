@@ -46,8 +46,8 @@ func NewCommand() *cobra.Command {
 	flags.BindFlags(serve.Flags())
 	serve.Flags().IntVar(&flags.shardCount, "shards", 48, "number of Raft groups")
 	serve.Flags().IntVar(&flags.logShardCount, "log-shards", 1, "number of log databases, each with one execution worker")
-	serve.Flags().IntVar(&flags.applyShardCount, "apply-shards", 1, "number of workers that apply entries")
-	serve.Flags().BoolVar(&flags.quiesce, "quiesce", false, "stop the heartbeats of a shard after 20 s without requests")
+	serve.Flags().IntVar(&flags.applyShardCount, "apply-shards", 2, "number of workers that apply entries")
+	serve.Flags().BoolVar(&flags.quiesce, "quiesce", false, "minimize idle cost: small log buffers, and no heartbeats after 20 s without requests")
 	command := &cobra.Command{Use: "dragonboat", Short: "Run or load a key-value server on dragonboat"}
 	command.AddCommand(serve, loadgen.NewSystemCommand("load", &system{}))
 	return command
@@ -97,6 +97,9 @@ func startShards(flags serverFlags, database *pebble.DB) (*server, error) {
 	hostConfig := config.NodeHostConfig{
 		NodeHostDir: filepath.Join(flags.DataDirectory, "raft"), RTTMillisecond: tickMilliseconds, RaftAddress: flags.PeerAddresses[flags.Index],
 		Expert: config.ExpertConfig{Engine: config.GetDefaultEngineConfig(), LogDB: config.GetDefaultLogDBConfig()},
+	}
+	if flags.quiesce {
+		hostConfig.Expert.LogDB = config.GetTinyMemLogDBConfig()
 	}
 	hostConfig.Expert.LogDB.Shards = uint64(flags.logShardCount)
 	hostConfig.Expert.Engine.ExecShards = uint64(flags.logShardCount)
