@@ -79,6 +79,10 @@ func (o *operation) release() {
 
 // execute runs o.request until it has a result. If it returns nil, o.response has CODE_OK.
 func (o *operation) execute(ctx context.Context) error {
+	// A node closes the connection for a write with very many elements, so that limit is checked here.
+	if write := o.request.Write; write != nil && (len(write.Mutations) > kv.MaxMutations || len(write.Conditions) > kv.MaxConditions) {
+		return o.makeError(ErrInvalidArgument, describeOversizedRequest(&o.request))
+	}
 	now := time.Now()
 	o.setDeadline(ctx, now)
 	var sequence uint64
@@ -280,7 +284,7 @@ func (o *operation) makeInterruptionError() error {
 	return failure
 }
 
-// describeOversizedRequest names the limit of the data model that a request above the frame size limit breaks.
+// describeOversizedRequest names the limit of the data model that a request breaks if it cannot be sent.
 func describeOversizedRequest(request *wire.Request) string {
 	var err error
 	switch {

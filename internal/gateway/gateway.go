@@ -118,7 +118,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if server.Shutdown(shutdown) != nil {
 		_ = server.Close() // Its only error is that of the listener, which is closed already.
 	}
-	<-served
+	if err := <-served; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return nil
 }
 

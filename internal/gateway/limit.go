@@ -22,14 +22,15 @@ const (
 	freeBodyBytes   = 8 << 10
 )
 
-// callState is the request body of one call, and its account with the memory budget. Bytes are charged as they arrive,
-// so a declared length reserves nothing.
+var errMemoryLimit = fmt.Errorf("the gateway has reached its limit of %d bytes for the bodies of calls in progress", bodyMemoryBytes)
+
+// callState is the request body of one call, and its account with the memory budget.
 type callState struct {
 	io.ReadCloser
 	writer                  http.ResponseWriter
 	remoteAddress           string
 	budget                  *semaphore.Weighted
-	bodyBytes, chargedBytes int64
+	readBytes, chargedBytes int64
 }
 
 type callStateKey struct{}
@@ -54,6 +55,12 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 		defer g.callSlots.Release(1)
 		state := &callState{ReadCloser: request.Body, writer: writer, remoteAddress: request.RemoteAddr, budget: g.bodyMemory}
 		defer state.releaseMemory()
+		// A declared length is charged at once. Otherwise concurrent bodies would use up the budget with their first
+		// parts, and all fail.
+		if err := state.chargeMemory(request.ContentLength); err != nil {
+			g.refuseRequest(writer, request, connect.CodeResourceExhausted, errMemoryLimit)
+			return
+		}
 		request = request.WithContext(context.WithValue(request.Context(), callStateKey{}, state))
 		request.Body = state
 		next.ServeHTTP(writer, request)
@@ -62,21 +69,20 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 
 func (s *callState) Read(buffer []byte) (int, error) {
 	count, err := s.ReadCloser.Read(buffer)
-	if s.bodyBytes+int64(count) > maxBodyBytes {
+	if s.readBytes += int64(count); s.readBytes > maxBodyBytes {
 		return 0, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("request body exceeds the limit of %d bytes", maxBodyBytes))
 	}
-	if err := s.chargeMemory(count); err != nil {
+	if err := s.chargeMemory(s.readBytes); err != nil {
 		return 0, err
 	}
 	return count, err
 }
 
-func (s *callState) chargeMemory(byteCount int) error {
-	s.bodyBytes += int64(byteCount)
-	if due := s.bodyBytes - freeBodyBytes - s.chargedBytes; due > 0 {
+// chargeMemory raises the call's account to totalBytes.
+func (s *callState) chargeMemory(totalBytes int64) error {
+	if due := totalBytes - freeBodyBytes - s.chargedBytes; due > 0 {
 		if !s.budget.TryAcquire(due) {
-			return connect.NewError(connect.CodeResourceExhausted,
-				fmt.Errorf("the gateway has reached its limit of %d bytes for the bodies of calls in progress", bodyMemoryBytes))
+			return connect.NewError(connect.CodeResourceExhausted, errMemoryLimit)
 		}
 		s.chargedBytes += due
 	}
@@ -85,7 +91,7 @@ func (s *callState) chargeMemory(byteCount int) error {
 
 // chargeResponse accounts for the response of a read, and bounds how long a slow caller can hold that memory.
 func (s *callState) chargeResponse(byteCount int) error {
-	if err := s.chargeMemory(byteCount); err != nil || s.chargedBytes == 0 {
+	if err := s.chargeMemory(s.readBytes + int64(byteCount)); err != nil || s.chargedBytes == 0 {
 		return err
 	}
 	return http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(bodyTimeout))

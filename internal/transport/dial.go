@@ -121,7 +121,7 @@ func classifyTLSError(err error) error {
 	case errors.As(err, &headerError):
 		return fmt.Errorf("%w: the server does not use TLS: %w", ErrRefused, err)
 	case errors.Is(err, ErrProtocol):
-		return fmt.Errorf("%w: the server does not speak the native protocol: %w", ErrRefused, err)
+		return fmt.Errorf("%w: the server does not speak the native protocol; this may be its HTTP port: %w", ErrRefused, err)
 	case errors.As(err, &verificationError), errors.As(err, &operationError) && operationError.Op == "remote error":
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}

@@ -19,7 +19,7 @@ const tlsHandshakeRecord = 0x16
 
 func makeLocalHello(config *Config) *wire.Hello {
 	hello := proto.CloneOf(config.Hello())
-	hello.MinVersion, hello.MaxVersion = MinWireVersion, MaxWireVersion
+	hello.MinVersion, hello.MaxVersion, hello.Protocol = MinWireVersion, MaxWireVersion, "keelson\n"
 	return hello
 }
 

@@ -101,7 +101,9 @@ func TestMeshReportsDisconnectAndRedials(t *testing.T) {
 	first.sendText(2, "before")
 	receive(t, second.payloads)
 	second.stop()
-	receive(t, first.disconnects)
+	if reason := receive(t, first.disconnects); reason == nil {
+		t.Fatal("the disconnect has no reason")
+	}
 
 	wrong := startMeshNode(t, 3, &addresses)
 	address, _ := addresses.Load(id.Node(3))

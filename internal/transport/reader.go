@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"time"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // maxIdleBatchCapacity bounds the Frame slice that a connection keeps while it reads into its small buffer.
@@ -47,6 +49,8 @@ func (r *reader) readBatch() error {
 	r.data = r.data[:len(r.data)+count]
 	frames, remaining, nextLength, err := r.conn.inputPolicy.decodeFrames(r.frames[:0], r.data)
 	if err != nil {
+		// The ID of the refused request is unknown, so the response has ID 0.
+		r.conn.Send(wire.FrameType_FRAME_TYPE_RESPONSE, &wire.Response{Code: wire.Code_CODE_INVALID_ARGUMENT, Message: err.Error()})
 		return err
 	}
 	r.deliverFrames(frames)

@@ -214,7 +214,9 @@ type Hello struct {
 	// Set by the accepting end when it refuses the connection.
 	Error string `protobuf:"bytes,10,opt,name=error,proto3" json:"error,omitempty"`
 	// The refusal is due to load, so a later dial may succeed.
-	Temporary     bool `protobuf:"varint,11,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	Temporary bool `protobuf:"varint,11,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	// "keelson\n". The line feed makes an HTTP server that was dialled by mistake answer at once instead of timing out.
+	Protocol      string `protobuf:"bytes,12,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,11 +328,18 @@ func (x *Hello) GetTemporary() bool {
 	return false
 }
 
+func (x *Hello) GetProtocol() string {
+	if x != nil {
+		return x.Protocol
+	}
+	return ""
+}
+
 var File_keelson_wire_v1_frame_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/frame.proto\x12\x0fkeelson.wire.v1\"\xd6\x02\n" +
+	"\x1bkeelson/wire/v1/frame.proto\x12\x0fkeelson.wire.v1\"\xf2\x02\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vmin_version\x18\x01 \x01(\rR\n" +
 	"minVersion\x12\x1f\n" +
@@ -346,7 +355,8 @@ const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\x05token\x18\t \x01(\tR\x05token\x12\x14\n" +
 	"\x05error\x18\n" +
 	" \x01(\tR\x05error\x12\x1c\n" +
-	"\ttemporary\x18\v \x01(\bR\ttemporary*\xcc\x01\n" +
+	"\ttemporary\x18\v \x01(\bR\ttemporary\x12\x1a\n" +
+	"\bprotocol\x18\f \x01(\tR\bprotocol*\xcc\x01\n" +
 	"\tFrameType\x12\x1a\n" +
 	"\x16FRAME_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10FRAME_TYPE_HELLO\x10\x01\x12\x16\n" +

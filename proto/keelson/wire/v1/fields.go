@@ -1,0 +1,57 @@
+package wire
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// MaxWriteFields bounds the fields of an encoded keelson.v1.WriteRequest, at about twice those of the largest valid one.
+// An empty mutation takes 2 bytes encoded and about 80 decoded, so the size limit alone does not bound the decoder's
+// memory.
+const MaxWriteFields = 4096
+
+// requestWriteField is the number of Request.Write.
+const requestWriteField = 8
+
+// CheckWriteFields refuses an encoded keelson.v1.WriteRequest with more than MaxWriteFields fields.
+func CheckWriteFields(encoded []byte) error {
+	return checkFieldCount(encoded, func(protowire.Number, []byte) int { return 1 })
+}
+
+// CheckRequestFields is CheckWriteFields for the write in an encoded Request.
+func CheckRequestFields(encoded []byte) error {
+	return checkFieldCount(encoded, func(number protowire.Number, value []byte) int {
+		if number != requestWriteField {
+			return 0
+		}
+		write, _ := protowire.ConsumeBytes(value)
+		return sumFieldWeights(write, func(protowire.Number, []byte) int { return 1 })
+	})
+}
+
+func checkFieldCount(encoded []byte, weigh func(protowire.Number, []byte) int) error {
+	if len(encoded) <= 2*MaxWriteFields {
+		return nil
+	}
+	if count := sumFieldWeights(encoded, weigh); count > MaxWriteFields {
+		return fmt.Errorf("write is malformed or has %d fields; the limit is 1000 mutations and 1000 conditions", count)
+	}
+	return nil
+}
+
+// sumFieldWeights counts each byte from the first malformed field as one, because the decoder may be more lenient.
+func sumFieldWeights(encoded []byte, weigh func(number protowire.Number, value []byte) int) (sum int) {
+	for len(encoded) != 0 {
+		number, wireType, length := protowire.ConsumeField(encoded)
+		if length < 0 {
+			return sum + len(encoded)
+		}
+		_, _, tagLength := protowire.ConsumeTag(encoded)
+		if wireType == protowire.BytesType {
+			sum += weigh(number, encoded[tagLength:length])
+		}
+		encoded = encoded[length:]
+	}
+	return sum
+}
