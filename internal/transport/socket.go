@@ -41,10 +41,10 @@ func newSocket(connection net.Conn, acknowledgeTimeout time.Duration) (*socket, 
 	if err := setAcknowledgeTimeout(raw, acknowledgeTimeout); err != nil {
 		return nil, err
 	}
-	s := &socket{tcp: tcp, raw: raw, stream: tcp}
+	s := &socket{tcp: tcp, raw: raw, stream: newDirectConn(tcp, raw)}
 	s.writeOnce = func(descriptor uintptr) bool {
 		// The blocking write that follows a short one reports any error.
-		if count, err := syscall.Write(int(descriptor), s.unwritten); err == nil {
+		if count, err := writeDirect(descriptor, s.unwritten); err == nil {
 			s.unwritten = s.unwritten[count:]
 		}
 		return true
@@ -56,7 +56,7 @@ func newSocket(connection net.Conn, acknowledgeTimeout time.Duration) (*socket, 
 func (s *socket) startTLS(wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *tls.Conn {
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
-	s.recorder = &ciphertextRecorder{Conn: s.tcp}
+	s.recorder = &ciphertextRecorder{Conn: s.stream}
 	secured := wrap(s.recorder, config)
 	s.stream = secured
 	return secured
