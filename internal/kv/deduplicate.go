@@ -175,7 +175,7 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 	}
 	if now-horizon >= SessionRetention+expiryInterval {
 		state.horizon = now - SessionRetention
-		batch.DeleteRange(appendTimeKey(nil, primary, keys.KindSession, horizon), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
+		batch.DeleteRange(keys.AppendPartitionPrefix(nil, primary.Range(), keys.KindSession), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
 	}
 	if state.horizon != horizon || state.retryBound != retryBound {
 		batch.Put(makeBoundsKey(primary),

@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
+	"github.com/dilworth-freight/keelson/internal/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -29,7 +31,7 @@ func (s *Shard) Get(key []byte) (value []byte, found bool) {
 		s.waitForBypassedRanges(keyRange)
 		if isSession {
 			s.commitSessions(keyRange, true)
-			return s.readUncached(key)
+			return s.readSession(keyRange)
 		}
 	}
 	s.cache.evictRows(s.getCacheBudget())
@@ -59,6 +61,17 @@ func (s *Shard) readUncached(key []byte) (value []byte, found bool) {
 	return value, found
 }
 
+// readSession reads the only key in keyRange from its bucket.
+func (s *Shard) readSession(keyRange keys.Range) (value []byte, found bool) {
+	bucketKey, _ := splitKey(keyRange.Start)
+	s.readPebble(bucketKey, func(bucket []byte) {
+		if records := unpackBucket(bucketKey, bucket, keyRange); len(records) > 0 {
+			value, found = records[0].Value, true
+		}
+	})
+	return value, found
+}
+
 func haveOverlap(a, b keys.Range) bool {
 	return bytes.Compare(a.Start, b.End) < 0 && bytes.Compare(b.Start, a.End) < 0
 }
@@ -83,16 +96,17 @@ func (s *Shard) Scan(start, end []byte, reverse bool, visit func(key, value []by
 	if canContainSessions(keyRange) {
 		s.commitSessions(keyRange, false)
 	}
-	iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	lowerBound, _ := splitKey(start)
+	iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: end})
 	s.db.failOnError("scan", err)
-	merge := scanMerge{db: s.db, iterator: iterator, reverse: reverse, visit: visit}
+	merge := scanMerge{db: s.db, iterator: iterator, keyRange: keyRange, reverse: reverse, visit: visit}
 	if reverse {
-		merge.setValid(iterator.Last())
+		merge.loadPosition(iterator.Last())
 	} else {
-		merge.setValid(iterator.First())
+		merge.loadPosition(iterator.First())
 	}
 	s.cache.visitRange(keyRange, reverse, func(index rowIndex) bool { return merge.visitThrough(s.cache.getRow(index)) })
-	for merge.valid && !merge.stopped {
+	for merge.key != nil && !merge.stopped {
 		merge.visitStored()
 	}
 	s.db.failOnError("scan", iterator.Close())
@@ -100,40 +114,72 @@ func (s *Shard) Scan(start, end []byte, reverse bool, visit func(key, value []by
 
 // scanMerge is the position of a scan in Pebble.
 type scanMerge struct {
-	db                      *DB
-	iterator                *pebble.Iterator
-	visit                   func(key, value []byte) bool
-	reverse, valid, stopped bool
+	db       *DB
+	iterator *pebble.Iterator
+	keyRange keys.Range
+	visit    func(key, value []byte) bool
+	// key is nil at the end of the range.
+	key []byte
+	// records holds the rest of the current bucket, starting with key, in the order of the scan.
+	records          []partition.Mutation
+	reverse, stopped bool
 }
 
-func (m *scanMerge) setValid(valid bool) {
-	if m.valid = valid; !valid {
-		m.db.failOnError("scan", m.iterator.Error())
+func (m *scanMerge) loadPosition(valid bool) {
+	for ; valid; valid = m.stepIterator() {
+		if m.key = m.iterator.Key(); !isSessionKey(m.key) {
+			return
+		}
+		if m.records = unpackBucket(m.key, m.readValue(), m.keyRange); len(m.records) > 0 {
+			if m.reverse {
+				slices.Reverse(m.records)
+			}
+			m.key = m.records[0].Key
+			return
+		}
 	}
+	m.key = nil
+	m.db.failOnError("scan", m.iterator.Error())
 }
 
-func (m *scanMerge) advanceIterator() {
+func (m *scanMerge) stepIterator() bool {
 	if m.reverse {
-		m.setValid(m.iterator.Prev())
-	} else {
-		m.setValid(m.iterator.Next())
+		return m.iterator.Prev()
 	}
+	return m.iterator.Next()
+}
+
+func (m *scanMerge) advance() {
+	if len(m.records) > 1 {
+		m.records = m.records[1:]
+		m.key = m.records[0].Key
+	} else {
+		m.records = nil
+		m.loadPosition(m.stepIterator())
+	}
+}
+
+func (m *scanMerge) readValue() []byte {
+	if len(m.records) > 0 {
+		return m.records[0].Value
+	}
+	value, err := m.iterator.ValueAndErr()
+	m.db.failOnError("scan", err)
+	return value
 }
 
 func (m *scanMerge) visitStored() {
-	value, err := m.iterator.ValueAndErr()
-	m.db.failOnError("scan", err)
-	if m.stopped = !m.visit(m.iterator.Key(), value); !m.stopped {
-		m.advanceIterator()
+	if m.stopped = !m.visit(m.key, m.readValue()); !m.stopped {
+		m.advance()
 	}
 }
 
 // visitThrough visits Pebble's keys that precede cached, and then cached.
 func (m *scanMerge) visitThrough(cached *row) bool {
-	for m.valid && !m.stopped {
-		order := bytes.Compare(m.iterator.Key(), cached.getKey())
+	for m.key != nil && !m.stopped {
+		order := bytes.Compare(m.key, cached.getKey())
 		if order == 0 {
-			m.advanceIterator()
+			m.advance()
 		}
 		if order == 0 || (order > 0) != m.reverse {
 			break

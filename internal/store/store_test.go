@@ -60,7 +60,10 @@ func newPartitionModel(index uint32) *partitionModel {
 }
 
 func (m *partitionModel) drawKey(random *rand.Rand) []byte {
-	return append(bytes.Clone(m.prefixes[random.IntN(len(m.prefixes))]), byte(random.IntN(1+random.IntN(200))))
+	// The suffix spans the boundary of a session bucket.
+	value := byte(random.IntN(1 + random.IntN(200)))
+	suffix := []byte{0, 0, 0, 0, 0, value / 8, value % 8}
+	return append(bytes.Clone(m.prefixes[random.IntN(len(m.prefixes))]), suffix[:6+min(1, value%8)]...)
 }
 
 func (m *partitionModel) drawRange(random *rand.Rand) keys.Range {

@@ -148,36 +148,17 @@ func (s *Shard) runCommitter() {
 }
 
 func (j *commitJob) commitBatch(db *pebble.DB) error {
-	batch := db.NewBatchWithSize(int(j.size) + len(j.log)/8 + len(j.chunk)/64 + 256)
-	err := errors.Join(addMutations(batch, j.log), addMutations(batch, j.chunk))
+	writer := batchWriter{batch: db.NewBatchWithSize(int(j.size) + len(j.chunk)/64 + 256), buckets: map[string]*partition.Batch{}}
+	writer.addMutations(j.log)
+	writer.addMutations(j.chunk)
 	// Insertion into the memtable is faster in key order.
 	slices.SortFunc(j.rows, func(a, b row) int { return bytes.Compare(a.getKey(), b.getKey()) })
-	for index := 0; index < len(j.rows) && err == nil; index++ {
-		err = addKey(batch, j.rows[index].getKey(), j.rows[index].getValue(), j.rows[index].absent)
+	for index := range j.rows {
+		writer.addKey(j.rows[index].getKey(), j.rows[index].getValue(), j.rows[index].absent)
 	}
-	if err = errors.Join(err, addKey(batch, makeProgressKey(j.partition), j.progress, j.dropped)); err != nil {
-		return err
+	writer.mergeBuckets()
+	if writer.addKey(makeProgressKey(j.partition), j.progress, j.dropped); writer.err != nil {
+		return writer.err
 	}
-	return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
-}
-
-func addKey(batch *pebble.Batch, key, value []byte, absent bool) error {
-	if absent {
-		return batch.Delete(key, nil)
-	}
-	return batch.Set(key, value, nil)
-}
-
-func addMutations(batch *pebble.Batch, mutations partition.Batch) (err error) {
-	for mutation := range mutations.All() {
-		if mutation.Operation == partition.OperationDeleteRange {
-			err = batch.DeleteRange(mutation.Key, mutation.Value, nil)
-		} else {
-			err = addKey(batch, mutation.Key, mutation.Value, mutation.Operation == partition.OperationDelete)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return errors.Join(writer.batch.Commit(pebble.NoSync), writer.batch.Close())
 }
