@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/wal/memdisk"
+)
+
+// The faults in this file stay within the limits of the guarantees: every partition keeps a quorum of undamaged
+// stores, and a rollback has a reachable witness.
+
+// rollbackCheckTimeout bounds the wait for the verdict on a disk that was rolled back.
+const rollbackCheckTimeout = 30 * time.Second
+
+func (w *world) listDevices() (devices []*logDevice) {
+	for _, listed := range w.nodes {
+		devices = append(devices, &listed.device)
+	}
+	for _, listed := range w.managers {
+		devices = append(devices, &listed.device)
+	}
+	return devices
+}
+
+func (n *nemesis) chooseDevice() *logDevice {
+	device := choose(n.world.random, n.world.listDevices()...)
+	n.world.tracef("the disk of %s has a fault", device.machine.name)
+	return device
+}
+
+func (n *nemesis) stallDisk() bool {
+	n.chooseDevice().stalledUntil = n.world.now + n.drawDuration()
+	return true
+}
+
+func (n *nemesis) fillDisk() bool {
+	n.chooseDevice().fullUntil = n.world.now + n.drawDuration()
+	return true
+}
+
+func (n *nemesis) failDiskOperation() bool {
+	n.chooseDevice().files.FailOperation(1 + n.world.random.IntN(8))
+	return true
+}
+
+// chooseExpendableNode returns a node whose store the cluster can lose, or nil.
+func (n *nemesis) chooseExpendableNode() *node {
+	victim := choose(n.world.random, n.world.nodes...)
+	if n.world.oracle.getStore(victim.storeID).isDamaged || !n.world.oracle.canLoseStore(victim.storeID) {
+		return nil
+	}
+	return victim
+}
+
+func (n *nemesis) eraseNodeDisk() bool {
+	victim := n.chooseExpendableNode()
+	if victim == nil {
+		return false
+	}
+	n.world.oracle.getStore(victim.storeID).isDamaged = true
+	n.cutPower(victim.machine)
+	victim.nodeDisk = nodeDisk{}
+	victim.createStore()
+	return true
+}
+
+func (n *nemesis) corruptNodeDisk() bool {
+	victim := n.chooseExpendableNode()
+	if victim == nil || !victim.device.corruptSyncedBatch() {
+		return false
+	}
+	n.world.tracef("the WAL of %s is corrupt", victim.name)
+	n.world.oracle.getStore(victim.storeID).isDamaged = true
+	if n.world.drawChance(0.7) {
+		n.killProcess(victim.machine)
+	}
+	return true
+}
+
+// nodeImage is a snapshot of a node's disk.
+type nodeImage struct {
+	nodeDisk
+	files *memdisk.Disk
+	end   id.Position
+}
+
+// rollBackNodeDisk takes a snapshot of a disk and restores it a little later.
+func (n *nemesis) rollBackNodeDisk() bool {
+	w, victim := n.world, n.chooseExpendableNode()
+	if victim == nil || !victim.isActive {
+		return false
+	}
+	image := &nodeImage{nodeDisk: victim.nodeDisk, files: victim.device.files.Clone(), end: victim.device.log.Durable()}
+	image.data, image.retiredStores = victim.data.clone(), slices.Clone(victim.retiredStores)
+	w.runAfter(w.drawDelay(choose(w.random, 50*time.Millisecond, time.Second)), func() { n.restoreNodeImage(victim, image) })
+	return true
+}
+
+// isWitness reports whether peer has seen a position beyond the image, and shares a partition with the victim.
+func (n *nemesis) isWitness(peer, victim *node, image *nodeImage) bool {
+	if peer.process == nil || peer.peerMarks[image.storeID] <= image.end {
+		return false
+	}
+	return slices.ContainsFunc(n.world.oracle.partitions, func(record *partitionRecord) bool {
+		for _, voters := range record.listVoterSets() {
+			if !listsStore(voters, peer.storeID) || !listsStore(voters, victim.storeID) {
+				return false
+			}
+		}
+		return !n.world.oracle.getStore(peer.storeID).isDamaged
+	})
+}
+
+func (n *nemesis) restoreNodeImage(victim *node, image *nodeImage) {
+	w, store := n.world, n.world.oracle.getStore(image.storeID)
+	if !n.isActive() || victim.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) ||
+		!slices.ContainsFunc(w.nodes, func(peer *node) bool { return n.isWitness(peer, victim, image) }) {
+		return
+	}
+	w.tracef("FAULT the disk of %s is rolled back to position %d", victim.name, image.end)
+	w.counters["path: node disk rolled back"]++
+	victim.stop(true)
+	victim.nodeDisk, victim.device.files = image.nodeDisk, image.files
+	victim.data.loseUnflushedCalls(w.random)
+	store.isDamaged, store.requiredEnd = true, image.end+1
+	n.suspendFaults(func() bool { return victim.storeID != image.storeID })
+}
+
+// suspendFaults heals the cluster and injects nothing until isDone returns true.
+func (n *nemesis) suspendFaults(isDone func() bool) {
+	w, deadline := n.world, n.world.now+rollbackCheckTimeout
+	n.suspensionCount++
+	w.healAll()
+	var poll func()
+	poll = func() {
+		switch {
+		case isDone():
+			n.suspensionCount--
+			w.network.isUnreliable = n.isActive()
+		case w.now > deadline:
+			w.failf("an old disk was neither accepted nor retired within %v", rollbackCheckTimeout)
+		default:
+			w.runAfter(20*time.Millisecond, poll)
+		}
+	}
+	w.runAfter(20*time.Millisecond, poll)
+}
+
+// damageManagerDisk erases, corrupts or rolls back the log of one member, while the others are intact.
+func (n *nemesis) damageManagerDisk() bool {
+	w, victim := n.world, choose(n.world.random, n.world.managers...)
+	if len(w.managers) == 1 || !w.areManagersIntact() {
+		return false
+	}
+	switch w.random.IntN(3) {
+	case 0:
+		n.cutPower(victim.machine)
+		victim.eraseDisk()
+	case 1:
+		if !victim.device.corruptSyncedBatch() {
+			return false
+		}
+		victim.isDamaged = true
+		n.killProcess(victim.machine)
+	default:
+		image, memberID := victim.device.files.Clone(), victim.memberID
+		w.runAfter(w.drawDelay(time.Second), func() { n.restoreManagerImage(victim, image, memberID) })
+	}
+	w.tracef("the disk of %s is the victim", victim.name)
+	return true
+}
+
+func (n *nemesis) restoreManagerImage(victim *managerMachine, image *memdisk.Disk, memberID uint64) {
+	w := n.world
+	if !n.isActive() || victim.memberID != memberID || !w.areManagersIntact() {
+		return
+	}
+	w.tracef("FAULT the disk of %s is rolled back", victim.name)
+	w.counters["path: manager disk rolled back"]++
+	victim.stop(true)
+	victim.device.files, victim.isDamaged = image, true
+	n.suspendFaults(func() bool { return victim.member != nil && victim.member.GetConsensus().CheckReady() == nil })
+}
+
+// eraseManager loses the manager's state. The operator then rebuilds it.
+func (n *nemesis) eraseManager() bool {
+	w := n.world
+	if !w.oracle.isTableSettled() || !w.drawChance(0.5) {
+		return false
+	}
+	n.hasLostManager = true
+	for _, victim := range w.managers {
+		victim.restartAfter(w.drawTailDelay(time.Second), w.drawChance(0.5))
+		victim.eraseDisk()
+	}
+	return true
+}

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+)
+
+// maxMessageDelay is the longest time for which an unreliable network holds a message.
+const maxMessageDelay = 3 * time.Second
+
+// redialInterval is the least time between two refusals on a link, like the backoff of the transport.
+const redialInterval = 20 * time.Millisecond
+
+// link is one direction between two machines.
+type link struct {
+	// cutCount is the number of partitions that block the link.
+	cutCount int
+	// lastArrival keeps the link's ordinary messages in order.
+	lastArrival time.Duration
+	nextDial    time.Duration
+}
+
+type network struct {
+	links [maxMachineCount][maxMachineCount]link
+	// isUnreliable enables the loss, delay and duplication of single messages.
+	isUnreliable bool
+	// epoch rises when all partitions are healed, which cancels their scheduled ends.
+	epoch int
+	// filter, if it is set, drops the messages for which it returns false. Scripted tests use it.
+	filter func(from, to *machine, message any) bool
+}
+
+// wireMessage is a generated protobuf message.
+type wireMessage[T any] interface {
+	*T
+	MarshalVT() ([]byte, error)
+	UnmarshalVT(data []byte) error
+}
+
+// deliveryMode selects what the network may do to a message besides losing it.
+type deliveryMode int
+
+const (
+	// deliverAnyhow allows delay, reordering and duplication.
+	deliverAnyhow deliveryMode = iota
+	// deliverAtMostOnce allows delay and reordering, like requests on different connections.
+	deliverAtMostOnce
+	// deliverInOrder allows neither, like one connection.
+	deliverInOrder
+)
+
+func (w *world) isLinkUp(from, to *machine) bool {
+	return w.network.links[from.index][to.index].cutCount == 0
+}
+
+// sendMessage serializes message and later passes a copy to receive, as an event of the process that to has then. It
+// returns false if the message is lost already.
+func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, message M, receive func(M)) bool {
+	w, network := from.world, &from.world.network
+	data, err := message.MarshalVT()
+	if err != nil {
+		w.failf("%s cannot serialize %T: %v", from.name, message, err)
+	}
+	w.digest = (w.digest^xxh3.Hash(data))*0x9e3779b97f4a7c15 + uint64(w.now)
+	isLost := !w.isLinkUp(from, to) || network.isUnreliable && mode != deliverInOrder && w.drawChance(w.lossRate) ||
+		network.filter != nil && !network.filter(from, to, message)
+	if w.trace != nil {
+		w.traceMessage(from, to, message, isLost)
+	}
+	if isLost {
+		return false
+	}
+	deliver := func() {
+		if to.process == nil {
+			if path := &network.links[from.index][to.index]; !to.isSilent && w.now >= path.nextDial {
+				path.nextDial = w.now + redialInterval
+				w.sendDisconnect(to, from)
+			}
+			return
+		}
+		received := M(new(T))
+		if err := received.UnmarshalVT(data); err != nil {
+			w.failf("%s cannot parse %T: %v", to.name, message, err)
+		}
+		to.process.run(func() { receive(received) })
+	}
+	if network.isUnreliable && mode != deliverInOrder && w.drawChance(w.delayRate) {
+		w.counters["fault: message delayed"]++
+		w.runAfter(w.drawTailDelay(maxMessageDelay), deliver)
+	} else {
+		path := &network.links[from.index][to.index]
+		path.lastArrival = max(path.lastArrival, w.now+w.networkDelay/2+w.drawDelay(w.networkDelay/2))
+		w.addEvent(path.lastArrival, nil, deliver)
+	}
+	if network.isUnreliable && mode == deliverAnyhow && w.drawChance(w.duplicationRate) {
+		w.counters["fault: message duplicated"]++
+		w.runAfter(w.drawTailDelay(maxMessageDelay), deliver)
+	}
+	return true
+}
+
+// sendDisconnect tells to that its connection with from was reset or refused.
+func (w *world) sendDisconnect(from, to *machine) {
+	if to.process != nil && w.isLinkUp(from, to) {
+		to.process.runAfter(w.drawDelay(w.networkDelay), func() { to.program.handleDisconnect(from) })
+	}
+}
+
+// cutLinks blocks the links that isCut selects, for duration.
+func (w *world) cutLinks(duration time.Duration, isCut func(from, to *machine) bool) {
+	var cut []*link
+	for _, from := range w.machines {
+		for _, to := range w.machines {
+			if from != to && isCut(from, to) {
+				cut = append(cut, &w.network.links[from.index][to.index])
+				cut[len(cut)-1].cutCount++
+			}
+		}
+	}
+	epoch := w.network.epoch
+	w.runAfter(duration, func() {
+		if epoch != w.network.epoch {
+			return
+		}
+		w.tracef("%d links heal", len(cut))
+		for _, healed := range cut {
+			healed.cutCount--
+		}
+	})
+}
+
+// healNetwork ends all partitions and the faults of single messages.
+func (w *world) healNetwork() {
+	w.network.epoch++
+	w.network.isUnreliable = false
+	for from := range w.machines {
+		for to := range w.machines {
+			w.network.links[from][to].cutCount = 0
+		}
+	}
+}

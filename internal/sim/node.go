@@ -1,0 +1,308 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/activation"
+	"github.com/dilworth-freight/keelson/internal/agent"
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/partition"
+	"github.com/dilworth-freight/keelson/internal/replica"
+	"github.com/dilworth-freight/keelson/internal/shard"
+	"github.com/dilworth-freight/keelson/internal/wal"
+	"github.com/dilworth-freight/keelson/internal/wal/memdisk"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const diskStallTimeout = time.Second
+
+// nodeDisk is the content of a node's data directory apart from the WAL.
+type nodeDisk struct {
+	clusterID     uint64
+	generation    id.Generation
+	storeID       id.Store
+	retiredStores []id.Store
+	data          *memoryStore
+}
+
+// node replaces internal/node and internal/nodecontrol: it connects the shards and the agent to the simulated I/O.
+type node struct {
+	*machine
+	nodeDisk
+	id     id.Node
+	rack   string
+	device logDevice
+	nodeProcess
+}
+
+// nodeProcess is the volatile state of a node.
+type nodeProcess struct {
+	shards    []*shard.Shard
+	agent     *agent.Agent
+	isActive  bool
+	peerMarks map[id.Store]id.Position
+	reports   []*wire.Report
+	// lastTaskTime keeps the agent's tasks in order.
+	lastTaskTime       time.Duration
+	checkpointPosition id.Position
+	// finishCheckpoint is set while a checkpoint waits for the sync of its records.
+	finishCheckpoint func()
+	isCheckpointing  bool
+	sessions         []*workerSession
+}
+
+func newNode(w *world, index int) *node {
+	n := &node{rack: fmt.Sprint("rack-", index%choose(w.random, 3, maxMachineCount))}
+	n.machine = w.addMachine(fmt.Sprint("node-", index), n)
+	n.id = id.HashNodeName(n.name)
+	n.device = logDevice{machine: n.machine, onSynced: n.handleSynced}
+	n.createStore()
+	w.nodesByID[n.id] = n
+	return n
+}
+
+func (n *node) createStore() {
+	n.storeID, n.data, n.device.files = id.Store(n.world.random.Uint64()>>40|1), newMemoryStore(), memdisk.New()
+	n.device.log = nil
+	n.world.tracef("%s has the new store %d", n.name, n.storeID)
+}
+
+// retireStore continues with an empty store in a new process. It does not return.
+func (n *node) retireStore(path string, cause error) {
+	n.world.tracef("%s retires store %d: %v", n.name, n.storeID, cause)
+	n.world.counters["path: store retired "+path]++
+	n.world.oracle.checkRetirement(n, cause)
+	n.retiredStores = append(n.retiredStores, n.storeID)
+	n.createStore()
+	n.process.exitAndRestart()
+}
+
+func (n *node) findShard(partitionID uint64) *shard.Shard {
+	return n.setTime(n.shards[shard.FindIndex(id.Partition(partitionID), len(n.shards))])
+}
+
+func (n *node) setTime(target *shard.Shard) *shard.Shard {
+	target.SetTime(n.process.getTime(), n.getWallTime())
+	return target
+}
+
+func (n *node) startProcess(started *process) {
+	w := n.world
+	n.nodeProcess = nodeProcess{peerMarks: map[id.Store]id.Position{}}
+	n.data.onWrite = func(partitionID id.Partition, stored storedPartition, batch partition.Batch, isEntry bool) {
+		w.oracle.checkWrite(n, partitionID, stored, batch, isEntry)
+	}
+	for index := range w.shardCount {
+		n.shards = append(n.shards, shard.New(shard.Config{
+			Host:           replica.Config{Node: n.id, StoreID: n.storeID, Environment: replicaEnvironment{n}, Store: n.data, ChunkBytes: w.chunkBytes},
+			Workflows:      activation.Config{ShardIndex: uint8(index), Output: workflowOutput{n}, IdleTimeout: time.Second, MaxIdleActivations: 2},
+			OnPrimaryStart: func(primary *replica.Primary) { w.oracle.observePrimary(n, primary) },
+		}))
+	}
+	if err := n.device.openLog(func(start id.Position, data []byte) error {
+		record := &wire.LogRecord{}
+		mustSucceed(record.UnmarshalVT(data))
+		n.findShard(record.Partition).Replay(start, record)
+		return nil
+	}); err != nil {
+		n.retireStore("for a corrupt WAL", err)
+	}
+	log := n.device.log
+	n.checkpointPosition = log.First()
+	w.oracle.observeDurable(n)
+	for _, recovered := range n.shards {
+		if err := n.setTime(recovered).Recover(log.End()); err != nil {
+			n.retireStore("for a store that contradicts the WAL", err)
+		}
+	}
+	n.agent = agent.New(started.getTime(), agent.Identity{
+		Name: n.name, Rack: n.rack, Address: n.name + ":1", HTTPAddress: n.name + ":2", ManagerAddresses: w.listManagerAddresses(),
+		ClusterID: n.clusterID, Generation: n.generation, Store: n.storeID, RecoveredPosition: log.End(), RetiredStores: n.retiredStores,
+	}, agentHost{n}, w.random, n.newLogger())
+}
+
+func (n *node) handleStop(losesPower bool) {
+	n.device.handleStop(losesPower)
+	n.data.loseUnflushedCalls(n.world.random)
+	n.nodeProcess = nodeProcess{}
+}
+
+func (n *node) flushProcess() time.Duration {
+	now := n.process.getTime()
+	if now >= n.agent.GetDeadline() {
+		n.agent.Tick(now)
+	}
+	deadline := n.agent.GetDeadline()
+	if !n.isActive {
+		return deadline
+	}
+	needsCheckpoint := n.device.log.End()-n.checkpointPosition >= n.world.checkpointBytes
+	for _, flushed := range n.shards {
+		if due := n.setTime(flushed).GetDeadline(); due != 0 && due <= now {
+			flushed.Tick()
+		}
+		flushed.Flush()
+		if due := flushed.GetDeadline(); due != 0 {
+			deadline = min(deadline, due)
+		}
+		needsCheckpoint = needsCheckpoint || flushed.NeedsCheckpoint()
+	}
+	if len(n.reports) > 0 {
+		n.agent.SendReports(n.reports, 0)
+		n.reports = nil
+	}
+	if needsCheckpoint && !n.isCheckpointing {
+		n.beginCheckpoint()
+	}
+	return deadline
+}
+
+func (n *node) handleDisconnect(peer *machine) {
+	switch other := peer.program.(type) {
+	case *managerMachine:
+		n.agent.HandleManagerDisconnect(n.process.getTime(), other.address)
+	case *node:
+		n.agent.HandleNodeDisconnect(n.process.getTime(), other.id)
+		if n.isActive {
+			for _, affected := range n.shards {
+				n.setTime(affected).HandleDisconnect(other.id)
+			}
+		}
+	}
+}
+
+func (n *node) handleSynced(id.Position) {
+	n.world.oracle.observeDurable(n)
+	for _, synced := range n.shards {
+		n.setTime(synced).HandleDurable(n.device.log.Durable())
+	}
+	if n.finishCheckpoint != nil {
+		n.finishCheckpoint()
+	}
+}
+
+// beginCheckpoint follows the steps of the production checkpoint, with other events between them.
+func (n *node) beginCheckpoint() {
+	w, log := n.world, n.device.log
+	start, sequence := log.End(), n.data.lastSequence
+	n.isCheckpointing, n.checkpointPosition = true, start
+	for _, target := range n.shards {
+		target.BeginCheckpoint()
+	}
+	n.device.runAfterIO(5*w.syncDelay, func() {
+		n.data.flushThrough(sequence)
+		needed := start
+		for _, target := range n.shards {
+			needed = min(needed, n.setTime(target).FinishCheckpoint(start-min(start, w.checkpointBytes/8), start-min(start, w.retentionBytes)))
+		}
+		end := log.End()
+		n.finishCheckpoint = func() {
+			if log.Durable() >= end {
+				w.tracef("%s ends a checkpoint and releases the WAL before %d", n.name, needed)
+				w.counters["path: checkpoint"]++
+				n.finishCheckpoint, n.isCheckpointing = nil, false
+				n.device.exitOnError(log.Release(needed))
+			}
+		}
+		n.finishCheckpoint()
+	})
+}
+
+// sendRequest sends one attempt of a request, and passes its response, if one arrives, to receive.
+func (n *node) sendRequest(from *machine, request *wire.Request, receive func(*wire.Response)) {
+	sender := from.process
+	sendMessage(from, n.machine, deliverAtMostOnce, request, func(request *wire.Request) {
+		responseCount := 0
+		n.findShard(request.Partition).HandleRequest(request, func(response *wire.Response) {
+			if responseCount++; responseCount > 1 {
+				n.world.failf("%s answered a request twice: %v", n.name, request)
+			}
+			n.world.counters[responseCounterNames[int32(response.Code)]]++
+			sendMessage(n.machine, from, deliverAtMostOnce, response, func(response *wire.Response) {
+				if from.process == sender {
+					receive(response)
+				}
+			})
+		})
+	})
+}
+
+// replicaEnvironment is the node as a replica.Environment.
+type replicaEnvironment struct{ *node }
+
+func (e replicaEnvironment) Send(to id.Node, _ wire.Lane, message *wire.PeerMessage) bool {
+	w, receiver, sender := e.world, e.world.nodesByID[to], replica.Peer{Node: e.id, Store: e.storeID}
+	if !e.isActive {
+		w.failf("%s sent a peer message before its activation: %v", e.name, message)
+	}
+	if w.network.isUnreliable && w.drawChance(w.lossRate/4) {
+		w.counters["fault: send queue full"]++
+		return false
+	}
+	w.counters[messageCounterNames[int32(message.Type)]]++
+	sendMessage(e.machine, receiver.machine, deliverAnyhow, message, func(message *wire.PeerMessage) {
+		if receiver.isActive {
+			receiver.findShard(message.Partition).HandleMessage(sender, message)
+		}
+	})
+	return true
+}
+
+func (e replicaEnvironment) Report(report *wire.Report) {
+	e.world.counters[reportCounterNames[int32(report.Type)]]++
+	e.world.oracle.observeReport(e.node, report)
+	e.world.nemesis.observeReport(e.node, report)
+	e.reports = append(e.reports, report)
+}
+
+func (e replicaEnvironment) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
+	if !e.isActive {
+		e.world.failf("%s appended a record before its activation: %v", e.name, record)
+	}
+	start, end = e.device.log.Append(record)
+	e.world.oracle.observeRecord(e.node, record, end)
+	e.device.requestSync()
+	return start, end
+}
+
+func (e replicaEnvironment) ReadRecord(start id.Position) *wire.LogRecord {
+	data, err := e.device.log.Read(start)
+	if errors.Is(err, wal.ErrCorrupt) {
+		e.retireStore("for a corrupt record", err)
+	}
+	mustSucceed(err)
+	e.world.counters["path: entry read from the WAL"]++
+	record := &wire.LogRecord{}
+	mustSucceed(record.UnmarshalVT(data))
+	return record
+}
+
+func (e replicaEnvironment) GetDiskState() replica.DiskState {
+	const maxBacklogBytes = 16 << 10
+	switch log := e.device.log; {
+	case log.End()-log.Durable() > maxBacklogBytes:
+		return replica.DiskBacklogged
+	case e.device.isFull():
+		return replica.DiskFull
+	default:
+		return replica.DiskReady
+	}
+}
+
+func (e replicaEnvironment) ReserveCopyBandwidth(int) time.Duration {
+	return choose(e.world.random, 0, 0, e.world.drawDelay(5*time.Millisecond))
+}
+
+func (e replicaEnvironment) RaisePeerMark(store id.Store, position id.Position) {
+	e.peerMarks[store] = max(e.peerMarks[store], position)
+}
+
+func (e replicaEnvironment) HandleDivergence(partitionID id.Partition) {
+	e.world.failf("a scrub found that partition %v on %s has diverged", partitionID, e.name)
+}
+
+// noDeadline is a duration that no run reaches.
+const noDeadline = time.Duration(math.MaxInt64 / 2)

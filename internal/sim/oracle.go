@@ -1,0 +1,292 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/checker"
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/partition"
+	"github.com/dilworth-freight/keelson/internal/replica"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// oracle observes all machines and checks the invariants that clients cannot see, at the event that breaks them.
+type oracle struct {
+	world      *world
+	partitions []*partitionRecord
+	stores     map[id.Store]*storeRecord
+}
+
+// partitionRecord is the true history of a partition.
+type partitionRecord struct {
+	id id.Partition
+	// entries holds the committed entries by index.
+	entries map[id.Index]committedEntry
+	// lastIndex is the highest committed index.
+	lastIndex id.Index
+	// configurations holds the latest settled configuration, followed by the later ones that were promoted.
+	configurations []*wire.Configuration
+	isSettled      bool
+	// current is the latest configuration that the manager has finalized, or nil.
+	current *wire.Configuration
+	// primaries holds the numbers under which a replica has written a ConfigChange entry as the primary.
+	primaries map[id.Number]bool
+}
+
+type committedEntry struct {
+	number    id.Number
+	batchHash uint64
+	// digest is that of the data after the entry, if hasDigest is set.
+	digest    uint64
+	hasDigest bool
+}
+
+// storeRecord describes what a store has written. It outlives the store.
+type storeRecord struct {
+	durable  id.Position
+	replicas map[id.Partition]*replicaRecord
+	// isDamaged means that a fault has corrupted, erased or rolled back the store.
+	isDamaged bool
+	// requiredEnd is a WAL position that a reachable witness knows, so that a shorter WAL must not be activated.
+	requiredEnd id.Position
+}
+
+type replicaRecord struct {
+	// entries holds every entry that was appended at each index, oldest first.
+	entries map[id.Index][]writtenValue
+	// bases and promises hold the log bases and the promised numbers that were appended, oldest first.
+	bases, promises []writtenValue
+}
+
+// writtenValue is a value with the WAL position at which it becomes durable.
+type writtenValue struct {
+	value uint64
+	end   id.Position
+}
+
+// findDurableValue returns the latest durable value, or 0.
+func findDurableValue(values []writtenValue, durable id.Position) uint64 {
+	for _, written := range slices.Backward(values) {
+		if written.end <= durable {
+			return written.value
+		}
+	}
+	return 0
+}
+
+func newOracle(w *world) oracle { return oracle{world: w, stores: map[id.Store]*storeRecord{}} }
+
+func (o *oracle) getPartition(partitionID id.Partition) *partitionRecord {
+	for _, record := range o.partitions {
+		if record.id == partitionID {
+			return record
+		}
+	}
+	record := &partitionRecord{id: partitionID, entries: map[id.Index]committedEntry{}, primaries: map[id.Number]bool{}}
+	o.partitions = append(o.partitions, record)
+	return record
+}
+
+func (o *oracle) getStore(store id.Store) *storeRecord {
+	if o.stores[store] == nil {
+		o.stores[store] = &storeRecord{replicas: map[id.Partition]*replicaRecord{}}
+	}
+	return o.stores[store]
+}
+
+func (s *storeRecord) getReplica(partitionID id.Partition) *replicaRecord {
+	if s.replicas[partitionID] == nil {
+		s.replicas[partitionID] = &replicaRecord{entries: map[id.Index][]writtenValue{}}
+	}
+	return s.replicas[partitionID]
+}
+
+func (o *oracle) observeDurable(n *node) {
+	store := o.getStore(n.storeID)
+	store.durable = max(store.durable, n.device.log.Durable())
+}
+
+func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position) {
+	partitionID := id.Partition(record.Partition)
+	written := o.getStore(n.storeID).getReplica(partitionID)
+	if state := record.State; state != nil {
+		written.promises = append(written.promises, writtenValue{state.Promised, end})
+		if !state.Tombstone {
+			written.bases = append(written.bases, writtenValue{state.Base.GetIndex(), end})
+		}
+	}
+	if entry := record.Entry; entry != nil {
+		written.entries[id.Index(entry.Index)] = append(written.entries[id.Index(entry.Index)], writtenValue{entry.Number, end})
+	}
+}
+
+// checkActivation requires that an old disk is not activated if a witness can tell. It then forgets the records that
+// the last crash has lost, because their positions will be reused.
+func (o *oracle) checkActivation(n *node) {
+	store, end := o.getStore(n.storeID), n.device.log.End()
+	if end < store.requiredEnd {
+		o.world.failf("old disk: %s was activated with a WAL that ends at %d, but a peer has seen %d", n.name, end, store.requiredEnd)
+	}
+	store.durable = end
+	isLost := func(written writtenValue) bool { return written.end > end }
+	for written := range maps.Values(store.replicas) {
+		written.bases, written.promises = slices.DeleteFunc(written.bases, isLost), slices.DeleteFunc(written.promises, isLost)
+		for index, values := range written.entries {
+			written.entries[index] = slices.DeleteFunc(values, isLost)
+		}
+	}
+}
+
+// checkRetirement requires that only a damaged store is retired.
+func (o *oracle) checkRetirement(n *node, cause error) {
+	if !o.getStore(n.storeID).isDamaged {
+		o.world.failf("%s retired an undamaged store: %v", n.name, cause)
+	}
+}
+
+// checkWrite requires that all replicas apply the same entries, and that complete replicas have the same data.
+func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPartition, batch partition.Batch, isEntry bool) {
+	record, index := o.getPartition(partitionID), id.Index(stored.progress.AppliedIndex)
+	entry, isKnown := record.entries[index]
+	if isEntry {
+		store := o.getStore(n.storeID)
+		number := id.Number(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.Durable()))
+		switch hash := xxh3.Hash(batch); {
+		case !isKnown:
+			entry, isKnown = committedEntry{number: number, batchHash: hash}, true
+			record.entries[index], record.lastIndex = entry, max(record.lastIndex, index)
+			o.checkQuorum(record, index)
+		case entry.batchHash != hash || entry.number != number && !store.isDamaged:
+			o.world.failf("committed entry lost: %s applied entry (%v, %d) of partition %v, but (%v, %d) was applied before",
+				n.name, number, index, partitionID, entry.number, index)
+		}
+	}
+	if !isKnown || len(stored.progress.CopyCursor) > 0 || stored.progress.AppliedIndex < stored.progress.CopyIndex {
+		return
+	}
+	if entry.hasDigest && entry.digest != stored.digest {
+		o.world.failf("replicas diverged: the data of partition %v at index %d on %s differs from another replica's", partitionID, index, n.name)
+	}
+	entry.digest, entry.hasDigest = stored.digest, true
+	record.entries[index] = entry
+}
+
+// checkQuorum requires that a write quorum of the current configuration has written a committed entry to disk.
+func (o *oracle) checkQuorum(record *partitionRecord, index id.Index) {
+	number := record.entries[index].number
+	if record.current != nil && !hasMajority(record.current.NewVoters, func(member *wire.Member) bool {
+		store := o.getStore(id.Store(member.StoreId))
+		written := store.getReplica(record.id)
+		return id.Index(findDurableValue(written.bases, store.durable)) >= index ||
+			id.Number(findDurableValue(written.entries[index], store.durable)) == number
+	}) {
+		o.world.failf("no write quorum: committed entry (%v, %d) of partition %v is not on a majority of the disks of configuration %v",
+			number, index, record.id, id.Number(record.current.Number))
+	}
+}
+
+func hasMajority(members []*wire.Member, isCounted func(*wire.Member) bool) bool {
+	count := 0
+	for _, member := range members {
+		if isCounted(member) {
+			count++
+		}
+	}
+	return 2*count > len(members)
+}
+
+func (o *oracle) observeOrder(order *wire.Order) {
+	record := o.getPartition(id.Partition(order.Partition))
+	index := slices.IndexFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number == order.Number })
+	switch {
+	case order.Type == wire.OrderType_ORDER_TYPE_PROMOTE && index < 0:
+		record.configurations = append(record.configurations, &wire.Configuration{
+			Number: order.Number, OldVoters: slices.Clone(order.Configuration.OldVoters), NewVoters: slices.Clone(order.Configuration.NewVoters),
+		})
+	case order.Type == wire.OrderType_ORDER_TYPE_FINALIZE && index >= 0 && order.Number > record.current.GetNumber():
+		record.current = record.configurations[index]
+		if len(record.current.OldVoters) != len(record.current.NewVoters) || !haveSameNodes(record.current.OldVoters, record.current.NewVoters) {
+			o.world.counters["path: membership change finalized"]++
+		}
+		// After a rebuild, the erased manager's order can follow a commit under a newer generation.
+		if record.lastIndex != 0 && record.entries[record.lastIndex].number.Generation() <= id.Number(order.Number).Generation() {
+			o.checkQuorum(record, record.lastIndex)
+		}
+	}
+}
+
+func haveSameNodes(a, b []*wire.Member) bool {
+	return !slices.ContainsFunc(a, func(member *wire.Member) bool {
+		return !slices.ContainsFunc(b, func(other *wire.Member) bool { return other.NodeId == member.NodeId })
+	})
+}
+
+func (o *oracle) observeReport(n *node, report *wire.Report) {
+	record := o.getPartition(id.Partition(report.Partition))
+	store := o.getStore(n.storeID)
+	if promised := findDurableValue(store.getReplica(record.id).promises, store.durable); report.Type == wire.ReportType_REPORT_TYPE_SEALED &&
+		promised < report.Number {
+		o.world.failf("promise not durable: %s reported Seal(%v) of partition %v with %v on disk",
+			n.name, id.Number(report.Number), record.id, id.Number(promised))
+	}
+	if !report.Settled {
+		return
+	}
+	record.isSettled = true
+	record.configurations = slices.DeleteFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number < report.Promised })
+	for _, known := range record.configurations {
+		if known.Number == report.Promised {
+			known.OldVoters = nil
+		}
+	}
+}
+
+func (o *oracle) observePrimary(n *node, primary *replica.Primary) {
+	record := o.getPartition(primary.ID())
+	o.world.tracef("%s is the primary of partition %v under %v (%[3]d)", n.name, primary.ID(), primary.Number())
+	o.world.counters["path: primary started"]++
+	if record.primaries[primary.Number()] {
+		o.world.failf("two primaries: number %v of partition %v was started again by %s", primary.Number(), primary.ID(), n.name)
+	}
+	record.primaries[primary.Number()] = true
+	observed := checker.Primary{Partition: primary.ID(), Number: primary.Number(), Node: n.id, Started: true}
+	for _, voter := range primary.Configuration().NewVoters {
+		observed.Voters = append(observed.Voters, fmt.Sprint(voter.NodeId))
+	}
+	slices.Sort(observed.Voters)
+	o.world.history.Primaries = append(o.world.history.Primaries, observed)
+}
+
+// listVoterSets returns every voter set that a recovery of the partition may need.
+func (r *partitionRecord) listVoterSets() (sets [][]*wire.Member) {
+	for _, configuration := range r.configurations {
+		if sets = append(sets, configuration.NewVoters); len(configuration.OldVoters) > 0 {
+			sets = append(sets, configuration.OldVoters)
+		}
+	}
+	return sets
+}
+
+// isTableSettled reports whether each partition has completed a reconfiguration.
+func (o *oracle) isTableSettled() bool {
+	return len(o.partitions) == o.world.partitionCount &&
+		!slices.ContainsFunc(o.partitions, func(record *partitionRecord) bool { return !record.isSettled })
+}
+
+// canLoseStore reports whether every partition keeps a quorum of undamaged stores without store.
+func (o *oracle) canLoseStore(store id.Store) bool {
+	for _, record := range o.partitions {
+		for _, voters := range record.listVoterSets() {
+			if !hasMajority(voters, func(member *wire.Member) bool {
+				return id.Store(member.StoreId) != store && !o.getStore(id.Store(member.StoreId)).isDamaged
+			}) {
+				return false
+			}
+		}
+	}
+	return o.isTableSettled()
+}
