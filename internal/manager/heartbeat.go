@@ -143,6 +143,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 		n.stoppingSince = l.now
 	}
 	n.isStalled, n.isFull, n.usedBytes = heartbeat.DiskStalled, heartbeat.DiskFull, heartbeat.UsedBytes
+	n.warnings = heartbeat.Warnings
 	n.softwareVersion, n.heartbeatTime, n.hasHeartbeat = heartbeat.SoftwareVersion, l.now, true
 	if !isNewProcess {
 		l.refreshNode(n)

@@ -84,6 +84,7 @@ func (l *Leader) handleInventory(n *node, reports *wire.Reports) {
 // the primary. A replica that the record does not name never becomes a member again, since its ID is committed before
 // it is created.
 func (l *Leader) checkReplica(p *partitionState, m member, report *wire.Report) {
+	l.checkPromise(p, id.Number(report.Promised))
 	switch {
 	case len(p.voters) == 0:
 		if p.table.isDiscovered {

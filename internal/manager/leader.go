@@ -49,8 +49,11 @@ type Leader struct {
 	isBootstrapped bool
 	// highestGeneration is the highest generation that a node has reported.
 	highestGeneration id.Generation
-	nodesByID         map[id.Node]*node
-	nodes             []*node
+	// isOutdated is true once a replica has proved that the records are not the latest of this generation: the Leader
+	// is superseded, or all manager members were rolled back. Its next numbers may then be in use.
+	isOutdated bool
+	nodesByID  map[id.Node]*node
+	nodes      []*node
 	// loads[i] is &nodes[i].Node.
 	loads         []*placement.Node
 	tablesByID    map[id.Table]*table
@@ -186,9 +189,9 @@ func (l *Leader) markDirty(p *partitionState) {
 	}
 }
 
+// reconcileDirty relies on reconcile marking no partition.
 func (l *Leader) reconcileDirty() {
-	for index := 0; index < len(l.dirty); index++ {
-		p := l.dirty[index]
+	for _, p := range l.dirty {
 		p.isDirty = false
 		if !p.table.isDropped {
 			l.reconcile(p)

@@ -41,10 +41,11 @@ func (l *Leader) maintain(p *partitionState) {
 		t.moveTarget = 0
 	}
 	if t.failureCount > 0 && l.now >= t.failureTime+failureMemory {
-		t.failureCount, t.failedPrimaries = 0, nil
+		t.failureCount, t.failedPrimaries, t.silentLearner = 0, nil, 0
 	}
 	if status := t.status; status != nil {
 		t.status, t.needsStatus = nil, !l.hasRecordedLearner(p, status)
+		t.copy.updateSilence(l.now, status)
 		if l.startPlannedChange(p, status, isLeaving) {
 			return
 		}

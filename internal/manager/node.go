@@ -38,6 +38,7 @@ type node struct {
 	hasHeartbeat                            bool
 	isActive, isStopping, isStalled, isFull bool
 	usedBytes                               uint64
+	warnings                                []string
 	softwareVersion                         string
 	heartbeatTime, stoppingSince            time.Duration
 	// claim is a process that contradicts the record; see isClaimConfirmed.
@@ -182,6 +183,10 @@ func (l *Leader) refreshNode(n *node) {
 		n.reachableSince, n.inventory = max(l.now, 1), inventory{}
 	case !next.isReachable && previous.isReachable:
 		n.unreachableSince = l.now
+		if !n.isDamped(l.now) {
+			// It may be restarting. A damped node does not count, so flapping cannot postpone balancing forever.
+			l.balancer.nextTime = l.now + l.options.BalanceDelay
+		}
 	}
 	if next.isLeaving && !previous.isLeaving {
 		l.leavingCount++

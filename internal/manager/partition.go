@@ -59,6 +59,8 @@ type task struct {
 	garbage    []member
 	deleteTime time.Duration
 	copy       copyProgress
+	// silentLearner is the node of a recent learner that the primary could not reach.
+	silentLearner id.Node
 
 	// sightings are the inventory reports on a partition whose configuration is unknown.
 	sightings []slot
@@ -100,7 +102,7 @@ func (l *Leader) reconcile(p *partitionState) {
 		p.task.attempt = nil
 	}
 	switch {
-	case !isApplied:
+	case !isApplied || l.isOutdated:
 	case p.pendingNumber != 0:
 		l.advanceAttempt(p)
 	case len(p.voters) == 0:

@@ -32,7 +32,9 @@ type repairQueue struct {
 
 // copyProgress is the latest state of a learner's copy.
 type copyProgress struct {
-	startTime               time.Duration
+	startTime time.Duration
+	// silentSince is when the primary first reported that the learner does not answer, or 0.
+	silentSince             time.Duration
 	copiedBytes, totalBytes uint64
 	// The first sample, from which the rate is measured.
 	firstTime  time.Duration
@@ -50,6 +52,14 @@ func (c *copyProgress) update(now time.Duration, report *wire.Report) {
 		c.firstTime, c.firstBytes = now, c.copiedBytes
 	} else if now > c.firstTime {
 		c.bytesPerSecond = float64(c.copiedBytes-c.firstBytes) / (now - c.firstTime).Seconds()
+	}
+}
+
+func (c *copyProgress) updateSilence(now time.Duration, status *wire.Report) {
+	if !slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool { return f.Learner && f.Unresponsive }) {
+		c.silentSince = 0
+	} else if c.silentSince == 0 {
+		c.silentSince = now
 	}
 }
 
@@ -184,6 +194,9 @@ func (l *Leader) chooseRepairTarget(p *partitionState, replaced member, copyLimi
 	}
 	if p.task != nil {
 		excluded = l.listLoads(excluded, p.task.garbage)
+		if p.task.silentLearner != 0 {
+			excluded = append(excluded, &l.getNode(p.task.silentLearner).Node)
+		}
 	}
 	return placement.ChooseTarget(l.loads, kept, excluded, copyLimit)
 }
@@ -221,7 +234,7 @@ func (l *Leader) addLearner(p *partitionState, target id.Node, replaced id.Repli
 // isLearnerUseful is false if the learner cannot finish, or if the reason for its copy has gone.
 func (l *Leader) isLearnerUseful(p *partitionState) bool {
 	target := l.getNode(p.learner.node)
-	if l.isAbandoned(p.learner) || target.condition.isEvacuating || target.isFull {
+	if l.isAbandoned(p.learner) || target.condition.isEvacuating || target.isFull || l.isLearnerSilent(p) {
 		return false
 	}
 	_, needsCopy := l.findDeficit(p)
@@ -232,8 +245,17 @@ func (l *Leader) isLearnerUseful(p *partitionState) bool {
 	return needsCopy || p.isBalancing && len(p.voters) == int(p.table.info.ReplicaCount)
 }
 
+// isLearnerSilent reports whether the primary has not reached the learner for Options.ReplaceDelay.
+func (l *Leader) isLearnerSilent(p *partitionState) bool {
+	return p.task != nil && p.task.copy.silentSince != 0 && l.now >= p.task.copy.silentSince+l.options.ReplaceDelay
+}
+
 func (l *Leader) cancelLearner(p *partitionState) {
 	t, next := l.getTask(p), p.record
+	if l.isLearnerSilent(p) {
+		l.recordFailure(p, p.learner.node)
+		t.silentLearner = p.learner.node
+	}
 	t.garbage, t.copy, t.needsStatus, t.pollTime, t.status = append(t.garbage, p.learner), copyProgress{}, true, never, nil
 	next.clearLearner()
 	l.writeRecord(p, next)

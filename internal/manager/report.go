@@ -34,7 +34,7 @@ func (l *Leader) HandleReports(now time.Duration, reports *wire.Reports) {
 
 func (l *Leader) handleReport(n *node, p *partitionState, report *wire.Report) {
 	sender, number := member{n.ID, n.condition.store, id.Replica(report.ReplicaId)}, id.Number(report.Number)
-	l.highestGeneration = max(l.highestGeneration, id.Number(report.Promised).Generation())
+	l.checkPromise(p, id.Number(report.Promised))
 	l.markDirty(p)
 	switch {
 	case number == inspectionNumber:
@@ -44,10 +44,22 @@ func (l *Leader) handleReport(n *node, p *partitionState, report *wire.Report) {
 			l.handleAttemptReport(p, sender, report)
 		}
 	case number != p.number:
-	case n.ID == p.primary && p.pendingNumber == 0 && p.incarnation != 0 && sender == p.getPrimaryMember():
+	case report.Type == wire.ReportType_REPORT_TYPE_ABSENT:
+		if p.task != nil {
+			p.task.garbage = slices.DeleteFunc(p.task.garbage, func(m member) bool { return isReportedAbsent(m, sender, report) })
+		}
+	case p.pendingNumber == 0 && p.incarnation != 0 && sender == p.getPrimaryMember():
 		l.handlePrimaryReport(p, report)
-	case report.Type == wire.ReportType_REPORT_TYPE_ABSENT && p.task != nil:
-		p.task.garbage = slices.DeleteFunc(p.task.garbage, func(m member) bool { return isReportedAbsent(m, sender, report) })
+	}
+}
+
+// checkPromise detects a promise that this manager cannot have asked for.
+func (l *Leader) checkPromise(p *partitionState, promised id.Number) {
+	l.highestGeneration = max(l.highestGeneration, promised.Generation())
+	if promised.Generation() == l.getGeneration() && promised.Counter() > p.counter && !l.isOutdated {
+		l.isOutdated = true
+		l.options.Logger.Warn("a replica has promised a number that this leader has not issued; it stops all reconfigurations",
+			"partition", p.getName(), "promised", promised.String())
 	}
 }
 
@@ -85,7 +97,7 @@ func (l *Leader) handlePrimaryReport(p *partitionState, report *wire.Report) {
 	switch report.Type {
 	case wire.ReportType_REPORT_TYPE_READY:
 		t.needsStatus = true
-	case wire.ReportType_REPORT_TYPE_REFUSED, wire.ReportType_REPORT_TYPE_ABSENT:
+	case wire.ReportType_REPORT_TYPE_REFUSED:
 		t.isDeposed = true
 	case wire.ReportType_REPORT_TYPE_STALLED:
 		t.stallTime = l.now

@@ -15,6 +15,8 @@ const (
 	maxOperationLimit     = 10_000
 	// maxNamedNodeCount bounds the nodes that one warning names.
 	maxNamedNodeCount = 5
+	// maxNodeWarningCount bounds the warnings that the status takes from heartbeats.
+	maxNodeWarningCount = 10
 )
 
 // GetStatus returns the cluster's status, or nil before the Leader's first command is applied.
@@ -27,7 +29,7 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 		ClusterId: fmt.Sprintf("%016x", l.state.identity.ClusterID), Generation: fmt.Sprintf("%x", uint64(l.getGeneration())),
 		TableCount: uint32(len(l.tables)), ReconfigurationsTotal: l.state.reconfigurationCount, CopiesTotal: l.state.copyCount,
 		CopiesQueued: uint32(l.repairs.countQueued()), PartitionsRebuilding: uint32(l.countRebuilding()),
-		RebuildRequired: l.highestGeneration > l.getGeneration(),
+		RebuildRequired: l.isOutdated || l.highestGeneration > l.getGeneration(),
 	}
 	for _, n := range l.nodes {
 		if n.record.Removed || !n.isRegistered() && len(n.partitions) == 0 {
@@ -77,7 +79,9 @@ func (l *Leader) summarizeOperations(status *keelsonv1.GetStatusResponse) {
 
 func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
 	var warnings []string
-	if status.RebuildRequired {
+	if l.isOutdated {
+		warnings = append(warnings, "The manager's state is older than the replicas', so it reconfigures nothing. Run `keelson manager rebuild`.")
+	} else if status.RebuildRequired {
 		warnings = append(warnings, fmt.Sprintf("A node has seen manager generation %x, which is above this manager's %s. "+
 			"Stop any other manager of this cluster, then run `keelson manager rebuild`.", uint64(l.highestGeneration), status.Generation))
 	}
@@ -101,6 +105,14 @@ func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
 	}
 	warnAboutNodes("a full disk", func(n *node) bool { return n.isFull })
 	warnAboutNodes("a stalled disk", func(n *node) bool { return n.isStalled })
+	limit := len(warnings) + maxNodeWarningCount
+	for _, n := range l.nodes {
+		if n.condition.isReachable {
+			for _, warning := range n.warnings[:min(len(n.warnings), limit-len(warnings))] {
+				warnings = append(warnings, n.getName()+": "+warning)
+			}
+		}
+	}
 	if status.CopiesQueued > 0 && status.CopiesActive == 0 {
 		warnings = append(warnings, fmt.Sprintf("%d partitions need a copy, and none is in progress. They may lack a quorum or a node to copy to.", status.CopiesQueued))
 	}

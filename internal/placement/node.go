@@ -160,12 +160,14 @@ func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 	return best
 }
 
-// countExcessPeers returns the number of new pairs of n and a node of kept in which a side has reached PeerLimit.
+// countExcessPeers returns the number of new pairs of n and a node of kept that take a side beyond PeerLimit.
 func countExcessPeers(n *Node, kept []*Node) int {
-	count := 0
+	count, peerCount := 0, len(n.peers)
 	for _, other := range kept {
-		if max(len(n.peers), len(other.peers)) >= PeerLimit && n.findPeer(other) < 0 {
-			count++
+		if n.findPeer(other) < 0 {
+			if peerCount++; peerCount > PeerLimit || len(other.peers) >= PeerLimit {
+				count++
+			}
 		}
 	}
 	return count

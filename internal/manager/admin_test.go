@@ -1,0 +1,214 @@
+package manager
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/routing"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func requireText(t *testing.T, text, expected string) {
+	t.Helper()
+	if !strings.Contains(text, expected) {
+		t.Errorf("%q does not contain %q", text, expected)
+	}
+}
+
+func TestInvalidCallsNameCauseAndChangeNothing(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, Options{})
+	const invalid, missing, refused = wire.Code_CODE_INVALID_ARGUMENT, wire.Code_CODE_NOT_FOUND, wire.Code_CODE_FAILED_PRECONDITION
+	voter, other := c.listVoters(0)[1].heartbeat.Name, c.listOthers(c.listVoters(0)...)[0].heartbeat.Name
+	sequence := c.state.sequence
+	for _, test := range []struct {
+		request proto.Message
+		code    wire.Code
+		text    string
+	}{
+		{&keelsonv1.CreateTableRequest{Name: "a b", PartitionCount: 1}, invalid, `"a b"`},
+		{&keelsonv1.CreateTableRequest{Name: "a"}, invalid, "partition count is 0"},
+		{&keelsonv1.CreateTableRequest{Name: "a", PartitionCount: 1, ReplicaCount: 2}, invalid, "replica count is 2"},
+		{&keelsonv1.CreateTableRequest{Name: "a", PartitionCount: 1, ReplicaCount: 5}, refused, "only 4 are up"},
+		{&keelsonv1.CreateTableRequest{Name: "a", PartitionCount: 100_000}, wire.Code_CODE_RESOURCE_EXHAUSTED, "75000 replicas"},
+		{&keelsonv1.CreateTableRequest{Name: "default", PartitionCount: 1}, wire.Code_CODE_ALREADY_EXISTS, "already exists"},
+		{&keelsonv1.SetReplicasRequest{ReplicaCount: 6}, invalid, "replica count is 6"},
+		{&keelsonv1.DropTableRequest{}, invalid, "empty"},
+		{&keelsonv1.DropTableRequest{Table: "a"}, missing, `table "a"`},
+		{&keelsonv1.DrainNodeRequest{Node: "a"}, missing, `node "a"`},
+		{&keelsonv1.RemoveNodeRequest{Node: voter}, refused, "drain it first"},
+		{&keelsonv1.PlanUpgradeRequest{BatchPercent: 101}, invalid, "101"},
+		{&keelsonv1.DescribePartitionRequest{Partition: 1}, missing, "0 to 0"},
+		{&keelsonv1.MovePrimaryRequest{Node: other}, refused, "not a voter"},
+		{&keelsonv1.ForceRecoverRequest{Confirm: true}, refused, "has not lost its quorum"},
+		{&keelsonv1.GetRequest{}, invalid, "unknown admin method"},
+	} {
+		method := strings.TrimSuffix(string(test.request.ProtoReflect().Descriptor().Name()), "Request")
+		response := c.invoke(method, test.request, nil)
+		requireEqual(t, "the code of "+method, response.Code, test.code)
+		requireText(t, response.Message, test.text)
+	}
+	requireEqual(t, "the command sequence", c.state.sequence, sequence)
+}
+
+func TestStopInterruptsUncommittedCall(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	var codes []wire.Code
+	body, _ := (&keelsonv1.DropTableRequest{Table: "default"}).MarshalVT()
+	c.leader.HandleAdmin(c.now, &wire.Invocation{Method: "DropTable", Body: body}, func(r *wire.Response) { codes = append(codes, r.Code) })
+	c.leader.Stop()
+	c.run(time.Second)
+	if !slices.Equal(codes, []wire.Code{wire.Code_CODE_INTERRUPTED}) {
+		t.Errorf("the answers are %v", codes)
+	}
+}
+
+func TestDrainWaitsAndSaysWhy(t *testing.T) {
+	c := startCluster(t, 3, 3, 3, Options{})
+	requireText(t, c.drain(c.nodes[0], false).Blockers[0], "has no node to move to")
+	c.addNodes(1, 3)
+	c.runUntilIdle()
+	requireEqual(t, "the drain's completion", c.drain(c.nodes[0], false).Complete, true)
+
+	// Of two nodes that share every partition, only the first to be drained may stop.
+	c.drain(c.nodes[1], true)
+	c.drain(c.nodes[2], true)
+	c.run(time.Second)
+	requireEqual(t, "the first drain's completion", c.drain(c.nodes[1], true).Complete, true)
+	second := c.drain(c.nodes[2], true)
+	requireEqual(t, "the second drain's completion", second.Complete, false)
+	requireText(t, second.Blockers[0], "node-1 is draining")
+	c.invoke("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: "node-1"}, &keelsonv1.UndrainNodeResponse{})
+	requireEqual(t, "the second drain's completion", c.drain(c.nodes[2], true).Complete, true)
+}
+
+func TestRemovedNodeStaysRemoved(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, Options{})
+	voters := c.listVoters(0)
+	request := &keelsonv1.RemoveNodeRequest{Node: voters[0].heartbeat.Name}
+	c.kill(voters[:2]...)
+	requireText(t, c.invoke("RemoveNode", request, nil).Message, "has no quorum without")
+	c.start(voters[1])
+	c.runUntilAvailable()
+	c.invoke("RemoveNode", request, &keelsonv1.RemoveNodeResponse{})
+	c.runUntil(5*time.Second, "the replica is replaced", func() bool { return c.getStatus().CopiesTotal == 1 })
+	c.replaceLeader()
+	c.start(voters[0])
+	c.run(time.Second)
+	requireEqual(t, "the admission", voters[0].response.Admission, wire.Admission_ADMISSION_REFUSED)
+	c.wipe(voters[0])
+	c.run(2 * time.Second)
+	c.start(voters[0])
+	requireEqual(t, "the number of nodes that are up", c.getStatus().NodeCount-c.getStatus().NodesDown, 5)
+}
+
+func TestUpgradeBatchesKeepEveryQuorum(t *testing.T) {
+	c := startCluster(t, 60, 4, 300, Options{})
+	plan := &keelsonv1.PlanUpgradeResponse{}
+	c.invoke("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{BatchPercent: 10}, plan)
+	nodeCount := 0
+	for _, batch := range plan.Batches {
+		nodeCount += len(batch.Nodes)
+		for index := range 300 {
+			stopped := slices.DeleteFunc(c.listVoters(index), func(n *fakeNode) bool { return !slices.Contains(batch.Nodes, n.heartbeat.Name) })
+			if len(stopped) > 1 || len(batch.Nodes) > 6 {
+				t.Fatalf("the batch %v stops %d voters of partition %d", batch.Nodes, len(stopped), index)
+			}
+		}
+	}
+	if nodeCount != 60 || len(plan.Batches) > 12 {
+		t.Errorf("the plan has %d nodes in %d batches", nodeCount, len(plan.Batches))
+	}
+	c.kill(c.nodes[0])
+	c.invoke("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{}, plan)
+	requireText(t, plan.Blockers[0], "node-0 is down")
+}
+
+func TestMovePrimaryUpdatesRouting(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	routes := routing.New()
+	requireEqual(t, "the error of the full update", routes.Apply(c.state.MakeRoutingUpdate(0, 0)), nil)
+	target := c.listVoters(0)[2]
+	c.invoke("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: target.heartbeat.Name}, &keelsonv1.MovePrimaryResponse{})
+	delta := c.state.MakeRoutingUpdate(id.Generation(routes.Generation()), routes.Version())
+	requireEqual(t, "the route count of the delta", len(delta.Partitions), 1)
+	requireEqual(t, "the error of the delta", routes.Apply(delta), nil)
+	route, _ := routes.GetRoute(c.getPartition(0).id)
+	requireEqual(t, "the routed primary", route.Primary, target.getID())
+	c.replaceLeader()
+	requireEqual(t, "the routing version after a restore", c.state.GetRoutingVersion(), routes.Version())
+}
+
+func TestDropReachesNodeThatWasDown(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	c.kill(c.nodes[0])
+	c.invoke("DropTable", &keelsonv1.DropTableRequest{Table: "default"}, &keelsonv1.DropTableResponse{})
+	c.replaceLeader()
+	c.start(c.nodes[0])
+	c.run(time.Second)
+	requireEqual(t, "the table count", c.getStatus().TableCount, 0)
+	c.requireNoGarbage()
+}
+
+func TestLostQuorumIsExplainedAndRecoveredOnlyOnRequest(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, Options{})
+	voters := c.listVoters(0)
+	c.requireWrite(0)
+	c.kill(voters[:2]...)
+	c.run(time.Hour)
+	description := &keelsonv1.DescribePartitionResponse{}
+	c.invoke("DescribePartition", &keelsonv1.DescribePartitionRequest{}, description)
+	requireText(t, description.Problem, voters[0].heartbeat.Name+" is down")
+	requireText(t, description.Remedy, "Start 1 of these nodes")
+	plan, health := &keelsonv1.ForceRecoverResponse{}, &keelsonv1.GetPartitionMapResponse{}
+	c.invoke("ForceRecover", &keelsonv1.ForceRecoverRequest{}, plan)
+	requireEqual(t, "the survivors", strings.Join(plan.SurvivingNodes, ","), voters[2].heartbeat.Name)
+	c.invoke("GetPartitionMap", &keelsonv1.GetPartitionMapRequest{}, health)
+	requireEqual(t, "the health after a dry run", keelsonv1.PartitionHealth(health.Health[0]), keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM)
+
+	c.invoke("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, plan)
+	c.runUntilIdle()
+	c.requireWrite(0)
+	firstCount := c.getPartition(0).recoveryCount
+
+	// The count still rises when every replica and the manager's state are lost.
+	partition, current := c.getPartition(0).id, c.listVoters(0)
+	c.kill(current...)
+	c.start(voters[0])
+	voters[0].replicas[partition].isCopying = true
+	c.rebuild(1)
+	c.addNodes(2, 7)
+	c.run(time.Minute)
+	requireText(t, c.invoke("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, nil).Message, "allow_empty")
+	clear(c.acknowledged)
+	c.invoke("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true, AllowEmpty: true}, plan)
+	c.runUntilIdle()
+	if count := c.getPartition(0).recoveryCount; firstCount == 0 || count <= firstCount {
+		t.Errorf("the recovery counts are %d and then %d", firstCount, count)
+	}
+	c.requireWrite(0)
+}
+
+func TestCopyReportsProgressAndTimeLeft(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, Options{})
+	c.holdsCopies = true
+	start := c.now
+	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
+		report.TotalBytes, report.CopiedBytes = 100e6, uint64((c.now-start).Seconds()*1e6)
+		return false
+	}
+	c.drain(c.listVoters(0)[1], false)
+	c.run(20 * time.Second)
+	operations := &keelsonv1.ListOperationsResponse{}
+	c.invoke("ListOperations", &keelsonv1.ListOperationsRequest{}, operations)
+	for _, seconds := range []float64{operations.Copies[0].SecondsLeft, c.getStatus().CopySecondsLeft} {
+		if seconds < 79 || seconds > 82 {
+			t.Errorf("the estimate is %.1f s, expected 80 s", seconds)
+		}
+	}
+}

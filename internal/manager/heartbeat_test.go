@@ -1,0 +1,122 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// requestAdmission sends one heartbeat that belongs to no running fake node.
+func (c *fakeCluster) requestAdmission(heartbeat *wire.Heartbeat) wire.Admission {
+	var response *wire.HeartbeatResponse
+	c.leader.HandleHeartbeat(c.now, heartbeat, func(r *wire.HeartbeatResponse) { response = r })
+	c.runUntil(time.Second, "the heartbeat is answered", func() bool { return response != nil })
+	return response.Admission
+}
+
+func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	n := c.nodes[0]
+	oldStore := n.heartbeat.StoreId
+	n.heartbeat.DurablePosition = 5000
+	c.run(3 * time.Second)
+	c.kill(n)
+	c.replaceLeader()
+	n.heartbeat.RecoveredPosition = 4999
+	c.start(n)
+	c.run(time.Second)
+	requireEqual(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_STORE_RETIRED)
+
+	c.holdsCopies = true
+	c.kill(n)
+	retired := proto.CloneOf(n.heartbeat)
+	c.wipe(n)
+	n.heartbeat.RetiredStores, n.heartbeat.DurablePosition = []uint64{oldStore}, 0
+	c.start(n)
+	c.run(3 * time.Second)
+	requireEqual(t, "the copy count", c.getStatus().CopiesActive, 4)
+	requireEqual(t, "the deletable store count during the copies", len(n.response.DeletableStores), 0)
+	for _, r := range n.replicas {
+		r.isCopying = false
+	}
+	c.runUntilIdle()
+	requireEqual(t, "the deletable store count", len(n.response.DeletableStores), 1)
+	requireEqual(t, "the admission of the retired store", c.requestAdmission(retired), wire.Admission_ADMISSION_STORE_RETIRED)
+}
+
+func TestReportRaisesMark(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	n := c.nodes[0]
+	c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 100})
+	c.kill(n)
+	requireEqual(t, "the admission", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_STORE_RETIRED)
+}
+
+func TestAdmissionWaitsForCommit(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.holdsCommands = true
+	c.kill(c.nodes[0])
+	c.start(c.nodes[0])
+	c.run(5 * time.Second)
+	requireEqual(t, "the activation without a commit", c.nodes[0].heartbeat.Active, false)
+}
+
+func TestDelayedHeartbeatsChangeNothing(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	n := c.nodes[0]
+	earlierProcess, unknownStore := proto.CloneOf(n.heartbeat), proto.CloneOf(n.heartbeat)
+	unknownStore.StoreId, unknownStore.Incarnation, unknownStore.Active = 99, 99, false
+	c.kill(n)
+	c.start(n)
+	c.runUntilIdle()
+	before := c.getStatus().ReconfigurationsTotal
+	requireEqual(t, "the admission of an earlier process", c.requestAdmission(earlierProcess), wire.Admission_ADMISSION_PENDING)
+	requireEqual(t, "the admission of an unknown store", c.requestAdmission(unknownStore), wire.Admission_ADMISSION_PENDING)
+	c.runUntilIdle()
+	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, before)
+}
+
+func TestDuplicateNameAndForeignClusterAreRefused(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	duplicate, foreign := proto.CloneOf(c.nodes[0].heartbeat), proto.CloneOf(c.nodes[1].heartbeat)
+	duplicate.StoreId, duplicate.Incarnation, duplicate.Active, foreign.ClusterId = 99, 99, false, testClusterID+1
+	c.requestAdmission(duplicate)
+	c.run(3 * time.Second)
+	requireEqual(t, "the admission of a duplicate name", c.requestAdmission(duplicate), wire.Admission_ADMISSION_REFUSED)
+	requireEqual(t, "the admission of a foreign directory", c.requestAdmission(foreign), wire.Admission_ADMISSION_REFUSED)
+	requireEqual(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 0)
+}
+
+func TestStoppingNodeHandsOverItsPrimaries(t *testing.T) {
+	c := startCluster(t, 3, 3, 30, Options{})
+	n := c.nodes[0]
+	n.heartbeat.Stopping = true
+	c.sendHeartbeat(n)
+	c.runUntil(10*time.Millisecond, "the handover is complete", func() bool { return n.response.HandoverComplete })
+	for index, info := range c.leader.listNodes().Nodes {
+		requireEqual(t, "the primary count of "+info.Name, info.PrimaryCount, min(uint32(index), 1)*15)
+	}
+}
+
+func TestNodesThatStopTogetherDoNotWaitForEachOther(t *testing.T) {
+	c := startCluster(t, 3, 3, 30, Options{})
+	for _, n := range c.nodes {
+		n.heartbeat.Stopping = true
+		c.sendHeartbeat(n)
+	}
+	c.step()
+	for _, n := range c.nodes {
+		requireEqual(t, "the handover's completion", n.response.HandoverComplete, true)
+	}
+}
+
+func TestStatusShowsWarningsOfNodes(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.nodes[1].heartbeat.Warnings, c.nodes[1].heartbeat.DiskFull = []string{"a handler is stuck"}, true
+	c.run(2 * time.Second)
+	requireText(t, c.getStatus().Warnings[0], "full disk")
+	requireText(t, c.getStatus().Warnings[1], "node-1: a handler is stuck")
+}

@@ -1,0 +1,153 @@
+package manager
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func (c *fakeCluster) requireDistinctRacks() {
+	c.t.Helper()
+	for index := range c.leader.findTable("").partitions {
+		racks := map[string]bool{}
+		for _, n := range c.listVoters(index) {
+			racks[n.heartbeat.Rack] = true
+		}
+		requireEqual(c.t, "the rack count of a partition", len(racks), len(c.listVoters(index)))
+	}
+}
+
+func TestDownNodeIsReplacedOnlyAfterDelay(t *testing.T) {
+	c := startCluster(t, 10, 5, 100, Options{})
+	c.kill(c.nodes[0])
+	c.run(299 * time.Second)
+	status := c.getStatus()
+	requireEqual(t, "the copy count before the delay", uint64(status.CopiesActive)+status.CopiesTotal, 0)
+	c.runUntilIdle()
+	requireEqual(t, "the copy count", c.getStatus().CopiesTotal, 30)
+	c.requireDistinctRacks()
+	// The returning node's old replicas are garbage, and it gets its share again.
+	c.start(c.nodes[0])
+	c.runUntilIdle()
+	c.requireNoGarbage()
+	if count := c.nodes[0].countReplicas(); count < 29 {
+		t.Errorf("the returned node has %d replicas, expected 29 or 30", count)
+	}
+}
+
+func TestCopyIsCancelledWhenVoterReturns(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, Options{})
+	voters := c.listVoters(0)
+	c.holdsCopies = true
+	c.kill(voters[1])
+	c.run(301 * time.Second)
+	requireEqual(t, "the copy count", c.getStatus().CopiesActive, 1)
+	c.start(voters[1])
+	c.runUntilIdle()
+	requireEqual(t, "the completed copy count", c.getStatus().CopiesTotal, 0)
+	c.requireNoGarbage()
+}
+
+func TestMostExposedPartitionsAreCopiedFirst(t *testing.T) {
+	c := startCluster(t, 10, 10, 200, Options{BootstrapReplicaCount: 5, CopiesPerNode: 1})
+	c.holdsCopies = true
+	c.kill(c.nodes[:2]...)
+	c.run(301 * time.Second)
+	if count := c.getStatus().CopiesActive; count == 0 || count > 8 {
+		t.Fatalf("8 nodes with a limit of 1 have %d copies", count)
+	}
+	for index := range 200 {
+		if p := c.getPartition(index); p.hasLearner() {
+			requireEqual(t, "the live voter count of a partition that is being copied", countMembers(p.voters, c.leader.isReachable), 3)
+		}
+	}
+}
+
+func TestCopySurvivesFailoverAndLeaderChange(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, Options{})
+	voters := c.listVoters(0)
+	c.holdsCopies = true
+	c.drain(voters[2], false)
+	c.run(time.Second)
+	learner := c.getPartition(0).learner
+	c.kill(voters[0])
+	c.replaceLeader()
+	c.runUntilAvailable()
+	c.start(voters[0])
+	c.nodesByID[learner.node].replicas[c.getPartition(0).id].isCopying = false
+	c.runUntilIdle()
+	requireEqual(t, "the membership of the first learner", slices.Contains(c.getPartition(0).voters, learner), true)
+}
+
+func TestDoublingMovesLittleMoreThanMinimum(t *testing.T) {
+	c := startCluster(t, 10, 5, 1000, Options{})
+	c.addNodes(10, 5)
+	c.runUntilIdle()
+	if status := c.getStatus(); status.CopiesTotal > 1500*12/10 || status.ReconfigurationsTotal-1000-status.CopiesTotal > 100 {
+		t.Errorf("1,500 copies are the minimum, but the status is {%v}", status)
+	}
+	for _, n := range c.leader.listNodes().Nodes {
+		if n.ReplicaCount < 135 || n.ReplicaCount > 165 || n.PrimaryCount < 45 || n.PrimaryCount > 55 {
+			t.Errorf("%s has %d replicas and %d primaries, expected 150 and 50 within 10%%", n.Name, n.ReplicaCount, n.PrimaryCount)
+		}
+	}
+	c.requireDistinctRacks()
+	c.requireNoGarbage()
+}
+
+func TestNewRackSpreadsCrowdedPartitions(t *testing.T) {
+	c := startCluster(t, 4, 2, 20, Options{})
+	c.addNodes(1, 5)
+	c.runUntilIdle()
+	c.requireDistinctRacks()
+}
+
+func TestSetReplicasGrowsAndShrinks(t *testing.T) {
+	c := startCluster(t, 6, 6, 12, Options{})
+	for _, replicaCount := range []uint32{5, 3, 1, 4} {
+		c.invoke("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: replicaCount}, &keelsonv1.SetReplicasResponse{})
+		c.runUntilIdle()
+		for index := range 12 {
+			requireEqual(t, "the voter count", len(c.listVoters(index)), int(replicaCount))
+			c.requireWrite(index)
+		}
+		c.requireNoGarbage()
+	}
+}
+
+func TestPartlyPlacedTableIsCompletedByNextLeader(t *testing.T) {
+	const partitionCount = maxCommandPartitionCount + 100
+	c := startCluster(t, 5, 5, 1, Options{})
+	c.leader.createTable("large", partitionCount, 3)
+	c.leader.Flush(c.now)
+	requireEqual(t, "the command count", len(c.proposals), 2)
+	requireEqual(t, "the error of the first command", c.state.Apply(c.proposals[0]), nil)
+	c.replaceLeader()
+	c.runUntilAvailable()
+	requireEqual(t, "the partition count", c.getStatus().PartitionCount, partitionCount+1)
+}
+
+func TestLearnerThatPrimaryCannotReachIsReplaced(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, Options{})
+	c.holdsCopies = true
+	c.drain(c.listVoters(0)[1], false)
+	c.run(time.Second)
+	silent := c.nodesByID[c.getPartition(0).learner.node]
+	silent.isCutOff, c.holdsCopies = true, false
+	c.runUntil(6*time.Minute, "a copy completes", func() bool { return c.getStatus().CopiesTotal == 1 })
+	requireEqual(t, "the membership of the cut-off node", slices.Contains(c.listVoters(0), silent), false)
+}
+
+func TestDelayedInventoryDoesNotDisturbLaterReplicaOnSameNode(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	p := c.getPartition(0)
+	earlier := p.getPrimaryMember()
+	earlier.replica = 5
+	c.leader.checkReplica(p, earlier, &wire.Report{})
+	c.runUntilIdle()
+	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
+	c.requireWrite(0)
+}
