@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 // The range of reserved ports ends below Linux's ephemeral range, from which outgoing connections take their ports.
@@ -47,6 +48,9 @@ func lockPort(port int) (io.Closer, error) {
 }
 
 func checkAddressFree(address string) error {
+	// A concurrent fork would hold a copy of the listener, and so the port, until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
