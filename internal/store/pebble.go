@@ -55,6 +55,9 @@ func (db *DB) makePebbleOptions(directory string) *pebble.Options {
 	}
 	// Reads must not trigger compactions: they would compete with requests for the CPU.
 	options.Experimental.ReadSamplingMultiplier = -1
+	// The default scheduler also polls ten times a second (journal/idle-cost.md). This one grants compactions after each
+	// flush and each compaction, which are the only events that create work for it here.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Experimental.FileCacheShards = min(runtime.GOMAXPROCS(0), 8)
 	for level := range options.Levels {
 		compression := sstable.FastestCompression
