@@ -39,7 +39,7 @@ func (c *client) runLoad() {
 	if w.workload.isStopped {
 		return
 	}
-	if c.router.Table().FindTable("") == nil {
+	if c.router.Table().FindTable("") == nil || len(w.oracle.partitions) == 0 {
 		c.refreshRouting()
 	} else if c.callCount < maxCallsInProgress {
 		w.workload.startOperation(c)

@@ -199,6 +199,7 @@ func (n *node) beginCheckpoint() {
 			needed = min(needed, n.setTime(target).FinishCheckpoint(start-min(start, w.checkpointBytes/8), start-min(start, w.retentionBytes)))
 		}
 		end := log.End()
+		n.checkpointPosition = end
 		n.finishCheckpoint = func() {
 			if log.Durable() >= end {
 				w.tracef("%s ends a checkpoint and releases the WAL before %d", n.name, needed)

@@ -207,6 +207,10 @@ func (o *oracle) observeOrder(order *wire.Order) {
 		record.configurations = append(record.configurations, &wire.Configuration{
 			Number: order.Number, OldVoters: slices.Clone(order.Configuration.OldVoters), NewVoters: slices.Clone(order.Configuration.NewVoters),
 		})
+		// The manager can finalize a configuration and start the next one without a FINALIZE order.
+		if order.Number > record.current.GetNumber() {
+			record.current = &wire.Configuration{Number: order.Number - 1, NewVoters: slices.Clone(order.Configuration.OldVoters)}
+		}
 	case order.Type == wire.OrderType_ORDER_TYPE_FINALIZE && index >= 0 && order.Number > record.current.GetNumber():
 		record.current = record.configurations[index]
 		if len(record.current.OldVoters) != len(record.current.NewVoters) || !haveSameNodes(record.current.OldVoters, record.current.NewVoters) {

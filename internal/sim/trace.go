@@ -44,10 +44,10 @@ func (h logHandler) WithGroup(string) slog.Handler            { return h }
 
 func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 	w := h.machine.world
-	// Raft formats its arguments into the message.
-	if !strings.ContainsAny(record.Message, "0123456789") {
-		w.counters["log: "+record.Message]++
+	if record.Message == "raft" && record.Level < slog.LevelWarn {
+		return nil
 	}
+	w.counters["log: "+record.Message]++
 	if w.trace != nil {
 		text := record.Message
 		record.Attrs(func(attribute slog.Attr) bool {
