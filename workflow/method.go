@@ -1,6 +1,7 @@
 package workflow
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -108,5 +109,5 @@ func decodeValue(data []byte, pointer any) error {
 		*raw = data
 		return nil
 	}
-	return json.Unmarshal(data, pointer)
+	return json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), pointer) // Some editors start a file with a byte order mark.
 }

@@ -87,7 +87,7 @@ func forwardEvents(step *workflow.Step[FeedState], lines []byte) {
 	step.State.Offset += int64(len(lines))
 	for line := range bytes.Lines(lines) {
 		var event FeedEvent
-		if json.Unmarshal(line, &event) != nil || event.ShipmentID == "" || len(event.ShipmentID) > maxIDBytes {
+		if json.Unmarshal(bytes.TrimPrefix(line, []byte("\ufeff")), &event) != nil || event.ShipmentID == "" || len(event.ShipmentID) > maxIDBytes {
 			step.State.MalformedCount++
 		} else {
 			step.Send(event.ShipmentID, Scan.With(event.Event))
