@@ -58,8 +58,8 @@ type Config struct {
 type Limits struct {
 	// MaxClientConnections bounds the accepted connections of clients and workers. Default 16,384.
 	MaxClientConnections int
-	// MaxHandshakes bounds the accepted connections that have not completed the handshake. Above it, the oldest is
-	// closed. Default 1,024.
+	// MaxHandshakes bounds the accepted connections that have not completed the handshake. At the limit, accepting
+	// pauses, and the oldest is closed after 500 ms. Default 1,024.
 	MaxHandshakes int
 	// ClientMemoryBytes bounds the partial frames of all accepted clients and workers, and separately their queued
 	// output, beyond a small allowance per connection. Default 64 MiB each.

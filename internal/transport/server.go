@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	acceptRetryDelay = 20 * time.Millisecond
+	acceptRetryDelay      = 20 * time.Millisecond
+	handshakeGracePeriod  = 500 * time.Millisecond
+	handshakePollInterval = time.Millisecond
 	// peerInputBytes bounds the partial frames of all accepted peers.
 	peerInputBytes = 2 * MaxPeerFrameBytes
 	// refusalLinger is how long input is discarded after a refusal. Closing with unread input would send a reset,
@@ -32,6 +34,11 @@ const (
 
 var errConnectionLimit = errors.New("client connection limit reached")
 
+type pendingHandshake struct {
+	connection net.Conn
+	startTime  time.Time
+}
+
 type server struct {
 	config *Config
 	handle func(*Conn)
@@ -39,7 +46,7 @@ type server struct {
 	clientSlots, clientInput, clientOutput, peerInput *semaphore.Weighted
 
 	handshakeMutex sync.Mutex
-	// handshakes holds the net.Conn of each incomplete handshake, oldest first.
+	// handshakes holds each pendingHandshake, oldest first.
 	handshakes list.List
 
 	logLimiter  *rate.Limiter
@@ -93,16 +100,22 @@ func newServer(config *Config, handle func(*Conn)) *server {
 	}
 }
 
-// registerHandshake evicts the oldest handshake at the limit, so that silent connections cannot lock out peers.
+// registerHandshake waits while the limit is reached, so that a burst of clients queues in the kernel's backlog. It
+// evicts a handshake that has had handshakeGracePeriod, so that silent connections cannot lock out peers.
 func (s *server) registerHandshake(connection net.Conn) *list.Element {
 	s.handshakeMutex.Lock()
 	defer s.handshakeMutex.Unlock()
-	if s.handshakes.Len() >= s.config.Limits.MaxHandshakes {
-		if oldest, isCloser := s.handshakes.Remove(s.handshakes.Front()).(io.Closer); isCloser {
-			_ = oldest.Close()
+	for s.handshakes.Len() >= s.config.Limits.MaxHandshakes {
+		if oldest := s.handshakes.Front().Value.(pendingHandshake); time.Since(oldest.startTime) > handshakeGracePeriod {
+			s.handshakes.Remove(s.handshakes.Front())
+			_ = oldest.connection.Close()
+			break
 		}
+		s.handshakeMutex.Unlock()
+		time.Sleep(handshakePollInterval)
+		s.handshakeMutex.Lock()
 	}
-	return s.handshakes.PushBack(connection)
+	return s.handshakes.PushBack(pendingHandshake{connection, time.Now()})
 }
 
 func (s *server) serveConnection(ctx context.Context, connection net.Conn, handshake *list.Element) {
