@@ -20,7 +20,7 @@ mkdir -p "$staging_directory/$name/deploy" "$output_directory"
 
 CGO_ENABLED=0 go -C "$repository" build -buildvcs=false -o "$staging_directory/$name/keelson" \
   -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/version.release=$version" ./cmd/keelson
-cp -R "$repository"/{README.md,CHANGELOG.md,docs} "$staging_directory/$name/"
+cp -R "$repository"/{*.md,docs} "$staging_directory/$name/"
 cp -R "$repository"/deploy/{kubernetes,prometheus,systemd} "$staging_directory/$name/deploy/"
 
 tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"

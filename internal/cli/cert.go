@@ -81,13 +81,7 @@ func printCredentialFiles(output output, files security.Files) error {
 	if output.json {
 		return output.printJSON(map[string]string{"tls_ca": files.CAFile, "tls_cert": files.CertFile, "tls_key": files.KeyFile})
 	}
-	var rows [][]any
-	for _, row := range [][]any{{"Authority", files.CAFile}, {"Certificate", files.CertFile}, {"Private key", files.KeyFile}} {
-		if row[1] != "" {
-			rows = append(rows, row)
-		}
-	}
-	return output.printRows(rows)
+	return output.printRows([][]any{{"Certificate", files.CertFile}, {"Private key", files.KeyFile}})
 }
 
 func newCertTokenCommand(connection *connectionFlags) *cobra.Command {

@@ -133,7 +133,10 @@ func newNodeRemoveCommand(connection *connectionFlags) *cobra.Command {
 		}
 		for index, name := range names {
 			if _, err := invoke(s, s.admin.RemoveNode, &keelsonv1.RemoveNodeRequest{Node: name, Force: *force}); err != nil {
-				return fmt.Errorf("remove %s, after %d of %d nodes: %w", name, index, len(names), err)
+				if index > 0 {
+					err = fmt.Errorf("removed only %s: %w", strings.Join(names[:index], ", "), err)
+				}
+				return err
 			}
 		}
 		return s.printResult(&keelsonv1.RemoveNodeResponse{}, "Removed %s", strings.Join(names, ", "))

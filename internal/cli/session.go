@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,9 +97,14 @@ func (c *connectionFlags) withSession(run func(s *session, arguments []string) e
 			return err
 		}
 		defer connected.Close()
-		return run(&session{
+		err = run(&session{
 			output: c.newOutput(command), command: command, client: connected, admin: connected.Admin(), table: c.table, timeout: c.timeout,
 		}, arguments)
+		if errors.Is(err, client.ErrDeadlineExceeded) && strings.Contains(err.Error(), syscall.ECONNREFUSED.Error()) &&
+			!command.Flags().Changed("endpoints") {
+			return fmt.Errorf("%w\nStart \"keelson dev\", or select another cluster with --endpoints or KEELSON_ENDPOINTS", err)
+		}
+		return err
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	maxPollInterval = 500 * time.Millisecond
 )
 
+const maxShownBlockerCount = 20
+
 // waitState is one observation of long work.
 type waitState struct {
 	done                  bool
@@ -38,7 +40,7 @@ func (s *session) waitUntil(check func() (waitState, error)) error {
 			return err
 		}
 		for _, blocker := range state.blockers {
-			if !shownBlockers[blocker] {
+			if !shownBlockers[blocker] && len(shownBlockers) < maxShownBlockerCount {
 				shownBlockers[blocker] = true
 				progress.printNotice("Waiting: " + blocker)
 			}

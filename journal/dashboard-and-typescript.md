@@ -1,0 +1,34 @@
+# The dashboard and the TypeScript SDK
+
+## No server side for the dashboard
+
+The page calls the public JSON API and reads `/metrics` with the visitor's credential. A private endpoint would be a second
+path to authorize. The cost is that the latency plots cover one node; cluster-wide quantiles belong to Prometheus.
+
+The bundle is committed, so that a Go toolchain alone builds the binary, and CI fails if it is outdated. Its types come from
+the .proto files, but it imports no protobuf runtime.
+
+Strings enter the page only as text nodes. The content security policy also requires Trusted Types, so a later use of
+`innerHTML` fails in the browser tests instead of becoming an injection.
+
+## A map of 100,000 partitions
+
+One cell per partition would be about 1 pixel in a 650 by 260 pixel panel, where one unavailable partition is invisible
+and cannot be clicked. The map has at most 2,500 cells instead; a cell takes the color of its worst partition, and a click
+zooms in. The price: a lost rack affects partitions all over the range, so nearly every cell turns amber. The legend has
+the exact counts, and a partition without a quorum still stands out in red. The manager sends one byte per partition.
+
+## Connect's session manager
+
+The first SDK used `Http2SessionManager` with its pings. The test that pauses a node ended the whole process with an uncaught
+"PING timed out". Its source shows why: it removes the session's error listener on a state change, and the retry of a failed
+stream can change the state before the session emits its error. It also has no timeout for a dial, and its ping timeout
+fires after the event loop was blocked. `src/connection.ts` replaces it in about 60 lines.
+
+## Unknown outcomes over gRPC
+
+Connect gives transport failures ordinary codes, such as `internal` and `aborted`, and `aborted` is also the code of a
+failed handler, which means "not applied". The client therefore trusts a code only if the error carries a `grpc-status`.
+Every write has a request ID, because a retry may reach another gateway, which cannot continue the first one's session.
+
+With client and worker in one Node.js process, 50 callers and TLS, 5,000 calls took 3.2 s on a busy machine (one run).
