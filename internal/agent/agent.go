@@ -39,6 +39,8 @@ type Health struct {
 	DurablePosition id.Position
 	Stalled, Full   bool
 	UsedBytes       uint64
+	// Warnings are shown in the cluster's status. They are not modified later.
+	Warnings []string
 }
 
 // Host performs an Agent's effects. No method calls the Agent before it returns. Messages are not modified later.

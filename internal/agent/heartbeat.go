@@ -146,7 +146,7 @@ func (a *Agent) sendHeartbeat() {
 		Generation: uint64(a.identity.Generation), SoftwareVersion: a.identity.SoftwareVersion,
 		RecoveredPosition: uint64(a.identity.RecoveredPosition), DurablePosition: uint64(health.DurablePosition),
 		Active: a.IsActive(), Stopping: a.heartbeat.stopping,
-		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes,
+		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Warnings: health.Warnings,
 	}
 	for _, store := range a.identity.RetiredStores {
 		heartbeat.RetiredStores = append(heartbeat.RetiredStores, uint64(store))

@@ -1,0 +1,56 @@
+package workflows
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+func TestResidentsRestartAfterSilentDeath(t *testing.T) {
+	for name, silence := range map[string]func(*harness.Cluster, ...*harness.Process){
+		"pause": (*harness.Cluster).Pause, "disconnect": (*harness.Cluster).Disconnect,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, harness.Options{NetworkFaults: true})
+			victim := f.addWorker()
+			workflowIDs := f.makeIDs("biller", selectSize(50, 10_000), nil)
+			f.startResidents(workflowIDs)
+			replacement := f.addWorker()
+			deathTime := time.Now()
+			silence(f.Cluster, victim)
+			restarted := f.waitForLines("all residents run again", len(workflowIDs), func(line logLine) bool {
+				return line.Event == eventRunStarted && line.Worker == replacement.Name
+			})
+			f.reportDuration(fmt.Sprintf("time until %d residents run again", len(workflowIDs)), findLatestTime(restarted).Sub(deathTime), 2*time.Second)
+			f.checkLedger(residentType, workflowIDs)
+		})
+	}
+}
+
+// The cluster has more nodes than one worker is assigned, so the others must recruit it.
+func TestEveryPrimaryFindsWorkerWithoutManager(t *testing.T) {
+	nodeCount := selectSize(40, 120)
+	f := startFixture(t, harness.Options{
+		Shape: devcluster.Shape{ManagerCount: 1, NodeCount: nodeCount, RackCount: 4, PartitionCount: 2 * nodeCount},
+	})
+	workflowIDs := f.makeIDs("account", 20*nodeCount, nil)
+	f.Kill(f.ListManagers()...)
+	f.AddProcesses(devcluster.RoleWorker, 1)
+	f.WaitUntil(waitTimeout, "the worker connects to its assigned nodes", func() error {
+		if count, err := sumMetric("keelson_workflow_workers", f.ListNodes()...); err != nil || count < 32 || count > 35 {
+			return fmt.Errorf("it has %v connections, expected 32 to 35 (error: %w)", count, err)
+		}
+		return nil
+	})
+	start := time.Now()
+	f.requireNoError(runForEach(t.Context(), workflowIDs, concurrency, func(ctx context.Context, _ int, workflowID string) error {
+		_, err := create.Call(ctx, f.client, workflowID, struct{}{})
+		return err
+	}))
+	f.reportDuration(fmt.Sprintf("time until all %d nodes have run steps", nodeCount), time.Since(start), 2*time.Second)
+	f.checkLedger(accountType, workflowIDs)
+}
