@@ -40,7 +40,7 @@ type admission struct {
 	// isNew is true if the disk had not joined a cluster when the process started.
 	isNew bool
 	// pendingPeers, in ID order, have not answered.
-	pendingPeers []id.Node
+	pendingPeers []*wire.NodeRoute
 	checkTime    time.Duration
 	retryAt      time.Duration
 }
@@ -70,7 +70,7 @@ func (a *Agent) handleForeignMessage(message *wire.ControlMessage) {
 	}
 }
 
-func (a *Agent) handleAdmission(response *wire.HeartbeatResponse) {
+func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wire.Assignment) {
 	switch response.Admission {
 	case wire.Admission_ADMISSION_PENDING:
 	case wire.Admission_ADMISSION_REFUSED:
@@ -78,32 +78,43 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse) {
 	case wire.Admission_ADMISSION_STORE_RETIRED:
 		a.stopNode(fmt.Errorf("%w: the manager refused store %016x: %s", ErrStoreRetired, uint64(a.identity.Store), response.Error))
 	case wire.Admission_ADMISSION_ADMITTED:
-		if a.admission.phase != phaseRegistering {
-			return
+		if a.admission.phase == phaseRegistering {
+			a.beginPeerCheck(response, assignment)
 		}
-		if a.identity.ClusterID == 0 {
-			a.saveCluster(response.ClusterId, id.Generation(response.Generation))
-		}
-		a.admission.phase, a.admission.checkTime = phaseLoadingRouting, a.now
-		a.advancePeerCheck()
 	}
+}
+
+// beginPeerCheck needs a routing table or a node list. Without either, the node repeats its heartbeat.
+func (a *Agent) beginPeerCheck(response *wire.HeartbeatResponse, assignment *wire.Assignment) {
+	if a.identity.ClusterID == 0 {
+		a.saveCluster(response.ClusterId, id.Generation(response.Generation))
+	}
+	if assignment.GetRoutingVersion() != 0 && assignment.RelayId != 0 {
+		a.admission.phase = phaseLoadingRouting
+	} else if len(assignment.GetNodes()) > 0 {
+		for _, node := range assignment.Nodes {
+			a.host.SetNodeAddress(id.Node(node.Id), node.Address)
+		}
+		a.askPeers(slices.Clone(assignment.Nodes))
+	}
+	a.advancePeerCheck()
+}
+
+func (a *Agent) askPeers(peers []*wire.NodeRoute) {
+	check := &a.admission
+	check.phase, check.pendingPeers, check.checkTime, check.retryAt = phaseCheckingPeers, peers, a.now, a.now
 }
 
 func (a *Agent) advancePeerCheck() {
 	check := &a.admission
-	// A manager that is being rebuilt has no table yet. The relay has one unless it has restarted too.
-	hasTable := a.routing.table.Version() != 0 || a.now >= check.checkTime+routingRetryInterval
-	if check.phase == phaseLoadingRouting && hasTable && !a.isRoutingBehind() {
-		check.phase, check.pendingPeers, check.checkTime, check.retryAt = phaseCheckingPeers, a.listPeers(), a.now, a.now
+	if check.phase == phaseLoadingRouting && a.routing.table.Version() != 0 && !a.isRoutingBehind() {
+		a.askPeers(a.listPeers())
 	}
 	if check.phase != phaseCheckingPeers {
 		return
 	}
-	check.pendingPeers = slices.DeleteFunc(check.pendingPeers, func(peer id.Node) bool {
-		if a.routing.table.GetNode(peer).GetAlive() {
-			return a.now >= check.checkTime+peerCheckTimeout
-		}
-		return a.now >= check.checkTime+deadPeerTimeout
+	check.pendingPeers = slices.DeleteFunc(check.pendingPeers, func(peer *wire.NodeRoute) bool {
+		return id.Node(peer.Id) == a.node || a.now >= check.checkTime+peerCheckTimeout || !peer.Alive && a.now >= check.checkTime+deadPeerTimeout
 	})
 	if len(check.pendingPeers) == 0 {
 		check.phase = phaseActivating
@@ -112,19 +123,20 @@ func (a *Agent) advancePeerCheck() {
 		check.retryAt = a.now + peerRetryInterval
 		request := &wire.MarkRequest{Id: uint64(a.identity.Store), Incarnation: a.incarnation}
 		for _, peer := range check.pendingPeers {
-			a.sendToNode(peer, &wire.ControlMessage{MarkRequest: request})
+			a.sendToNode(id.Node(peer.Id), &wire.ControlMessage{MarkRequest: request})
 		}
 	}
 }
 
-// listPeers returns the nodes that share a partition with this one. A manager that is being rebuilt lists no
-// partition yet, and then every node is a possible peer.
-func (a *Agent) listPeers() []id.Node {
+// listPeers returns the nodes that share a partition with this one. While a manager rebuild has not recovered the
+// partitions, every node is a possible peer.
+func (a *Agent) listPeers() []*wire.NodeRoute {
 	table := a.routing.table
-	isPeer := map[id.Node]bool{}
+	isPeer, isIncomplete := map[id.Node]bool{}, false
 	for _, described := range table.ListTables() {
 		for index := range described.PartitionCount {
 			route, _ := table.GetRoute(id.MakePartition(id.Table(described.Id), index))
+			isIncomplete = isIncomplete || len(route.Voters()) == 0
 			if slices.Contains(route.Voters(), a.node) {
 				for _, voter := range route.Voters() {
 					isPeer[voter] = true
@@ -132,13 +144,10 @@ func (a *Agent) listPeers() []id.Node {
 			}
 		}
 	}
-	var peers []id.Node
-	for _, node := range table.ListNodes() {
-		if peer := id.Node(node.Id); peer != a.node && (isPeer[peer] || len(isPeer) == 0 && !a.admission.isNew) {
-			peers = append(peers, peer)
-		}
+	if (isIncomplete || len(isPeer) == 0) && !a.admission.isNew {
+		return table.ListNodes()
 	}
-	return peers
+	return slices.DeleteFunc(table.ListNodes(), func(node *wire.NodeRoute) bool { return !isPeer[id.Node(node.Id)] })
 }
 
 func (a *Agent) handlePeerMark(peer id.Node, response *wire.MarkResponse) {
@@ -146,21 +155,19 @@ func (a *Agent) handlePeerMark(peer id.Node, response *wire.MarkResponse) {
 		return
 	}
 	if position := id.Position(response.Mark.GetPosition()); position > a.identity.RecoveredPosition {
-		a.stopNode(fmt.Errorf("%w: the WAL of store %016x ends at position %d, but node %q has seen position %d", ErrStoreRetired,
-			uint64(a.identity.Store), a.identity.RecoveredPosition, a.routing.table.GetNode(peer).GetName(), position))
+		a.stopNode(fmt.Errorf("%w: the WAL of store %016x ends at position %d, but node %016x has seen position %d", ErrStoreRetired,
+			uint64(a.identity.Store), a.identity.RecoveredPosition, uint64(peer), position))
 		return
 	}
-	a.removePendingPeer(peer)
+	a.removePendingPeer(func(pending *wire.NodeRoute) bool { return id.Node(pending.Id) == peer })
 }
 
 // handlePeerUnreachable gives up on a peer only if the manager also lists it as dead: a live one is dialled again.
 func (a *Agent) handlePeerUnreachable(peer id.Node) {
-	if a.admission.phase == phaseCheckingPeers && !a.routing.table.GetNode(peer).GetAlive() {
-		a.removePendingPeer(peer)
-	}
+	a.removePendingPeer(func(pending *wire.NodeRoute) bool { return id.Node(pending.Id) == peer && !pending.Alive })
 }
 
-func (a *Agent) removePendingPeer(peer id.Node) {
-	a.admission.pendingPeers = slices.DeleteFunc(a.admission.pendingPeers, func(pending id.Node) bool { return pending == peer })
+func (a *Agent) removePendingPeer(isMatch func(*wire.NodeRoute) bool) {
+	a.admission.pendingPeers = slices.DeleteFunc(a.admission.pendingPeers, isMatch)
 	a.advancePeerCheck()
 }

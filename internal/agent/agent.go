@@ -170,7 +170,7 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 	}
 	switch {
 	case message.HeartbeatResponse != nil:
-		a.handleHeartbeatResponse(message.HeartbeatResponse)
+		a.handleHeartbeatResponse(message.HeartbeatResponse, message.Assignment)
 	case message.RoutingUpdate != nil:
 		a.applyRouting(message.RoutingUpdate)
 	case message.Orders != nil:

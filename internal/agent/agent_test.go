@@ -142,6 +142,22 @@ func TestPeerMarkBeyondTheLogRetiresTheStore(t *testing.T) {
 	}
 }
 
+func TestRebuiltManagerWithoutRoutingNamesThePeers(t *testing.T) {
+	h := newTestHost()
+	h.receiveHeartbeatResponse(0)
+	h.runFor(time.Minute)
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{
+		HeartbeatResponse: &wire.HeartbeatResponse{Incarnation: h.incarnation, Admission: wire.Admission_ADMISSION_ADMITTED},
+		Assignment:        &wire.Assignment{Nodes: []*wire.NodeRoute{{Id: peerID, Alive: true}, {Id: selfID, Alive: true}}},
+	})
+	if len(h.calls) != 0 || len(h.sent[peerID]) != 1 {
+		t.Fatalf("calls %v and messages to the peer %v, expected none and one", h.calls, h.sent[peerID])
+	}
+	if h.receivePeerMark(0, h.incarnation); !slices.Equal(h.calls, []string{"activate"}) {
+		t.Fatalf("calls after the peer's answer: %v", h.calls)
+	}
+}
+
 func TestGenerationIsSavedBeforeItsOrdersAndFencesLowerOnes(t *testing.T) {
 	h := startActiveHost()
 	for _, sent := range []struct{ generation, store uint64 }{

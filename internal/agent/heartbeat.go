@@ -167,11 +167,11 @@ func (a *Agent) sendHeartbeat() {
 	}
 }
 
-func (a *Agent) handleHeartbeatResponse(response *wire.HeartbeatResponse) {
+func (a *Agent) handleHeartbeatResponse(response *wire.HeartbeatResponse, assignment *wire.Assignment) {
 	if response.Incarnation != a.incarnation {
 		return
 	}
-	a.handleAdmission(response)
+	a.handleAdmission(response, assignment)
 	a.heartbeat.handoverComplete = a.heartbeat.handoverComplete || a.heartbeat.stopping && response.HandoverComplete
 	for _, store := range response.DeletableStores {
 		if index := slices.Index(a.identity.RetiredStores, id.Store(store)); index >= 0 {

@@ -16,7 +16,8 @@ import (
 const (
 	// newClusterDelay exceeds the interval at which a node without a leader contacts every member, so that a running
 	// node of an existing cluster is heard before a new cluster is created.
-	newClusterDelay = 300 * time.Millisecond
+	newClusterDelay     = 300 * time.Millisecond
+	maxInitialNodeCount = 16
 	// rebuildDelay gives every reachable node time to report its generation.
 	rebuildDelay = time.Second
 	// rebuildRetryWindow is the time after a rebuild in which a repeated request succeeds without a second rebuild.
@@ -29,7 +30,7 @@ var ErrRebuildRequired = errors.New("the manager's state is lost; run 'keelson m
 // creation is the state from which a group is created. Only the peer with the lowest address creates one, and only while
 // every configured peer is reachable and has no group: any of them could otherwise be part of a live quorum.
 type creation struct {
-	newNodeSeen bool
+	newNodes []id.Node
 	// lostGroup holds the cluster and the highest generation that nodes have reported.
 	lostGroup *wire.Group
 	// joined is true if this process went from no group to a group, at joinTime.
@@ -39,18 +40,28 @@ type creation struct {
 
 // ObserveNode records the cluster of a node that has contacted the member. Members with empty disks create a cluster
 // when only new nodes do; a node of an existing cluster proves that the manager's state was lost.
-func (m *Member) ObserveNode(now time.Duration, clusterID uint64, generation id.Generation) {
+func (m *Member) ObserveNode(now time.Duration, node id.Node, clusterID uint64, generation id.Generation) {
 	m.now = now
 	if clusterID == 0 {
-		m.creation.newNodeSeen = true
+		if m.CountMissingNodes() > 0 && !slices.Contains(m.creation.newNodes, node) {
+			m.creation.newNodes = append(m.creation.newNodes, node)
+		}
 	} else if m.creation.lostGroup == nil || uint64(generation) > m.creation.lostGroup.Generation {
 		m.creation.lostGroup = &wire.Group{ClusterId: clusterID, Generation: uint64(generation)}
 	}
 	m.maybeCreateGroup()
 }
 
-// IsCoordinator reports whether this member is the one that creates a group.
-func (m *Member) IsCoordinator() bool { return m.config.Address == slices.Min(m.config.Peers) }
+// CountMissingNodes returns the number of new nodes for which the creation of a cluster still waits. A few nodes with
+// replaced disks must not start a second cluster while the other nodes of the first one are unreachable.
+func (m *Member) CountMissingNodes() int {
+	if m.group != nil {
+		return 0
+	}
+	return min(max(m.config.InitialNodeCount, 1), maxInitialNodeCount) - len(m.creation.newNodes)
+}
+
+func (m *Member) isCoordinator() bool { return m.config.Address == slices.Min(m.config.Peers) }
 
 // listConfiguredPeers returns the other configured peers, or an error if the status of one is not current.
 func (m *Member) listConfiguredPeers() ([]*peer, error) {
@@ -77,7 +88,7 @@ func (m *Member) isStateLost() bool {
 }
 
 func (m *Member) maybeCreateGroup() {
-	if m.group != nil || m.err != nil || m.check != nil || !m.IsCoordinator() || !m.creation.newNodeSeen ||
+	if m.group != nil || m.err != nil || m.check != nil || !m.isCoordinator() || m.CountMissingNodes() > 0 ||
 		m.now < m.startTime+newClusterDelay || m.isStateLost() ||
 		slices.ContainsFunc(m.peers, func(other *peer) bool { return other.group != nil }) {
 		return
@@ -136,7 +147,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 	if err != nil {
 		return err
 	}
-	if m.IsCoordinator() && m.check == nil && !m.discardGroups(peers) {
+	if m.isCoordinator() && m.check == nil && !m.discardGroups(peers) {
 		generation := highest.Next(m.config.Random.Uint64())
 		m.createGroup(&wire.Group{ClusterId: clusterID, Generation: uint64(generation), Rebuilt: true}, peers)
 	}
@@ -213,7 +224,7 @@ func (m *Member) isQuorumLost() bool {
 	return 2*lostCount >= voterCount
 }
 
-// CheckReady returns nil if the member has a leader or waits only for the first node of a new cluster.
+// CheckReady returns nil if the member has a leader or waits only for the first nodes of a new cluster.
 func (m *Member) CheckReady() error {
 	switch {
 	case m.check != nil:

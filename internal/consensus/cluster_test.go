@@ -241,7 +241,7 @@ func (p *testProcess) step() {
 
 func (p *testProcess) exchangeWithNodes() {
 	c := p.cluster
-	p.member.ObserveNode(c.now, c.nodeGroup.GetClusterId(), id.Generation(c.nodeGroup.GetGeneration()))
+	p.member.ObserveNode(c.now, 1, c.nodeGroup.GetClusterId(), id.Generation(c.nodeGroup.GetGeneration()))
 	if p.leading {
 		c.nodeGroup = p.group
 		c.nodeMarks.Merge(p.member.GetMarks()...)

@@ -45,6 +45,10 @@ func (m *Member) handleAdmin(node id.Node, clusterID uint64, request *wire.Admin
 			respond(encodeResult(&keelsonv1.GetStatusResponse{
 				ClusterId: fmt.Sprintf("%016x", clusterID), RebuildRequired: true, Warnings: []string{reason.Error()},
 			}))
+		} else if count := m.consensus.CountMissingNodes(); reason == nil && count > 0 {
+			respond(encodeResult(&keelsonv1.GetStatusResponse{
+				Warnings: []string{fmt.Sprintf("The cluster is created when %d more of its initial nodes have started.", count)},
+			}))
 		}
 		return
 	case m.term == nil:

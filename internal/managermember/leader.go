@@ -16,11 +16,14 @@ const (
 	routingIntervalPerNode = 100 * time.Microsecond
 	// announceInterval applies to dead nodes. One whose configured members are all gone learns the leader from it.
 	announceInterval = 2 * time.Second
+	// registrationDelay is the time in which every reachable node registers with a rebuilt manager.
+	registrationDelay = 700 * time.Millisecond
 )
 
 // leadership is the state of one term as the leader.
 type leadership struct {
 	number      uint64
+	startTime   time.Duration
 	leader      *manager.Leader
 	subscribers relay.Subscribers
 	routingAt   time.Duration
@@ -32,7 +35,7 @@ type leadership struct {
 
 func (m *Member) startLeading(number uint64) {
 	m.hasNewInput = true
-	m.term = &leadership{number: number, relays: map[string]id.Node{}, announceAt: m.now + announceInterval}
+	m.term = &leadership{number: number, startTime: m.now, relays: map[string]id.Node{}, announceAt: m.now + announceInterval}
 	m.term.leader = manager.NewLeader(m.now, m.state, m.config.Options, leaderOutput{m}, m.config.Random)
 	nodes := m.getNodes().sorted
 	m.detector.StartLeading(m.now, func(yield func(id.Node, bool) bool) {

@@ -86,7 +86,10 @@ func TestLostManagerWaitsForRebuild(t *testing.T) {
 }
 
 func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
-	cluster := startCluster(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 1}})
+	cluster := startCluster(t, harness.Options{
+		Shape:        devcluster.Shape{ManagerCount: 1, NodeCount: 2, PartitionCount: 1, ReplicaCount: 1},
+		ManagerFlags: []string{"--initial-nodes", "1"},
+	})
 	nodes, member := cluster.ListNodes(), cluster.ListManagers()[0]
 	cluster.Kill(cluster.ListProcesses()...)
 	for _, process := range []*harness.Process{member, nodes[0]} {

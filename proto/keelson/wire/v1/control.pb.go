@@ -293,8 +293,10 @@ type Assignment struct {
 	RoutingVersion uint64 `protobuf:"varint,4,opt,name=routing_version,json=routingVersion,proto3" json:"routing_version,omitempty"`
 	// The receiver answers with a heartbeat at once.
 	HeartbeatRequested bool `protobuf:"varint,5,opt,name=heartbeat_requested,json=heartbeatRequested,proto3" json:"heartbeat_requested,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// All registered nodes, for an inactive node while a rebuilt manager has no routing table. Any may be its peer.
+	Nodes         []*NodeRoute `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Assignment) Reset() {
@@ -360,6 +362,13 @@ func (x *Assignment) GetHeartbeatRequested() bool {
 		return x.HeartbeatRequested
 	}
 	return false
+}
+
+func (x *Assignment) GetNodes() []*NodeRoute {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
 }
 
 // Beacon goes from a node to each of its watchers at a short interval.
@@ -665,14 +674,15 @@ const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vleader_term\x18\x03 \x01(\x04R\n" +
 	"leaderTerm\x12+\n" +
-	"\x05marks\x18\x04 \x03(\v2\x15.keelson.wire.v1.MarkR\x05marks\"\xd3\x01\n" +
+	"\x05marks\x18\x04 \x03(\v2\x15.keelson.wire.v1.MarkR\x05marks\"\x85\x02\n" +
 	"\n" +
 	"Assignment\x12+\n" +
 	"\x11manager_addresses\x18\x01 \x03(\tR\x10managerAddresses\x12\x19\n" +
 	"\brelay_id\x18\x02 \x01(\x06R\arelayId\x12#\n" +
 	"\rrelay_address\x18\x03 \x01(\tR\frelayAddress\x12'\n" +
 	"\x0frouting_version\x18\x04 \x01(\x04R\x0eroutingVersion\x12/\n" +
-	"\x13heartbeat_requested\x18\x05 \x01(\bR\x12heartbeatRequested\"3\n" +
+	"\x13heartbeat_requested\x18\x05 \x01(\bR\x12heartbeatRequested\x120\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1a.keelson.wire.v1.NodeRouteR\x05nodes\"3\n" +
 	"\x06Beacon\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\rR\x05lagMs\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\";\n" +
@@ -721,7 +731,8 @@ var file_keelson_wire_v1_control_proto_goTypes = []any{
 	(*RoutingRequest)(nil),    // 13: keelson.wire.v1.RoutingRequest
 	(*RoutingUpdate)(nil),     // 14: keelson.wire.v1.RoutingUpdate
 	(*Mark)(nil),              // 15: keelson.wire.v1.Mark
-	(*Invocation)(nil),        // 16: keelson.wire.v1.Invocation
+	(*NodeRoute)(nil),         // 16: keelson.wire.v1.NodeRoute
+	(*Invocation)(nil),        // 17: keelson.wire.v1.Invocation
 }
 var file_keelson_wire_v1_control_proto_depIdxs = []int32{
 	1,  // 0: keelson.wire.v1.ControlMessage.manager:type_name -> keelson.wire.v1.ManagerHeader
@@ -739,13 +750,14 @@ var file_keelson_wire_v1_control_proto_depIdxs = []int32{
 	13, // 12: keelson.wire.v1.ControlMessage.routing_request:type_name -> keelson.wire.v1.RoutingRequest
 	14, // 13: keelson.wire.v1.ControlMessage.routing_update:type_name -> keelson.wire.v1.RoutingUpdate
 	15, // 14: keelson.wire.v1.ManagerHeader.marks:type_name -> keelson.wire.v1.Mark
-	15, // 15: keelson.wire.v1.MarkResponse.mark:type_name -> keelson.wire.v1.Mark
-	16, // 16: keelson.wire.v1.AdminRequest.invocation:type_name -> keelson.wire.v1.Invocation
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 15: keelson.wire.v1.Assignment.nodes:type_name -> keelson.wire.v1.NodeRoute
+	15, // 16: keelson.wire.v1.MarkResponse.mark:type_name -> keelson.wire.v1.Mark
+	17, // 17: keelson.wire.v1.AdminRequest.invocation:type_name -> keelson.wire.v1.Invocation
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_control_proto_init() }
