@@ -11,6 +11,8 @@ import (
 
 const (
 	ballastName = "BALLAST"
+	// restartBallastName is released only when a process starts, because the previous one may have used up the other.
+	restartBallastName = "BALLAST-RESTART"
 	// ballastSize is enough for the identity file, Pebble's manifest, and the WAL records of a failover.
 	ballastSize = 4 << 20
 	// The reserve is a fraction of the file system, within limits. It is for flushes, compactions and replication.
@@ -36,6 +38,7 @@ type SpaceMonitor struct {
 	directory   string
 	full        bool
 	haveBallast bool
+	hasChecked  bool
 }
 
 // NewSpaceMonitor returns a monitor for the directory. Call Check before opening the store, and then periodically.
@@ -50,27 +53,35 @@ func (m *SpaceMonitor) Check() (Space, error) {
 		return Space{}, fmt.Errorf("measure free space of %s: %w", m.directory, err)
 	}
 	reserve := min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
-	// The gap between the two thresholds exceeds the ballast, so its removal alone does not end the full state.
+	// The gap between the two thresholds equals both ballast files, so their removal alone does not end the full state.
 	threshold := reserve
 	if m.full {
 		threshold += 2 * ballastSize
 	}
 	m.full = usage.AvailBytes < threshold
-	switch path := filepath.Join(m.directory, ballastName); {
+	switch {
 	case usage.AvailBytes < ballastSize:
 		m.haveBallast = false
-		if err = m.fs.Remove(path); errors.Is(err, os.ErrNotExist) {
-			err = nil
+		if err = m.removeBallast(ballastName); err == nil && !m.hasChecked {
+			err = m.removeBallast(restartBallastName)
 		}
-	case !m.haveBallast && usage.AvailBytes >= reserve+2*ballastSize:
+	case !m.haveBallast && usage.AvailBytes >= reserve+3*ballastSize:
 		// A failure is harmless: the next call tries again.
-		m.haveBallast = m.createBallast(path) == nil
+		m.haveBallast = errors.Join(m.createBallast(ballastName), m.createBallast(restartBallastName)) == nil
 	}
+	m.hasChecked = true
 	return Space{AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, ReserveBytes: reserve, Full: m.full}, err
 }
 
-func (m *SpaceMonitor) createBallast(path string) error {
-	file, err := m.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+func (m *SpaceMonitor) removeBallast(name string) error {
+	if err := m.fs.Remove(filepath.Join(m.directory, name)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func (m *SpaceMonitor) createBallast(name string) error {
+	file, err := m.fs.OpenReadWrite(filepath.Join(m.directory, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
@@ -39,7 +40,7 @@ func (s *Service) ReadItem(reader partition.Reader, table id.Table, partitionKey
 const pageTokenPrefix = 'k'
 
 // ScanItems returns one page for a validated request. It fails only if the page token is malformed.
-func ScanItems(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error) {
+func (s *Service) ScanItems(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error) {
 	prefix := keys.AppendKeyPrefix(nil, table, request.PartitionKey, keys.KindItem)
 	bounds, err := makeScanRange(prefix, request)
 	if err != nil {
@@ -53,19 +54,45 @@ func ScanItems(reader partition.Reader, table id.Table, request *keelsonv1.ScanR
 	if bytes.Compare(bounds.Start, bounds.End) >= 0 {
 		return page, nil
 	}
-	pageBytes := 0
+	s.pageData, s.pageItems = s.pageData[:0], s.pageItems[:0]
 	reader.Scan(bounds.Start, bounds.End, request.Reverse, func(key, stored []byte) bool {
 		sortKey := key[len(prefix):]
 		value, version := decodeItem(stored)
-		pageBytes += len(sortKey) + len(value)
-		if len(page.Items) == limit || pageBytes > MaxScanBytes {
+		if len(s.pageItems) == limit || len(s.pageData)+len(sortKey)+len(value) > MaxScanBytes {
 			page.NextPageToken = base64.RawURLEncoding.EncodeToString(append([]byte{pageTokenPrefix}, sortKey...))
 			return false
 		}
-		page.Items = append(page.Items, &keelsonv1.Item{SortKey: string(sortKey), Value: bytes.Clone(value), Version: version})
+		s.pageData = append(append(s.pageData, sortKey...), value...)
+		s.pageItems = append(s.pageItems, pageItem{len(sortKey), len(value), version})
 		return true
 	})
+	page.Items = s.copyPage()
 	return page, nil
+}
+
+// pageItem describes an item whose sort key and value follow each other in Service.pageData.
+type pageItem struct {
+	keyLength, valueLength int
+	version                uint64
+}
+
+// copyPage turns the scratch page into items, with four allocations for all of them.
+func (s *Service) copyPage() []*keelsonv1.Item {
+	data, items, pointers := bytes.Clone(s.pageData), make([]keelsonv1.Item, len(s.pageItems)), make([]*keelsonv1.Item, len(s.pageItems))
+	var sortKeys strings.Builder
+	keyBytes := 0
+	for _, item := range s.pageItems {
+		keyBytes += item.keyLength
+	}
+	sortKeys.Grow(keyBytes)
+	for index, item := range s.pageItems {
+		sortKeys.Write(data[:item.keyLength])
+		end := item.keyLength + item.valueLength
+		items[index].SortKey = sortKeys.String()[sortKeys.Len()-item.keyLength:]
+		items[index].Value, items[index].Version = data[item.keyLength:end:end], item.version
+		pointers[index], data = &items[index], data[end:]
+	}
+	return pointers
 }
 
 // makeScanRange intersects the request's bounds with its page token, which names the first sort key of the page.

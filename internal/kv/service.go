@@ -16,6 +16,8 @@ type Service struct {
 	states map[id.Partition]*deduplicationState
 	// Scratch space that is reused between requests.
 	keyBuffer, valueBuffer []byte
+	pageData               []byte
+	pageItems              []pageItem
 	batchBuffer            partition.Batch
 }
 
@@ -61,7 +63,7 @@ func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetReq
 
 // HandleScan reads one page of items.
 func (s *Service) HandleScan(primary partition.Primary, request *keelsonv1.ScanRequest, respond partition.Responder) {
-	page, err := ScanItems(primary.Committed(), primary.ID().Table(), request)
+	page, err := s.ScanItems(primary.Committed(), primary.ID().Table(), request)
 	if err != nil {
 		respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 		return

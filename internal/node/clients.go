@@ -2,7 +2,8 @@ package node
 
 import (
 	"fmt"
-	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/kv"
@@ -11,16 +12,12 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// maxRequestsPerLock bounds the time for which one connection holds a shard.
-const maxRequestsPerLock = 128
-
-// clientConnection serves the requests of a client or a worker.
+// clientConnection serves the requests of a client.
 type clientConnection struct {
-	node    *node
-	conn    *transport.Conn
-	byShard [maxShardCount][]*wire.Request
-	// requestCount selects the requests whose latency is measured.
-	requestCount uint64
+	node *node
+	conn *transport.Conn
+	// decoded is scratch space of the connection's goroutine.
+	decoded []queuedRequest
 }
 
 func (n *node) serveConnection(conn *transport.Conn) {
@@ -40,8 +37,7 @@ func (n *node) serveConnection(conn *transport.Conn) {
 
 func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	n := c.node
-	out := acquireOutput(n)
-	defer out.flushAndRelease()
+	requests, now := c.decoded[:0], n.getMonotonicTime()
 	for _, frame := range frames {
 		request := &wire.Request{}
 		if err := decodeRequest(frame, request); err != nil {
@@ -52,23 +48,35 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 		}
 		if request.Routing != nil || request.Admin != nil {
 			c.handleControlRequest(request)
-			continue
-		}
-		runner := n.findShard(request.Partition)
-		if c.byShard[runner.index] = append(c.byShard[runner.index], request); len(c.byShard[runner.index]) == maxRequestsPerLock {
-			c.runRequests(runner, out)
+		} else {
+			requests = append(requests, queuedRequest{c, request, len(frame.Payload) + requestOverheadBytes, now})
 		}
 	}
-	for _, runner := range n.shards {
-		if len(c.byShard[runner.index]) > 0 {
-			c.runRequests(runner, out)
-		}
+	if len(requests) == 0 {
+		return
 	}
+	if shed := n.dispatcher.submit(requests); len(shed) > 0 {
+		n.metrics.shedRequests.Add(float64(len(shed)))
+		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "too many requests are queued")
+		for _, queued := range shed {
+			response.Id = queued.request.Id
+			c.conn.Respond(response)
+		}
+		c.conn.Flush()
+	}
+	clear(requests)
+	c.decoded = requests
 }
+
+// requestOverheadBytes approximates the memory of a decoded request apart from its payload.
+const requestOverheadBytes = 512
 
 func decodeRequest(frame transport.Frame, request *wire.Request) error {
 	if frame.Type != wire.FrameType_FRAME_TYPE_REQUEST {
 		return fmt.Errorf("%w: frame of type %v, expected a request", transport.ErrProtocol, frame.Type)
+	}
+	if err := wire.CheckRequestFields(frame.Payload); err != nil {
+		return fmt.Errorf("%w: %w", transport.ErrProtocol, err)
 	}
 	if err := request.UnmarshalVT(frame.Payload); err != nil {
 		return fmt.Errorf("%w: malformed request of %d bytes: %w", transport.ErrProtocol, len(frame.Payload), err)
@@ -92,20 +100,31 @@ func (c *clientConnection) handleControlRequest(request *wire.Request) {
 	}
 }
 
-func (c *clientConnection) runRequests(runner *shardRunner, out *output) {
-	requests := c.byShard[runner.index]
-	runner.lock(out)
-	for _, request := range requests {
-		respond := c.makeResponder(runner, request)
-		if err := c.authorize(runner, request); err != nil {
-			respond(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
-		} else {
-			runner.shard.HandleRequest(request, respond)
-		}
+// executeRequest runs under the lock of runner, and so does the response.
+func (c *clientConnection) executeRequest(runner *shardRunner, queued queuedRequest) {
+	n, request, requestID, arrivalTime := c.node, queued.request, queued.request.Id, queued.arrivalTime
+	var latency prometheus.Observer
+	if runner.requestCount++; runner.requestCount%latencySampleInterval == 1 {
+		latency = n.metrics.findLatencyHistogram(request)
 	}
-	runner.unlockForFlushLoop()
-	clear(requests)
-	c.byShard[runner.index] = requests[:0]
+	respond := func(response *wire.Response) {
+		n := c.node
+		if response.Code == wire.Code_CODE_OVERLOADED {
+			n.metrics.shedRequests.Inc()
+		}
+		if latency != nil {
+			latency.Observe((n.getMonotonicTime() - arrivalTime).Seconds())
+		}
+		n.dispatcher.unansweredCount.Add(-1)
+		response.Id = requestID
+		c.conn.Respond(response)
+		runner.output.addFlusher(c.conn)
+	}
+	if err := c.authorize(runner, request); err != nil {
+		respond(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
+	} else {
+		runner.shard.HandleRequest(request, respond)
+	}
 }
 
 // authorize checks a request against the table of its partition. Without a primary the request is only redirected.
@@ -118,27 +137,4 @@ func (c *clientConnection) authorize(runner *shardRunner, request *wire.Request)
 		return nil
 	}
 	return c.conn.Identity().AuthorizeRequest(request, primary.Table().Name)
-}
-
-// makeResponder returns a responder that runs under the lock of runner.
-func (c *clientConnection) makeResponder(runner *shardRunner, request *wire.Request) func(*wire.Response) {
-	conn, requestID, metrics := c.conn, request.Id, c.node.metrics
-	respond := func(response *wire.Response) {
-		if response.Code == wire.Code_CODE_OVERLOADED {
-			metrics.shedRequests.Inc()
-		}
-		response.Id = requestID
-		conn.Respond(response)
-		runner.output.addFlusher(conn)
-	}
-	if c.requestCount++; c.requestCount%latencySampleInterval != 1 {
-		return respond
-	}
-	histogram, start := metrics.findLatencyHistogram(request), time.Now()
-	return func(response *wire.Response) {
-		if histogram != nil {
-			histogram.Observe(time.Since(start).Seconds())
-		}
-		respond(response)
-	}
 }

@@ -68,12 +68,15 @@ func (n *node) runCheckpoint(ctx context.Context) error {
 	}
 	// Recent entries stay for a learner whose new primary has not been told of it yet.
 	oldPosition, limitPosition := start-min(start, disk.checkpointBytes/8), start-min(start, disk.retentionBytes)
-	needed := start
+	needed, flushEnd := start, n.log.End()
 	for _, runner := range n.shards {
 		runner.run(func() { needed = min(needed, runner.shard.FinishCheckpoint(oldPosition, limitPosition)) })
 	}
+	// Rewritten entries must not count towards the next checkpoint, which would rewrite them again.
+	end := n.log.End()
+	disk.checkpointPosition.Store(uint64(start + end - flushEnd))
 	// The sync loop is the only caller of Sync.
-	for end := n.log.End(); n.log.Durable() < end; {
+	for n.log.Durable() < end {
 		n.syncSignal.notify()
 		select {
 		case <-ctx.Done():

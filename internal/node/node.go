@@ -1,8 +1,8 @@
 // Package node runs a storage node: it connects the pure shards to the WAL, the store, the network, the manager
 // and the gateway.
 //
-// A node has a few shards, each under a mutex. The goroutine that receives an event runs the shard inline, so a request
-// crosses no queue between its socket and the protocol.
+// A node has a few shards, each under a mutex. The goroutine that receives a peer's message or completes a sync runs
+// the shard inline. Only client requests are queued, so that they yield to both and can be shed.
 package node
 
 import (
@@ -61,17 +61,18 @@ type node struct {
 	database  *store.DB
 	disk      diskStatus
 
-	shards    []*shardRunner
-	mesh      *transport.Mesh
-	control   *nodecontrol.Control
-	hub       *workerhub.Hub
-	getClient func() (*client.Client, error)
+	shards     []*shardRunner
+	dispatcher dispatcher
+	mesh       *transport.Mesh
+	control    *nodecontrol.Control
+	hub        *workerhub.Hub
+	getClient  func() (*client.Client, error)
 	// isActive is set once the disk has been checked. Until then the node answers no peer and appends nothing.
 	isActive    atomic.Bool
 	copyLimiter *rate.Limiter
 
 	// Each signal wakes one goroutine.
-	syncSignal, flushSignal, maintenanceSignal signal
+	syncSignal, maintenanceSignal signal
 	// failure receives the first error that stops the node.
 	failure chan error
 }
@@ -113,12 +114,13 @@ func newNode(config Config, directory *datadir.Directory) *node {
 	n := &node{
 		config: config, id: id.HashNodeName(config.Name), storeID: identity.StoreID, logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
-		syncSignal: make(signal, 1), flushSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
+		syncSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
 		copyLimiter: rate.NewLimiter(rate.Inf, 0),
 	}
 	if config.CopyBytesPerSecond > 0 {
 		n.copyLimiter = rate.NewLimiter(rate.Limit(config.CopyBytesPerSecond), n.getChunkBytes())
 	}
+	n.dispatcher.node, n.dispatcher.wakeups = n, make(chan struct{}, maxShardCount)
 	n.clusterID.Store(identity.ClusterID)
 	n.metrics = newMetrics(n)
 	return n
@@ -182,7 +184,9 @@ func (n *node) serve(ctx context.Context) error {
 		}
 	}
 	go runTask(n.runSyncLoop)
-	go runTask(n.runFlushLoop)
+	for range n.shards {
+		go runTask(n.dispatcher.runExecutor)
+	}
 	go runTask(n.runMaintenance)
 	go runTask(n.runDiskMonitor)
 	go runTask(n.control.Run)

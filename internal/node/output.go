@@ -13,10 +13,10 @@ type flusher interface{ Flush() }
 // output collects the system calls and wake-ups that one goroutine causes under shard locks, so that it makes each
 // once, and without a lock.
 type output struct {
-	node                          *node
-	flushers                      []flusher
-	reports                       []*wire.Report
-	wakesSyncLoop, wakesFlushLoop bool
+	node          *node
+	flushers      []flusher
+	reports       []*wire.Report
+	wakesSyncLoop bool
 }
 
 var outputPool = sync.Pool{New: func() any { return &output{} }}
@@ -37,6 +37,11 @@ func (o *output) addFlusher(target flusher) {
 }
 
 func (o *output) flushAndRelease() {
+	o.flush()
+	outputPool.Put(o)
+}
+
+func (o *output) flush() {
 	n := o.node
 	if o.wakesSyncLoop {
 		n.syncSignal.notify()
@@ -47,10 +52,6 @@ func (o *output) flushAndRelease() {
 	if len(o.reports) > 0 {
 		n.control.SendReports(o.reports)
 	}
-	if o.wakesFlushLoop {
-		n.flushSignal.notify()
-	}
 	clear(o.flushers)
-	*o = output{flushers: o.flushers[:0]}
-	outputPool.Put(o)
+	*o = output{node: n, flushers: o.flushers[:0]}
 }

@@ -1,9 +1,7 @@
 package node
 
 import (
-	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +21,7 @@ type shardRunner struct {
 
 	// lockTime is the monotonic time at which the present holder took mutex, or 0.
 	lockTime atomic.Int64
-	// needsFlush tells the flush loop that requests have left unsent messages.
-	needsFlush atomic.Bool
+	queue    requestQueue
 	// writtenEnd and handledDurable tell the sync loop whether the shard waits for a sync.
 	writtenEnd     atomic.Uint64
 	handledDurable id.Position
@@ -38,6 +35,8 @@ type shardRunner struct {
 	timer  *time.Timer
 	// timerDeadline is the monotonic time for which timer is set, or 0.
 	timerDeadline time.Duration
+	// requestCount selects the requests whose latency is measured.
+	requestCount uint64
 }
 
 func (n *node) newShardRunner(index, shardCount int) *shardRunner {
@@ -102,7 +101,6 @@ func (r *shardRunner) lock(out *output) {
 }
 
 func (r *shardRunner) flushAndUnlock() {
-	r.needsFlush.Store(false)
 	r.shard.Flush()
 	if deadline := r.shard.GetDeadline(); deadline != 0 && (r.timerDeadline == 0 || deadline < r.timerDeadline) && r.node.isActive.Load() {
 		r.timerDeadline = deadline
@@ -111,17 +109,6 @@ func (r *shardRunner) flushAndUnlock() {
 	if r.shard.NeedsCheckpoint() && !r.node.disk.needsCheckpoint.Swap(true) {
 		r.node.maintenanceSignal.notify()
 	}
-	r.unlock()
-}
-
-// unlockForFlushLoop leaves the shard's messages to the flush loop, which batches the requests of many connections.
-func (r *shardRunner) unlockForFlushLoop() {
-	r.needsFlush.Store(true)
-	r.output.wakesFlushLoop = true
-	r.unlock()
-}
-
-func (r *shardRunner) unlock() {
 	r.output = nil
 	r.lockTime.Store(0)
 	r.mutex.Unlock()
@@ -133,35 +120,6 @@ func (r *shardRunner) handleTimer() {
 		r.shard.Tick()
 	})
 }
-
-// runFlushLoop sends the messages that client requests caused. It yields first, so under load it runs after every
-// connection that is ready, and one message per peer carries them all. On an idle node it runs at once.
-func (n *node) runFlushLoop(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-n.flushSignal:
-		}
-		runtime.Gosched()
-		out := acquireOutput(n)
-		for _, runner := range n.shards {
-			switch {
-			case !runner.needsFlush.Load():
-			case runner.isLockedSince(maxFlushWait):
-				// A slow disk read in one shard must not delay the others.
-				runner.needsFlush.Store(false)
-				go runner.run(func() {})
-			default:
-				runner.lock(out)
-				runner.flushAndUnlock()
-			}
-		}
-		out.flushAndRelease()
-	}
-}
-
-const maxFlushWait = time.Millisecond
 
 func (r *shardRunner) isLockedSince(duration time.Duration) bool {
 	lockTime := time.Duration(r.lockTime.Load())
@@ -216,10 +174,12 @@ func (r *shardRunner) ReadRecord(start id.Position) *wire.LogRecord {
 func (r *shardRunner) GetDiskState() replica.DiskState {
 	disk := &r.node.disk
 	switch {
-	case r.writtenEnd.Load() > disk.durable.Load()+uint64(r.node.config.MemoryBytes/16), r.store.IsOverloaded():
+	case r.writtenEnd.Load() > disk.durable.Load()+uint64(r.node.config.MemoryBytes/16):
 		return replica.DiskBacklogged
 	case disk.isFull.Load():
 		return replica.DiskFull
+	case r.store.IsOverloaded():
+		return replica.DiskBacklogged
 	default:
 		return replica.DiskReady
 	}

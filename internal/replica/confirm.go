@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/fifo"
 	"github.com/dilworth-freight/keelson/internal/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 
@@ -106,7 +107,7 @@ func (p *Primary) completeReads() {
 	for ; count < len(c.reads) && c.reads[count].round <= round; count++ {
 		c.reads[count].done(true)
 	}
-	c.reads = dropPrefix(c.reads, count)
+	c.reads = fifo.DropPrefix(c.reads, count)
 	p.host.waitingReadCount -= count
 }
 

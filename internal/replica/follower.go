@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/fifo"
 	"github.com/dilworth-freight/keelson/internal/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -169,7 +170,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	for ; count < len(f.inflight) && f.inflight[count].lastIndex <= f.match; count++ {
 		f.inflightBytes -= f.inflight[count].byteCount
 	}
-	f.inflight = dropPrefix(f.inflight, count)
+	f.inflight = fifo.DropPrefix(f.inflight, count)
 	if f.waitStart = 0; len(f.inflight) > 0 {
 		f.waitStart = h.now
 	}

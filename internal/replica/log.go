@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dilworth-freight/keelson/internal/fifo"
 	"github.com/dilworth-freight/keelson/internal/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -120,7 +121,7 @@ func (l *entryLog) evictThrough(index id.Index) (releasedBytes int) {
 	}
 	count := int(index + 1 - first)
 	releasedBytes = releaseEntries(l.cached[:count])
-	l.cached = dropPrefix(l.cached, count)
+	l.cached = fifo.DropPrefix(l.cached, count)
 	return releasedBytes
 }
 
@@ -140,14 +141,4 @@ func releaseEntries(entries []*wire.Entry) (payloadBytes int) {
 	}
 	clear(entries)
 	return payloadBytes
-}
-
-// dropPrefix removes the first count elements of a FIFO queue. It reuses the array when the remainder is no longer
-// than the removed prefix, which keeps the cost per element constant and a short queue free of allocations.
-func dropPrefix[T any](queue []T, count int) []T {
-	if len(queue)-count <= count {
-		return slices.Delete(queue, 0, count)
-	}
-	clear(queue[:count])
-	return queue[count:]
 }

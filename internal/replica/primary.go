@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/fifo"
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/partition"
 	"github.com/dilworth-freight/keelson/internal/quorum"
@@ -219,7 +220,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 	for ; count < len(p.completions) && p.completions[count].index <= index; count++ {
 		p.completions[count].done(true)
 	}
-	p.completions = dropPrefix(p.completions, count)
+	p.completions = fifo.DropPrefix(p.completions, count)
 }
 
 func (p *Primary) reportReady() {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
@@ -14,6 +15,9 @@ const (
 	maxHostUnappliedBytes      = 32 << 20
 	maxPartitionUnappliedBytes = 16 << 20
 	maxWaitingReads            = 16 << 10
+	// Above minShedBytes of unapplied entries, a partition sheds writes while its oldest one exceeds maxReplicationDelay.
+	minShedBytes        = 256 << 10
+	maxReplicationDelay = 200 * time.Millisecond
 )
 
 var _ partition.Primary = (*Primary)(nil)
@@ -78,11 +82,18 @@ func (p *Primary) CheckCapacity() (wire.Code, string) {
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
 	case p.areWritesStalled():
 		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
-	case diskState == DiskBacklogged || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes:
+	case diskState == DiskBacklogged || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
 		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
 	default:
 		return wire.Code_CODE_OK, ""
 	}
+}
+
+// isBehind bounds the backlog in time, so that a slow disk sheds writes before it looks like a stall.
+func (p *Primary) isBehind() bool {
+	r := p.replica
+	return p.host.unappliedBytes > minShedBytes && p.writeWaitStart != 0 &&
+		p.Now()-id.Time(r.readEntry(r.getApplied()+1).Time) > toPartitionTime(maxReplicationDelay)
 }
 
 // CheckReadCapacity is CheckCapacity for a read.

@@ -27,6 +27,9 @@ const (
 	diskFullRetryDelay = 500 * time.Millisecond
 	// minMetadataSpace is the available space at which a write of Pebble's metadata is retried.
 	minMetadataSpace = 1 << 20
+	// minTableSpace is the available space below which no table is written. It exceeds the data directory's ballast,
+	// which is for the WAL and the metadata.
+	minTableSpace = 10 << 20
 )
 
 func (db *DB) makePebbleOptions(directory string) *pebble.Options {
@@ -109,10 +112,14 @@ func (db *DB) makeDiskFullFS(directory string) vfs.FS {
 }
 
 func (fs diskFullFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if strings.HasSuffix(name, ".sst") {
-		return fs.tableFS.Create(name, category)
+	if !strings.HasSuffix(name, ".sst") {
+		return fs.FS.Create(name, category)
 	}
-	return fs.FS.Create(name, category)
+	if usage, err := fs.GetDiskUsage(fs.PathDir(name)); err == nil && usage.AvailBytes < minTableSpace {
+		time.Sleep(diskFullRetryDelay)
+		return nil, fmt.Errorf("create %s with %d bytes available: %w", name, usage.AvailBytes, syscall.ENOSPC)
+	}
+	return fs.tableFS.Create(name, category)
 }
 
 type pebbleLogger struct{ db *DB }

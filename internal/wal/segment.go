@@ -84,8 +84,13 @@ func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 	if end > active.allocatedSize {
 		step := min(max(active.allocatedSize/4&^(PageSize-1), minAllocationStep), maxAllocationStep)
 		newSize := max(end, min(end+step, s.sizeLimit))
-		if err := active.file.Allocate(newSize); err != nil {
-			return classifyAllocationError(err)
+		err := classifyAllocationError(active.file.Allocate(newSize))
+		if errors.Is(err, ErrDiskFull) {
+			// The rest of the disk must remain usable for failovers.
+			newSize, err = end, classifyAllocationError(active.file.Allocate(end))
+		}
+		if err != nil {
+			return err
 		}
 		active.allocatedSize = newSize
 	}

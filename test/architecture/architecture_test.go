@@ -25,7 +25,7 @@ const (
 
 // purePackages hold protocol logic. The servers and the simulator both drive them, and a seed must replay exactly.
 var purePackages = []string{
-	"activation", "agent", "id", "keys", "kv", "liveness", "manager", "marks", "partition", "placement", "quorum",
+	"activation", "agent", "fifo", "id", "keys", "kv", "liveness", "manager", "marks", "partition", "placement", "quorum",
 	"relay", "replica", "retry", "routing", "shard",
 }
 

@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/fifo"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// maxQueueDelay is the age of a shard's oldest request above which new ones are shed.
+	maxQueueDelay = 50 * time.Millisecond
+	// maxRequestsPerTurn bounds the requests that a shard executes before the next shard's turn.
+	maxRequestsPerTurn = 64
+	// flushInterval bounds the time for which an executor delays its messages to batch them.
+	flushInterval = 250 * time.Microsecond
+	// yieldInterval bounds the time for which an executor keeps replication and liveness from its processor.
+	yieldInterval = time.Millisecond
+)
+
+// queuedRequest is a client request that waits for its shard.
+type queuedRequest struct {
+	client      *clientConnection
+	request     *wire.Request
+	byteCount   int
+	arrivalTime time.Duration
+}
+
+// requestQueue is the part of a shardRunner that the dispatcher's mutex guards.
+type requestQueue struct {
+	requests []queuedRequest
+	// isScheduled is true while the shard is in dispatcher.ready or has its turn.
+	isScheduled bool
+}
+
+// dispatcher queues client requests and executes them on as few goroutines as keep up.
+//
+// Connection goroutines only decode, so the queue shows the real backlog and overload is shed before any work is
+// spent on it. One executor serves the requests of all connections, and one socket write per peer carries the result.
+// Another executor starts only when one is slow: on a node with several cores, or in a disk read.
+// journal/request-dispatch.md has the alternatives.
+type dispatcher struct {
+	node *node
+	// unansweredCount is the number of admitted requests without a response.
+	unansweredCount atomic.Int64
+	wakeups         chan struct{}
+
+	mutex       sync.Mutex
+	ready       []*shardRunner
+	queuedBytes int64
+	// activeCount is the number of executors that are awake, and turnCount of those in a shard's turn.
+	activeCount, turnCount int
+	// busySince is the time from which some executor has been in a turn without a pause or a new executor.
+	busySince time.Duration
+}
+
+// submit queues requests, and returns those that it sheds in the same slice.
+func (d *dispatcher) submit(requests []queuedRequest) (shed []queuedRequest) {
+	n, now := d.node, requests[0].arrivalTime
+	shed = requests[:0]
+	d.mutex.Lock()
+	for _, queued := range requests {
+		runner := n.findShard(queued.request.Partition)
+		queue := &runner.queue
+		if len(queue.requests) > 0 && (now-queue.requests[0].arrivalTime > maxQueueDelay || d.queuedBytes > n.config.MemoryBytes/16) {
+			shed = append(shed, queued)
+			continue
+		}
+		queue.requests, d.queuedBytes = append(queue.requests, queued), d.queuedBytes+int64(queued.byteCount)
+		if !queue.isScheduled {
+			queue.isScheduled, d.ready = true, append(d.ready, runner)
+		}
+	}
+	admittedCount := int64(len(requests) - len(shed))
+	isIdle := d.unansweredCount.Add(admittedCount) == 1 && d.activeCount == 0
+	startsExecutor := d.reserveExecutor(now)
+	d.mutex.Unlock()
+	switch {
+	case startsExecutor && isIdle:
+		// Nothing can be batched with this request, so it saves the wake-up.
+		if d.execute(nil) {
+			d.wakeups <- struct{}{}
+		}
+	case startsExecutor:
+		d.wakeups <- struct{}{}
+	}
+	return shed
+}
+
+// reserveExecutor reports whether the caller must wake an executor. The caller holds the mutex.
+func (d *dispatcher) reserveExecutor(now time.Duration) bool {
+	isBehind := d.turnCount == d.activeCount && now-d.busySince > flushInterval
+	if len(d.ready) == 0 || (d.activeCount > 0 && !isBehind) {
+		return false
+	}
+	d.activeCount, d.busySince = d.activeCount+1, now
+	return true
+}
+
+// runExecutor is one of as many goroutines as there are shards.
+func (d *dispatcher) runExecutor(ctx context.Context) error {
+	var yielder networkYielder
+	defer yielder.close()
+	buffer := make([]queuedRequest, 0, maxRequestsPerTurn)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-d.wakeups:
+		}
+		// The other connections that are ready submit their requests first.
+		runtime.Gosched()
+		for d.execute(buffer) {
+			if err := yielder.yield(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// execute runs turns for up to yieldInterval. It returns false if it has found no work and is no longer active.
+func (d *dispatcher) execute(buffer []queuedRequest) (isActive bool) {
+	n := d.node
+	out := acquireOutput(n)
+	defer out.flushAndRelease()
+	start := n.getMonotonicTime()
+	var runner *shardRunner
+	for flushTime := start; ; {
+		now := n.getMonotonicTime()
+		d.mutex.Lock()
+		if runner != nil {
+			d.endTurn(runner)
+		} else if d.turnCount == 0 {
+			d.busySince = now
+		}
+		if isActive = len(d.ready) > 0; !isActive {
+			d.activeCount--
+		}
+		if !isActive || now-start > yieldInterval {
+			d.mutex.Unlock()
+			return isActive
+		}
+		runner, buffer = d.beginTurn(buffer[:0])
+		d.mutex.Unlock()
+
+		runner.lock(out)
+		for _, queued := range buffer {
+			queued.client.executeRequest(runner, queued)
+		}
+		runner.flushAndUnlock()
+		clear(buffer)
+		if now-flushTime > flushInterval {
+			flushTime = now
+			out.flush()
+		}
+	}
+}
+
+func (d *dispatcher) beginTurn(buffer []queuedRequest) (*shardRunner, []queuedRequest) {
+	runner := d.ready[0]
+	d.ready, d.turnCount = fifo.DropPrefix(d.ready, 1), d.turnCount+1
+	queue := &runner.queue
+	count := min(len(queue.requests), maxRequestsPerTurn)
+	buffer = append(buffer, queue.requests[:count]...)
+	queue.requests = fifo.DropPrefix(queue.requests, count)
+	for _, queued := range buffer {
+		d.queuedBytes -= int64(queued.byteCount)
+	}
+	return runner, buffer
+}
+
+func (d *dispatcher) endTurn(runner *shardRunner) {
+	d.turnCount--
+	if runner.queue.isScheduled = len(runner.queue.requests) > 0; runner.queue.isScheduled {
+		d.ready = append(d.ready, runner)
+	}
+}
