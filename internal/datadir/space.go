@@ -85,5 +85,7 @@ func (m *SpaceMonitor) createBallast(name string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Preallocate(0, ballastSize), file.Close())
+	// Preallocate keeps the file's size. The last byte makes the reservation visible to quotas and to operators.
+	_, err = file.WriteAt([]byte{0}, ballastSize-1)
+	return errors.Join(err, file.Preallocate(0, ballastSize), file.Close())
 }
