@@ -43,7 +43,7 @@ again at the end.
 
 ## Can the checks fail?
 
-Every property has hand-made histories that violate it. `TestLoadDetectsExactlyTheDefectiveStores` runs the real load
+Every property has small histories that violate it. `TestLoadDetectsExactlyTheDefectiveStores` runs the real load
 against an in-memory store that loses a fifth of its messages: the correct store passes, and each of five defects is
 found without a timeout.
 
