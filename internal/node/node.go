@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -40,6 +41,8 @@ const (
 	handoverTimeout = 30 * time.Second
 	// garbageCollectionPercent trades memory for CPU while the heap is far below the budget.
 	garbageCollectionPercent = 200
+	// minProcessorCount applies even on one core: a sync holds its processor until the runtime takes it back.
+	minProcessorCount = 2
 )
 
 var errDiverged = errors.New("a quorum of replicas holds other data")
@@ -96,6 +99,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	debug.SetMemoryLimit(config.MemoryBytes * 7 / 8)
 	debug.SetGCPercent(garbageCollectionPercent)
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minProcessorCount {
+		runtime.GOMAXPROCS(minProcessorCount)
+	}
 	directory, err := datadir.Open(config.DataDirectory, datadir.RoleNode, config.Name)
 	if err != nil {
 		return err
