@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	maxShardCount = 16
+	maxShardCount = 64
 	// diskStallTimeout is the duration of one sync, or of one event of a shard, after which the disk counts as stalled.
 	diskStallTimeout   = time.Second
 	diskFullRetryDelay = 100 * time.Millisecond
@@ -60,7 +61,7 @@ func (n *node) openStorage() error {
 	if err != nil {
 		return err
 	}
-	shardCount := min(2*runtime.GOMAXPROCS(0), maxShardCount)
+	shardCount := cmp.Or(experimentShardCount, min(2*runtime.GOMAXPROCS(0), 16))
 	for index := range shardCount {
 		n.shards = append(n.shards, n.newShardRunner(index, shardCount))
 	}
@@ -128,6 +129,10 @@ func (n *node) announceDurable(durable id.Position) {
 	for _, runner := range n.shards {
 		if id.Position(runner.writtenEnd.Load()) > runner.handledDurable {
 			runner.handledDurable = durable
+			if experimentEventLoops {
+				runner.post(func() { runner.shard.HandleDurable(durable) })
+				continue
+			}
 			runner.lock(out)
 			runner.shard.HandleDurable(durable)
 			runner.flushAndUnlock()
