@@ -55,9 +55,7 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	if len(requests) == 0 {
 		return
 	}
-	if experimentEventLoops {
-		c.postRequests(requests)
-	} else if shed := n.dispatcher.submit(requests); len(shed) > 0 {
+	if shed := n.dispatcher.submit(requests); len(shed) > 0 {
 		n.metrics.shedRequests.Add(float64(len(shed)))
 		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "too many requests are queued")
 		for _, queued := range shed {

@@ -73,12 +73,6 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 		if len(batch.byShard[index]) == 0 {
 			continue
 		}
-		if experimentEventLoops {
-			messages := batch.byShard[index]
-			batch.byShard[index] = nil
-			runner.post(func() { runner.handleMessages(peer, messages) })
-			continue
-		}
 		runner.lock(out)
 		for _, message := range batch.byShard[index] {
 			runner.shard.HandleMessage(peer, message)

@@ -21,7 +21,6 @@ type shardRunner struct {
 
 	// lockTime is the monotonic time at which the present holder took mutex, or 0.
 	lockTime atomic.Int64
-	events   chan func()
 	queue    requestQueue
 	// writtenEnd and handledDurable tell the sync loop whether the shard waits for a sync.
 	writtenEnd     atomic.Uint64
@@ -43,15 +42,11 @@ type shardRunner struct {
 func (n *node) newShardRunner(index, shardCount int) *shardRunner {
 	runner := &shardRunner{node: n, index: index, store: n.database.NewShard(), links: map[transport.Peer]*transport.Link{}}
 	runner.shard = shard.New(shard.Config{
-		Host:      replica.Config{Node: n.id, StoreID: n.storeID, Environment: runner, Store: runner.store, ChunkBytes: n.getChunkBytes(), LeaseDuration: experimentLease},
+		Host:      replica.Config{Node: n.id, StoreID: n.storeID, Environment: runner, Store: runner.store, ChunkBytes: n.getChunkBytes()},
 		Workflows: n.configureWorkflows(runner, shardCount), OnPrimaryStart: n.logPrimaryStart,
 	})
 	runner.timer = time.AfterFunc(time.Hour, runner.handleTimer)
 	runner.timer.Stop()
-	if experimentEventLoops {
-		runner.events = make(chan func(), 1024)
-		go runner.runEventLoop()
-	}
 	return runner
 }
 

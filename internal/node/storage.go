@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	maxShardCount = 64
+	maxShardCount = 16
 	// diskStallTimeout is the duration of one sync, or of one event of a shard, after which the disk counts as stalled.
 	diskStallTimeout   = time.Second
 	diskFullRetryDelay = 100 * time.Millisecond
@@ -61,7 +60,7 @@ func (n *node) openStorage() error {
 	if err != nil {
 		return err
 	}
-	shardCount := cmp.Or(experimentShardCount, min(2*runtime.GOMAXPROCS(0), 16))
+	shardCount := min(2*runtime.GOMAXPROCS(0), maxShardCount)
 	for index := range shardCount {
 		n.shards = append(n.shards, n.newShardRunner(index, shardCount))
 	}
@@ -129,10 +128,6 @@ func (n *node) announceDurable(durable id.Position) {
 	for _, runner := range n.shards {
 		if id.Position(runner.writtenEnd.Load()) > runner.handledDurable {
 			runner.handledDurable = durable
-			if experimentEventLoops {
-				runner.post(func() { runner.shard.HandleDurable(durable) })
-				continue
-			}
 			runner.lock(out)
 			runner.shard.HandleDurable(durable)
 			runner.flushAndUnlock()

@@ -25,10 +25,6 @@ type confirmation struct {
 	reads []waitingRead
 	// targets holds the members that completed the last round, or every voter.
 	targets quorum.Set
-	// leaseRound began at leaseStart; its completion extends leaseEnd.
-	leaseRound           uint64
-	leaseStart, leaseEnd time.Duration
-	leased               []partition.Completion
 	// waitStart is the time of the last progress while reads wait, and otherwise 0.
 	waitStart, hedgeDeadline time.Duration
 }
@@ -41,15 +37,6 @@ type waitingRead struct {
 // Confirm implements partition.Primary.
 func (p *Primary) Confirm(done partition.Completion) {
 	c := &p.confirmation
-	lease, now := p.host.config.LeaseDuration, p.host.now
-	if now < c.leaseEnd {
-		c.leased = append(c.leased, done)
-		p.replica.markDirty()
-		if now < c.leaseEnd-lease/2 || len(c.reads) > 0 {
-			return
-		}
-		done = func(bool) {} // This round only renews the lease.
-	}
 	c.reads = append(c.reads, waitingRead{c.round + 1, done})
 	p.host.waitingReadCount++
 	p.replica.markDirty()
@@ -60,14 +47,10 @@ func (p *Primary) AreReadsStalled() bool { return p.hasExceededStallTimeout(p.co
 
 func (p *Primary) startRound() {
 	c := &p.confirmation
-	p.completeLeasedReads(true)
 	if len(c.reads) == 0 || c.reads[len(c.reads)-1].round <= c.round {
 		return
 	}
 	c.round++
-	if c.leaseRound == 0 {
-		c.leaseRound, c.leaseStart = c.round, p.host.now
-	}
 	if c.waitStart == 0 {
 		p.restartRoundTimers()
 	}
@@ -116,9 +99,6 @@ func (p *Primary) completeReads() {
 	if round < c.reads[0].round {
 		return
 	}
-	if c.leaseRound != 0 && round >= c.leaseRound {
-		c.leaseRound, c.leaseEnd = 0, c.leaseStart+p.host.config.LeaseDuration*9/10
-	}
 	c.targets = p.selectMembers(func(f *follower) bool { return f.confirmedRound >= round })
 	if c.waitStart = 0; round < c.round {
 		p.restartRoundTimers()
@@ -131,17 +111,7 @@ func (p *Primary) completeReads() {
 	p.host.waitingReadCount -= count
 }
 
-func (p *Primary) completeLeasedReads(succeeded bool) {
-	c := &p.confirmation
-	count := len(c.leased)
-	for _, done := range c.leased {
-		done(succeeded)
-	}
-	c.leased = fifo.DropPrefix(c.leased, count)
-}
-
 func (p *Primary) failReads() {
-	p.completeLeasedReads(false)
 	reads := p.confirmation.reads
 	p.confirmation.reads = nil
 	p.host.waitingReadCount -= len(reads)

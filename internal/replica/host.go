@@ -54,8 +54,6 @@ type Config struct {
 	Observer    partition.Observer
 	// ChunkBytes is the target size of a chunk of a copy or a scrub.
 	ChunkBytes int
-	// LeaseDuration, if not 0, lets a primary skip confirmation rounds. Reads then depend on clock rates.
-	LeaseDuration time.Duration
 }
 
 // Peer is the authenticated sender of a message.

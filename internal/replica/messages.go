@@ -39,7 +39,7 @@ func (r *replica) handlePrimaryMessage(from address, message *wire.PeerMessage) 
 		r.send(from, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, from, number))
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM:
 		response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED, from, number)
-		response.Round, r.grantEnd = message.Round, r.host.now+r.host.config.LeaseDuration
+		response.Round = message.Round
 		r.send(from, response)
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND:
 		r.followPrimary(from, number)

@@ -134,10 +134,6 @@ func (r *replica) reportWhenDurable(reportType wire.ReportType, number id.Number
 }
 
 func (r *replica) sendPendingReport() {
-	if r.pendingReport != nil && r.host.now < r.grantEnd {
-		r.schedule(r.grantEnd)
-		return
-	}
 	if r.pendingReport != nil && r.pendingReportEnd <= r.host.durable {
 		r.host.environment.Report(r.pendingReport)
 		r.pendingReport = nil

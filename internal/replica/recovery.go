@@ -81,7 +81,7 @@ func (r *replica) recover() error {
 	if r.log.base != base {
 		return fmt.Errorf("the log starts after index %d, expected %d", r.log.base.Index, base.Index)
 	}
-	r.checkpoint, r.grantEnd = checkpointState{}, r.host.now+r.host.config.LeaseDuration
+	r.checkpoint = checkpointState{}
 	r.updateKeyRange()
 	saved := store.LoadProgress(r.partition)
 	if r.isTombstone {

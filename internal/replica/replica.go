@@ -52,9 +52,7 @@ type replica struct {
 	// pendingReport waits until pendingReportEnd is durable.
 	pendingReport    *wire.Report
 	pendingReportEnd id.Position
-	// grantEnd is the end of the last lease that this replica may have granted. No Seal is reported before it.
-	grantEnd  time.Duration
-	needsDrop bool
+	needsDrop        bool
 
 	// promotable is the number of the Seal that raised promised in this process, until a Promote consumes it.
 	promotable id.Number
@@ -109,7 +107,6 @@ func (r *replica) schedule(deadline time.Duration) {
 }
 
 func (r *replica) tick() {
-	r.sendPendingReport()
 	switch {
 	case r.primary != nil:
 		r.primary.tick()
