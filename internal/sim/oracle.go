@@ -204,6 +204,7 @@ func (o *oracle) observeOrder(order *wire.Order) {
 	index := slices.IndexFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number == order.Number })
 	switch {
 	case order.Type == wire.OrderType_ORDER_TYPE_PROMOTE && index < 0:
+		o.checkPromotion(record, order)
 		record.configurations = append(record.configurations, &wire.Configuration{
 			Number: order.Number, OldVoters: slices.Clone(order.Configuration.OldVoters), NewVoters: slices.Clone(order.Configuration.NewVoters),
 		})
@@ -220,6 +221,15 @@ func (o *oracle) observeOrder(order *wire.Order) {
 		if record.lastIndex != 0 && record.entries[record.lastIndex].number.Generation() <= id.Number(order.Number).Generation() {
 			o.checkQuorum(record, record.lastIndex)
 		}
+	}
+}
+
+// checkPromotion requires that the log on which a new primary starts holds every committed entry.
+func (o *oracle) checkPromotion(record *partitionRecord, order *wire.Order) {
+	committed := uint64(record.entries[record.lastIndex].number)
+	if order.Number > committed && (order.LastNumber < committed || id.Index(order.LastIndex) < record.lastIndex) {
+		o.world.failf("committed entry lost: %v of partition %v starts from entry (%v, %d), but (%v, %d) is committed",
+			id.Number(order.Number), record.id, id.Number(order.LastNumber), order.LastIndex, id.Number(committed), record.lastIndex)
 	}
 }
 
