@@ -123,14 +123,22 @@ func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
 	monitor := &SpaceMonitor{fs: fs, directory: t.TempDir()}
 	for _, step := range []struct {
 		availableMiB  uint64
-		full, ballast bool
-	}{{50, false, true}, {17, false, true}, {15, true, true}, {1, true, false}, {20, true, false}, {30, false, true}} {
+		restart, full bool
+		ballastCount  int
+	}{
+		{50, false, false, 4}, {17, false, false, 4}, {15, false, true, 4}, {1, false, true, 3}, {0, false, true, 3},
+		{0, true, true, 2}, {0, false, true, 2}, {20, false, true, 2}, {30, false, false, 4},
+	} {
+		if step.restart {
+			monitor = &SpaceMonitor{fs: fs, directory: monitor.directory}
+		}
 		fs.availableBytes = step.availableMiB << 20
 		space, err := monitor.Check()
 		requireNoError(t, err)
-		_, err = os.Stat(filepath.Join(monitor.directory, ballastName))
-		if space.Full != step.full || (err == nil) != step.ballast {
-			t.Fatalf("full %v and ballast %v, expected %+v", space.Full, err == nil, step)
+		names, err := fs.List(monitor.directory)
+		requireNoError(t, err)
+		if space.Full != step.full || len(names) != step.ballastCount {
+			t.Fatalf("full %v and %d ballast files, expected %+v", space.Full, len(names), step)
 		}
 	}
 }

@@ -11,10 +11,10 @@ import (
 
 const (
 	ballastName = "BALLAST"
-	// restartBallastName is released only when a process starts, because the previous one may have used up the other.
-	restartBallastName = "BALLAST-RESTART"
-	// ballastSize is enough for the identity file, Pebble's manifest, and the WAL records of a failover.
-	ballastSize = 4 << 20
+	// ballastFileSize is enough for the identity file, Pebble's manifest, and the WAL records of a failover.
+	ballastFileSize  = 2 << 20
+	ballastFileCount = 4
+	ballastSize      = ballastFileCount * ballastFileSize
 	// The reserve is a fraction of the file system, within limits. It is for flushes, compactions and replication.
 	reserveDivisor  = 50
 	minReserveBytes = 16 << 20
@@ -30,15 +30,13 @@ type Space struct {
 	Full bool
 }
 
-// SpaceMonitor decides whether a disk is full. It keeps a ballast file while there is space and removes it when
-// there is none, so that a node can restart and fail over after another program has filled the disk. It is not safe
+// SpaceMonitor decides whether a disk is full. It keeps ballast files while there is space, and removes some when
+// there is none, so that a node can fail over and restart after another program has filled the disk. It is not safe
 // for concurrent use.
 type SpaceMonitor struct {
-	fs          vfs.FS
-	directory   string
-	full        bool
-	haveBallast bool
-	hasChecked  bool
+	fs                           vfs.FS
+	directory                    string
+	full, hasChecked, hasBallast bool
 }
 
 // NewSpaceMonitor returns a monitor for the directory. Call Check before opening the store, and then periodically.
@@ -46,46 +44,60 @@ func (d *Directory) NewSpaceMonitor() *SpaceMonitor {
 	return &SpaceMonitor{fs: vfs.Default, directory: d.path}
 }
 
-// Check measures the available space and creates or removes the ballast.
+// Check measures the available space and creates or removes ballast.
 func (m *SpaceMonitor) Check() (Space, error) {
 	usage, err := m.fs.GetDiskUsage(m.directory)
 	if err != nil {
 		return Space{}, fmt.Errorf("measure free space of %s: %w", m.directory, err)
 	}
 	reserve := min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
-	// The gap between the two thresholds equals both ballast files, so their removal alone does not end the full state.
+	// The gap between the two thresholds is the size of the ballast, so its creation does not fill the disk again.
 	threshold := reserve
 	if m.full {
-		threshold += 2 * ballastSize
+		threshold += ballastSize
 	}
 	m.full = usage.AvailBytes < threshold
 	switch {
-	case usage.AvailBytes < ballastSize:
-		m.haveBallast = false
-		if err = m.removeBallast(ballastName); err == nil && !m.hasChecked {
-			err = m.removeBallast(restartBallastName)
-		}
-	case !m.haveBallast && usage.AvailBytes >= reserve+3*ballastSize:
+	case usage.AvailBytes < ballastFileSize:
+		err = m.removeBallastFile()
+	case !m.hasBallast && usage.AvailBytes >= reserve+ballastSize:
 		// A failure is harmless: the next call tries again.
-		m.haveBallast = errors.Join(m.createBallast(ballastName), m.createBallast(restartBallastName)) == nil
+		m.hasBallast = m.createBallast() == nil
 	}
 	m.hasChecked = true
 	return Space{AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, ReserveBytes: reserve, Full: m.full}, err
 }
 
-func (m *SpaceMonitor) removeBallast(name string) error {
-	if err := m.fs.Remove(filepath.Join(m.directory, name)); !errors.Is(err, os.ErrNotExist) {
-		return err
+func (m *SpaceMonitor) getBallastPath(index int) string {
+	return filepath.Join(m.directory, fmt.Sprintf("%s-%d", ballastName, index))
+}
+
+// removeBallastFile frees one file. A running node gets only the first one. The others are for one restart each,
+// because Pebble cannot open a store without writing.
+func (m *SpaceMonitor) removeBallastFile() error {
+	m.hasBallast = false
+	for index := range ballastFileCount {
+		if err := m.fs.Remove(m.getBallastPath(index)); !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		if m.hasChecked {
+			break
+		}
 	}
 	return nil
 }
 
-func (m *SpaceMonitor) createBallast(name string) error {
-	file, err := m.fs.OpenReadWrite(filepath.Join(m.directory, name), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+func (m *SpaceMonitor) createBallast() error {
+	for index := range ballastFileCount {
+		file, err := m.fs.OpenReadWrite(m.getBallastPath(index), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		// Preallocate reserves blocks without changing the size, so tools such as ls would show an empty file.
+		_, err = file.WriteAt([]byte{0}, ballastFileSize-1)
+		if err := errors.Join(err, file.Preallocate(0, ballastFileSize), file.Close()); err != nil {
+			return err
+		}
 	}
-	// Preallocate keeps the file's size. The last byte makes the reservation visible to quotas and to operators.
-	_, err = file.WriteAt([]byte{0}, ballastSize-1)
-	return errors.Join(err, file.Preallocate(0, ballastSize), file.Close())
+	return nil
 }

@@ -26,10 +26,9 @@ const (
 	maxOpenFiles       = 16384
 	diskFullRetryDelay = 500 * time.Millisecond
 	// minMetadataSpace is the available space at which a write of Pebble's metadata is retried.
-	minMetadataSpace = 1 << 20
-	// minTableSpace is the available space below which no table is written. It exceeds the data directory's ballast,
-	// which is for the WAL and the metadata.
-	minTableSpace = 10 << 20
+	minMetadataSpace = 256 << 10
+	// minTableSpace is the available space below which no table is created. The rest is for the WAL and the metadata.
+	minTableSpace = 6 << 20
 )
 
 func (db *DB) makePebbleOptions(directory string) *pebble.Options {
