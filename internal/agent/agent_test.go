@@ -214,7 +214,7 @@ func TestSilentRelayIsBypassed(t *testing.T) {
 		t.Fatalf("messages before the relay's timeout: %v", h.sent)
 	}
 	h.receiveHeartbeatResponse(2)
-	h.runFor(time.Second)
+	h.runFor(relayTimeout)
 	if h.countSent("m1", isRoutingRequest) == 0 {
 		t.Fatal("the node did not ask the leader for routing")
 	}

@@ -14,7 +14,7 @@ const (
 	// routingRetryInterval allows for a relay that sends a full table to its whole rack.
 	routingRetryInterval = 500 * time.Millisecond
 	// relayTimeout behind the leader's version makes the node ask the leader itself.
-	relayTimeout = 1400 * time.Millisecond
+	relayTimeout = 2400 * time.Millisecond
 )
 
 // routingState keeps one request open at the relay, which answers it with the next change.

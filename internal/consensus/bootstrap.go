@@ -132,10 +132,10 @@ func (m *Member) Rebuild(clusterID uint64) error {
 		}
 		return nil
 	}
-	if m.hasLeader() {
+	if m.hasLeader() && m.group != nil {
 		return errors.New("the manager has a leader, so its state is not lost")
 	}
-	if m.now < m.startTime+rebuildDelay {
+	if m.hasLeader() || m.now < m.startTime+rebuildDelay {
 		return ErrInProgress
 	}
 	peers, err := m.listConfiguredPeers()

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/dilworth-freight/keelson/internal/liveness"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -18,6 +19,7 @@ const (
 	// followers, which heard the same last heartbeat, grant them too.
 	leaderTimeout       = 220 * time.Millisecond
 	silentCampaignDelay = 10 * time.Millisecond
+	lagMultiplier       = 3
 	resetCampaignDelay  = time.Millisecond
 	// campaignStagger separates the campaigns of the voters, in slot order, to avoid split votes.
 	campaignStagger = 20 * time.Millisecond
@@ -39,6 +41,9 @@ type election struct {
 	campaignAt time.Duration
 	// forgetAt is when a follower forgets its leader.
 	forgetAt time.Duration
+	// lag measures late heartbeats. An election does not cure overload, and makes the new leader repeat work.
+	lag         liveness.LagMeter
+	contactTime time.Duration
 	// lastLeader is the most recent leader. It is left out of the campaign order.
 	lastLeader  uint64
 	role        raft.StateType
@@ -137,7 +142,12 @@ func (m *Member) canLead() bool {
 
 func (m *Member) handleLeaderContact(message *wire.ConsensusMessage) {
 	if status := m.raft.BasicStatus(); status.Lead == message.MemberId && status.GetTerm() == message.LeaderTerm {
-		m.election.forgetAt, m.election.lastLeader, m.election.voteTimeout = m.now+leaderTimeout, status.Lead, 0
+		e := &m.election
+		if e.lastLeader == status.Lead {
+			e.lag.Observe(m.now, m.now-e.contactTime-tickInterval)
+		}
+		e.contactTime, e.lastLeader, e.voteTimeout = m.now, status.Lead, 0
+		e.forgetAt = m.now + leaderTimeout + lagMultiplier*e.lag.GetLag(m.now)
 	}
 }
 

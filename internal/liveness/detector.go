@@ -53,7 +53,7 @@ type Detector struct {
 	leading bool
 	nodes   []*nodeState // sorted by ID
 	probing []*nodeState
-	lag     lagMeter
+	lag     LagMeter
 	sweepAt time.Duration
 	// contactTime is the time of the last message from any node.
 	contactTime time.Duration
@@ -194,7 +194,7 @@ func (d *Detector) Tick(now time.Duration) {
 	if delay < 0 {
 		return
 	}
-	d.lag.observe(now, delay)
+	d.lag.Observe(now, delay)
 	if now >= d.sweepAt {
 		d.sweepAt = now + sweepInterval
 		d.sweepHeartbeats(now, delay)
@@ -245,7 +245,7 @@ func (d *Detector) startProbe(now time.Duration, state *nodeState, timeout time.
 
 // getProbeDeadline returns the time of the probe's repetition, which is half of its timeout, or of its expiry.
 func (d *Detector) getProbeDeadline(now time.Duration, state *nodeState) time.Duration {
-	timeout := state.probe.timeout + lagMultiplier*state.reportedLag + d.lag.getLag(now) + state.getPenalty(now)
+	timeout := state.probe.timeout + lagMultiplier*state.reportedLag + d.lag.GetLag(now) + state.getPenalty(now)
 	if !state.probe.repeated {
 		timeout /= 2
 	}

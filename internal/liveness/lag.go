@@ -17,31 +17,33 @@ const (
 	lagMultiplier = 3
 )
 
-// lagMeter holds the maximum delay of the current and the previous lagWindow.
-type lagMeter struct {
+// LagMeter holds the maximum delay of the last few seconds. The zero value is ready for use.
+type LagMeter struct {
 	window            int64
 	current, previous time.Duration
 }
 
-func (m *lagMeter) observe(now, delay time.Duration) {
+// Observe records that an event came later than planned.
+func (m *LagMeter) Observe(now, delay time.Duration) {
 	m.rotate(now)
 	if delay <= maxLag {
 		m.current = max(m.current, delay-toleratedLag)
 	}
 }
 
-func (m *lagMeter) getLag(now time.Duration) time.Duration {
+// GetLag returns the recent delay beyond that of an unloaded machine.
+func (m *LagMeter) GetLag(now time.Duration) time.Duration {
 	m.rotate(now)
 	return max(m.current, m.previous)
 }
 
-func (m *lagMeter) rotate(now time.Duration) {
+func (m *LagMeter) rotate(now time.Duration) {
 	switch window := int64(now / lagWindow); window - m.window {
 	case 0:
 	case 1:
-		*m = lagMeter{window: window, previous: m.current}
+		*m = LagMeter{window: window, previous: m.current}
 	default:
-		*m = lagMeter{window: window}
+		*m = LagMeter{window: window}
 	}
 }
 

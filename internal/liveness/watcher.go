@@ -42,7 +42,7 @@ type Watcher struct {
 	output   WatcherOutput
 	watchers []id.Node
 	subjects []subject
-	lag      lagMeter
+	lag      LagMeter
 	beaconAt time.Duration
 }
 
@@ -131,7 +131,7 @@ func (w *Watcher) GetDeadline() time.Duration {
 // Tick sends the beacons and suspicions that are due.
 func (w *Watcher) Tick(now time.Duration) {
 	delay := now - w.GetDeadline()
-	w.lag.observe(now, delay)
+	w.lag.Observe(now, delay)
 	if now >= w.beaconAt {
 		w.beaconAt = now + BeaconInterval
 		beacon := w.newBeacon(now)
@@ -151,7 +151,7 @@ func (w *Watcher) Tick(now time.Duration) {
 }
 
 func (w *Watcher) newBeacon(now time.Duration) *wire.Beacon {
-	return &wire.Beacon{LagMs: uint32(w.lag.getLag(now).Milliseconds())}
+	return &wire.Beacon{LagMs: uint32(w.lag.GetLag(now).Milliseconds())}
 }
 
 func (w *Watcher) findSubject(node id.Node) int {

@@ -12,8 +12,11 @@ import (
 )
 
 const (
-	// Every routing update wakes every node, so the interval between updates grows with their number.
+	// Every node receives every routing update, so the interval after one grows with its size and their number. No
+	// failover waits for routing.
 	routingIntervalPerNode = 100 * time.Microsecond
+	routingIntervalPerByte = 5 * time.Nanosecond
+	maxRoutingInterval     = time.Second
 	// announceInterval applies to dead nodes. One whose configured members are all gone learns the leader from it.
 	announceInterval = 2 * time.Second
 	// registrationDelay is the time in which every reachable node registers with a rebuilt manager.
@@ -27,7 +30,10 @@ type leadership struct {
 	leader      *manager.Leader
 	subscribers relay.Subscribers
 	routingAt   time.Duration
-	announceAt  time.Duration
+	// publishedVersion is the routing version that was released at publishTime.
+	publishedVersion uint64
+	publishTime      time.Duration
+	announceAt       time.Duration
 	// relays maps each rack to its relay. lostRelayRacks lists the racks that must be told of a new one.
 	relays         map[string]id.Node
 	lostRelayRacks []string
@@ -77,27 +83,41 @@ func (m *Member) flushLeader() time.Duration {
 			}
 		}
 	}
+	return min(deadline, m.publishRouting(term))
+}
+
+// publishRouting returns the time at which it can send an update that it holds back. Requests behind the published
+// version, such as those of starting nodes, are not held back.
+func (m *Member) publishRouting(term *leadership) time.Duration {
 	generation, version := m.consensus.GetGroup().Generation, m.state.GetRoutingVersion()
-	if !term.subscribers.HasStale(generation, version) {
-		return deadline
+	isDue, largestSize := m.now >= term.routingAt && version != term.publishedVersion, 0
+	if isDue {
+		term.publishedVersion, term.publishTime = version, m.now
 	}
-	if m.now < term.routingAt {
-		return min(deadline, term.routingAt)
+	if term.subscribers.HasStale(generation, term.publishedVersion) {
+		term.subscribers.Serve(generation, term.publishedVersion,
+			func(generation, version uint64) *wire.RoutingUpdate {
+				update := m.state.MakeRoutingUpdate(id.Generation(generation), version)
+				largestSize = max(largestSize, update.SizeVT())
+				return update
+			},
+			func(node id.Node, update *wire.RoutingUpdate) {
+				m.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
+			})
 	}
-	term.routingAt = m.now + time.Duration(len(m.getNodes().sorted))*routingIntervalPerNode
-	term.subscribers.Serve(generation, version,
-		func(generation, version uint64) *wire.RoutingUpdate {
-			return m.state.MakeRoutingUpdate(id.Generation(generation), version)
-		},
-		func(node id.Node, update *wire.RoutingUpdate) {
-			m.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
-		})
-	return deadline
+	if isDue || largestSize > 0 {
+		perNode := routingIntervalPerNode + time.Duration(largestSize)*routingIntervalPerByte
+		term.routingAt = max(term.routingAt, term.publishTime+min(time.Duration(len(m.getNodes().sorted))*perNode, maxRoutingInterval))
+	}
+	if version == term.publishedVersion {
+		return math.MaxInt64
+	}
+	return term.routingAt
 }
 
 // makeAssignment makes node the relay of its rack if the rack has none.
 func (m *Member) makeAssignment(term *leadership, node id.Node) *wire.Assignment {
-	assignment := &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses(), RoutingVersion: m.state.GetRoutingVersion()}
+	assignment := &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses(), RoutingVersion: term.publishedVersion}
 	nodes := m.getNodes().byID
 	if route := nodes[node]; route != nil {
 		chosen := nodes[term.relays[route.Rack]]

@@ -160,8 +160,11 @@ func (m *Member) handleHeartbeat(node id.Node, heartbeat *wire.Heartbeat) {
 	if term := m.term; term != nil {
 		term.leader.HandleHeartbeat(m.now, heartbeat, func(response *wire.HeartbeatResponse) {
 			assignment := m.makeAssignment(term, node)
-			if assignment.RoutingVersion == 0 && !heartbeat.Active && m.now >= term.startTime+registrationDelay {
-				assignment.Nodes = m.getNodes().sorted
+			if !heartbeat.Active {
+				// The check of the node's disk needs its current peers.
+				if assignment.RoutingVersion = m.state.GetRoutingVersion(); assignment.RoutingVersion == 0 && m.now >= term.startTime+registrationDelay {
+					assignment.Nodes = m.getNodes().sorted
+				}
 			}
 			m.sendToNode(node, &wire.ControlMessage{HeartbeatResponse: response, Assignment: assignment})
 		})

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxBatchDuration bounds the handling of events between two flushes.
-	maxBatchDuration = 5 * time.Millisecond
+	maxBatchDuration = 200 * time.Millisecond
 	resignTimeout    = time.Second
 	// A reason for not being ready is logged once it has lasted for readinessInterval.
 	readinessInterval = time.Second
@@ -70,15 +70,17 @@ func (l *eventLoop) run(ctx context.Context) error {
 	}
 }
 
+// runStep handles every event that is waiting before it flushes. A flush resends the orders that have no answer, so
+// answers left in the queue would make each flush longer than the last.
 func (l *eventLoop) runStep(next event) time.Duration {
-	start := l.getTime()
+	start, waitingCount := l.getTime(), len(l.events)
 	l.member.HandleSynced(start, l.disk.log.Durable())
 	for now := start; ; now = l.getTime() {
 		if next != nil {
 			next(now, l.member)
 		}
-		if next = takeEvent(l.urgentEvents); next == nil && now-start < maxBatchDuration {
-			next = takeEvent(l.events)
+		if next = takeEvent(l.urgentEvents); next == nil && waitingCount > 0 && now-start < maxBatchDuration {
+			next, waitingCount = takeEvent(l.events), waitingCount-1
 		}
 		if next == nil {
 			break
