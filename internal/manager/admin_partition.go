@@ -172,7 +172,6 @@ func (l *Leader) handleMovePrimary(call *adminCall, request *keelsonv1.MovePrima
 		case p.pendingNumber == 0 && l.hasPrimary(p) && (p.task == nil || p.task.moveTarget == 0):
 			l.requestPrimaryMove(p, n.ID)
 			p.task.moveDeadline = deadline
-			l.reconcileDirty()
 		}
 	}
 }
@@ -186,7 +185,11 @@ func (l *Leader) handleForceRecover(call *adminCall, request *keelsonv1.ForceRec
 // forceRecover makes the surviving consistent replicas the only voters. An ordinary failover then picks the most
 // advanced of them, and repairs restore the replica count.
 func (l *Leader) forceRecover(call *adminCall, p *partitionState, request *keelsonv1.ForceRecoverRequest) {
-	if p.hasQuorum(l.isReachable) || l.isRebuildStarting() || len(p.voters) == 0 && !p.table.isDiscovered {
+	if l.isRebuildStarting() {
+		call.fail(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes, which takes up to %s", maxRebuildStart)
+		return
+	}
+	if p.hasQuorum(l.isReachable) || len(p.voters) == 0 && !p.table.isDiscovered {
 		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has not lost its quorum, so it recovers by itself", p.getName())
 		return
 	}

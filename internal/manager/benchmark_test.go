@@ -14,13 +14,13 @@ import (
 // benchmarkCluster answers every order at once and keeps no replica state. It measures the manager's own time: the
 // Leader, State.Apply, the encoding of orders and the decoding of reports.
 type benchmarkCluster struct {
-	b           *testing.B
-	now         time.Duration
-	state       *State
-	leader      *Leader
-	proposals   [][]byte
-	orders      []*wire.Orders
-	managerTime time.Duration
+	b                        *testing.B
+	now                      time.Duration
+	state                    *State
+	leader                   *Leader
+	proposals                [][]byte
+	orders                   []*wire.Orders
+	managerTime, longestCall time.Duration
 }
 
 const benchmarkNodeCount, benchmarkRackCount = 1000, 25
@@ -42,7 +42,8 @@ func (c *benchmarkCluster) requireNoError(err error) {
 func (c *benchmarkCluster) measure(work func()) {
 	start := time.Now()
 	work()
-	c.managerTime += time.Since(start)
+	elapsed := time.Since(start)
+	c.managerTime, c.longestCall = c.managerTime+elapsed, max(c.longestCall, elapsed)
 }
 
 // answerOrders relies on a node's store ID being its node ID.
@@ -66,7 +67,9 @@ func answerOrders(orders *wire.Orders) *wire.Reports {
 
 // settle exchanges messages, without advancing the time, until there are none.
 func (c *benchmarkCluster) settle() {
-	for c.measure(func() { c.leader.Flush(c.now) }); len(c.proposals)+len(c.orders) > 0; {
+	var deadline time.Duration
+	flush := func() { deadline = c.leader.Flush(c.now) }
+	for c.measure(flush); len(c.proposals)+len(c.orders) > 0 || deadline <= c.now; c.measure(flush) {
 		proposals, orders := c.proposals, c.orders
 		c.proposals, c.orders = nil, nil
 		for _, batch := range orders {
@@ -85,7 +88,6 @@ func (c *benchmarkCluster) settle() {
 			for _, command := range proposals {
 				c.requireNoError(c.state.Apply(command))
 			}
-			c.leader.Flush(c.now)
 		})
 	}
 	if count := c.leader.GetStatus(c.now).PartitionsWithoutPrimary; count > 0 {
@@ -108,70 +110,65 @@ func startBenchmarkCluster(b *testing.B, partitionCount int) *benchmarkCluster {
 		}, func(*wire.HeartbeatResponse) {})
 	}
 	c.settle()
-	c.managerTime = 0
+	c.managerTime, c.longestCall = 0, 0
 	c.measure(func() { c.leader.createTable("default", uint32(partitionCount), 3) })
 	c.settle()
 	return c
 }
 
-// BenchmarkFailover fails nodes of one rack until they held the given number of primaries. Run it with -cpu 1.
-func BenchmarkFailover(b *testing.B) {
-	for _, size := range [][2]int{
-		{25_000, 1000}, {100_000, 1000}, {1_000_000, 1000}, {100_000, 4000}, {1_000_000, 4000}, {1_000_000, 16_000}, {1_000_000, 40_000},
-	} {
-		b.Run(fmt.Sprintf("partitions=%d/primaries=%d", size[0], size[1]), func(b *testing.B) {
-			c := startBenchmarkCluster(b, size[0])
-			runtime.GC()
-			c.managerTime = 0
-			before, rack := c.state.reconfigurationCount, 0
-			for b.Loop() {
-				var victims []*node
-				for index, count := rack, 0; count < size[1] && index < benchmarkNodeCount; index += benchmarkRackCount {
-					victims, count = append(victims, c.leader.nodes[index]), count+c.leader.nodes[index].PrimaryCount
+// BenchmarkScale measures each operation at several numbers of partitions. Run it with -cpu 1 -benchtime 5x.
+func BenchmarkScale(b *testing.B) {
+	for _, partitionCount := range []int{25_000, 100_000, 1_000_000} {
+		b.Run(fmt.Sprintf("partitions=%d", partitionCount), func(b *testing.B) {
+			c := startBenchmarkCluster(b, partitionCount)
+			b.Logf("the creation took %v, and its longest call %v", c.managerTime, c.longestCall)
+			for _, primaryCount := range []int{1000, 4000, 16_000, 40_000} {
+				if rack := 0; primaryCount <= partitionCount/benchmarkRackCount {
+					c.runBenchmark(b, fmt.Sprintf("failover=%d", primaryCount), func() {
+						c.failOver(rack, primaryCount)
+						rack = (rack + 1) % benchmarkRackCount
+					})
 				}
-				for _, n := range victims {
-					c.measure(func() { c.leader.SetAlive(c.now, n.ID, false) })
-				}
-				c.settle()
-				failoverTime := c.managerTime
-				for _, n := range victims {
-					c.leader.SetAlive(c.now, n.ID, true)
-				}
-				c.settle()
-				c.managerTime, rack = failoverTime, (rack+1)%benchmarkRackCount
 			}
-			movedCount := float64(c.state.reconfigurationCount - before)
-			b.ReportMetric(float64(c.managerTime.Nanoseconds())/float64(b.N), "ns/op")
-			b.ReportMetric(movedCount/float64(b.N), "primaries/op")
-			b.ReportMetric(float64(c.managerTime.Microseconds())/movedCount, "µs/primary")
+			c.runBenchmark(b, "takeover", c.startLeader)
+			var snapshot []byte
+			c.runBenchmark(b, "snapshot", func() { c.measure(func() { snapshot, _ = c.state.Snapshot() }) })
+			c.runBenchmark(b, "restore", func() { c.measure(func() { c.requireNoError(NewState(c.state.identity).Restore(snapshot)) }) })
 		})
 	}
 }
 
-// BenchmarkWholeState measures the operations whose cost grows with the total number of partitions.
-func BenchmarkWholeState(b *testing.B) {
-	for _, partitionCount := range []int{100_000, 1_000_000} {
-		b.Run(fmt.Sprintf("partitions=%d", partitionCount), func(b *testing.B) {
-			for b.Loop() {
-				c := startBenchmarkCluster(b, partitionCount)
-				report := func(unit string) {
-					b.ReportMetric(float64(c.managerTime.Milliseconds()), unit)
-					runtime.GC()
-					c.managerTime = 0
-				}
-				report("create-ms")
-				c.startLeader()
-				report("takeover-ms")
-				var memory runtime.MemStats
-				runtime.ReadMemStats(&memory)
-				b.ReportMetric(float64(memory.HeapAlloc)/float64(partitionCount), "heap-B/partition")
-				var snapshot []byte
-				c.measure(func() { snapshot, _ = c.state.Snapshot() })
-				report("snapshot-ms")
-				b.ReportMetric(float64(len(snapshot))/float64(partitionCount), "snapshot-B/partition")
-				c.measure(func() { c.requireNoError(c.state.Restore(snapshot)) })
-				report("restore-ms")
-			}
-		})
+func (c *benchmarkCluster) runBenchmark(b *testing.B, name string, operation func()) {
+	b.Run(name, func(b *testing.B) {
+		runtime.GC()
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		c.b, c.managerTime, c.longestCall = b, 0, 0
+		before := c.state.reconfigurationCount
+		for b.Loop() {
+			operation()
+		}
+		b.ReportMetric(float64(c.managerTime.Nanoseconds())/float64(b.N), "ns/op")
+		b.ReportMetric(float64(c.longestCall.Milliseconds()), "longest-call-ms")
+		b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
+		b.ReportMetric(float64(c.state.reconfigurationCount-before)/float64(b.N), "failovers/op")
+	})
+}
+
+// failOver fails nodes of one rack that hold about primaryCount primaries. Their return is not measured.
+func (c *benchmarkCluster) failOver(rack, primaryCount int) {
+	var victims []*node
+	for index := rack; primaryCount > 0 && index < benchmarkNodeCount; index += benchmarkRackCount {
+		victims, primaryCount = append(victims, c.leader.nodes[index]), primaryCount-c.leader.nodes[index].PrimaryCount
 	}
+	for _, n := range victims {
+		c.measure(func() { c.leader.SetAlive(c.now, n.ID, false) })
+	}
+	c.settle()
+	managerTime, longestCall := c.managerTime, c.longestCall
+	for _, n := range victims {
+		c.leader.SetAlive(c.now, n.ID, true)
+	}
+	c.settle()
+	c.managerTime, c.longestCall = managerTime, longestCall
 }

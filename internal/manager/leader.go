@@ -21,6 +21,10 @@ const (
 	maxDeferredCount = 16384
 	// maxOrderCount bounds the orders in one message.
 	maxOrderCount = 2048
+	// maxReconcileCount and maxLoadCount bound the partitions that one Flush handles, so that its caller can send
+	// the heartbeats of the consensus protocol in between.
+	maxReconcileCount = 2048
+	maxLoadCount      = 16384
 	// never is a time before any input.
 	never = -1000 * time.Hour
 )
@@ -90,10 +94,9 @@ func NewLeader(now time.Duration, state *State, options Options, output Output, 
 	return l
 }
 
-// load copies the records of State. Every partition is then reconciled once, which restarts the reconfigurations that
-// an earlier Leader left pending.
+// load copies the nodes and tables of State.
 func (l *Leader) load() {
-	l.isLoaded, l.loadTime = true, l.now
+	l.loadTime = l.now
 	l.isBootstrapped, l.droppedTables = l.state.isBootstrapped, maps.Clone(l.state.droppedTables)
 	for _, nodeID := range slices.Sorted(maps.Keys(l.state.nodes)) {
 		n := l.getNode(nodeID)
@@ -105,13 +108,32 @@ func (l *Leader) load() {
 	l.balancer.rackCount = placement.CountEligibleRacks(l.loads)
 	l.balancer.nextTime = l.now + l.options.BalanceDelay
 	for _, tableID := range slices.Sorted(maps.Keys(l.state.tables)) {
-		stored := l.state.tables[tableID]
-		t := l.addTable(stored.TableRecord)
-		for index := range t.partitions {
-			l.replaceRecord(&t.partitions[index], stored.records[index])
-			l.markDirty(&t.partitions[index])
+		l.addTable(l.state.tables[tableID].TableRecord)
+	}
+}
+
+// loadPartitions copies a part of the partition records, and handles the deferred inputs after the last part. Every
+// partition is reconciled once, which restarts the reconfigurations that an earlier Leader left pending.
+func (l *Leader) loadPartitions() {
+	budget := maxLoadCount
+	for _, t := range l.tables {
+		records := l.state.tables[id.Table(t.info.Id)].records
+		for ; t.loadedCount < len(records); t.loadedCount++ {
+			if budget--; budget < 0 {
+				return
+			}
+			p := &t.partitions[t.loadedCount]
+			l.replaceRecord(p, records[t.loadedCount])
+			if p.change == noChange && l.hasPrimary(p) {
+				l.reconcile(p)
+			} else {
+				// This one may need a proposal, which should know the detector's deferred verdicts.
+				l.updateHealth(p)
+				l.markDirty(p)
+			}
 		}
 	}
+	l.isLoaded = true
 	for _, input := range l.deferred {
 		input()
 	}
@@ -128,7 +150,7 @@ func (l *Leader) deferInput(input func()) bool {
 }
 
 // Flush acts on all inputs and applied commands since the last call, and returns the time by which it must be called
-// again. Call it after every batch of inputs and of State.Apply calls.
+// again; that is now while work remains. Call it after every batch of inputs and of State.Apply calls.
 func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 	l.now = now
 	for applied := l.commands.popApplied(now, l.state); applied != nil; applied = l.commands.popApplied(now, l.state) {
@@ -140,17 +162,25 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		}
 	}
 	deadline = now + tickInterval
-	if l.isLoaded {
+	if !l.isLoaded && l.commands.appliedSequence > 0 {
+		l.loadPartitions()
+		deadline = now
+	} else if l.isLoaded {
 		l.fireTimers()
 		l.reconcileDirty()
 		l.scheduleRepairs()
 		if now >= l.nextTick {
 			l.tick()
 		}
-		l.reconcileDirty()
+		for _, t := range l.tables {
+			l.placePartitions(t)
+		}
 		l.completeHandovers()
 		l.pollCalls()
 		deadline = min(l.nextTick, l.repairs.getDeadline(l.nextTick))
+		if len(l.dirty) > 0 {
+			deadline = now
+		}
 	}
 	l.commands.propose(now, l.output)
 	l.sendOrders()
@@ -168,9 +198,6 @@ func (l *Leader) tick() {
 	l.commitMarks()
 	l.requestInventories()
 	l.bootstrap()
-	for _, t := range l.tables {
-		l.placePartitions(t)
-	}
 	l.balance()
 }
 
@@ -189,16 +216,16 @@ func (l *Leader) markDirty(p *partitionState) {
 	}
 }
 
-// reconcileDirty relies on reconcile marking no partition.
 func (l *Leader) reconcileDirty() {
-	for _, p := range l.dirty {
+	count := min(len(l.dirty), maxReconcileCount)
+	for _, p := range l.dirty[:count] {
 		p.isDirty = false
 		if !p.table.isDropped {
 			l.reconcile(p)
 		}
 	}
-	clear(l.dirty)
-	l.dirty = l.dirty[:0]
+	clear(l.dirty[:count])
+	l.dirty = l.dirty[count:]
 }
 
 // wakeAt makes Flush reconcile p again no later than at deadline.

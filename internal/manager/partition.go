@@ -143,7 +143,7 @@ func (l *Leader) writeRecord(p *partitionState, next record) {
 	next.compact()
 	l.replaceRecord(p, next)
 	open := l.commands.getOpen()
-	open.message.Partitions = append(open.message.Partitions, next.encode(p.id))
+	open.message.Partitions = append(open.message.Partitions, next.encode(p.id, &wire.PartitionRecord{}))
 	open.partitions, p.sequence = append(open.partitions, p), open.sequence
 	l.updateHealth(p)
 }

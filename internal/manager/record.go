@@ -33,10 +33,20 @@ func decodeMembers(encoded []*wire.Member) []member {
 	return members
 }
 
-func encodeMembers(members []member) []*wire.Member {
-	encoded := make([]*wire.Member, len(members))
+func encodeMembers(members []member) []*wire.Member { return reuseMembers(nil, members) }
+
+// reuseMembers is encodeMembers, but overwrites the messages within the capacity of encoded if they suffice.
+func reuseMembers(encoded []*wire.Member, members []member) []*wire.Member {
+	if cap(encoded) < len(members) {
+		messages := make([]wire.Member, len(members))
+		encoded = make([]*wire.Member, len(members))
+		for index := range encoded {
+			encoded[index] = &messages[index]
+		}
+	}
+	encoded = encoded[:len(members)]
 	for index, m := range members {
-		encoded[index] = m.encode()
+		encoded[index].NodeId, encoded[index].StoreId, encoded[index].ReplicaId = uint64(m.node), uint64(m.store), uint64(m.replica)
 	}
 	return encoded
 }
@@ -129,10 +139,11 @@ func decodeRecord(encoded *wire.PartitionRecord) record {
 	return r
 }
 
-func (r *record) encode(partition id.Partition) *wire.PartitionRecord {
-	encoded := &wire.PartitionRecord{
+// encode overwrites encoded and returns it.
+func (r *record) encode(partition id.Partition, encoded *wire.PartitionRecord) *wire.PartitionRecord {
+	*encoded = wire.PartitionRecord{
 		Partition: uint64(partition), Counter: r.counter, RecoveryCount: r.recoveryCount, Number: uint64(r.number),
-		PrimaryNodeId: uint64(r.primary), PrimaryIncarnation: r.incarnation, Voters: encodeMembers(r.voters),
+		PrimaryNodeId: uint64(r.primary), PrimaryIncarnation: r.incarnation, Voters: reuseMembers(encoded.Voters, r.voters),
 		PendingNumber: uint64(r.pendingNumber), PendingVoters: encodeMembers(r.pendingVoters), Joint: r.isJoint,
 		ReplacedReplica: uint64(r.replaced), Balancing: r.isBalancing,
 	}

@@ -119,11 +119,11 @@ func TestSetReplicasGrowsAndShrinks(t *testing.T) {
 }
 
 func TestPartlyPlacedTableIsCompletedByNextLeader(t *testing.T) {
-	const partitionCount = maxCommandPartitionCount + 100
+	const partitionCount = placementBatchSize + 100
 	c := startCluster(t, 5, 5, 1, Options{})
 	c.leader.createTable("large", partitionCount, 3)
 	c.leader.Flush(c.now)
-	requireEqual(t, "the command count", len(c.proposals), 2)
+	requireEqual(t, "the unplaced count", c.leader.findTable("large").voterlessCount, 100)
 	requireEqual(t, "the error of the first command", c.state.Apply(c.proposals[0]), nil)
 	c.replaceLeader()
 	c.runUntilAvailable()

@@ -12,6 +12,9 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+// Estimates of the encoded sizes of a partition record without its voters, and of a voter.
+const recordBytes, memberBytes = 44, 32
+
 // State is the replicated state. It makes no decision: commands carry the new values of its records. It accepts the
 // commands of one Leader at a time and only in their order, so it passes through exactly the states that Leader
 // computed.
@@ -159,10 +162,12 @@ func (s *State) Snapshot() ([]byte, error) {
 	}
 	// The partitions are appended one at a time, so that they never all exist as messages.
 	field := command.ProtoReflect().Descriptor().Fields().ByName("partitions").Number()
+	encoded := &wire.PartitionRecord{}
 	for _, table := range tables {
+		info := s.tables[table].Table
+		snapshot = slices.Grow(snapshot, int(info.PartitionCount)*(recordBytes+memberBytes*int(info.ReplicaCount)))
 		for index, r := range s.tables[table].records {
-			encoded := r.encode(id.MakePartition(table, uint32(index)))
-			size := encoded.SizeVT()
+			size := r.encode(id.MakePartition(table, uint32(index)), encoded).SizeVT()
 			snapshot = protowire.AppendVarint(protowire.AppendTag(snapshot, field, protowire.BytesType), uint64(size))
 			snapshot = slices.Grow(snapshot, size)[:len(snapshot)+size]
 			if _, err := encoded.MarshalToSizedBufferVT(snapshot); err != nil {

@@ -14,6 +14,14 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+const (
+	placementBatchSize = 1024
+	// maxCreationCount is the number of a table's partitions without a primary from which the next batch waits, for at
+	// most maxPlacementDelay.
+	maxCreationCount  = 4096
+	maxPlacementDelay = time.Second
+)
+
 // table is the Leader's view of a table.
 type table struct {
 	// info is shared with commands and orders, so it is replaced and never modified.
@@ -27,6 +35,11 @@ type table struct {
 	unavailableCount     int
 	underReplicatedCount int
 	resizingCount        int
+	// loadedCount is the number of records that a new Leader has copied from State.
+	loadedCount int
+	// All partitions before placeIndex are placed, the last of them at placeTime.
+	placeIndex int
+	placeTime  time.Duration
 }
 
 func (l *Leader) addTable(encoded *wire.TableRecord) *table {
@@ -104,7 +117,6 @@ func (l *Leader) createTable(name string, partitionCount, replicaCount uint32) *
 	}})
 	l.options.Logger.Info("table created", "table", name, "partition_count", partitionCount, "replica_count", replicaCount)
 	l.writeTable(t)
-	l.placePartitions(t)
 	return t
 }
 
@@ -113,15 +125,17 @@ func (l *Leader) makeRevision() uint64 {
 	return max(l.tableRevision, uint64(id.MakeNumber(l.getGeneration(), 0))) + 1
 }
 
-// placePartitions gives each unplaced partition its initial members and proposes its first primary. A large table
-// takes many commands, so a new Leader may find it partly placed.
+// placePartitions gives some unplaced partitions their initial members and proposes their first primaries. It keeps
+// few creations in flight, so that a failover never queues behind a large table. A new Leader continues the work.
 func (l *Leader) placePartitions(t *table) {
-	if t.isDiscovered || t.voterlessCount == 0 {
+	isBacklogged := t.unavailableCount-t.voterlessCount >= maxCreationCount && l.now < t.placeTime+maxPlacementDelay
+	if t.isDiscovered || t.voterlessCount == 0 || isBacklogged {
 		return
 	}
-	placements := placement.PlaceTable(l.loads, t.voterlessCount, int(t.info.ReplicaCount), l.random)
-	for index := 0; len(placements) > 0; index++ {
-		if p := &t.partitions[index]; len(p.voters) == 0 {
+	t.placeTime = l.now
+	placements := placement.PlaceTable(l.loads, id.Table(t.info.Id), min(t.voterlessCount, placementBatchSize), int(t.info.ReplicaCount), l.random)
+	for ; len(placements) > 0; t.placeIndex++ {
+		if p := &t.partitions[t.placeIndex]; len(p.voters) == 0 {
 			l.createPartition(p, placements[0])
 			placements = placements[1:]
 		}

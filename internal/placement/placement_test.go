@@ -33,7 +33,7 @@ func (l *layout) addNodes(count int, chooseRack func(index int) int) {
 }
 
 func (l *layout) placeTable(partitionCount, replicaCount int) {
-	l.partitions = PlaceTable(l.nodes, partitionCount, replicaCount, l.random)
+	l.partitions = PlaceTable(l.nodes, testTable, partitionCount, replicaCount, l.random)
 	for index, replicas := range l.partitions {
 		AddPartition(testTable, replicas)
 		replicas[0].PrimaryCount++

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/id"
 )
 
 // maxCellSize bounds the groups of nodes within which a new table's partitions stay. The difference to PeerLimit
 // leaves room for the peers that repairs add.
 const maxCellSize = 48
 
-// slot is the load that a new table puts on a node.
+// slot counts a node's replicas of the new table, and its primaries of all tables.
 type slot struct {
 	node         *Node
 	rack         int
@@ -24,9 +26,9 @@ type cell struct {
 	replicaCount int
 }
 
-// PlaceTable returns the nodes of each partition of a new table, with the primary first. It returns nil if fewer than
-// replicaCount nodes are eligible. It does not record the partitions.
-func PlaceTable(nodes []*Node, partitionCount, replicaCount int, random *rand.Rand) [][]*Node {
+// PlaceTable returns the nodes of partitionCount further partitions of a new table, with the primary first. It returns
+// nil if fewer than replicaCount nodes are eligible. The caller records the partitions before it places more.
+func PlaceTable(nodes []*Node, table id.Table, partitionCount, replicaCount int, random *rand.Rand) [][]*Node {
 	slots, rackCount := interleaveRacks(nodes)
 	if len(slots) < replicaCount {
 		return nil
@@ -34,6 +36,10 @@ func PlaceTable(nodes []*Node, partitionCount, replicaCount int, random *rand.Ra
 	cells := make([]cell, (len(slots)+maxCellSize-1)/maxCellSize)
 	for index := range cells {
 		cells[index].slots = slots[index*len(slots)/len(cells) : (index+1)*len(slots)/len(cells)]
+		for _, s := range cells[index].slots {
+			s.replicaCount, s.primaryCount = s.node.tableCounts[table], s.node.PrimaryCount
+			cells[index].replicaCount += s.replicaCount
+		}
 	}
 	chosen := make([]*slot, 0, partitionCount*replicaCount)
 	rackUse := make([]int, rackCount)
@@ -129,7 +135,7 @@ func assignPrimaries(chosen []*slot, replicaCount int) {
 			replicas[0].primaryCount--
 			for index, s := range replicas {
 				first := replicas[0]
-				if cmp.Or(s.primaryCount-first.primaryCount, s.node.PrimaryCount-first.node.PrimaryCount) < 0 {
+				if s.primaryCount < first.primaryCount {
 					replicas[0], replicas[index], changed = s, first, true
 				}
 			}
