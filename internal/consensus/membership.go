@@ -139,6 +139,10 @@ func (m *Member) applyMembershipChange(entry *raftpb.Entry) {
 	m.raft.ApplyConfChange(change)
 	m.setMembership(membership)
 	m.proposedChangeTime = m.now - changeRetryInterval
+	if m.check == nil {
+		// Without the commit index, a restart would go back to the previous quorum.
+		m.appendRecord(&wire.ConsensusRecord{}, nil)
+	}
 	if m.leaderTerm != 0 {
 		m.config.Logger.Info("manager membership changed", "change", change.GetType().String(),
 			"member_id", fmt.Sprintf("%x", change.GetNodeId()), "addresses", m.ListAddresses())
