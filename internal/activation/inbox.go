@@ -79,7 +79,7 @@ func (s *Service) commitMessages(workflow *instance, batch *partition.Batch, nex
 	case workflow.control.inboxTail == 0 || workflow.isBlocked():
 		s.retainInstance(workflow)
 	case workflow.run != nil || workflow.pool.acceptsNewWork(s.config.Now()):
-		s.acquireInstanceSlot(workflow)
+		workflow.acquireSlot()
 		s.advance(workflow)
 	default:
 		if !hadWakeEntry {

@@ -29,8 +29,8 @@ type instance struct {
 	// dueTimers is sorted. If timersSkipped is true, the schedule has passed due timers that it lacks.
 	dueTimers     []dueTimer
 	timersSkipped bool
-	// hasSlot is true while the instance counts in pool.slotCount.
-	hasSlot bool
+	// slot is in pool.slots while the instance runs messages or timers.
+	slot link[*primaryState]
 
 	waitLink  link[waiter]
 	idleLink  link[*instance]
@@ -80,7 +80,7 @@ func (s *Service) retainInstance(workflow *instance) {
 
 func (s *Service) unloadInstance(workflow *instance) {
 	s.fence(workflow, ReasonIdle)
-	s.releaseInstanceSlot(workflow)
+	s.releaseSlot(workflow.pool, &workflow.slot)
 	workflow.idleLink.unlink()
 	workflow.waitLink.unlink()
 	workflow.primaryLink.unlink()
@@ -91,19 +91,7 @@ func (s *Service) unloadInstance(workflow *instance) {
 	s.releasePool(workflow.pool)
 }
 
-func (s *Service) acquireInstanceSlot(workflow *instance) {
-	if !workflow.hasSlot {
-		workflow.hasSlot = true
-		workflow.pool.slotCount++
-	}
-}
-
-func (s *Service) releaseInstanceSlot(workflow *instance) {
-	if workflow.hasSlot {
-		workflow.hasSlot = false
-		s.releaseSlot(workflow.pool)
-	}
-}
+func (w *instance) acquireSlot() { w.pool.slots.push(&w.slot, w.primary) }
 
 // fence ends the live activation, if there is one, and cancels its tasks. A call in progress stays in the queue.
 func (s *Service) fence(workflow *instance, reason Reason) {
@@ -136,7 +124,7 @@ func (s *Service) advance(workflow *instance) {
 		next := s.selectWork(workflow)
 		needsRun := workflow.control.resident && workflow.run == nil && !workflow.isBlocked()
 		if next.message == nil && !needsRun {
-			s.releaseInstanceSlot(workflow)
+			s.releaseSlot(workflow.pool, &workflow.slot)
 			if next.call == nil {
 				s.retainInstance(workflow)
 				return

@@ -8,6 +8,9 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/keys"
+	"github.com/dilworth-freight/keelson/internal/memprimary"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -179,4 +182,43 @@ func TestResidentRestartsWithoutMessage(t *testing.T) {
 	expectEqual(f, "the status", f.describe("a").Status, statusCompleted)
 	f.advance(time.Minute)
 	f.expectIdle()
+}
+
+func TestResidentsSpreadToJoiningWorker(t *testing.T) {
+	f := newFixture(t)
+	makeResident := func(registration *keelsonv1.Registration) { registration.Types[0].Resident = true }
+	f.addWorker(1, makeResident)
+	for index := range 1000 {
+		f.invoke(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: fmt.Sprint(index)})
+	}
+	f.advance(time.Minute)
+	f.tasks = nil
+	f.addWorker(2, makeResident)
+	f.advance(time.Minute)
+	if len(f.tasks) < 450 || len(f.tasks) > 500 || slices.ContainsFunc(f.tasks, func(sent sentTask) bool { return sent.worker != 2 }) {
+		t.Fatalf("%d Run functions restarted, expected almost half, all on worker 2", len(f.tasks))
+	}
+	expectEqual(f, "the deadline", f.service.GetDeadline(), NoDeadline)
+}
+
+// otherPrimary is the primary of a second table with the same name, so that both partitions share their pools.
+type otherPrimary struct{ *memprimary.Primary }
+
+func (otherPrimary) ID() id.Partition    { return id.MakePartition(2, 0) }
+func (p otherPrimary) Range() keys.Range { return keys.MakePartitionRange(p.ID(), 1) }
+
+func TestPartitionWithoutQuorumBlocksNoOther(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	stalled := otherPrimary{memprimary.New(f.primary.Time)}
+	f.service.StartPrimary(stalled)
+	for index := range maxPoolSlots {
+		request := makeSend(fmt.Sprint(index), "stalled")
+		request.Send.RequestId = "request"
+		f.service.Handle(stalled, request, func(*wire.Response) {})
+	}
+	stalled.Capacity = wire.Code_CODE_UNAVAILABLE
+	f.submit(makeSend("a", "healthy"))
+	f.advance(time.Second)
+	expectEqual(f, "the input", string(f.takeTask().Input), "healthy")
 }

@@ -39,6 +39,7 @@ type outbox struct {
 	pool        *pool
 	primaryLink link[*outbox]
 	waitLink    link[waiter]
+	slot        link[*primaryState]
 	// delivery carries the first sentCount effects, to member unless it is a transfer.
 	delivery  *task
 	member    *member
@@ -156,7 +157,7 @@ func (s *Service) startOutbox(primary *primaryState, key outboxKey) {
 	}
 	started := &outbox{primary: primary, key: key, pool: s.loadPool(primary, key.destination)}
 	started.pool.referenceCount++
-	started.pool.slotCount++
+	started.pool.slots.push(&started.slot, primary)
 	if primary.outboxes == nil {
 		primary.outboxes = map[outboxKey]*outbox{}
 	}
@@ -173,7 +174,7 @@ func (s *Service) unloadOutbox(target *outbox) {
 	target.waitLink.unlink()
 	target.primaryLink.unlink()
 	delete(target.primary.outboxes, target.key)
-	s.releaseSlot(target.pool)
+	s.releaseSlot(target.pool, &target.slot)
 	s.releasePool(target.pool)
 }
 

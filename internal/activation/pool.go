@@ -54,10 +54,13 @@ type pool struct {
 	referenceCount int
 	members        []*member
 	// loadSum is the sum of member.load.
-	loadSum   int
-	waiters   list[waiter]
-	dueLanes  list[*lane]
-	slotCount int
+	loadSum  int
+	waiters  list[waiter]
+	dueLanes list[*lane]
+	// slots are held by the instances and outboxes that the schedule has started.
+	slots list[*primaryState]
+	// balanceTime is the time from which resident workflows move to a worker that has joined, or 0.
+	balanceTime time.Duration
 
 	failureCount int
 	pausedUntil  time.Duration
@@ -111,7 +114,7 @@ func (p *pool) lacksWorker() bool { return len(p.members) == 0 && p.key.kind != 
 
 // hasCapacity reports whether the schedule may start another batch of the pool's work.
 func (p *pool) hasCapacity(now time.Duration) bool {
-	return p.slotCount+laneBatchSize <= maxPoolSlots && !p.lacksWorker() && now >= p.pausedUntil
+	return p.slots.length+laneBatchSize <= maxPoolSlots && !p.lacksWorker() && now >= p.pausedUntil
 }
 
 // acceptsNewWork reports whether work may start without a pass through the schedule, and overtake no earlier work.
@@ -145,9 +148,23 @@ func (p *pool) hasBetterMember(current *member, workflowID, method string, balan
 	return p.chooseMember(workflowID, method).load < current.load-1
 }
 
-func (s *Service) releaseSlot(target *pool) {
-	target.slotCount--
-	s.resumeLane(target)
+func (s *Service) releaseSlot(target *pool, slot *link[*primaryState]) {
+	if slot.owner != nil {
+		slot.unlink()
+		s.resumeLane(target)
+	}
+}
+
+// reclaimSlots keeps a partition without a quorum from blocking the schedules of the others. That partition starts no
+// more work, so its memory stays bounded.
+func reclaimSlots(target *pool) {
+	for slot := target.slots.first; slot != nil; {
+		next := slot.next
+		if code, _ := slot.value.CheckCapacity(); code == wire.Code_CODE_UNAVAILABLE {
+			slot.unlink()
+		}
+		slot = next
+	}
 }
 
 // resumeLane lets the next Tick run the pool's due lanes, if the pool has capacity.
@@ -190,7 +207,16 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 		target.link.unlink()
 		return
 	}
-	s.resumeLane(target)
+	if target.dueLanes.length > 0 {
+		reclaimSlots(target)
+		s.resumeLane(target)
+	}
+	if target.balanceTime != 0 && now >= target.balanceTime && s.balanceResidents(target) == 0 {
+		target.balanceTime = 0
+	}
+	if target.balanceTime != 0 {
+		s.requestSweep()
+	}
 	for entry := range target.waiters.all() {
 		if workflow, isInstance := entry.(*instance); isInstance && workflow.calls.length > 0 {
 			s.refuseWaitingCalls(workflow, now)

@@ -14,7 +14,11 @@ const (
 	runMethod = "Run"
 	// stableRunDuration is the time after which the failure of a Run function no longer adds to the earlier ones.
 	stableRunDuration = time.Minute
-	fencedMessage     = "the activation is fenced"
+	// residentBalanceDelay lets a rollout or a restarting worker settle before Run functions are interrupted for balance.
+	residentBalanceDelay = 10 * time.Second
+	// maxMovesPerSweep bounds the Run functions that one worker loses in one sweep.
+	maxMovesPerSweep = 64
+	fencedMessage    = "the activation is fenced"
 )
 
 func (s *Service) handleStartResident(primary *primaryState, request *wire.StartResidentRequest, respond partition.Responder) error {
@@ -50,6 +54,29 @@ func (s *Service) startRun(workflow *instance) {
 	run.worker.runBytes += run.size
 	run.size = 0
 	s.requestSweep()
+}
+
+// balanceResidents moves Run functions away from overloaded workers, and returns their number. Other activations move
+// at their next step.
+func (s *Service) balanceResidents(target *pool) (movedCount int) {
+	for _, source := range target.members {
+		var candidates []*instance
+		for running := range source.worker.tasks.all() {
+			if workflow := running.instance; workflow != nil && workflow.run == running && workflow.member == source && workflow.step == nil {
+				if candidates = append(candidates, workflow); len(candidates) == maxMovesPerSweep {
+					break
+				}
+			}
+		}
+		for _, workflow := range candidates {
+			if target.hasBetterMember(source, workflow.key.workflowID, "", true) {
+				s.fence(workflow, ReasonMoved)
+				s.advance(workflow)
+				movedCount++
+			}
+		}
+	}
+	return movedCount
 }
 
 // handleStepRequest queues a step of a Run function like a call, so that it never conflicts with a message.

@@ -38,7 +38,7 @@ func (s *Service) wakeInstance(primary *primaryState, key instanceKey, timer due
 	if timer.name != "" {
 		workflow.addDueTimer(timer)
 	}
-	s.acquireInstanceSlot(workflow)
+	workflow.acquireSlot()
 	s.advance(workflow)
 }
 

@@ -67,6 +67,8 @@ type Primary struct {
 	rows
 	// Time is the partition time.
 	Time id.Time
+	// Capacity is the result of CheckCapacity.
+	Capacity wire.Code
 
 	table                         *wire.Table
 	number                        id.Number
@@ -158,4 +160,4 @@ func (p *Primary) Barrier(done partition.Completion) {
 }
 
 // CheckCapacity implements partition.Primary.
-func (p *Primary) CheckCapacity() (wire.Code, string) { return wire.Code_CODE_OK, "" }
+func (p *Primary) CheckCapacity() (wire.Code, string) { return p.Capacity, "" }

@@ -22,7 +22,9 @@ func TestSplitRetiresDuplicatesAndBillsOnce(t *testing.T) {
 	count, staleNode, staleWorker := selectSize(300, 30_000), f.ListNodes()[0], f.addWorker()
 	workflowIDs := f.makeIDs("biller", count, staleNode)
 	staleRuns := f.startResidents(workflowIDs)
+	// This worker runs only from the split on, so that no workflow moves to it earlier.
 	currentWorker := f.addWorker()
+	f.Kill(currentWorker)
 	f.writeFile(billingFile, selectSize("300ms", "4s"))
 	f.waitForLines("every workflow commits a step", count, func(line logLine) bool { return line.Event == eventCommitted })
 
@@ -32,6 +34,7 @@ func TestSplitRetiresDuplicatesAndBillsOnce(t *testing.T) {
 	retiredBefore := f.readMetric(retiredMetric, staleNode)
 	f.Split(f.listSides())
 	splitTime := time.Now()
+	f.StartProcesses(currentWorker)
 	f.writeFile(billingFile, selectSize("300ms", "4s"))
 	staleSteps := f.waitForLines("every workflow runs a step on the minority side", count, func(line logLine) bool {
 		return line.Event == eventStep && line.Worker == staleWorker.Name && line.Time > splitTime.UnixMicro()

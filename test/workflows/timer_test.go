@@ -84,7 +84,7 @@ func (f *fixture) checkIdleCost(count int) {
 }
 
 func TestTimersFireOnceAndNeverEarly(t *testing.T) {
-	f := startFixture(t, harness.Options{})
+	f := startFixture(t, harness.Options{NodeFlags: []string{"--memory", "1GiB"}})
 	f.addWorker()
 	f.addWorker()
 	if *isFull {
