@@ -65,6 +65,9 @@ func Mount(backingDirectory, mountPoint string) (*Disk, error) {
 	loopback.RootNode = root
 	// The kernel caches nothing, because the backing directory changes while no process runs.
 	var noCaching time.Duration
+	// Mount opens descriptors without O_CLOEXEC. A child of another cluster that inherited one would keep the mount busy.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	var err error
 	disk.server, err = fusefs.Mount(mountPoint, root, &fusefs.Options{
 		EntryTimeout: &noCaching, AttrTimeout: &noCaching, NegativeTimeout: &noCaching,
