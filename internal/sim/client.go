@@ -39,9 +39,7 @@ func (c *client) runLoad() {
 	if w.workload.isStopped {
 		return
 	}
-	if c.router.Table().FindTable("") == nil || len(w.oracle.partitions) == 0 {
-		c.refreshRouting()
-	} else if c.callCount < maxCallsInProgress {
+	if len(w.oracle.partitions) > 0 && c.callCount < maxCallsInProgress {
 		w.workload.startOperation(c)
 	}
 	c.process.runAfter(w.drawDelay(choose(w.random, w.thinkTime, w.thinkTime, w.networkDelay)), c.runLoad)

@@ -55,7 +55,7 @@ type nodeProcess struct {
 }
 
 func newNode(w *world, index int) *node {
-	n := &node{rack: fmt.Sprint("rack-", index%choose(w.random, 3, maxMachineCount))}
+	n := &node{rack: fmt.Sprint("rack-", index%w.rackCount)}
 	n.machine = w.addMachine(fmt.Sprint("node-", index), n)
 	n.id = id.HashNodeName(n.name)
 	n.device = logDevice{machine: n.machine, onSynced: n.handleSynced}

@@ -67,8 +67,12 @@ func (o *operator) changeReplicaCount() {
 func (o *operator) drainNode() {
 	w := o.world
 	drained := choose(w.random, w.nodes...)
-	o.callAdmin("DrainNode", &keelsonv1.DrainNodeRequest{Node: drained.name, KeepReplicas: w.drawChance(0.2)}, nil)
+	o.startDrain(drained, w.drawChance(0.2))
 	w.runAfter(w.drawDelay(time.Second), func() { o.undrainNode(drained) })
+}
+
+func (o *operator) startDrain(drained *node, keepsReplicas bool) {
+	o.callAdmin("DrainNode", &keelsonv1.DrainNodeRequest{Node: drained.name, KeepReplicas: keepsReplicas}, nil)
 }
 
 func (o *operator) undrainNode(drained *node) {

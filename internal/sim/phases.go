@@ -98,7 +98,7 @@ func (w *world) checkLivenessWithMajority() {
 func (w *world) probePartition(partitionID id.Partition, isOver *bool, onSuccess func()) {
 	key := &keyState{}
 	for suffix := 0; key.name == "" || w.findPartition(key.name) != partitionID; suffix++ {
-		key.name = fmt.Sprint("probe-", suffix)
+		key.name = fmt.Sprint("probe-", len(w.workload.items), "-", suffix)
 	}
 	w.workload.items = append(w.workload.items, key)
 	var sendWrite func()

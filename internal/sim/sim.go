@@ -36,13 +36,13 @@ func Run(seed uint64, trace io.Writer) Result {
 // parameters are the properties of a run that its seed selects. Varying them widely reaches more states than any
 // fixed mixture does.
 type parameters struct {
-	nodeCount, managerCount, clientCount, workerCount int
-	partitionCount, replicaCount, shardCount          int
-	chunkBytes, managerCheckpointBytes                int
-	checkpointBytes, retentionBytes                   id.Position
-	replaceDelay, balanceDelay                        time.Duration
-	networkDelay, syncDelay, thinkTime                time.Duration
-	faultDuration, faultInterval                      time.Duration
+	nodeCount, managerCount, clientCount, workerCount   int
+	rackCount, partitionCount, replicaCount, shardCount int
+	chunkBytes, managerCheckpointBytes                  int
+	checkpointBytes, retentionBytes                     id.Position
+	replaceDelay, balanceDelay                          time.Duration
+	networkDelay, syncDelay, thinkTime                  time.Duration
+	faultDuration, faultInterval                        time.Duration
 	// Probabilities for each message, while the network is unreliable.
 	lossRate, duplicationRate, delayRate float64
 	// triggerRate is the probability that a step of a reconfiguration causes a fault.
@@ -73,6 +73,7 @@ func drawParameters(random *rand.Rand) parameters {
 		triggerRate:            choose(random, 0, 0.03, 0.15),
 	}
 	p.replicaCount = min(choose(random, 3, 3, 3, 4, 5), p.nodeCount)
+	p.rackCount = choose(random, 3, 4, p.nodeCount)
 	p.retentionBytes = p.checkpointBytes * choose[id.Position](random, 1, 2, 64)
 	return p
 }

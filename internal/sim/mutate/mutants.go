@@ -24,13 +24,13 @@ var mutants = []mutant{
 	{name: "skip-new-quorum", edits: []edit{{
 		"replica/primary.go", "p.quorum.Old = addMembers(", "p.quorum.New = addMembers(",
 	}}},
-	{name: "commit-before-config-entry", edits: []edit{{
+	{name: "commit-before-config-entry", test: "TestEarlierEntryDoesNotCommitBeforeConfigChange", edits: []edit{{
 		"replica/primary.go", "if agreed < p.changeIndex {", "if false {",
 	}}},
 	{name: "read-without-confirm", edits: []edit{{
 		"replica/confirm.go", "uint64 { return f.confirmedRound }", "uint64 { return c.round }",
 	}}},
-	{name: "finalize-superseded", edits: []edit{
+	{name: "finalize-superseded", test: "TestSupersededChangeIsNeverFinalized", edits: []edit{
 		{"manager/partition.go", "type task struct {", "type task struct {\nsuperseded *attempt\nsupersededRecord record"},
 		{"manager/reconfigure.go", "a.startTime = l.now", `a.startTime = l.now
 			if t.attempt != nil && t.attempt.primary.replica != 0 { t.superseded, t.supersededRecord = t.attempt, p.record }`},
@@ -42,23 +42,23 @@ var mutants = []mutant{
 				p.task.attempt.isReady = true
 			case number != p.number:`},
 	}},
-	{name: "promote-twice", edits: []edit{{
+	{name: "promote-twice", test: "TestRestartedPrimaryRefusesRepeatedPromotion", edits: []edit{{
 		"replica/orders.go", "if number != r.promotable ||", "if number != r.promised ||",
 	}}},
-	{name: "tombstone-votes", edits: []edit{{
+	{name: "tombstone-votes", test: "TestTombstoneAndStaleReplicaAreNoQuorum", edits: []edit{{
 		"replica/orders.go", "case r.isTombstone || r.id != replicaID:",
 		`case r.isTombstone && r.id == replicaID && order.Type == wire.OrderType_ORDER_TYPE_SEAL:
 			r.handleSeal(id.Number(order.Number))
 		case r.isTombstone || r.id != replicaID:`,
 	}}},
-	{name: "rebuild-old-only", edits: []edit{
+	{name: "rebuild-old-only", test: "TestRebuildNeedsQuorumOfNewVoters", edits: []edit{
 		{"manager/rebuild.go", "(joint == nil || hasMajority(joint, matches))", "len(joint) >= 0"},
 		{"manager/partition.go", " && (!p.isJoint || hasMajority(p.pendingVoters, matches))", ""},
 	}},
-	{name: "rebuild-forgets-new", edits: []edit{{
+	{name: "rebuild-forgets-new", test: "TestRebuildCompletesInterruptedChange", edits: []edit{{
 		"manager/rebuild.go", "next.voters, c.pendingVoters = getRequiredVoters(", "next.voters, _ = getRequiredVoters(",
 	}}},
-	{name: "generation-without-nonce", edits: []edit{{
+	{name: "generation-without-nonce", test: "TestRebuildsThatHearDifferentNodesReuseNoNumber", edits: []edit{{
 		"id/id.go", " | Generation(nonce&(1<<NonceBits-1))", "",
 	}}},
 	{name: "acknowledge-before-sync", edits: []edit{

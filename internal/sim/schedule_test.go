@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// These schedules are too rare for random faults. Each one detects a mutant of package mutate.
+
+func TestRestartedPrimaryRefusesRepeatedPromotion(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		var promotion capturedMessage
+		s.dropMessages(promotion.capture(matchOrder(wire.OrderType_ORDER_TYPE_PROMOTE), false))
+		s.stopNodes(s.primary)
+		s.commitWrite()
+
+		promoted := s.findLatestPrimary()
+		s.dropMessages(matchOrder(wire.OrderType_ORDER_TYPE_SEAL))
+		s.stopNodes(promoted)
+		s.startNodes(promoted)
+		s.waitUntil("the promoted node is active again", func() bool { return promoted.isActive })
+		s.requireNoNewPrimary(func() {
+			promotion.deliverControl()
+			s.runFor(time.Second)
+		})
+	})
+}
+
+// An entry of an earlier number reaches a quorum, and then loses against a higher number that only one replica has.
+func TestEarlierEntryDoesNotCommitBeforeConfigChange(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.dropMessages(matchPeerMessageTo(s.nodes...))
+		// The entry is so large that no APPEND carries another one with it.
+		put := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: &keelsonv1.Put{Value: make([]byte, 300<<10)}}}
+		s.primary.sendRequest(s.clients[0].machine, &wire.Request{
+			Partition: uint64(s.oracle.partitions[0].id),
+			Write:     &keelsonv1.WriteRequest{PartitionKey: "large", RequestId: "large", Mutations: []*keelsonv1.Mutation{put}},
+		}, func(*wire.Response) {})
+		s.runFor(10 * time.Millisecond)
+
+		var change capturedMessage
+		dropChanges := change.capture(matchEntry(wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE), true)
+		s.dropMessages(dropChanges)
+		s.stopNodes(s.primary)
+		s.waitUntil("a second primary writes its ConfigChange", change.isCaptured)
+		s.runFor(10 * time.Millisecond)
+		second := change.from.program.(*node)
+
+		s.stopNodes(second)
+		s.startNodes(s.primary)
+		var replication capturedMessage
+		s.dropMessages(dropChanges, replication.capture(matchEntry(wire.EntryKind_ENTRY_KIND_WRITE), false))
+		s.waitUntil("a third primary replicates the large entry", replication.isCaptured)
+		s.runFor(10 * time.Millisecond)
+
+		s.stopNodes(s.primary)
+		s.startNodes(second)
+		s.dropMessages()
+		s.commitWrite()
+	})
+}
+
+func TestSupersededChangeIsNeverFinalized(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		leaving, joining := s.secondaries[0], s.spares[0]
+		var ready capturedMessage
+		dropReady := ready.capture(matchReport(wire.ReportType_REPORT_TYPE_READY), true)
+		s.dropMessages(dropReady)
+		s.drainUntil(leaving, "the change is ready", ready.isCaptured)
+		count := len(s.history.Primaries)
+		s.waitUntil("the old voters get a primary again", func() bool { return len(s.history.Primaries) > count })
+
+		// The write is on a quorum of the old voters, but on only one of the new ones.
+		primary, lagging := s.primary, s.secondaries[1]
+		if s.findLatestPrimary() == lagging {
+			primary, lagging = lagging, primary
+		}
+		s.dropMessages(dropReady, matchPeerMessageTo(lagging, joining))
+		s.commitWrite()
+
+		s.requireNoNewPrimary(func() {
+			s.stopNodes(primary, leaving)
+			s.dropMessages()
+			ready.deliverControl()
+			s.runFor(5 * time.Second)
+		})
+	})
+}
+
+func TestTombstoneAndStaleReplicaAreNoQuorum(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		stale, removed := s.secondaries[0], s.secondaries[1]
+		s.stopNodes(stale)
+		s.replaceVoter(stale)
+		s.replaceVoter(removed)
+		s.commitWrite()
+		s.waitUntil("the removed replica is deleted", func() bool { return removed.shards[0].GetStatistics().Replicas == 0 })
+		s.requireNoNewPrimary(func() { s.rebuildManagerWith(stale, removed) })
+	})
+}
+
+func TestRebuildNeedsQuorumOfNewVoters(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		leaving, lagging := s.secondaries[0], s.secondaries[1]
+		// The logs of the old voters' quorum end with the ConfigChange entry, while the new voters commit more.
+		isFinalized := func() bool { return !listsStore(s.getCurrentVoters(), leaving.storeID) }
+		s.dropMessages(matchOrder(wire.OrderType_ORDER_TYPE_DELETE), func(from, to *machine, message any) bool {
+			return isFinalized() && matchPeerMessageTo(lagging)(from, to, message)
+		})
+		s.replaceVoter(leaving)
+		s.commitWrite()
+		s.requireNoNewPrimary(func() { s.rebuildManagerWith(leaving, lagging) })
+	})
+}
+
+// The first rebuild misses a ConfigFinal entry that the second one finds.
+func TestRebuildCompletesInterruptedChange(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		leaving, joining := s.secondaries[0], s.spares[0]
+		dropDeletions := matchOrder(wire.OrderType_ORDER_TYPE_DELETE)
+		s.dropMessages(dropDeletions, matchEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL))
+		s.replaceVoter(leaving)
+		s.runFor(10 * time.Millisecond)
+		s.stopNodes(s.primary)
+		s.dropMessages(dropDeletions)
+		s.rebuildManagerWith(slices.Concat(s.secondaries, s.spares)...)
+		s.commitWrite()
+		s.rebuildManagerWith(s.primary, joining)
+		s.commitWrite()
+	})
+}
+
+func TestRebuildsThatHearDifferentNodesReuseNoNumber(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		shared, uninformed := s.secondaries[0], s.secondaries[1]
+		s.rebuildManagerWith(s.primary, shared)
+		s.commitWrite()
+		s.rebuildManagerWith(uninformed)
+		s.startNodes(shared)
+		s.commitWrite()
+	})
+}
