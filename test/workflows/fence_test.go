@@ -86,7 +86,9 @@ func TestDelayedCommitIsRejectedAfterRead(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	blocked, result := f.startBlockedStep(ctx, accountType, f.makeIDs("account", 1, staleNode)[0])
 	cancel()
-	<-result
+	if err := <-result; !errors.Is(err, client.ErrCanceled) {
+		t.Fatalf("the abandoned call returned %v, expected a cancellation", err)
+	}
 	f.addWorker()
 	f.Split(f.listSides())
 	_, err := makeGetMethod(accountType).Call(t.Context(), f.client, blocked.ID, struct{}{})

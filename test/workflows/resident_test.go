@@ -26,6 +26,10 @@ func TestResidentsRestartAfterSilentDeath(t *testing.T) {
 				return line.Event == eventRunStarted && line.Worker == replacement.Name
 			})
 			f.reportDuration(fmt.Sprintf("time until %d residents run again", len(workflowIDs)), findLatestTime(restarted).Sub(deathTime), 2*time.Second)
+
+			f.Resume(victim)
+			f.HealNetwork()
+			f.waitForMetric("keelson_workflow_worker_retired_tasks_total", float64(len(workflowIDs)), f.ListNodes()...)
 			f.checkLedger(residentType, workflowIDs)
 		})
 	}
