@@ -52,6 +52,10 @@ func (f *fixture) fireTimers(name string, count int, disturb func()) {
 func (f *fixture) measureIdleCost() (heapBytes, cores float64) {
 	f.t.Helper()
 	const duration = 10 * time.Second
+	before := f.readMetric("process_cpu_seconds_total", f.ListNodes()...)
+	time.Sleep(duration)
+	cores = (f.readMetric("process_cpu_seconds_total", f.ListNodes()...) - before) / duration.Seconds()
+	// The collections come last, because the runtime then spends CPU on returning memory to the kernel.
 	for _, node := range f.ListNodes() {
 		for range 2 { // The second collection empties the pools.
 			_, err := node.FetchPage("/debug/pprof/heap?gc=1")
@@ -59,9 +63,6 @@ func (f *fixture) measureIdleCost() (heapBytes, cores float64) {
 		}
 	}
 	heapBytes = f.readMetric("go_memstats_heap_alloc_bytes", f.ListNodes()...)
-	before := f.readMetric("process_cpu_seconds_total", f.ListNodes()...)
-	time.Sleep(duration)
-	cores = (f.readMetric("process_cpu_seconds_total", f.ListNodes()...) - before) / duration.Seconds()
 	f.t.Logf("the nodes have %.1f MiB of live heap and use %.4f cores", heapBytes/(1<<20), cores)
 	return heapBytes, cores
 }
@@ -70,6 +71,7 @@ func (f *fixture) measureIdleCost() (heapBytes, cores float64) {
 // the cost of the second half.
 func (f *fixture) checkIdleCost(count int) {
 	f.t.Helper()
+	f.measureIdleCost()
 	var heapBytes, cores [2]float64
 	for half, name := range []string{"idle-a", "idle-b"} {
 		f.armTimers(f.makeIDs(name, count/2, nil), time.Now().Add(24*time.Hour))
@@ -84,7 +86,7 @@ func (f *fixture) checkIdleCost(count int) {
 }
 
 func TestTimersFireOnceAndNeverEarly(t *testing.T) {
-	f := startFixture(t, harness.Options{NodeFlags: []string{"--memory", "1GiB"}})
+	f := startFixture(t, harness.Options{})
 	f.addWorker()
 	f.addWorker()
 	if *isFull {
