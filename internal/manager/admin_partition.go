@@ -19,6 +19,8 @@ import (
 const (
 	// inspectionTimeout is how long a call waits for the replicas' answers.
 	inspectionTimeout = time.Second
+	// pinDuration is how long balancing leaves a partition alone after MovePrimary.
+	pinDuration = 10 * time.Minute
 	// recoveryCountBits is the width of a recovery count in a version.
 	recoveryCountBits = 16
 )
@@ -165,7 +167,9 @@ func (l *Leader) handleMovePrimary(call *adminCall, request *keelsonv1.MovePrima
 	deadline := l.now + moveTimeout
 	call.poll = func() {
 		switch {
-		case p.primary == n.ID && p.pendingNumber == 0 && l.hasPrimary(p):
+		case p.primary == n.ID && p.pendingNumber == 0 && l.hasPrimary(p) && !p.table.isDropped:
+			l.getTask(p).pinEnd = l.now + pinDuration
+			l.markDirty(p)
 			call.succeed(&keelsonv1.MovePrimaryResponse{Number: p.number.String()})
 		case l.now >= deadline || p.table.isDropped:
 			call.fail(wire.Code_CODE_FAILED_PRECONDITION, "node %q did not catch up with partition %s within %s", request.Node, p.getName(), moveTimeout)

@@ -212,3 +212,14 @@ func TestCopyReportsProgressAndTimeLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestBalancingDoesNotUndoMovePrimary(t *testing.T) {
+	c := startCluster(t, 3, 3, 3, Options{})
+	for index := range uint32(3) {
+		c.invoke("MovePrimary", &keelsonv1.MovePrimaryRequest{Partition: index, Node: "node-0"}, &keelsonv1.MovePrimaryResponse{})
+	}
+	c.run(pinDuration - time.Minute)
+	requireEqual(t, "the primary count", c.leader.listNodes().Nodes[0].PrimaryCount, 3)
+	c.runUntilIdle()
+	requireEqual(t, "the primary count after the pins end", c.leader.listNodes().Nodes[0].PrimaryCount, 1)
+}

@@ -122,8 +122,9 @@ func BenchmarkScale(b *testing.B) {
 		b.Run(fmt.Sprintf("partitions=%d", partitionCount), func(b *testing.B) {
 			c := startBenchmarkCluster(b, partitionCount)
 			b.Logf("the creation took %v, and its longest call %v", c.managerTime, c.longestCall)
+			rack := 0
 			for _, primaryCount := range []int{1000, 4000, 16_000, 40_000} {
-				if rack := 0; primaryCount <= partitionCount/benchmarkRackCount {
+				if primaryCount <= partitionCount/benchmarkRackCount {
 					c.runBenchmark(b, fmt.Sprintf("failover=%d", primaryCount), func() {
 						c.failOver(rack, primaryCount)
 						rack = (rack + 1) % benchmarkRackCount

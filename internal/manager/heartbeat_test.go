@@ -120,3 +120,13 @@ func TestStatusShowsWarningsOfNodes(t *testing.T) {
 	requireText(t, c.getStatus().Warnings[0], "full disk")
 	requireText(t, c.getStatus().Warnings[1], "node-1: a handler is stuck")
 }
+
+func TestPrimariesLeaveFullDiskOnlyForWritableQuorum(t *testing.T) {
+	c := startCluster(t, 3, 3, 30, Options{})
+	c.nodes[0].heartbeat.DiskFull = true
+	c.run(2 * time.Second)
+	requireEqual(t, "the primary count of the full node", c.leader.listNodes().Nodes[0].PrimaryCount, 0)
+	c.nodes[1].heartbeat.DiskFull = true
+	c.run(time.Minute)
+	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 30+10)
+}

@@ -31,7 +31,7 @@ func (l *Leader) maintain(p *partitionState) {
 	}
 	_, needsCopy := l.findDeficit(p)
 	l.repairs.setPriority(p, needsCopy && !p.hasLearner(), countMembers(p.voters, l.isReachable))
-	isLeaving := l.getNode(p.primary).condition.isLeaving && l.canMovePrimary(p, p.primary)
+	isLeaving := l.mustMovePrimary(p)
 	isResizing := p.hasLearner() || len(p.voters) > int(p.table.info.ReplicaCount)
 	if p.task == nil && !isLeaving && !isResizing {
 		return
@@ -61,7 +61,7 @@ func (l *Leader) maintain(p *partitionState) {
 	}
 	if t.failureCount > 0 {
 		l.wakeAt(p, t.failureTime+failureMemory)
-	} else if !isLeaving && !isResizing && !t.needsStatus && t.moveTarget == 0 && len(t.garbage) == 0 {
+	} else if !l.waitUntil(p, t.pinEnd) && !isLeaving && !isResizing && !t.needsStatus && t.moveTarget == 0 && len(t.garbage) == 0 {
 		l.releaseTask(p)
 	}
 }
@@ -100,8 +100,14 @@ func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 	}
 }
 
-// canMovePrimary reports whether the voters on other nodes than from have a quorum and a possible primary. A single
-// voter cannot hand over.
+// mustMovePrimary reports whether the primary's node is leaving, or refuses writes that a quorum of others would take.
+func (l *Leader) mustMovePrimary(p *partitionState) bool {
+	c := &l.getNode(p.primary).condition
+	isWritable := func(m member) bool { return l.isReachable(m) && !l.getNode(m.node).isFull }
+	return (c.isLeaving || c.isFull && p.hasQuorum(isWritable)) && l.canMovePrimary(p, p.primary)
+}
+
+// canMovePrimary reports whether p has a quorum, and a possible primary on another node than from.
 func (l *Leader) canMovePrimary(p *partitionState, from id.Node) bool {
 	return p.hasQuorum(l.isReachable) && slices.ContainsFunc(p.voters, func(m member) bool {
 		return m.node != from && l.isReachable(m) && l.getNode(m.node).canLead()
@@ -152,10 +158,11 @@ func (l *Leader) chooseSuccessor(voters []member, primary id.Node, isLevel func(
 	var best *node
 	for _, m := range voters {
 		n := l.getNode(m.node)
-		if m.node == primary || !isLevel(m) || !n.canLead() {
+		if m.node == primary || !isLevel(m) || !n.canLead() || n.isFull && !l.getNode(primary).condition.isLeaving {
 			continue
 		}
-		if best == nil || cmp.Or(orderTrueFirst(!n.isDamped(l.now), !best.isDamped(l.now)), n.PrimaryCount-best.PrimaryCount) < 0 {
+		if best == nil || cmp.Or(orderTrueFirst(!n.isFull, !best.isFull),
+			orderTrueFirst(!n.isUnreliable(l.now), !best.isUnreliable(l.now)), n.PrimaryCount-best.PrimaryCount) < 0 {
 			best = n
 		}
 	}

@@ -69,6 +69,7 @@ type condition struct {
 	isEvacuating bool
 	// An expired node has been unreachable for Options.ReplaceDelay.
 	isExpired bool
+	isFull    bool
 	isRemoved bool
 }
 
@@ -108,10 +109,12 @@ func (n *node) holdsStore(store id.Store) bool {
 
 func (n *node) canLead() bool { return n.condition.isReachable && !n.condition.isLeaving }
 
-// isDamped reports whether the node has recently returned or failed as a primary. It then gets a primary only if no
-// other node can take it.
-func (n *node) isDamped(now time.Duration) bool {
-	return n.flaps.end != 0 && now < n.flaps.end || n.stalls.end != 0 && now < n.stalls.end
+// isDamped reports whether the node has recently returned or failed as a primary. Balancing leaves it out.
+func (n *node) isDamped(now time.Duration) bool { return now < max(n.flaps.end, n.stalls.end) }
+
+// isUnreliable is isDamped, except after a single restart. Such a node gets a primary only if no other can take it.
+func (n *node) isUnreliable(now time.Duration) bool {
+	return n.flaps.level > 0 && now < n.flaps.end || now < n.stalls.end
 }
 
 func (n *node) getName() string {
@@ -140,7 +143,7 @@ func (n *node) describeState() string {
 
 // penalize records that n failed as a primary. Failures during a penalty have the same cause and do not extend it.
 func (l *Leader) penalize(n *node) {
-	if n.stalls.end == 0 || l.now >= n.stalls.end {
+	if l.now >= n.stalls.end {
 		n.stalls.trigger(l.now, stallPenalty)
 	}
 }
@@ -169,7 +172,7 @@ func (l *Leader) writeNode(n *node) {
 // refreshNode recomputes the node's condition, and marks its partitions if that has changed.
 func (l *Leader) refreshNode(n *node) {
 	next := condition{
-		store: id.Store(n.record.StoreId), incarnation: n.record.Incarnation, isRemoved: n.record.Removed,
+		store: id.Store(n.record.StoreId), incarnation: n.record.Incarnation, isRemoved: n.record.Removed, isFull: n.isFull,
 		isReachable:  n.isRegistered() && !n.record.Down && n.isActive && !n.isStalled,
 		isLeaving:    n.isStopping || n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
 		isEvacuating: n.record.Drain == wire.DrainMode_DRAIN_MODE_REPLICAS,
@@ -187,6 +190,9 @@ func (l *Leader) refreshNode(n *node) {
 			// It may be restarting. A damped node does not count, so flapping cannot postpone balancing forever.
 			l.balancer.nextTime = l.now + l.options.BalanceDelay
 		}
+	}
+	if previous.isFull && !next.isFull {
+		l.penalize(n)
 	}
 	if next.isLeaving && !previous.isLeaving {
 		l.leavingCount++

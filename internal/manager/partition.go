@@ -55,6 +55,8 @@ type task struct {
 	// moveTarget is the node that is to become the primary before moveDeadline.
 	moveTarget   id.Node
 	moveDeadline time.Duration
+	// The task lasts until pinEnd, which keeps balancing from undoing an operator's move.
+	pinEnd time.Duration
 	// garbage lists replicas that the record no longer names.
 	garbage    []member
 	deleteTime time.Duration

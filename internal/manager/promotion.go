@@ -153,7 +153,7 @@ func (l *Leader) compareCandidates(p *partitionState, a *attempt, x, y *slot) in
 		orderTrueFirst(x.node == a.preferred, y.node == a.preferred),
 		p.task.compareFailures(x.node, y.node),
 		orderTrueFirst(!nodeX.isFull, !nodeY.isFull),
-		orderTrueFirst(!nodeX.isDamped(l.now), !nodeY.isDamped(l.now)),
+		orderTrueFirst(!nodeX.isUnreliable(l.now), !nodeY.isUnreliable(l.now)),
 		compareLogs(y.report, x.report),
 		nodeX.PrimaryCount-nodeY.PrimaryCount,
 	)

@@ -138,7 +138,7 @@ func (l *Leader) retry(p *partitionState, why reason) {
 	if !next.isJoint {
 		next.editChange().pendingVoters = nil
 	}
-	if why == reasonRetry && (l.hasPrimary(p) || p.number == id.InitialNumber) && !l.getNode(p.primary).isDamped(l.now) {
+	if why == reasonRetry && (l.hasPrimary(p) || p.number == id.InitialNumber) && !l.getNode(p.primary).isUnreliable(l.now) {
 		a.preferred = p.primary
 	}
 	l.propose(p, next, a)
