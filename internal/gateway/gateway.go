@@ -104,6 +104,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	listener = netutil.LimitListener(listener, maxConnections)
 	if config.Security != nil {
 		listener = tls.NewListener(listener, config.Security.MakeServerTLS("h2", "http/1.1"))
+	} else {
+		listener = bufferedListener{listener}
 	}
 
 	served := make(chan error, 1)
