@@ -72,9 +72,13 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 	if remaining > retry.SlowTimeout+2*tickInterval {
 		event = <-o.events
 	} else {
+		ctx := o.ctx
+		if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+			ctx = o.getBoundedContext()
+		}
 		select {
 		case event = <-o.events:
-		case <-o.getBoundedContext().Done():
+		case <-ctx.Done():
 		}
 	}
 	if event.kind == callDelayed {

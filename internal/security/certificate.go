@@ -65,8 +65,7 @@ func IssueCertificate(directory string, request CertificateRequest) (Files, erro
 	if err != nil {
 		return Files{}, err
 	}
-	authorityFiles := makeFiles(directory, authorityName)
-	authority, err := tls.LoadX509KeyPair(authorityFiles.CertFile, authorityFiles.KeyFile)
+	authority, err := makeFiles(directory, authorityName).readKeyPair()
 	if err != nil {
 		return Files{}, fmt.Errorf("load the CA in %s: %w", directory, err)
 	}

@@ -6,6 +6,8 @@
 package security
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -150,8 +152,23 @@ func (f Files) readStamps() (stamps [4]fileStamp) {
 	return stamps
 }
 
+// readTextFile removes the byte order mark that some editors write.
+func readTextFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return bytes.TrimPrefix(content, []byte("\uFEFF")), err
+}
+
+func (f Files) readKeyPair() (tls.Certificate, error) {
+	certificate, certificateError := readTextFile(f.CertFile)
+	key, keyError := readTextFile(f.KeyFile)
+	if err := cmp.Or(certificateError, keyError); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
 func (f Files) readCredentials() (*credentials, error) {
-	authorities, err := os.ReadFile(f.CAFile)
+	authorities, err := readTextFile(f.CAFile)
 	if err != nil {
 		return nil, fmt.Errorf("read CA file: %w", err)
 	}
@@ -160,7 +177,7 @@ func (f Files) readCredentials() (*credentials, error) {
 		return nil, fmt.Errorf("CA file %s holds no PEM certificate", f.CAFile)
 	}
 	if f.CertFile != "" {
-		certificate, err := tls.LoadX509KeyPair(f.CertFile, f.KeyFile)
+		certificate, err := f.readKeyPair()
 		if err != nil {
 			return nil, fmt.Errorf("load certificate %s with key %s: %w", f.CertFile, f.KeyFile, err)
 		}

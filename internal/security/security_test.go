@@ -175,6 +175,23 @@ func TestLoadServerRefusesUnsafeConfigurations(t *testing.T) {
 	}
 }
 
+func TestFilesFromWindowsEditorsLoad(t *testing.T) {
+	directory := createAuthority(t)
+	files := issueFiles(directory, "node", time.Hour, "node")
+	files.TokensFile = filepath.Join(directory, "tokens")
+	token := requireValue(CreateToken(files.TokensFile, "app", []Grant{{Role: RoleReader}}, 0))
+	for _, path := range []string{files.CAFile, files.CertFile, files.KeyFile, files.TokensFile} {
+		content := "\uFEFF" + strings.ReplaceAll(string(requireValue(os.ReadFile(path))), "\n", "\r\n")
+		if err := os.WriteFile(path, []byte(content), secretFileMode); err != nil {
+			t.Fatal(err)
+		}
+	}
+	identity, _, err := connect(requireValue(LoadServer(files, false, nil)), requireValue(Load(Files{CAFile: files.CAFile}, nil)), token)
+	if err != nil || identity.Name != "app" {
+		t.Fatalf("connect = %+v, %v", identity, err)
+	}
+}
+
 func TestCertificatesReloadAndSurviveInvalidFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := createAuthority(t)

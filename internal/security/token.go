@@ -37,7 +37,7 @@ func (r *tokenRecord) validateGrants() error {
 }
 
 func readTokens(path string) (tokenSet, error) {
-	content, err := os.ReadFile(path)
+	content, err := readTextFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read tokens file: %w", err)
 	}
@@ -95,7 +95,7 @@ func CreateToken(path, name string, grants []Grant, validity time.Duration) (str
 	if err != nil {
 		return "", err
 	}
-	content, err := os.ReadFile(path)
+	content, err := readTextFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", fmt.Errorf("read tokens file: %w", err)
 	}

@@ -137,7 +137,11 @@ func (l *Link) GetConn() *Conn { return l.current.Load() }
 // because the queue is full or the last dial has just failed.
 func (l *Link) Enqueue(frameType wire.FrameType, message Message) bool {
 	if conn := l.current.Load(); conn != nil {
-		return conn.Enqueue(frameType, message)
+		accepted := conn.Enqueue(frameType, message)
+		if l.current.Load() != conn {
+			conn.Flush() // The caller's Flush goes to the connection that has just replaced this one.
+		}
+		return accepted
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
