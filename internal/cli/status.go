@@ -33,9 +33,12 @@ func newStatusCommand(connection *connectionFlags) *cobra.Command {
 		if s.json {
 			return s.printMessage(status)
 		}
-		operations, err := invoke(s, s.admin.ListOperations, &keelsonv1.ListOperationsRequest{Limit: listedOperationCount})
-		if err != nil {
-			return err
+		operations := &keelsonv1.ListOperationsResponse{}
+		// A manager without state answers only GetStatus, and reports no operation.
+		if status.ReconfigurationsActive+status.CopiesActive > 0 {
+			if operations, err = invoke(s, s.admin.ListOperations, &keelsonv1.ListOperationsRequest{Limit: listedOperationCount}); err != nil {
+				return err
+			}
 		}
 		return s.printRows(formatStatus(status, operations))
 	})
@@ -55,6 +58,13 @@ func (s *session) checkFullyReplicated() (waitState, error) {
 }
 
 func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.ListOperationsResponse) [][]any {
+	var warnings [][]any
+	for _, warning := range status.Warnings {
+		warnings = append(warnings, []any{"Warning", warning})
+	}
+	if status.Generation == "" {
+		return warnings // The counts are unknown, not 0.
+	}
 	rows := [][]any{
 		{"Cluster", fmt.Sprintf("%s, manager generation %s", status.ClusterId, status.Generation)},
 		{"Nodes", fmt.Sprintf("%d, %d down, %d draining", status.NodeCount, status.NodesDown, status.NodesDraining)},
@@ -77,10 +87,7 @@ func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.Lis
 	if status.PartitionsRebuilding > 0 {
 		rows = append(rows, []any{"Manager rebuild", fmt.Sprintf("%d partitions left", status.PartitionsRebuilding)})
 	}
-	for _, warning := range status.Warnings {
-		rows = append(rows, []any{"Warning", warning})
-	}
-	return rows
+	return append(rows, warnings...)
 }
 
 func formatReconfiguration(change *keelsonv1.Reconfiguration) string {

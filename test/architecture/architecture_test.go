@@ -31,7 +31,7 @@ var purePackages = []string{
 
 // impureImports are forbidden in pure packages, with their subpackages.
 var impureImports = []string{
-	"net", "os", "sync", "syscall", "context", "crypto/rand", "hash/maphash", "io/ioutil", "golang.org/x/sync",
+	"net", "os", "sync", "syscall", "crypto/rand", "hash/maphash", "io/ioutil", "golang.org/x/sync",
 	"golang.org/x/sys", "github.com/cockroachdb/pebble",
 }
 

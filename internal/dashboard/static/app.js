@@ -129,6 +129,7 @@ function renderWarnings(warnings) {
 }
 function renderStatus(status) {
   if (status.rebuildRequired) renderVerdict("unavailable", "Manager rebuild required");
+  else if (!status.generation) renderVerdict("absent", "Not initialized");
   else if (status.partitionsWithoutPrimary) renderVerdict("unavailable", "Partitions unavailable");
   else if (status.partitionsUnderReplicated || status.nodesDown) renderVerdict("degraded", "Degraded");
   else renderVerdict("healthy", "Healthy");

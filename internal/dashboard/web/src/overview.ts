@@ -27,6 +27,7 @@ export function renderWarnings(warnings: string[]): void {
 
 export function renderStatus(status: admin.GetStatusResponseJson): void {
   if (status.rebuildRequired) renderVerdict("unavailable", "Manager rebuild required");
+  else if (!status.generation) renderVerdict("absent", "Not initialized");
   else if (status.partitionsWithoutPrimary) renderVerdict("unavailable", "Partitions unavailable");
   else if (status.partitionsUnderReplicated || status.nodesDown) renderVerdict("degraded", "Degraded");
   else renderVerdict("healthy", "Healthy");

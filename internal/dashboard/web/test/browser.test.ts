@@ -130,6 +130,7 @@ testPage("100000 partitions on 1000 nodes", async (page, url) => {
   };
   const status: admin.GetStatusResponseJson = {
     clusterId: "synthetic",
+    generation: "1",
     nodeCount: 1000,
     nodesDown: 40,
     tableCount: 1,
