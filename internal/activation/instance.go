@@ -17,6 +17,9 @@ type instance struct {
 	primaryLink link[*instance]
 	// control includes uncommitted entries.
 	control control
+	// cachedState is the stored state if isStateCached is true. It spares a hot workflow the read of its own last write.
+	cachedState   storedState
+	isStateCached bool
 
 	// number and member describe the live activation. They are 0 and nil if there is none.
 	number uint64

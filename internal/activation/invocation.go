@@ -152,7 +152,7 @@ func (s *Service) cancelWorkflow(workflow *instance, batch *partition.Batch, del
 		s.endWorkflow(workflow, batch, &next, statusCancelled)
 	}
 	if deleteState {
-		batch.Delete(s.makeKey(workflow.primary, workflow.key, kindState))
+		s.deleteState(workflow, batch)
 		next = initialControl
 	}
 	s.saveControl(workflow, batch, next)

@@ -171,13 +171,19 @@ func writeCounter(primary *primaryState, batch *partition.Batch, kind keys.Kind,
 	batch.Put(keys.AppendPartitionPrefix(key[:0], primary.Range(), kind), binary.AppendUvarint(encoded[:0], value))
 }
 
-// storedState is the content of a kindState record. data aliases the Reader's buffer.
+// maxCachedStateBytes bounds the state that an instance keeps in memory.
+const maxCachedStateBytes = 256
+
+// storedState is the content of a kindState record. data aliases the Reader's buffer or the instance's cache.
 type storedState struct {
 	stepCount, activationNumber uint64
 	data                        []byte
 }
 
 func (s *Service) readState(workflow *instance) (state storedState, found bool) {
+	if workflow.isStateCached {
+		return workflow.cachedState, true
+	}
 	data, found := workflow.primary.Get(s.makeKey(workflow.primary, workflow.key, kindState))
 	if !found {
 		return state, false
@@ -191,6 +197,15 @@ func (s *Service) writeState(workflow *instance, batch *partition.Batch, state s
 	var header [2 * binary.MaxVarintLen64]byte
 	batch.Put(s.makeKey(workflow.primary, workflow.key, kindState),
 		binary.AppendUvarint(binary.AppendUvarint(header[:0], state.stepCount), state.activationNumber), state.data)
+	if workflow.isStateCached = len(state.data) <= maxCachedStateBytes; workflow.isStateCached {
+		state.data = append(workflow.cachedState.data[:0], state.data...)
+		workflow.cachedState = state
+	}
+}
+
+func (s *Service) deleteState(workflow *instance, batch *partition.Batch) {
+	batch.Delete(s.makeKey(workflow.primary, workflow.key, kindState))
+	workflow.isStateCached = false
 }
 
 func (s *Service) readControl(workflow *instance) control {

@@ -207,7 +207,7 @@ func (s *Service) endWorkflow(workflow *instance, batch *partition.Batch, next *
 func (s *Service) deleteWorkflow(workflow *instance, batch *partition.Batch, next *control, consumedTimer string) {
 	s.discardTimers(workflow, batch, next, func(name string) bool { return name == consumedTimer || !isDelayedMessage(name) })
 	if next.hasState {
-		batch.Delete(s.makeKey(workflow.primary, workflow.key, kindState))
+		s.deleteState(workflow, batch)
 	}
 	next.clearFailures()
 	next.status, next.resident, next.hasState, next.wakeTime = statusRunning, false, false, 0
