@@ -85,7 +85,7 @@ func (l *Leader) explainDrainBlocker(p *partitionState, n *node) string {
 		// A node whose drain began earlier may stop at any time. One whose drain began later waits for this one.
 		isStaying := func(m member) bool {
 			other := l.getNode(m.node)
-			return other != n && l.isReachable(m) && (!other.condition.isLeaving || other.leavingRank > n.leavingRank)
+			return other != n && l.isComplete(p, m) && (!other.condition.isLeaving || other.leavingRank > n.leavingRank)
 		}
 		if !n.condition.isReachable || p.hasQuorum(isStaying) {
 			return ""
@@ -106,17 +106,19 @@ func (l *Leader) describeVoters(p *partitionState) string {
 	var parts []string
 	for _, m := range p.listMembers() {
 		if m != p.learner {
-			parts = append(parts, l.getNode(m.node).getName()+" is "+l.describeMember(m))
+			parts = append(parts, l.getNode(m.node).getName()+" is "+l.describeMember(p, m))
 		}
 	}
 	return strings.Join(parts, ", ")
 }
 
-func (l *Leader) describeMember(m member) string {
+func (l *Leader) describeMember(p *partitionState, m member) string {
 	n := l.getNode(m.node)
 	switch state := n.describeState(); {
 	case l.isLost(m):
 		return "lost"
+	case state == "up" && p.isCopying(m):
+		return "copying"
 	case state == "up" && n.condition.isLeaving:
 		return "draining"
 	default:
@@ -181,7 +183,7 @@ func (l *Leader) handlePlanUpgrade(call *adminCall, request *keelsonv1.PlanUpgra
 				// A development table with one replica is unavailable during any restart.
 				return n.condition.isReachable && p.table.info.ReplicaCount > 1 && !p.hasQuorum(func(m member) bool {
 					index, isPlanned := batchIndexes[l.getNode(m.node)]
-					return m.node != n.ID && l.isReachable(m) && (!isPlanned || index != batchIndex)
+					return m.node != n.ID && l.isComplete(p, m) && (!isPlanned || index != batchIndex)
 				})
 			})
 		}

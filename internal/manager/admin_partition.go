@@ -89,7 +89,7 @@ func (l *Leader) describePartition(p *partitionState, answers []slot) *keelsonv1
 	for _, m := range p.listKnownReplicas() {
 		n := l.getNode(m.node)
 		info := &keelsonv1.ReplicaInfo{
-			Node: n.getName(), Rack: n.Rack, Role: "secondary", State: l.describeMember(m), ReplicaId: id.Number(m.replica).String(),
+			Node: n.getName(), Rack: n.Rack, Role: "secondary", State: l.describeMember(p, m), ReplicaId: id.Number(m.replica).String(),
 		}
 		if m == p.learner {
 			info.Role = "learner"
@@ -135,10 +135,12 @@ func (l *Leader) explainHealth(p *partitionState) (problem, remedy string) {
 	case !p.health.isUnderReplicated:
 		return "", ""
 	}
-	problem = fmt.Sprintf("%d of %d replicas are live: %s.", countMembers(p.voters, l.isReachable), p.table.info.ReplicaCount, l.describeVoters(p))
+	problem = fmt.Sprintf("%d of %d replicas are live: %s.", l.countComplete(p), p.table.info.ReplicaCount, l.describeVoters(p))
 	switch replaced, needsCopy := l.findDeficit(p); {
 	case p.hasLearner():
 		return problem, fmt.Sprintf("A copy to %s is in progress.", l.getNode(p.learner.node).getName())
+	case !needsCopy && countMembers(p.voters, l.isReachable) == len(p.voters):
+		return problem, "A voter fell behind the retained log and is copying the data again."
 	case !needsCopy:
 		return problem, fmt.Sprintf("Start the missing nodes. A replica is replaced after %s, or at once by `keelson node remove`.", l.options.ReplaceDelay)
 	case l.chooseRepairTarget(p, replaced, math.MaxInt) == nil:

@@ -76,7 +76,7 @@ func (n *fakeNode) makeReport(reportType wire.ReportType, partition id.Partition
 			follower := n.findPeer(partition, m)
 			report.Followers = append(report.Followers, &wire.FollowerStatus{
 				Member: m, Learner: slices.Contains(r.learners, m), Level: follower != nil && !follower.isCopying,
-				Unresponsive: n.findPeerNode(m) == nil,
+				Unresponsive: n.findPeerNode(m) == nil, MatchIndex: report.LastIndex, Consistent: follower == nil || !follower.isCopying,
 			})
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	claimDelay = 1500 * time.Millisecond
 	// maxRetiredStoreCount bounds the retired store IDs that a node's record keeps.
 	maxRetiredStoreCount = 256
+	// maxIncarnationCount bounds the earlier incarnations that it keeps.
+	maxIncarnationCount = 4
 )
 
 // claim is a process whose heartbeats contradict its node's record.
@@ -83,12 +85,11 @@ func (l *Leader) decideAdmission(heartbeat *wire.Heartbeat) (admission wire.Admi
 		return l.decideNewStore(n, heartbeat)
 	case heartbeat.Incarnation == n.record.Incarnation:
 		return wire.Admission_ADMISSION_ADMITTED, ""
-	case !heartbeat.Active && heartbeat.RecoveredPosition < n.record.Mark:
-		return wire.Admission_ADMISSION_STORE_RETIRED, ""
-	case heartbeat.Active && !l.isClaimConfirmed(n, heartbeat):
-		// An active process was admitted before the recorded one, so this is almost certainly a delayed message.
+	case (heartbeat.Active || slices.Contains(n.record.EarlierIncarnations, heartbeat.Incarnation)) && !l.isClaimConfirmed(n, heartbeat):
+		// The sender was admitted before the recorded process, so one of the two heartbeats was delayed. If it was the
+		// recorded one, the sender still runs, and its old positions must not retire its store.
 		return wire.Admission_ADMISSION_PENDING, ""
-	case heartbeat.Active && heartbeat.DurablePosition < n.record.Mark:
+	case !heartbeat.Active && heartbeat.RecoveredPosition < n.record.Mark, heartbeat.Active && heartbeat.DurablePosition < n.record.Mark:
 		return wire.Admission_ADMISSION_STORE_RETIRED, ""
 	default:
 		return wire.Admission_ADMISSION_ADMITTED, ""
@@ -150,6 +151,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 		return
 	}
 	r.Name, r.Rack, r.Address, r.HttpAddress = heartbeat.Name, heartbeat.Rack, heartbeat.Address, heartbeat.HttpAddress
+	r.EarlierIncarnations = append(r.EarlierIncarnations[max(0, len(r.EarlierIncarnations)+1-maxIncarnationCount):], r.Incarnation)
 	r.Incarnation, r.Removed = heartbeat.Incarnation, false
 	l.writeNode(n)
 }

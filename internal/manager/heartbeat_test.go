@@ -130,3 +130,21 @@ func TestPrimariesLeaveFullDiskOnlyForWritableQuorum(t *testing.T) {
 	c.run(time.Minute)
 	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 30+10)
 }
+
+// The first heartbeat of a process that was never admitted arrives after its successor's admission.
+func TestReorderedStartsRetireNoStore(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	n := c.nodes[0]
+	c.kill(n)
+	predecessor := proto.CloneOf(n.heartbeat)
+	c.kill(n)
+	successor := proto.CloneOf(n.heartbeat)
+	c.start(n)
+	c.run(time.Second)
+	c.requestAdmission(predecessor)
+	n.heartbeat.DurablePosition = 4096
+	c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 4096})
+	requireEqual(t, "the admission of the running process", c.requestAdmission(successor), wire.Admission_ADMISSION_PENDING)
+	c.runUntilIdle()
+	requireEqual(t, "the final admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
+}

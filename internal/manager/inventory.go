@@ -96,6 +96,8 @@ func (l *Leader) checkReplica(p *partitionState, m member, report *wire.Report) 
 			t.garbage, t.needsStatus = append(t.garbage, m), true
 			l.markDirty(p)
 		}
+	case !report.Consistent:
+		l.recordConsistency(p, m, false)
 	case m.node == p.primary && p.pendingNumber == 0 && (!report.Settled || len(report.Followers) >= len(p.listMembers())):
 		l.getTask(p).needsStatus = true
 		l.markDirty(p)

@@ -30,7 +30,7 @@ func (l *Leader) maintain(p *partitionState) {
 		return
 	}
 	_, needsCopy := l.findDeficit(p)
-	l.repairs.setPriority(p, needsCopy && !p.hasLearner(), countMembers(p.voters, l.isReachable))
+	l.repairs.setPriority(p, needsCopy && !p.hasLearner(), l.countComplete(p))
 	isLeaving := l.mustMovePrimary(p)
 	isResizing := p.hasLearner() || len(p.voters) > int(p.table.info.ReplicaCount)
 	if p.task == nil && !isLeaving && !isResizing {
@@ -50,10 +50,12 @@ func (l *Leader) maintain(p *partitionState) {
 			return
 		}
 	}
+	t.copyingVoters = slices.DeleteFunc(t.copyingVoters, func(m member) bool { return !slices.Contains(p.voters, m) })
+	isChanging := isResizing || t.needsStatus || len(t.copyingVoters) > 0
 	switch {
 	case isLeaving || t.moveTarget != 0:
 		l.pollPrimary(p, movePollInterval)
-	case isResizing || t.needsStatus:
+	case isChanging:
 		l.pollPrimary(p, pollInterval)
 	}
 	if !t.needsStatus {
@@ -61,7 +63,7 @@ func (l *Leader) maintain(p *partitionState) {
 	}
 	if t.failureCount > 0 {
 		l.wakeAt(p, t.failureTime+failureMemory)
-	} else if !l.waitUntil(p, t.pinEnd) && !isLeaving && !isResizing && !t.needsStatus && t.moveTarget == 0 && len(t.garbage) == 0 {
+	} else if !l.waitUntil(p, t.pinEnd) && !isLeaving && !isChanging && t.moveTarget == 0 && len(t.garbage) == 0 {
 		l.releaseTask(p)
 	}
 }
@@ -110,7 +112,7 @@ func (l *Leader) mustMovePrimary(p *partitionState) bool {
 // canMovePrimary reports whether p has a quorum, and a possible primary on another node than from.
 func (l *Leader) canMovePrimary(p *partitionState, from id.Node) bool {
 	return p.hasQuorum(l.isReachable) && slices.ContainsFunc(p.voters, func(m member) bool {
-		return m.node != from && l.isReachable(m) && l.getNode(m.node).canLead()
+		return m.node != from && l.isComplete(p, m) && l.getNode(m.node).canLead()
 	})
 }
 
@@ -141,7 +143,7 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.Report, isLe
 	target := id.Node(0)
 	primary := l.getNode(p.primary)
 	isCatchingUp := primary.isStopping && l.now < primary.stoppingSince+catchUpTimeout &&
-		countMembers(p.voters, isLevel) < countMembers(p.voters, l.isReachable)
+		countMembers(p.voters, isLevel) < l.countComplete(p)
 	if slices.ContainsFunc(p.voters, func(m member) bool { return m.node == t.moveTarget && isLevel(m) }) {
 		target = t.moveTarget
 	} else if isLeaving && !isCatchingUp {

@@ -57,6 +57,8 @@ type task struct {
 	moveDeadline time.Duration
 	// The task lasts until pinEnd, which keeps balancing from undoing an operator's move.
 	pinEnd time.Duration
+	// copyingVoters lists the voters that are being rebuilt in place. They vote, but do not hold the data.
+	copyingVoters []member
 	// garbage lists replicas that the record no longer names.
 	garbage    []member
 	deleteTime time.Duration
@@ -128,6 +130,30 @@ func (l *Leader) hasPrimary(p *partitionState) bool {
 	}
 	c := &l.getNode(p.primary).condition
 	return c.isReachable && c.incarnation == p.incarnation
+}
+
+func (p *partitionState) isCopying(m member) bool {
+	return p.task != nil && slices.Contains(p.task.copyingVoters, m)
+}
+
+// recordConsistency records whether the replica m has all its data.
+func (l *Leader) recordConsistency(p *partitionState, m member, isConsistent bool) {
+	if p.isCopying(m) && isConsistent {
+		p.task.copyingVoters = slices.DeleteFunc(p.task.copyingVoters, func(other member) bool { return other == m })
+	} else if !p.isCopying(m) && !isConsistent && slices.Contains(p.voters, m) {
+		t := l.getTask(p)
+		t.copyingVoters = append(t.copyingVoters, m)
+		l.markDirty(p)
+	}
+}
+
+// isComplete reports whether the replica m is reachable and has all its data.
+func (l *Leader) isComplete(p *partitionState, m member) bool {
+	return l.isReachable(m) && !p.isCopying(m)
+}
+
+func (l *Leader) countComplete(p *partitionState) int {
+	return countMembers(p.voters, func(m member) bool { return l.isComplete(p, m) })
 }
 
 // hasQuorum reports whether the voters that match can elect a primary.
@@ -215,7 +241,7 @@ func (p *partitionState) setCountedPrimary(n *node) {
 
 // updateHealth recomputes the partition's share of the status and of the primary counts.
 func (l *Leader) updateHealth(p *partitionState) {
-	liveCount, replicaCount := countMembers(p.voters, l.isReachable), int(p.table.info.ReplicaCount)
+	liveCount, replicaCount := l.countComplete(p), int(p.table.info.ReplicaCount)
 	next := health{isUnderReplicated: liveCount < replicaCount, isResizing: len(p.voters) != replicaCount}
 	intended, isServing := id.Node(0), l.hasPrimary(p)
 	if isServing {

@@ -151,3 +151,20 @@ func TestDelayedInventoryDoesNotDisturbLaterReplicaOnSameNode(t *testing.T) {
 	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
 	c.requireWrite(0)
 }
+
+func TestVoterRebuiltInPlaceCountsAsMissing(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters, p := c.listVoters(0), c.getPartition(0)
+	voters[1].replicas[p.id].isCopying = true
+	c.sendReport(voters[0], voters[0].makeReport(wire.ReportType_REPORT_TYPE_STATUS, p.id, uint64(p.number)))
+	for range 2 {
+		c.run(time.Second)
+		requireEqual(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 1)
+		plan := &keelsonv1.PlanUpgradeResponse{}
+		c.invoke("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{}, plan)
+		requireEqual(t, "the number of nodes that must not restart", len(plan.Blockers), 2)
+		c.replaceLeader()
+	}
+	voters[1].replicas[p.id].isCopying = false
+	c.runUntilIdle()
+}

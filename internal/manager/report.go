@@ -79,6 +79,7 @@ func (l *Leader) handleAttemptReport(p *partitionState, sender member, report *w
 	case wire.ReportType_REPORT_TYPE_SEALED, wire.ReportType_REPORT_TYPE_REFUSED:
 		if s := findSlot(a.slots, sender); s != nil && s.report == nil {
 			s.report = report
+			l.recordConsistency(p, sender, report.Consistent || !s.isSealed())
 		} else if sender == a.primary && report.Type == wire.ReportType_REPORT_TYPE_REFUSED && !a.isReady && !a.hasFailed {
 			l.failAttempt(p, sender.node, "the replica refused its promotion")
 		}
@@ -104,6 +105,12 @@ func (l *Leader) handlePrimaryReport(p *partitionState, report *wire.Report) {
 	case wire.ReportType_REPORT_TYPE_STATUS:
 		if report.Primary && report.Settled {
 			t.status = report
+		}
+		for _, f := range report.Followers {
+			// The primary knows nothing of a follower that has acknowledged nothing.
+			if f.MatchIndex != 0 {
+				l.recordConsistency(p, decodeMember(f.Member), f.Consistent)
+			}
 		}
 	}
 }

@@ -216,8 +216,10 @@ type NodeRecord struct {
 	Drain         DrainMode `protobuf:"varint,10,opt,name=drain,proto3,enum=keelson.wire.v1.DrainMode" json:"drain,omitempty"`
 	Removed       bool      `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`
 	Down          bool      `protobuf:"varint,12,opt,name=down,proto3" json:"down,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The latest processes that were admitted before incarnation.
+	EarlierIncarnations []uint64 `protobuf:"fixed64,13,rep,packed,name=earlier_incarnations,json=earlierIncarnations,proto3" json:"earlier_incarnations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -332,6 +334,13 @@ func (x *NodeRecord) GetDown() bool {
 		return x.Down
 	}
 	return false
+}
+
+func (x *NodeRecord) GetEarlierIncarnations() []uint64 {
+	if x != nil {
+		return x.EarlierIncarnations
+	}
+	return nil
 }
 
 type StoreMark struct {
@@ -615,7 +624,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
 	"copy_count\x18\n" +
 	" \x01(\x04R\tcopyCount\x12'\n" +
-	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\"\xd9\x02\n" +
+	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\"\x8c\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -630,7 +639,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x05drain\x18\n" +
 	" \x01(\x0e2\x1a.keelson.wire.v1.DrainModeR\x05drain\x12\x18\n" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x12\n" +
-	"\x04down\x18\f \x01(\bR\x04down\"[\n" +
+	"\x04down\x18\f \x01(\bR\x04down\x121\n" +
+	"\x14earlier_incarnations\x18\r \x03(\x06R\x13earlierIncarnations\"[\n" +
 	"\tStoreMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
