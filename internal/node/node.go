@@ -124,7 +124,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 		copyLimiter: rate.NewLimiter(rate.Inf, 0),
 	}
 	if config.CopyBytesPerSecond > 0 {
-		n.copyLimiter = rate.NewLimiter(rate.Limit(config.CopyBytesPerSecond), n.getChunkBytes())
+		n.copyLimiter = rate.NewLimiter(rate.Limit(config.CopyBytesPerSecond), 2*replica.MaxChunkGrowth*n.getChunkBytes())
 	}
 	n.dispatcher.node, n.dispatcher.wakeups = n, make(chan struct{}, maxShardCount)
 	n.clusterID.Store(identity.ClusterID)

@@ -42,7 +42,10 @@ type shardRunner struct {
 func (n *node) newShardRunner(index, shardCount int) *shardRunner {
 	runner := &shardRunner{node: n, index: index, store: n.database.NewShard(), links: map[transport.Peer]*transport.Link{}}
 	runner.shard = shard.New(shard.Config{
-		Host:      replica.Config{Node: n.id, StoreID: n.storeID, Environment: runner, Store: runner.store, ChunkBytes: n.getChunkBytes()},
+		Host: replica.Config{
+			Node: n.id, StoreID: n.storeID, Environment: runner, Store: runner.store,
+			ChunkBytes: n.getChunkBytes(), MaxLagBytes: n.disk.retentionBytes / 2,
+		},
 		Workflows: n.configureWorkflows(runner, shardCount), OnPrimaryStart: n.logPrimaryStart,
 	})
 	runner.timer = time.AfterFunc(time.Hour, runner.handleTimer)

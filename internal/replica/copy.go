@@ -18,6 +18,8 @@ const (
 	failedSourceDelay = 30 * time.Second
 	// maxChunkBytes bounds the size that a source accepts in a request.
 	maxChunkBytes = 4 << 20
+	// MaxChunkGrowth is the ratio of the largest chunk of a copy to Config.ChunkBytes.
+	MaxChunkGrowth = 8
 )
 
 // copier pulls a replica's data in chunks, in key order, while the replica applies the live log. Its cursor is
@@ -35,10 +37,12 @@ type copier struct {
 	deadline   time.Duration
 	avoidUntil map[id.Replica]time.Duration
 	totalBytes uint64
+	// chunkBytes is as small as the round trip allows, because a chunk holds the lock of both shards.
+	chunkBytes int
 }
 
 func (r *replica) startCopy() {
-	r.copy = &copier{replica: r, avoidUntil: map[id.Replica]time.Duration{}}
+	r.copy = &copier{replica: r, avoidUntil: map[id.Replica]time.Duration{}, chunkBytes: r.host.config.ChunkBytes}
 	r.copy.wait(0)
 }
 
@@ -119,7 +123,7 @@ func (c *copier) sendRequest(startKey []byte, minimumIndex id.Index) {
 	c.requestID, c.requestIndex, c.source = h.nextRequestID, minimumIndex, source
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST, source, 0)
 	message.Round, message.Index = c.requestID, uint64(minimumIndex)
-	message.Chunk = &wire.Chunk{StartKey: startKey, MaxBytes: uint32(h.config.ChunkBytes), TotalBytes: c.totalBytes}
+	message.Chunk = &wire.Chunk{StartKey: startKey, MaxBytes: uint32(c.chunkBytes), TotalBytes: c.totalBytes}
 	h.environment.Send(source.Node, wire.Lane_LANE_BULK, message)
 	c.wait(chunkTimeout)
 }
@@ -151,6 +155,11 @@ func (c *copier) installChunk(chunk *wire.Chunk, chunkIndex id.Index) {
 	progress.CopiedBytes += uint64(len(chunk.Data))
 	h.statistics.CopiedBytes += uint64(len(chunk.Data))
 	delay := h.environment.ReserveCopyBandwidth(len(chunk.Data))
+	if delay == 0 {
+		c.chunkBytes = min(c.chunkBytes*17/16, MaxChunkGrowth*h.config.ChunkBytes)
+	} else {
+		c.chunkBytes = max(c.chunkBytes*7/8, h.config.ChunkBytes)
+	}
 	switch {
 	case bytes.Equal(chunk.EndKey, r.keyRange.End):
 		progress.CopyCursor = nil

@@ -42,6 +42,9 @@ type follower struct {
 
 	inflight      []inflightAppend
 	inflightBytes int
+	// credit is the size of the new entries that the follower allows while it lags by more than Config.MaxLagBytes.
+	credit           int
+	lastProgressTime time.Duration
 	// bulkIndex is the last index sent on the bulk lane. Later messages follow on that lane until it is acknowledged,
 	// so that they do not overtake it.
 	bulkIndex id.Index
@@ -157,7 +160,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		panic("partition " + r.partition.String() + ": a follower acknowledged an entry that the primary does not have")
 	}
 	if index > f.match {
-		f.match, f.deadline = index, h.now+appendTimeout
+		f.match, f.deadline, f.lastProgressTime = index, h.now+appendTimeout, h.now
 	}
 	if !message.Copying {
 		f.consistentMatch = max(f.consistentMatch, index)
@@ -169,6 +172,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	count := 0
 	for ; count < len(f.inflight) && f.inflight[count].lastIndex <= f.match; count++ {
 		f.inflightBytes -= f.inflight[count].byteCount
+		f.credit = min(f.credit+f.inflight[count].byteCount/2, maxInflightBytes)
 	}
 	f.inflight = fifo.DropPrefix(f.inflight, count)
 	if f.waitStart = 0; len(f.inflight) > 0 {
@@ -277,6 +281,14 @@ func (p *Primary) isLearner(f *follower) bool {
 
 func (p *Primary) isLevel(f *follower) bool {
 	return f.isConsistent() && !f.isProbing && f.match+levelEntryCount >= p.replica.commit
+}
+
+// isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.
+func (p *Primary) isLagging(f *follower) bool {
+	log, limit := &p.replica.log, p.host.config.MaxLagBytes
+	return limit != 0 && f.match >= log.getBaseIndex() && f.match < log.getLastIndex() &&
+		log.getPosition(log.getLastIndex())-log.getPosition(f.match+1) > limit &&
+		p.host.now-f.lastProgressTime <= stallTimeout && !p.isLearner(f)
 }
 
 // hasWritableQuorum reports whether a quorum exists without the followers that are full or unresponsive.

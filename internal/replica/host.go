@@ -52,8 +52,11 @@ type Config struct {
 	Environment Environment
 	Store       partition.Store
 	Observer    partition.Observer
-	// ChunkBytes is the target size of a chunk of a copy or a scrub.
+	// ChunkBytes is the smallest target size of a chunk. A copy below its rate limit grows it up to MaxChunkGrowth times.
 	ChunkBytes int
+	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
+	// so that it does not lose its log to sustained overload. 0 means unlimited.
+	MaxLagBytes id.Position
 }
 
 // Peer is the authenticated sender of a message.

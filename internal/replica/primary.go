@@ -138,6 +138,9 @@ func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
 	index := r.log.getLastIndex() + 1
 	r.appendEntry(&wire.Entry{Number: uint64(r.promised), Index: uint64(index), Time: int64(p.Now()), Kind: kind, Payload: payload})
 	p.addUnappliedBytes(len(payload) + entryOverheadBytes)
+	for _, f := range p.followers {
+		f.credit = max(f.credit-len(payload)-entryOverheadBytes, 0)
+	}
 	if p.writeWaitStart == 0 {
 		p.writeWaitStart = h.now
 	}
@@ -293,9 +296,17 @@ func (p *Primary) tick() {
 		p.nextStallReport = h.now + stallReportInterval
 		r.report(wire.ReportType_REPORT_TYPE_STALLED, r.promised)
 	}
+	if p.isSettled() && h.now >= p.nextReadyReport && slices.ContainsFunc(p.followers, p.isRebuildingVoter) {
+		p.nextReadyReport = h.now + readyReportInterval
+		r.report(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+	}
 	if isActive {
 		r.schedule(h.now + maintenanceInterval)
 	}
+}
+
+func (p *Primary) isRebuildingVoter(f *follower) bool {
+	return f.match != 0 && !f.isConsistent() && !p.isLearner(f)
 }
 
 func (p *Primary) areWritesStalled() bool { return p.hasExceededStallTimeout(p.writeWaitStart) }

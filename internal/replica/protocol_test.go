@@ -279,3 +279,17 @@ func TestPrimaryReadsUncommittedEntries(t *testing.T) {
 		t.Error("an uncommitted delete is not visible")
 	}
 }
+
+func TestLaggingVoterSlowsWritesOnlyWhileItMakesProgress(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[0].host.config.MaxLagBytes, c.nodes[2].isSyncBlocked = 5, true
+	for range 10 {
+		c.put(0, "a", "1")
+	}
+	codeWhileLagging, _ := c.nodes[0].getPrimary().CheckCapacity()
+	c.advance(2 * stallTimeout)
+	codeWhileStalled, _ := c.nodes[0].getPrimary().CheckCapacity()
+	if codeWhileLagging != wire.Code_CODE_OVERLOADED || codeWhileStalled != wire.Code_CODE_OK {
+		t.Fatalf("code %v with a lagging voter and %v with a stalled one", codeWhileLagging, codeWhileStalled)
+	}
+}

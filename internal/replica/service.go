@@ -84,6 +84,8 @@ func (p *Primary) CheckCapacity() (wire.Code, string) {
 		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
 	case diskState == DiskBacklogged || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
 		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
+	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.credit == 0 && p.isLagging(f) }):
+		return wire.Code_CODE_OVERLOADED, "a replica cannot keep up with the writes"
 	default:
 		return wire.Code_CODE_OK, ""
 	}

@@ -110,7 +110,8 @@ const (
 	ReportType_REPORT_TYPE_READY ReportType = 2
 	// The order for number cannot take effect. Also sent unasked by a primary that a higher number superseded.
 	ReportType_REPORT_TYPE_REFUSED ReportType = 3
-	ReportType_REPORT_TYPE_STATUS  ReportType = 4
+	// Also sent unasked, about once a second, by a primary with a voter that is being rebuilt in place.
+	ReportType_REPORT_TYPE_STATUS ReportType = 4
 	// The node has no live replica with the order's ID.
 	ReportType_REPORT_TYPE_ABSENT ReportType = 5
 	// Sent unasked, about twice a second, by a primary whose writes or reads wait for a quorum without progress.
