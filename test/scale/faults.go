@@ -118,7 +118,7 @@ func (s *scenario) restartAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	printResult("cold start: all processes started after %v, all primaries after %v, %d reconfigurations",
-		started, measureSince(start), after.ReconfigurationsTotal-before.ReconfigurationsTotal)
+	printResult("cold start: all processes started after %v, all primaries after %v, %d reconfigurations; %v",
+		started, measureSince(start), after.ReconfigurationsTotal-before.ReconfigurationsTotal, s.describeCPUTimeSince(nil))
 	return nil
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -35,6 +36,23 @@ func readUsage(process *devcluster.Process) (usage, error) {
 		result.cpuTime, err = result.cpuTime+time.Duration(statistics.RunningNanoseconds), errors.Join(err, threadErr)
 	}
 	return result, errors.Join(statusErr, err)
+}
+
+// sumCPUTimes returns the CPU time of the processes by role. Unlike wall time, it changes little on a shared machine.
+func (s *scenario) sumCPUTimes() map[devcluster.Role]time.Duration {
+	times := map[devcluster.Role]time.Duration{}
+	for _, process := range s.cluster.ListProcesses() {
+		if current, err := readUsage(process); err == nil {
+			times[process.Role] += current.cpuTime
+		}
+	}
+	return times
+}
+
+func (s *scenario) describeCPUTimeSince(before map[devcluster.Role]time.Duration) string {
+	after := s.sumCPUTimes()
+	return fmt.Sprintf("CPU time: nodes %.1fs, managers %.1fs",
+		(after[devcluster.RoleNode] - before[devcluster.RoleNode]).Seconds(), (after[devcluster.RoleManager] - before[devcluster.RoleManager]).Seconds())
 }
 
 func (s *scenario) measureIdle(ctx context.Context) error {

@@ -35,6 +35,7 @@ type options struct {
 	nodeCount, rackCount, partitionCount, workflowCount int
 	threadCount, rackLossCount                          int
 	idleDuration                                        time.Duration
+	verbose                                             bool
 	binary, directory                                   string
 }
 
@@ -56,6 +57,7 @@ func main() {
 	flag.DurationVar(&o.idleDuration, "idle", 10*time.Second, "length of the idle measurement")
 	flag.StringVar(&o.binary, "binary", "", "keelson executable (default: a new build)")
 	flag.StringVar(&o.directory, "directory", "", "empty directory for data and logs, which is kept (default: a temporary one)")
+	flag.BoolVar(&o.verbose, "v", false, "print the status every second of a wait")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := runScenario(ctx, o)
@@ -116,12 +118,18 @@ func (s *scenario) getAdminNode() *devcluster.Process {
 }
 
 func (s *scenario) waitForStatus(ctx context.Context, isExpected func(*keelsonv1.GetStatusResponse) bool) (*keelsonv1.GetStatusResponse, error) {
+	printTime := time.Now()
 	for deadline := time.Now().Add(phaseTimeout); ; time.Sleep(pollInterval) {
 		attempt, cancel := context.WithTimeout(ctx, time.Second)
 		status, err := s.admin.GetStatus(attempt, &keelsonv1.GetStatusRequest{})
 		cancel()
 		if err == nil && isExpected(status) {
 			return status, nil
+		}
+		if s.verbose && time.Since(printTime) >= time.Second {
+			printTime = time.Now()
+			printResult("  %d without primary, %d reconfigurations active, %d done, %d nodes down; error: %v", status.GetPartitionsWithoutPrimary(),
+				status.GetReconfigurationsActive(), status.GetReconfigurationsTotal(), status.GetNodesDown(), err)
 		}
 		if ctx.Err() != nil || time.Now().After(deadline) {
 			return nil, errors.Join(fmt.Errorf("the status after %v is {%v}", phaseTimeout, status), err)
@@ -137,6 +145,7 @@ func (s *scenario) waitUntilHealthy(ctx context.Context, partitionCount int) err
 }
 
 func (s *scenario) createTables(ctx context.Context) error {
+	cpuBefore := s.sumCPUTimes()
 	start, counts := time.Now(), []int{s.partitionCount / 8, s.partitionCount / 4}
 	for index, count := range append(counts, s.partitionCount-counts[0]-counts[1]) {
 		request := &keelsonv1.CreateTableRequest{Name: fmt.Sprint("replicas-", 3+index), PartitionCount: uint32(count), ReplicaCount: uint32(3 + index)}
@@ -148,7 +157,8 @@ func (s *scenario) createTables(ctx context.Context) error {
 	if err := s.waitUntilHealthy(ctx, s.partitionCount+1); err != nil {
 		return err
 	}
-	printResult("%d partitions: committed after %v, all with a primary after %v", s.partitionCount, committed, measureSince(start))
+	printResult("%d partitions: committed after %v, all with a primary after %v; %v", s.partitionCount, committed, measureSince(start),
+		s.describeCPUTimeSince(cpuBefore))
 	return nil
 }
 
