@@ -87,6 +87,8 @@ func runScenario(ctx context.Context, o options) (err error) {
 		Configure: func(spec *devcluster.Spec) {
 			if spec.Role == devcluster.RoleNode {
 				spec.Environment = append(spec.Environment, "GOMAXPROCS="+strconv.Itoa(o.threadCount))
+				// Members have machines of their own. At equal priority, the leader would get one share in hundreds.
+				spec.Prefix = []string{"nice", "-n", "19"}
 			}
 		},
 	})
