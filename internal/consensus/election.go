@@ -30,6 +30,10 @@ const (
 	// quorumTimeout without answers from a quorum ends a leadership.
 	quorumTimeout    = time.Second
 	diskStallTimeout = 500 * time.Millisecond
+	// successorStallTimeout applies for successorDuration after a transfer, so that the leadership does not circulate
+	// among disks that are all slow. Each new leader restarts the reconfigurations in progress.
+	successorStallTimeout = 5 * time.Second
+	successorDuration     = 30 * time.Second
 	// isolatedLeaderTimeout is how long a leader that hears no node stays while another voter hears some.
 	isolatedLeaderTimeout = time.Second
 	// pauseThreshold is the delay of a Tick above which the process may have unread messages.
@@ -38,6 +42,7 @@ const (
 
 type election struct {
 	tickAt     time.Duration
+	tickCount  int
 	campaignAt time.Duration
 	// forgetAt is when a follower forgets its leader.
 	forgetAt time.Duration
@@ -50,6 +55,7 @@ type election struct {
 	term        uint64
 	voteTimeout time.Duration
 
+	successorUntil time.Duration
 	resigning      bool
 	nodesReachable bool
 	isolatedAt     time.Duration
@@ -88,6 +94,7 @@ func (m *Member) Tick(now time.Duration) {
 		return
 	}
 	m.election.tickAt = now + tickInterval
+	m.election.tickCount++
 	if status.RaftState == raft.StateLeader {
 		m.raft.Tick()
 		m.continueTransfers()

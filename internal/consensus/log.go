@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"math"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -34,8 +33,9 @@ type raftLog struct {
 }
 
 type pendingWrite struct {
-	end       id.Position
-	startTime time.Duration
+	end id.Position
+	// startTick is election.tickCount at the time of the write.
+	startTick int
 	responses []*raftpb.Message
 	// releaseBefore is the start of a checkpoint.
 	releaseBefore id.Position
@@ -179,7 +179,7 @@ func (m *Member) appendRecord(record *wire.ConsensusRecord, entries []*raftpb.En
 	for _, entry := range entries {
 		record.Entries = append(record.Entries, mustGet(proto.Marshal(entry)))
 	}
-	write := pendingWrite{startTime: m.now}
+	write := pendingWrite{startTick: m.election.tickCount}
 	for index, fragment := range splitIntoFragments(mustGet(record.MarshalVT())) {
 		var start id.Position
 		start, write.end = m.config.Disk.Append(fragment)
@@ -237,8 +237,13 @@ func (m *Member) completeWrites() {
 	}
 }
 
+// isDiskStalled counts ticks, not time, so that a long step of the member itself is not taken for a slow disk.
 func (m *Member) isDiskStalled() bool {
-	return len(m.log.writes) > 0 && m.now-m.log.writes[0].startTime >= diskStallTimeout
+	timeout := diskStallTimeout
+	if m.now < m.election.successorUntil {
+		timeout = successorStallTimeout
+	}
+	return len(m.log.writes) > 0 && m.election.tickCount-m.log.writes[0].startTick >= int(timeout/tickInterval)
 }
 
 // mustSucceed checks an operation on memory that fails only if an invariant is broken.

@@ -148,6 +148,9 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 	case m.contradictsLeader(message):
 		m.discardDisk("it contradicts the log of leader %s, after a disk rollback that no reachable witness had seen", from.address)
 	default:
+		if message.GetType() == raftpb.MsgTimeoutNow {
+			m.election.successorUntil = m.now + successorDuration
+		}
 		// Raft refuses only responses from members that it no longer lists.
 		_ = m.raft.Step(message)
 		m.handleRoleChange()

@@ -74,7 +74,6 @@ func (l *eventLoop) run(ctx context.Context) error {
 // answers left in the queue would make each flush longer than the last.
 func (l *eventLoop) runStep(next event) time.Duration {
 	start, waitingCount := l.getTime(), len(l.events)
-	l.member.HandleSynced(start, l.disk.log.Durable())
 	for now := start; ; now = l.getTime() {
 		if next != nil {
 			next(now, l.member)
@@ -86,6 +85,7 @@ func (l *eventLoop) runStep(next event) time.Duration {
 			break
 		}
 	}
+	l.member.HandleSynced(l.getTime(), l.disk.log.Durable())
 	deadline := l.member.Flush(l.getTime())
 	l.network.flushLinks()
 	l.clusterID.Store(l.member.GetConsensus().GetGroup().GetClusterId())
