@@ -59,10 +59,8 @@ func (n *nemesis) eraseNodeDisk() bool {
 	if victim == nil {
 		return false
 	}
-	n.world.oracle.getStore(victim.storeID).isDamaged = true
 	n.cutPower(victim.machine)
-	victim.nodeDisk = nodeDisk{}
-	victim.createStore()
+	victim.eraseDisk()
 	return true
 }
 
@@ -98,25 +96,10 @@ func (n *nemesis) rollBackNodeDisk() bool {
 	return true
 }
 
-// isWitness reports whether peer has seen a position beyond the image, and shares a partition with the victim.
-func (n *nemesis) isWitness(peer, victim *node, image *nodeImage) bool {
-	if peer.process == nil || peer.peerMarks[image.storeID] <= image.end {
-		return false
-	}
-	return slices.ContainsFunc(n.world.oracle.partitions, func(record *partitionRecord) bool {
-		for _, voters := range record.listVoterSets() {
-			if !listsStore(voters, peer.storeID) || !listsStore(voters, victim.storeID) {
-				return false
-			}
-		}
-		return !n.world.oracle.getStore(peer.storeID).isDamaged
-	})
-}
-
 func (n *nemesis) restoreNodeImage(victim *node, image *nodeImage) {
 	w, store := n.world, n.world.oracle.getStore(image.storeID)
 	if !n.isActive() || victim.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) ||
-		!slices.ContainsFunc(w.nodes, func(peer *node) bool { return n.isWitness(peer, victim, image) }) {
+		w.oracle.findWitness(victim, image.end) == nil {
 		return
 	}
 	w.tracef("FAULT the disk of %s is rolled back to position %d", victim.name, image.end)
@@ -124,8 +107,8 @@ func (n *nemesis) restoreNodeImage(victim *node, image *nodeImage) {
 	victim.stop(true)
 	victim.nodeDisk, victim.device.files = image.nodeDisk, image.files
 	victim.data.loseUnflushedCalls(w.random)
-	store.isDamaged, store.requiredEnd = true, image.end+1
-	n.suspendFaults(func() bool { return victim.storeID != image.storeID })
+	store.isDamaged = true
+	n.suspendFaults(func() bool { return victim.storeID != image.storeID || victim.isActive })
 }
 
 // suspendFaults heals the cluster and injects nothing until isDone returns true.

@@ -70,6 +70,12 @@ func (n *node) createStore() {
 	n.world.tracef("%s has the new store %d", n.name, n.storeID)
 }
 
+func (n *node) eraseDisk() {
+	n.world.oracle.getStore(n.storeID).isDamaged = true
+	n.nodeDisk = nodeDisk{}
+	n.createStore()
+}
+
 // retireStore continues with an empty store in a new process. It does not return.
 func (n *node) retireStore(path string, cause error) {
 	n.world.tracef("%s retires store %d: %v", n.name, n.storeID, cause)

@@ -51,8 +51,6 @@ type storeRecord struct {
 	replicas map[id.Partition]*replicaRecord
 	// isDamaged means that a fault has corrupted, erased or rolled back the store.
 	isDamaged bool
-	// requiredEnd is a WAL position that a reachable witness knows, so that a shorter WAL must not be activated.
-	requiredEnd id.Position
 }
 
 type replicaRecord struct {
@@ -128,8 +126,8 @@ func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position)
 // the last crash has lost, because their positions will be reused.
 func (o *oracle) checkActivation(n *node) {
 	store, end := o.getStore(n.storeID), n.device.log.End()
-	if end < store.requiredEnd {
-		o.world.failf("old disk: %s was activated with a WAL that ends at %d, but a peer has seen %d", n.name, end, store.requiredEnd)
+	if witness := o.findWitness(n, end); witness != nil {
+		o.world.failf("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, witness.name, witness.peerMarks[n.storeID])
 	}
 	store.durable = end
 	isLost := func(written writtenValue) bool { return written.end > end }
@@ -139,6 +137,23 @@ func (o *oracle) checkActivation(n *node) {
 			written.entries[index] = slices.DeleteFunc(values, isLost)
 		}
 	}
+}
+
+// findWitness returns a node that has seen a position beyond end and is a voter of a partition together with n, or nil.
+func (o *oracle) findWitness(n *node, end id.Position) *node {
+	for _, peer := range o.world.nodes {
+		if peer.peerMarks[n.storeID] <= end || o.getStore(peer.storeID).isDamaged {
+			continue
+		}
+		for _, record := range o.partitions {
+			if !slices.ContainsFunc(record.listVoterSets(), func(voters []*wire.Member) bool {
+				return !listsStore(voters, peer.storeID) || !listsStore(voters, n.storeID)
+			}) {
+				return peer
+			}
+		}
+	}
+	return nil
 }
 
 // checkRetirement requires that only a damaged store is retired.

@@ -52,12 +52,12 @@ func TestEarlierEntryDoesNotCommitBeforeConfigChange(t *testing.T) {
 
 		s.stopNodes(second)
 		s.startNodes(s.primary)
-		var replication capturedMessage
-		s.dropMessages(dropChanges, replication.capture(matchEntry(wire.EntryKind_ENTRY_KIND_WRITE), false))
-		s.waitUntil("a third primary replicates the large entry", replication.isCaptured)
-		s.runFor(10 * time.Millisecond)
+		change = capturedMessage{}
+		s.waitUntil("a third primary writes its ConfigChange", change.isCaptured)
+		// Meanwhile the third primary learns that a quorum holds the large entry.
+		s.runFor(700 * time.Millisecond)
 
-		s.stopNodes(s.primary)
+		s.stopNodes(change.from.program.(*node))
 		s.startNodes(second)
 		s.dropMessages()
 		s.commitWrite()

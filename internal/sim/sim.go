@@ -47,6 +47,8 @@ type parameters struct {
 	lossRate, duplicationRate, delayRate float64
 	// triggerRate is the probability that a step of a reconfiguration causes a fault.
 	triggerRate float64
+	// largeValueRate is the probability that a blind put exceeds the size of one APPEND.
+	largeValueRate float64
 }
 
 func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -70,7 +72,8 @@ func drawParameters(random *rand.Rand) parameters {
 		lossRate:               choose(random, 0, 0, 0.002, 0.02, 0.1),
 		duplicationRate:        choose(random, 0, 0.01, 0.1),
 		delayRate:              choose(random, 0, 0.005, 0.05),
-		triggerRate:            choose(random, 0, 0.03, 0.15),
+		triggerRate:            choose(random, 0, 0.03, 0.15, 0.5),
+		largeValueRate: choose(random, 0, 0, 0, 0, 0, 0.03),
 	}
 	p.replicaCount = min(choose(random, 3, 3, 3, 4, 5), p.nodeCount)
 	p.rackCount = choose(random, 3, 4, p.nodeCount)

@@ -18,6 +18,7 @@ const (
 	// operationsPerKey bounds the cost of the linearizability check.
 	operationsPerKey = 50
 	operationTimeout = 1500 * time.Millisecond
+	largeValueBytes = 260 << 10
 	finalScanLimit   = 10000
 )
 
@@ -97,6 +98,10 @@ func (l *workload) startWrite(c *client, key *keyState, done func(succeeded bool
 	}
 	for _, mutation := range operation.Mutations {
 		write.Mutations = append(write.Mutations, convertMutation(mutation))
+	}
+	if put := write.Mutations[0].GetPut(); len(write.Mutations) == 1 && l.world.drawChance(l.world.largeValueRate) {
+		put.Value = append(put.Value, make([]byte, largeValueBytes)...)
+		operation.Mutations[0].Value = checker.SummarizeValue(put.Value)
 	}
 	l.execute(c, key, operation, &wire.Request{Write: write}, done)
 }

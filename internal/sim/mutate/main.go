@@ -16,7 +16,7 @@ import (
 	"strings"
 )
 
-var violationPattern = regexp.MustCompile(`seed (\d+) at \S+: (history:.*\n\s*)?([^:\n]*)`)
+var violationPattern = regexp.MustCompile(`seed (\d+) at \S+: (history:.*\n\s*)?(panic: (?:.*: )?.*|[^:\n]*)`)
 
 func main() {
 	seedCount := flag.Int("count", 20000, "number of seeds after which a mutant counts as missed")
