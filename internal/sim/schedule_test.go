@@ -140,6 +140,11 @@ func TestRebuildsThatHearDifferentNodesReuseNoNumber(t *testing.T) {
 		s.rebuildManagerWith(s.primary, shared)
 		s.commitWrite()
 		s.rebuildManagerWith(uninformed)
+		// The node's inventory would reveal its promise before the manager has used a number.
+		s.dropMessages(func(from, _ *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			return from == shared.machine && control.GetReports().GetInventoryId() != 0
+		})
 		s.startNodes(shared)
 		s.commitWrite()
 	})

@@ -66,7 +66,13 @@ var mutants = []mutant{
 		{"replica/secondary.go", "min(r.matched, r.durableIndex) > r.acknowledged", "r.matched > r.acknowledged"},
 	}},
 	{name: "no-activation-check", edits: []edit{{
-		"activation/step.go", "finished.number != workflow.number", "false",
+		"activation/step.go", "if finished.number != workflow.number {",
+		// The result of a fenced activation is committed as the workflow's current step.
+		`if finished.number != workflow.number && workflow.step != nil {
+			finished = workflow.step
+			s.forgetTask(finished)
+		}
+		if finished.number != workflow.number {`,
 	}}},
 	{name: "no-deduplication", edits: []edit{{
 		"kv/deduplicate.go", "primary.Get(s.makeRecordKey(primary, operation))", "[]byte(nil), false",
