@@ -162,9 +162,6 @@ func (l *Leader) handleMovePrimary(call *adminCall, request *keelsonv1.MovePrima
 	case !slices.ContainsFunc(p.voters, func(m member) bool { return m.node == n.ID && !l.isLost(m) }):
 		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "node %q is not a voter of partition %s: %s", request.Node, p.getName(), l.describeVoters(p))
 		return
-	case !n.canLead() || !p.hasQuorum(l.isReachable):
-		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "node %q cannot be the primary of partition %s: %s", request.Node, p.getName(), l.describeVoters(p))
-		return
 	}
 	deadline := l.now + moveTimeout
 	call.poll = func() {
@@ -173,6 +170,8 @@ func (l *Leader) handleMovePrimary(call *adminCall, request *keelsonv1.MovePrima
 			l.getTask(p).pinEnd = l.now + pinDuration
 			l.markDirty(p)
 			call.succeed(&keelsonv1.MovePrimaryResponse{Number: p.number.String()})
+		case !n.canLead() || !p.hasQuorum(l.isReachable):
+			call.fail(wire.Code_CODE_FAILED_PRECONDITION, "node %q cannot be the primary of partition %s: %s", request.Node, p.getName(), l.describeVoters(p))
 		case l.now >= deadline || p.table.isDropped:
 			call.fail(wire.Code_CODE_FAILED_PRECONDITION, "node %q did not catch up with partition %s within %s", request.Node, p.getName(), moveTimeout)
 		case p.pendingNumber == 0 && l.hasPrimary(p) && (p.task == nil || p.task.moveTarget == 0):

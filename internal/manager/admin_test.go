@@ -223,3 +223,15 @@ func TestBalancingDoesNotUndoMovePrimary(t *testing.T) {
 	c.runUntilIdle()
 	requireEqual(t, "the primary count after the pins end", c.leader.listNodes().Nodes[0].PrimaryCount, 1)
 }
+
+func TestMovePrimaryFailsWhenTargetDies(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	target := c.listVoters(0)[1]
+	c.orders, c.dropsOrder = nil, func(*fakeNode, *wire.Order) bool {
+		c.kill(target)
+		return false
+	}
+	response := c.invoke("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: target.heartbeat.Name}, nil)
+	requireText(t, response.Message, target.heartbeat.Name+" is down")
+	requireEqual(t, "the order count", len(c.orders), 1)
+}
