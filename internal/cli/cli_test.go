@@ -89,7 +89,7 @@ func TestEnvironmentSetsFlags(t *testing.T) {
 var (
 	shellWordPattern = regexp.MustCompile(`'[^']*'|"[^"]*"|\S+`)
 	// commandLinePattern matches the arguments of a keelson command, up to a shell operator or a comment.
-	commandLinePattern = regexp.MustCompile(`(?m)^[ \t]*(?:\$ )?(?:\./)?keelson ((?:'[^']*'|"[^"]*"|[^\n&>|#;])*)`)
+	commandLinePattern = regexp.MustCompile(`(?m)^[ \t]*(?:\$ )?(?:\./)?keelson ((?:'[^']*'|"[^"]*"|[^\n&>|#;])*?)(?: 2>|[&>|#;]|$)`)
 )
 
 // checkCommandLines parses each keelson command in text, without running it, and returns their number.
