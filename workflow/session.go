@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -78,9 +79,14 @@ func (s *session) serve(ctx context.Context, registration *keelsonv1.Registratio
 		s.stream.Send(&keelsonv1.WorkerBatch{Drain: true})
 		if sleep(finished, s.worker.config.DrainTimeout) {
 			s.stream.Close(fmt.Errorf("the drain exceeded its timeout of %v", s.worker.config.DrainTimeout))
+			finish()
 		}
 	})()
 	err := s.stream.Receive(s.handleBatch)
+	// The node does not wait for cancelled Run functions, but the process must let them clean up.
+	for errors.Is(err, errDrained) && s.countExecutions() > 0 && finished.Err() == nil {
+		sleep(finished, time.Millisecond)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, running := range s.executions {
@@ -90,6 +96,12 @@ func (s *session) serve(ctx context.Context, registration *keelsonv1.Registratio
 		}
 	}
 	return retiredCount, err
+}
+
+func (s *session) countExecutions() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.executions)
 }
 
 func (s *session) handleBatch(batch *keelsonv1.NodeBatch) {

@@ -24,7 +24,7 @@ type instance struct {
 	// number and member describe the live activation. They are 0 and nil if there is none.
 	number uint64
 	member *member
-	// confirming is true while the activation waits for its quorum confirmation.
+	// confirming is true while the instance waits for a quorum: for its activation, or for room for another step.
 	confirming bool
 	step, run  *task
 
@@ -160,6 +160,10 @@ func (s *Service) prepareActivation(workflow *instance, method string) bool {
 		}
 		return false
 	}
+	if workflow.primary.uncommittedBytes > maxUncommittedBytes {
+		workflow.primary.Barrier(s.suspendInstance(workflow))
+		return false
+	}
 	if owner := workflow.member.worker; !owner.hasCapacity() {
 		owner.waiters.push(&workflow.waitLink, workflow)
 		return false
@@ -189,20 +193,25 @@ func (s *Service) activate(workflow *instance, chosen *member) {
 		primary.Propose(batch, func(succeeded bool) { block.committed = succeeded && block.limit == limit })
 	}
 	recoveryBits := primary.NextVersion() >> partition.VersionIndexBits << partition.VersionIndexBits
-	workflow.number, workflow.member, workflow.confirming = recoveryBits|block.next, chosen, true
+	workflow.number, workflow.member = recoveryBits|block.next, chosen
 	block.next++
 	chosen.addLoad(1)
 	s.stats.Activations++
-	done := func(succeeded bool) {
+	if block.committed {
+		primary.Confirm(s.suspendInstance(workflow))
+	} else {
+		primary.Barrier(s.suspendInstance(workflow))
+	}
+}
+
+// suspendInstance keeps the workflow from starting a step until the returned completion has succeeded.
+func (s *Service) suspendInstance(workflow *instance) partition.Completion {
+	workflow.confirming = true
+	return func(succeeded bool) {
 		if succeeded {
 			workflow.confirming = false
 			s.advance(workflow)
 		}
-	}
-	if block.committed {
-		primary.Confirm(done)
-	} else {
-		primary.Barrier(done)
 	}
 }
 

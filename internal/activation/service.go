@@ -118,6 +118,8 @@ type primaryState struct {
 	// committedVersion is at least the version of every committed effect, and below that of every uncommitted one.
 	committedVersion uint64
 	effectCount      uint64
+	// uncommittedBytes is the size of the uncommitted steps, except for small ones of calls, which the call limits bound.
+	uncommittedBytes int
 }
 
 // NewService returns a Service without primaries or workers.

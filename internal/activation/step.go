@@ -17,6 +17,9 @@ const (
 	maxMessageBackoff = time.Minute
 	// maxConflicts bounds the runs of one call whose item reads were overwritten.
 	maxConflicts = 16
+	// maxUncommittedBytes is the size of a partition's uncommitted steps above which no step starts.
+	maxUncommittedBytes = 8 << 20
+	smallStepBytes      = 1 << 10
 )
 
 func getMaxAttempts(owner *member) uint32 {
@@ -134,8 +137,21 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 	if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
 		s.fence(workflow, ReasonEnded)
 	}
+	if size := len(*batch); size > smallStepBytes || step.call == nil {
+		done = primary.countUncommitted(size, done)
+	}
 	propose(primary, batch, done)
 	return nil
+}
+
+// countUncommitted returns a completion that ends the count of size bytes, and then runs done if that is not nil.
+func (p *primaryState) countUncommitted(size int, done partition.Completion) partition.Completion {
+	p.uncommittedBytes += size
+	return func(succeeded bool) {
+		if p.uncommittedBytes -= size; done != nil {
+			done(succeeded)
+		}
+	}
 }
 
 // makeCallResponse allocates the response and its body together.

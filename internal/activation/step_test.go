@@ -224,3 +224,19 @@ func TestListPagesAndFilters(t *testing.T) {
 	expectEqual(f, "the list of another type", listIDs(&keelsonv1.ListRequest{Type: "tes"}), "")
 	f.expectCode(f.invoke(MethodList, &keelsonv1.ListRequest{PageToken: "x"}), wire.Code_CODE_INVALID_ARGUMENT)
 }
+
+func TestPipelineWaitsForCommits(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	for range 100 {
+		f.submit(makeSend("a", ""))
+	}
+	f.advance(0)
+	stepCount := 0
+	for ; len(f.tasks) > stepCount; stepCount++ {
+		f.finish(f.tasks[stepCount], &keelsonv1.TaskResult{State: make([]byte, 1<<20)})
+	}
+	expectEqual(f, "the count of uncommitted steps", stepCount, maxUncommittedBytes>>20)
+	f.advance(0)
+	expectEqual(f, "the task count after the commit", len(f.tasks), stepCount+1)
+}

@@ -233,7 +233,7 @@ func findLatestTime(lines map[string]logLine) time.Time {
 	return time.UnixMicro(latest)
 }
 
-// readHistories returns the committed state of each workflow, once it has no timer and no undelivered effect.
+// readHistories returns the committed state of each workflow, once it has no pending work.
 func (f *fixture) readHistories(workflowType string, workflowIDs []string) []history {
 	f.t.Helper()
 	histories := make([]history, len(workflowIDs))
@@ -245,7 +245,7 @@ func (f *fixture) readHistories(workflowType string, workflowIDs []string) []his
 			if err != nil {
 				return err
 			}
-			if description.UndeliveredEffectCount+description.TimerCount == 0 {
+			if description.UndeliveredEffectCount+description.TimerCount+description.InboxCount == 0 {
 				return json.Unmarshal(description.State, &histories[index])
 			}
 		}

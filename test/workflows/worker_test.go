@@ -75,6 +75,9 @@ func makeGetMethod(workflowType string) workflow.Method[struct{}, history] {
 var (
 	// create bills only if the workflow is new.
 	create = workflow.NewMethod[struct{}, history](accountType, "create")
+	// forward bills a nonce and sends it to the workflow that its input names, whose method receive records it.
+	forward = workflow.NewMethod[string, struct{}](accountType, "forward")
+	receive = workflow.NewMethod[uint64, struct{}](accountType, "receive")
 	// arm sets a timer for a time in Unix microseconds, and fire is that timer's method.
 	arm  = workflow.NewMethod[int64, struct{}](accountType, "arm")
 	fire = workflow.NewMethod[struct{}, struct{}](accountType, "fire")
@@ -108,6 +111,14 @@ func runTestWorker(name, endpoints, directory string) (err error) {
 			w.billNonce(step)
 		}
 		return step.State, nil
+	})
+	workflow.Handle(account, forward, func(step *workflow.Step[history], receiverID string) (struct{}, error) {
+		step.Send(receiverID, receive.With(w.billNonce(step)))
+		return struct{}{}, nil
+	})
+	workflow.Handle(account, receive, func(step *workflow.Step[history], nonce uint64) (struct{}, error) {
+		step.State.Steps = append(step.State.Steps, committedStep{Nonce: nonce})
+		return struct{}{}, nil
 	})
 	workflow.Handle(account, arm, func(step *workflow.Step[history], dueTime int64) (struct{}, error) {
 		step.SetTimerAt("timer", time.UnixMicro(dueTime), fire.With(struct{}{}))
