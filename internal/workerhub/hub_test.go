@@ -13,6 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/activation"
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/security"
+	"github.com/dilworth-freight/keelson/internal/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -197,5 +198,21 @@ func TestRegistrationIsValidatedAndAuthorized(t *testing.T) {
 	}
 	if err := served.handleBatch(&keelsonv1.WorkerBatch{Registration: served.registration}); err == nil {
 		t.Error("a second registration was accepted")
+	}
+}
+
+func TestMalformedFramesAreRefused(t *testing.T) {
+	emptyEffects, err := (&keelsonv1.WorkerBatch{Results: []*keelsonv1.TaskResult{{Effects: slices.Repeat([]*keelsonv1.Effect{{}}, 1<<20)}}}).MarshalVT()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for expected, frame := range map[string]transport.Frame{
+		"expected a worker batch": {Type: wire.FrameType_FRAME_TYPE_REQUEST},
+		"malformed worker batch":  {Type: wire.FrameType_FRAME_TYPE_WORKER, Payload: []byte{0xff}},
+		"the limit is":            {Type: wire.FrameType_FRAME_TYPE_WORKER, Payload: emptyEffects},
+	} {
+		if err := mergeFrames(&keelsonv1.WorkerBatch{}, []transport.Frame{frame}); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("the error is %v, expected one with %q", err, expected)
+		}
 	}
 }

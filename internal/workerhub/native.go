@@ -43,6 +43,9 @@ func mergeFrames(batch *keelsonv1.WorkerBatch, frames []transport.Frame) error {
 		if frame.Type != wire.FrameType_FRAME_TYPE_WORKER {
 			return fmt.Errorf("frame of type %v, expected a worker batch", frame.Type)
 		}
+		if err := wire.CheckWorkerBatchFields(frame.Payload); err != nil {
+			return err
+		}
 		if err := batch.UnmarshalVT(frame.Payload); err != nil {
 			return fmt.Errorf("malformed worker batch of %d bytes: %w", len(frame.Payload), err)
 		}

@@ -124,7 +124,8 @@ func (Disposition) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_v1_worker_proto_rawDescGZIP(), []int{1}
 }
 
-// WorkerBatch goes from a worker to a node. An empty batch answers NodeBatch.ping.
+// WorkerBatch goes from a worker to a node. An empty batch answers NodeBatch.ping. A batch has at most 8 MiB, and at
+// most 131,072 elements and bytes, string and message fields of its elements together.
 type WorkerBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first batch and in no other.
