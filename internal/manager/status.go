@@ -80,7 +80,8 @@ func (l *Leader) summarizeOperations(status *keelsonv1.GetStatusResponse) {
 func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
 	var warnings []string
 	if l.isOutdated {
-		warnings = append(warnings, "The manager's state is older than the replicas', so it reconfigures nothing. Run `keelson manager rebuild`.")
+		warnings = append(warnings, "The manager's state is older than the replicas', so it reconfigures nothing. "+
+			"Stop all manager members, start them with empty data directories, and run `keelson manager rebuild`.")
 	} else if status.RebuildRequired {
 		warnings = append(warnings, fmt.Sprintf("A node has seen manager generation %x, which is above this manager's %s. "+
 			"Stop any other manager of this cluster, then run `keelson manager rebuild`.", uint64(l.highestGeneration), status.Generation))
