@@ -172,7 +172,8 @@ func cutAllPower(w *world) {
 
 func stepClock(w *world) {
 	victim := choose(w.random, w.machines...)
-	step := choose(w.random, 10*time.Millisecond, time.Second, time.Minute, time.Hour) * choose[time.Duration](w.random, -1, 1)
+	step := choose(w.random, 10*time.Millisecond, time.Second, time.Minute, time.Hour)
+	step = choose(w.random, step, -step)
 	victim.wallOffset = id.Time(step / time.Microsecond)
 	w.tracef("the clock of %s is off by %v", victim.name, step)
 }

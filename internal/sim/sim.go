@@ -73,7 +73,7 @@ func drawParameters(random *rand.Rand) parameters {
 		duplicationRate:        choose(random, 0, 0.01, 0.1),
 		delayRate:              choose(random, 0, 0.005, 0.05),
 		triggerRate:            choose(random, 0, 0.03, 0.15, 0.5),
-		largeValueRate: choose(random, 0, 0, 0, 0, 0, 0.03),
+		largeValueRate:         choose(random, 0, 0, 0, 0, 0, 0.03),
 	}
 	p.replicaCount = min(choose(random, 3, 3, 3, 4, 5), p.nodeCount)
 	p.rackCount = choose(random, 3, 4, p.nodeCount)

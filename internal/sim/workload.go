@@ -18,7 +18,7 @@ const (
 	// operationsPerKey bounds the cost of the linearizability check.
 	operationsPerKey = 50
 	operationTimeout = 1500 * time.Millisecond
-	largeValueBytes = 260 << 10
+	largeValueBytes  = 260 << 10
 	finalScanLimit   = 10000
 )
 

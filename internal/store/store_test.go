@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	testTable          id.Table = 7
-	testPartitionCount          = 3
+	testTable          = id.Table(7)
+	testPartitionCount = 3
 )
 
 func requireNoError(t testing.TB, err error) {

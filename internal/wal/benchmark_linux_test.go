@@ -115,7 +115,7 @@ func BenchmarkWriteMode(b *testing.B) {
 			b.Run(fmt.Sprintf("bytes=%d/%s", size, mode.name), func(b *testing.B) {
 				descriptor, err := unix.Open(filepath.Join(b.TempDir(), "file"), os.O_CREATE|os.O_WRONLY|mode.flags, 0o600)
 				checkError(b, err)
-				defer unix.Close(descriptor)
+				defer func() { checkError(b, unix.Close(descriptor)) }()
 				_, err = unix.Write(descriptor, allocateAligned(fileSize))
 				checkError(b, err)
 				checkError(b, unix.Fsync(descriptor))
