@@ -139,6 +139,9 @@ func (p *Plan) ExecutePhases(ctx context.Context, system System, progress io.Wri
 	defer func() { _ = CloseTargets(targets) }() // Every operation has ended, so a failure affects no result.
 	report := &Report{}
 	pass := KeyPassOptions{GeneratorIndex: p.GeneratorIndex, GeneratorCount: p.GeneratorCount}
+	if p.Rate == 0 && (p.Concurrency > 1 || !slices.Contains(p.Phases, PhaseRun)) {
+		pass.Concurrency = p.Concurrency // A latency measurement with one caller keeps the default for its passes.
+	}
 	if slices.Contains(p.Phases, PhasePreload) {
 		fmt.Fprintf(progress, "preloading %d keys\n", workload.GetParameters().KeyCount)
 		start := time.Now()

@@ -3,16 +3,25 @@ package loadgen
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/dilworth-freight/keelson/client"
 )
 
-// keyTimeout bounds the preload or the verification of one key.
-const keyTimeout = time.Minute
+const (
+	// keyTimeout bounds the preload or the verification of one key.
+	keyTimeout = time.Minute
+	// A pass uses at most this many clients, so that its requests share system calls.
+	maxPassClientCount = 8
+	overloadDelay      = 100 * time.Millisecond
+)
 
 // KeyPassOptions configure a pass over the keys of a workload.
 type KeyPassOptions struct {
@@ -22,7 +31,7 @@ type KeyPassOptions struct {
 	GeneratorIndex, GeneratorCount int
 }
 
-// Preload writes the initial data of workload. It stops at the first error.
+// Preload writes the initial data of workload. It retries after an overload, and stops at any other error.
 func Preload(ctx context.Context, workload Workload, targets []Target, options KeyPassOptions) error {
 	if err := visitKeys(ctx, workload.GetParameters(), targets, options, workload.preloadKey); err != nil {
 		return fmt.Errorf("preload: %w", err)
@@ -48,6 +57,7 @@ func visitKeys(
 	visit func(context.Context, *worker, uint64) error,
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
+	targets = targets[:min(len(targets), maxPassClientCount)]
 	stride := uint64(max(options.GeneratorCount, 1))
 	var visitCount atomic.Uint64
 	for workerIndex := range cmp.Or(options.Concurrency, definitions[parameters.Name].Concurrency) {
@@ -59,7 +69,12 @@ func visitKeys(
 				if index >= parameters.KeyCount {
 					return nil
 				}
-				if err := visit(w.getContext(ctx, time.Now(), keyTimeout), w, index); err != nil {
+				keyContext := w.getContext(ctx, time.Now(), keyTimeout)
+				err := visit(keyContext, w, index)
+				for isOverloadError(err) && sleepFor(keyContext, overloadDelay) {
+					err = visit(keyContext, w, index)
+				}
+				if err != nil {
 					return fmt.Errorf("key %q: %w", parameters.formatKey(index), err)
 				}
 			}
@@ -67,4 +82,8 @@ func visitKeys(
 		})
 	}
 	return group.Wait()
+}
+
+func isOverloadError(err error) bool {
+	return err != nil && (errors.Is(err, client.ErrResourceExhausted) || connect.CodeOf(err) == connect.CodeResourceExhausted)
 }

@@ -73,13 +73,13 @@ type Definition struct {
 var definitions = map[string]Definition{
 	"tracking": {
 		Description: "55% get status, 19% scan 20 events, 26% write an event and the status; drifting Zipf 0.8",
-		OpenLoop:    true, ClientCount: 256, Concurrency: 512,
+		OpenLoop:    true, ClientCount: 256, Concurrency: 2048,
 		defaults: Parameters{KeyCount: 1_000_000, ValueSize: 300, ItemCount: 4},
 		create:   func(p Parameters) Workload { return newTrackingWorkload(p, 0.8) },
 	},
 	"tracking-cold": {
 		Description: "tracking, uniform over all shipments",
-		OpenLoop:    true, ClientCount: 256, Concurrency: 512,
+		OpenLoop:    true, ClientCount: 256, Concurrency: 2048,
 		defaults: Parameters{KeyCount: 1_000_000, ValueSize: 300, ItemCount: 20},
 		create:   func(p Parameters) Workload { return newTrackingWorkload(p, 0) },
 	},

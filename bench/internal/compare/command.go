@@ -48,7 +48,7 @@ func (o *Options) bindFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&o.KeelsonBuilds, "keelson", nil, `a further Keelson system: "NAME=BINARY [KEY=VALUE...] [NODE_FLAG...]" (repeatable)`)
 	flags.IntVar(&o.RoundCount, "rounds", 3, "number of alternating runs of each system")
 	flags.IntVar(&o.CoresPerNode, "cores-per-node", 4, "cores of each of 3 nodes; tracking gets 4 times as many, and workers twice as many")
-	flags.IntSliceVar(&o.Concurrencies, "concurrency", []int{128, 1024, 4096}, "operations in flight at the points of a sweep")
+	flags.IntSliceVar(&o.Concurrencies, "concurrency", []int{256, 1536, 8192}, "operations in flight at the points of a sweep")
 	flags.DurationVar(&o.Duration, "duration", 2500*time.Millisecond, "length of one measurement")
 	flags.DurationVar(&o.Warmup, "warmup", 500*time.Millisecond, "load before each measurement")
 	flags.DurationVar(&o.SustainedDuration, "sustained-duration", 20*time.Minute, "length of the sustained run")

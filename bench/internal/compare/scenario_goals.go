@@ -155,7 +155,12 @@ func (s *session) measureWorkflow(ctx context.Context) error {
 		return err
 	}
 	s.recordFigure(figureStepLatency, float64(m.Summaries[loadgen.ClassStep].P50))
-	if err := s.sweepConcurrency(ctx, "workflow", l, s.options.Concurrencies); err != nil || s.keelsonBinary == "" {
+	concurrencies := s.options.Concurrencies
+	if s.systemName == systemRestate {
+		// With more calls in flight, one call takes a large part of the measurement.
+		concurrencies = []int{256, 1024, 4096}
+	}
+	if err := s.sweepConcurrency(ctx, "workflow", l, concurrencies); err != nil || s.keelsonBinary == "" {
 		return err
 	}
 	return s.sweepConcurrency(ctx, curveWorkflowHTTP, l.addFlags("--protocol", loadgen.ProtocolHTTP), []int{256, 1024})

@@ -115,11 +115,17 @@ func (g *generator) observeTargets(ctx context.Context, native *client.Client, t
 	if err != nil || !hasVictims(faults) {
 		return targets, recorder, err
 	}
-	if recorder.victims, err = resolveVictims(ctx, native, faults); err != nil {
-		return nil, nil, err
-	}
 	if recorder.layout, err = native.Table(g.plan.Table).GetLayout(ctx); err != nil {
 		return nil, nil, fmt.Errorf("fetch the layout of table %q: %w", g.plan.Table, err)
+	}
+	for _, fault := range faults {
+		recorder.victims = append(recorder.victims, fault.Victims)
+	}
+	// Only the manager knows the racks. If all victims are nodes, a thousand generators need not ask it at once.
+	if !areAllVoters(recorder.layout, slices.Concat(recorder.victims...)) {
+		if recorder.victims, err = resolveVictims(ctx, native, faults); err != nil {
+			return nil, nil, err
+		}
 	}
 	for _, fault := range faults {
 		recorder.faultTimes = append(recorder.faultTimes, g.plan.Start.Add(fault.After))
@@ -129,6 +135,15 @@ func (g *generator) observeTargets(ctx context.Context, native *client.Client, t
 		observed[index] = observedTarget{Target: target, recorder: recorder}
 	}
 	return observed, recorder, nil
+}
+
+func areAllVoters(layout client.Layout, names []string) bool {
+	for _, name := range names {
+		if !slices.ContainsFunc(layout.Routes, func(route client.Route) bool { return slices.Contains(route.Voters, name) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // runWorkloads runs the main workload and the workflow steps at the same time, and merges their results.
