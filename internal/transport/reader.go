@@ -42,7 +42,7 @@ type reader struct {
 }
 
 func (r *reader) readBatch() error {
-	count, err := r.conn.socket.stream.Read(r.data[len(r.data):cap(r.data)])
+	count, err := r.conn.socket.read(r.data[len(r.data):cap(r.data)])
 	if count == 0 && err != nil {
 		return r.handleReadError(err)
 	}

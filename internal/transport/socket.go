@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -83,6 +84,23 @@ func (s *socket) encrypt(plaintext []byte) (data []byte, owner *buffer, err erro
 	return owner.data, owner, nil
 }
 
+// read blocks until data is available. crypto/tls returns one record at a time, so with TLS it continues with the
+// records that are already in memory: one batch of frames then corresponds to one system call, as without TLS.
+func (s *socket) read(buffer []byte) (int, error) {
+	count, err := s.stream.Read(buffer)
+	if s.recorder == nil || err != nil {
+		return count, err
+	}
+	s.recorder.readsSuspended = true
+	for err == nil && count < len(buffer) { // crypto/tls repeats a permanent error on the next read.
+		var recordBytes int
+		recordBytes, err = s.stream.Read(buffer[count:])
+		count += recordBytes
+	}
+	s.recorder.readsSuspended = false
+	return count, nil
+}
+
 // tryWrite writes as much of data as the kernel accepts without blocking, and returns the rest.
 func (s *socket) tryWrite(data []byte) []byte {
 	s.unwritten = data
@@ -102,9 +120,18 @@ const (
 type ciphertextRecorder struct {
 	net.Conn
 	recording bool
+	// readsSuspended makes Read fail with a temporary error, which leaves the TLS connection usable.
+	readsSuspended bool
 	// mutex is necessary because tls.Conn.Read writes too, to answer a key update.
 	mutex      sync.Mutex
 	ciphertext *buffer
+}
+
+func (r *ciphertextRecorder) Read(buffer []byte) (int, error) {
+	if r.readsSuspended {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return r.Conn.Read(buffer)
 }
 
 func (r *ciphertextRecorder) Write(data []byte) (int, error) {
