@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/agent"
@@ -49,10 +50,16 @@ func (h agentHost) DeleteRetiredStore(store id.Store) {
 }
 
 func (h agentHost) Stop(err error) {
-	if !errors.Is(err, agent.ErrStoreRetired) {
+	switch {
+	case errors.Is(err, agent.ErrStoreRetired):
+		h.retireStore("as old", err)
+	case h.world.operator.hasRemovedNode && strings.Contains(err.Error(), "was removed"):
+		// A delayed request has removed the machine after it joined again. The operator follows the error's advice.
+		h.eraseDisk()
+		h.process.exitAndRestart()
+	default:
 		h.world.failf("%s stopped: %v", h.name, err)
 	}
-	h.retireStore("as old", err)
 }
 
 // enqueueTask runs the tasks in order, with other events between them.

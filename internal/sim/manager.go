@@ -57,7 +57,7 @@ func (w *world) findLeader() *managerMachine {
 // areManagersIntact reports whether every member has an undamaged log and is a voter under its present ID.
 func (w *world) areManagersIntact() bool {
 	leader := w.findLeader()
-	if leader == nil {
+	if leader == nil || w.operator.isRemovalInFlight() || len(leader.member.GetConsensus().ListSlots()) != len(w.managers) {
 		return false
 	}
 	for _, slot := range leader.member.GetConsensus().ListSlots() {
@@ -97,7 +97,8 @@ func (m *managerMachine) handleError(err error, isCorrupt bool) {
 	}
 	w := m.world
 	// A rebuild discards the logs that remain.
-	if !isCorrupt && !errors.Is(err, consensus.ErrDiskInvalid) || !m.isDamaged && !w.nemesis.hasLostManager {
+	isInvalid := (isCorrupt || errors.Is(err, consensus.ErrDiskInvalid)) && (m.isDamaged || w.nemesis.hasLostManager)
+	if isRemoved := w.operator.removalTime != 0 && !isCorrupt; !isInvalid && !isRemoved {
 		w.failf("%s stopped although no fault has damaged its log: %v", m.name, err)
 	}
 	w.tracef("%s discards its log: %v", m.name, err)

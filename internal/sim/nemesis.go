@@ -66,6 +66,10 @@ func listFaults() []fault {
 		{"primary moved", 2, always(func(w *world) { w.operator.movePrimary() })},
 		{"replica count changed", 3, always(func(w *world) { w.operator.changeReplicaCount() })},
 		{"node drained", 4, always(func(w *world) { w.operator.drainNode() })},
+		{"node removed", 1, func(n *nemesis) bool { return n.world.operator.replaceNode() }},
+		{"manager member removed", 1, func(n *nemesis) bool { return n.world.operator.removeManager() }},
+		{"table created and dropped", 1, func(n *nemesis) bool { return n.world.operator.createExtraTable() }},
+		{"leadership transferred", 1, (*nemesis).transferLeadership},
 		{"scrub", 1, runOnNode(func(n *node) { n.setTime(choose(n.world.random, n.shards...)).StartScrub() })},
 		{"worker drained", 1, runOnNode((*node).drainWorker)},
 	}
@@ -204,6 +208,20 @@ func (n *nemesis) restartGracefully() bool {
 		}
 		target.process.runAfter(time.Millisecond, poll)
 	})(n)
+}
+
+func (n *nemesis) transferLeadership() bool {
+	leader := n.world.findLeader()
+	if leader != nil {
+		leader.process.run(func() { leader.member.GetConsensus().Resign(leader.process.getTime()) })
+		// A member that has resigned is about to exit.
+		leader.process.runAfter(n.world.drawDelay(50*time.Millisecond), func() {
+			if n.suspensionCount == 0 {
+				leader.process.exitAndRestart()
+			}
+		})
+	}
+	return leader != nil
 }
 
 // observeOrder and observeReport aim faults at the steps of a reconfiguration, which last only milliseconds.

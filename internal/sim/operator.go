@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/routing"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -15,6 +17,9 @@ type operator struct {
 	// status is the latest status, or nil. statusTime is the time of its request.
 	status     *keelsonv1.GetStatusResponse
 	statusTime time.Duration
+	// removalTime is the time of the latest request to remove a manager member, or 0.
+	removalTime    time.Duration
+	hasRemovedNode bool
 }
 
 // callAdmin makes one attempt, and passes the body of a successful response to receive if that is not nil.
@@ -46,6 +51,12 @@ func (o *operator) pollStatus() {
 		o.status, o.statusTime = &keelsonv1.GetStatusResponse{}, requestTime
 		mustSucceed(o.status.UnmarshalVT(body))
 		w.tracef("status: %v", o.status)
+		if o.status.TableCount > 1 {
+			o.dropExtraTables()
+		}
+		if o.removalTime != 0 {
+			o.addMissingManagers()
+		}
 		if o.status.RebuildRequired {
 			o.callAdmin("RebuildManager", &keelsonv1.RebuildManagerRequest{}, nil)
 		}
@@ -77,4 +88,67 @@ func (o *operator) startDrain(drained *node, keepsReplicas bool) {
 
 func (o *operator) undrainNode(drained *node) {
 	o.callAdmin("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: drained.name}, nil)
+}
+
+// createExtraTable creates a table without a workload, which the next status causes to be dropped.
+func (o *operator) createExtraTable() bool {
+	if !o.world.oracle.isTableSettled() {
+		return false
+	}
+	o.callAdmin("CreateTable", &keelsonv1.CreateTableRequest{Name: "extra", PartitionCount: 2}, nil)
+	return true
+}
+
+func (o *operator) dropExtraTables() {
+	o.callAdmin("ListTables", &keelsonv1.ListTablesRequest{}, func(body []byte) {
+		var response keelsonv1.ListTablesResponse
+		mustSucceed(response.UnmarshalVT(body))
+		for _, table := range response.Tables {
+			if table.Name != routing.DefaultTableName {
+				o.callAdmin("DropTable", &keelsonv1.DropTableRequest{Table: table.Name}, nil)
+			}
+		}
+	})
+}
+
+// replaceNode removes a node whose disk has died. The machine later joins with an empty one.
+func (o *operator) replaceNode() bool {
+	w := o.world
+	victim := w.nemesis.chooseExpendableNode()
+	if victim == nil {
+		return false
+	}
+	o.hasRemovedNode = true
+	victim.restartAfter(w.drawDelay(time.Second), false)
+	victim.eraseDisk()
+	w.runAfter(w.drawDelay(200*time.Millisecond), func() { o.callAdmin("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: victim.name}, nil) })
+	return true
+}
+
+// removeManager removes a member. The member then erases its disk, and a later status causes it to be added again.
+func (o *operator) removeManager() bool {
+	w := o.world
+	if len(w.managers) == 1 || !w.areManagersIntact() {
+		return false
+	}
+	o.removalTime = w.now
+	o.callAdmin("RemoveManager", &keelsonv1.RemoveManagerRequest{Address: choose(w.random, w.managers...).address}, nil)
+	return true
+}
+
+// isRemovalInFlight reports whether a delayed copy of a request to remove a member can still arrive.
+func (o *operator) isRemovalInFlight() bool {
+	return o.removalTime != 0 && o.world.now < o.removalTime+maxMessageDelay+maxFaultDuration
+}
+
+func (o *operator) addMissingManagers() {
+	o.callAdmin("ListManagers", &keelsonv1.ListManagersRequest{}, func(body []byte) {
+		var response keelsonv1.ListManagersResponse
+		mustSucceed(response.UnmarshalVT(body))
+		for _, m := range o.world.managers {
+			if !slices.ContainsFunc(response.Managers, func(listed *keelsonv1.ManagerInfo) bool { return listed.Address == m.address }) {
+				o.callAdmin("AddManager", &keelsonv1.AddManagerRequest{Address: m.address}, nil)
+			}
+		}
+	})
 }

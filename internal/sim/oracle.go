@@ -16,8 +16,10 @@ import (
 
 // oracle observes all machines and checks the invariants that clients cannot see, at the event that breaks them.
 type oracle struct {
-	world      *world
+	world *world
+	// partitions holds the partitions of the default table, which is the first one. records also holds all others.
 	partitions []*partitionRecord
+	records    map[id.Partition]*partitionRecord
 	stores     map[id.Store]*storeRecord
 }
 
@@ -76,16 +78,18 @@ func findDurableValue(values []writtenValue, durable id.Position) uint64 {
 	return 0
 }
 
-func newOracle(w *world) oracle { return oracle{world: w, stores: map[id.Store]*storeRecord{}} }
+func newOracle(w *world) oracle {
+	return oracle{world: w, records: map[id.Partition]*partitionRecord{}, stores: map[id.Store]*storeRecord{}}
+}
 
 func (o *oracle) getPartition(partitionID id.Partition) *partitionRecord {
-	for _, record := range o.partitions {
-		if record.id == partitionID {
-			return record
+	record := o.records[partitionID]
+	if record == nil {
+		record = &partitionRecord{id: partitionID, entries: map[id.Index]committedEntry{}, primaries: map[id.Number]bool{}}
+		if o.records[partitionID] = record; len(o.partitions) == 0 || o.partitions[0].id.Table() == partitionID.Table() {
+			o.partitions = append(o.partitions, record)
 		}
 	}
-	record := &partitionRecord{id: partitionID, entries: map[id.Index]committedEntry{}, primaries: map[id.Number]bool{}}
-	o.partitions = append(o.partitions, record)
 	return record
 }
 

@@ -44,7 +44,8 @@ func (w *world) waitForTable() {
 func (w *world) chooseMajority() []*machine {
 	managerCount := len(w.managers)/2 + 1
 	// Members that have lost their logs are not part of the manager's quorum, and a rebuild needs all members.
-	if w.nemesis.hasLostManager || !w.areManagersIntact() && w.counters["fault: empty, old or corrupt manager disk"] > 0 {
+	if w.nemesis.hasLostManager || w.operator.removalTime != 0 ||
+		!w.areManagersIntact() && w.counters["fault: empty, old or corrupt manager disk"] > 0 {
 		managerCount = len(w.managers)
 	}
 	var majority []*machine
