@@ -45,3 +45,19 @@ for a new incarnation. It plans again before each batch, because a plan is safe 
 
 `TestRollingUpgrade` restarts 5 nodes under a recorded load. In two runs on a busy 32-core machine it saw 0 errors in 636
 and 1,092 operations, a worst latency of 27 and 25 ms, and no copy.
+
+## Timings
+
+Medians of 5 runs on a 32-core machine with a load average above 100, against `keelson dev`:
+
+| Command | Time |
+|---|---|
+| `keelson dev` until `cluster.json` exists, new and reopened | 501 ms (worst 543), 276 ms |
+| `version`, which is the process start alone | 18 ms |
+| `get`, `put` | 19 ms, 20 ms |
+| `put` of 100 kB and of 1 MB | 26 ms, 33 ms |
+| `scan --json` of 10,000 and of 100,000 items | 98 ms, 570 ms |
+| `scan` of 10,000 and of 100,000 items | 97 ms, 971 ms |
+
+The text scan was the worst gap: `tabwriter` issues a write for every cell. Buffering its output gave 745 ms for 100,000
+items and no change for 10,000; the two builds were not run alternately, and the load varied.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -46,7 +47,9 @@ func (o output) printValue(value []byte) error {
 
 // printRows prints escaped cells in aligned columns.
 func (o output) printRows(rows [][]any) error {
-	columns := tabwriter.NewWriter(o.writer, 0, 0, 2, ' ', 0)
+	// tabwriter issues one write for each cell and each padding.
+	buffered := bufio.NewWriter(o.writer)
+	columns := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		cells := make([]string, len(row))
 		for index, cell := range row {
@@ -54,7 +57,10 @@ func (o output) printRows(rows [][]any) error {
 		}
 		fmt.Fprintln(columns, strings.Join(cells, "\t"))
 	}
-	return columns.Flush()
+	if err := columns.Flush(); err != nil {
+		return err
+	}
+	return buffered.Flush()
 }
 
 // printTable prints message for --json, and otherwise rows.
