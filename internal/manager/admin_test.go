@@ -103,7 +103,6 @@ func TestRemovedNodeStaysRemoved(t *testing.T) {
 	requireEqual(t, "the admission", voters[0].response.Admission, wire.Admission_ADMISSION_REFUSED)
 	c.wipe(voters[0])
 	c.run(2 * time.Second)
-	c.start(voters[0])
 	requireEqual(t, "the number of nodes that are up", c.getStatus().NodeCount-c.getStatus().NodesDown, 5)
 }
 

@@ -121,7 +121,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	r := n.record
 	isNewProcess := r.Incarnation != heartbeat.Incarnation || r.StoreId != heartbeat.StoreId
 	if !n.isRegistered() {
-		r.Drain = wire.DrainMode_DRAIN_MODE_NONE
+		r.Drain, r.Down = wire.DrainMode_DRAIN_MODE_NONE, false
 		l.balancer.nextTime = l.now + l.options.BalanceDelay
 	}
 	if r.StoreId != heartbeat.StoreId {
