@@ -97,6 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	adviseHugePages(config.MemoryBytes * 3 / 4)
 	debug.SetMemoryLimit(config.MemoryBytes * 7 / 8)
 	debug.SetGCPercent(garbageCollectionPercent)
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minProcessorCount {
