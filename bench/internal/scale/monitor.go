@@ -79,7 +79,7 @@ func (m *monitor) runSamplers(ctx context.Context) {
 func (m *monitor) repeatSample(ctx context.Context, interval time.Duration, sample func()) {
 	for next := m.start; !next.After(m.end) && sleepUntil(ctx, next); {
 		sample()
-		next = m.start.Add((time.Since(m.start)/interval + 1) * interval)
+		next = m.start.Add(time.Since(m.start).Truncate(interval) + interval)
 	}
 }
 

@@ -58,7 +58,6 @@ type server struct {
 	sessions []*client.Session
 }
 
-// runServer leaves the node host and the database open when ctx ends, because the process exits and its data is deleted.
 func runServer(ctx context.Context, flags serverFlags) error {
 	if err := flags.Validate(); err != nil {
 		return err
@@ -70,10 +69,12 @@ func runServer(ctx context.Context, flags serverFlags) error {
 	if err != nil {
 		return err
 	}
+	defer database.Close()
 	s, err := startShards(flags, database)
 	if err != nil {
 		return err
 	}
+	defer s.host.Close()
 	if err := s.balanceLeaders(ctx, len(flags.PeerAddresses)); err != nil {
 		return err
 	}
@@ -122,6 +123,7 @@ func startShards(flags serverFlags, database *pebble.DB) (*server, error) {
 			CheckQuorum: true, Quiesce: flags.quiesce,
 		}
 		if err := host.StartOnDiskReplica(members, false, createStateMachine, shardConfig); err != nil {
+			host.Close()
 			return nil, fmt.Errorf("start shard %d: %w", shard, err)
 		}
 		s.sessions = append(s.sessions, host.GetNoOPSession(shard+1))
