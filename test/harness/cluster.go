@@ -214,14 +214,14 @@ func (c *Cluster) handleExit(exited *devcluster.Process, err error) {
 		exited.Name, time.Now().Format("15:04:05.000"), exited.ReadLogTail(logTailLineCount)), err))
 }
 
-// CheckProcesses marks the test as failed if a process has panicked or exited unexpectedly. The end of the test calls it.
+// CheckProcesses marks the test as failed if a process has panicked, diverged or exited unexpectedly. Cleanup calls it.
 func (c *Cluster) CheckProcesses() {
 	c.t.Helper()
 	c.mutex.Lock()
 	err := errors.Join(c.exitErrors...)
 	c.mutex.Unlock()
 	for _, process := range c.ListProcesses() {
-		err = errors.Join(err, process.findPanic())
+		err = errors.Join(err, process.findFatalLogLine())
 	}
 	if err != nil {
 		c.t.Error(err)

@@ -39,13 +39,16 @@ func (p *Process) ReadLog() []byte {
 	return content
 }
 
-func (p *Process) findPanic() error {
+func (p *Process) findFatalLogLine() error {
 	const maxTraceLength = 4000
 	log := append([]byte{'\n'}, p.ReadLog()...)
 	for _, marker := range []string{"\npanic: ", "\nfatal error: ", "\nWARNING: DATA RACE"} {
 		if index := bytes.Index(log, []byte(marker)); index >= 0 {
 			return fmt.Errorf("%s crashed:%s", p, log[index:min(len(log), index+maxTraceLength)])
 		}
+	}
+	if bytes.Contains(log, []byte("a quorum of replicas holds other data")) {
+		return fmt.Errorf("a scrub found that %s diverged from the other replicas", p)
 	}
 	return nil
 }
