@@ -48,6 +48,8 @@ type follower struct {
 	// bulkIndex is the last index sent on the bulk lane. Later messages follow on that lane until it is acknowledged,
 	// so that they do not overtake it.
 	bulkIndex id.Index
+	// resetIndex is the base of the last RESET.
+	resetIndex id.Index
 	// The indexes that the follower was last told.
 	sentCommit, sentStable, sentRetain id.Index
 	lastSendTime                       time.Duration
@@ -225,7 +227,11 @@ func (p *Primary) handleMissing(f *follower) {
 // sendReset makes f follow the log from index and copy the data.
 func (p *Primary) sendReset(f *follower, index id.Index) {
 	r := p.replica
-	f.isProbing, f.isLevel, f.next = true, false, index+1
+	if f.resetIndex >= r.log.getBaseIndex() && f.resetIndex > f.match {
+		// An unanswered RESET may have arrived, and a later base would restart its copy.
+		index = f.resetIndex
+	}
+	f.isProbing, f.isLevel, f.next, f.resetIndex = true, false, index+1, index
 	f.inflight, f.inflightBytes, f.bulkIndex = nil, 0, 0
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.address, r.promised)
 	message.Base, message.Learner = r.log.makeBase(index), p.isLearner(f)
