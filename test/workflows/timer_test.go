@@ -2,10 +2,12 @@ package workflows
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -14,8 +16,13 @@ func (f *fixture) armTimers(workflowIDs []string, dueTime time.Time) {
 	f.t.Helper()
 	start := time.Now()
 	f.requireNoError(runForEach(f.t.Context(), workflowIDs, 4*concurrency, func(ctx context.Context, index int, workflowID string) error {
-		_, err := arm.Call(ctx, f.client, workflowID, computeDueTime(dueTime, index, len(workflowIDs)))
-		return err
+		// An overloaded node sheds the call, which has then applied nothing.
+		for ; ; time.Sleep(100 * time.Millisecond) {
+			_, err := arm.Call(ctx, f.client, workflowID, computeDueTime(dueTime, index, len(workflowIDs)))
+			if !errors.Is(err, client.ErrResourceExhausted) {
+				return err
+			}
+		}
 	}))
 	f.t.Logf("set %d timers in %v", len(workflowIDs), time.Since(start).Round(time.Millisecond))
 }
@@ -71,7 +78,7 @@ func (f *fixture) measureIdleCost() (heapBytes, cores float64) {
 // the cost of the second half.
 func (f *fixture) checkIdleCost(count int) {
 	f.t.Helper()
-	f.measureIdleCost()
+	f.measureIdleCost() // The log then has the cost of the empty cluster, for comparison.
 	var heapBytes, cores [2]float64
 	for half, name := range []string{"idle-a", "idle-b"} {
 		f.armTimers(f.makeIDs(name, count/2, nil), time.Now().Add(24*time.Hour))
