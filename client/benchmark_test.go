@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +13,34 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
+
+// BenchmarkPlainTCP is the lower bound for BenchmarkRoundTrip with one caller.
+func BenchmarkPlainTCP(b *testing.B) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		if accepted, err := listener.Accept(); err == nil {
+			defer accepted.Close()
+			// The wrappers keep io.Copy from using splice.
+			_, _ = io.Copy(struct{ io.Writer }{accepted}, struct{ io.Reader }{accepted})
+		}
+	}()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer conn.Close()
+	message := make([]byte, 512)
+	for b.Loop() {
+		_, writeError := conn.Write(message)
+		if _, err := io.ReadFull(conn, message); err != nil || writeError != nil {
+			b.Fatal(writeError, err)
+		}
+	}
+}
 
 // BenchmarkRoundTrip measures the client and the transport against nodes in the same process that do no other work.
 func BenchmarkRoundTrip(b *testing.B) {

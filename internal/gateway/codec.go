@@ -32,10 +32,15 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 }
 
 func (binaryCodec) Unmarshal(data []byte, message any) error {
-	if _, isWrite := message.(*keelsonv1.WriteRequest); isWrite {
-		if err := wire.CheckWriteFields(data); err != nil {
-			return err
-		}
+	var err error
+	switch message.(type) {
+	case *keelsonv1.WriteRequest:
+		err = wire.CheckWriteFields(data)
+	case *keelsonv1.WorkerBatch:
+		err = wire.CheckWorkerBatchFields(data)
+	}
+	if err != nil {
+		return err
 	}
 	switch typed := message.(type) {
 	case interface{ UnmarshalVT([]byte) error }:

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -197,6 +198,20 @@ func TestShutdownEndsWorkerStreams(t *testing.T) {
 		t.Fatal("the stream is open after the shutdown")
 	}
 	_, _ = stream.CloseRequest(), stream.CloseResponse()
+}
+
+func TestCodecsRefuseMessagesThatExpandWhenDecoded(t *testing.T) {
+	write, _ := (&keelsonv1.WriteRequest{Mutations: slices.Repeat([]*keelsonv1.Mutation{{}}, wire.MaxWriteFields+1)}).MarshalVT()
+	batch, _ := (&keelsonv1.WorkerBatch{Results: slices.Repeat([]*keelsonv1.TaskResult{{}}, wire.MaxWorkerBatchFields+1)}).MarshalVT()
+	for name, err := range map[string]error{
+		"write":             binaryCodec{}.Unmarshal(write, &keelsonv1.WriteRequest{}),
+		"worker batch":      binaryCodec{}.Unmarshal(batch, &keelsonv1.WorkerBatch{}),
+		"JSON worker batch": jsonCodec{}.Unmarshal([]byte("{}"), &keelsonv1.WorkerBatch{}),
+	} {
+		if err == nil {
+			t.Errorf("the %s was decoded", name)
+		}
+	}
 }
 
 func TestBodiesShareOneMemoryBudget(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -84,6 +85,10 @@ func appendPage(buffer []byte, page *keelsonv1.ScanResponse) []byte {
 func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if write, isWrite := message.(*keelsonv1.WriteRequest); isWrite && len(data) > minExtractedBytes {
 		return unmarshalLargeWrite(data, write)
+	}
+	if _, isWorkerBatch := message.(*keelsonv1.WorkerBatch); isWorkerBatch {
+		// Only the binary codec bounds the memory of a decoded batch.
+		return errors.New("the worker protocol requires binary protobuf, not JSON")
 	}
 	if typed, isMessage := message.(proto.Message); isMessage {
 		return protojson.Unmarshal(data, typed)
