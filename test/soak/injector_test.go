@@ -233,7 +233,9 @@ func (i *injector) swapSnapshot(process *harness.Process) {
 func (i *injector) corruptLog(process *harness.Process) {
 	paths := process.ListDataFiles("*.wal")
 	if len(paths) == 0 {
-		i.t.Fatalf("%s has no WAL segment", process)
+		// A new store has no segment before it gets a replica.
+		i.counts["bit flip"]--
+		return
 	}
 	path := paths[i.Random.IntN(len(paths))]
 	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
@@ -246,9 +248,12 @@ func (i *injector) failSync() {
 	victim := i.chooseVictim(i.listServers())
 	i.Logf("fail a sync of %v", victim)
 	victim.AllowExit()
+	earlierCount := victim.Disk.CountFailedSyncs()
 	victim.Disk.FailNextSync("*")
 	i.sleepRandomly()
-	victim.Disk.FailNextSync("")
+	if victim.Disk.FailNextSync(""); victim.Disk.CountFailedSyncs() == earlierCount {
+		i.counts["failed sync"]--
+	}
 	i.Restart(victim)
 	i.sleepRandomly()
 	i.cutPower(victim)
