@@ -167,7 +167,7 @@ func (r *Results) buildPanels() []chart.Panel {
 		}
 		line := &panel.Lines[lineIndexes[key]]
 		line.Points = append(line.Points, chart.Point{X: point.Throughput, Y: float64(point.P99)})
-		slices.SortFunc(line.Points, func(a, b chart.Point) int { return cmp.Compare(a.Y, b.Y) })
+		slices.SortFunc(line.Points, func(a, b chart.Point) int { return cmp.Compare(a.X, b.X) })
 	}
 	return panels
 }
