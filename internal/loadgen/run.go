@@ -108,7 +108,7 @@ func Run(ctx context.Context, workload Workload, targets []Target, options Optio
 	result := &Result{
 		Workload: workload.GetParameters(), Seed: options.Seed, GeneratorCount: 1, ClientCount: len(targets),
 		Rate: options.Rate, Concurrency: options.Concurrency,
-		Start: options.Start, Duration: options.Duration, Interval: options.Interval,
+		Start: options.Start.Round(0), Duration: options.Duration, Interval: options.Interval,
 	}
 	r := &run{Options: options, workload: workload, targets: targets, recorder: newRecorder(result)}
 	r.end = options.Start.Add(options.Duration)
