@@ -151,6 +151,11 @@ func (p *Plan) ExecutePhases(ctx context.Context, system System, progress io.Wri
 		report.PreloadSeconds = time.Since(start).Seconds()
 	}
 	if slices.Contains(p.Phases, PhaseRun) {
+		if p.Rate > 0 {
+			if err := connectTargets(ctx, targets, p.Table); err != nil {
+				return nil, err
+			}
+		}
 		options := p.Options
 		options.ReportProgress = func(elapsed time.Duration, successCount, errorCount int64) {
 			fmt.Fprintf(progress, "%4.0f s of %.0f s: %d operations, %d errors\n", elapsed.Seconds(), p.Duration.Seconds(), successCount, errorCount)

@@ -2,6 +2,10 @@ package loadgen
 
 import (
 	"context"
+	"fmt"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -45,4 +49,42 @@ func (t nativeTarget) Send(ctx context.Context, request *keelsonv1.SendRequest) 
 
 func (t nativeTarget) Close() error {
 	return t.client.Close()
+}
+
+// connectPrimaries reads one absent item from each node that holds a primary of table, which opens the connections.
+func (t nativeTarget) connectPrimaries(ctx context.Context, table string) error {
+	const keysPerPartition = 8
+	c := t.client.Table(table)
+	layout, err := c.GetLayout(ctx)
+	if err != nil {
+		return err
+	}
+	isConnected := map[string]bool{"": true}
+	for index := range keysPerPartition * len(layout.Routes) {
+		key := "bench-connect-" + strconv.Itoa(index)
+		if primary := layout.Routes[layout.FindPartitionIndex(key)].Primary; !isConnected[primary] {
+			isConnected[primary] = true
+			if _, err := c.Get(ctx, key, ""); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// connectTargets opens the connections of native targets, a few at a time. Otherwise an open loop would start with a
+// backlog while all clients dial at once.
+func connectTargets(ctx context.Context, targets []Target, table string) error {
+	const concurrency = 16
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
+	for _, target := range targets {
+		if native, isNative := target.(nativeTarget); isNative {
+			group.Go(func() error { return native.connectPrimaries(ctx, table) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("connect to the primaries of table %q: %w", table, err)
+	}
+	return nil
 }
