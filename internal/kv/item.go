@@ -28,12 +28,20 @@ func (s *Service) makeItemKey(table id.Table, partitionKey, sortKey string) []by
 
 // ReadItem returns a copy of an item, or nil if it is absent.
 func (s *Service) ReadItem(reader partition.Reader, table id.Table, partitionKey, sortKey string) *keelsonv1.Item {
-	stored, found := reader.Get(s.makeItemKey(table, partitionKey, sortKey))
-	if !found {
-		return nil
+	if item := (&keelsonv1.Item{}); s.readItemInto(item, reader, table, partitionKey, sortKey) {
+		return item
 	}
-	value, version := decodeItem(stored)
-	return &keelsonv1.Item{SortKey: sortKey, Value: bytes.Clone(value), Version: version}
+	return nil
+}
+
+// readItemInto reuses the array of item.Value.
+func (s *Service) readItemInto(item *keelsonv1.Item, reader partition.Reader, table id.Table, partitionKey, sortKey string) bool {
+	stored, found := reader.Get(s.makeItemKey(table, partitionKey, sortKey))
+	if found {
+		value, version := decodeItem(stored)
+		item.SortKey, item.Value, item.Version = sortKey, append(item.Value[:0], value...), version
+	}
+	return found
 }
 
 // pageTokenPrefix keeps the token of an empty sort key distinct from the absence of a token.

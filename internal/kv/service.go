@@ -13,7 +13,8 @@ import (
 
 // Service serves the primaries of one shard. Its methods take requests that passed validation.
 type Service struct {
-	states map[id.Partition]*deduplicationState
+	states      map[id.Partition]*deduplicationState
+	freeReplies []*reply
 	// Scratch space that is reused between requests.
 	keyBuffer, valueBuffer []byte
 	pageData               []byte
@@ -45,20 +46,14 @@ func RespondAfter(result *wire.Response, respond partition.Responder) partition.
 	}
 }
 
-func confirmRead(primary partition.Primary, result *wire.Response, respond partition.Responder) {
-	primary.Confirm(func(succeeded bool) {
-		if succeeded {
-			respond(result)
-		} else {
-			respond(MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
-		}
-	})
-}
-
-// HandleGet reads one item.
+// HandleGet reads one item. The response refers to request.
 func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetRequest, respond partition.Responder) {
-	item := s.ReadItem(primary.Committed(), primary.ID().Table(), request.PartitionKey, request.SortKey)
-	confirmRead(primary, &wire.Response{Get: &keelsonv1.GetResponse{Item: item}}, respond)
+	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
+	r.response.Get = &r.get
+	if s.readItemInto(&r.item, primary.Committed(), primary.ID().Table(), request.PartitionKey, request.SortKey) {
+		r.get.Item = &r.item
+	}
+	primary.Confirm(r.done)
 }
 
 // HandleScan reads one page of items.
@@ -68,10 +63,12 @@ func (s *Service) HandleScan(primary partition.Primary, request *keelsonv1.ScanR
 		respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 		return
 	}
-	confirmRead(primary, &wire.Response{Scan: page}, respond)
+	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
+	r.response.Scan = page
+	primary.Confirm(r.done)
 }
 
-// HandleWrite executes request.Write at most once.
+// HandleWrite executes request.Write at most once. It does not retain request.
 func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, respond partition.Responder) {
 	write := request.Write
 	operation := Operation{PartitionKey: write.PartitionKey, RequestID: write.RequestId, Session: request.Session, Retry: request.Retry}
@@ -87,7 +84,8 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 		s.Reject(primary, &operation, MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error()), respond)
 		return
 	}
-	result := &wire.Response{Write: &keelsonv1.WriteResponse{Version: primary.NextVersion(), Counters: counters}}
-	s.RecordResult(primary, &s.batchBuffer, &operation, result)
-	primary.Propose(bytes.Clone(s.batchBuffer), RespondAfter(result, respond))
+	r := s.takeReply(respond, wire.Code_CODE_INTERRUPTED)
+	r.response.Write, r.write.Version, r.write.Counters = &r.write, primary.NextVersion(), counters
+	s.RecordResult(primary, &s.batchBuffer, &operation, &r.response)
+	primary.Propose(bytes.Clone(s.batchBuffer), r.done)
 }

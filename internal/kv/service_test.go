@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
 	"github.com/dilworth-freight/keelson/internal/partition"
@@ -78,7 +80,7 @@ func (p *fakePrimary) makeRequest(mutations ...*keelsonv1.Mutation) *wire.Reques
 
 func (p *fakePrimary) sendWrite(request *wire.Request, isRetry bool) (response *wire.Response) {
 	request.Retry = isRetry
-	p.service.HandleWrite(p, request, func(result *wire.Response) { response = result })
+	p.service.HandleWrite(p, request, func(result *wire.Response) { response = proto.CloneOf(result) })
 	return response
 }
 

@@ -13,28 +13,25 @@ type controlAdapter struct{ *node }
 func (a controlAdapter) Activate() {
 	a.isActive.Store(true)
 	a.logger.Info("node is active")
-	a.runOnAllShards(func(*shardRunner) {})
+	a.runOnShards(allShards, func(*shardRunner) {})
 }
 
 func (a controlAdapter) HandleOrders(orders []*wire.Order) {
-	ordersByShard := make(map[*shardRunner][]*wire.Order, len(a.shards))
+	var ordersByShard [maxShardCount][]*wire.Order
+	var shards shardSet
 	for _, order := range orders {
-		runner := a.findShard(order.Partition)
-		ordersByShard[runner] = append(ordersByShard[runner], order)
+		index := a.findShard(order.Partition).index
+		ordersByShard[index], shards = append(ordersByShard[index], order), shards|1<<index
 	}
-	out := acquireOutput(a.node)
-	defer out.flushAndRelease()
-	for runner, orders := range ordersByShard {
-		runner.lock(out)
-		for _, order := range orders {
+	a.runOnShards(shards, func(runner *shardRunner) {
+		for _, order := range ordersByShard[runner.index] {
 			runner.shard.HandleOrder(order)
 		}
-		runner.flushAndUnlock()
-	}
+	})
 }
 
 func (a controlAdapter) ListReplicas() (reports []*wire.Report) {
-	a.runOnAllShards(func(runner *shardRunner) { reports = append(reports, runner.shard.ListReplicas()...) })
+	a.runOnShards(allShards, func(runner *shardRunner) { reports = append(reports, runner.shard.ListReplicas()...) })
 	return reports
 }
 

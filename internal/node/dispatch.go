@@ -3,12 +3,12 @@ package node
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/fifo"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
@@ -22,17 +22,9 @@ const (
 	yieldInterval = time.Millisecond
 )
 
-// queuedRequest is a client request that waits for its shard.
-type queuedRequest struct {
-	client      *clientConnection
-	request     *wire.Request
-	byteCount   int
-	arrivalTime time.Duration
-}
-
 // requestQueue is the part of a shardRunner that the dispatcher's mutex guards.
 type requestQueue struct {
-	requests []queuedRequest
+	requests []*clientRequest
 	// isScheduled is true while the shard is in dispatcher.ready or has its turn.
 	isScheduled bool
 }
@@ -59,18 +51,18 @@ type dispatcher struct {
 }
 
 // submit queues requests, and returns those that it sheds in the same slice.
-func (d *dispatcher) submit(requests []queuedRequest) (shed []queuedRequest) {
+func (d *dispatcher) submit(requests []*clientRequest) (shed []*clientRequest) {
 	n, now := d.node, requests[0].arrivalTime
 	shed = requests[:0]
 	d.mutex.Lock()
 	for _, queued := range requests {
-		runner := n.findShard(queued.request.Partition)
+		runner := queued.runner
 		queue := &runner.queue
 		if len(queue.requests) > 0 && (now-queue.requests[0].arrivalTime > maxQueueDelay || d.queuedBytes > n.config.MemoryBytes/16) {
 			shed = append(shed, queued)
 			continue
 		}
-		queue.requests, d.queuedBytes = append(queue.requests, queued), d.queuedBytes+int64(queued.byteCount)
+		queue.requests, d.queuedBytes = append(queue.requests, queued), d.queuedBytes+queued.byteCount
 		if !queue.isScheduled {
 			queue.isScheduled, d.ready = true, append(d.ready, runner)
 		}
@@ -105,7 +97,7 @@ func (d *dispatcher) reserveExecutor(now time.Duration) bool {
 func (d *dispatcher) runExecutor(ctx context.Context) error {
 	var yielder networkYielder
 	defer yielder.close()
-	buffer := make([]queuedRequest, 0, maxRequestsPerTurn)
+	buffer := make([]*clientRequest, 0, maxRequestsPerTurn)
 	for {
 		select {
 		case <-ctx.Done():
@@ -123,7 +115,7 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 }
 
 // execute runs turns for up to yieldInterval. It returns false if it has found no work and is no longer active.
-func (d *dispatcher) execute(buffer []queuedRequest) (isActive bool) {
+func (d *dispatcher) execute(buffer []*clientRequest) (isActive bool) {
 	n := d.node
 	out := acquireOutput(n)
 	defer out.flushAndRelease()
@@ -144,12 +136,16 @@ func (d *dispatcher) execute(buffer []queuedRequest) (isActive bool) {
 			d.mutex.Unlock()
 			return isActive
 		}
-		runner, buffer = d.beginTurn(buffer[:0])
+		var isLocked bool
+		runner, isLocked = d.beginTurn(out)
+		buffer = d.takeRequests(runner, buffer[:0])
 		d.mutex.Unlock()
 
-		runner.lock(out)
+		if !isLocked {
+			runner.lock(out)
+		}
 		for _, queued := range buffer {
-			queued.client.executeRequest(runner, queued)
+			queued.execute()
 		}
 		runner.flushAndUnlock()
 		clear(buffer)
@@ -160,17 +156,24 @@ func (d *dispatcher) execute(buffer []queuedRequest) (isActive bool) {
 	}
 }
 
-func (d *dispatcher) beginTurn(buffer []queuedRequest) (*shardRunner, []queuedRequest) {
-	runner := d.ready[0]
-	d.ready, d.turnCount = fifo.DropPrefix(d.ready, 1), d.turnCount+1
+// beginTurn prefers a shard whose lock is free, because waiting for one parks the thread.
+func (d *dispatcher) beginTurn(out *output) (runner *shardRunner, isLocked bool) {
+	index := slices.IndexFunc(d.ready, func(runner *shardRunner) bool { return runner.tryLock(out) })
+	isLocked, index = index >= 0, max(index, 0)
+	runner = d.ready[index]
+	d.ready, d.turnCount = slices.Delete(d.ready, index, index+1), d.turnCount+1
+	return runner, isLocked
+}
+
+func (d *dispatcher) takeRequests(runner *shardRunner, buffer []*clientRequest) []*clientRequest {
 	queue := &runner.queue
 	count := min(len(queue.requests), maxRequestsPerTurn)
 	buffer = append(buffer, queue.requests[:count]...)
 	queue.requests = fifo.DropPrefix(queue.requests, count)
 	for _, queued := range buffer {
-		d.queuedBytes -= int64(queued.byteCount)
+		d.queuedBytes -= queued.byteCount
 	}
-	return runner, buffer
+	return buffer
 }
 
 func (d *dispatcher) endTurn(runner *shardRunner) {

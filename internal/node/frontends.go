@@ -49,15 +49,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activatio
 }
 
 func (n *node) runOnWorkflowServices(mask uint64, action func(*activation.Service)) {
-	out := acquireOutput(n)
-	defer out.flushAndRelease()
-	for index, runner := range n.shards {
-		if mask>>index&1 == 1 {
-			runner.lock(out)
-			action(runner.shard.Workflows)
-			runner.flushAndUnlock()
-		}
-	}
+	n.runOnShards(shardSet(mask), func(runner *shardRunner) { action(runner.shard.Workflows) })
 }
 
 func (n *node) serveGateway(ctx context.Context, listener net.Listener) error {

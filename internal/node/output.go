@@ -16,6 +16,7 @@ type output struct {
 	node          *node
 	flushers      []flusher
 	reports       []*wire.Report
+	responseCount int64
 	wakesSyncLoop bool
 }
 
@@ -43,6 +44,9 @@ func (o *output) flushAndRelease() {
 
 func (o *output) flush() {
 	n := o.node
+	if o.responseCount > 0 {
+		n.dispatcher.unansweredCount.Add(-o.responseCount)
+	}
 	if o.wakesSyncLoop {
 		n.syncSignal.notify()
 	}

@@ -46,6 +46,7 @@ func (b *peerBatch) release() {
 func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) {
 	batch := peerBatchPool.Get().(*peerBatch)
 	defer batch.release()
+	var shards shardSet
 	for _, frame := range frames {
 		var err error
 		switch {
@@ -59,7 +60,7 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 			message := batch.takeMessage()
 			err = message.UnmarshalVT(frame.Payload)
 			index := n.findShard(message.Partition).index
-			batch.byShard[index] = append(batch.byShard[index], message)
+			batch.byShard[index], shards = append(batch.byShard[index], message), shards|1<<index
 		}
 		if err != nil {
 			conn.CloseWithError(fmt.Errorf("frame of type %v: %w", frame.Type, err))
@@ -67,18 +68,11 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 		}
 	}
 	peer := replica.Peer{Node: id.Node(conn.Remote().NodeId), Store: id.Store(conn.Remote().StoreId)}
-	out := acquireOutput(n)
-	defer out.flushAndRelease()
-	for index, runner := range n.shards {
-		if len(batch.byShard[index]) == 0 {
-			continue
-		}
-		runner.lock(out)
-		for _, message := range batch.byShard[index] {
+	n.runOnShards(shards, func(runner *shardRunner) {
+		for _, message := range batch.byShard[runner.index] {
 			runner.shard.HandleMessage(peer, message)
 		}
-		runner.flushAndUnlock()
-	}
+	})
 }
 
 // RaisePeerMark implements replica.Environment.
@@ -97,6 +91,6 @@ func (r *shardRunner) RaisePeerMark(store id.Store, position id.Position) {
 func (n *node) handleDisconnect(peer transport.Peer, reason error) {
 	n.control.HandleDisconnect(peer, reason)
 	if peer.Node != 0 && n.isActive.Load() {
-		n.runOnAllShards(func(runner *shardRunner) { runner.shard.HandleDisconnect(peer.Node) })
+		n.runOnShards(allShards, func(runner *shardRunner) { runner.shard.HandleDisconnect(peer.Node) })
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,28 +75,54 @@ func (n *node) findShard(partition uint64) *shardRunner {
 	return n.shards[shard.FindIndex(id.Partition(partition), len(n.shards))]
 }
 
-func (n *node) runOnAllShards(action func(*shardRunner)) {
+// shardSet has a bit for each shard's index.
+type shardSet uint64
+
+const allShards = ^shardSet(0)
+
+// runOnShards runs action under the lock of each shard in shards, and then performs the resulting I/O. It visits the
+// shards whose locks are free first, because waiting for one parks the thread.
+func (n *node) runOnShards(shards shardSet, action func(*shardRunner)) {
 	out := acquireOutput(n)
 	defer out.flushAndRelease()
-	for _, runner := range n.shards {
-		runner.lock(out)
+	for shards &= 1<<len(n.shards) - 1; shards != 0; {
+		var runner *shardRunner
+		for rest := shards; rest != 0 && runner == nil; rest &= rest - 1 {
+			if candidate := n.shards[bits.TrailingZeros64(uint64(rest))]; candidate.tryLock(out) {
+				runner = candidate
+			}
+		}
+		if runner == nil {
+			out.flush()
+			runner = n.shards[bits.TrailingZeros64(uint64(shards))]
+			runner.lock(out)
+		}
 		action(runner)
 		runner.flushAndUnlock()
+		shards &^= 1 << runner.index
 	}
 }
 
-// run runs action under the lock and performs the resulting I/O.
+// run is runOnShards for one shard.
 func (r *shardRunner) run(action func()) {
-	out := acquireOutput(r.node)
-	r.lock(out)
-	action()
-	r.flushAndUnlock()
-	out.flushAndRelease()
+	r.node.runOnShards(1<<r.index, func(*shardRunner) { action() })
 }
 
 // lock takes the shard. Until the unlock, its I/O is recorded in out.
 func (r *shardRunner) lock(out *output) {
 	r.mutex.Lock()
+	r.enter(out)
+}
+
+func (r *shardRunner) tryLock(out *output) bool {
+	if !r.mutex.TryLock() {
+		return false
+	}
+	r.enter(out)
+	return true
+}
+
+func (r *shardRunner) enter(out *output) {
 	now := time.Now()
 	monotonic := now.Sub(r.node.startTime)
 	r.lockTime.Store(int64(monotonic))

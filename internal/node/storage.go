@@ -123,16 +123,13 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 }
 
 func (n *node) announceDurable(durable id.Position) {
-	out := acquireOutput(n)
-	defer out.flushAndRelease()
-	for _, runner := range n.shards {
+	var shards shardSet
+	for index, runner := range n.shards {
 		if id.Position(runner.writtenEnd.Load()) > runner.handledDurable {
-			runner.handledDurable = durable
-			runner.lock(out)
-			runner.shard.HandleDurable(durable)
-			runner.flushAndUnlock()
+			runner.handledDurable, shards = durable, shards|1<<index
 		}
 	}
+	n.runOnShards(shards, func(runner *shardRunner) { runner.shard.HandleDurable(durable) })
 }
 
 func (n *node) isDiskStalled() bool {

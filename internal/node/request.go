@@ -1,0 +1,155 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/kv"
+	"github.com/dilworth-freight/keelson/internal/partition"
+	"github.com/dilworth-freight/keelson/internal/transport"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// requestOverheadBytes approximates the memory of a clientRequest apart from its payload.
+	requestOverheadBytes = 768
+	// maxReusedPayloadBytes is the size of the largest request that is decoded into reused memory.
+	maxReusedPayloadBytes = 8 << 10
+)
+
+// Field numbers of wire.Request.
+const (
+	sessionField protowire.Number = 3
+	getField     protowire.Number = 6
+	writeField   protowire.Number = 8
+)
+
+// clientRequest is a request from its arrival to its response. It is pooled with the messages of a get or a write,
+// which the item service does not retain beyond the response.
+type clientRequest struct {
+	node        *node
+	conn        *transport.Conn
+	runner      *shardRunner
+	request     *wire.Request
+	byteCount   int64
+	arrivalTime time.Duration
+	// latency is set if the request is a sample.
+	latency prometheus.Observer
+	// respond is the method sendResponse.
+	respond partition.Responder
+
+	payload  []byte
+	envelope wire.Request
+	session  wire.Session
+	get      keelsonv1.GetRequest
+	write    keelsonv1.WriteRequest
+}
+
+var requestPool sync.Pool
+
+func acquireRequest() *clientRequest {
+	r, found := requestPool.Get().(*clientRequest)
+	if !found {
+		r = &clientRequest{}
+		r.respond = r.sendResponse
+	}
+	return r
+}
+
+func (r *clientRequest) release() {
+	clear(r.write.Mutations)
+	*r = clientRequest{respond: r.respond, payload: r.payload[:0], write: keelsonv1.WriteRequest{Mutations: r.write.Mutations[:0]}}
+	requestPool.Put(r)
+}
+
+func (r *clientRequest) decode(frame transport.Frame) error {
+	if frame.Type != wire.FrameType_FRAME_TYPE_REQUEST {
+		return fmt.Errorf("%w: frame of type %v, expected a request", transport.ErrProtocol, frame.Type)
+	}
+	if err := wire.CheckRequestFields(frame.Payload); err != nil {
+		return fmt.Errorf("%w: %w", transport.ErrProtocol, err)
+	}
+	var err error
+	if len(frame.Payload) <= maxReusedPayloadBytes && r.presetMessages(frame.Payload) {
+		r.request, r.payload = &r.envelope, append(r.payload, frame.Payload...)
+		err = r.request.UnmarshalVTUnsafe(r.payload)
+	} else {
+		r.request = &wire.Request{}
+		err = r.request.UnmarshalVT(frame.Payload)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: malformed request of %d bytes: %w", transport.ErrProtocol, len(frame.Payload), err)
+	}
+	r.byteCount = int64(len(frame.Payload) + requestOverheadBytes)
+	return nil
+}
+
+// presetMessages reports whether the only body of the encoded request is a get or a write. It sets the fields that
+// the decoder then fills instead of allocating.
+func (r *clientRequest) presetMessages(encoded []byte) bool {
+	for len(encoded) > 0 {
+		field, _, length := protowire.ConsumeField(encoded)
+		switch {
+		case length < 0:
+			return false
+		case field == sessionField:
+			r.envelope.Session = &r.session
+		case field == getField:
+			r.envelope.Get = &r.get
+		case field == writeField:
+			r.envelope.Write = &r.write
+		case field > getField:
+			return false
+		}
+		encoded = encoded[length:]
+	}
+	return true
+}
+
+// execute runs under the lock of the request's shard.
+func (r *clientRequest) execute() {
+	runner := r.runner
+	if runner.requestCount++; runner.requestCount%latencySampleInterval == 1 {
+		r.latency = r.node.metrics.findLatencyHistogram(r.request)
+	}
+	if err := r.authorize(); err != nil {
+		r.sendResponse(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
+	} else {
+		runner.shard.HandleRequest(r.request, r.respond)
+	}
+}
+
+// authorize checks the request against the table of its partition. Without a primary the request is only redirected.
+func (r *clientRequest) authorize() error {
+	if r.conn.Identity() == nil {
+		return nil
+	}
+	primary, _ := r.runner.shard.FindPrimary(id.Partition(r.request.Partition))
+	if primary == nil {
+		return nil
+	}
+	return r.conn.Identity().AuthorizeRequest(r.request, primary.Table().Name)
+}
+
+// sendResponse runs under the lock of the request's shard.
+func (r *clientRequest) sendResponse(response *wire.Response) {
+	n := r.node
+	if response.Code == wire.Code_CODE_OVERLOADED {
+		n.metrics.shedRequests.Inc()
+	}
+	if r.latency != nil {
+		r.latency.Observe((n.getMonotonicTime() - r.arrivalTime).Seconds())
+	}
+	response.Id = r.request.Id
+	r.conn.Respond(response)
+	out := r.runner.output
+	out.addFlusher(r.conn)
+	out.responseCount++
+	r.release()
+}
