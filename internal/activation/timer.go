@@ -113,7 +113,8 @@ func (s *Service) changeTimers(workflow *instance, batch *partition.Batch, next 
 			}
 		}
 		if !change.Cancel {
-			dueTime := max(change.DueTime, int64(workflow.primary.Now()))
+			now := workflow.primary.Now()
+			dueTime := int64(min(max(id.Time(change.DueTime), now), now+convertDuration(MaxDelay)))
 			s.storeTimer(workflow, batch, next, change.Name, &wire.StoredMessage{Method: change.Method, Payload: change.Input, Time: dueTime})
 		}
 	}

@@ -25,7 +25,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 	go func() {
 		sending <- runForEach(t.Context(), senderIDs, count, func(ctx context.Context, index int, senderID string) error {
 			for ; !isStopped.Load(); sentCounts[index]++ {
-				if err := forward.Send(ctx, f.client, senderID, receiverIDs[index], workflow.WithDelay(rand.N[time.Duration](2)*time.Second)); err != nil {
+				if err := forward.Send(ctx, f.client, senderID, receiverIDs[index], workflow.WithDelay(time.Duration(rand.IntN(2))*time.Second)); err != nil {
 					return err
 				}
 				time.Sleep(rand.N(selectSize(100*time.Millisecond, 500*time.Millisecond)))
