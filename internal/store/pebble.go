@@ -118,7 +118,11 @@ func (fs diskFullFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		time.Sleep(diskFullRetryDelay)
 		return nil, fmt.Errorf("create %s with %d bytes available: %w", name, usage.AvailBytes, syscall.ENOSPC)
 	}
-	return fs.tableFS.Create(name, category)
+	file, err := fs.tableFS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return newBufferedFile(file), nil
 }
 
 type pebbleLogger struct{ db *DB }
