@@ -48,7 +48,7 @@ func (n *nemesis) failDiskOperation() bool {
 // chooseExpendableNode returns a node whose store the cluster can lose, or nil.
 func (n *nemesis) chooseExpendableNode() *node {
 	victim := choose(n.world.random, n.world.nodes...)
-	if n.world.oracle.getStore(victim.storeID).isDamaged || !n.world.oracle.canLoseStore(victim.storeID) {
+	if !n.world.oracle.canLoseStore(victim.storeID) {
 		return nil
 	}
 	return victim
@@ -66,7 +66,8 @@ func (n *nemesis) eraseNodeDisk() bool {
 
 func (n *nemesis) corruptNodeDisk() bool {
 	victim := n.chooseExpendableNode()
-	if victim == nil || !victim.device.corruptSyncedBatch() {
+	// The node may notice the damage much later, when its partitions have fewer voters.
+	if victim == nil || n.world.oracle.hasDamagedVoter() || !victim.device.corruptSyncedBatch() {
 		return false
 	}
 	n.world.tracef("the WAL of %s is corrupt", victim.name)

@@ -310,8 +310,21 @@ func (o *oracle) isTableSettled() bool {
 		!slices.ContainsFunc(o.partitions, func(record *partitionRecord) bool { return !record.isSettled })
 }
 
-// canLoseStore reports whether every partition keeps a quorum of undamaged stores without store.
+// hasDamagedVoter reports whether any partition still lists a damaged store.
+func (o *oracle) hasDamagedVoter() bool {
+	return slices.ContainsFunc(o.partitions, func(record *partitionRecord) bool {
+		return slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
+			return o.getStore(id.Store(member.StoreId)).isDamaged
+		})
+	})
+}
+
+// canLoseStore reports whether every partition keeps a quorum of undamaged stores without store. It is false while a
+// node runs on a damaged store: that store still counts as healthy, so the manager may shrink a voter set around it.
 func (o *oracle) canLoseStore(store id.Store) bool {
+	if slices.ContainsFunc(o.world.nodes, func(n *node) bool { return o.getStore(n.storeID).isDamaged }) {
+		return false
+	}
 	for _, record := range o.partitions {
 		for _, voters := range record.listVoterSets() {
 			if !hasMajority(voters, func(member *wire.Member) bool {
