@@ -1,0 +1,55 @@
+# A write-back row cache in front of Pebble
+
+## Problem
+
+Each write is applied on three replicas, and Pebble costs 5 to 12 µs of CPU for a write and 3 to 6 µs for a cached read.
+On `kv` that is most of the budget. The target was 3 µs for an applied entry and 0.5 µs for a cached read.
+
+## Measurements
+
+`go test ./internal/store -bench .` with `GOMAXPROCS=4`, three alternating runs, on a 32-core VM that other builds and
+load tests were using (load average 65 to 520). CPU time covers all threads, including flushes and compactions. An entry is
+one 512 B item, Zipf 0.99 over 200,000 keys in 48 partitions, plus one session record.
+
+| | Row cache | One Pebble batch per entry |
+|---|---|---|
+| Apply, CPU (1.6 million entries) | 2.7, 2.6, 3.2 µs | 8.5, 9.7, 12.6 µs |
+| Get | 0.62, 0.44, 0.71 µs | 5.9, 6.2, 9.7 µs |
+
+Apply meets its target. Get misses it in two of three runs. The row cache column includes the session buckets of
+[deduplication.md](deduplication.md); the other stores one key per session record.
+
+## Decisions
+
+- **The unit of write-back is a partition.** Its dirty rows and its progress go into one batch, so a crash loses a suffix
+  of its entries. Writing back single cold rows would put data ahead of the saved progress, and a scrub or a chunk
+  after the restart would then see a state that no index describes.
+- **Write-back is as late as possible:** at a checkpoint, or when dirty rows fill half of the cache. Coalescing under a
+  Zipf distribution grows only slowly with the window, so a timer of milliseconds would gain little.
+- **A goroutine per shard commits.** Under the shard's lock a write-back copies only row headers. Sorting, the memtable and
+  Pebble's write stalls are outside it. Rows stay in the cache until their batch is in Pebble, and are copied on write.
+- **A hash table and a B-tree index the rows.** Scans must see dirty rows, and a chunk must invalidate a range. Grouping rows
+  by partition key serves the first but makes the second a pass over the cache. The tree is touched only when a row is
+  added or evicted. Both indexes hold slot numbers, so the garbage collector marks one object a row.
+- **Bloom filters cover whole keys.** A filter on the partition key would match in every level that holds an event of the
+  shipment, and Pebble cannot use one for the reverse scan of the newest events. This was not measured.
+- **Small range deletions become point deletions,** because each new range tombstone makes Pebble fragment the memtable's
+  tombstones again on the next read.
+
+## Copies
+
+A chunk goes through the memtable with a range tombstone. Ingesting a table would save one write, but it becomes durable
+before the partition's earlier entries, and the progress key overlaps the memtable, which forces a flush per chunk. It was
+not built. A profile showed 23% of the time in `write`: Pebble's 4 KiB buffer makes two system calls for each 8 KiB block.
+
+| Table writes | CPU per 4 MiB chunk | MB/s |
+|---|---|---|
+| Pebble's buffer | 49, 43, 47 ms | 173, 190, 127 |
+| 256 KiB buffer | 34, 37, 34 ms | 255, 220, 260 |
+
+That is far below the disk's 2,360 MB/s with direct I/O. Ingestion is the next step if unthrottled copies matter.
+
+## A bug that the model test found
+
+The first two slots of the cache hold the bounds of a range query, and the eviction hand started on one of them. Every
+memory budget that caused an eviction hung. The model test runs at four budgets from 8 KiB for this reason.
