@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"reflect"
 	"strings"
 	"sync"
@@ -242,6 +243,22 @@ func TestSilentEndpointsAreBypassed(t *testing.T) {
 	}
 	if _, err := c.Admin().GetStatus(t.Context(), &keelsonv1.GetStatusRequest{}); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestConnectDialsEveryPrimary(t *testing.T) {
+	var dialled sync.Map
+	cluster, c := startCluster(t, nil, client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialled.Store(address, true)
+		return (&net.Dialer{}).DialContext(ctx, network, address)
+	}))
+	if err := c.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, endpoint := range cluster.ListEndpoints() {
+		if _, found := dialled.Load(endpoint); !found {
+			t.Errorf("%s was not dialled", endpoint)
+		}
 	}
 }
 

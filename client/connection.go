@@ -10,23 +10,9 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/dilworth-freight/keelson/internal/retry"
 	"github.com/dilworth-freight/keelson/internal/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
-)
-
-// One timer per connection replaces a timer and a select per call. Its period bounds how late a call notices that its
-// context has ended.
-const (
-	tickInterval = 10 * time.Millisecond
-	silenceTicks = uint64(retry.SilenceTimeout / tickInterval)
-	slowTicks    = uint64(retry.SlowTimeout / tickInterval)
-	// pingTicks is the period of pings on a silent connection with pending calls. They make TCP detect a half-open one.
-	pingTicks = uint64(400 * time.Millisecond / tickInterval)
-	// unresponsiveTicks is the silence after which a call that any node can serve moves to another node.
-	unresponsiveTicks = 2 * pingTicks
 )
 
 // responseIDTag is the protobuf tag of wire.Response.Id.
@@ -61,19 +47,13 @@ type connection struct {
 
 	mutex          sync.Mutex
 	flushScheduled atomic.Bool
-	ticking        bool
+	monitored      bool
 	closed         bool
 	pending        pendingTable
 	// tick advances only while calls are pending.
 	tick, lastReceiveTick uint64
-	timer                 *time.Timer
-}
-
-func newConnection(conn *transport.Conn) *connection {
-	c := &connection{conn: conn}
-	c.timer = time.AfterFunc(time.Hour, c.checkPendingCalls)
-	c.timer.Stop()
-	return c
+	// idleTickCount counts the ticks without a pending call since the last one started.
+	idleTickCount uint64
 }
 
 // startCall sets request.Id and sends request. After an error nothing was sent and no event follows.
@@ -87,11 +67,12 @@ func (c *connection) startCall(ctx context.Context, request *wire.Request, event
 	// With concurrent calls, one caller yields before it flushes, so that the runnable goroutines add their requests to
 	// its system call. This adds no delay when nothing else is runnable.
 	concurrent := c.pending.count > 1
-	if !c.ticking {
-		c.ticking = true
-		c.timer.Reset(tickInterval)
-	}
+	wasMonitored := c.monitored
+	c.monitored, c.idleTickCount = true, 0
 	c.mutex.Unlock()
+	if !wasMonitored {
+		monitor.watchConnection(c)
+	}
 
 	if !c.conn.Enqueue(wire.FrameType_FRAME_TYPE_REQUEST, request) {
 		c.cancelCall(request.Id, events)
@@ -161,7 +142,6 @@ func (c *connection) failPendingCalls() {
 		}
 	}
 	c.closed, c.pending = true, pendingTable{}
-	c.timer.Stop()
 }
 
 // deliverResponses leaves the decoding to the callers, because this goroutine is the serial part of the connection.
@@ -190,14 +170,17 @@ func readResponseID(frame transport.Frame) uint64 {
 	return requestID
 }
 
-func (c *connection) checkPendingCalls() {
+// checkPendingCalls runs once per tick. It returns false if the connection no longer needs the monitor.
+func (c *connection) checkPendingCalls() (monitored bool) {
 	c.mutex.Lock()
-	if c.ticking = c.pending.count != 0; !c.ticking {
+	if c.pending.count == 0 {
+		defer c.mutex.Unlock()
 		if len(c.pending.slots) > initialPendingCapacity {
 			c.pending.slots = nil // After a burst, this frees the memory and shortens the next scans.
 		}
-		c.mutex.Unlock()
-		return
+		c.idleTickCount++
+		c.monitored = c.idleTickCount < idleTicks && !c.closed
+		return c.monitored
 	}
 	c.tick++
 	silentTicks := c.tick - c.lastReceiveTick
@@ -211,11 +194,11 @@ func (c *connection) checkPendingCalls() {
 			waiting.events <- callEvent{kind: callDelayed}
 		}
 	}
-	c.timer.Reset(tickInterval)
 	c.mutex.Unlock()
 	if silentTicks%pingTicks == 0 {
 		c.conn.Send(wire.FrameType_FRAME_TYPE_REQUEST, &wire.Request{Locate: true})
 	}
+	return true
 }
 
 // isUnresponsive reports whether the node has not even answered a ping.

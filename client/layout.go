@@ -55,3 +55,31 @@ func (c *Client) GetLayout(ctx context.Context) (Layout, error) {
 	}
 	return layout, nil
 }
+
+// Connect fetches the routing of the client's table and connects to the nodes of its primaries, which the first
+// operations would otherwise do. It is optional. A node that cannot be reached is not an error.
+func (c *Client) Connect(ctx context.Context) error {
+	layout, err := c.GetLayout(ctx)
+	if err != nil {
+		return err
+	}
+	primaries := map[*peer]bool{}
+	c.cluster.mutex.Lock()
+	for index := range layout.Routes {
+		primaries[c.cluster.findPrimaryLocked(id.MakePartition(id.Table(layout.TableID), uint32(index)))] = true
+	}
+	c.cluster.mutex.Unlock()
+	delete(primaries, nil)
+	var dials []*dial
+	for primary := range primaries {
+		dials = append(dials, c.cluster.startDial(primary))
+	}
+	for _, started := range dials {
+		select {
+		case <-started.done:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}

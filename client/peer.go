@@ -31,6 +31,8 @@ func (globalSource) Uint64() uint64 { return rand.Uint64() }
 type peer struct {
 	address    string
 	connection atomic.Pointer[connection]
+	// searchSlots has an element for each search that polls because of this node.
+	searchSlots chan struct{}
 
 	// cluster.mutex guards these fields. dial is the latest one, or nil.
 	dial         *dial
@@ -38,16 +40,18 @@ type peer struct {
 	redialTime   time.Time
 }
 
-// dial is one attempt to connect. Its other fields are set before done is closed.
+// dial is one attempt to connect. connection and err are set before done is closed.
 type dial struct {
-	done       chan struct{}
-	connection *connection
-	err        error
+	// suspectTime is when operations that wait for the dial start to look for another primary.
+	suspectTime time.Time
+	done        chan struct{}
+	connection  *connection
+	err         error
 }
 
 func (c *cluster) getPeerLocked(address string) *peer {
 	if c.peers[address] == nil {
-		c.peers[address] = &peer{address: address}
+		c.peers[address] = &peer{address: address, searchSlots: make(chan struct{}, retry.MaxPollingSearches)}
 	}
 	return c.peers[address]
 }
@@ -60,6 +64,9 @@ func (c *cluster) startDial(target *peer) *dial {
 		return target.dial
 	}
 	started := &dial{done: make(chan struct{})}
+	if target.failureCount == 0 {
+		started.suspectTime = time.Now().Add(retry.SilenceTimeout)
+	}
 	target.dial = started
 	if !c.startGoroutineLocked(func() { c.runConnection(target, started) }) {
 		started.err = errClosed
@@ -86,7 +93,7 @@ func (c *cluster) runConnection(target *peer, started *dial) {
 		target.failureCount++
 		target.redialTime = time.Now().Add(retry.ComputeBackoff(target.failureCount, minRedialDelay, maxRedialDelay, random))
 	} else {
-		target.failureCount, started.connection = 0, newConnection(conn)
+		target.failureCount, started.connection = 0, &connection{conn: conn}
 		target.connection.Store(started.connection)
 		c.clusterID.CompareAndSwap(0, conn.Remote().ClusterId)
 	}

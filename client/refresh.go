@@ -20,7 +20,7 @@ const (
 	// backgroundRefreshInterval bounds the rate of refreshes for which no operation waits.
 	backgroundRefreshInterval = 100 * time.Millisecond
 	// firstHedgeDelay is the time before a refresh also asks a second node. It doubles for each further node.
-	firstHedgeDelay = 100 * time.Millisecond
+	firstHedgeDelay = retry.SilenceTimeout
 	refreshTimeout  = 10 * time.Second
 	// maxRefreshSources bounds the nodes that one refresh asks.
 	maxRefreshSources = 16

@@ -1,13 +1,10 @@
 package client
 
 import (
-	"context"
 	"maps"
 	"sync/atomic"
-	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
-	"github.com/dilworth-freight/keelson/internal/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -107,71 +104,4 @@ func (c *cluster) invalidatePrimaryLocked(partition id.Partition) {
 	if cache != nil && int(partition.Index()) < len(cache.primaries) {
 		cache.primaries[partition.Index()].Store(nil)
 	}
-}
-
-// search asks the replicas of one partition for its primary, for as long as any operation watches the partition.
-// cluster.mutex guards it.
-type search struct {
-	partition    id.Partition
-	startTime    time.Time
-	cancel       context.CancelFunc
-	watcherCount int
-	// changed is closed and replaced when the primary may have changed.
-	changed chan struct{}
-	// asked holds the replicas with a locate request or a dial in progress.
-	asked map[*peer]bool
-}
-
-func (s *search) notifyWatchers() {
-	close(s.changed)
-	s.changed = make(chan struct{})
-}
-
-func (c *cluster) joinSearchLocked(partition id.Partition) *search {
-	joined := c.searches[partition]
-	if joined == nil {
-		ctx, cancel := context.WithCancel(c.lifetime)
-		joined = &search{partition: partition, startTime: time.Now(), cancel: cancel, changed: make(chan struct{}), asked: map[*peer]bool{}}
-		c.searches[partition] = joined
-		c.startGoroutineLocked(func() {
-			for sleep(ctx, c.askReplicas(ctx, joined)) {
-			}
-		})
-	}
-	joined.watcherCount++
-	return joined
-}
-
-func (c *cluster) leaveSearch(left *search) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if left.watcherCount--; left.watcherCount == 0 {
-		left.cancel()
-		delete(c.searches, left.partition)
-	}
-}
-
-// askReplicas sends locate to each replica that has answered the previous one, and returns the time until the next round.
-func (c *cluster) askReplicas(ctx context.Context, active *search) time.Duration {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.suggestRefreshLocked()
-	for _, replica := range c.listReplicasLocked(active.partition) {
-		if !active.asked[replica] {
-			active.asked[replica] = c.startGoroutineLocked(func() { c.askReplica(ctx, active, replica) })
-		}
-	}
-	return retry.ComputeLocateInterval(time.Since(active.startTime), len(c.searches))
-}
-
-// askReplica ignores errors: the next round asks again, and the operations report their own failures.
-func (c *cluster) askReplica(ctx context.Context, active *search, replica *peer) {
-	if connected, err := c.connectPeer(ctx, replica); err == nil {
-		if response, err := connected.exchange(ctx, &wire.Request{Partition: uint64(active.partition), Locate: true}); err == nil {
-			c.applyHint(active.partition, response.Primary)
-		}
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(active.asked, replica)
 }

@@ -29,8 +29,8 @@ func (o *operation) getBoundedContext() context.Context {
 
 // watchPrimary joins the search for the partition's primary. If a node other than target is known to be the primary,
 // it leaves the search and returns moved. Otherwise changed is closed when that may have changed. For an operation that
-// any node can serve, changed is nil.
-func (o *operation) watchPrimary(target *peer) (changed <-chan struct{}, moved bool) {
+// any node can serve, changed is nil. waited is how long the operation has already waited for target.
+func (o *operation) watchPrimary(target *peer, waited time.Duration) (changed <-chan struct{}, moved bool) {
 	if o.partition == 0 {
 		return nil, false
 	}
@@ -38,7 +38,7 @@ func (o *operation) watchPrimary(target *peer) (changed <-chan struct{}, moved b
 	primary := o.cluster.findPrimaryLocked(o.partition)
 	if moved = primary != nil && primary != target; !moved {
 		if o.search == nil {
-			o.search = o.cluster.joinSearchLocked(o.partition)
+			o.search = o.cluster.joinSearchLocked(o.partition, target, waited)
 		}
 		changed = o.search.changed
 	}
@@ -66,7 +66,7 @@ func (o *operation) leaveSearch() {
 
 // waitForResponse reports whether o.response has arrived. If not, the call is abandoned and the next attempt is due.
 func (o *operation) waitForResponse(target *peer, connected *connection, remaining time.Duration) bool {
-	// A plain receive is much cheaper than a select on a context that many goroutines share. The connection's timer
+	// A plain receive is much cheaper than a select on a context that many goroutines share. The monitor
 	// watches the context instead, except when the deadline is too close for its resolution.
 	var event callEvent
 	if remaining > retry.SlowTimeout+2*tickInterval {
@@ -104,7 +104,7 @@ func (o *operation) waitForDelayedResponse(target *peer, connected *connection) 
 		poll = time.Tick(retry.SlowTimeout)
 	}
 	for ctx := o.getBoundedContext(); ctx.Err() == nil; {
-		changed, moved := o.watchPrimary(target)
+		changed, moved := o.watchPrimary(target, retry.SilenceTimeout)
 		if moved || o.partition == 0 && connected.isUnresponsive() && len(o.cluster.listServers()) > 1 {
 			break
 		}
@@ -124,7 +124,7 @@ func (o *operation) waitForDelayedResponse(target *peer, connected *connection) 
 // waitForRetry waits for a backoff, or until a node other than target becomes the primary.
 func (o *operation) waitForRetry(target *peer) {
 	o.fallbackCount++
-	changed, moved := o.watchPrimary(target)
+	changed, moved := o.watchPrimary(target, 0)
 	if moved {
 		return
 	}
@@ -133,7 +133,7 @@ func (o *operation) waitForRetry(target *peer) {
 	for !moved {
 		select {
 		case <-changed:
-			changed, moved = o.watchPrimary(target)
+			changed, moved = o.watchPrimary(target, 0)
 		case <-timer.C:
 			return
 		case <-o.getBoundedContext().Done():
@@ -162,14 +162,14 @@ func (o *operation) waitForBudget() bool {
 // connectTarget waits until target is connected, its dial has failed, or another node is the better target.
 func (o *operation) connectTarget(target *peer) (finished bool, _ error) {
 	started := o.cluster.startDial(target)
-	timeout := retry.SilenceTimeout
+	timeout := time.Until(started.suspectTime)
 	if o.partition == 0 {
 		timeout = serverDialTimeout
 	}
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	var changed <-chan struct{}
-	for moved := false; !moved; changed, moved = o.watchPrimary(target) {
+	for moved := false; !moved; changed, moved = o.watchPrimary(target, max(timeout, 0)) {
 		select {
 		case <-started.done:
 			return o.handleDialResult(target, started.err)

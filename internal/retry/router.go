@@ -11,27 +11,28 @@ import (
 )
 
 // A client starts to ask a partition's replicas for the primary when an attempt is unanswered for SilenceTimeout on a
-// connection that delivers nothing, or for SlowTimeout on one that delivers other responses. The second bound is
-// higher so that an overloaded node attracts no extra requests.
+// connection that delivers nothing, or for SlowTimeout on one that delivers other responses. The first bound is just
+// below the time in which the manager detects a silent node; earlier requests could only add load. The second is higher
+// so that an overloaded node attracts no extra requests.
 const (
-	SilenceTimeout = 30 * time.Millisecond
-	SlowTimeout    = 250 * time.Millisecond
+	SilenceTimeout = 200 * time.Millisecond
+	SlowTimeout    = 400 * time.Millisecond
 )
 
 const (
-	minLocateInterval = 2 * time.Millisecond
-	maxLocateInterval = 250 * time.Millisecond
+	// MaxPollingSearches bounds the partitions of one failed node that a client asks about at ComputeLocateInterval.
+	// It asks about the others at MaxLocateInterval.
+	MaxPollingSearches = 4
+	MaxLocateInterval  = 250 * time.Millisecond
+	minLocateInterval  = 2 * time.Millisecond
 	// locateIntervalDivisor makes polling add at most an eighth to the duration of a failover.
 	locateIntervalDivisor = 8
-	// locateIntervalPerSearch keeps a client near 1,000 locate rounds a second when many partitions fail together.
-	locateIntervalPerSearch = time.Millisecond
 )
 
-// ComputeLocateInterval returns the time between two locate requests to one replica, when the search for the primary
-// has lasted for elapsed and the client has searchCount searches in progress.
-func ComputeLocateInterval(elapsed time.Duration, searchCount int) time.Duration {
-	interval := max(minLocateInterval, elapsed/locateIntervalDivisor, time.Duration(searchCount)*locateIntervalPerSearch)
-	return min(interval, maxLocateInterval)
+// ComputeLocateInterval returns the time between two locate requests to one replica, when the primary has failed to
+// answer for elapsed.
+func ComputeLocateInterval(elapsed time.Duration) time.Duration {
+	return min(max(minLocateInterval, elapsed/locateIntervalDivisor), MaxLocateInterval)
 }
 
 type primaryHint struct {

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/retry"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// search asks the replicas of one partition for its primary, for as long as any operation watches the partition.
+// cluster.mutex guards it.
+type search struct {
+	partition id.Partition
+	// suspect, which may be nil, is the node that failed the first watcher. It is not asked.
+	suspect      *peer
+	startTime    time.Time
+	cancel       context.CancelFunc
+	watcherCount int
+	// changed is closed and replaced when the primary may have changed.
+	changed chan struct{}
+	// asked holds the replicas with a locate request or a dial in progress.
+	asked map[*peer]bool
+}
+
+func (s *search) notifyWatchers() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+func (c *cluster) joinSearchLocked(partition id.Partition, suspect *peer, waited time.Duration) *search {
+	joined := c.searches[partition]
+	if joined == nil {
+		ctx, cancel := context.WithCancel(c.lifetime)
+		joined = &search{
+			partition: partition, suspect: suspect, startTime: time.Now().Add(-waited), cancel: cancel,
+			changed: make(chan struct{}), asked: map[*peer]bool{},
+		}
+		c.searches[partition] = joined
+		c.startGoroutineLocked(func() { c.runSearch(ctx, joined) })
+	}
+	joined.watcherCount++
+	return joined
+}
+
+func (c *cluster) leaveSearch(left *search) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if left.watcherCount--; left.watcherCount == 0 {
+		left.cancel()
+		delete(c.searches, left.partition)
+	}
+}
+
+// runSearch polls once it has one of the suspect's slots, and until then asks only rarely. A node's partitions fail
+// over together, so when the polling searches end, the others take their slots and find their answers at once.
+func (c *cluster) runSearch(ctx context.Context, active *search) {
+	var slots chan struct{}
+	if active.suspect != nil {
+		slots = active.suspect.searchSlots
+	}
+	for {
+		select {
+		case slots <- struct{}{}:
+			c.askReplicas(ctx, active)
+			for sleep(ctx, retry.ComputeLocateInterval(time.Since(active.startTime))) {
+				c.askReplicas(ctx, active)
+			}
+			<-slots
+			return
+		case <-time.After(retry.MaxLocateInterval):
+			c.askReplicas(ctx, active)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// askReplicas sends locate to each replica that has answered the previous one.
+func (c *cluster) askReplicas(ctx context.Context, active *search) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.suggestRefreshLocked()
+	for _, replica := range c.listReplicasLocked(active.partition) {
+		if replica != active.suspect && !active.asked[replica] && ctx.Err() == nil {
+			active.asked[replica] = c.startGoroutineLocked(func() { c.askReplica(ctx, active, replica) })
+		}
+	}
+}
+
+// askReplica ignores errors: the next round asks again, and the operations report their own failures.
+func (c *cluster) askReplica(ctx context.Context, active *search, replica *peer) {
+	if connected, err := c.connectPeer(ctx, replica); err == nil {
+		if response, err := connected.exchange(ctx, &wire.Request{Partition: uint64(active.partition), Locate: true}); err == nil {
+			c.applyHint(active.partition, response.Primary)
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(active.asked, replica)
+}
