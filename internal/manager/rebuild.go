@@ -53,9 +53,16 @@ func (l *Leader) discoverTables(reports []*wire.Report) {
 		}
 		if t := l.tablesByID[id.Table(info.Id)]; t == nil {
 			l.addDiscoveredTable(info)
-		} else if info.Revision > t.info.Revision {
-			l.setReplicaCount(t, info.ReplicaCount, info.Revision)
+		} else {
+			l.adoptReplicaCount(t, info)
 		}
+	}
+}
+
+// adoptReplicaCount takes the replica count of a reported table if it is the later one.
+func (l *Leader) adoptReplicaCount(t *table, reported *wire.Table) {
+	if reported.GetRevision() > t.info.Revision {
+		l.setReplicaCount(t, reported.ReplicaCount, reported.Revision)
 	}
 }
 
@@ -129,6 +136,7 @@ func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 		return
 	}
 	configuration, next := best.report.Configuration, p.record
+	l.adoptReplicaCount(p.table, configuration.Table)
 	c := next.editChange()
 	next.voters, c.pendingVoters = getRequiredVoters(configuration)
 	next.number, next.recoveryCount, c.isJoint = id.Number(configuration.Number), configuration.RecoveryCount, c.pendingVoters != nil
