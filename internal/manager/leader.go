@@ -70,6 +70,7 @@ type Leader struct {
 	// active lists the partitions that have a task.
 	active []*partitionState
 	timers timerHeap
+	window attemptWindow
 	// addressed lists the nodes that have orders to send.
 	addressed []*node
 	stopping  []*node
@@ -167,6 +168,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		deadline = now
 	} else if l.isLoaded {
 		l.fireTimers()
+		l.advanceWindow()
 		l.reconcileDirty()
 		l.scheduleRepairs()
 		if now >= l.nextTick {

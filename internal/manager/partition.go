@@ -25,6 +25,8 @@ type partitionState struct {
 	countedPrimary *node
 	health         health
 	isDirty        bool
+	// isWaiting is true while the partition is in attemptWindow.waiting.
+	isWaiting bool
 	// repairPriority is the partition's list in the repairQueue, or 0.
 	repairPriority uint8
 }

@@ -118,7 +118,7 @@ func (l *Leader) propose(p *partitionState, next record, a *attempt) {
 	number := l.takeNumber(&next)
 	next.editChange().pendingNumber = number
 	t := l.getTask(p)
-	a.startTime = l.now
+	a.startTime, l.window.slots = l.now, append(l.window.slots, a)
 	t.attempt, t.status, t.moveTarget, t.stallTime = a, nil, 0, never
 	l.writeRecord(p, next)
 }
@@ -133,6 +133,9 @@ func (l *Leader) retry(p *partitionState, why reason) {
 		if l.waitUntil(p, t.failureTime+computeBackoff(minRetryDelay, t.failureCount-immediateRetryCount, maxRetryDelay)) {
 			return
 		}
+	}
+	if l.waitForSlot(p) {
+		return
 	}
 	next, a := p.record, &attempt{reason: why}
 	if !next.isJoint {
@@ -155,6 +158,9 @@ func (l *Leader) isStalled(p *partitionState) bool {
 }
 
 func (l *Leader) replaceStalledPrimary(p *partitionState) {
+	if l.waitForSlot(p) {
+		return
+	}
 	l.recordFailure(p, p.primary)
 	l.propose(p, p.record, &attempt{reason: reasonStall})
 }

@@ -15,11 +15,7 @@ import (
 )
 
 const (
-	placementBatchSize = 1024
-	// maxCreationCount is the number of a table's partitions without a primary from which the next batch waits, for at
-	// most maxPlacementDelay.
-	maxCreationCount  = 4096
-	maxPlacementDelay = time.Second
+	placementBatchSize = minWindowCapacity / 2
 )
 
 // table is the Leader's view of a table.
@@ -39,7 +35,6 @@ type table struct {
 	loadedCount int
 	// All partitions before placeIndex are placed, the last of them at placeTime.
 	placeIndex int
-	placeTime  time.Duration
 }
 
 func (l *Leader) addTable(encoded *wire.TableRecord) *table {
@@ -128,12 +123,11 @@ func (l *Leader) makeRevision() uint64 {
 // placePartitions gives some unplaced partitions their initial members and proposes their first primaries. It keeps
 // few creations in flight, so that a failover never queues behind a large table. A new Leader continues the work.
 func (l *Leader) placePartitions(t *table) {
-	isBacklogged := t.unavailableCount-t.voterlessCount >= maxCreationCount && l.now < t.placeTime+maxPlacementDelay
-	if t.isDiscovered || t.voterlessCount == 0 || isBacklogged {
+	count := min(t.voterlessCount, placementBatchSize)
+	if t.isDiscovered || count == 0 || len(l.window.waiting) > 0 || l.countFreeSlots() < count {
 		return
 	}
-	t.placeTime = l.now
-	placements := placement.PlaceTable(l.loads, id.Table(t.info.Id), min(t.voterlessCount, placementBatchSize), int(t.info.ReplicaCount), l.random)
+	placements := placement.PlaceTable(l.loads, id.Table(t.info.Id), count, int(t.info.ReplicaCount), l.random)
 	for ; len(placements) > 0; t.placeIndex++ {
 		if p := &t.partitions[t.placeIndex]; len(p.voters) == 0 {
 			l.createPartition(p, placements[0])

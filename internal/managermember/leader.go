@@ -17,6 +17,9 @@ const (
 	routingIntervalPerNode = 100 * time.Microsecond
 	routingIntervalPerByte = 5 * time.Nanosecond
 	maxRoutingInterval     = time.Second
+	// With many reconfigurations in flight, the Leader runs less often, so that its commands and orders form batches.
+	flushIntervalPerAttempt = 5 * time.Microsecond
+	maxFlushInterval        = 50 * time.Millisecond
 	// announceInterval applies to dead nodes. One whose configured members are all gone learns the leader from it.
 	announceInterval = 2 * time.Second
 	// registrationDelay is the time in which every reachable node registers with a rebuilt manager.
@@ -29,6 +32,7 @@ type leadership struct {
 	startTime   time.Duration
 	leader      *manager.Leader
 	subscribers relay.Subscribers
+	flushAt     time.Duration
 	routingAt   time.Duration
 	// publishedVersion is the routing version that was released at publishTime.
 	publishedVersion uint64
@@ -73,7 +77,13 @@ func (m *Member) flushLeader() time.Duration {
 	if term == nil {
 		return math.MaxInt64
 	}
+	if m.now < term.flushAt {
+		return term.flushAt
+	}
 	deadline := term.leader.Flush(m.now)
+	if deadline > m.now {
+		term.flushAt = m.now + min(time.Duration(term.leader.CountAttempts())*flushIntervalPerAttempt, maxFlushInterval)
+	}
 	m.replaceLostRelays(term)
 	if m.now >= term.announceAt {
 		term.announceAt = m.now + announceInterval

@@ -1,0 +1,55 @@
+package manager
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The window holds the failovers of one lost rack, whose nodes are the primaries of about 100 partitions each.
+	attemptsPerNode   = 8
+	minWindowCapacity = 1024
+	// maxSlotDuration keeps attempts that cannot finish from blocking the others.
+	maxSlotDuration = 2 * time.Second
+)
+
+// attemptWindow limits the reconfigurations in flight. Without it, a cold start gives every node more work than it can
+// do within the timeouts, and the retries then add to that work (journal/control-plane-at-scale.md).
+type attemptWindow struct {
+	slots []*attempt
+	// waiting lists the partitions that need a slot, oldest first.
+	waiting []*partitionState
+}
+
+func (l *Leader) countFreeSlots() int {
+	return max(minWindowCapacity, attemptsPerNode*len(l.nodes)) - len(l.window.slots)
+}
+
+// waitForSlot reports whether the window is full, and if so reconciles p again when it has room.
+func (l *Leader) waitForSlot(p *partitionState) (isWaiting bool) {
+	if l.countFreeSlots() > 0 {
+		return false
+	}
+	if !p.isWaiting {
+		p.isWaiting = true
+		l.window.waiting = append(l.window.waiting, p)
+	}
+	return true
+}
+
+// advanceWindow frees the slots of finished attempts and passes them on.
+func (l *Leader) advanceWindow() {
+	w := &l.window
+	w.slots = slices.DeleteFunc(w.slots, func(a *attempt) bool {
+		return a.isReady || a.hasFailed || l.now >= a.startTime+maxSlotDuration
+	})
+	count := max(0, min(len(w.waiting), l.countFreeSlots()))
+	for _, p := range w.waiting[:count] {
+		p.isWaiting = false
+		l.markDirty(p)
+	}
+	w.waiting = w.waiting[count:]
+}
+
+// CountAttempts returns the number of reconfigurations in flight at the last Flush.
+func (l *Leader) CountAttempts() int { return len(l.window.slots) }
