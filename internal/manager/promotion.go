@@ -148,10 +148,13 @@ func (l *Leader) choosePrimary(p *partitionState, a *attempt, source *slot) *slo
 // compareCandidates orders the better primary first.
 func (l *Leader) compareCandidates(p *partitionState, a *attempt, x, y *slot) int {
 	nodeX, nodeY := l.getNode(x.node), l.getNode(y.node)
+	isTarget := func(n *node) bool { return a.reason.isPlanned() && n.ID == a.preferred && n.canLead() }
 	return cmp.Or(
+		orderTrueFirst(isTarget(nodeX), isTarget(nodeY)),
+		// Failures outrank every preference, so that repeated attempts try each candidate, the source included.
+		p.task.compareFailures(x.node, y.node),
 		orderTrueFirst(nodeX.canLead(), nodeY.canLead()),
 		orderTrueFirst(x.node == a.preferred, y.node == a.preferred),
-		p.task.compareFailures(x.node, y.node),
 		orderTrueFirst(!nodeX.isFull, !nodeY.isFull),
 		orderTrueFirst(!nodeX.isUnreliable(l.now), !nodeY.isUnreliable(l.now)),
 		compareLogs(y.report, x.report),

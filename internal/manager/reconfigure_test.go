@@ -280,3 +280,20 @@ func (c *fakeCluster) injectRandomFault() {
 		c.rebuild(c.random.Uint64())
 	}
 }
+
+// A replica refuses its promotion if the source no longer has the entries that it lacks.
+func TestDrainingSourceIsPromotedWhenOtherCandidateRefuses(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.drain(voters[1], true)
+	c.dropsOrder = func(n *fakeNode, order *wire.Order) bool {
+		if n == voters[2] && order.Type == wire.OrderType_ORDER_TYPE_PROMOTE {
+			n.replicas[id.Partition(order.Partition)].promotable = 0
+		}
+		return false
+	}
+	c.kill(voters[0])
+	c.runUntilAvailable()
+	requireEqual(t, "the primary", c.listVoters(0)[0], voters[1])
+	c.requireWrite(0)
+}
