@@ -38,8 +38,7 @@ type affectedRecorder struct {
 func (r *affectedRecorder) recordCall(partitionKey string, start time.Time, err error) {
 	end := time.Now()
 	for index, faultTime := range r.faultTimes {
-		if end.Before(faultTime) || start.Sub(faultTime) > affectedWindow ||
-			!slices.Contains(r.victims[index], r.layout.Routes[r.layout.FindPartitionIndex(partitionKey)].Primary) {
+		if end.Before(faultTime) || start.Sub(faultTime) > affectedWindow || !r.needsFailover(partitionKey, index) {
 			continue
 		}
 		r.mutex.Lock()
@@ -50,6 +49,18 @@ func (r *affectedRecorder) recordCall(partitionKey string, start time.Time, err 
 		}
 		r.mutex.Unlock()
 	}
+}
+
+// needsFailover reports whether the fault with the given index stops the partition's primary. It excludes a partition
+// that loses its quorum to this and earlier faults, because that one must stay unavailable.
+func (r *affectedRecorder) needsFailover(partitionKey string, faultIndex int) bool {
+	route := r.layout.Routes[r.layout.FindPartitionIndex(partitionKey)]
+	if !slices.Contains(r.victims[faultIndex], route.Primary) {
+		return false
+	}
+	stopped := slices.Concat(r.victims[:faultIndex+1]...)
+	survivors := slices.DeleteFunc(slices.Clone(route.Voters), func(voter string) bool { return slices.Contains(stopped, voter) })
+	return 2*len(survivors) > len(route.Voters)
 }
 
 // observedTarget passes the item operations of a Target to an affectedRecorder.

@@ -44,7 +44,8 @@ type FaultReport struct {
 	RedundancyDelay loadgen.Milliseconds `json:"redundancy_delay_ms"`
 	// ExtraNodesDown is the highest number of nodes that were down at one time and were no victims.
 	ExtraNodesDown int `json:"extra_nodes_down"`
-	// MaxWithoutPrimary and MaxUnderReplicated count partitions.
+	// The three maximums count partitions.
+	MaxWithoutQuorum   int           `json:"max_without_quorum"`
 	MaxWithoutPrimary  int           `json:"max_without_primary"`
 	MaxUnderReplicated int           `json:"max_under_replicated"`
 	Affected           AffectedCalls `json:"affected"`
@@ -79,6 +80,7 @@ func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victi
 		if sample.ResponseTime < end {
 			report.ExtraNodesDown = max(report.ExtraNodesDown, sample.NodesDown-downBefore-victimCount)
 			report.MaxWithoutPrimary = max(report.MaxWithoutPrimary, sample.WithoutPrimary)
+			report.MaxWithoutQuorum = max(report.MaxWithoutQuorum, sample.WithoutQuorum)
 			report.MaxUnderReplicated = max(report.MaxUnderReplicated, sample.UnderReplicated)
 			if sample.NodesDown >= downBefore+victimCount && sample.WithoutPrimary <= sample.WithoutQuorum {
 				report.PrimaryDelay = min(report.PrimaryDelay, delay)
@@ -118,8 +120,10 @@ func (r *Report) writeText(output io.Writer, window time.Duration) error {
 		}
 	}
 	for _, fault := range r.Faults {
-		fmt.Fprintf(table, "fault at %v %q, %d nodes: primaries after %v, full redundancy after %v; at most %d other nodes down, %d partitions under-replicated\n",
-			fault.After, fault.Victims, fault.NodeCount, fault.PrimaryDelay, fault.RedundancyDelay, fault.ExtraNodesDown, fault.MaxUnderReplicated)
+		fmt.Fprintf(table, "fault at %v %q, %d nodes: primaries after %v, full redundancy after %v\n",
+			fault.After, fault.Victims, fault.NodeCount, fault.PrimaryDelay, fault.RedundancyDelay)
+		fmt.Fprintf(table, "  at most %d other nodes down, %d partitions under-replicated and %d without a quorum\n",
+			fault.ExtraNodesDown, fault.MaxUnderReplicated, fault.MaxWithoutQuorum)
 		latency, errorCount := &fault.Affected.Latency, fault.Affected.ErrorCount
 		if count := latency.GetCount() + errorCount; count > 0 {
 			fmt.Fprintf(table, "  %d affected calls: %.3f%% succeeded within %v; %d errors; p50 %v, p99.9 %v, max %v\n", count,

@@ -49,7 +49,7 @@ func TestAffectedRecorderSelectsCallsAroundTheFault(t *testing.T) {
 		{"other primary", "healthy", now.Add(-time.Second), 0},
 	} {
 		recorder := &affectedRecorder{
-			layout:  client.Layout{Routes: []client.Route{{Primary: test.primary}}},
+			layout:  client.Layout{Routes: []client.Route{{Primary: test.primary, Voters: []string{test.primary, "second", "third"}}}},
 			victims: [][]string{{"victim"}}, faultTimes: []time.Time{test.faultTime}, calls: make([]AffectedCalls, 1),
 		}
 		recorder.recordCall("key", now.Add(-2*time.Second), nil)
