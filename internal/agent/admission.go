@@ -13,9 +13,10 @@ import (
 const (
 	// A peer that has not answered within peerCheckTimeout is unreachable. One that the manager lists as dead gets
 	// deadPeerTimeout.
-	peerCheckTimeout  = time.Second
-	deadPeerTimeout   = 200 * time.Millisecond
-	peerRetryInterval = 200 * time.Millisecond
+	peerCheckTimeout       = time.Second
+	deadPeerTimeout        = 200 * time.Millisecond
+	peerRetryInterval      = 200 * time.Millisecond
+	lostRoutingSourceCount = 5
 )
 
 // ErrStoreRetired means that the node must continue with a new, empty store.
@@ -39,7 +40,9 @@ type admission struct {
 	phase phase
 	// isNew is true if the disk had not joined a cluster when the process started.
 	isNew bool
-	// pendingPeers, in ID order, have not answered.
+	// registeredNodes is set if a rebuilt manager had no routing table.
+	registeredNodes []*wire.NodeRoute
+	// pendingPeers have not answered.
 	pendingPeers []*wire.NodeRoute
 	checkTime    time.Duration
 	retryAt      time.Duration
@@ -95,9 +98,21 @@ func (a *Agent) beginPeerCheck(response *wire.HeartbeatResponse, assignment *wir
 		for _, node := range assignment.Nodes {
 			a.host.SetNodeAddress(id.Node(node.Id), node.Address)
 		}
-		a.askPeers(slices.Clone(assignment.Nodes))
+		a.admission.phase, a.admission.registeredNodes, a.admission.checkTime = phaseLoadingRouting, assignment.Nodes, a.now
+		a.requestLostRouting()
 	}
 	a.advancePeerCheck()
+}
+
+// requestLostRouting asks a few nodes for the table of the lost manager. It names the nodes that have not reached the
+// rebuilt one.
+func (a *Agent) requestLostRouting() {
+	nodes := a.admission.registeredNodes
+	for _, node := range nodes[:min(len(nodes), lostRoutingSourceCount)] {
+		if a.routing.table.Version() == 0 && id.Node(node.Id) != a.node {
+			a.sendToNode(id.Node(node.Id), &wire.ControlMessage{RoutingRequest: &wire.RoutingRequest{}})
+		}
+	}
 }
 
 func (a *Agent) askPeers(peers []*wire.NodeRoute) {
@@ -107,8 +122,15 @@ func (a *Agent) askPeers(peers []*wire.NodeRoute) {
 
 func (a *Agent) advancePeerCheck() {
 	check := &a.admission
-	if check.phase == phaseLoadingRouting && a.routing.table.Version() != 0 && !a.isRoutingBehind() {
-		a.askPeers(a.listPeers())
+	switch hasTable := a.routing.table.Version() != 0; {
+	case check.phase != phaseLoadingRouting:
+	case check.registeredNodes == nil:
+		if hasTable && !a.isRoutingBehind() {
+			a.askPeers(a.listPeers())
+		}
+	case hasTable || a.now >= check.checkTime+routingRetryInterval:
+		// A node in both lists gets two requests, and its first answer removes both entries.
+		a.askPeers(slices.Concat(check.registeredNodes, a.routing.table.ListNodes()))
 	}
 	if check.phase != phaseCheckingPeers {
 		return

@@ -150,11 +150,14 @@ func TestRebuiltManagerWithoutRoutingNamesThePeers(t *testing.T) {
 		HeartbeatResponse: &wire.HeartbeatResponse{Incarnation: h.incarnation, Admission: wire.Admission_ADMISSION_ADMITTED},
 		Assignment:        &wire.Assignment{Nodes: []*wire.NodeRoute{{Id: peerID, Alive: true}, {Id: selfID, Alive: true}}},
 	})
-	if len(h.calls) != 0 || len(h.sent[peerID]) != 1 {
-		t.Fatalf("calls %v and messages to the peer %v, expected none and one", h.calls, h.sent[peerID])
-	}
-	if h.receivePeerMark(0, h.incarnation); !slices.Equal(h.calls, []string{"activate"}) {
-		t.Fatalf("calls after the peer's answer: %v", h.calls)
+	const unregisteredID = 4
+	h.HandleMessage(h.now, &wire.ControlMessage{NodeId: peerID, RoutingUpdate: &wire.RoutingUpdate{
+		Generation: generation - 1, Version: 1, Nodes: []*wire.NodeRoute{{Id: unregisteredID, Alive: true}},
+	}})
+	isMarkRequest := func(message *wire.ControlMessage) bool { return message.MarkRequest != nil }
+	h.receivePeerMark(0, h.incarnation)
+	if len(h.calls) != 0 || h.countSent(peerID, isMarkRequest) != 1 || h.countSent(unregisteredID, isMarkRequest) != 1 {
+		t.Fatalf("calls %v and messages %v, expected no call and a mark request to each node", h.calls, h.sent)
 	}
 }
 
