@@ -45,10 +45,21 @@ func (n *nemesis) failDiskOperation() bool {
 	return true
 }
 
+// countNewNodes returns the number of nodes that belong to no cluster. As many of them as a new cluster needs, together
+// with an erased manager, are indistinguishable from a first start.
+func (w *world) countNewNodes() (count int) {
+	for _, counted := range w.nodes {
+		if counted.clusterID == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // chooseExpendableNode returns a node whose store the cluster can lose, or nil.
 func (n *nemesis) chooseExpendableNode() *node {
 	victim := choose(n.world.random, n.world.nodes...)
-	if !n.world.oracle.canLoseStore(victim.storeID) {
+	if !n.world.oracle.canLoseStore(victim.storeID) || n.world.countNewNodes()+1 >= n.world.replicaCount {
 		return nil
 	}
 	return victim
@@ -99,7 +110,7 @@ func (n *nemesis) rollBackNodeDisk() bool {
 
 func (n *nemesis) restoreNodeImage(victim *node, image *nodeImage) {
 	w, store := n.world, n.world.oracle.getStore(image.storeID)
-	if !n.isActive() || victim.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) ||
+	if !n.canSuspendFaults() || victim.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) ||
 		w.oracle.findWitness(victim, image.end) == nil {
 		return
 	}
@@ -158,7 +169,7 @@ func (n *nemesis) damageManagerDisk() bool {
 
 func (n *nemesis) restoreManagerImage(victim *managerMachine, image *memdisk.Disk, memberID uint64) {
 	w := n.world
-	if !n.isActive() || victim.memberID != memberID || !w.areManagersIntact() {
+	if !n.canSuspendFaults() || victim.memberID != memberID || !w.areManagersIntact() {
 		return
 	}
 	w.tracef("FAULT the disk of %s is rolled back", victim.name)
@@ -171,7 +182,7 @@ func (n *nemesis) restoreManagerImage(victim *managerMachine, image *memdisk.Dis
 // eraseManager loses the manager's state. The operator then rebuilds it.
 func (n *nemesis) eraseManager() bool {
 	w := n.world
-	if !w.oracle.isTableSettled() || !w.drawChance(0.5) {
+	if !w.oracle.isTableSettled() || w.countNewNodes() >= w.replicaCount || !w.drawChance(0.5) {
 		return false
 	}
 	n.hasLostManager = true

@@ -20,6 +20,8 @@ type nemesis struct {
 	// suspensionCount is the number of disk rollbacks whose witnesses must stay reachable.
 	suspensionCount int
 	hasLostManager  bool
+	// resigned is the process of the latest leader that has resigned, or nil.
+	resigned *process
 	// nextTriggerTime keeps the faults that reconfigurations trigger from preventing all progress.
 	nextTriggerTime time.Duration
 }
@@ -91,6 +93,11 @@ func (n *nemesis) start() {
 }
 
 func (n *nemesis) isActive() bool { return n.isEnabled && n.suspensionCount == 0 }
+
+// canSuspendFaults is false while an earlier fault still has to end a process.
+func (n *nemesis) canSuspendFaults() bool {
+	return n.isActive() && (n.resigned == nil || n.resigned.machine.process != n.resigned)
+}
 
 func (n *nemesis) injectFaults() {
 	w := n.world
@@ -214,12 +221,9 @@ func (n *nemesis) transferLeadership() bool {
 	leader := n.world.findLeader()
 	if leader != nil {
 		leader.process.run(func() { leader.member.GetConsensus().Resign(leader.process.getTime()) })
-		// A member that has resigned is about to exit.
-		leader.process.runAfter(n.world.drawDelay(50*time.Millisecond), func() {
-			if n.suspensionCount == 0 {
-				leader.process.exitAndRestart()
-			}
-		})
+		// A member that has resigned never campaigns again, so it must exit.
+		n.resigned = leader.process
+		leader.process.runAfter(n.world.drawDelay(50*time.Millisecond), leader.process.exitAndRestart)
 	}
 	return leader != nil
 }
