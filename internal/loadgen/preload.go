@@ -84,6 +84,11 @@ func visitKeys(
 	return group.Wait()
 }
 
+// isOverloadError includes "unavailable", which is the result of an overload after an attempt with an unknown outcome.
+// Repeating such a preload is harmless: a put overwrites, and a counter's bounds allow for the unknown increment.
 func isOverloadError(err error) bool {
-	return err != nil && (errors.Is(err, client.ErrResourceExhausted) || connect.CodeOf(err) == connect.CodeResourceExhausted)
+	if errors.Is(err, client.ErrResourceExhausted) || errors.Is(err, client.ErrUnavailable) {
+		return true
+	}
+	return err != nil && (connect.CodeOf(err) == connect.CodeResourceExhausted || connect.CodeOf(err) == connect.CodeUnavailable)
 }

@@ -79,7 +79,7 @@ var definitions = map[string]Definition{
 	},
 	"tracking-cold": {
 		Description: "tracking, uniform over all shipments",
-		OpenLoop:    true, ClientCount: 256, Concurrency: 2048,
+		OpenLoop:    true, ClientCount: 256, Concurrency: 256,
 		defaults: Parameters{KeyCount: 1_000_000, ValueSize: 300, ItemCount: 20},
 		create:   func(p Parameters) Workload { return newTrackingWorkload(p, 0) },
 	},
