@@ -1,0 +1,59 @@
+# How a client finds a new primary without a retry storm
+
+All figures are from a 32-core AMD EPYC VM that other jobs kept busy (load average 30 to 350). They compare alternating
+runs, and are not peak figures.
+
+## Problem
+
+A silent primary sends no error, and routing updates can lag. The client must find the successor within a small part of
+the failover time. But every mechanism that reacts to slowness adds load when the cause is overload.
+
+## Design
+
+- An attempt is resent only after a refusal, a closed connection, or a hint with a higher number. No timeout resends it,
+  so a slow node gets no duplicates.
+- While operations wait, one search per partition sends `locate` to the other replicas, at an eighth of the time waited.
+- Routing is fetched on demand: after a hint, during a search, or for an unknown table. An idle client causes no load.
+- Retries after `CODE_OVERLOADED` draw on a token bucket per client.
+
+## Wrong guess: start the search after 30 ms
+
+The first version searched after 30 ms of silence on a connection, and also when a dial took that long. The argument was
+that an overloaded node still delivers some responses, so its connection is not silent. That holds for a connection with
+many calls. `tracking` has 256 clients on 15 nodes and about one call per connection, so every 30 ms pause looked like a
+dead node. Each waiting call started a search, which dialled and asked three replicas, which lengthened the pause. The
+limit of one locate round per millisecond was per client, so it never applied.
+
+`keelson bench -w tracking --keys 2000 --rate 4000 -d 4s`, 15 nodes on 4 cores, generator on 2, three runs each:
+
+| Client | Completed ops/s | Read p50, ms | Generator CPU, s |
+|---|---|---|---|
+| 30 ms; a timer per connection | 1,008 / 1,223 / 2,156 | 5,112 / 4,260 / 2,949 | 7.4 / 7.4 / 6.6 |
+| 200 ms; 4 polling searches per node; one timer per process | 4,247 / 4,003 / 3,940 | 195 / 33 / 78 | 3.6 / 3.7 / 3.8 |
+
+The three changes were measured only together. In the old profile, the searches were 23% of the generator's CPU, more than
+the operations themselves (17%). The early start could never gain anything: the manager needs over 250 ms to declare a
+silent node dead. A connection reset still starts the search at once.
+
+## Overload
+
+| Option | Result |
+|---|---|
+| Exponential backoff alone | On paper: in an open loop the waiting operations accumulate until their deadline, so retries grow with the duration of the overload. |
+| Fail at once when the bucket is empty, as gRPC does | On paper: a short burst in a closed loop becomes errors. |
+| Wait for a token, and fail only if there is none after 1 s (chosen) | The backlog at the end of an overload is at most 1 s old. |
+
+With 2,000 callers on one client and nodes that refuse everything for 30 s, the nodes saw 3,532 attempts.
+
+The bucket is per client, so thousands of separate clients are limited only by their backoff. `TestClientStartStorm`
+starts 2,000 at once, each with two writes of 48 KiB to one partition:
+
+| Run | Finished after | Shed attempts | Reconfigurations | Recovery of other traffic |
+|---|---|---|---|---|
+| Load average about 100 | 4.8 / 2.7 s | 12,914 / 4,018 | 0 / 0 | 81 / 123 ms |
+| Load average about 500 | 6.2 / 4.1 / 7.8 s | 52,569 / 28,772 / 58,470 | 0 / 3 / 3 | 296 / 105 / 164 ms |
+
+An earlier form of that test added 200 ms to each sync, on a FUSE disk served by the saturated test process. Goodput
+collapsed: 2 and 16 successes in 4,000 calls, with 18 and 13 reconfigurations and no violation. The node admitted writes by
+bytes, so its queue took longer than the stall timeout and healthy primaries were replaced. That is a property of the
+node's admission, which no client rule can repair.
