@@ -122,13 +122,6 @@ func (c *Conn) Send(frameType wire.FrameType, message Message) bool {
 	return accepted
 }
 
-// QueuedBytes returns the size of the output that the kernel has not yet accepted.
-func (c *Conn) QueuedBytes() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.queue.queuedBytes
-}
-
 // Flush starts the transmission of all queued frames. It writes inline as far as the kernel accepts data, and leaves
 // the rest to a temporary goroutine. If another goroutine is writing, that one transmits the frames.
 func (c *Conn) Flush() {

@@ -37,8 +37,6 @@ type MeshConfig struct {
 	Resolve func(node id.Node) string
 	// OnFrames receives each batch of frames, as in Conn.ReadFrames.
 	OnFrames func(conn *Conn, frames []Frame)
-	// OnConnect, which may be nil, runs before the first frames of each connection.
-	OnConnect func(peer Peer, conn *Conn)
 	// OnDisconnect, which may be nil, runs when a connection closes or a dial fails. Frames may have been lost.
 	OnDisconnect func(peer Peer, reason error)
 }
@@ -209,9 +207,6 @@ func (l *Link) serveConnection(conn *Conn, dialled bool) {
 	defer context.AfterFunc(l.mesh.lifetime, conn.Close)()
 	l.addConnection(conn, dialled)
 	conn.Flush()
-	if onConnect := l.mesh.callbacks.OnConnect; onConnect != nil {
-		onConnect(l.peer, conn)
-	}
 	reason := conn.ReadFrames(func(frames []Frame) { l.mesh.callbacks.OnFrames(conn, frames) })
 	l.removeConnection(conn)
 	l.reportDisconnect(reason)
