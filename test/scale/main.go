@@ -26,6 +26,10 @@ import (
 const (
 	phaseTimeout = time.Minute
 	pollInterval = 20 * time.Millisecond
+	// lowPriority is the niceness of all but the manager members, which have machines of their own in production. At
+	// equal priority, the leader would get one share of the CPU in hundreds.
+	lowPriority          = "10"
+	workflowCallsPerNode = 32
 	// loadedTable has 3 replicas and holds the checked load. workflowTable has 5.
 	loadedTable   = "replicas-3"
 	workflowTable = "replicas-5"
@@ -87,8 +91,7 @@ func runScenario(ctx context.Context, o options) (err error) {
 		Configure: func(spec *devcluster.Spec) {
 			if spec.Role == devcluster.RoleNode {
 				spec.Environment = append(spec.Environment, "GOMAXPROCS="+strconv.Itoa(o.threadCount))
-				// Members have machines of their own. At equal priority, the leader would get one share in hundreds.
-				spec.Prefix = []string{"nice", "-n", "19"}
+				spec.Prefix = []string{"nice", "-n", lowPriority}
 			}
 		},
 	})
@@ -169,8 +172,9 @@ func (s *scenario) createWorkflows(ctx context.Context) error {
 		return nil
 	}
 	start := time.Now()
-	output, err := exec.CommandContext(ctx, s.binary, "bench", "--workload", "workflow", "--table", workflowTable, "--phases", "preload",
-		"--keys", strconv.Itoa(s.workflowCount), "--endpoints", strings.Join(s.cluster.ListEndpoints(), ",")).CombinedOutput()
+	output, err := exec.CommandContext(ctx, "nice", "-n", lowPriority, s.binary, "bench", "--workload", "workflow", "--table", workflowTable, "--phases", "preload",
+		"--keys", strconv.Itoa(s.workflowCount), "--concurrency", strconv.Itoa(workflowCallsPerNode*s.nodeCount), "--timeout", phaseTimeout.String(),
+		"--endpoints", strings.Join(s.cluster.ListEndpoints(), ",")).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("create workflows: %w: %s", err, output)
 	}
