@@ -1,0 +1,55 @@
+# Failure detection
+
+## Problem
+
+A silent rack must be noticed in about 350 ms on 1,000 nodes, without loading the manager, waking idle nodes often, or
+evicting nodes that are only slow. Figures are from one shared 32-core VM.
+
+## Who watches whom
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Heartbeats to the leader every 100 ms | 20,000 packets/s at the leader, a 1-core machine's limit | Rejected on paper. |
+| Watchers ping their subjects | Two messages for each check; both sides must agree on the pairs | Rejected on paper. |
+| Each node pushes beacons to two watchers that it chooses | One message for each check; no agreement | Chosen. |
+
+Watchers are the next nodes of other racks on the ring of IDs. The load is uneven (two subjects on average, at most six in
+a test with 600 nodes), but a registration changes the watchers of only a few nodes.
+
+Followers only record suspicions. Letting them probe would save a new leader 100 ms, but they would also have to learn of
+every return. With 100 processes, a paused rack was declared dead after 435 ms without the leader and 442 ms with it,
+including the polling of the status.
+
+## Overload and flapping
+
+A fixed timeout is either slow or wrong under load, and an accrual detector learns only from beacons that were already
+late. Each node instead measures its own timer lateness and sends it in its beacons. In the flapping test this alone hid
+all 16 pauses of 450 ms. The test therefore also uses pauses of 1.3 s, which do not count as overload and exercise the
+doubling penalty.
+
+Known weakness: the first delay of an overload is unannounced. With hundreds of processes on a few cores, single nodes
+were declared dead at the onset of a burst and returned within a second.
+
+## SIGKILL
+
+The write stall after SIGKILL was 172 ms, against an expected few. Timing a plain socket to the victim showed that the
+verdict came 1 to 7 ms after the socket closed, and that the rest passed before that: Linux frees a process's memory
+before it closes its files.
+
+| 280 MB heap, three alternating runs | Socket closed after |
+|---|---|
+| 4 KiB pages | 60, 84, 100 ms |
+| `MADV_HUGEPAGE` on the heap above 48 MiB | 16, 21, 20 ms |
+
+Go has no setting for this, and it maps new heap with `MAP_FIXED`, which clears the advice. The node therefore allocates its
+budget once without touching it, advises that range and frees it. One large allocation is dangerous, because the runtime
+clears all of it if its first page was used before, so it allocates 48 MiB pieces. The cost is 2 MiB on an idle node.
+A helper process with a parent-death signal would not depend on the heap size, but adds a process to every node.
+
+## The check of a restarted node during a rebuild
+
+A restarted node asks its peers for marks, and takes them from the routing table. The simulator found that a rebuilt
+manager has no table for some seconds, so a rolled-back node asked nobody. Waiting 500 ms for the relay's old table still
+failed in 1.3% of seeds, when the relay had restarted too. The leader now sends its list of registered nodes. That left 2
+of 30,000 seeds, in which the witness had not reached the new manager, so the node also fetches the lost generation's table
+from up to five nodes.

@@ -1,0 +1,29 @@
+# The CPU time of an idle node
+
+## Problem
+
+The goal is under 1% of a core. With 100 node processes of 300 replicas each, the median was 1.1 to 1.5%, although a node
+only sends 21 small messages a second and receives as many. `/proc/PID/task/*/schedstat` showed about 250 context switches
+a second, most of them in the Go runtime's monitor thread. A switch costs 50 to 70 µs on this VM.
+
+## Options
+
+Each row compares builds that ran at the same time: 15 nodes with 300 replicas each, 6 s, on a shared 32-core VM.
+Percentages of different rows are not comparable, because the other load changed.
+
+| Change | `GOMAXPROCS=1` | `GOMAXPROCS=22` | Kept |
+|---|---|---|---|
+| Socket reads and writes through `RawSyscall` | 1.36% to 0.82% | 1.68% to 1.11% | yes |
+| Pebble's compaction scheduler without its 100 ms ticker | 0.72% to 0.56% | 0.96% to 0.78% | yes |
+| A `timerfd` in place of the agent's Go timer | 0.70% to 0.64% | 0.87% to 0.71% | no |
+| Sending a beacon early when another arrives, to share the wake-up | 0.70% to 0.61% | 0.87% to 0.80% | no |
+
+An ordinary system call wakes the monitor thread, which then polls every 20 µs until all processors are idle again, and
+often takes the processor away in the middle of the write. The socket calls cannot block, so the scheduler need not know of
+them. Calls above 256 KiB still take the ordinary path.
+
+The guess was that the agent's own timer caused the rest. Replacing it gained little, and `strace` of that build showed a
+second 100 ms timer, which was Pebble's. The constructor that omits it is named for tests, but it is the same scheduler.
+
+The last two changes gain 8 to 18% each and need either Linux-specific code or coupled timers, and the goal is met without
+them.
