@@ -46,14 +46,13 @@ func (s *session) measureKeyValueWrites(ctx context.Context) error {
 	return s.sweepConcurrency(ctx, "kv-write", s.newKeyValueLoad("kv-write"), s.options.Concurrencies)
 }
 
-// sweepConcurrency runs a closed loop at each concurrency, and records the peak and the curve under name.
-func (s *session) sweepConcurrency(ctx context.Context, name string, l load, concurrencies []int) error {
-	var peak *measurement
-	var boundedPeak float64
+// findPeak runs a closed loop at each concurrency and records the curve under name. boundedPeak is the highest
+// throughput at which each class had a p99 of at most maxP99.
+func (s *session) findPeak(ctx context.Context, name string, l load, concurrencies []int) (peak *measurement, boundedPeak float64, _ error) {
 	for _, concurrency := range concurrencies {
 		m, err := s.measureLoad(ctx, l.addFlags("--concurrency", concurrency))
 		if err != nil {
-			return err
+			return nil, 0, err
 		}
 		s.recordPoint(name, m)
 		if peak == nil || m.Throughput > peak.Throughput {
@@ -62,6 +61,15 @@ func (s *session) sweepConcurrency(ctx context.Context, name string, l load, con
 		if m.getWorstP99() <= maxP99 {
 			boundedPeak = max(boundedPeak, m.Throughput)
 		}
+	}
+	return peak, boundedPeak, nil
+}
+
+// sweepConcurrency records the peaks of l and their costs.
+func (s *session) sweepConcurrency(ctx context.Context, name string, l load, concurrencies []int) error {
+	peak, boundedPeak, err := s.findPeak(ctx, name, l, concurrencies)
+	if err != nil {
+		return err
 	}
 	s.recordFigure(getPeakFigure(name), peak.Throughput)
 	s.recordFigure(getBoundedPeakFigure(name), boundedPeak)

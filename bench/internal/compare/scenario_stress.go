@@ -61,7 +61,7 @@ func (s *session) measureOverload(ctx context.Context) error {
 	if err := s.preloadOnce(ctx, l); err != nil {
 		return err
 	}
-	peak, err := s.measureLoad(ctx, l.addFlags("--concurrency", 2048))
+	peak, _, err := s.findPeak(ctx, "overload rig", l, s.options.Concurrencies)
 	if err != nil {
 		return err
 	}
