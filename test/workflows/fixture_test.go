@@ -13,6 +13,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,7 +26,9 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
+	"github.com/dilworth-freight/keelson/workflow"
 )
 
 var isFull = flag.Bool("full", false, "run at full size and assert the time and memory limits")
@@ -163,13 +166,18 @@ func (f *fixture) makeIDs(prefix string, count int, primary *harness.Process) []
 	return workflowIDs
 }
 
-// runForEach calls action for each ID, on goroutineCount goroutines.
+// runForEach calls action for each ID, on goroutineCount goroutines. A client gives up on an overloaded node after
+// a second, so action is repeated after that error, and after no other. It must be idempotent.
 func runForEach(ctx context.Context, workflowIDs []string, goroutineCount int, action func(ctx context.Context, index int, workflowID string) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for first := range goroutineCount {
 		group.Go(func() error {
 			for index := first; index < len(workflowIDs); index += goroutineCount {
-				if err := action(ctx, index, workflowIDs[index]); err != nil {
+				err := action(ctx, index, workflowIDs[index])
+				for start := time.Now(); isOverloaded(err) && time.Since(start) < waitTimeout; err = action(ctx, index, workflowIDs[index]) {
+					time.Sleep(rand.N(time.Second))
+				}
+				if err != nil {
 					return fmt.Errorf("workflow %q: %w", workflowIDs[index], err)
 				}
 			}
@@ -177,6 +185,10 @@ func runForEach(ctx context.Context, workflowIDs []string, goroutineCount int, a
 		})
 	}
 	return group.Wait()
+}
+
+func isOverloaded(err error) bool {
+	return err != nil && strings.Contains(err.Error(), wire.Code_CODE_OVERLOADED.String())
 }
 
 // logReader follows a file of logLine values.
@@ -302,7 +314,7 @@ func (f *fixture) checkLedger(workflowType string, workflowIDs []string) []histo
 func (f *fixture) startResidents(workflowIDs []string) map[string]logLine {
 	f.t.Helper()
 	f.requireNoError(runForEach(f.t.Context(), workflowIDs, concurrency, func(ctx context.Context, _ int, workflowID string) error {
-		_, err := makeBillMethod(residentType).Call(ctx, f.client, workflowID, billInput{})
+		_, err := makeBillMethod(residentType).Call(ctx, f.client, workflowID, billInput{}, workflow.WithRequestID("start"))
 		return err
 	}))
 	return f.waitForLines("all residents run", len(workflowIDs), func(line logLine) bool { return line.Event == eventRunStarted })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,11 +25,13 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 	sending := make(chan error, 1)
 	go func() {
 		sending <- runForEach(t.Context(), senderIDs, count, func(ctx context.Context, index int, senderID string) error {
-			for ; !isStopped.Load(); sentCounts[index]++ {
-				if err := forward.Send(ctx, f.client, senderID, receiverIDs[index], workflow.WithDelay(time.Duration(rand.IntN(2))*time.Second)); err != nil {
+			for isLast := false; !isLast; sentCounts[index]++ {
+				delay, requestID := time.Duration(sentCounts[index]%2)*time.Second, strconv.Itoa(sentCounts[index])
+				if err := forward.Send(ctx, f.client, senderID, receiverIDs[index], workflow.WithDelay(delay), workflow.WithRequestID(requestID)); err != nil {
 					return err
 				}
 				time.Sleep(rand.N(selectSize(100*time.Millisecond, 500*time.Millisecond)))
+				isLast = isStopped.Load()
 			}
 			return nil
 		})

@@ -2,12 +2,10 @@ package workflows
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -16,13 +14,8 @@ func (f *fixture) armTimers(workflowIDs []string, dueTime time.Time) {
 	f.t.Helper()
 	start := time.Now()
 	f.requireNoError(runForEach(f.t.Context(), workflowIDs, 4*concurrency, func(ctx context.Context, index int, workflowID string) error {
-		// An overloaded node sheds the call, which has then applied nothing.
-		for ; ; time.Sleep(100 * time.Millisecond) {
-			_, err := arm.Call(ctx, f.client, workflowID, computeDueTime(dueTime, index, len(workflowIDs)))
-			if !errors.Is(err, client.ErrResourceExhausted) {
-				return err
-			}
-		}
+		_, err := arm.Call(ctx, f.client, workflowID, computeDueTime(dueTime, index, len(workflowIDs)))
+		return err
 	}))
 	f.t.Logf("set %d timers in %v", len(workflowIDs), time.Since(start).Round(time.Millisecond))
 }
