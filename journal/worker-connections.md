@@ -30,7 +30,8 @@ In-process, with 1,000 hubs (`go test ./internal/workerhub -v`):
 | 100 | 38 | 1 |
 | 1, with all directory nodes unreachable | | 5 |
 
-With 120 node processes, one worker and the manager killed, 2,400 first calls spread over all nodes finished in 531 ms.
+With 120 node processes, one worker and the manager killed, 2,400 first calls spread over all nodes finished in 531 ms,
+and in 1.72 s when the machine had a load average of about 400.
 
 ## Liveness
 

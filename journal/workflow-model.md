@@ -55,16 +55,21 @@ The expected gain was 3 to 5%, the share of the read itself. The rest is presuma
 which is built only when something reads. What remains in the profile: applying entries to the row cache 25%, system calls
 20%, and the workflow engine with its proposals 25%, mostly cache misses on the first touch of an activation.
 
+The first call of an idle workflow pays a confirmation round before its step. Skipping it on a recently confirmed primary
+would be safe for commits, but a stale primary could then start new activations with numbers below those already running.
+It was not tried.
+
 ## Results under faults
 
 `go test ./test/workflows -full`, on the same loaded machine:
 
 | Scenario | Result |
 |---|---|
-| Split with dropped packets; 30,000 resident workflows run on both sides | all retired 228 ms after the heal. Of 170,667 nonces drawn, the ledger got exactly the 140,667 committed ones |
+| Split with dropped packets; 30,000 resident workflows run on both sides | all retired 228 ms after the heal (607 ms in a second run). Of 170,667 nonces drawn, the ledger got exactly the 140,667 committed ones |
 | 30,000 workflows started on both sides | 30,000 exist, with one creation effect each |
-| Worker paused mid-step | its replacement commits after 918 ms; the stale result changes nothing |
-| Silent death of the worker of 10,000 residents | all run again after 1.01 s (SIGSTOP) and 1.03 s (dropped packets) |
+| Worker paused mid-step | its replacement commits after 918 and 945 ms; the stale result changes nothing |
+| Silent death of the worker of 10,000 residents | all run again after 1.01 and 1.38 s (SIGSTOP), and 1.03 and 1.29 s (dropped packets) |
+| 1,000 pairs of workflows exchange messages while each node and worker is killed, paused and cut off | all 75,877 messages arrive once and in order |
 
 A primary without a quorum refuses new calls after 750 ms, so calls cannot produce 30,000 duplicates. The test uses
 resident workflows, which keep running until they are told otherwise.

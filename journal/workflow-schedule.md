@@ -34,17 +34,32 @@ then block all messages between two partitions.
 - The first full run reported 0.19 cores for three idle nodes. The guess was compaction. A profile of a similar cluster showed
   63% of the time in the runtime's scavenger, started by the forced collection with which the test measures the heap. The
   test now measures CPU first.
+- Steps pipeline on uncommitted state, and only the arrival of a request checked the primary's capacity. A review found that
+  a long inbox with a 1 MiB state could run gigabytes ahead of the disk. A step now waits while its partition has 8 MiB of
+  uncommitted steps (`TestPipelineWaitsForCommits`).
+- Three full-size tests failed while they generated their load, because the client gives up after a second of shedding. They
+  now repeat a shed call, as the API tells callers to.
 
 ## Measured
 
-`go test ./test/workflows -full -run Timers`, three nodes, 48 partitions, two workers, on a shared machine with a load average of
-120 to 400. The second million idle workflows added 9.4 bytes of heap each, over all replicas together; the caches were full
-after the first million.
+`go test ./test/workflows -full -run Timers`, three nodes, 48 partitions, two workers. All three runs were on a shared
+machine with a load average of 110 to 420. The caches are full after the first million workflows, so the second million
+shows the cost of an idle one.
 
-| 100,000 timers due within one second | Delay p50 / p99 | Last step after the first due time |
+| Run | Heap of an idle workflow, on all replicas | Cores of all nodes: empty / 1 million / 2 million |
 |---|---|---|
-| Undisturbed | 36 / 236 ms | 1.13 s |
-| SIGKILL of a node 300 ms in | 36 / 1,339 ms | 1.66 s |
-| SIGSTOP of a node 300 ms in | 6 / 378 ms | 1.27 s |
+| 1 | 9.4 bytes | invalid (see above) |
+| 2 | 2.2 bytes | 0.026 / 0.042 / 0.030 |
+| 3 | 0.7 bytes | 0.042 / 0.058 / 0.067 |
 
-Each fired once, and none early.
+Run 3 fails the test's limit of 0.03 cores, which the empty cluster already exceeded. The workflow engine has no work then but
+one comparison for each lane every 30 s. An earlier profile showed the store still writing rows back half a minute after the
+load, which may explain the difference; it has not been measured on a quiet machine.
+
+100,000 timers due within one second, from the first due time to the last step. Each fired once, and none early.
+
+| Run | Undisturbed | SIGKILL of a node 300 ms in | SIGSTOP of a node 300 ms in |
+|---|---|---|---|
+| 1 | 1.13 s | 1.66 s | 1.27 s |
+| 2 | 1.00 s | 1.32 s | not reached |
+| 3 | 1.32 s | 1.84 s | 1.66 s |
