@@ -141,13 +141,18 @@ func (d dataset) generateItem(index int64) (key string, value []byte) {
 
 func (d dataset) visitItems(t *testing.T, visit func(ctx context.Context, key string, value []byte) error) {
 	t.Helper()
-	const concurrency = 16
+	const concurrency, backoff = 16, 50 * time.Millisecond
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(concurrency)
 	for index := int64(0); index < d.bytes/datasetValueBytes && ctx.Err() == nil; index++ {
 		group.Go(func() error {
 			key, value := d.generateItem(index)
-			return visit(ctx, key, value)
+			// Bulk transfers saturate the partition, which then sheds calls without applying them.
+			for deadline := time.Now().Add(harness.RecoveryTimeout); ; time.Sleep(backoff) {
+				if err := visit(ctx, key, value); !errors.Is(err, client.ErrResourceExhausted) || time.Now().After(deadline) {
+					return err
+				}
+			}
 		})
 	}
 	requireNoError(t, group.Wait())
