@@ -47,7 +47,14 @@ not built. A profile showed 23% of the time in `write`: Pebble's 4 KiB buffer ma
 | Pebble's buffer | 49, 43, 47 ms | 173, 190, 127 |
 | 256 KiB buffer | 34, 37, 34 ms | 255, 220, 260 |
 
-That is far below the disk's 2,360 MB/s with direct I/O. Ingestion is the next step if unthrottled copies matter.
+That is far below the disk's 2,360 MB/s with direct I/O. The benchmark also flatters the design, because it has no live
+writes. In a 20 GB copy under 3,000 writes/s on real machines, the learner wrote about four times what it received. The
+likely cause: the live rows put a sparse table over the whole range into every level, so no table of the copy can move
+down a level without being rewritten.
+
+`IngestAndExcise` would put a chunk into the last level at once, and is the next thing to try. It needs three changes:
+joining small chunks into tables of several MiB, a store contract that lets a chunk survive a crash without its progress,
+and a guard against write stalls, because each excise cancels every running compaction that overlaps the chunk.
 
 ## A bug that the model test found
 
