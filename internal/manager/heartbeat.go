@@ -24,6 +24,8 @@ const (
 type claim struct {
 	incarnation uint64
 	since       time.Duration
+	// mark is the store's mark when the claim began. The claimant's own reports may have raised it since.
+	mark uint64
 }
 
 // HandleHeartbeat registers, admits and tracks a node.
@@ -89,7 +91,7 @@ func (l *Leader) decideAdmission(heartbeat *wire.Heartbeat) (admission wire.Admi
 		// The sender was admitted before the recorded process, so one of the two heartbeats was delayed. If it was the
 		// recorded one, the sender still runs, and its old positions must not retire its store.
 		return wire.Admission_ADMISSION_PENDING, ""
-	case !heartbeat.Active && heartbeat.RecoveredPosition < n.record.Mark, heartbeat.Active && heartbeat.DurablePosition < n.record.Mark:
+	case !heartbeat.Active && heartbeat.RecoveredPosition < n.record.Mark, heartbeat.Active && heartbeat.DurablePosition < n.claim.mark:
 		return wire.Admission_ADMISSION_STORE_RETIRED, ""
 	default:
 		return wire.Admission_ADMISSION_ADMITTED, ""
@@ -112,7 +114,7 @@ func (l *Leader) decideNewStore(n *node, heartbeat *wire.Heartbeat) (admission w
 // single delayed message never is.
 func (l *Leader) isClaimConfirmed(n *node, heartbeat *wire.Heartbeat) bool {
 	if n.claim.incarnation != heartbeat.Incarnation {
-		n.claim = claim{heartbeat.Incarnation, l.now}
+		n.claim = claim{heartbeat.Incarnation, l.now, n.record.Mark}
 	}
 	return l.now-max(n.claim.since, n.heartbeatTime) >= claimDelay
 }

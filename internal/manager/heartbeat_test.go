@@ -148,3 +148,15 @@ func TestReorderedStartsRetireNoStore(t *testing.T) {
 	c.runUntilIdle()
 	requireEqual(t, "the final admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
 }
+
+func TestClaimantIsNotRetiredByItsOwnLaterReport(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	n := c.nodes[0]
+	n.isMuted = true
+	claimant := proto.CloneOf(n.heartbeat)
+	claimant.Incarnation++
+	c.requestAdmission(claimant)
+	c.run(2 * claimDelay)
+	c.leader.HandleReports(c.now, &wire.Reports{NodeId: claimant.NodeId, StoreId: claimant.StoreId, DurablePosition: 4096})
+	requireEqual(t, "the admission", c.requestAdmission(claimant), wire.Admission_ADMISSION_ADMITTED)
+}
