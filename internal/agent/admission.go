@@ -81,7 +81,8 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wi
 	case wire.Admission_ADMISSION_STORE_RETIRED:
 		a.stopNode(fmt.Errorf("%w: the manager refused store %016x: %s", ErrStoreRetired, uint64(a.identity.Store), response.Error))
 	case wire.Admission_ADMISSION_ADMITTED:
-		if a.admission.phase == phaseRegistering {
+		// The manager can be lost and rebuilt while the node waits for its table.
+		if a.admission.phase == phaseRegistering || a.admission.phase == phaseLoadingRouting && a.admission.registeredNodes == nil {
 			a.beginPeerCheck(response, assignment)
 		}
 	}

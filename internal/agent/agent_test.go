@@ -146,7 +146,10 @@ func TestRebuiltManagerWithoutRoutingNamesThePeers(t *testing.T) {
 	h := newTestHost()
 	h.receiveHeartbeatResponse(0)
 	h.runFor(time.Minute)
-	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{
+	// This manager is lost before its table arrives.
+	h.receiveHeartbeatResponse(1)
+	h.runFor(time.Minute)
+	h.receiveFromLeader("m1", generation, 2, &wire.ControlMessage{
 		HeartbeatResponse: &wire.HeartbeatResponse{Incarnation: h.incarnation, Admission: wire.Admission_ADMISSION_ADMITTED},
 		Assignment:        &wire.Assignment{Nodes: []*wire.NodeRoute{{Id: peerID, Alive: true}, {Id: selfID, Alive: true}}},
 	})
