@@ -27,3 +27,9 @@ second 100 ms timer, which was Pebble's. The constructor that omits it is named 
 
 The last two changes gain 8 to 18% each and need either Linux-specific code or coupled timers, and the goal is met without
 them.
+
+## Memory
+
+After 3,300 workflows a node were created, an idle node had 55 MiB resident: 25 MiB of the executable, which processes
+share, and 30 MiB of its own, of which 12 MiB were live. Returning the garbage when the node stops allocating brought that
+to 47 MiB (60 nodes, median).

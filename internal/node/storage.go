@@ -162,11 +162,13 @@ func (n *node) checkSpace() (datadir.Space, error) {
 func (n *node) runDiskMonitor(ctx context.Context) error {
 	ticker := time.NewTicker(spaceCheckInterval)
 	defer ticker.Stop()
+	var memory idleMemoryReleaser
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+			memory.releaseIfIdle()
 			if _, err := n.checkSpace(); err != nil {
 				return err
 			}

@@ -25,8 +25,8 @@ const (
 
 // purePackages hold protocol logic. The servers and the simulator both drive them, and a seed must replay exactly.
 var purePackages = []string{
-	"activation", "agent", "fifo", "id", "keys", "kv", "liveness", "manager", "marks", "partition", "placement", "quorum",
-	"relay", "replica", "retry", "routing", "shard",
+	"activation", "agent", "consensus", "fifo", "id", "keys", "kv", "liveness", "manager", "managermember", "marks", "partition",
+	"placement", "quorum", "relay", "replica", "retry", "routing", "shard",
 }
 
 // impureImports are forbidden in pure packages, with their subpackages.

@@ -13,8 +13,8 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// settleDuration lets the work of the previous phase end.
-const settleDuration = 3 * time.Second
+// settleDuration without a reconfiguration exceeds the delay of balancing.
+const settleDuration = 6 * time.Second
 
 type usage struct {
 	cpuTime time.Duration
@@ -56,10 +56,15 @@ func (s *scenario) describeCPUTimeSince(before map[devcluster.Role]time.Duration
 }
 
 func (s *scenario) measureIdle(ctx context.Context) error {
-	if _, err := s.waitForStatus(ctx, func(status *keelsonv1.GetStatusResponse) bool { return status.ReconfigurationsActive == 0 }); err != nil {
+	total, changeTime := uint64(0), time.Now()
+	if _, err := s.waitForStatus(ctx, func(status *keelsonv1.GetStatusResponse) bool {
+		if status.ReconfigurationsTotal != total {
+			total, changeTime = status.ReconfigurationsTotal, time.Now()
+		}
+		return time.Since(changeTime) >= settleDuration
+	}); err != nil {
 		return err
 	}
-	time.Sleep(settleDuration)
 	processes := s.cluster.ListProcesses()
 	before, times := make([]usage, len(processes)), make([]time.Time, len(processes))
 	for index, process := range processes {
