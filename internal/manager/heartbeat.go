@@ -14,6 +14,9 @@ const (
 	// claimDelay is the time for which a process must contradict a node's record, while the recorded process is
 	// silent, before it is believed. It exceeds the heartbeat interval.
 	claimDelay = 1500 * time.Millisecond
+	// duplicateEvidenceCount heartbeats of the recorded process during a claim show that two machines have one name.
+	// Fewer may be delayed messages.
+	duplicateEvidenceCount = 4
 	// maxRetiredStoreCount bounds the retired store IDs that a node's record keeps.
 	maxRetiredStoreCount = 256
 	// maxIncarnationCount bounds the earlier incarnations that it keeps.
@@ -26,6 +29,8 @@ type claim struct {
 	since       time.Duration
 	// mark is the store's mark when the claim began. The claimant's own reports may have raised it since.
 	mark uint64
+	// rivalCount is the number of heartbeats of the recorded process since the claim began.
+	rivalCount int
 }
 
 // HandleHeartbeat registers, admits and tracks a node.
@@ -103,7 +108,7 @@ func (l *Leader) decideNewStore(n *node, heartbeat *wire.Heartbeat) (admission w
 	switch {
 	case l.isClaimConfirmed(n, heartbeat):
 		return wire.Admission_ADMISSION_ADMITTED, ""
-	case n.heartbeatTime > n.claim.since+claimDelay:
+	case n.claim.rivalCount >= duplicateEvidenceCount && n.heartbeatTime > n.claim.since+claimDelay:
 		return wire.Admission_ADMISSION_REFUSED, fmt.Sprintf("the name %q belongs to the running node at %s", heartbeat.Name, n.record.Address)
 	default:
 		return wire.Admission_ADMISSION_PENDING, ""
@@ -114,7 +119,7 @@ func (l *Leader) decideNewStore(n *node, heartbeat *wire.Heartbeat) (admission w
 // single delayed message never is.
 func (l *Leader) isClaimConfirmed(n *node, heartbeat *wire.Heartbeat) bool {
 	if n.claim.incarnation != heartbeat.Incarnation {
-		n.claim = claim{heartbeat.Incarnation, l.now, n.record.Mark}
+		n.claim = claim{incarnation: heartbeat.Incarnation, since: l.now, mark: n.record.Mark}
 	}
 	return l.now-max(n.claim.since, n.heartbeatTime) >= claimDelay
 }
@@ -149,9 +154,11 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	n.warnings = heartbeat.Warnings
 	n.softwareVersion, n.heartbeatTime, n.hasHeartbeat = heartbeat.SoftwareVersion, l.now, true
 	if !isNewProcess {
+		n.claim.rivalCount++
 		l.refreshNode(n)
 		return
 	}
+	n.claim = claim{}
 	r.Name, r.Rack, r.Address, r.HttpAddress = heartbeat.Name, heartbeat.Rack, heartbeat.Address, heartbeat.HttpAddress
 	r.EarlierIncarnations = append(r.EarlierIncarnations[max(0, len(r.EarlierIncarnations)+1-maxIncarnationCount):], r.Incarnation)
 	r.Incarnation, r.Removed = heartbeat.Incarnation, false

@@ -84,7 +84,7 @@ func TestDuplicateNameAndForeignClusterAreRefused(t *testing.T) {
 	duplicate, foreign := proto.CloneOf(c.nodes[0].heartbeat), proto.CloneOf(c.nodes[1].heartbeat)
 	duplicate.StoreId, duplicate.Incarnation, duplicate.Active, foreign.ClusterId = 99, 99, false, testClusterID+1
 	c.requestAdmission(duplicate)
-	c.run(3 * time.Second)
+	c.run(5 * time.Second)
 	requireEqual(t, "the admission of a duplicate name", c.requestAdmission(duplicate), wire.Admission_ADMISSION_REFUSED)
 	requireEqual(t, "the admission of a foreign directory", c.requestAdmission(foreign), wire.Admission_ADMISSION_REFUSED)
 	requireEqual(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 0)
@@ -159,4 +159,21 @@ func TestClaimantIsNotRetiredByItsOwnLaterReport(t *testing.T) {
 	c.run(2 * claimDelay)
 	c.leader.HandleReports(c.now, &wire.Reports{NodeId: claimant.NodeId, StoreId: claimant.StoreId, DurablePosition: 4096})
 	requireEqual(t, "the admission", c.requestAdmission(claimant), wire.Admission_ADMISSION_ADMITTED)
+}
+
+func TestNewStoreIsNotComparedWithMarkOfItsPredecessor(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	n := c.nodes[0]
+	n.heartbeat.DurablePosition = 5000
+	c.run(2 * time.Second)
+	c.kill(n)
+	c.wipe(n)
+	n.heartbeat.DurablePosition, n.heartbeat.RecoveredPosition = 0, 0
+	delayed := proto.CloneOf(n.heartbeat)
+	c.kill(n)
+	c.start(n)
+	c.runUntil(5*time.Second, "the new store is admitted", func() bool { return n.heartbeat.Active })
+	c.requestAdmission(delayed)
+	c.run(5 * time.Second)
+	requireEqual(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
 }
