@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/liveness"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -235,6 +237,22 @@ func TestRelayAnswersWhenItHasANewerVersion(t *testing.T) {
 	}
 	if len(h.sent[4]) != 1 || h.sent[4][0].RoutingUpdate.GetVersion() != 2 {
 		t.Fatalf("the subscriber received %v, expected version 2 once", h.sent[4])
+	}
+}
+
+func TestRelaySpreadsLargeUpdatesOverTicks(t *testing.T) {
+	h := startActiveHost()
+	for node := range uint64(3) {
+		h.HandleMessage(0, &wire.ControlMessage{NodeId: 4 + node, RoutingRequest: &wire.RoutingRequest{Generation: generation, Version: 1}})
+	}
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{RoutingUpdate: &wire.RoutingUpdate{
+		Generation: generation, BaseVersion: 1, Version: 2, Nodes: []*wire.NodeRoute{{Id: peerID, Name: strings.Repeat("x", maxRelayBytes)}},
+	}})
+	for expected := 1; expected <= 3; expected++ {
+		if count := len(h.sent[4]) + len(h.sent[5]) + len(h.sent[6]); count != expected {
+			t.Fatalf("%d updates were relayed, expected %d", count, expected)
+		}
+		h.runFor(liveness.BeaconInterval)
 	}
 }
 

@@ -14,7 +14,9 @@ const (
 	// routingRetryInterval allows for a relay that sends a full table to its whole rack.
 	routingRetryInterval = 500 * time.Millisecond
 	// relayTimeout behind the leader's version makes the node ask the leader itself.
-	relayTimeout = 2400 * time.Millisecond
+	relayTimeout = 3400 * time.Millisecond
+	// maxRelayBytes between two ticks keep a relay's beacons from queueing behind a large table for its whole rack.
+	maxRelayBytes = 2 << 20
 )
 
 // routingState keeps one request open at the relay, which answers it with the next change.
@@ -23,6 +25,8 @@ type routingState struct {
 	subscribers relay.Subscribers
 	relay       id.Node
 	subscribed  bool
+	// sentBytes counts the updates that were relayed since the last Tick.
+	sentBytes int
 	// The target is a version that the leader announced at targetTime.
 	targetGeneration, targetVersion uint64
 	targetTime, retryAt             time.Duration
@@ -55,6 +59,8 @@ func (a *Agent) assignRelay(assignment *wire.Assignment) {
 }
 
 func (a *Agent) retryRouting() {
+	a.routing.sentBytes = 0
+	a.serveSubscribers()
 	if a.routing.relay != 0 && (!a.routing.subscribed || a.isRoutingBehind() && a.now >= a.routing.retryAt) {
 		a.requestRouting()
 	}
@@ -105,8 +111,13 @@ func (a *Agent) chooseWatchers() {
 }
 
 func (a *Agent) serveSubscribers() {
-	table := a.routing.table
-	a.routing.subscribers.Serve(table.Generation(), table.Version(), table.MakeUpdate, func(node id.Node, update *wire.RoutingUpdate) {
+	state, table := &a.routing, a.routing.table
+	if state.sentBytes >= maxRelayBytes || !state.subscribers.HasStale(table.Generation(), table.Version()) {
+		return
+	}
+	state.subscribers.Serve(table.Generation(), table.Version(), table.MakeUpdate, func(node id.Node, update *wire.RoutingUpdate) bool {
 		a.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
+		state.sentBytes += update.SizeVT()
+		return state.sentBytes < maxRelayBytes
 	})
 }

@@ -111,8 +111,9 @@ func (m *Member) publishRouting(term *leadership) time.Duration {
 				largestSize = max(largestSize, update.SizeVT())
 				return update
 			},
-			func(node id.Node, update *wire.RoutingUpdate) {
+			func(node id.Node, update *wire.RoutingUpdate) bool {
 				m.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
+				return true
 			})
 	}
 	if isDue || largestSize > 0 {

@@ -20,10 +20,13 @@ type request struct {
 
 type tableVersion struct{ generation, version uint64 }
 
-// Add replaces the node's request.
+// Add replaces the node's request, which keeps its position in the queue.
 func (s *Subscribers) Add(node id.Node, known *wire.RoutingRequest) {
-	s.Remove(node)
-	s.requests = append(s.requests, request{node, tableVersion{known.Generation, known.Version}})
+	index := slices.IndexFunc(s.requests, func(open request) bool { return open.node == node })
+	if index < 0 {
+		index, s.requests = len(s.requests), append(s.requests, request{node: node})
+	}
+	s.requests[index].known = tableVersion{known.Generation, known.Version}
 }
 
 // Remove drops the node's request.
@@ -36,19 +39,20 @@ func (s *Subscribers) HasStale(generation, version uint64) bool {
 	return slices.ContainsFunc(s.requests, func(open request) bool { return open.isBehind(generation, version) })
 }
 
-// Serve answers and drops the requests that are behind a table version. It makes each distinct update once.
+// Serve answers and drops the requests that are behind a table version. It makes each distinct update once, and
+// stops when send returns false.
 func (s *Subscribers) Serve(generation, version uint64, makeUpdate func(generation, version uint64) *wire.RoutingUpdate,
-	send func(id.Node, *wire.RoutingUpdate),
+	send func(id.Node, *wire.RoutingUpdate) (canContinue bool),
 ) {
-	updates := map[tableVersion]*wire.RoutingUpdate{}
+	updates, canContinue := map[tableVersion]*wire.RoutingUpdate{}, true
 	s.requests = slices.DeleteFunc(s.requests, func(open request) bool {
-		if !open.isBehind(generation, version) {
+		if !canContinue || !open.isBehind(generation, version) {
 			return false
 		}
 		if updates[open.known] == nil {
 			updates[open.known] = makeUpdate(open.known.generation, open.known.version)
 		}
-		send(open.node, updates[open.known])
+		canContinue = send(open.node, updates[open.known])
 		return true
 	})
 }
