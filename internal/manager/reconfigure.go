@@ -118,7 +118,7 @@ func (l *Leader) propose(p *partitionState, next record, a *attempt) {
 	number := l.takeNumber(&next)
 	next.editChange().pendingNumber = number
 	t := l.getTask(p)
-	a.startTime, l.window.slots = l.now, append(l.window.slots, a)
+	a.startTime, l.window.slots = l.now, append(l.window.slots, windowSlot{p, a})
 	t.attempt, t.status, t.moveTarget, t.stallTime = a, nil, 0, never
 	l.writeRecord(p, next)
 }

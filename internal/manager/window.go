@@ -9,16 +9,23 @@ const (
 	// The window holds the failovers of one lost rack, whose nodes are the primaries of about 100 partitions each.
 	attemptsPerNode   = 8
 	minWindowCapacity = 1024
-	// maxSlotDuration keeps attempts that cannot finish from blocking the others.
-	maxSlotDuration = 2 * time.Second
+	// An attempt that cannot finish must not block the others, but a slow one must: it is the sign of overload. After
+	// minSlotDuration only an attempt with a reachable quorum keeps its slot, and after maxSlotDuration none does.
+	minSlotDuration = time.Second
+	maxSlotDuration = 10 * time.Second
 )
 
 // attemptWindow limits the reconfigurations in flight. Without it, a cold start gives every node more work than it can
 // do within the timeouts, and the retries then add to that work (journal/control-plane-at-scale.md).
 type attemptWindow struct {
-	slots []*attempt
+	slots []windowSlot
 	// waiting lists the partitions that need a slot, oldest first.
 	waiting []*partitionState
+}
+
+type windowSlot struct {
+	partition *partitionState
+	attempt   *attempt
 }
 
 func (l *Leader) countFreeSlots() int {
@@ -40,8 +47,11 @@ func (l *Leader) waitForSlot(p *partitionState) (isWaiting bool) {
 // advanceWindow frees the slots of finished attempts and passes them on.
 func (l *Leader) advanceWindow() {
 	w := &l.window
-	w.slots = slices.DeleteFunc(w.slots, func(a *attempt) bool {
-		return a.isReady || a.hasFailed || l.now >= a.startTime+maxSlotDuration
+	w.slots = slices.DeleteFunc(w.slots, func(s windowSlot) bool {
+		p, a := s.partition, s.attempt
+		age := l.now - a.startTime
+		return a.isReady || a.hasFailed || p.task == nil || p.task.attempt != a || age >= maxSlotDuration ||
+			age >= minSlotDuration && (p.table.isDropped || !p.hasQuorum(l.isReachable))
 	})
 	count := max(0, min(len(w.waiting), l.countFreeSlots()))
 	for _, p := range w.waiting[:count] {
