@@ -1,6 +1,7 @@
 package fault_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"strings"
@@ -108,6 +109,33 @@ func TestServiceMovesOffStalledDisk(t *testing.T) {
 	requireSameStores(t, cluster, storeIDs)
 	if status := cluster.GetStatus(); status.NodesDown > 0 || status.CopiesTotal+uint64(status.CopiesActive) > 0 {
 		t.Fatalf("a healthy node was evicted: {%v}", status)
+	}
+}
+
+// TestFailoverCompletesWithSlowReads leaves a quorum in which one voter must read a long log suffix for the other.
+func TestFailoverCompletesWithSlowReads(t *testing.T) {
+	const readDelay, lagEntryCount = time.Millisecond, 2500
+	cluster := startCluster(t, harness.Options{Shape: singlePartition, DiskFaults: true})
+	load := cluster.StartLoad(verify.Options{Rate: 2000, ValueBytes: 10})
+	voters := cluster.ListVoters(0)
+	primary, source, lagging := voters[0], voters[1], voters[2]
+	cluster.Kill(lagging)
+	start := load.GetTime()
+	cluster.WaitUntil(harness.RecoveryTimeout, "the dead voter lags", func() error {
+		if summary := verify.Summarize(load.ListOperations(start), checker.KindWrite); summary.ResultCount < lagEntryCount {
+			return fmt.Errorf("the writes are %v", summary)
+		}
+		return nil
+	})
+	source.Disk.SetReadDelay(readDelay)
+	cluster.Kill(primary)
+	cluster.StartProcesses(lagging)
+	load.WaitForProgress()
+	load.Check()
+	for _, manager := range cluster.ListManagers() {
+		if bytes.Contains(manager.ReadLog(), fmt.Appendf(nil, `"node":%q,"state":"stalled"`, source.Name)) {
+			t.Fatalf("%s reported a stalled disk although each read took %v", source, readDelay)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -30,6 +31,7 @@ type Disk struct {
 	// trashDirectory keeps removed files until their removal is durable.
 	trashDirectory string
 	server         *fuse.Server
+	readDelay      atomic.Int64
 
 	mutex   sync.Mutex
 	changed *sync.Cond
@@ -100,6 +102,9 @@ func (d *Disk) SetDetached(isDetached bool) { d.updateState(func() { d.isDetache
 
 // SetSyncDelay sets the duration of each sync.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.updateState(func() { d.syncDelay = delay }) }
+
+// SetReadDelay sets the duration of each read, as on a disk whose data is not in the page cache.
+func (d *Disk) SetReadDelay(delay time.Duration) { d.readDelay.Store(int64(delay)) }
 
 // FailNextSync makes the next sync of a modified file whose base name matches pattern fail with EIO. As on Linux, the
 // written pages stay readable and later syncs succeed, but a power loss reverts them unless they are written again.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"syscall"
+	"time"
 
 	fusefs "github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -31,6 +32,7 @@ func duplicateDescriptor(file *os.File) (*os.File, error) {
 
 // Read implements fusefs.FileReader.
 func (h *handle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	time.Sleep(time.Duration(h.node.disk.readDelay.Load()))
 	length, err := h.file.ReadAt(buffer, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fusefs.ToErrno(err)
