@@ -61,6 +61,10 @@ Each rule was removed in a separate build with `go build -overlay`.
 
 - **Restart on a full disk.** The node deleted its ballast file as soon as the disk filled, spent that space on a flush, and
   then could not open Pebble after a restart. It now keeps separate ballast for restarts.
+- **A failover that never finished.** With the race detector on a starved machine, one test had no primary for 30 s. It looked
+  like noise, but the manager's log repeated one cycle: the source read a thousand small entries from the WAL under its shard's
+  lock, reported its own disk as stalled, and the attempt was abandoned. A read delay of 1 ms reproduced it at once. One message
+  now takes at most 32 entries from the WAL, and the same failover with 2,500 missing entries takes about 5 s.
 - **Slow copies.** With a round trip of a few milliseconds, one small chunk in flight reached 25 MB/s of the 64 MiB/s limit.
   Loopback hid this. Chunks now grow while the copy is below its limit.
 - **Lost redundancy under overload.** While 20 GB were loaded at saturation, 1 of 3 and 2 of 5 voters fell behind the

@@ -93,7 +93,7 @@ func (r *replica) readTail(isForced bool) []*wire.Entry {
 	if len(r.log.positions) > maxBytes/(8*entryOverheadBytes) {
 		return nil
 	}
-	entries, _ := r.readEntries(r.log.getBaseIndex()+1, maxBytes)
+	entries, _ := r.readEntries(r.log.getBaseIndex()+1, r.log.getLastIndex(), maxBytes)
 	if len(entries) < len(r.log.positions) {
 		return nil
 	}

@@ -46,7 +46,7 @@ func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
 		return
 	}
 	previous := min(max(id.Index(request.Index), r.log.getBaseIndex()), r.log.getLastIndex())
-	entries, byteCount := r.readEntries(previous+1, maxAppendBytes)
+	entries, byteCount := r.readMessageEntries(previous + 1)
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED, from, r.promised)
 	message.Index, message.IndexNumber, message.Entries = uint64(previous), uint64(r.log.findRun(previous).number), entries
 	r.host.environment.Send(from.Node, selectLane(byteCount), message)

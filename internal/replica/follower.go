@@ -18,6 +18,8 @@ const (
 	maxInflightBytes = 8 << 20
 	// maxCatchUpInflightBytes replaces maxInflightBytes for entries that are read from the WAL.
 	maxCatchUpInflightBytes = 2 * maxAppendBytes
+	// maxCatchUpMessages bounds the messages that one event reads from the WAL. Each acknowledgement is another event.
+	maxCatchUpMessages = 2
 	// appendTimeout is the time without an acknowledgement after which the primary probes a follower.
 	appendTimeout = 300 * time.Millisecond
 	// The interval between two probes doubles from maintenanceInterval to maxProbeInterval.
@@ -104,11 +106,14 @@ func (p *Primary) sendEntries(f *follower) {
 		p.startProbing(f, f.next-1)
 		return
 	}
-	for f.next <= r.log.getLastIndex() && f.inflightBytes < maxInflightBytes {
-		if f.next < r.log.getFirstCachedIndex() && (f.inflightBytes >= maxCatchUpInflightBytes || h.congested[f.Node]) {
-			return
+	for uncachedCount := 0; f.next <= r.log.getLastIndex() && f.inflightBytes < maxInflightBytes; {
+		if f.next < r.log.getFirstCachedIndex() {
+			if f.inflightBytes >= maxCatchUpInflightBytes || h.congested[f.Node] || uncachedCount == maxCatchUpMessages {
+				return
+			}
+			uncachedCount++
 		}
-		entries, byteCount := r.readEntries(f.next, maxAppendBytes)
+		entries, byteCount := r.readMessageEntries(f.next)
 		lastIndex := f.next - 1 + id.Index(len(entries))
 		message := p.makeAppend(f)
 		message.Entries = entries

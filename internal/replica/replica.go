@@ -226,11 +226,24 @@ func (r *replica) readEntry(index id.Index) *wire.Entry {
 // entryOverheadBytes approximates the size of an entry apart from its payload.
 const entryOverheadBytes = 32
 
-// readEntries returns the entries from first on, up to the one that reaches maxBytes. The slice is valid until the
+// maxUncachedEntries bounds the WAL reads for one message. They block the shard, and a shard that is blocked for too
+// long counts as a stalled disk.
+const maxUncachedEntries = 32
+
+// readMessageEntries returns the entries of one message, from first on.
+func (r *replica) readMessageEntries(first id.Index) (entries []*wire.Entry, byteCount int) {
+	last := r.log.getLastIndex()
+	if first+maxUncachedEntries < r.log.getFirstCachedIndex() {
+		last = first + maxUncachedEntries - 1
+	}
+	return r.readEntries(first, last, maxAppendBytes)
+}
+
+// readEntries returns the entries from first to last, or to the one that reaches maxBytes. The slice is valid until the
 // log changes.
-func (r *replica) readEntries(first id.Index, maxBytes int) (entries []*wire.Entry, byteCount int) {
+func (r *replica) readEntries(first, last id.Index, maxBytes int) (entries []*wire.Entry, byteCount int) {
 	firstCached, index := r.log.getFirstCachedIndex(), first
-	for ; index <= r.log.getLastIndex() && byteCount < maxBytes; index++ {
+	for ; index <= last && byteCount < maxBytes; index++ {
 		entry := r.readEntry(index)
 		byteCount += len(entry.Payload) + entryOverheadBytes
 		if first < firstCached {
