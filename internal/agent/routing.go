@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
@@ -82,7 +83,8 @@ func (a *Agent) requestRouting() {
 func (a *Agent) applyRouting(update *wire.RoutingUpdate) {
 	table := a.routing.table
 	generation, version := table.Generation(), table.Version()
-	if err := table.Apply(update); err != nil {
+	// A gap is the answer to a request of the node's previous process.
+	if err := table.Apply(update); err != nil && !errors.Is(err, routing.ErrGap) {
 		a.logger.Warn("routing update ignored", "error", err)
 	}
 	if !table.IsNewerThan(generation, version) {
