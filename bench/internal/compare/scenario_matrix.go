@@ -53,7 +53,7 @@ func (s *session) measureMatrixCell(ctx context.Context, c matrixCase, size int,
 			return err
 		}
 	}
-	report, err := s.runGenerator(ctx, l.addFlags("--protocol", protocol, "--phases", phases,
+	report, err := s.runGenerator(ctx, s.layout.generatorCores, l.addFlags("--protocol", protocol, "--phases", phases,
 		"--warmup", s.options.Warmup/2, "--duration", s.options.Duration/2))
 	if err != nil {
 		return err

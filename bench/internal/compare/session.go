@@ -66,8 +66,8 @@ func (m *measurement) getWorstP99() float64 {
 }
 
 // runGenerator runs one generator process to its end. A wrong answer makes it fail.
-func (s *session) runGenerator(ctx context.Context, l load) (*loadgen.Report, error) {
-	argv := slices.Concat(s.layout.generatorCores.FormatPrefix(), s.loadCommand, l, []string{"--json"})
+func (s *session) runGenerator(ctx context.Context, cores rig.Cores, l load) (*loadgen.Report, error) {
+	argv := slices.Concat(cores.FormatPrefix(), s.loadCommand, l, []string{"--json"})
 	output, err := runCommand(ctx, argv...)
 	if err != nil {
 		return nil, errors.Join(err, s.checkServers())
@@ -104,7 +104,7 @@ func (s *session) preloadOnce(ctx context.Context, l load) error {
 	if s.preloaded[name] {
 		return nil
 	}
-	report, err := s.runGenerator(ctx, l.addFlags("--phases", loadgen.PhasePreload))
+	report, err := s.runGenerator(ctx, s.layout.generatorCores, l.addFlags("--phases", loadgen.PhasePreload))
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func (s *session) measureLoadAt(ctx context.Context, l load, start time.Time, du
 	if !slices.Contains(l, "--phases") {
 		arguments = arguments.addFlags("--phases", loadgen.PhaseRun)
 	}
-	report, err := s.runGenerator(ctx, arguments)
+	report, err := s.runGenerators(ctx, arguments)
 	if err != nil {
 		return nil, err
 	}
