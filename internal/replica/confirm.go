@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// hedgeDelay is the time after which a round is sent to every voter instead of a bare quorum.
-	hedgeDelay = 4 * time.Millisecond
+	// A round is sent to every voter instead of a bare quorum after hedgeFactor times the Host's mean time of a round,
+	// within [minHedgeDelay, hedgeInterval]. A fixed delay would double the messages exactly when the node is busy.
+	minHedgeDelay = 4 * time.Millisecond
+	hedgeFactor   = 4
 	// hedgeInterval is the time between two retransmissions of a round.
 	hedgeInterval = 50 * time.Millisecond
 )
@@ -61,7 +63,8 @@ func (p *Primary) startRound() {
 
 func (p *Primary) restartRoundTimers() {
 	c, now := &p.confirmation, p.host.now
-	c.waitStart, c.hedgeDeadline = now, now+hedgeDelay
+	c.waitStart, c.hedgeDeadline = now, now+min(max(hedgeFactor*p.host.meanRoundTime, minHedgeDelay), hedgeInterval)
+	c.hedgeDeadline = c.hedgeDeadline.Truncate(minHedgeDelay) + minHedgeDelay // The replicas share a wake-up.
 	p.replica.schedule(c.hedgeDeadline)
 }
 
@@ -100,6 +103,7 @@ func (p *Primary) completeReads() {
 		return
 	}
 	c.targets = p.selectMembers(func(f *follower) bool { return f.confirmedRound >= round })
+	p.host.meanRoundTime += (min(p.host.now-c.waitStart, hedgeInterval) - p.host.meanRoundTime) / 16
 	if c.waitStart = 0; round < c.round {
 		p.restartRoundTimers()
 	}

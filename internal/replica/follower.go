@@ -24,6 +24,8 @@ const (
 	appendTimeout = 300 * time.Millisecond
 	// The interval between two probes doubles from maintenanceInterval to maxProbeInterval.
 	maxProbeInterval = time.Second
+	// commitNoticeDelay is the time after which a follower is told the commit index if no APPEND has carried it.
+	commitNoticeDelay = 500 * time.Millisecond
 	// levelEntryCount is the highest lag of a follower that is level.
 	levelEntryCount = 2000
 )
@@ -137,7 +139,7 @@ func (p *Primary) startWaiting(f *follower) {
 	if f.waitStart == 0 {
 		f.waitStart = p.host.now
 	}
-	p.replica.schedule(p.host.now + maintenanceInterval)
+	p.replica.scheduleMaintenance()
 }
 
 // sendIndexes sends an APPEND without entries.
@@ -191,7 +193,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	if f.next <= r.log.getLastIndex() {
 		r.markDirty()
 	}
-	r.schedule(h.now + maintenanceInterval)
+	r.scheduleMaintenance()
 	if !f.isLevel && p.isLevel(f) {
 		f.isLevel = true
 		if p.isLearner(f) {
@@ -260,7 +262,7 @@ func (p *Primary) tickFollower(f *follower) (isActive bool) {
 	case f.next <= r.log.getLastIndex():
 	case f.sentCommit == r.commit && f.sentStable == r.stable && f.sentRetain == r.retain:
 		return false
-	case now-f.lastSendTime >= maintenanceInterval:
+	case now-f.lastSendTime >= commitNoticeDelay:
 		p.sendIndexes(f, false)
 	}
 	if !f.isProbing && p.hasExceededStallTimeout(f.waitStart) {

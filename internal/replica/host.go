@@ -94,6 +94,9 @@ type Host struct {
 	// cachedBytes is the payload size of the entries in memory.
 	cachedBytes int
 
+	// meanRoundTime is a moving average of the time for which a primary waits for a confirmation.
+	meanRoundTime time.Duration
+
 	needsCheckpoint bool
 	lastScrubbed    id.Partition
 	nextRequestID   uint64

@@ -145,7 +145,7 @@ func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
 		p.writeWaitStart = h.now
 	}
 	r.markDirty()
-	r.schedule(h.now + maintenanceInterval)
+	r.scheduleMaintenance()
 	return index
 }
 
@@ -255,7 +255,7 @@ func (p *Primary) isSettled() bool {
 func (p *Primary) setLearners(learners []*wire.Member) {
 	p.learners = learners
 	p.updateMembers()
-	p.replica.schedule(p.host.now + maintenanceInterval)
+	p.replica.scheduleMaintenance()
 	p.replica.report(wire.ReportType_REPORT_TYPE_STATUS, p.replica.promised)
 }
 
@@ -301,7 +301,7 @@ func (p *Primary) tick() {
 		r.report(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
 	}
 	if isActive {
-		r.schedule(h.now + maintenanceInterval)
+		r.scheduleMaintenance()
 	}
 }
 

@@ -102,7 +102,7 @@ func TestReadHedgesToOtherSecondary(t *testing.T) {
 	for _, silent := range []int{1, 2, 1} {
 		c.nodes[1].isCutOff, c.nodes[2].isCutOff = silent == 1, silent == 2
 		read := c.confirm(0)
-		c.advance(2 * hedgeDelay)
+		c.advance(4 * minHedgeDelay)
 		c.requireOutcome(read, outcomeSucceeded)
 	}
 }

@@ -106,6 +106,11 @@ func (r *replica) schedule(deadline time.Duration) {
 	}
 }
 
+// scheduleMaintenance aligns the tick with those of all other replicas, so that they share a wake-up and packets.
+func (r *replica) scheduleMaintenance() {
+	r.schedule(r.host.now.Truncate(maintenanceInterval) + maintenanceInterval)
+}
+
 func (r *replica) tick() {
 	switch {
 	case r.primary != nil:
