@@ -32,6 +32,8 @@ type call struct {
 	// A timeout of 0 means none.
 	arrival, timeout time.Duration
 	conflictCount    int
+	// isSelected is set once the call has been first in its queue without a logged result.
+	isSelected bool
 }
 
 func (s *Service) handleCall(primary *primaryState, request *wire.Request, respond partition.Responder) error {
@@ -87,6 +89,7 @@ func (s *Service) selectCall(workflow *instance) *call {
 		if first.timeout > 0 && s.config.Now()-first.arrival > first.timeout {
 			s.removeCall(first).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, "the deadline passed before the step started"))
 		} else if !s.answerDuplicate(workflow, first) {
+			first.isSelected = true
 			return first
 		}
 	}
@@ -95,7 +98,9 @@ func (s *Service) selectCall(workflow *instance) *call {
 
 // answerDuplicate removes and answers a call if another attempt has consumed its request.
 func (s *Service) answerDuplicate(workflow *instance, queued *call) bool {
-	if queued.stepRequestID != 0 {
+	// Other attempts of a selected session call wait behind it, so it stays executable beyond the session retention. A
+	// request ID can also be consumed by a write or by another workflow type.
+	if queued.stepRequestID != 0 || queued.isSelected && queued.operation.RequestID == "" {
 		return false
 	}
 	result := s.config.Items.FindResult(workflow.primary.Primary, &queued.operation)

@@ -240,3 +240,19 @@ func TestPipelineWaitsForCommits(t *testing.T) {
 	f.advance(0)
 	expectEqual(f, "the task count after the commit", len(f.tasks), stepCount+1)
 }
+
+func TestCallOutlastsSessionRetention(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, func(registration *keelsonv1.Registration) { registration.Types[0].HandlerTimeoutMs = 600_000 })
+	request := makeCall("slow", "")
+	response, step := f.submit(request), f.takeTask()
+	f.advance(4 * time.Minute)
+	// This write discards the session records of the time at which the call was issued.
+	f.runCall("other", &keelsonv1.TaskResult{State: []byte("other")})
+	retry := f.submit(&wire.Request{Call: request.Call, Session: request.Session, Retry: true})
+	f.finish(step, &keelsonv1.TaskResult{State: []byte("slow")})
+	f.expectCode(response, wire.Code_CODE_OK)
+	f.expectCode(retry, wire.Code_CODE_OUTCOME_UNKNOWN)
+	f.expectCode(f.submit(&wire.Request{Call: request.Call, Session: request.Session, Retry: true}), wire.Code_CODE_OUTCOME_UNKNOWN)
+	expectEqual(f, "step count", f.describe("slow").StepCount, 1)
+}
