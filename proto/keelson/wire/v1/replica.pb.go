@@ -786,7 +786,7 @@ type PeerMessage struct {
 	RetainIndex uint64 `protobuf:"varint,12,opt,name=retain_index,json=retainIndex,proto3" json:"retain_index,omitempty"`
 	// CONFIRM: the round. CHUNK_REQUEST: the request ID. Responses repeat it.
 	Round uint64 `protobuf:"varint,13,opt,name=round,proto3" json:"round,omitempty"`
-	// APPEND_ACCEPTED: the sender's durable WAL position, for the detection of disk rollbacks.
+	// APPEND, APPEND_ACCEPTED: the sender's durable WAL position, for the detection of disk rollbacks.
 	DurablePosition uint64 `protobuf:"varint,14,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
 	// APPEND_ACCEPTED: the sender's wall clock in Unix microseconds.
 	WallTime int64 `protobuf:"fixed64,15,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`

@@ -1,0 +1,266 @@
+package promises
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/devcluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
+	"github.com/dilworth-freight/keelson/test/harness"
+	"github.com/dilworth-freight/keelson/test/harness/faultfs"
+)
+
+const (
+	maxNodeCount = 7
+	// markInterval exceeds the age of the manager's record of a disk, within which a rollback may be undetectable.
+	markInterval = 2500 * time.Millisecond
+)
+
+// scenario injects faults into a healthy cluster and ends them.
+type scenario struct {
+	name string
+	run  func(*fixture)
+}
+
+// basicScenarios are the default run.
+var basicScenarios = []scenario{
+	{"kill", (*fixture).killMinority},
+	{"pause", (*fixture).pauseMinority},
+	{"isolate", (*fixture).isolatePrimary},
+	{"add node", (*fixture).addNode},
+	{"drain", (*fixture).drainNode},
+	{"wipe", (*fixture).wipeDisks},
+	{"power loss", (*fixture).cutAllPower},
+	{"rollback", (*fixture).rollBackVoter},
+}
+
+var allScenarios = append(slices.Clone(basicScenarios), []scenario{
+	{"graceful restart", (*fixture).restartGracefully},
+	{"clock step", (*fixture).stepClock},
+	{"replica count", (*fixture).changeReplicaCount},
+	{"primary moves", (*fixture).movePrimaries},
+	{"manager rollback", (*fixture).rollBackManager},
+	{"manager rebuild", (*fixture).rebuildManager},
+	{"overlapping faults", (*fixture).overlapFaults},
+	{"overlapping faults", (*fixture).overlapFaults},
+}...)
+
+func (f *fixture) chooseProcess(candidates []*harness.Process) *harness.Process {
+	return candidates[f.Random.IntN(len(candidates))]
+}
+
+func (f *fixture) chooseVoters() []*harness.Process {
+	return f.ListVoters(f.Random.IntN(partitionCount))
+}
+
+// chooseMinority returns a primary, the manager leader and a worker. Everything keeps a quorum without them.
+func (f *fixture) chooseMinority() []*harness.Process {
+	return []*harness.Process{f.chooseVoters()[0], f.FindManagerLeader(), f.chooseProcess(f.ListWorkers())}
+}
+
+func (f *fixture) sleepRandomly(maxDuration time.Duration) {
+	time.Sleep(time.Duration(f.Random.Int64N(int64(maxDuration))))
+}
+
+// holdFault requires progress while a fault of a minority lasts, and then lets the load continue under that fault.
+func (f *fixture) holdFault() {
+	f.requireProgress()
+	f.sleepRandomly(1500 * time.Millisecond)
+}
+
+func (f *fixture) killMinority() {
+	stopped := f.chooseMinority()
+	f.Kill(stopped...)
+	f.holdFault()
+	f.StartProcesses(stopped...)
+}
+
+func (f *fixture) pauseMinority() {
+	paused := f.chooseMinority()
+	f.Pause(paused...)
+	f.holdFault()
+	f.Resume(paused...)
+}
+
+// isolatePrimary leaves a primary connected to only a worker, a Go client and the HTTP clients.
+func (f *fixture) isolatePrimary() {
+	node := f.chooseVoters()[0]
+	minority := []*harness.Process{node, f.chooseProcess(f.ListWorkers())}
+	f.Logf("isolate %v", minority)
+	f.SplitHosts(append(f.ListAddresses(minority...), f.clientHost.Address), f.ListAddresses(harness.Exclude(f.ListProcesses(), minority...)...))
+	interval := isolation{Start: readMonotonicClock(), Clients: []string{minorityClientName, node.Name}}
+	f.holdFault()
+	interval.End = readMonotonicClock()
+	f.load.record.Isolations = append(f.load.record.Isolations, interval)
+	f.HealNetwork()
+}
+
+func (f *fixture) addNode() {
+	if len(f.ListNodes()) < maxNodeCount {
+		f.AddProcesses(devcluster.RoleNode, 1)
+	}
+}
+
+// drainNode restarts a primary while the replicas of a draining node move.
+func (f *fixture) drainNode() {
+	name := f.chooseVoters()[0].Name
+	f.Logf("drain %s", name)
+	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.DrainNode, &keelsonv1.DrainNodeRequest{Node: name})
+	f.sleepRandomly(500 * time.Millisecond)
+	f.Restart(f.chooseVoters()[0])
+	f.requireProgress()
+	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: name})
+}
+
+func (f *fixture) wipeDisks() {
+	wiped := f.chooseMinority()[:2]
+	f.Kill(wiped...)
+	for _, process := range wiped {
+		f.WipeData(process)
+	}
+	f.StartProcesses(wiped...)
+}
+
+func (f *fixture) cutPower(processes ...*harness.Process) {
+	f.CutPower([]faultfs.Loss{faultfs.LossTruncate, faultfs.LossZero, faultfs.LossRandom}[f.Random.IntN(3)], processes...)
+}
+
+func (f *fixture) cutAllPower() {
+	f.cutPower(f.ListProcesses()...)
+	f.StartProcesses(f.ListProcesses()...)
+}
+
+// snapshotDisk restarts process and returns a function that restores its present disk after a later stop.
+func (f *fixture) snapshotDisk(process *harness.Process) (restore func()) {
+	f.Kill(process)
+	snapshot := f.SnapshotData(process)
+	f.StartProcesses(process)
+	f.waitUntilRecovered()
+	return func() {
+		f.RollBackData(process, snapshot)
+		f.requireNoError(os.RemoveAll(snapshot))
+	}
+}
+
+// rollBackVoter starts a lagging voter and one with an old disk. Their quorum would lose the writes in between.
+func (f *fixture) rollBackVoter() {
+	voters := f.chooseVoters()
+	current, rolledBack, lagging := voters[0], voters[1], voters[2]
+	restore := f.snapshotDisk(rolledBack)
+	f.Kill(lagging)
+	f.requireProgress()
+	time.Sleep(markInterval)
+	f.Kill(current, rolledBack)
+	restore()
+	f.StartProcesses(rolledBack, lagging)
+	time.Sleep(2 * time.Second)
+	f.StartProcesses(current)
+}
+
+func (f *fixture) rollBackManager() {
+	member := f.chooseProcess(f.ListManagers())
+	restore := f.snapshotDisk(member)
+	f.movePrimaries()
+	time.Sleep(markInterval)
+	f.Kill(f.ListManagers()...)
+	restore()
+	f.StartProcesses(f.ListManagers()...)
+}
+
+// rebuildManager erases all manager disks during a reconfiguration. The primaries must serve without the manager.
+func (f *fixture) rebuildManager() {
+	f.setReplicaCount()
+	f.sleepRandomly(200 * time.Millisecond)
+	f.Kill(f.ListManagers()...)
+	for _, member := range f.ListManagers() {
+		f.WipeData(member)
+	}
+	f.StartProcesses(f.ListManagers()...)
+	f.WaitUntil(recoveryLimit, "the manager is rebuilt", func() error {
+		_, err := f.RunCommand(f.t.Context(), "manager", "rebuild", "--yes")
+		return err
+	})
+}
+
+func (f *fixture) restartGracefully() {
+	for _, process := range f.chooseMinority() {
+		f.Terminate(process)
+		f.StartProcesses(process)
+	}
+}
+
+// stepClock gives one node a wrong wall clock while primaries move to and from it.
+func (f *fixture) stepClock() {
+	node := f.chooseVoters()[0]
+	f.SetClockOffset(node, []time.Duration{-time.Hour, 25 * time.Hour, 5 * time.Second}[f.Random.IntN(3)])
+	f.requireProgress()
+	f.movePrimaries()
+	f.requireProgress()
+	f.SetClockOffset(node, 0)
+}
+
+func (f *fixture) setReplicaCount() {
+	body := &keelsonv1.SetReplicasRequest{Table: resizedTable, ReplicaCount: 3 + f.Random.Uint32N(3)}
+	f.Logf("set the replica count {%v}", body)
+	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.SetReplicas, body)
+}
+
+func (f *fixture) changeReplicaCount() {
+	f.setReplicaCount()
+	f.overlapFaults()
+}
+
+func (f *fixture) movePrimaries() {
+	for range 2 * partitionCount {
+		index := f.Random.IntN(partitionCount)
+		body := &keelsonv1.MovePrimaryRequest{Partition: uint32(index), Node: f.chooseProcess(f.ListVoters(index)).Name}
+		// Rebalancing may have removed the voter since ListVoters.
+		if _, err := harness.TryAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.MovePrimary, body); err != nil {
+			f.Logf("move a primary {%v}: %v", body, err)
+		}
+		f.sleepRandomly(100 * time.Millisecond)
+	}
+}
+
+// overlapFaults keeps up to three processes faulty at a time, so quorums come and go. No synced data is lost.
+func (f *fixture) overlapFaults() {
+	const faultCount, maxConcurrentCount = 10, 3
+	var faulty []*harness.Process
+	var repairs []func()
+	for range faultCount {
+		if len(faulty) == maxConcurrentCount {
+			repairs[0]()
+			faulty, repairs = faulty[1:], repairs[1:]
+		}
+		process := f.chooseProcess(harness.Exclude(f.ListProcesses(), faulty...))
+		faulty, repairs = append(faulty, process), append(repairs, f.injectFault(process))
+		f.sleepRandomly(700 * time.Millisecond)
+	}
+	for _, repair := range repairs {
+		repair()
+	}
+}
+
+func (f *fixture) injectFault(process *harness.Process) (repair func()) {
+	switch choice := f.Random.IntN(6); {
+	case choice == 0:
+		f.Pause(process)
+		return func() { f.Resume(process) }
+	case choice == 1:
+		f.Disconnect(process)
+		return f.HealNetwork
+	case choice == 2:
+		f.Logf("drop the packets from %v", process)
+		f.DropPackets(f.ListAddresses(process), append(f.ListAddresses(f.chooseProcess(f.ListNodes())), harness.TestHost...))
+		return f.HealNetwork
+	case choice == 3 && process.Disk != nil:
+		f.Logf("stall the disk of %v", process)
+		process.Disk.SetStalled(true)
+		return func() { process.Disk.SetStalled(false) }
+	default:
+		f.cutPower(process)
+		return func() { f.StartProcesses(process) }
+	}
+}

@@ -1,0 +1,207 @@
+package promises
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Every write increments countKey and stores an item with writePrefix that is never changed. The final items so give
+// the set and the order of the applied writes. Reads cover the sort keys below writePrefix.
+const (
+	countKey    = "count"
+	writePrefix = "write/"
+)
+
+var registerKeys = []string{"", "a", "b", "c"}
+
+// load runs random operations and records them.
+type load struct {
+	prefix      string
+	transports  []transport
+	accountIDs  []string
+	operationID atomic.Uint64
+	isStopping  atomic.Bool
+	goroutines  sync.WaitGroup
+
+	mutex  sync.Mutex
+	record record
+	// progressTimes holds, for each key, the start of its latest successful write or step.
+	progressTimes map[*keyHistory]time.Duration
+	// versions holds the last version that any client has read, for the conditions of later writes.
+	versions map[[2]string]uint64
+}
+
+// startClients runs goroutinesPerKey closed loops on each key.
+func (l *load) startClients(seed uint64, goroutinesPerKey int, meanPause time.Duration) {
+	for keyIndex, key := range l.record.Keys {
+		for index := range goroutinesPerKey {
+			random := rand.New(rand.NewPCG(seed, uint64(keyIndex*goroutinesPerKey+index)))
+			l.goroutines.Go(func() {
+				for !l.isStopping.Load() {
+					l.runOperation(random, key, l.makeOperation(random, key))
+					time.Sleep(time.Duration(random.ExpFloat64() * float64(meanPause)))
+				}
+			})
+		}
+	}
+}
+
+func (l *load) stopClients() {
+	l.isStopping.Store(true)
+	l.goroutines.Wait()
+}
+
+func (l *load) newOperation(key *keyHistory, method string) *operation {
+	return &operation{ID: l.prefix + strconv.FormatUint(l.operationID.Add(1), 10), Method: method, Request: request{Table: key.Table}}
+}
+
+func (l *load) makeOperation(random *rand.Rand, key *keyHistory) *operation {
+	if key.WorkflowType != "" && random.IntN(6) > 0 {
+		return l.makeWorkflowOperation(random, key)
+	}
+	created := l.newOperation(key, methodWrite)
+	body, register := &created.Request, registerKeys[random.IntN(len(registerKeys))]
+	body.PartitionKey = key.Key
+	switch choice := random.IntN(10); {
+	case choice < 2:
+		created.Method, body.SortKey = methodGet, register
+	case choice < 3:
+		created.Method, body.SortKey = methodGet, countKey
+	case choice < 5:
+		created.Method, body.StartKey, body.EndKey = methodScan, register, "d"
+		body.Reverse, body.Limit = random.IntN(2) == 0, random.IntN(6)
+	default:
+		change := mutation{Delete: &operand{SortKey: register}}
+		if random.IntN(5) > 0 {
+			padding := strings.Repeat("x", []int{0, 0, 0, 200, 4000}[random.IntN(5)])
+			change = mutation{Put: &operand{SortKey: register, Value: []byte(created.ID + padding)}}
+		}
+		body.Mutations = []mutation{{Increment: &operand{SortKey: countKey, Delta: 1}}, change, {Put: &operand{SortKey: writePrefix + created.ID}}}
+		if random.IntN(3) == 0 {
+			l.mutex.Lock()
+			body.Conditions = []condition{{register, l.versions[[2]string{key.Key, register}]}}
+			l.mutex.Unlock()
+		}
+		if random.IntN(2) == 0 {
+			body.RequestID = created.ID
+		}
+	}
+	return created
+}
+
+func (l *load) makeWorkflowOperation(random *rand.Rand, key *keyHistory) *operation {
+	created := l.newOperation(key, methodCall)
+	body, input := &created.Request, command{ID: created.ID, ReadsCounter: random.IntN(4) == 0}
+	body.Type, body.WorkflowID, body.Method = key.WorkflowType, key.Key, applyMethod
+	if random.IntN(2) == 0 {
+		body.RequestID = created.ID
+	}
+	if random.IntN(8) == 0 {
+		input.Sleep = time.Duration(random.IntN(30)) * time.Millisecond
+	}
+	if random.IntN(3) == 0 {
+		input.Receiver = l.accountIDs[random.IntN(len(l.accountIDs))]
+	}
+	// A resident workflow completes at the end of the round, which would discard its timers and messages.
+	isAccount := key.WorkflowType == accountType
+	if isAccount && random.IntN(4) == 0 {
+		input.Timer, input.TimerDelay = fmt.Sprint("timer-", random.IntN(3)), time.Duration(random.IntN(5))*200*time.Millisecond
+	}
+	switch choice := random.IntN(12); {
+	case choice < 2:
+		body.Method, body.RequestID = queryMethod, ""
+	case choice < 3:
+		input.Fails = true
+	case choice < 5 && isAccount:
+		created.Method = methodSend
+	case choice < 6 && isAccount:
+		created.Method, body.Delay = methodSend, "0.500s"
+	}
+	body.Input = encodeJSON(input)
+	return created
+}
+
+// runOperation repeats an operation with a request ID after an unknown outcome, and sometimes concurrently or later.
+func (l *load) runOperation(random *rand.Rand, key *keyHistory, current *operation) {
+	const maxRepeatCount = 3
+	l.addOperation(key, current)
+	chooseAttempt := func() func() result {
+		// The shortest timeout abandons operations in progress even without a fault.
+		timeout := time.Duration([]int{2, 100, 500, 500, 1000, 1000, 1000, 5000}[random.IntN(8)]) * time.Millisecond
+		via := l.transports[random.IntN(2)]
+		if random.IntN(3) == 0 {
+			via = l.transports[random.IntN(len(l.transports))]
+		}
+		return func() result { return l.runAttempt(key, current, via, timeout) }
+	}
+	hasRequestID := current.Request.RequestID != ""
+	if hasRequestID && random.IntN(5) == 0 {
+		runRepeat, delay := chooseAttempt(), time.Duration(random.IntN(2)*random.IntN(2000))*time.Millisecond
+		l.goroutines.Go(func() {
+			time.Sleep(delay)
+			runRepeat()
+		})
+	}
+	for repeatCount := 0; chooseAttempt()().IsUnknown && hasRequestID && repeatCount < maxRepeatCount; {
+		repeatCount++
+	}
+}
+
+func (l *load) addOperation(key *keyHistory, added *operation) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	key.Operations = append(key.Operations, added)
+}
+
+func (l *load) runAttempt(key *keyHistory, current *operation, via transport, timeout time.Duration) result {
+	start := readMonotonicClock()
+	response := via.execute(current.Method, current.Request, timeout)
+	end := readMonotonicClock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	current.Attempts = append(current.Attempts, attempt{Client: via.name, Start: start, End: end, Result: response})
+	if response.Code == codeOK && current.Method == methodGet {
+		l.versions[[2]string{key.Key, current.Request.SortKey}] = response.Item.Version
+	}
+	if response.Code == codeOK && provesProgress(key, current) {
+		l.progressTimes[key] = max(l.progressTimes[key], start)
+	}
+	return response
+}
+
+// provesProgress reports whether a success of current needs a commit, and on a workflow also a worker.
+func provesProgress(key *keyHistory, current *operation) bool {
+	if current.Request.RequestID != "" {
+		return false
+	}
+	if key.WorkflowType == "" {
+		return current.Method == methodWrite
+	}
+	return current.Method == methodCall && current.Request.Method == applyMethod
+}
+
+// recordQuorum records that every partition has a connected quorum, and waits until every key has made progress.
+func (l *load) recordQuorum() error {
+	start := readMonotonicClock()
+	l.record.QuorumTimes = append(l.record.QuorumTimes, start)
+	for _, key := range l.record.Keys {
+		for l.getProgressTime(key) < start {
+			if readMonotonicClock() > start+recoveryLimit {
+				return fmt.Errorf("key %s of table %s committed nothing for %v", key.Key, key.Table, recoveryLimit)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	return nil
+}
+
+func (l *load) getProgressTime(key *keyHistory) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.progressTimes[key]
+}

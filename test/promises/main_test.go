@@ -1,0 +1,289 @@
+// Package promises records what clients and workers send and receive while processes fail, and checks the record
+// against the documented promises. It shares no recorder or checker with "keelson verify". A long run:
+//
+//	go test ./test/promises -v -timeout 0 -promises.duration 10m -promises.seed 0
+package promises
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/devcluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
+	"github.com/dilworth-freight/keelson/test/harness"
+	"github.com/dilworth-freight/keelson/test/harness/sandbox"
+)
+
+var (
+	duration  = flag.Duration("promises.duration", 0, "minimum time for rounds of all scenarios; 0 runs the basic scenarios once")
+	seed      = flag.Uint64("promises.seed", 1, "seed of the faults and the operations, or 0 for a new one")
+	meanPause = flag.Duration("promises.pause", 30*time.Millisecond, "mean pause of a client between two operations")
+)
+
+const (
+	workerArgument     = "promises-worker"
+	resizedTable       = "resized"
+	minorityClientName = "native-minority"
+	partitionCount     = 4
+	goroutinesPerKey   = 4
+	scenariosPerRound  = 8
+	// drainTimeout bounds the wait for timers, messages and effects. It exceeds the longest backoff of a message.
+	drainTimeout = 90 * time.Second
+)
+
+func TestMain(m *testing.M) {
+	if len(os.Args) == 5 && os.Args[1] == workerArgument {
+		if err := runWorker(os.Args[2], os.Args[3], os.Args[4]); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		return
+	}
+	harness.Main(m)
+}
+
+// fixture is a cluster whose workers run runWorker.
+type fixture struct {
+	*harness.Cluster
+	t          *testing.T
+	client     *client.Client
+	clientHost *sandbox.Host
+	eventPath  string
+	load       *load
+}
+
+func startFixture(t *testing.T, options harness.Options, workerCount int) *fixture {
+	f := &fixture{t: t}
+	executable, err := os.Executable()
+	f.requireNoError(err)
+	var endpoints string
+	options.Configure = func(spec *devcluster.Spec) {
+		if spec.Role == devcluster.RoleWorker {
+			spec.Command = []string{executable, workerArgument, spec.Name, endpoints, f.eventPath}
+		}
+	}
+	f.Cluster = harness.Start(t, options)
+	endpoints, f.eventPath, f.client = strings.Join(f.ListEndpoints(), ","), filepath.Join(f.Directory, "worker-events.jsonl"), f.NewClient()
+	f.AddProcesses(devcluster.RoleWorker, workerCount)
+	return f
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) newHTTPTransport(node *harness.Process) transport {
+	const maxIdleConnections = 32
+	pool := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections}
+	f.t.Cleanup(pool.CloseIdleConnections)
+	return newHTTPTransport(node.Name, node.HTTPAddress, &http.Client{Transport: pool})
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	runSeed := cmp.Or(*seed, rand.Uint64())
+	t.Logf("seed %d", runSeed)
+	f := startFixture(t, harness.Options{
+		Shape: devcluster.Shape{RackCount: maxNodeCount, PartitionCount: partitionCount}, NetworkFaults: true, DiskFaults: true, Seed: runSeed,
+		NodeFlags: []string{"--log-retention", "16MiB", "--memory", "512MiB"},
+	}, 2)
+	f.clientHost = f.NewHost()
+	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable,
+		&keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 2, ReplicaCount: 4})
+	transports := []transport{
+		newNativeTransport("native-0", f.NewClient()), newNativeTransport("native-1", f.NewClient()),
+		newNativeTransport(minorityClientName, f.NewClient(client.WithDialer(f.clientHost.Dial))),
+	}
+	for _, node := range f.ListNodes() {
+		transports = append(transports, f.newHTTPTransport(node))
+	}
+	var earlierKeys []*keyHistory
+	pending := slices.Clone(basicScenarios)
+	for round, start := 0, time.Now(); round == 0 || time.Since(start) < *duration; round++ {
+		if len(pending) == 0 {
+			pending = slices.Clone(allScenarios)
+			f.Random.Shuffle(len(pending), func(a, b int) { pending[a], pending[b] = pending[b], pending[a] })
+		}
+		f.startLoad(fmt.Sprintf("r%d-", round), transports)
+		for _, current := range pending[:scenariosPerRound] {
+			f.waitUntilRecovered()
+			f.Logf("scenario: %s", current.name)
+			current.run(f)
+		}
+		pending = pending[scenariosPerRound:]
+		f.waitUntilRecovered()
+		f.finishRound()
+		for _, key := range f.load.record.Keys {
+			earlierKeys = append(earlierKeys, &keyHistory{Table: key.Table, Key: key.Key, FinalItems: key.FinalItems})
+		}
+	}
+	for _, key := range earlierKeys {
+		f.requireItemsRemain(key)
+	}
+}
+
+// startLoad uses one partition key in each partition of both tables, an account in each partition of the default
+// table, and one resident workflow.
+func (f *fixture) startLoad(prefix string, transports []transport) {
+	started := &load{prefix: prefix, transports: transports, progressTimes: map[*keyHistory]time.Duration{}, versions: map[[2]string]uint64{}}
+	for _, template := range []keyHistory{{Table: "default"}, {Table: resizedTable}, {Table: "default", WorkflowType: accountType}} {
+		var layout client.Layout
+		f.WaitUntil(recoveryLimit, "table "+template.Table+" has a layout", func() (err error) {
+			layout, err = f.client.Table(template.Table).GetLayout(f.t.Context())
+			return err
+		})
+		for suffix, index := 0, 0; index < len(layout.Routes); suffix++ {
+			key := template
+			if key.Key = fmt.Sprint(prefix, cmp.Or(key.WorkflowType, key.Table), "-", suffix); layout.FindPartitionIndex(key.Key) == index {
+				started.record.Keys, index = append(started.record.Keys, &key), index+1
+				if key.WorkflowType != "" {
+					started.accountIDs = append(started.accountIDs, key.Key)
+				}
+			}
+		}
+	}
+	started.record.Keys = append(started.record.Keys, &keyHistory{Table: "default", Key: prefix + residentType, WorkflowType: residentType})
+	started.startClients(f.Random.Uint64(), goroutinesPerKey, *meanPause)
+	f.t.Cleanup(started.stopClients)
+	f.load = started
+}
+
+func (f *fixture) requireProgress() {
+	f.t.Helper()
+	if err := f.load.recordQuorum(); err != nil {
+		// WaitUntil logs the state of the cluster before it fails the test.
+		f.WaitUntil(0, "every key makes progress", func() error { return err })
+	}
+}
+
+// waitUntilRecovered waits for progress and full redundancy, so that the next scenario may destroy a disk.
+func (f *fixture) waitUntilRecovered() {
+	f.t.Helper()
+	f.requireProgress()
+	f.WaitUntilHealthy()
+	f.WaitUntil(recoveryLimit, "every manager member votes", func() error {
+		members := harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.ListManagers, &keelsonv1.ListManagersRequest{}).Managers
+		if len(members) != len(f.ListManagers()) || slices.ContainsFunc(members, func(m *keelsonv1.ManagerInfo) bool { return !m.Voter || !m.Reachable }) {
+			return fmt.Errorf("the members are %v", members)
+		}
+		return nil
+	})
+}
+
+// finishRound stops the load, waits for pending workflow work, reads all items and checks the record.
+func (f *fixture) finishRound() {
+	const maxReportedCount = 5
+	f.load.stopClients()
+	recorded := &f.load.record
+	f.stopResident(recorded.Keys[len(recorded.Keys)-1])
+	f.WaitUntil(drainTimeout, "no workflow has pending work", f.readFinalState)
+	found, maxRecoveryTime := checkRecord(recorded)
+	for violated, descriptions := range found {
+		f.t.Errorf("%d violations of %q:\n%s", len(descriptions), violated, strings.Join(descriptions[:min(len(descriptions), maxReportedCount)], "\n"))
+	}
+	counts := map[string]int{"worker events": len(recorded.WorkerEvents)}
+	for _, key := range recorded.Keys {
+		counts["steps"] += len(listByVersion(key, stepPrefix))
+		for _, current := range key.Operations {
+			counts["operations"]++
+			for _, tried := range current.Attempts {
+				counts[cmp.Or(tried.Result.Code, "ok")+map[bool]string{true: " (unknown)"}[tried.Result.IsUnknown]]++
+			}
+		}
+	}
+	f.Logf("round checked: longest recovery %v; %v", maxRecoveryTime.Round(time.Millisecond), counts)
+	if f.CheckProcesses(); f.t.Failed() {
+		f.requireNoError(os.WriteFile(filepath.Join(f.Directory, "record.json"), encodeJSON(recorded), 0o600))
+		f.t.FailNow()
+	}
+}
+
+func (f *fixture) stopResident(key *keyHistory) {
+	stop := f.load.newOperation(key, methodCall)
+	stop.Request = request{
+		Table: key.Table, Type: key.WorkflowType, WorkflowID: key.Key, Method: applyMethod, RequestID: stop.ID,
+		Input: encodeJSON(command{ID: stop.ID, Stops: true}),
+	}
+	f.load.addOperation(key, stop)
+	if response := f.load.runAttempt(key, stop, f.load.transports[0], recoveryLimit); response.Code != codeOK {
+		f.t.Fatalf("stop workflow %s: %+v", key.Key, response)
+	}
+}
+
+// readFinalState reads the items and the worker events. It fails unless the workflows were idle before and after.
+func (f *fixture) readFinalState() error {
+	recorded := &f.load.record
+	stepCount, err := f.countIdleSteps()
+	if err != nil {
+		return err
+	}
+	for _, key := range recorded.Keys {
+		if key.FinalItems, err = f.scanItems(key); err != nil {
+			return err
+		}
+	}
+	content, err := os.ReadFile(f.eventPath)
+	f.requireNoError(err)
+	recorded.WorkerEvents = nil
+	for line := range bytes.Lines(content) {
+		if bytes.Contains(line, []byte(f.load.prefix)) {
+			recorded.WorkerEvents = append(recorded.WorkerEvents, decodeJSON[workerEvent](line))
+		}
+	}
+	if laterCount, err := f.countIdleSteps(); err != nil || laterCount != stepCount {
+		return errors.Join(err, fmt.Errorf("the step count changed from %d to %d", stepCount, laterCount))
+	}
+	return nil
+}
+
+func (f *fixture) countIdleSteps() (stepCount uint64, _ error) {
+	for _, key := range f.load.record.Keys {
+		if key.WorkflowType == "" {
+			continue
+		}
+		description, err := f.client.DescribeWorkflow(f.t.Context(), &keelsonv1.DescribeRequest{Type: key.WorkflowType, Id: key.Key})
+		if err != nil || description.InboxCount+description.TimerCount+description.UndeliveredEffectCount > 0 {
+			return 0, errors.Join(err, fmt.Errorf("workflow %s is {%v}", key.Key, description))
+		}
+		stepCount += description.StepCount
+	}
+	return stepCount, nil
+}
+
+func (f *fixture) scanItems(key *keyHistory) (items []item, _ error) {
+	for found, err := range f.client.Table(key.Table).ScanAll(f.t.Context(), key.Key, client.ScanOptions{}) {
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, item(found))
+	}
+	return items, nil
+}
+
+// requireItemsRemain requires that the faults of later rounds changed no item that is written only once.
+func (f *fixture) requireItemsRemain(key *keyHistory) {
+	items, err := f.scanItems(key)
+	f.requireNoError(err)
+	for _, expected := range key.FinalItems {
+		index, _ := slices.BinarySearchFunc(items, expected, func(a, b item) int { return cmp.Compare(a.SortKey, b.SortKey) })
+		if expected.SortKey >= stepPrefix && (index == len(items) || !isSameItem(items[index], expected)) {
+			f.t.Fatalf("item %s of key %s was lost or changed after its round", expected.SortKey, key.Key)
+		}
+	}
+}

@@ -1,0 +1,154 @@
+package promises
+
+import (
+	"bytes"
+	"slices"
+	"time"
+)
+
+// The methods of the public API.
+const (
+	methodGet   = "StoreService/Get"
+	methodScan  = "StoreService/Scan"
+	methodWrite = "StoreService/Write"
+	methodCall  = "WorkflowService/Call"
+	methodSend  = "WorkflowService/Send"
+)
+
+// The error codes that the checks interpret. codeNoResponse is an HTTP request without a response.
+const (
+	codeOK              = ""
+	codeConditionFailed = "failed_precondition"
+	codeHandlerFailed   = "aborted"
+	codeInvalidArgument = "invalid_argument"
+	codeExhausted       = "resource_exhausted"
+	codeNoResponse      = "no_response"
+)
+
+// request is the union of the request bodies. Its JSON encoding is the body of the HTTP request.
+type request struct {
+	Table        string      `json:"table,omitempty"`
+	PartitionKey string      `json:"partitionKey,omitempty"`
+	SortKey      string      `json:"sortKey,omitempty"`
+	StartKey     string      `json:"startKey,omitempty"`
+	EndKey       string      `json:"endKey,omitempty"`
+	Reverse      bool        `json:"reverse,omitempty"`
+	Limit        int         `json:"limit,omitempty"`
+	PageToken    string      `json:"pageToken,omitempty"`
+	RequestID    string      `json:"requestId,omitempty"`
+	Conditions   []condition `json:"conditions,omitempty"`
+	Mutations    []mutation  `json:"mutations,omitempty"`
+	Type         string      `json:"type,omitempty"`
+	WorkflowID   string      `json:"id,omitempty"`
+	Method       string      `json:"method,omitempty"`
+	Input        []byte      `json:"input,omitempty"`
+	Delay        string      `json:"delay,omitempty"`
+}
+
+type condition struct {
+	SortKey string `json:"sortKey"`
+	Version uint64 `json:"version,string"`
+}
+
+type mutation struct {
+	Put       *operand `json:"put,omitempty"`
+	Delete    *operand `json:"delete,omitempty"`
+	Increment *operand `json:"increment,omitempty"`
+}
+
+type operand struct {
+	SortKey string `json:"sortKey"`
+	Value   []byte `json:"value,omitempty"`
+	Delta   int64  `json:"delta,omitempty,string"`
+}
+
+type item struct {
+	SortKey string `json:"sortKey"`
+	Value   []byte `json:"value"`
+	Version uint64 `json:"version,string"`
+}
+
+func isSameItem(a, b item) bool {
+	return a.SortKey == b.SortKey && a.Version == b.Version && bytes.Equal(a.Value, b.Value)
+}
+
+// result is the union of the response bodies and of the error body.
+type result struct {
+	Item             item     `json:"item"`
+	Items            []item   `json:"items"`
+	NextPageToken    string   `json:"nextPageToken"`
+	Version          uint64   `json:"version,string"`
+	Counters         []string `json:"counters"`
+	Output           []byte   `json:"output"`
+	ActivationNumber uint64   `json:"activationNumber,string"`
+	Code             string   `json:"code"`
+	Message          string   `json:"message"`
+	IsUnknown        bool     `json:"isUnknown"`
+}
+
+// attempt is one call of a client. Its times are nanoseconds of the machine's monotonic clock.
+type attempt struct {
+	Client     string
+	Start, End time.Duration
+	Result     result
+}
+
+// isDefinite reports whether the attempt returned the result of an execution.
+func (a attempt) isDefinite() bool {
+	return slices.Contains([]string{codeOK, codeConditionFailed, codeHandlerFailed}, a.Result.Code)
+}
+
+// operation is one request. It has several attempts only if it has a request ID.
+type operation struct {
+	ID       string
+	Method   string
+	Request  request
+	Attempts []attempt
+}
+
+// summarizeAttempts returns the first definite attempt to end, or nil, and the start of the first attempt that may
+// have taken effect. mayApply is false if every attempt was reported as not applied.
+func (o *operation) summarizeAttempts() (definite *attempt, start time.Duration, mayApply bool) {
+	for index, current := range o.Attempts {
+		if !current.isDefinite() && !current.Result.IsUnknown {
+			continue
+		}
+		if !mayApply || current.Start < start {
+			start, mayApply = current.Start, true
+		}
+		if current.isDefinite() && (definite == nil || current.End < definite.End) {
+			definite = &o.Attempts[index]
+		}
+	}
+	return definite, start, mayApply && (definite == nil || definite.Result.Code == codeOK)
+}
+
+// keyHistory holds the operations on one partition key or workflow, and its items after the load.
+type keyHistory struct {
+	Table, Key string
+	// WorkflowType is empty if the key is not a workflow ID.
+	WorkflowType string
+	Operations   []*operation
+	FinalItems   []item
+}
+
+// workerEvent is a delivery to the sink or, without an idempotency key, a commit acknowledged to a Run function.
+type workerEvent struct {
+	Time                              time.Duration
+	WorkflowID, Nonce, IdempotencyKey string
+}
+
+// isolation is an interval in which Clients reach one node, and that node reaches no other process.
+type isolation struct {
+	Start, End time.Duration
+	Clients    []string
+}
+
+// record is everything that one round has observed.
+type record struct {
+	Keys         []*keyHistory
+	WorkerEvents []workerEvent
+	Isolations   []isolation
+	// QuorumTimes are the times from which the manager and every partition had a connected quorum.
+	QuorumTimes []time.Duration
+}

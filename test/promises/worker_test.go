@@ -1,0 +1,162 @@
+package promises
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/dilworth-freight/keelson/workflow"
+)
+
+const (
+	accountType  = "account"
+	residentType = "resident"
+	applyMethod  = "apply"
+	queryMethod  = "query"
+	sinkName     = "ledger"
+	// stepPrefix starts the sort key of the item that each step stores.
+	stepPrefix = "step/"
+)
+
+// command is the input of applyMethod.
+type command struct {
+	// ID is the ID of a client's operation, or the nonce of the step that set this timer or sent this message.
+	ID string
+	// Sender is set in a message from a workflow, and FiredTimer in a timer's message.
+	Sender, FiredTimer string `json:",omitempty"`
+	// Receiver is the workflow to which the step sends a message.
+	Receiver string `json:",omitempty"`
+	// Timer is set to TimerDelay, or cancelled if that is 0.
+	Timer      string        `json:",omitempty"`
+	TimerDelay time.Duration `json:",omitempty"`
+	// Sleep extends the handler, so that faults interrupt it.
+	Sleep time.Duration `json:",omitempty"`
+	// ReadsCounter reads countKey. Fails returns an error after all changes are queued. Stops ends a Run function.
+	ReadsCounter, Fails, Stops bool `json:",omitempty"`
+}
+
+// accountState is the state of both workflow types, and the output of their methods.
+type accountState struct {
+	StepCount int
+	// Nonce is a random value that identifies the handler execution of the last step.
+	Nonce     string
+	IsStopped bool
+}
+
+// stepEntry is the value of a step's item.
+type stepEntry struct {
+	Command              command
+	Number               int
+	Nonce, PreviousNonce string
+	ActivationNumber     uint64
+	// CounterVersion is the version of countKey that the handler read.
+	CounterVersion uint64
+	// PartitionTime is Step.Now in microseconds. Time is the monotonic time of the execution.
+	PartitionTime int64
+	Time          time.Duration
+}
+
+// readMonotonicClock returns a time that all processes of the machine share, and that no clock fault changes.
+func readMonotonicClock() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
+		panic(err)
+	}
+	return time.Duration(now.Nano())
+}
+
+var applyToAccount = workflow.NewMethod[command, accountState](accountType, applyMethod)
+
+// applyCommand stores a stepEntry and emits its nonce, so that the final items and the sink show which executions committed.
+func applyCommand(step *workflow.Step[accountState], input command) (accountState, error) {
+	entry := stepEntry{
+		Command: input, Number: step.State.StepCount + 1, Nonce: rand.Text(), PreviousNonce: step.State.Nonce,
+		ActivationNumber: step.ActivationNumber(), PartitionTime: step.Now().UnixMicro(), Time: readMonotonicClock(),
+	}
+	if input.ReadsCounter {
+		counter, err := step.GetItem(countKey)
+		if err != nil {
+			return step.State, err
+		}
+		entry.CounterVersion = counter.Version
+	}
+	time.Sleep(input.Sleep)
+	step.State = accountState{StepCount: entry.Number, Nonce: entry.Nonce, IsStopped: step.State.IsStopped || input.Stops}
+	step.PutItem(stepPrefix+entry.Nonce, encodeJSON(entry))
+	step.Emit(sinkName, []byte(entry.Nonce))
+	if input.Receiver != "" {
+		step.Send(input.Receiver, applyToAccount.With(command{ID: entry.Nonce, Sender: step.WorkflowID()}))
+	}
+	if input.TimerDelay > 0 {
+		step.SetTimer(input.Timer, input.TimerDelay, applyToAccount.With(command{ID: entry.Nonce, FiredTimer: input.Timer}))
+	} else if input.Timer != "" {
+		step.CancelTimer(input.Timer)
+	}
+	if input.Fails {
+		return step.State, errors.New("requested failure of execution " + entry.Nonce)
+	}
+	return step.State, nil
+}
+
+func newAccountType(name string) *workflow.Type[accountState] {
+	definition := workflow.NewType[accountState](name)
+	// Each loss of a worker counts as a failure, and the check expects no parked workflow.
+	definition.MaxAttempts = 1000
+	workflow.Handle(definition, workflow.NewMethod[command, accountState](name, applyMethod), applyCommand)
+	workflow.HandleQuery(definition, workflow.NewMethod[command, accountState](name, queryMethod),
+		func(state accountState, _ command) (accountState, error) { return state, nil })
+	return definition
+}
+
+func runResident(resident *workflow.Resident[accountState], appendEvent func(workerEvent) error) error {
+	const commitInterval = 30 * time.Millisecond
+	for ; ; time.Sleep(commitInterval) {
+		var state accountState
+		err := resident.Commit(func(step *workflow.Step[accountState]) (err error) {
+			if state = step.State; !state.IsStopped {
+				state, err = applyCommand(step, command{})
+			}
+			return err
+		})
+		if err != nil || state.IsStopped {
+			return err
+		}
+		if err := appendEvent(workerEvent{WorkflowID: resident.WorkflowID(), Nonce: state.Nonce}); err != nil {
+			return err
+		}
+	}
+}
+
+// runWorker is the main function of a worker process. All workers append to the file at eventPath.
+func runWorker(name, endpoints, eventPath string) error {
+	eventFile, err := os.OpenFile(eventPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer eventFile.Close()
+	appendEvent := func(event workerEvent) error {
+		event.Time = readMonotonicClock()
+		// The leading newline separates this event from one that SIGKILL truncated.
+		_, err := eventFile.Write(append([]byte{'\n'}, encodeJSON(event)...))
+		return err
+	}
+	residents := newAccountType(residentType)
+	residents.SetRun(func(_ context.Context, resident *workflow.Resident[accountState]) error {
+		return runResident(resident, appendEvent)
+	})
+	worker := workflow.NewWorker(workflow.Config{Endpoints: strings.Split(endpoints, ","), Name: name})
+	worker.Register(newAccountType(accountType), residents)
+	worker.RegisterSink(sinkName, func(_ context.Context, effect workflow.Effect) error {
+		return appendEvent(workerEvent{WorkflowID: effect.WorkflowID, Nonce: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
+	})
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	defer stop()
+	return worker.Run(ctx)
+}
