@@ -55,11 +55,7 @@ var temporaryFaults = []fault{
 	{"one-way links", (*injector).dropRandomLinks},
 	{"stalled disk", func(i *injector) { i.toggleDiskFault("stall", (*faultfs.Disk).SetStalled, i.listServers()) }},
 	{"full disk", func(i *injector) { i.toggleDiskFault("fill", (*faultfs.Disk).SetFull, i.ListNodes()) }},
-	{"slow disk", func(i *injector) {
-		i.toggleDiskFault("slow down", func(disk *faultfs.Disk, isSlow bool) {
-			disk.SetSyncDelay(map[bool]time.Duration{true: 100 * time.Millisecond, false: faultfs.DefaultSyncDelay}[isSlow])
-		}, i.listServers())
-	}},
+	{"slow disk", func(i *injector) { i.toggleDiskFault("slow down", setDiskSlow, i.listServers()) }},
 	{"clock step", func(i *injector) {
 		victim := i.chooseVictim(i.ListProcesses())
 		i.SetClockOffset(victim, time.Duration(i.Random.IntN(7200)-3600)*time.Second)
@@ -205,6 +201,15 @@ func (i *injector) toggleDiskFault(verb string, set func(*faultfs.Disk, bool), c
 		i.Logf("repair the disk of %v", victim)
 		set(victim.Disk, false)
 	})
+}
+
+func setDiskSlow(disk *faultfs.Disk, isSlow bool) {
+	syncDelay, readDelay := faultfs.DefaultSyncDelay, time.Duration(0)
+	if isSlow {
+		syncDelay, readDelay = 100*time.Millisecond, 2*time.Millisecond
+	}
+	disk.SetSyncDelay(syncDelay)
+	disk.SetReadDelay(readDelay)
 }
 
 func (i *injector) changeDisk(change func(*harness.Process)) {
