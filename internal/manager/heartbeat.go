@@ -108,6 +108,9 @@ func (l *Leader) decideNewStore(n *node, heartbeat *wire.Heartbeat) (admission w
 	switch {
 	case l.isClaimConfirmed(n, heartbeat):
 		return wire.Admission_ADMISSION_ADMITTED, ""
+	case heartbeat.Address == n.record.Address:
+		// Two processes cannot listen on one address, so the heartbeats of the recorded one were delayed.
+		return wire.Admission_ADMISSION_PENDING, ""
 	case n.claim.rivalCount >= duplicateEvidenceCount && n.heartbeatTime > n.claim.since+claimDelay:
 		return wire.Admission_ADMISSION_REFUSED, fmt.Sprintf("the name %q belongs to the running node at %s", heartbeat.Name, n.record.Address)
 	default:

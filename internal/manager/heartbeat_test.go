@@ -85,6 +85,8 @@ func TestDuplicateNameAndForeignClusterAreRefused(t *testing.T) {
 	duplicate.StoreId, duplicate.Incarnation, duplicate.Active, foreign.ClusterId = 99, 99, false, testClusterID+1
 	c.requestAdmission(duplicate)
 	c.run(5 * time.Second)
+	requireEqual(t, "the admission of a new disk at the same address", c.requestAdmission(duplicate), wire.Admission_ADMISSION_PENDING)
+	duplicate.Address = "other-machine:7410"
 	requireEqual(t, "the admission of a duplicate name", c.requestAdmission(duplicate), wire.Admission_ADMISSION_REFUSED)
 	requireEqual(t, "the admission of a foreign directory", c.requestAdmission(foreign), wire.Admission_ADMISSION_REFUSED)
 	requireEqual(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 0)
