@@ -53,7 +53,7 @@ func (h agentHost) Stop(err error) {
 	switch {
 	case errors.Is(err, agent.ErrStoreRetired):
 		h.retireStore("as old", err)
-	case h.world.operator.hasRemovedNode && strings.Contains(err.Error(), "was removed"):
+	case h.mayBeRemoved && strings.Contains(err.Error(), "was removed"):
 		// A delayed request has removed the machine after it joined again. The operator follows the error's advice.
 		h.eraseDisk()
 		h.process.exitAndRestart()

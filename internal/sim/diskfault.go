@@ -182,7 +182,8 @@ func (n *nemesis) restoreManagerImage(victim *managerMachine, image *memdisk.Dis
 // eraseManager loses the manager's state. The operator then rebuilds it.
 func (n *nemesis) eraseManager() bool {
 	w := n.world
-	if !w.oracle.isTableSettled() || w.countNewNodes() >= w.replicaCount || !w.drawChance(0.5) {
+	// A rebuild needs a quorum of both voter sets of an interrupted change.
+	if !w.oracle.canLoseStore(0) || w.countNewNodes() >= w.replicaCount || !w.drawChance(0.5) {
 		return false
 	}
 	n.hasLostManager = true

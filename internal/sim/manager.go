@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/consensus"
@@ -63,11 +64,22 @@ func (w *world) areManagersIntact() bool {
 	for _, slot := range leader.member.GetConsensus().ListSlots() {
 		m := w.managersByAddress[slot.Address]
 		if m.isDamaged || !slot.Voter || len(w.managers) > 1 && slot.MemberID != m.memberID ||
-			m.member == nil || m.member.GetConsensus().CheckReady() != nil {
+			!w.isKnownVoter(slot, leader) || m.member == nil || m.member.GetConsensus().CheckReady() != nil {
 			return false
 		}
 	}
 	return true
+}
+
+// isKnownVoter reports whether every member but the leader has synced its log and lists slot as a voter. Until then the
+// loss of the leader also loses the commit of the promotion.
+func (w *world) isKnownVoter(slot consensus.SlotStatus, leader *managerMachine) bool {
+	return !slices.ContainsFunc(w.managers, func(m *managerMachine) bool {
+		return m != leader && (m.member == nil || m.device.syncStart != 0 ||
+			!slices.ContainsFunc(m.member.GetConsensus().ListSlots(), func(known consensus.SlotStatus) bool {
+				return known.Voter && known.MemberID == slot.MemberID
+			}))
+	})
 }
 
 func (m *managerMachine) startProcess(started *process) {

@@ -35,6 +35,8 @@ type node struct {
 	id     id.Node
 	rack   string
 	device logDevice
+	// mayBeRemoved means that the operator has asked for the removal of the node. A delayed request removes its new store.
+	mayBeRemoved bool
 	nodeProcess
 }
 
@@ -44,7 +46,12 @@ type nodeProcess struct {
 	agent     *agent.Agent
 	isActive  bool
 	peerMarks map[id.Store]id.Position
-	reports   []*wire.Report
+	// witnessedPositions is what peerMarks should hold, as the simulator sees it: the durable position of each store when
+	// it sent an APPEND or an acknowledgement that this process has received.
+	witnessedPositions map[id.Store]id.Position
+	// announcedPosition is the durable position that the shards know.
+	announcedPosition id.Position
+	reports           []*wire.Report
 	// lastTaskTime keeps the agent's tasks in order.
 	lastTaskTime       time.Duration
 	checkpointPosition id.Position
@@ -65,7 +72,9 @@ func newNode(w *world, index int) *node {
 }
 
 func (n *node) createStore() {
-	n.storeID, n.data, n.device.files = id.Store(n.world.random.Uint64()>>40|1), newMemoryStore(), memdisk.New()
+	// The IDs are short enough to read in a trace, and their low bits make them unique.
+	n.world.storeCount++
+	n.storeID, n.data, n.device.files = id.Store(n.world.random.IntN(1<<12)<<12|n.world.storeCount), newMemoryStore(), memdisk.New()
 	n.device.log = nil
 	n.world.tracef("%s has the new store %d", n.name, n.storeID)
 }
@@ -81,6 +90,7 @@ func (n *node) retireStore(path string, cause error) {
 	n.world.tracef("%s retires store %d: %v", n.name, n.storeID, cause)
 	n.world.counters["path: store retired "+path]++
 	n.world.oracle.checkRetirement(n, cause)
+	n.world.oracle.getStore(n.storeID).isDamaged = true
 	n.retiredStores = append(n.retiredStores, n.storeID)
 	n.createStore()
 	n.process.exitAndRestart()
@@ -97,7 +107,7 @@ func (n *node) setTime(target *shard.Shard) *shard.Shard {
 
 func (n *node) startProcess(started *process) {
 	w := n.world
-	n.nodeProcess = nodeProcess{peerMarks: map[id.Store]id.Position{}}
+	n.nodeProcess = nodeProcess{peerMarks: map[id.Store]id.Position{}, witnessedPositions: map[id.Store]id.Position{}}
 	n.data.onWrite = func(partitionID id.Partition, stored storedPartition, batch partition.Batch, isEntry bool) {
 		w.oracle.checkWrite(n, partitionID, stored, batch, isEntry)
 	}
@@ -117,7 +127,7 @@ func (n *node) startProcess(started *process) {
 		n.retireStore("for a corrupt WAL", err)
 	}
 	log := n.device.log
-	n.checkpointPosition = log.First()
+	n.checkpointPosition, n.announcedPosition = log.First(), log.End()
 	w.oracle.observeDurable(n)
 	for _, recovered := range n.shards {
 		if err := n.setTime(recovered).Recover(log.End()); err != nil {
@@ -185,6 +195,7 @@ func (n *node) handleSynced(id.Position) {
 	for _, synced := range n.shards {
 		n.setTime(synced).HandleDurable(n.device.log.Durable())
 	}
+	n.announcedPosition = n.device.log.Durable()
 	if n.finishCheckpoint != nil {
 		n.finishCheckpoint()
 	}
@@ -250,8 +261,13 @@ func (e replicaEnvironment) Send(to id.Node, _ wire.Lane, message *wire.PeerMess
 		return false
 	}
 	w.counters[messageCounterNames[int32(message.Type)]]++
+	position := e.announcedPosition
 	sendMessage(e.machine, receiver.machine, deliverAnyhow, message, func(message *wire.PeerMessage) {
 		if receiver.isActive {
+			if id.Store(message.ToStore) == receiver.storeID && (message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND ||
+				message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED) {
+				receiver.witnessedPositions[sender.Store] = max(receiver.witnessedPositions[sender.Store], position)
+			}
 			receiver.findShard(message.Partition).HandleMessage(sender, message)
 		}
 	})

@@ -18,8 +18,7 @@ type operator struct {
 	status     *keelsonv1.GetStatusResponse
 	statusTime time.Duration
 	// removalTime is the time of the latest request to remove a manager member, or 0.
-	removalTime    time.Duration
-	hasRemovedNode bool
+	removalTime time.Duration
 }
 
 // callAdmin makes one attempt, and passes the body of a successful response to receive if that is not nil.
@@ -118,7 +117,7 @@ func (o *operator) replaceNode() bool {
 	if victim == nil {
 		return false
 	}
-	o.hasRemovedNode = true
+	victim.mayBeRemoved = true
 	victim.restartAfter(w.drawDelay(time.Second), false)
 	victim.eraseDisk()
 	w.runAfter(w.drawDelay(200*time.Millisecond), func() { o.callAdmin("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: victim.name}, nil) })

@@ -131,7 +131,7 @@ func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position)
 func (o *oracle) checkActivation(n *node) {
 	store, end := o.getStore(n.storeID), n.device.log.End()
 	if witness := o.findWitness(n, end); witness != nil {
-		o.world.failf("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, witness.name, witness.peerMarks[n.storeID])
+		o.world.failf("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, witness.name, witness.witnessedPositions[n.storeID])
 	}
 	store.durable = end
 	isLost := func(written writtenValue) bool { return written.end > end }
@@ -146,7 +146,7 @@ func (o *oracle) checkActivation(n *node) {
 // findWitness returns a node that has seen a position beyond end and is a voter of a partition together with n, or nil.
 func (o *oracle) findWitness(n *node, end id.Position) *node {
 	for _, peer := range o.world.nodes {
-		if peer.peerMarks[n.storeID] <= end || o.getStore(peer.storeID).isDamaged {
+		if peer.witnessedPositions[n.storeID] <= end || o.getStore(peer.storeID).isDamaged {
 			continue
 		}
 		for _, record := range o.partitions {
@@ -162,7 +162,7 @@ func (o *oracle) findWitness(n *node, end id.Position) *node {
 
 // checkRetirement requires that only a damaged store is retired.
 func (o *oracle) checkRetirement(n *node, cause error) {
-	if !o.getStore(n.storeID).isDamaged {
+	if !o.getStore(n.storeID).isDamaged && !n.mayBeRemoved {
 		o.world.failf("%s retired an undamaged store: %v", n.name, cause)
 	}
 }

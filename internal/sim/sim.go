@@ -98,14 +98,15 @@ type world struct {
 	nodesByID         map[id.Node]*node
 	managersByAddress map[string]*managerMachine
 
-	network  network
-	nemesis  nemesis
-	operator operator
-	workload workload
-	oracle   oracle
-	history  checker.History
-	counters map[string]int
-	digest   uint64
+	network    network
+	nemesis    nemesis
+	operator   operator
+	workload   workload
+	oracle     oracle
+	history    checker.History
+	counters   map[string]int
+	digest     uint64
+	storeCount int
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {

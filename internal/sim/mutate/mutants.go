@@ -84,6 +84,9 @@ var mutants = []mutant{
 	{name: "no-peer-mark-check", edits: []edit{{
 		"agent/admission.go", "position > a.identity.RecoveredPosition", "false",
 	}}},
+	{name: "no-mark-of-primary", edits: []edit{{
+		"replica/follower.go", "message.DurablePosition = uint64(p.host.durable)", "",
+	}}},
 	{name: "no-range-replacement", edits: []edit{{
 		"replica/copy.go", "keys.Range{Start: chunk.StartKey, End: chunk.EndKey}", "keys.Range{Start: chunk.StartKey, End: chunk.StartKey}",
 	}}},
