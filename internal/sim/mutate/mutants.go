@@ -32,8 +32,8 @@ var mutants = []mutant{
 	}}},
 	{name: "finalize-superseded", test: "TestSupersededChangeIsNeverFinalized", edits: []edit{
 		{"manager/partition.go", "type task struct {", "type task struct {\nsuperseded *attempt\nsupersededRecord record"},
-		{"manager/reconfigure.go", "a.startTime = l.now", `a.startTime = l.now
-			if t.attempt != nil && t.attempt.primary.replica != 0 { t.superseded, t.supersededRecord = t.attempt, p.record }`},
+		{"manager/reconfigure.go", "number := l.takeNumber(&next)", `number := l.takeNumber(&next)
+			if t := l.getTask(p); t.attempt != nil && t.attempt.primary.replica != 0 { t.superseded, t.supersededRecord = t.attempt, p.record }`},
 		{"manager/report.go", "case number != p.number:", `case report.Type == wire.ReportType_REPORT_TYPE_READY && p.task != nil &&
 				p.task.superseded != nil && number == p.task.supersededRecord.pendingNumber && number != p.number:
 				p.task.supersededRecord.counter = p.counter
