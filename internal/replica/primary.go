@@ -60,7 +60,7 @@ type indexedCompletion struct {
 func (r *replica) startPrimary(order *wire.Configuration) {
 	h := r.host
 	p := &Primary{
-		replica: r, host: h, changeIndex: r.log.getLastIndex() + 1, clockOffset: r.log.time - toPartitionTime(h.now),
+		replica: r, host: h, changeIndex: r.log.getLastIndex() + 1, clockOffset: max(r.clockOffset, r.log.time-toPartitionTime(h.now)),
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: order.OldVoters, NewVoters: order.NewVoters, PrimaryNodeId: uint64(h.config.Node),
 			Table: order.Table, RecoveryCount: order.RecoveryCount,

@@ -68,6 +68,8 @@ type replica struct {
 	copy    *copier
 
 	checkpoint checkpointState
+	// clockOffset is the highest partition time of an appended entry minus the monotonic time of that append.
+	clockOffset id.Time
 
 	isDirty, isUnsynced bool
 	deadline            time.Duration
@@ -195,6 +197,7 @@ func (r *replica) updateKeyRange() {
 func (r *replica) appendEntry(entry *wire.Entry) {
 	r.log.add(entry, r.writeRecord(entry, nil, false))
 	r.log.cached = append(r.log.cached, entry)
+	r.clockOffset = max(r.clockOffset, id.Time(entry.Time)-toPartitionTime(r.host.now))
 	r.host.cachedBytes += len(entry.Payload)
 }
 
