@@ -70,6 +70,9 @@ func validateDelay(delayMs uint64) error {
 }
 
 func validateTransfer(primary *primaryState, request *wire.TransferRequest) error {
+	if tableID := uint64(primary.ID().Table()); request.TableId != tableID {
+		return fmt.Errorf("transfer is for table ID %x, but the table has ID %x", request.TableId, tableID)
+	}
 	if len(request.Messages) > maxDeliveryEffects {
 		return fmt.Errorf("transfer has %d messages; the limit is %d", len(request.Messages), maxDeliveryEffects)
 	}

@@ -302,12 +302,14 @@ func (x *OutboxControl) GetLastError() string {
 
 // TransferRequest moves the first messages of an outbox to the inbox of their destination.
 type TransferRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	SenderType    string                 `protobuf:"bytes,3,opt,name=sender_type,json=senderType,proto3" json:"sender_type,omitempty"`
-	SenderId      string                 `protobuf:"bytes,4,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
-	Messages      []*StoredMessage       `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Type       string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id         string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	SenderType string                 `protobuf:"bytes,3,opt,name=sender_type,json=senderType,proto3" json:"sender_type,omitempty"`
+	SenderId   string                 `protobuf:"bytes,4,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
+	Messages   []*StoredMessage       `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The sender's table. The transfer is routed by table name, which a later table can reuse.
+	TableId       uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +377,13 @@ func (x *TransferRequest) GetMessages() []*StoredMessage {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *TransferRequest) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
 }
 
 type TransferResponse struct {
@@ -596,14 +605,15 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\twake_time\x18\x03 \x01(\x03R\bwakeTime\x12#\n" +
 	"\rfailure_count\x18\x04 \x01(\rR\ffailureCount\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\x05 \x01(\tR\tlastError\"\xaf\x01\n" +
+	"last_error\x18\x05 \x01(\tR\tlastError\"\xca\x01\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
 	"\vsender_type\x18\x03 \x01(\tR\n" +
 	"senderType\x12\x1b\n" +
 	"\tsender_id\x18\x04 \x01(\tR\bsenderId\x12:\n" +
-	"\bmessages\x18\x05 \x03(\v2\x1e.keelson.wire.v1.StoredMessageR\bmessages\"O\n" +
+	"\bmessages\x18\x05 \x03(\v2\x1e.keelson.wire.v1.StoredMessageR\bmessages\x12\x19\n" +
+	"\btable_id\x18\x06 \x01(\x04R\atableId\"O\n" +
 	"\x10TransferResponse\x12%\n" +
 	"\x0eaccepted_count\x18\x01 \x01(\rR\racceptedCount\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\":\n" +
