@@ -37,6 +37,9 @@ var basicScenarios = []scenario{
 }
 
 var allScenarios = append(slices.Clone(basicScenarios), []scenario{
+	{"full disks", (*fixture).fillDisks},
+	{"long outage", (*fixture).outlastLogRetention},
+	{"remove node", (*fixture).removeNode},
 	{"graceful restart", (*fixture).restartGracefully},
 	{"clock step", (*fixture).stepClock},
 	{"replica count", (*fixture).changeReplicaCount},
@@ -169,7 +172,7 @@ func (f *fixture) rollBackManager() {
 	f.StartProcesses(f.ListManagers()...)
 }
 
-// rebuildManager erases all manager disks during a reconfiguration. The primaries must serve without the manager.
+// rebuildManager erases all manager disks during a reconfiguration.
 func (f *fixture) rebuildManager() {
 	f.setReplicaCount()
 	f.sleepRandomly(200 * time.Millisecond)
@@ -182,6 +185,46 @@ func (f *fixture) rebuildManager() {
 		_, err := f.RunCommand(f.t.Context(), "manager", "rebuild", "--yes")
 		return err
 	})
+}
+
+// fillDisks makes a partition refuse writes with resource_exhausted, also while its primary restarts.
+func (f *fixture) fillDisks() {
+	full := f.chooseVoters()[:2]
+	f.Logf("fill the disks of %v", full)
+	for _, node := range full {
+		node.Disk.SetFull(true)
+	}
+	time.Sleep(2 * time.Second)
+	f.Restart(full[0])
+	time.Sleep(time.Second)
+	for _, node := range full {
+		node.Disk.SetFull(false)
+	}
+}
+
+// outlastLogRetention keeps a voter down until it needs a copy, and fails another voter during that copy.
+func (f *fixture) outlastLogRetention() {
+	const outageDuration = 12 * time.Second
+	voters := f.chooseVoters()
+	f.Kill(voters[1])
+	f.requireProgress()
+	time.Sleep(outageDuration)
+	f.StartProcesses(voters[1])
+	f.sleepRandomly(time.Second)
+	f.Kill(voters[0])
+	f.holdFault()
+	f.StartProcesses(voters[0])
+}
+
+// removeNode removes a dead node, which then joins again with an empty disk.
+func (f *fixture) removeNode() {
+	node := f.chooseVoters()[0]
+	f.Kill(node)
+	f.holdFault()
+	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.RemoveNode, &keelsonv1.RemoveNodeRequest{Node: node.Name})
+	f.holdFault()
+	f.WipeData(node)
+	f.StartProcesses(node)
 }
 
 func (f *fixture) restartGracefully() {

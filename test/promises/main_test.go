@@ -116,9 +116,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	var earlierKeys []*keyHistory
 	pending := slices.Clone(basicScenarios)
 	for round, start := 0, time.Now(); round == 0 || time.Since(start) < *duration; round++ {
-		if len(pending) == 0 {
-			pending = slices.Clone(allScenarios)
-			f.Random.Shuffle(len(pending), func(a, b int) { pending[a], pending[b] = pending[b], pending[a] })
+		if len(pending) < scenariosPerRound {
+			for _, index := range f.Random.Perm(len(allScenarios)) {
+				pending = append(pending, allScenarios[index])
+			}
 		}
 		f.startLoad(fmt.Sprintf("r%d-", round), transports)
 		for _, current := range pending[:scenariosPerRound] {
