@@ -1,0 +1,61 @@
+# Simulating the whole cluster
+
+## Problem
+
+The abstract model covers the reconfiguration protocol, but not disks, copies, liveness, deduplication or workflows, and
+it shares no code with the servers. Real-process tests run about one schedule a second and cannot repeat one.
+
+## Choices
+
+- **Everything pure runs as it is,** including etcd's Raft and the WAL's recovery. Only the event loops are rewritten. The
+  price is that the node's checkpoint loop exists twice.
+- **Pebble is replaced** by an ordered map with an undo log. Pebble's goroutines would end exact replay. The store has its own
+  model test against the same contract.
+- **An oracle checks invariants at the event that breaks them.** With only client histories, a missing quorum shows
+  up only if the right disks also fail afterwards. With the oracle, the quorum mutants die within the first dozens of seeds.
+- **Each seed draws its own rates and its own subset of faults,** and some faults are aimed at the milliseconds of a
+  reconfiguration.
+- **Scripts for the rest.** Seven of the twelve protocol mutants survived the first 880 seeds, so each got a scripted
+  schedule. Longer random runs were not tried on them.
+
+Speed: the first version needed about 130 ms a seed, and over half of it was one livelock, the first row below. It now needs
+about 60 ms.
+
+## What it found
+
+| Fault | Seeds affected | Cause |
+|---|---|---|
+| Checkpoints never ended | most with a small log | The next one was measured from before the rewritten log tails, which alone exceeded the interval |
+| An old disk was admitted | 1 in 100, then 1 in 15,000 | A manager that is being rebuilt had no routing table, so the node asked no peer. After the fix it had a partial node list |
+| A new cluster replaced a lost manager | 1 in 150 | One empty node reached the empty manager before any old node |
+| The manager elected no leader | 1 in 1,500 | The commit index of a membership change was not synced, so a restart went back to the old voters |
+| A healthy store was retired | 1 in 2,000 to 1 in 30,000, three variants | A delayed heartbeat was compared with a mark that the same process, or the previous store, had raised |
+| `MovePrimary` sent orders in a busy loop | 1 in 5,000 | Its target could not lead, and each step requested the move again |
+| A removed node stayed down after it rejoined | 1 in 25 | The detector's verdict arrived before the registration |
+| No primary despite a quorum | 1 in 30,000 | A candidate had a conflicting entry at the source's log base, refused, and was chosen again because the source was draining |
+| A rebuild never finished | 1 in 15,000 | A starting node waited for the routing table of the erased manager |
+| A new disk was refused as a duplicate name | 1 in 15,000 | Delayed heartbeats made the dead process look alive |
+| A copy never finished | seen once | On an idle partition two secondaries had missed the last commit index, and the learner alternated between them |
+
+No run of the unmutated code lost a committed entry or returned a wrong answer. Nearly every finding is in admission or in
+the manager's own recovery, which the abstract model leaves out.
+
+## What it missed
+
+Secondaries kept no mark of their primary's WAL, so a primary with a rolled-back disk could be readmitted and lose
+acknowledged writes. A real-process test found that. The simulator injected a rollback only if some peer *had a mark*
+beyond it, so it took its definition of a witness from the code under test. A witness is now any fellow voter that has
+received an APPEND or an acknowledgement since, and the bug is the mutant `no-mark-of-primary`.
+
+## Faults that went beyond the guarantees
+
+These combinations failed the liveness checks, and the simulator now avoids them. Each needs an operator.
+
+- A corrupt store that still runs, together with a second lost store. The manager shrank five voters to four around both.
+- The manager erased while a change whose new voters have lost their majority is in a log. A rebuild needs both quorums.
+- The manager erased while as many nodes are empty as a new cluster needs. That is indistinguishable from a first start.
+- A second manager disk lost within a round trip of the first one's replacement.
+
+Wrong guesses in the simulator itself: a refusal for every message to a dead process made hedged reads multiply without
+bound, where the transport backs off. The oracle took a FINALIZE order as the only sign of a new configuration, but the
+manager can start the next one without sending it. Store IDs of 24 bits collided once.
