@@ -106,6 +106,8 @@ func (l *Leader) handlePrimaryReport(p *partitionState, report *wire.Report) {
 		if report.Primary && report.Settled {
 			t.status = report
 		}
+		// An inventory from before its promotion may have listed the primary as copying.
+		l.recordConsistency(p, p.getPrimaryMember(), report.Consistent)
 		for _, f := range report.Followers {
 			// The primary knows nothing of a follower that has acknowledged nothing.
 			if f.MatchIndex != 0 {
