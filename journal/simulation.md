@@ -36,8 +36,9 @@ about 60 ms.
 | A rebuild never finished | 1 in 15,000 | A starting node waited for the routing table of the erased manager |
 | A new disk was refused as a duplicate name | 1 in 15,000 | Delayed heartbeats made the dead process look alive |
 | A copy never finished | seen once | On an idle partition two secondaries had missed the last commit index, and the learner alternated between them |
+| A healthy partition stayed under-replicated | seen once | A late inventory listed the new primary as copying, and only followers were ever cleared |
 
-No run of the unmutated code lost a committed entry or returned a wrong answer. Nearly every finding is in admission or in
+The rates are rough: most rest on one to four seeds. No run of the unmutated code lost a committed entry or returned a wrong answer. Nearly every finding is in admission or in
 the manager's own recovery, which the abstract model leaves out.
 
 ## What it missed

@@ -192,6 +192,10 @@ func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
 		response.Type, response.Index, response.Chunk = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK, r.progress.AppliedIndex, chunk
 	}
 	r.host.environment.Send(from.Node, wire.Lane_LANE_BULK, response)
+	if r.copy == nil && r.commit < id.Index(request.Index) {
+		// An idle primary does not repeat a commit index that was lost.
+		r.requestCommit()
+	}
 }
 
 // visitChunk visits the keys from startKey on until their size reaches maxBytes, and returns the end of that range.
