@@ -54,7 +54,7 @@ func (s *Service) executeRead(workflow *instance, request *keelsonv1.ItemRead, r
 		if err := kv.ValidateScan(request.Scan); err != nil {
 			return digest, err
 		}
-		if result.Scan, err = s.config.Items.ScanItems(primary, table, request.Scan); err != nil {
+		if result.Scan, err = kv.ScanItems(primary, table, request.Scan); err != nil {
 			return digest, err
 		}
 		items = result.Scan.Items

@@ -2,10 +2,10 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
-	"strings"
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
@@ -48,59 +48,49 @@ func (s *Service) readItemInto(item *keelsonv1.Item, reader partition.Reader, ta
 const pageTokenPrefix = 'k'
 
 // ScanItems returns one page for a validated request. It fails only if the page token is malformed.
-func (s *Service) ScanItems(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error) {
+func ScanItems(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error) {
+	page := &pageBuffer{}
+	return &page.response, page.fill(reader, table, request)
+}
+
+// pageBuffer holds a page of a scan in a few arrays that a later page can reuse.
+type pageBuffer struct {
+	response keelsonv1.ScanResponse
+	items    []keelsonv1.Item
+	// sortKeys and values are the concatenated fields of the items, which end at the offsets in ends.
+	sortKeys, values []byte
+	ends             []itemEnd
+}
+
+type itemEnd struct{ sortKey, value int }
+
+func (p *pageBuffer) fill(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) error {
 	prefix := keys.AppendKeyPrefix(nil, table, request.PartitionKey, keys.KindItem)
+	p.response, p.items = keelsonv1.ScanResponse{Items: p.response.Items[:0]}, p.items[:0]
+	p.sortKeys, p.values, p.ends = p.sortKeys[:0], p.values[:0], p.ends[:0]
 	bounds, err := makeScanRange(prefix, request)
-	if err != nil {
-		return nil, err
+	if err != nil || bytes.Compare(bounds.Start, bounds.End) >= 0 {
+		return err
 	}
-	limit := int(request.Limit)
-	if limit == 0 {
-		limit = DefaultScanItems
-	}
-	page := &keelsonv1.ScanResponse{}
-	if bytes.Compare(bounds.Start, bounds.End) >= 0 {
-		return page, nil
-	}
-	s.pageData, s.pageItems = s.pageData[:0], s.pageItems[:0]
+	limit := cmp.Or(int(request.Limit), DefaultScanItems)
 	reader.Scan(bounds.Start, bounds.End, request.Reverse, func(key, stored []byte) bool {
 		sortKey := key[len(prefix):]
 		value, version := decodeItem(stored)
-		if len(s.pageItems) == limit || len(s.pageData)+len(sortKey)+len(value) > MaxScanBytes {
-			page.NextPageToken = base64.RawURLEncoding.EncodeToString(append([]byte{pageTokenPrefix}, sortKey...))
+		if len(p.items) == limit || len(p.sortKeys)+len(p.values)+len(sortKey)+len(value) > MaxScanBytes {
+			p.response.NextPageToken = base64.RawURLEncoding.EncodeToString(append([]byte{pageTokenPrefix}, sortKey...))
 			return false
 		}
-		s.pageData = append(append(s.pageData, sortKey...), value...)
-		s.pageItems = append(s.pageItems, pageItem{len(sortKey), len(value), version})
+		p.sortKeys, p.values = append(p.sortKeys, sortKey...), append(p.values, value...)
+		p.items, p.ends = append(p.items, keelsonv1.Item{Version: version}), append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
 		return true
 	})
-	page.Items = s.copyPage()
-	return page, nil
-}
-
-// pageItem describes an item whose sort key and value follow each other in Service.pageData.
-type pageItem struct {
-	keyLength, valueLength int
-	version                uint64
-}
-
-// copyPage turns the scratch page into items, with four allocations for all of them.
-func (s *Service) copyPage() []*keelsonv1.Item {
-	data, items, pointers := bytes.Clone(s.pageData), make([]keelsonv1.Item, len(s.pageItems)), make([]*keelsonv1.Item, len(s.pageItems))
-	var sortKeys strings.Builder
-	keyBytes := 0
-	for _, item := range s.pageItems {
-		keyBytes += item.keyLength
+	sortKeys, start := string(p.sortKeys), itemEnd{}
+	for index, end := range p.ends {
+		item := &p.items[index]
+		item.SortKey, item.Value = sortKeys[start.sortKey:end.sortKey], p.values[start.value:end.value:end.value]
+		p.response.Items, start = append(p.response.Items, item), end
 	}
-	sortKeys.Grow(keyBytes)
-	for index, item := range s.pageItems {
-		sortKeys.Write(data[:item.keyLength])
-		end := item.keyLength + item.valueLength
-		items[index].SortKey = sortKeys.String()[sortKeys.Len()-item.keyLength:]
-		items[index].Value, items[index].Version = data[item.keyLength:end:end], item.version
-		pointers[index], data = &items[index], data[end:]
-	}
-	return pointers
+	return nil
 }
 
 // makeScanRange intersects the request's bounds with its page token, which names the first sort key of the page.

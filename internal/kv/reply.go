@@ -10,6 +10,8 @@ import (
 const (
 	maxFreeReplies      = 512
 	maxReusedValueBytes = 4 << 10
+	maxFreePages        = 32
+	maxReusedPageBytes  = 64 << 10
 )
 
 // reply is a response that waits for a quorum. It is reused, so that a get allocates nothing.
@@ -25,14 +27,23 @@ type reply struct {
 	get      keelsonv1.GetResponse
 	item     keelsonv1.Item
 	write    keelsonv1.WriteResponse
+	page     *pageBuffer
 }
 
-func (s *Service) takeReply(respond partition.Responder, failureCode wire.Code) (r *reply) {
-	if last := len(s.freeReplies) - 1; last >= 0 {
-		r, s.freeReplies = s.freeReplies[last], s.freeReplies[:last]
-	} else {
-		r = &reply{service: s}
-		r.done = r.complete
+func takeOrCreate[T any](free *[]*T) *T {
+	last := len(*free) - 1
+	if last < 0 {
+		return new(T)
+	}
+	taken := (*free)[last]
+	*free = (*free)[:last]
+	return taken
+}
+
+func (s *Service) takeReply(respond partition.Responder, failureCode wire.Code) *reply {
+	r := takeOrCreate(&s.freeReplies)
+	if r.done == nil {
+		r.service, r.done = s, r.complete
 	}
 	r.respond, r.failureCode = respond, failureCode
 	return r
@@ -43,7 +54,11 @@ func (r *reply) complete(succeeded bool) {
 		r.response = wire.Response{Code: r.failureCode}
 	}
 	r.respond(&r.response)
-	if s := r.service; len(s.freeReplies) < maxFreeReplies && cap(r.item.Value) <= maxReusedValueBytes {
+	s := r.service
+	if r.page != nil && len(s.freePages) < maxFreePages && cap(r.page.values)+cap(r.page.sortKeys) <= maxReusedPageBytes && cap(r.page.items) <= DefaultScanItems {
+		s.freePages = append(s.freePages, r.page)
+	}
+	if len(s.freeReplies) < maxFreeReplies && cap(r.item.Value) <= maxReusedValueBytes {
 		*r = reply{service: s, done: r.done, item: keelsonv1.Item{Value: r.item.Value[:0]}}
 		s.freeReplies = append(s.freeReplies, r)
 	}

@@ -15,10 +15,9 @@ import (
 type Service struct {
 	states      map[id.Partition]*deduplicationState
 	freeReplies []*reply
+	freePages   []*pageBuffer
 	// Scratch space that is reused between requests.
 	keyBuffer, valueBuffer []byte
-	pageData               []byte
-	pageItems              []pageItem
 	batchBuffer            partition.Batch
 }
 
@@ -58,13 +57,14 @@ func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetReq
 
 // HandleScan reads one page of items.
 func (s *Service) HandleScan(primary partition.Primary, request *keelsonv1.ScanRequest, respond partition.Responder) {
-	page, err := s.ScanItems(primary.Committed(), primary.ID().Table(), request)
-	if err != nil {
-		respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
+	r.page = takeOrCreate(&s.freePages)
+	if err := r.page.fill(primary.Committed(), primary.ID().Table(), request); err != nil {
+		r.response.Code, r.response.Message = wire.Code_CODE_INVALID_ARGUMENT, err.Error()
+		r.complete(true)
 		return
 	}
-	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
-	r.response.Scan = page
+	r.response.Scan = &r.page.response
 	primary.Confirm(r.done)
 }
 

@@ -189,7 +189,7 @@ func TestScanPagesCoverRangeOnce(t *testing.T) {
 		request.PartitionKey = "shipment"
 		var sortKeys []string
 		for hasPage := true; hasPage; hasPage = request.PageToken != "" {
-			page, err := p.service.ScanItems(p, 1, request)
+			page, err := ScanItems(p, 1, request)
 			requireEqual(t, err, nil)
 			for _, item := range page.Items {
 				sortKeys = append(sortKeys, item.SortKey)

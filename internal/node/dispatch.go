@@ -48,6 +48,9 @@ type dispatcher struct {
 	activeCount, turnCount int
 	// busySince is the time from which some executor has been in a turn without a pause or a new executor.
 	busySince time.Duration
+	// batchTime is when the last run of turns began, and submittedCount the number of requests since then.
+	batchTime      time.Duration
+	submittedCount int64
 }
 
 // submit queues requests, and returns those that it sheds in the same slice.
@@ -68,7 +71,8 @@ func (d *dispatcher) submit(requests []*clientRequest) (shed []*clientRequest) {
 		}
 	}
 	admittedCount := int64(len(requests) - len(shed))
-	isIdle := d.unansweredCount.Add(admittedCount) == 1 && d.activeCount == 0
+	d.submittedCount += admittedCount
+	isIdle := d.unansweredCount.Add(admittedCount) == 1 && d.activeCount == 0 && n.pacer.delay.Load() == 0
 	startsExecutor := d.reserveExecutor(now)
 	d.mutex.Unlock()
 	switch {
@@ -106,12 +110,31 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 		}
 		// The other connections that are ready submit their requests first.
 		runtime.Gosched()
+		d.waitForBatch()
 		for d.execute(buffer) {
 			if err := yielder.yield(); err != nil {
 				return err
 			}
 		}
 	}
+}
+
+// waitForBatch sleeps for the rest of the pacer's interval, unless requests arrive fast enough without that.
+func (d *dispatcher) waitForBatch() {
+	now := d.node.getMonotonicTime()
+	delay := d.node.pacer.getDelay(now)
+	if delay == 0 {
+		return
+	}
+	d.mutex.Lock()
+	elapsed, count := now-d.batchTime, d.submittedCount
+	// At the present arrival rate, this is when the batch is full.
+	remaining := min(delay, elapsed*fullRequestBatch/time.Duration(max(count, 1))) - elapsed
+	if remaining < paceStep || d.activeCount > 1 {
+		remaining = 0
+	}
+	d.mutex.Unlock()
+	time.Sleep(remaining)
 }
 
 // execute runs turns for up to yieldInterval. It returns false if it has found no work and is no longer active.
@@ -127,7 +150,7 @@ func (d *dispatcher) execute(buffer []*clientRequest) (isActive bool) {
 		if runner != nil {
 			d.endTurn(runner)
 		} else if d.turnCount == 0 {
-			d.busySince = now
+			d.busySince, d.batchTime, d.submittedCount = now, now, 0
 		}
 		if isActive = len(d.ready) > 0; !isActive {
 			d.activeCount--

@@ -66,6 +66,7 @@ type node struct {
 
 	shards     []*shardRunner
 	dispatcher dispatcher
+	pacer      pacer
 	mesh       *transport.Mesh
 	control    *nodecontrol.Control
 	hub        *workerhub.Hub
@@ -100,7 +101,8 @@ func Run(ctx context.Context, config Config) error {
 	adviseHugePages(config.MemoryBytes * 3 / 4)
 	debug.SetMemoryLimit(config.MemoryBytes * 7 / 8)
 	debug.SetGCPercent(garbageCollectionPercent)
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minProcessorCount {
+	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	if os.Getenv("GOMAXPROCS") == "" && coreCount < minProcessorCount {
 		runtime.GOMAXPROCS(minProcessorCount)
 	}
 	directory, err := datadir.Open(config.DataDirectory, datadir.RoleNode, config.Name)
@@ -108,6 +110,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n := newNode(config, directory)
+	n.pacer.coreCount = coreCount
 	// A failed disk read blocks its goroutine forever, so this goroutine only waits for the result.
 	go func() { n.reportResult(n.serve(ctx)) }()
 	if err = <-n.failure; requiresNewStore(err) {

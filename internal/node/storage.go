@@ -105,7 +105,8 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 		} else if err != nil {
 			return fmt.Errorf("sync the WAL: %w", err)
 		}
-		if uint64(durable) <= n.disk.durable.Load() {
+		syncedBytes := uint64(durable) - n.disk.durable.Load()
+		if syncedBytes == 0 {
 			continue
 		}
 		n.disk.durable.Store(uint64(durable))
@@ -118,6 +119,9 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 			if _, err := n.checkSpace(); err != nil {
 				return err
 			}
+		}
+		if now := n.getMonotonicTime(); syncedBytes < fullSyncBytes {
+			time.Sleep(n.pacer.getDelay(now) - (now - start))
 		}
 	}
 }

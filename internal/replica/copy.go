@@ -36,7 +36,9 @@ type copier struct {
 	// deadline is the timeout of the outstanding request, or the time of the next one.
 	deadline   time.Duration
 	avoidUntil map[id.Replica]time.Duration
-	totalBytes uint64
+	// refusalCount is the number of refusals since the last chunk.
+	refusalCount int
+	totalBytes   uint64
 	// chunkBytes is as small as the round trip allows, because a chunk holds the lock of both shards.
 	chunkBytes int
 }
@@ -136,7 +138,9 @@ func (c *copier) handleResponse(from address, message *wire.PeerMessage) {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK:
 		c.installChunk(message.Chunk, id.Index(message.Index))
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED:
-		c.abandonRequest(2 * chunkRetryDelay)
+		// The delay grows, so that two sources that keep refusing cannot hide a third.
+		c.refusalCount++
+		c.abandonRequest(min(chunkRetryDelay<<min(c.refusalCount, 16), failedSourceDelay))
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING:
 		c.abandonRequest(failedSourceDelay)
 	default:
@@ -150,7 +154,7 @@ func (c *copier) installChunk(chunk *wire.Chunk, chunkIndex id.Index) {
 	if chunkIndex < r.getApplied() || !bytes.Equal(chunk.StartKey, progress.CopyCursor) {
 		return
 	}
-	c.requestID, c.totalBytes = 0, chunk.TotalBytes
+	c.requestID, c.refusalCount, c.totalBytes = 0, 0, chunk.TotalBytes
 	progress.CopyCursor, progress.CopyIndex = chunk.EndKey, max(progress.CopyIndex, uint64(chunkIndex))
 	progress.CopiedBytes += uint64(len(chunk.Data))
 	h.statistics.CopiedBytes += uint64(len(chunk.Data))
