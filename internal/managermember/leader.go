@@ -15,8 +15,8 @@ const (
 	// Every node receives every routing update, so the interval after one grows with its size and their number. No
 	// failover waits for routing.
 	routingIntervalPerNode = 100 * time.Microsecond
-	routingIntervalPerByte = 5 * time.Nanosecond
-	maxRoutingInterval     = time.Second
+	routingIntervalPerByte = 10 * time.Nanosecond
+	maxRoutingInterval     = 2 * time.Second
 	// With many reconfigurations in flight, the Leader runs less often, so that its commands and orders form batches.
 	flushIntervalPerAttempt = 5 * time.Microsecond
 	maxFlushInterval        = 50 * time.Millisecond
