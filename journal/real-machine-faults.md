@@ -55,3 +55,20 @@ the source is in every write quorum, so each write competes with the copy; with 
 **What loopback had hidden.** The first attempt, at 2e19cd6, copied 25 MB/s at a limit of 64 MiB/s, because one 131 KiB chunk was
 in flight for each round trip. Write p99 was 8 ms then. Larger chunks reached the limit and raised the p99, so `--copy-rate` is a real
 trade-off on such a network.
+
+## The same test on one machine
+
+`TestRebuildResumesAfterMemberDies` ran at the largest sizes that fit in 30 GB, on 6 cores of a busy 32-core VM whose load
+average was 100 to 250. All replicas shared one disk that wrote 234 MB/s, so the latencies say little. The load is closed-loop.
+
+| | 3 replicas, 8,000 MiB, source killed | 5 replicas, 4,500 MiB, primary killed |
+|---|---|---|
+| Copy rate limit | 64 MiB/s | none |
+| Copy rate before and after the fault | 36 and 64 MiB/s | 261 and 143 MiB/s |
+| Transferred, relative to the data | 1.003 | 1.003 |
+| Writes/s of 3,000 offered: no copy, before and after the fault | 1,876; 1,595; 2,862 | 2,816; 2,960; 2,494 |
+| Write p99 in the same phases | 215; 620; 14 ms | 33; 20; 46 ms |
+| Peak memory, with a budget of 2 GiB | 857 MiB | 1,275 MiB |
+| Checked operations, violations | 700,601, 0 | 212,378, 0 |
+
+Every value was then read back from the rebuilt replica.
