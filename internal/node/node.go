@@ -17,7 +17,6 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -160,7 +159,7 @@ func (n *node) restartWithNewStore(cause error) error {
 	if err := n.directory.RetireStore(); err != nil {
 		return errors.Join(cause, err)
 	}
-	return errors.Join(cause, syscall.Exec("/proc/self/exe", os.Args, os.Environ()))
+	return errors.Join(cause, reexecuteProcess())
 }
 
 func (n *node) serve(ctx context.Context) error {

@@ -8,10 +8,13 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/examples/freight"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -216,18 +219,25 @@ func TestMinorityCannotRemoveMajority(t *testing.T) {
 	load.Check()
 }
 
-func TestForcedRecoveryReusesNoVersion(t *testing.T) {
+func TestForcedRecoveryReusesNoVersionOrActivationNumber(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{PartitionCount: 1}})
-	client := cluster.NewClient()
+	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{PartitionCount: 1, WorkerCount: 1}})
+	store := cluster.NewClient()
 	put := func(sortKey string) uint64 {
 		ctx, cancel := context.WithTimeout(t.Context(), harness.RecoveryTimeout)
 		defer cancel()
-		version, err := client.Put(ctx, "shipment", sortKey, []byte(sortKey))
+		version, err := store.Put(ctx, "shipment", sortKey, []byte(sortKey))
 		if err != nil {
 			t.Fatal(err)
 		}
 		return version
+	}
+	chargeShipment := func() (activationNumber uint64) {
+		result, err := store.Call(t.Context(), client.Message{Type: freight.ShipmentType, ID: "lost", Method: "charge", Input: []byte(`{"cents": 1}`)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return result.ActivationNumber
 	}
 	voters := cluster.ListVoters(0)
 	// Without the other secondary, the write has to reach the survivor.
@@ -235,7 +245,7 @@ func TestForcedRecoveryReusesNoVersion(t *testing.T) {
 	put("kept")
 	cluster.Kill(voters[2])
 	cluster.StartProcesses(voters[1])
-	lostVersion := put("lost")
+	lostVersion, lostActivationNumber := put("lost"), chargeShipment()
 	cluster.Kill(voters[0], voters[1])
 	cluster.StartProcesses(voters[2])
 	cluster.WaitUntil(harness.RecoveryTimeout, "a dry run names the survivor", func() error {
@@ -245,15 +255,21 @@ func TestForcedRecoveryReusesNoVersion(t *testing.T) {
 		}
 		return nil
 	})
-	harness.CallAdmin(cluster, admin.ForceRecover, &keelsonv1.ForceRecoverRequest{Confirm: true})
+	output, err := cluster.RunCommand(t.Context(), "partition", "force-recover", "0", "--yes")
+	if err != nil || !strings.Contains(output, "Surviving replicas: "+voters[2].Name) {
+		t.Fatalf("force-recover printed %q with error %v, expected the survivor %s", output, err, voters[2])
+	}
 	if version := put("later"); version <= lostVersion {
 		t.Errorf("a write after the recovery has version %d, but a lost write had %d", version, lostVersion)
+	}
+	if number := chargeShipment(); number <= lostActivationNumber {
+		t.Errorf("a step after the recovery has activation number %d, but a lost step had %d", number, lostActivationNumber)
 	}
 	cluster.StartProcesses(voters...)
 	waitUntilIdle(cluster)
 	waitUntilNoGarbage(cluster)
 	for sortKey, isExpected := range map[string]bool{"kept": true, "lost": false, "later": true} {
-		if item, err := client.Get(t.Context(), "shipment", sortKey); err != nil || (item.Version != 0) != isExpected {
+		if item, err := store.Get(t.Context(), "shipment", sortKey); err != nil || (item.Version != 0) != isExpected {
 			t.Errorf("Get(%q) returned %v and error %v, expected presence %t", sortKey, item, err, isExpected)
 		}
 	}

@@ -18,21 +18,21 @@ func isRunning(pid int) bool {
 	return syscall.Kill(pid, 0) == nil && !strings.Contains(string(status), "(zombie)")
 }
 
-func (c *devCluster) countRunningProcesses() (count int) {
+func (c *devCluster) listRunningPIDs() (pids []int) {
 	for _, processes := range c.processes {
 		for _, process := range processes {
 			if isRunning(process.PID) {
-				count++
+				pids = append(pids, process.PID)
 			}
 		}
 	}
-	return count
+	return pids
 }
 
 func TestDevClusterLifecycle(t *testing.T) {
 	binary, directory := harness.GetBinary(), filepath.Join(t.TempDir(), "with space")
 	cluster := startDevCluster(t, binary, directory, "--nodes", "3", "--partitions", "8", "--workers", "1")
-	requireEqual(t, cluster.countRunningProcesses(), 3+3+1)
+	requireEqual(t, len(cluster.listRunningPIDs()), 3+3+1)
 	cluster.getOutput(t, "put", "shipment-1", "status", "loaded")
 	runProgram(t, "", nil, binary, "dev", "--data-dir", directory).requireFailure(t, 1, "in use by another cluster")
 
@@ -45,15 +45,51 @@ func TestDevClusterLifecycle(t *testing.T) {
 	requireEqual(t, restarted.stopWithSignal(syscall.SIGTERM), 0)
 
 	requireEqual(t, cluster.stopWithSignal(syscall.SIGINT), 0)
-	requireEqual(t, cluster.countRunningProcesses(), 0)
+	requireEqual(t, len(cluster.listRunningPIDs()), 0)
 	if _, err := devcluster.ReadClusterFile(directory); !os.IsNotExist(err) {
 		t.Fatalf("reading cluster.json after the stop gives %v, expected a missing file", err)
 	}
 	runProgram(t, "", nil, binary, "dev", "--data-dir", directory, "--managers", "1").requireFailure(t, 1, "holds a cluster with 3 managers")
 
 	cluster = startDevCluster(t, binary, directory)
-	requireEqual(t, cluster.countRunningProcesses(), 3+3+1)
+	requireEqual(t, len(cluster.listRunningPIDs()), 3+3+1)
 	requireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status"), "loaded")
-	cluster.stopWithSignal(syscall.SIGKILL)
-	waitUntil(t, "the children have died with keelson dev", func() bool { return cluster.countRunningProcesses() == 0 })
+	cluster.killAndWaitForChildren(t)
+}
+
+// A node that retires its store executes itself again. The parent-death signal is an attribute of one thread, and the
+// new program inherits only the attributes of the thread that called execve.
+func TestReexecutedNodeDiesWithDevCluster(t *testing.T) {
+	binary, directory := harness.GetBinary(), t.TempDir()
+	cluster := startDevCluster(t, binary, directory, "--managers", "1", "--partitions", "1", "--replicas", "5", "--workers", "0")
+	cluster.getOutput(t, "put", "shipment-1", "status", "loaded")
+	requireEqual(t, cluster.stopWithSignal(syscall.SIGINT), 0)
+	damagedNodes := cluster.processes[devcluster.RoleNode][:2]
+	for _, node := range damagedNodes {
+		segments, _ := filepath.Glob(filepath.Join(node.DataDirectory, "*", "wal", "*"))
+		for _, segment := range segments {
+			requireEqual(t, os.Remove(segment), nil)
+		}
+	}
+
+	cluster = startDevCluster(t, binary, directory)
+	for _, node := range damagedNodes {
+		waitUntil(t, node.Name+" runs with a new store", func() bool {
+			_, laterLog, _ := strings.Cut(readFile(t, node.LogPath), "retiring the store")
+			return strings.Contains(laterLog, "node started")
+		})
+	}
+	cluster.killAndWaitForChildren(t)
+}
+
+// killAndWaitForChildren sends SIGKILL to keelson dev, and requires that its children exit.
+func (c *devCluster) killAndWaitForChildren(t *testing.T) {
+	t.Helper()
+	defer func() {
+		for _, pid := range c.listRunningPIDs() {
+			_ = syscall.Kill(pid, syscall.SIGKILL) // The test has already failed.
+		}
+	}()
+	c.stopWithSignal(syscall.SIGKILL)
+	waitUntil(t, "the children have died with keelson dev", func() bool { return len(c.listRunningPIDs()) == 0 })
 }

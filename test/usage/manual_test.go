@@ -79,7 +79,7 @@ func checkReadmeCommands(t *testing.T, clone string) {
 
 	// Ctrl-C signals the foreground process group.
 	requireEqual(t, syscall.Kill(-dev.Process.Pid, syscall.SIGINT), nil)
-	waitUntil(t, "the cluster has stopped", func() bool { return cluster.countRunningProcesses() == 0 })
+	waitUntil(t, "the cluster has stopped", func() bool { return len(cluster.listRunningPIDs()) == 0 })
 }
 
 func TestDeploymentGuide(t *testing.T) {

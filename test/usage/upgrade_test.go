@@ -3,51 +3,73 @@ package usage_test
 import (
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/devcluster"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-func TestRollingUpgrade(t *testing.T) {
-	cluster := harness.Start(t, harness.Options{})
+// checkRollingUpgrade runs "keelson node upgrade" with flags under load. Every node must restart once without a client
+// error, the first batch must have batchSize nodes that are down together, and no batch may have more.
+func checkRollingUpgrade(t *testing.T, cluster *harness.Cluster, batchSize int, flags ...string) {
 	load := cluster.StartLoad(verify.Options{})
 
 	// The restart command only requests the restart, like "systemctl restart --no-block".
 	requestDirectory := t.TempDir()
 	t.Setenv("REQUEST_DIRECTORY", requestDirectory)
-	finished := make(chan error, 1)
-	go func() {
-		_, err := cluster.RunCommand(t.Context(), "node", "upgrade", "--yes", "--restart-command", `touch "$REQUEST_DIRECTORY/$NODE_NAME"`)
-		finished <- err
-	}()
-	var restartedNames []string
-	waitUntil(t, "the upgrade has finished", func() bool {
+	listRequests := func() (nodes []*harness.Process) {
 		requests, err := os.ReadDir(requestDirectory)
 		requireEqual(t, err, nil)
-		if len(requests) > 0 {
-			node := cluster.FindProcess(requests[0].Name())
-			cluster.Terminate(node)
-			if pending, _ := os.ReadDir(requestDirectory); len(pending) > 1 {
-				t.Fatalf("the next batch started while %s was down: %v", node.Name, pending)
+		for _, request := range requests {
+			nodes = append(nodes, cluster.FindProcess(request.Name()))
+		}
+		return nodes
+	}
+	finished := make(chan error, 1)
+	go func() {
+		arguments := []string{"node", "upgrade", "--yes", "--restart-command", `touch "$REQUEST_DIRECTORY/$NODE_NAME"`}
+		_, err := cluster.RunCommand(t.Context(), append(arguments, flags...)...)
+		finished <- err
+	}()
+	waitUntil(t, "the first batch is complete", func() bool { return len(listRequests()) >= batchSize || len(finished) > 0 })
+	restartCounts := map[*harness.Process]int{}
+	waitUntil(t, "the upgrade has finished", func() bool {
+		if batch := listRequests(); len(batch) > 0 {
+			for _, node := range batch {
+				cluster.Terminate(node)
 			}
-			requireEqual(t, os.Remove(filepath.Join(requestDirectory, node.Name)), nil)
-			cluster.StartProcesses(node)
-			restartedNames = append(restartedNames, node.Name)
+			if pending := listRequests(); len(pending) > batchSize {
+				t.Fatalf("the next batch started while %v were down: %v", batch, pending)
+			}
+			for _, node := range batch {
+				requireEqual(t, os.Remove(filepath.Join(requestDirectory, node.Name)), nil)
+				restartCounts[node]++
+			}
+			cluster.StartProcesses(batch...)
 		}
 		return len(finished) > 0
 	})
 	requireEqual(t, <-finished, nil)
-	slices.Sort(restartedNames)
-	requireEqual(t, strings.Join(restartedNames, " "), "node-0 node-1 node-2 node-3 node-4")
+	for _, node := range cluster.ListNodes() {
+		requireEqual(t, restartCounts[node], 1)
+	}
 	requireEqual(t, cluster.GetStatus().NodesDraining, 0)
 	requireEqual(t, cluster.GetStatus().CopiesTotal, 0)
 	summary := verify.Summarize(load.ListOperations(0))
 	t.Log(summary)
 	requireEqual(t, summary.ErrorCount, 0)
 	load.Check()
+}
+
+func TestRollingUpgradeRestartsRackAsOneBatch(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{NodeCount: 6, RackCount: 3}})
+	checkRollingUpgrade(t, cluster, 2, "--batch-percent", "34")
+}
+
+func TestRollingUpgrade(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{})
+	checkRollingUpgrade(t, cluster, 1)
 
 	_, err := cluster.RunCommand(t.Context(), "node", "upgrade", "--yes", "--restart-command", "echo no such unit; exit 5")
 	if err == nil {
