@@ -61,24 +61,25 @@ func TestDevClusterLifecycle(t *testing.T) {
 // new program inherits only the attributes of the thread that called execve.
 func TestReexecutedNodeDiesWithDevCluster(t *testing.T) {
 	binary, directory := harness.GetBinary(), t.TempDir()
-	cluster := startDevCluster(t, binary, directory, "--managers", "1", "--partitions", "1", "--replicas", "5", "--workers", "0")
-	cluster.getOutput(t, "put", "shipment-1", "status", "loaded")
-	requireEqual(t, cluster.stopWithSignal(syscall.SIGINT), 0)
-	damagedNodes := cluster.processes[devcluster.RoleNode][:2]
-	for _, node := range damagedNodes {
-		segments, _ := filepath.Glob(filepath.Join(node.DataDirectory, "*", "wal", "*"))
-		for _, segment := range segments {
-			requireEqual(t, os.Remove(segment), nil)
-		}
+	cluster := startDevCluster(t, binary, directory, "--managers", "1", "--nodes", "3", "--partitions", "1", "--workers", "0")
+	// A primary syncs before it answers, and the later write proves that the corrupt record is not a torn tail.
+	cluster.getOutput(t, "partition", "move-primary", "0", "node-0")
+	for _, value := range []string{"value-to-corrupt", "later-value"} {
+		cluster.getOutput(t, "put", "shipment-1", "status", value)
+	}
+	cluster.killAndWaitForChildren(t)
+	node := cluster.processes[devcluster.RoleNode][0]
+	segments, _ := filepath.Glob(filepath.Join(node.DataDirectory, "*", "wal", "*.wal"))
+	for _, segment := range segments {
+		content := strings.ReplaceAll(readFile(t, segment), "value-to-corrupt", "VALUE-TO-CORRUPT")
+		requireEqual(t, os.WriteFile(segment, []byte(content), 0o600), nil)
 	}
 
 	cluster = startDevCluster(t, binary, directory)
-	for _, node := range damagedNodes {
-		waitUntil(t, node.Name+" runs with a new store", func() bool {
-			_, laterLog, _ := strings.Cut(readFile(t, node.LogPath), "retiring the store")
-			return strings.Contains(laterLog, "node started")
-		})
-	}
+	waitUntil(t, node.Name+" runs with a new store", func() bool {
+		_, laterLog, _ := strings.Cut(readFile(t, node.LogPath), "retiring the store")
+		return strings.Contains(laterLog, "node started")
+	})
 	cluster.killAndWaitForChildren(t)
 }
 
