@@ -130,9 +130,23 @@ func (f *fixture) cutPower(processes ...*harness.Process) {
 	f.CutPower([]faultfs.Loss{faultfs.LossTruncate, faultfs.LossZero, faultfs.LossRandom}[f.Random.IntN(3)], processes...)
 }
 
+// cutAllPower recovers without a primary that was ahead of its secondaries' disks, so that an acknowledgement or an
+// effect that did not wait for a quorum loses its entry.
 func (f *fixture) cutAllPower() {
+	const syncDelay = 100 * time.Millisecond
+	primary := f.chooseVoters()[0]
+	others := harness.Exclude(f.ListNodes(), primary)
+	for _, node := range others {
+		node.Disk.SetSyncDelay(syncDelay)
+	}
+	time.Sleep(5 * syncDelay)
 	f.cutPower(f.ListProcesses()...)
-	f.StartProcesses(f.ListProcesses()...)
+	for _, node := range others {
+		node.Disk.SetSyncDelay(faultfs.DefaultSyncDelay)
+	}
+	f.StartProcesses(harness.Exclude(f.ListProcesses(), primary)...)
+	f.requireProgress()
+	f.StartProcesses(primary)
 }
 
 // snapshotDisk restarts process and returns a function that restores its present disk after a later stop.
