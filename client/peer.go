@@ -139,15 +139,3 @@ func (c *cluster) listServers() []*peer {
 	}
 	return slices.Concat(groups[:]...)
 }
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/retry"
 	"github.com/dilworth-freight/keelson/internal/transport"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -92,7 +93,7 @@ func (c *cluster) runRefreshes() {
 			failureCount = 0
 		}
 		close(round.done)
-		sleep(c.lifetime, retry.ComputeBackoff(failureCount+1, minRefreshPause, maxRefreshPause, random))
+		wait.Sleep(c.lifetime, retry.ComputeBackoff(failureCount+1, minRefreshPause, maxRefreshPause, random))
 	}
 }
 

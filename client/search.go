@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/retry"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -64,7 +65,7 @@ func (c *cluster) runSearch(ctx context.Context, active *search) {
 		select {
 		case slots <- struct{}{}:
 			c.askReplicas(ctx, active)
-			for sleep(ctx, retry.ComputeLocateInterval(time.Since(active.startTime))) {
+			for wait.Sleep(ctx, retry.ComputeLocateInterval(time.Since(active.startTime))) {
 				c.askReplicas(ctx, active)
 			}
 			<-slots

@@ -8,6 +8,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/retry"
 	"github.com/dilworth-freight/keelson/internal/transport"
+	"github.com/dilworth-freight/keelson/internal/wait"
 )
 
 // serverDialTimeout is how long an operation that any node can serve waits for one node's dial.
@@ -148,7 +149,7 @@ func (o *operation) waitForBudget() bool {
 	if o.throttleTime.IsZero() {
 		o.throttleTime = time.Now()
 	}
-	for c := o.cluster; sleep(o.getBoundedContext(), o.retry.NextBackoff(random)); {
+	for c := o.cluster; wait.Sleep(o.getBoundedContext(), o.retry.NextBackoff(random)); {
 		c.mutex.Lock()
 		allowed := c.budget.Withdraw(time.Since(c.startTime), c.successCount.Load())
 		c.mutex.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/security"
 	"github.com/dilworth-freight/keelson/internal/transport"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -52,7 +53,7 @@ func (w *Worker) Run(ctx context.Context) error {
 		if !isConnected {
 			c.discoverNodes(running, w.config.Endpoints[attempt%len(w.config.Endpoints)], attempt)
 		}
-		sleep(running, reconnectInterval)
+		wait.Sleep(running, reconnectInterval)
 	}
 	c.children.Wait()
 	if ctx.Err() != nil {
@@ -142,7 +143,7 @@ func (c *connector) maintainStream(ctx context.Context, address string) {
 			delete(c.maintained, address)
 		}
 		c.mutex.Unlock()
-		if !isNeeded || !sleep(ctx, reconnectInterval/2+rand.N(reconnectInterval)) {
+		if !isNeeded || !wait.Sleep(ctx, reconnectInterval/2+rand.N(reconnectInterval)) {
 			return
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/transport"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -21,7 +22,7 @@ const (
 // nativeStream is a Stream on the native transport.
 type nativeStream struct {
 	conn        *transport.Conn
-	flushSignal chan struct{}
+	flushSignal wait.Signal
 	hasReceived atomic.Bool
 	// isBatching is true if the last read had several tasks, whose results should then share a system call.
 	isBatching atomic.Bool
@@ -32,7 +33,7 @@ func dialStream(ctx context.Context, address string, config transport.Config) (*
 	if err != nil {
 		return nil, err
 	}
-	return &nativeStream{conn: conn, flushSignal: make(chan struct{}, 1)}, nil
+	return &nativeStream{conn: conn, flushSignal: wait.NewSignal()}, nil
 }
 
 func (s *nativeStream) Close(reason error) { s.conn.CloseWithError(reason) }
@@ -53,10 +54,7 @@ func (s *nativeStream) Send(batch *keelsonv1.WorkerBatch) {
 		s.conn.Flush()
 		return
 	}
-	select {
-	case s.flushSignal <- struct{}{}:
-	default:
-	}
+	s.flushSignal.Notify()
 }
 
 func (s *nativeStream) Receive(handle func(*keelsonv1.NodeBatch)) error {

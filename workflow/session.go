@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/transport"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -77,7 +78,7 @@ func (s *session) serve(ctx context.Context, registration *keelsonv1.Registratio
 	defer finish()
 	defer context.AfterFunc(ctx, func() {
 		s.stream.Send(&keelsonv1.WorkerBatch{Drain: true})
-		if sleep(finished, s.worker.config.DrainTimeout) {
+		if wait.Sleep(finished, s.worker.config.DrainTimeout) {
 			s.stream.Close(fmt.Errorf("the drain exceeded its timeout of %v", s.worker.config.DrainTimeout))
 			finish()
 		}
@@ -85,7 +86,7 @@ func (s *session) serve(ctx context.Context, registration *keelsonv1.Registratio
 	err := s.stream.Receive(s.handleBatch)
 	// The node does not wait for cancelled Run functions, but the process must let them clean up.
 	for errors.Is(err, errDrained) && s.countExecutions() > 0 && finished.Err() == nil {
-		sleep(finished, time.Millisecond)
+		wait.Sleep(finished, time.Millisecond)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -143,13 +143,3 @@ func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error 
 	}
 	return nil
 }
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

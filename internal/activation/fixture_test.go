@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/keys"
 	"github.com/dilworth-freight/keelson/internal/kv"
 	"github.com/dilworth-freight/keelson/internal/memprimary"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -204,13 +205,6 @@ func (f *fixture) expectCode(result *reply, code wire.Code) {
 	}
 }
 
-func expectEqual[T comparable](f *fixture, name string, actual, expected T) {
-	f.Helper()
-	if actual != expected {
-		f.Fatalf("%s is %v, expected %v", name, actual, expected)
-	}
-}
-
 // listKinds returns the kinds of the committed workflow records, without duplicates.
 func (f *fixture) listKinds() string {
 	var kinds []byte
@@ -233,5 +227,5 @@ func (f *fixture) expectIdle() {
 		f.Fatalf("the service holds %d instances, %d outboxes, %d lanes, %d pools, %d tasks and %d calls, expected none",
 			len(state.instances), len(state.outboxes), len(state.lanes), len(s.pools), s.timedTasks.length, s.queuedCallCount)
 	}
-	expectEqual(f, "the deadline", s.GetDeadline(), NoDeadline)
+	testutil.RequireValue(f, "the deadline", s.GetDeadline(), NoDeadline)
 }

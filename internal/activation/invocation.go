@@ -229,7 +229,7 @@ func makeListRange(primary *primaryState, prefix []byte, request *keelsonv1.List
 		}
 		start = appendName(start, request.Type)
 	}
-	bounds := keys.Range{Start: start, End: makePrefixEnd(start)}
+	bounds := keys.Range{Start: start, End: keys.MakePrefixEnd(start)}
 	if request.PageToken == "" {
 		return bounds, nil
 	}

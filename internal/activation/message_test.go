@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
 	"github.com/dilworth-freight/keelson/internal/memprimary"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -24,11 +25,11 @@ func TestCallFollowsEarlierMessages(t *testing.T) {
 	f.addWorker(1)
 	for _, expected := range []string{"1", "2", "3"} {
 		sent := f.takeTask()
-		expectEqual(f, "the input", string(sent.Input), expected)
+		testutil.RequireValue(f, "the input", string(sent.Input), expected)
 		f.finish(sent, makeState(expected))
 	}
 	f.advance(time.Minute)
-	expectEqual(f, "the stored kinds", f.listKinds(), "alw")
+	testutil.RequireValue(f, "the stored kinds", f.listKinds(), "alw")
 	f.expectIdle()
 }
 
@@ -42,10 +43,10 @@ func TestDueTimerCanBeCancelled(t *testing.T) {
 	f.finish(sent, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{{Name: "cancelled", Cancel: true}, f.makeTimer("moved", time.Hour)}})
 	f.failOver(true)
 	f.advance(time.Hour - time.Microsecond)
-	expectEqual(f, "the task count before the due time", len(f.tasks), 0)
+	testutil.RequireValue(f, "the task count before the due time", len(f.tasks), 0)
 	f.advance(time.Millisecond)
 	sent = f.takeTask()
-	expectEqual(f, "the input", string(sent.Input), "moved")
+	testutil.RequireValue(f, "the input", string(sent.Input), "moved")
 	f.finish(sent, makeState("1"))
 	f.advance(time.Minute)
 	f.expectIdle()
@@ -57,22 +58,22 @@ func TestFailingTimerParksAndLosesNothing(t *testing.T) {
 	f.runCall("a", &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("first", time.Second), f.makeTimer("second", time.Minute)}})
 	for attempt, delay := range []time.Duration{time.Second, initialBackoff, 2 * initialBackoff} {
 		f.advance(delay - time.Millisecond)
-		expectEqual(f, "the task count during the backoff", len(f.tasks), 0)
+		testutil.RequireValue(f, "the task count during the backoff", len(f.tasks), 0)
 		f.advance(time.Millisecond)
 		sent := f.takeTask()
-		expectEqual(f, "the failure count", int(sent.FailureCount), attempt)
+		testutil.RequireValue(f, "the failure count", int(sent.FailureCount), attempt)
 		f.finish(sent, &keelsonv1.TaskResult{Error: "the cause"})
 	}
 	f.submit(makeSend("a", "inbox"))
 	f.advance(time.Hour)
 	f.expectIdle()
 	description := f.describe("a")
-	expectEqual(f, "the description", fmt.Sprint(description.Status, description.InboxCount, description.TimerCount, " ", description.LastError),
+	testutil.RequireValue(f, "the description", fmt.Sprint(description.Status, description.InboxCount, description.TimerCount, " ", description.LastError),
 		"WORKFLOW_STATUS_PARKED 1 2 method: the cause")
 	f.expectCode(f.invoke(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: "a"}), wire.Code_CODE_OK)
 	for _, expected := range []string{"first", "inbox", "second"} {
 		sent := f.takeTask()
-		expectEqual(f, "the input", string(sent.Input), expected)
+		testutil.RequireValue(f, "the input", string(sent.Input), expected)
 		f.finish(sent, makeState(expected))
 	}
 }
@@ -84,10 +85,10 @@ func TestFullInboxRefusesAndCancelDiscards(t *testing.T) {
 	}
 	f.expectCode(f.submit(makeSend("a", "")), wire.Code_CODE_RESOURCE_EXHAUSTED)
 	f.expectCode(f.invoke(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a"}), wire.Code_CODE_OK)
-	expectEqual(f, "the stored kinds", f.listKinds(), "cl")
+	testutil.RequireValue(f, "the stored kinds", f.listKinds(), "cl")
 	f.expectCode(f.submit(makeSend("a", "")), wire.Code_CODE_FAILED_PRECONDITION)
 	f.expectCode(f.invoke(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a", Delete: true}), wire.Code_CODE_OK)
-	expectEqual(f, "the stored kinds", f.listKinds(), "")
+	testutil.RequireValue(f, "the stored kinds", f.listKinds(), "")
 	f.expectCode(f.invoke(MethodCancel, &keelsonv1.CancelRequest{Type: testType, Id: "a"}), wire.Code_CODE_NOT_FOUND)
 }
 
@@ -101,10 +102,10 @@ func TestDeletionKeepsDelayedMessages(t *testing.T) {
 	f.runCall("a", &keelsonv1.TaskResult{Disposition: keelsonv1.Disposition_DISPOSITION_DELETE})
 	f.advance(time.Hour)
 	sent := f.takeTask()
-	expectEqual(f, "the input and the state", string(sent.Input)+string(sent.State), "delayed")
+	testutil.RequireValue(f, "the input and the state", string(sent.Input)+string(sent.State), "delayed")
 	f.finish(sent, &keelsonv1.TaskResult{Disposition: keelsonv1.Disposition_DISPOSITION_DELETE})
 	f.advance(0)
-	expectEqual(f, "the stored kinds", f.listKinds(), "a")
+	testutil.RequireValue(f, "the stored kinds", f.listKinds(), "a")
 }
 
 func TestFailingSinkDelaysOnlyItsEffects(t *testing.T) {
@@ -114,14 +115,14 @@ func TestFailingSinkDelaysOnlyItsEffects(t *testing.T) {
 	first := f.deliveries[0]
 	f.finishDelivery(first, 1)
 	f.runCall("a", &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{Sink: "down"}, {Sink: "up"}}})
-	expectEqual(f, "the sink of the next delivery", f.deliveries[1].Sink, "up")
+	testutil.RequireValue(f, "the sink of the next delivery", f.deliveries[1].Sink, "up")
 	f.finishDelivery(f.deliveries[1], 1)
 	f.failOver(true)
-	expectEqual(f, "the undelivered effect count", f.service.GetStats().UndeliveredEffects, 3)
+	testutil.RequireValue(f, "the undelivered effect count", f.service.GetStats().UndeliveredEffects, 3)
 	f.advance(initialBackoff)
-	expectEqual(f, "the idempotency key of the retry", f.deliveries[2].Effects[0].IdempotencyKey, first.Effects[1].IdempotencyKey)
-	expectEqual(f, "the effect count of the retry", len(f.deliveries[2].Effects), 2)
-	expectEqual(f, "the request for the absent sink", slices.Contains(f.requestedNames, "absent"), true)
+	testutil.RequireValue(f, "the idempotency key of the retry", f.deliveries[2].Effects[0].IdempotencyKey, first.Effects[1].IdempotencyKey)
+	testutil.RequireValue(f, "the effect count of the retry", len(f.deliveries[2].Effects), 2)
+	testutil.RequireValue(f, "the request for the absent sink", slices.Contains(f.requestedNames, "absent"), true)
 }
 
 func TestScheduleBoundsWorkInMemory(t *testing.T) {
@@ -131,8 +132,8 @@ func TestScheduleBoundsWorkInMemory(t *testing.T) {
 		f.submit(makeSend(fmt.Sprint(index), ""))
 	}
 	f.advance(time.Minute)
-	expectEqual(f, "the instance count without a worker", len(f.service.primaries[f.primary.ID()].instances), 0)
-	expectEqual(f, "the schedule lag", f.service.GetStats().ScheduleLag, time.Minute)
+	testutil.RequireValue(f, "the instance count without a worker", len(f.service.primaries[f.primary.ID()].instances), 0)
+	testutil.RequireValue(f, "the schedule lag", f.service.GetStats().ScheduleLag, time.Minute)
 	f.addWorker(1)
 	for finishedCount := 0; finishedCount < workflowCount; {
 		f.advance(0)
@@ -160,9 +161,9 @@ func TestResidentRestartsWithoutMessage(t *testing.T) {
 	}
 	requestStep(run)
 	f.finish(f.takeTask(), makeState("1"))
-	expectEqual(f, "the outcome count before the commit", len(f.outcomes), 0)
+	testutil.RequireValue(f, "the outcome count before the commit", len(f.outcomes), 0)
 	f.advance(time.Hour)
-	expectEqual(f, "the outcome", f.outcomes[0].Error, "")
+	testutil.RequireValue(f, "the outcome", f.outcomes[0].Error, "")
 
 	f.addWorker(2, makeResident)
 	for _, disturb := range []func(){
@@ -176,10 +177,10 @@ func TestResidentRestartsWithoutMessage(t *testing.T) {
 			t.Fatalf("the task after activation %d is {%v}", previous.ActivationNumber, run)
 		}
 		requestStep(sentTask{previous.Task, 2})
-		expectEqual(f, "the fence of the previous Run", f.outcomes[len(f.outcomes)-1].Fenced, true)
+		testutil.RequireValue(f, "the fence of the previous Run", f.outcomes[len(f.outcomes)-1].Fenced, true)
 	}
 	f.finish(run, &keelsonv1.TaskResult{})
-	expectEqual(f, "the status", f.describe("a").Status, statusCompleted)
+	testutil.RequireValue(f, "the status", f.describe("a").Status, statusCompleted)
 	f.advance(time.Minute)
 	f.expectIdle()
 }
@@ -198,7 +199,7 @@ func TestResidentsSpreadToJoiningWorker(t *testing.T) {
 	if len(f.tasks) < 450 || len(f.tasks) > 500 || slices.ContainsFunc(f.tasks, func(sent sentTask) bool { return sent.worker != 2 }) {
 		t.Fatalf("%d Run functions restarted, expected almost half, all on worker 2", len(f.tasks))
 	}
-	expectEqual(f, "the deadline", f.service.GetDeadline(), NoDeadline)
+	testutil.RequireValue(f, "the deadline", f.service.GetDeadline(), NoDeadline)
 }
 
 // otherPrimary is the primary of a second table with the same name, so that both partitions share their pools.
@@ -220,5 +221,5 @@ func TestPartitionWithoutQuorumBlocksNoOther(t *testing.T) {
 	stalled.Capacity = wire.Code_CODE_UNAVAILABLE
 	f.submit(makeSend("a", "healthy"))
 	f.advance(time.Second)
-	expectEqual(f, "the input", string(f.takeTask().Input), "healthy")
+	testutil.RequireValue(f, "the input", string(f.takeTask().Input), "healthy")
 }

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -103,7 +104,7 @@ func (r *randomRun) answerOne() {
 	if sent, found := takeRandom(r.random, &r.deliveries); found {
 		for _, effect := range sent.Effects {
 			if nonce, seen := r.noncesByKey[effect.IdempotencyKey]; seen {
-				expectEqual(r.fixture, "the payload of a repeated key", string(effect.Payload), nonce)
+				testutil.RequireValue(r.fixture, "the payload of a repeated key", string(effect.Payload), nonce)
 			} else {
 				r.noncesByKey[effect.IdempotencyKey] = string(effect.Payload)
 				r.ledger[sent.WorkflowId] = append(r.ledger[sent.WorkflowId], string(effect.Payload))
@@ -119,7 +120,7 @@ func (r *randomRun) answerOne() {
 		if result := r.invoke(MethodTransfer, sent.request); !r.injectFault() {
 			r.expectCode(result, wire.Code_CODE_OK)
 			response := &wire.TransferResponse{}
-			expectEqual(r.fixture, "the decoding error", proto.Unmarshal(result.Body, response), nil)
+			testutil.RequireValue(r.fixture, "the decoding error", proto.Unmarshal(result.Body, response), nil)
 			r.service.FinishTransfer(sent.id, response)
 		}
 	}
@@ -159,7 +160,7 @@ func (r *randomRun) finishAllWork() {
 func (r *randomRun) listEntries(workflowID, prefix string) []string {
 	result, description := r.invoke(MethodDescribe, &keelsonv1.DescribeRequest{Type: testType, Id: workflowID}), &keelsonv1.DescribeResponse{}
 	r.primary.Commit()
-	expectEqual(r.fixture, "the decoding error", proto.Unmarshal(result.Body, description), nil)
+	testutil.RequireValue(r.fixture, "the decoding error", proto.Unmarshal(result.Body, description), nil)
 	return slices.DeleteFunc(strings.Fields(string(description.State)), func(entry string) bool { return !strings.HasPrefix(entry, prefix) })
 }
 
@@ -167,10 +168,10 @@ func (r *randomRun) checkOutcome() {
 	requestCounts := map[string]int{}
 	for _, workflowID := range sourceIDs {
 		nonces := r.listEntries(workflowID, workflowID+":")
-		expectEqual(r.fixture, "the ledger", fmt.Sprint(r.ledger[workflowID]), fmt.Sprint(nonces))
-		expectEqual(r.fixture, "the received messages", fmt.Sprint(r.listEntries("receiver", workflowID+":")), fmt.Sprint(nonces))
+		testutil.RequireValue(r.fixture, "the ledger", fmt.Sprint(r.ledger[workflowID]), fmt.Sprint(nonces))
+		testutil.RequireValue(r.fixture, "the received messages", fmt.Sprint(r.listEntries("receiver", workflowID+":")), fmt.Sprint(nonces))
 		fired := strings.Fields(strings.ReplaceAll(strings.Join(r.listEntries(workflowID, "timer:"), " "), "timer:", ""))
-		expectEqual(r.fixture, "the fired timers", fmt.Sprint(slices.Sorted(slices.Values(fired))), fmt.Sprint(slices.Sorted(slices.Values(nonces))))
+		testutil.RequireValue(r.fixture, "the fired timers", fmt.Sprint(slices.Sorted(slices.Values(fired))), fmt.Sprint(slices.Sorted(slices.Values(nonces))))
 		for _, input := range r.listEntries(workflowID, "request:") {
 			requestCounts[input]++
 		}
@@ -184,6 +185,6 @@ func (r *randomRun) checkOutcome() {
 			r.Fatalf("%s has the code %v and ran %d times", input, result.Code, count)
 		}
 	}
-	expectEqual(r.fixture, "the undelivered effect count", r.service.GetStats().UndeliveredEffects, 0)
-	expectEqual(r.fixture, "the kinds of pending work", strings.Trim(r.listKinds(), "alnsw"), "")
+	testutil.RequireValue(r.fixture, "the undelivered effect count", r.service.GetStats().UndeliveredEffects, 0)
+	testutil.RequireValue(r.fixture, "the kinds of pending work", strings.Trim(r.listKinds(), "alnsw"), "")
 }

@@ -111,18 +111,10 @@ func makeListingKey(primary *primaryState, workflow instanceKey) []byte {
 	return append(appendName(key, workflow.workflowType), workflow.workflowID...)
 }
 
-// makePrefixEnd returns the lowest key above all keys that start with prefix, which has a byte below 0xff.
-func makePrefixEnd(prefix []byte) []byte {
-	for prefix[len(prefix)-1] == 0xff {
-		prefix = prefix[:len(prefix)-1]
-	}
-	return keys.MakePrefixEnd(prefix)
-}
-
 // scanRecords visits a workflow's records of a kind until visit returns false.
 func (s *Service) scanRecords(workflow *instance, kind keys.Kind, visit func(suffix, value []byte) bool) {
 	prefix := slices.Clone(s.makeKey(workflow.primary, workflow.key, kind))
-	workflow.primary.Scan(prefix, makePrefixEnd(prefix), false, func(key, value []byte) bool { return visit(key[len(prefix):], value) })
+	workflow.primary.Scan(prefix, keys.MakePrefixEnd(prefix), false, func(key, value []byte) bool { return visit(key[len(prefix):], value) })
 }
 
 type record interface {

@@ -76,7 +76,7 @@ func (s *Service) loadLanes(primary *primaryState) {
 		name, _ := splitName(first[len(prefix)+1:])
 		key := poolKey{poolKind(first[len(prefix)]), name}
 		s.scheduleEntry(primary, key, first)
-		start = makePrefixEnd(makeLanePrefix(primary, key, 0))
+		start = keys.MakePrefixEnd(makeLanePrefix(primary, key, 0))
 	}
 }
 
@@ -137,7 +137,7 @@ func (s *Service) runLane(target *lane) {
 	var entries [][]byte
 	start := target.cursor
 	target.cursor = nil
-	primary.Scan(start, makePrefixEnd(start[:target.prefixLength]), false, func(key, _ []byte) bool {
+	primary.Scan(start, keys.MakePrefixEnd(start[:target.prefixLength]), false, func(key, _ []byte) bool {
 		if len(entries) == laneBatchSize || target.getDueTime(key) > now {
 			target.cursor = bytes.Clone(key)
 			return false

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/kv"
 	"github.com/dilworth-freight/keelson/internal/partition"
+	"github.com/dilworth-freight/keelson/internal/retry"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -30,7 +31,7 @@ func getMaxAttempts(owner *member) uint32 {
 }
 
 func computeBackoff(failureCount uint32, limit time.Duration) time.Duration {
-	return min(initialBackoff<<min(failureCount-1, 20), limit)
+	return retry.DoubleDelay(initialBackoff, int(failureCount-1), limit)
 }
 
 // handleResult applies the fence: only the live activation's own tasks take effect.

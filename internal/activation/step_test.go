@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -19,14 +20,14 @@ func TestStepsPipelineAndReplyAfterCommit(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)
 	first, second := f.submit(makeCall("a", "")), f.submit(makeCall("a", ""))
-	expectEqual(f, "the task count before the confirmation", len(f.tasks), 0)
+	testutil.RequireValue(f, "the task count before the confirmation", len(f.tasks), 0)
 	sent := f.takeTask()
 	version := f.primary.NextVersion()
 	f.finish(sent, &keelsonv1.TaskResult{
 		State: []byte("1"), Effects: []*keelsonv1.Effect{{Sink: "sink"}}, Timers: []*keelsonv1.TimerChange{f.makeTimer("t", time.Hour)},
 	})
-	expectEqual(f, "the entry count", f.primary.NextVersion()-version, 1)
-	expectEqual(f, "the state of the next task", string(f.tasks[0].State), "1")
+	testutil.RequireValue(f, "the entry count", f.primary.NextVersion()-version, 1)
+	testutil.RequireValue(f, "the state of the next task", string(f.tasks[0].State), "1")
 	if first.Response != nil || len(f.deliveries) > 0 {
 		t.Fatal("a reply or an effect left before the commit")
 	}
@@ -34,7 +35,7 @@ func TestStepsPipelineAndReplyAfterCommit(t *testing.T) {
 	f.expectCode(first, wire.Code_CODE_INTERRUPTED)
 	f.expectCode(second, wire.Code_CODE_NOT_PRIMARY)
 	f.advance(2 * time.Hour)
-	expectEqual(f, "the delivery count", len(f.deliveries), 0)
+	testutil.RequireValue(f, "the delivery count", len(f.deliveries), 0)
 	f.expectIdle()
 }
 
@@ -50,16 +51,16 @@ func TestFenceRisesAtActivation(t *testing.T) {
 			f.submit(makeCall("a", ""))
 			stale := f.takeTask()
 			fence(f)
-			expectEqual(f, "the cancellation of the task", slices.Contains(f.cancelledIDs, stale.Id), true)
-			expectEqual(f, "the stuck handler count", len(f.service.ListStuckHandlers(0)), 1)
+			testutil.RequireValue(f, "the cancellation of the task", slices.Contains(f.cancelledIDs, stale.Id), true)
+			testutil.RequireValue(f, "the stuck handler count", len(f.service.ListStuckHandlers(0)), 1)
 			if number := f.runCall("a", &keelsonv1.TaskResult{}).Call.ActivationNumber; number <= stale.ActivationNumber {
 				t.Fatalf("activation number %d follows %d", number, stale.ActivationNumber)
 			}
 			f.finish(stale, &keelsonv1.TaskResult{State: []byte("stale"), Effects: []*keelsonv1.Effect{{Sink: "sink"}}})
 			f.advance(time.Second)
-			expectEqual(f, "the stored kinds", f.listKinds(), "a")
-			expectEqual(f, "the rejected result count", f.service.GetStats().RejectedResults, 1)
-			expectEqual(f, "the stuck handler count", len(f.service.ListStuckHandlers(0)), 0)
+			testutil.RequireValue(f, "the stored kinds", f.listKinds(), "a")
+			testutil.RequireValue(f, "the rejected result count", f.service.GetStats().RejectedResults, 1)
+			testutil.RequireValue(f, "the stuck handler count", len(f.service.ListStuckHandlers(0)), 0)
 		})
 	}
 }
@@ -78,10 +79,10 @@ func TestRepeatedRequestRunsOnce(t *testing.T) {
 	f.failOver(false)
 	for _, result := range []*reply{first, concurrent, f.submit(makeRequest("x"))} {
 		f.expectCode(result, wire.Code_CODE_OK)
-		expectEqual(f, "the output", string(result.Call.Output), "output")
+		testutil.RequireValue(f, "the output", string(result.Call.Output), "output")
 	}
 	f.expectCode(f.submit(makeRequest("y")), wire.Code_CODE_INVALID_ARGUMENT)
-	expectEqual(f, "the task count", len(f.tasks), 0)
+	testutil.RequireValue(f, "the task count", len(f.tasks), 0)
 }
 
 func TestStepRunsAgainAfterConflict(t *testing.T) {
@@ -96,7 +97,7 @@ func TestStepRunsAgainAfterConflict(t *testing.T) {
 	f.finish(sent, makeState("stale"))
 	f.finish(f.takeTask(), makeState("current"))
 	f.expectCode(result, wire.Code_CODE_OK)
-	expectEqual(f, "the state", string(f.describe("a").State), "current")
+	testutil.RequireValue(f, "the state", string(f.describe("a").State), "current")
 }
 
 func TestCallWaitsForWorkerOfItsTable(t *testing.T) {
@@ -105,11 +106,11 @@ func TestCallWaitsForWorkerOfItsTable(t *testing.T) {
 	refused := f.submit(makeCall("a", ""))
 	f.advance(2 * workerWaitTimeout)
 	f.expectCode(refused, wire.Code_CODE_UNAVAILABLE)
-	expectEqual(f, "the requested type", f.requestedNames[0], testType)
+	testutil.RequireValue(f, "the requested type", f.requestedNames[0], testType)
 	f.expectIdle()
 	f.submit(makeCall("a", ""))
 	f.addWorker(2)
-	expectEqual(f, "the worker", f.takeTask().worker, 2)
+	testutil.RequireValue(f, "the worker", f.takeTask().worker, 2)
 }
 
 func TestCallMovesAfterWorkerLossAndDrain(t *testing.T) {
@@ -120,15 +121,15 @@ func TestCallMovesAfterWorkerLossAndDrain(t *testing.T) {
 	f.addWorker(2)
 	f.service.RemoveWorker(1)
 	moved := f.takeTask()
-	expectEqual(f, "the rise of the activation number", moved.ActivationNumber > lost.ActivationNumber, true)
+	testutil.RequireValue(f, "the rise of the activation number", moved.ActivationNumber > lost.ActivationNumber, true)
 	f.addWorker(3)
 	f.service.DrainWorker(2)
 	f.submit(makeCall("a", ""))
-	expectEqual(f, "the drained worker count during a step", len(f.drainedWorkers), 0)
+	testutil.RequireValue(f, "the drained worker count during a step", len(f.drainedWorkers), 0)
 	f.finish(moved, makeState("1"))
 	f.expectCode(result, wire.Code_CODE_OK)
-	expectEqual(f, "the drained worker count", len(f.drainedWorkers), 1)
-	expectEqual(f, "the worker", f.takeTask().worker, 3)
+	testutil.RequireValue(f, "the drained worker count", len(f.drainedWorkers), 1)
+	testutil.RequireValue(f, "the worker", f.takeTask().worker, 3)
 }
 
 func TestActivationsSpreadToJoiningWorker(t *testing.T) {
@@ -160,7 +161,7 @@ func TestNewMethodGoesToWorkerThatHasIt(t *testing.T) {
 	request := makeCall("a", "")
 	request.Call.Method = "new"
 	f.submit(request)
-	expectEqual(f, "the worker", f.takeTask().worker, 2)
+	testutil.RequireValue(f, "the worker", f.takeTask().worker, 2)
 }
 
 func TestMemoryIsBounded(t *testing.T) {
@@ -169,16 +170,16 @@ func TestMemoryIsBounded(t *testing.T) {
 	for index := range 1000 {
 		f.runCall(fmt.Sprint(index), &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{f.makeTimer("t", time.Hour)}})
 	}
-	expectEqual(f, "the live activation count", f.service.GetStats().LiveActivations, 200)
+	testutil.RequireValue(f, "the live activation count", f.service.GetStats().LiveActivations, 200)
 	f.advance(time.Minute)
-	expectEqual(f, "the instance count", len(f.service.primaries[f.primary.ID()].instances), 0)
+	testutil.RequireValue(f, "the instance count", len(f.service.primaries[f.primary.ID()].instances), 0)
 	for index := range 20 {
 		f.submit(makeCall(fmt.Sprint(index), strings.Repeat("x", 1<<20)))
 	}
 	f.advance(0)
-	expectEqual(f, "the count of large tasks", len(f.tasks), MaxWorkerBytes>>20)
+	testutil.RequireValue(f, "the count of large tasks", len(f.tasks), MaxWorkerBytes>>20)
 	f.finish(f.tasks[0], makeState("1"))
-	expectEqual(f, "the count of large tasks after a result", len(f.tasks), MaxWorkerBytes>>20+1)
+	testutil.RequireValue(f, "the count of large tasks after a result", len(f.tasks), MaxWorkerBytes>>20+1)
 }
 
 func TestInvalidInputChangesNothing(t *testing.T) {
@@ -197,7 +198,7 @@ func TestInvalidInputChangesNothing(t *testing.T) {
 	} {
 		f.expectCode(f.runCall("a", result), wire.Code_CODE_HANDLER_FAILED)
 	}
-	expectEqual(f, "the stored kinds", f.listKinds(), "a")
+	testutil.RequireValue(f, "the stored kinds", f.listKinds(), "a")
 }
 
 func TestListPagesAndFilters(t *testing.T) {
@@ -219,9 +220,9 @@ func TestListPagesAndFilters(t *testing.T) {
 			}
 		}
 	}
-	expectEqual(f, "the list", listIDs(&keelsonv1.ListRequest{Limit: 1, Type: testType}), "abd")
-	expectEqual(f, "the completed workflows", listIDs(&keelsonv1.ListRequest{Status: statusCompleted}), "b")
-	expectEqual(f, "the list of another type", listIDs(&keelsonv1.ListRequest{Type: "tes"}), "")
+	testutil.RequireValue(f, "the list", listIDs(&keelsonv1.ListRequest{Limit: 1, Type: testType}), "abd")
+	testutil.RequireValue(f, "the completed workflows", listIDs(&keelsonv1.ListRequest{Status: statusCompleted}), "b")
+	testutil.RequireValue(f, "the list of another type", listIDs(&keelsonv1.ListRequest{Type: "tes"}), "")
 	f.expectCode(f.invoke(MethodList, &keelsonv1.ListRequest{PageToken: "x"}), wire.Code_CODE_INVALID_ARGUMENT)
 }
 
@@ -236,9 +237,9 @@ func TestPipelineWaitsForCommits(t *testing.T) {
 	for ; len(f.tasks) > stepCount; stepCount++ {
 		f.finish(f.tasks[stepCount], &keelsonv1.TaskResult{State: make([]byte, 1<<20)})
 	}
-	expectEqual(f, "the count of uncommitted steps", stepCount, maxUncommittedBytes>>20)
+	testutil.RequireValue(f, "the count of uncommitted steps", stepCount, maxUncommittedBytes>>20)
 	f.advance(0)
-	expectEqual(f, "the task count after the commit", len(f.tasks), stepCount+1)
+	testutil.RequireValue(f, "the task count after the commit", len(f.tasks), stepCount+1)
 }
 
 func TestCallOutlastsSessionRetention(t *testing.T) {
@@ -254,5 +255,5 @@ func TestCallOutlastsSessionRetention(t *testing.T) {
 	f.expectCode(response, wire.Code_CODE_OK)
 	f.expectCode(retry, wire.Code_CODE_OUTCOME_UNKNOWN)
 	f.expectCode(f.submit(&wire.Request{Call: request.Call, Session: request.Session, Retry: true}), wire.Code_CODE_OUTCOME_UNKNOWN)
-	expectEqual(f, "step count", f.describe("slow").StepCount, 1)
+	testutil.RequireValue(f, "step count", f.describe("slow").StepCount, 1)
 }

@@ -136,17 +136,15 @@ func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 // StuckHandler is a fenced handler that has not returned.
 type StuckHandler struct {
 	Worker, Type, ID, Method string
-	// FencedFor is the time since the fence.
-	FencedFor time.Duration
 }
 
 // ListStuckHandlers returns the handlers that have not returned within minDuration of their fence, oldest first.
 func (s *Service) ListStuckHandlers(minDuration time.Duration) []StuckHandler {
 	var handlers []StuckHandler
 	for fenced := range s.fencedTasks.all() {
-		if duration := s.config.Now() - fenced.since; duration >= minDuration && fenced.instance != nil {
+		if s.config.Now()-fenced.since >= minDuration && fenced.instance != nil {
 			key := fenced.instance.key
-			handlers = append(handlers, StuckHandler{fenced.worker.name, key.workflowType, key.workflowID, fenced.method, duration})
+			handlers = append(handlers, StuckHandler{fenced.worker.name, key.workflowType, key.workflowID, fenced.method})
 		}
 	}
 	return handlers

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/dilworth-freight/keelson/internal/wait"
 )
 
 // The poll interval doubles, so that short work returns soon and long work puts little load on the manager.
@@ -46,10 +48,8 @@ func (s *session) waitUntil(check func() (waitState, error)) error {
 			}
 		}
 		progress.update(state.description, state.doneCount, state.totalCount)
-		select {
-		case <-s.command.Context().Done():
+		if !wait.Sleep(s.command.Context(), interval) {
 			return fmt.Errorf("interrupted at %q (%d/%d); the cluster continues the work", state.description, state.doneCount, state.totalCount)
-		case <-time.After(interval):
 		}
 	}
 }

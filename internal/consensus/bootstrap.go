@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/quorum"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -190,7 +191,7 @@ func hasVoterQuorum(membership *wire.Membership, peers []*peer) bool {
 			presentCount++
 		}
 	}
-	return 2*presentCount > len(voters)
+	return presentCount >= quorum.CountMajority(len(voters))
 }
 
 // discardGroups reports whether any member, including this one, still had a group.

@@ -12,20 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func openNodeDirectory(t *testing.T, path string) *Directory {
 	t.Helper()
 	directory, err := Open(path, RoleNode, "node-0")
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, directory.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, directory.Close()) })
 	return directory
 }
 
@@ -39,10 +33,10 @@ func requireRetiredStores(t *testing.T, directory *Directory, expected ...id.Sto
 func TestIdentitySurvivesReopening(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "a", "b")
 	directory := openNodeDirectory(t, path)
-	requireNoError(t, directory.JoinCluster(7, 9))
-	requireNoError(t, directory.JoinCluster(7, 3))
+	testutil.RequireNoError(t, directory.JoinCluster(7, 9))
+	testutil.RequireNoError(t, directory.JoinCluster(7, 3))
 	expected := Identity{FormatVersion, RoleNode, "node-0", 7, directory.GetIdentity().StoreID, 9}
-	requireNoError(t, directory.Close())
+	testutil.RequireNoError(t, directory.Close())
 	if actual := openNodeDirectory(t, path).GetIdentity(); actual != expected || actual.StoreID == 0 {
 		t.Fatalf("identity %+v, expected %+v", actual, expected)
 	}
@@ -54,11 +48,11 @@ func TestOtherOwnersAreRefused(t *testing.T) {
 	if _, err := Open(path, RoleNode, "node-0"); !errors.Is(err, ErrInUse) {
 		t.Errorf("second Open: error %v, expected ErrInUse", err)
 	}
-	requireNoError(t, directory.JoinCluster(7, 1))
+	testutil.RequireNoError(t, directory.JoinCluster(7, 1))
 	if err := directory.JoinCluster(8, 2); !errors.Is(err, ErrMismatch) {
 		t.Errorf("other cluster: error %v, expected ErrMismatch", err)
 	}
-	requireNoError(t, directory.Close())
+	testutil.RequireNoError(t, directory.Close())
 	if _, err := Open(path, RoleNode, "node-1"); !errors.Is(err, ErrMismatch) {
 		t.Errorf("other name: error %v, expected ErrMismatch", err)
 	}
@@ -69,7 +63,7 @@ func TestOtherOwnersAreRefused(t *testing.T) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	path := t.TempDir()
-	requireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), []byte(`{"format_version": 2, "name": []}`)))
+	testutil.RequireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), []byte(`{"format_version": 2, "name": []}`)))
 	if _, err := Open(path, RoleNode, "node-0"); !errors.Is(err, ErrUnsupportedFormat) || !strings.Contains(err.Error(), "version 2") {
 		t.Fatalf("error %v, expected ErrUnsupportedFormat that names version 2", err)
 	}
@@ -78,32 +72,32 @@ func TestNewerFormatIsRefused(t *testing.T) {
 func TestRetiredStoreIsKeptUntilDeleted(t *testing.T) {
 	directory := openNodeDirectory(t, t.TempDir())
 	previous := directory.GetIdentity().StoreID
-	requireNoError(t, directory.RetireStore())
+	testutil.RequireNoError(t, directory.RetireStore())
 	requireRetiredStores(t, directory, previous)
 	if directory.DeleteRetiredStore(directory.GetIdentity().StoreID) == nil {
 		t.Fatal("the current store was deleted")
 	}
-	requireNoError(t, directory.DeleteRetiredStore(previous))
-	requireNoError(t, directory.DeleteRetiredStore(previous))
+	testutil.RequireNoError(t, directory.DeleteRetiredStore(previous))
+	testutil.RequireNoError(t, directory.DeleteRetiredStore(previous))
 	requireRetiredStores(t, directory)
 }
 
 func TestDamagedIdentityRetiresStore(t *testing.T) {
 	path := t.TempDir()
 	directory := openNodeDirectory(t, path)
-	requireNoError(t, directory.Close())
+	testutil.RequireNoError(t, directory.Close())
 	data, err := os.ReadFile(filepath.Join(path, identityName))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	data = bytes.Replace(data, []byte(`"generation": "0"`), []byte(`"generation": "1"`), 1)
-	requireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), data))
+	testutil.RequireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), data))
 	requireRetiredStores(t, openNodeDirectory(t, path), directory.GetIdentity().StoreID)
 }
 
 func TestMissingStoreGetsNewID(t *testing.T) {
 	path := t.TempDir()
 	directory := openNodeDirectory(t, path)
-	requireNoError(t, directory.Close())
-	requireNoError(t, os.RemoveAll(directory.GetStorePath()))
+	testutil.RequireNoError(t, directory.Close())
+	testutil.RequireNoError(t, os.RemoveAll(directory.GetStorePath()))
 	if store := openNodeDirectory(t, path).GetIdentity().StoreID; store == directory.GetIdentity().StoreID {
 		t.Fatalf("an empty store kept the ID %x", store)
 	}
@@ -134,9 +128,9 @@ func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
 		}
 		fs.availableBytes = step.availableMiB << 20
 		space, err := monitor.Check()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		names, err := fs.List(monitor.directory)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if space.Full != step.full || len(names) != step.ballastCount {
 			t.Fatalf("full %v and %d ballast files, expected %+v", space.Full, len(names), step)
 		}

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+
+	"github.com/dilworth-freight/keelson/internal/datadir"
 )
 
 // Files in a cluster's directory.
@@ -94,8 +96,5 @@ func writeJSON(path string, value any) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".tmp", append(content, '\n'), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return datadir.WriteFileAtomically(path, append(content, '\n'))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -33,10 +34,8 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		if err == nil {
 			return c.WriteClusterFile()
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, readyPollInterval) {
 			return fmt.Errorf("cluster in %s is not ready: %w: %w", c.options.Directory, err, ctx.Err())
-		case <-time.After(readyPollInterval):
 		}
 	}
 }

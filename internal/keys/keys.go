@@ -89,8 +89,11 @@ func MeasurePrefix(key []byte) int {
 	return min(length, len(key))
 }
 
-// MakePrefixEnd returns the lowest key above all keys that start with prefix, which must end with a kind.
+// MakePrefixEnd returns the lowest key above all keys that start with prefix, which must have a byte below 0xff.
 func MakePrefixEnd(prefix []byte) []byte {
+	for prefix[len(prefix)-1] == 0xff {
+		prefix = prefix[:len(prefix)-1]
+	}
 	end := append([]byte(nil), prefix...)
 	end[len(end)-1]++
 	return end

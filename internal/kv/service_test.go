@@ -13,6 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
 	"github.com/dilworth-freight/keelson/internal/partition"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -100,13 +101,6 @@ func makeIncrement(sortKey string, delta int64) *keelsonv1.Mutation {
 	return &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Increment{Increment: &keelsonv1.Increment{SortKey: sortKey, Delta: delta}}}
 }
 
-func requireEqual[T comparable](t *testing.T, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("got %v, expected %v", actual, expected)
-	}
-}
-
 func TestMutationsSeeEarlierMutationsOfTheirWrite(t *testing.T) {
 	p := newFakePrimary()
 	response := p.sendWrite(p.makeRequest(makeIncrement("a", 1), makeIncrement("b", 5), makeIncrement("a", 2), makePut("b", "10"),
@@ -120,8 +114,8 @@ func TestFailedIncrementAppliesNothing(t *testing.T) {
 	for value, delta := range map[string]int64{"text": 1, "": 1, strconv.Itoa(math.MaxInt64): 1, "-2": math.MinInt64} {
 		p := newFakePrimary()
 		p.sendWrite(p.makeRequest(makePut("counter", value)), false)
-		requireEqual(t, p.sendWrite(p.makeRequest(makePut("other", "1"), makeIncrement("counter", delta)), false).Code, wire.Code_CODE_FAILED_PRECONDITION)
-		requireEqual(t, p.readValue("other"), "")
+		testutil.RequireEqual(t, p.sendWrite(p.makeRequest(makePut("other", "1"), makeIncrement("counter", delta)), false).Code, wire.Code_CODE_FAILED_PRECONDITION)
+		testutil.RequireEqual(t, p.readValue("other"), "")
 	}
 }
 
@@ -131,8 +125,8 @@ func TestAttemptsExecuteOnceInEitherOrderAcrossFailover(t *testing.T) {
 		request := p.makeRequest(makeIncrement("a", 1))
 		first := p.sendWrite(request, isRetryFirst)
 		p.service = NewService()
-		requireEqual(t, p.sendWrite(request, !isRetryFirst).Write.Version, first.Write.Version)
-		requireEqual(t, p.readValue("a"), "1")
+		testutil.RequireEqual(t, p.sendWrite(request, !isRetryFirst).Write.Version, first.Write.Version)
+		testutil.RequireEqual(t, p.readValue("a"), "1")
 	}
 }
 
@@ -141,9 +135,9 @@ func TestFailedConditionOfRetryStopsDelayedFirstAttempt(t *testing.T) {
 	p.sendWrite(p.makeRequest(makePut("a", "1")), false)
 	request := p.makeRequest(makePut("a", "2"))
 	request.Write.Conditions = []*keelsonv1.Condition{{SortKey: "a"}}
-	requireEqual(t, p.sendWrite(request, true).Logged, true)
+	testutil.RequireEqual(t, p.sendWrite(request, true).Logged, true)
 	p.sendWrite(p.makeRequest(makeDelete("a")), false)
-	requireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_FAILED_PRECONDITION)
+	testutil.RequireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_FAILED_PRECONDITION)
 }
 
 func TestRetryAfterRetentionHasUnknownOutcome(t *testing.T) {
@@ -152,11 +146,11 @@ func TestRetryAfterRetentionHasUnknownOutcome(t *testing.T) {
 	p.sendWrite(request, false)
 	p.now += SessionRetention + expiryInterval
 	p.sendWrite(p.makeRequest(makePut("b", "1")), false)
-	requireEqual(t, p.sendWrite(request, true).Code, wire.Code_CODE_OUTCOME_UNKNOWN)
-	requireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_CLOCK_SKEW)
-	requireEqual(t, p.readValue("a"), "1")
+	testutil.RequireEqual(t, p.sendWrite(request, true).Code, wire.Code_CODE_OUTCOME_UNKNOWN)
+	testutil.RequireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_CLOCK_SKEW)
+	testutil.RequireEqual(t, p.readValue("a"), "1")
 	// Two items, the bounds and the latest session record.
-	requireEqual(t, len(p.rows), 4)
+	testutil.RequireEqual(t, len(p.rows), 4)
 }
 
 func TestRequestIDReturnsFirstResultUntilItExpires(t *testing.T) {
@@ -169,12 +163,12 @@ func TestRequestIDReturnsFirstResultUntilItExpires(t *testing.T) {
 	sendWithID("first", 1)
 	p.now += RequestRetention - 1
 	sendWithID("second", 1)
-	requireEqual(t, sendWithID("first", 1).Write.Counters[0], 1)
-	requireEqual(t, sendWithID("first", 2).Code, wire.Code_CODE_INVALID_ARGUMENT)
+	testutil.RequireEqual(t, sendWithID("first", 1).Write.Counters[0], 1)
+	testutil.RequireEqual(t, sendWithID("first", 2).Code, wire.Code_CODE_INVALID_ARGUMENT)
 	p.now += expiryInterval
 	sendWithID("third", 1)
-	requireEqual(t, sendWithID("first", 1).Write.Counters[0], 4)
-	requireEqual(t, sendWithID("second", 1).Write.Counters[0], 2)
+	testutil.RequireEqual(t, sendWithID("first", 1).Write.Counters[0], 4)
+	testutil.RequireEqual(t, sendWithID("second", 1).Write.Counters[0], 2)
 }
 
 func TestScanPagesCoverRangeOnce(t *testing.T) {
@@ -190,13 +184,13 @@ func TestScanPagesCoverRangeOnce(t *testing.T) {
 		var sortKeys []string
 		for hasPage := true; hasPage; hasPage = request.PageToken != "" {
 			page, err := ScanItems(p, 1, request)
-			requireEqual(t, err, nil)
+			testutil.RequireEqual(t, err, nil)
 			for _, item := range page.Items {
 				sortKeys = append(sortKeys, item.SortKey)
 			}
 			request.PageToken = page.NextPageToken
 		}
-		requireEqual(t, strings.Join(sortKeys, ","), expected)
+		testutil.RequireEqual(t, strings.Join(sortKeys, ","), expected)
 	}
 }
 

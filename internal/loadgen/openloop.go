@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -74,7 +75,7 @@ func (d *dispatcher) dispatchArrivals(ctx context.Context) {
 		}
 		if next.After(now) {
 			if delay := time.Until(next); delay > maxUninterruptibleSleep {
-				sleepFor(ctx, delay)
+				wait.Sleep(ctx, delay)
 			} else {
 				time.Sleep(delay)
 			}

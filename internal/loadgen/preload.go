@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/wait"
 )
 
 const (
@@ -71,7 +72,7 @@ func visitKeys(
 				}
 				keyContext := w.getContext(ctx, time.Now(), keyTimeout)
 				err := visit(keyContext, w, index)
-				for isOverloadError(err) && sleepFor(keyContext, overloadDelay) {
+				for isOverloadError(err) && wait.Sleep(keyContext, overloadDelay) {
 					err = visit(keyContext, w, index)
 				}
 				if err != nil {

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/dilworth-freight/keelson/internal/wait"
 )
 
 // Defaults and limits of Options.
@@ -113,7 +115,7 @@ func Run(ctx context.Context, workload Workload, targets []Target, options Optio
 	r := &run{Options: options, workload: workload, targets: targets, recorder: newRecorder(result)}
 	r.end = options.Start.Add(options.Duration)
 
-	sleepFor(ctx, delay-options.Warmup)
+	wait.Sleep(ctx, delay-options.Warmup)
 	if options.Rate > 0 {
 		r.startOpenLoop(ctx)
 	} else {
@@ -137,7 +139,7 @@ func (r *run) startClosedLoop(ctx context.Context) {
 			for now := time.Now(); now.Before(r.end); {
 				var err error
 				if now, err = r.measureOperation(ctx, w, buffer, now); err != nil {
-					if !sleepFor(ctx, errorDelay) {
+					if !wait.Sleep(ctx, errorDelay) {
 						return
 					}
 					now = time.Now()
@@ -179,17 +181,5 @@ func (r *run) collectSamples() {
 		if elapsed := time.Since(r.Start); r.ReportProgress != nil && drainCount%drainsPerReport == 0 && elapsed > 0 {
 			r.ReportProgress(elapsed, r.recorder.successCount, r.recorder.errorCount)
 		}
-	}
-}
-
-// sleepFor returns false if ctx ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return ctx.Err() == nil
 	}
 }

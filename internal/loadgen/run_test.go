@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -21,7 +22,7 @@ type delayedTarget struct {
 }
 
 func (d *delayedTarget) Write(ctx context.Context, _ *keelsonv1.WriteRequest) (*keelsonv1.WriteResponse, error) {
-	if !sleepFor(ctx, d.getDelay()) {
+	if !wait.Sleep(ctx, d.getDelay()) {
 		return nil, ctx.Err()
 	}
 	return &keelsonv1.WriteResponse{Counters: []int64{d.counter.Add(1)}}, nil

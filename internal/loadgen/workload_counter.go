@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -120,7 +121,7 @@ func (d *deferredWorkload) verifyKey(ctx context.Context, w *worker, index uint6
 		if err != nil {
 			return fmt.Errorf("wait for counter %q to reach %d: %w", key, low, err)
 		}
-		if value >= low || !sleepFor(ctx, pollInterval) {
+		if value >= low || !wait.Sleep(ctx, pollInterval) {
 			return history.checkTotal(key, value, exclusive)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/routing"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -50,10 +51,10 @@ func TestInvalidCallsNameCauseAndChangeNothing(t *testing.T) {
 	} {
 		method := strings.TrimSuffix(string(test.request.ProtoReflect().Descriptor().Name()), "Request")
 		response := c.invoke(method, test.request, nil)
-		requireEqual(t, "the code of "+method, response.Code, test.code)
+		testutil.RequireValue(t, "the code of "+method, response.Code, test.code)
 		requireText(t, response.Message, test.text)
 	}
-	requireEqual(t, "the command sequence", c.state.sequence, sequence)
+	testutil.RequireValue(t, "the command sequence", c.state.sequence, sequence)
 }
 
 func TestStopInterruptsUncommittedCall(t *testing.T) {
@@ -73,18 +74,18 @@ func TestDrainWaitsAndSaysWhy(t *testing.T) {
 	requireText(t, c.drain(c.nodes[0], false).Blockers[0], "has no node to move to")
 	c.addNodes(1, 3)
 	c.runUntilIdle()
-	requireEqual(t, "the drain's completion", c.drain(c.nodes[0], false).Complete, true)
+	testutil.RequireValue(t, "the drain's completion", c.drain(c.nodes[0], false).Complete, true)
 
 	// Of two nodes that share every partition, only the first to be drained may stop.
 	c.drain(c.nodes[1], true)
 	c.drain(c.nodes[2], true)
 	c.run(time.Second)
-	requireEqual(t, "the first drain's completion", c.drain(c.nodes[1], true).Complete, true)
+	testutil.RequireValue(t, "the first drain's completion", c.drain(c.nodes[1], true).Complete, true)
 	second := c.drain(c.nodes[2], true)
-	requireEqual(t, "the second drain's completion", second.Complete, false)
+	testutil.RequireValue(t, "the second drain's completion", second.Complete, false)
 	requireText(t, second.Blockers[0], "node-1 is draining")
 	c.invoke("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: "node-1"}, &keelsonv1.UndrainNodeResponse{})
-	requireEqual(t, "the second drain's completion", c.drain(c.nodes[2], true).Complete, true)
+	testutil.RequireValue(t, "the second drain's completion", c.drain(c.nodes[2], true).Complete, true)
 }
 
 func TestRemovedNodeStaysRemoved(t *testing.T) {
@@ -100,10 +101,10 @@ func TestRemovedNodeStaysRemoved(t *testing.T) {
 	c.replaceLeader()
 	c.start(voters[0])
 	c.run(time.Second)
-	requireEqual(t, "the admission", voters[0].response.Admission, wire.Admission_ADMISSION_REFUSED)
+	testutil.RequireValue(t, "the admission", voters[0].response.Admission, wire.Admission_ADMISSION_REFUSED)
 	c.wipe(voters[0])
 	c.run(2 * time.Second)
-	requireEqual(t, "the number of nodes that are up", c.getStatus().NodeCount-c.getStatus().NodesDown, 5)
+	testutil.RequireValue(t, "the number of nodes that are up", c.getStatus().NodeCount-c.getStatus().NodesDown, 5)
 }
 
 func TestUpgradeBatchesKeepEveryQuorum(t *testing.T) {
@@ -131,16 +132,16 @@ func TestUpgradeBatchesKeepEveryQuorum(t *testing.T) {
 func TestMovePrimaryUpdatesRouting(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	routes := routing.New()
-	requireEqual(t, "the error of the full update", routes.Apply(c.state.MakeRoutingUpdate(0, 0)), nil)
+	testutil.RequireValue(t, "the error of the full update", routes.Apply(c.state.MakeRoutingUpdate(0, 0)), nil)
 	target := c.listVoters(0)[2]
 	c.invoke("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: target.heartbeat.Name}, &keelsonv1.MovePrimaryResponse{})
 	delta := c.state.MakeRoutingUpdate(id.Generation(routes.Generation()), routes.Version())
-	requireEqual(t, "the route count of the delta", len(delta.Partitions), 1)
-	requireEqual(t, "the error of the delta", routes.Apply(delta), nil)
+	testutil.RequireValue(t, "the route count of the delta", len(delta.Partitions), 1)
+	testutil.RequireValue(t, "the error of the delta", routes.Apply(delta), nil)
 	route, _ := routes.GetRoute(c.getPartition(0).id)
-	requireEqual(t, "the routed primary", route.Primary, target.getID())
+	testutil.RequireValue(t, "the routed primary", route.Primary, target.getID())
 	c.replaceLeader()
-	requireEqual(t, "the routing version after a restore", c.state.GetRoutingVersion(), routes.Version())
+	testutil.RequireValue(t, "the routing version after a restore", c.state.GetRoutingVersion(), routes.Version())
 }
 
 func TestDropReachesNodeThatWasDown(t *testing.T) {
@@ -150,7 +151,7 @@ func TestDropReachesNodeThatWasDown(t *testing.T) {
 	c.replaceLeader()
 	c.start(c.nodes[0])
 	c.run(time.Second)
-	requireEqual(t, "the table count", c.getStatus().TableCount, 0)
+	testutil.RequireValue(t, "the table count", c.getStatus().TableCount, 0)
 	c.requireNoGarbage()
 }
 
@@ -166,9 +167,9 @@ func TestLostQuorumIsExplainedAndRecoveredOnlyOnRequest(t *testing.T) {
 	requireText(t, description.Remedy, "Start 1 of these nodes")
 	plan, health := &keelsonv1.ForceRecoverResponse{}, &keelsonv1.GetPartitionMapResponse{}
 	c.invoke("ForceRecover", &keelsonv1.ForceRecoverRequest{}, plan)
-	requireEqual(t, "the survivors", strings.Join(plan.SurvivingNodes, ","), voters[2].heartbeat.Name)
+	testutil.RequireValue(t, "the survivors", strings.Join(plan.SurvivingNodes, ","), voters[2].heartbeat.Name)
 	c.invoke("GetPartitionMap", &keelsonv1.GetPartitionMapRequest{}, health)
-	requireEqual(t, "the health after a dry run", keelsonv1.PartitionHealth(health.Health[0]), keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM)
+	testutil.RequireValue(t, "the health after a dry run", keelsonv1.PartitionHealth(health.Health[0]), keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM)
 
 	c.invoke("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, plan)
 	c.runUntilIdle()
@@ -218,9 +219,9 @@ func TestBalancingDoesNotUndoMovePrimary(t *testing.T) {
 		c.invoke("MovePrimary", &keelsonv1.MovePrimaryRequest{Partition: index, Node: "node-0"}, &keelsonv1.MovePrimaryResponse{})
 	}
 	c.run(pinDuration - time.Minute)
-	requireEqual(t, "the primary count", c.leader.listNodes().Nodes[0].PrimaryCount, 3)
+	testutil.RequireValue(t, "the primary count", c.leader.listNodes().Nodes[0].PrimaryCount, 3)
 	c.runUntilIdle()
-	requireEqual(t, "the primary count after the pins end", c.leader.listNodes().Nodes[0].PrimaryCount, 1)
+	testutil.RequireValue(t, "the primary count after the pins end", c.leader.listNodes().Nodes[0].PrimaryCount, 1)
 }
 
 func TestMovePrimaryFailsWhenTargetDies(t *testing.T) {
@@ -232,5 +233,5 @@ func TestMovePrimaryFailsWhenTargetDies(t *testing.T) {
 	}
 	response := c.invoke("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: target.heartbeat.Name}, nil)
 	requireText(t, response.Message, target.heartbeat.Name+" is down")
-	requireEqual(t, "the order count", len(c.orders), 1)
+	testutil.RequireValue(t, "the order count", len(c.orders), 1)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -29,14 +30,8 @@ func (c *benchmarkCluster) Propose(command []byte) { c.proposals = append(c.prop
 
 func (c *benchmarkCluster) SendOrders(_ id.Node, orders *wire.Orders) {
 	_, err := orders.MarshalVT()
-	c.requireNoError(err)
+	testutil.RequireNoError(c.b, err)
 	c.orders = append(c.orders, orders)
-}
-
-func (c *benchmarkCluster) requireNoError(err error) {
-	if err != nil {
-		c.b.Fatal(err)
-	}
 }
 
 func (c *benchmarkCluster) measure(work func()) {
@@ -77,16 +72,16 @@ func (c *benchmarkCluster) settle() {
 				continue
 			}
 			encoded, err := answerOrders(batch).MarshalVT()
-			c.requireNoError(err)
+			testutil.RequireNoError(c.b, err)
 			c.measure(func() {
 				reports := &wire.Reports{}
-				c.requireNoError(reports.UnmarshalVT(encoded))
+				testutil.RequireNoError(c.b, reports.UnmarshalVT(encoded))
 				c.leader.HandleReports(c.now, reports)
 			})
 		}
 		c.measure(func() {
 			for _, command := range proposals {
-				c.requireNoError(c.state.Apply(command))
+				testutil.RequireNoError(c.b, c.state.Apply(command))
 			}
 		})
 	}
@@ -134,7 +129,9 @@ func BenchmarkScale(b *testing.B) {
 			c.runBenchmark(b, "takeover", c.startLeader)
 			var snapshot []byte
 			c.runBenchmark(b, "snapshot", func() { c.measure(func() { snapshot, _ = c.state.Snapshot() }) })
-			c.runBenchmark(b, "restore", func() { c.measure(func() { c.requireNoError(NewState(c.state.identity).Restore(snapshot)) }) })
+			c.runBenchmark(b, "restore", func() {
+				c.measure(func() { testutil.RequireNoError(c.b, NewState(c.state.identity).Restore(snapshot)) })
+			})
 		})
 	}
 }

@@ -347,10 +347,3 @@ func (c *fakeCluster) requireNoGarbage() {
 		}
 	}
 }
-
-func requireEqual[T comparable](t *testing.T, description string, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("%s is %v, expected %v", description, actual, expected)
-	}
-}

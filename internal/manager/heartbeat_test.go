@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -28,7 +29,7 @@ func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	n.heartbeat.RecoveredPosition = 4999
 	c.start(n)
 	c.run(time.Second)
-	requireEqual(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_STORE_RETIRED)
 
 	c.holdsCopies = true
 	c.kill(n)
@@ -37,14 +38,14 @@ func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	n.heartbeat.RetiredStores, n.heartbeat.DurablePosition = []uint64{oldStore}, 0
 	c.start(n)
 	c.run(3 * time.Second)
-	requireEqual(t, "the copy count", c.getStatus().CopiesActive, 4)
-	requireEqual(t, "the deletable store count during the copies", len(n.response.DeletableStores), 0)
+	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesActive, 4)
+	testutil.RequireValue(t, "the deletable store count during the copies", len(n.response.DeletableStores), 0)
 	for _, r := range n.replicas {
 		r.isCopying = false
 	}
 	c.runUntilIdle()
-	requireEqual(t, "the deletable store count", len(n.response.DeletableStores), 1)
-	requireEqual(t, "the admission of the retired store", c.requestAdmission(retired), wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the deletable store count", len(n.response.DeletableStores), 1)
+	testutil.RequireValue(t, "the admission of the retired store", c.requestAdmission(retired), wire.Admission_ADMISSION_STORE_RETIRED)
 }
 
 func TestReportRaisesMark(t *testing.T) {
@@ -52,7 +53,7 @@ func TestReportRaisesMark(t *testing.T) {
 	n := c.nodes[0]
 	c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 100})
 	c.kill(n)
-	requireEqual(t, "the admission", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the admission", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_STORE_RETIRED)
 }
 
 func TestAdmissionWaitsForCommit(t *testing.T) {
@@ -61,7 +62,7 @@ func TestAdmissionWaitsForCommit(t *testing.T) {
 	c.kill(c.nodes[0])
 	c.start(c.nodes[0])
 	c.run(5 * time.Second)
-	requireEqual(t, "the activation without a commit", c.nodes[0].heartbeat.Active, false)
+	testutil.RequireValue(t, "the activation without a commit", c.nodes[0].heartbeat.Active, false)
 }
 
 func TestDelayedHeartbeatsChangeNothing(t *testing.T) {
@@ -73,10 +74,10 @@ func TestDelayedHeartbeatsChangeNothing(t *testing.T) {
 	c.start(n)
 	c.runUntilIdle()
 	before := c.getStatus().ReconfigurationsTotal
-	requireEqual(t, "the admission of an earlier process", c.requestAdmission(earlierProcess), wire.Admission_ADMISSION_PENDING)
-	requireEqual(t, "the admission of an unknown store", c.requestAdmission(unknownStore), wire.Admission_ADMISSION_PENDING)
+	testutil.RequireValue(t, "the admission of an earlier process", c.requestAdmission(earlierProcess), wire.Admission_ADMISSION_PENDING)
+	testutil.RequireValue(t, "the admission of an unknown store", c.requestAdmission(unknownStore), wire.Admission_ADMISSION_PENDING)
 	c.runUntilIdle()
-	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, before)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, before)
 }
 
 func TestDuplicateNameAndForeignClusterAreRefused(t *testing.T) {
@@ -85,11 +86,11 @@ func TestDuplicateNameAndForeignClusterAreRefused(t *testing.T) {
 	duplicate.StoreId, duplicate.Incarnation, duplicate.Active, foreign.ClusterId = 99, 99, false, testClusterID+1
 	c.requestAdmission(duplicate)
 	c.run(5 * time.Second)
-	requireEqual(t, "the admission of a new disk at the same address", c.requestAdmission(duplicate), wire.Admission_ADMISSION_PENDING)
+	testutil.RequireValue(t, "the admission of a new disk at the same address", c.requestAdmission(duplicate), wire.Admission_ADMISSION_PENDING)
 	duplicate.Address = "other-machine:7410"
-	requireEqual(t, "the admission of a duplicate name", c.requestAdmission(duplicate), wire.Admission_ADMISSION_REFUSED)
-	requireEqual(t, "the admission of a foreign directory", c.requestAdmission(foreign), wire.Admission_ADMISSION_REFUSED)
-	requireEqual(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 0)
+	testutil.RequireValue(t, "the admission of a duplicate name", c.requestAdmission(duplicate), wire.Admission_ADMISSION_REFUSED)
+	testutil.RequireValue(t, "the admission of a foreign directory", c.requestAdmission(foreign), wire.Admission_ADMISSION_REFUSED)
+	testutil.RequireValue(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 0)
 }
 
 func TestStoppingNodeHandsOverItsPrimaries(t *testing.T) {
@@ -99,7 +100,7 @@ func TestStoppingNodeHandsOverItsPrimaries(t *testing.T) {
 	c.sendHeartbeat(n)
 	c.runUntil(10*time.Millisecond, "the handover is complete", func() bool { return n.response.HandoverComplete })
 	for index, info := range c.leader.listNodes().Nodes {
-		requireEqual(t, "the primary count of "+info.Name, info.PrimaryCount, min(uint32(index), 1)*15)
+		testutil.RequireValue(t, "the primary count of "+info.Name, info.PrimaryCount, min(uint32(index), 1)*15)
 	}
 }
 
@@ -111,7 +112,7 @@ func TestNodesThatStopTogetherDoNotWaitForEachOther(t *testing.T) {
 	}
 	c.step()
 	for _, n := range c.nodes {
-		requireEqual(t, "the handover's completion", n.response.HandoverComplete, true)
+		testutil.RequireValue(t, "the handover's completion", n.response.HandoverComplete, true)
 	}
 }
 
@@ -127,10 +128,10 @@ func TestPrimariesLeaveFullDiskOnlyForWritableQuorum(t *testing.T) {
 	c := startCluster(t, 3, 3, 30, Options{})
 	c.nodes[0].heartbeat.DiskFull = true
 	c.run(2 * time.Second)
-	requireEqual(t, "the primary count of the full node", c.leader.listNodes().Nodes[0].PrimaryCount, 0)
+	testutil.RequireValue(t, "the primary count of the full node", c.leader.listNodes().Nodes[0].PrimaryCount, 0)
 	c.nodes[1].heartbeat.DiskFull = true
 	c.run(time.Minute)
-	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 30+10)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 30+10)
 }
 
 // The first heartbeat of a process that was never admitted arrives after its successor's admission.
@@ -146,9 +147,9 @@ func TestReorderedStartsRetireNoStore(t *testing.T) {
 	c.requestAdmission(predecessor)
 	n.heartbeat.DurablePosition = 4096
 	c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 4096})
-	requireEqual(t, "the admission of the running process", c.requestAdmission(successor), wire.Admission_ADMISSION_PENDING)
+	testutil.RequireValue(t, "the admission of the running process", c.requestAdmission(successor), wire.Admission_ADMISSION_PENDING)
 	c.runUntilIdle()
-	requireEqual(t, "the final admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
+	testutil.RequireValue(t, "the final admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
 }
 
 func TestClaimantIsNotRetiredByItsOwnLaterReport(t *testing.T) {
@@ -160,7 +161,7 @@ func TestClaimantIsNotRetiredByItsOwnLaterReport(t *testing.T) {
 	c.requestAdmission(claimant)
 	c.run(2 * claimDelay)
 	c.leader.HandleReports(c.now, &wire.Reports{NodeId: claimant.NodeId, StoreId: claimant.StoreId, DurablePosition: 4096})
-	requireEqual(t, "the admission", c.requestAdmission(claimant), wire.Admission_ADMISSION_ADMITTED)
+	testutil.RequireValue(t, "the admission", c.requestAdmission(claimant), wire.Admission_ADMISSION_ADMITTED)
 }
 
 func TestNewStoreIsNotComparedWithMarkOfItsPredecessor(t *testing.T) {
@@ -177,5 +178,5 @@ func TestNewStoreIsNotComparedWithMarkOfItsPredecessor(t *testing.T) {
 	c.runUntil(5*time.Second, "the new store is admitted", func() bool { return n.heartbeat.Active })
 	c.requestAdmission(delayed)
 	c.run(5 * time.Second)
-	requireEqual(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
+	testutil.RequireValue(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
 }

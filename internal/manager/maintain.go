@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/placement"
+	"github.com/dilworth-freight/keelson/internal/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -119,7 +120,7 @@ func (l *Leader) canMovePrimary(p *partitionState, from id.Node) bool {
 // startPlannedChange proposes a change of the voters or of the primary if one is due and status permits it.
 func (l *Leader) startPlannedChange(p *partitionState, status *wire.Report, isLeaving bool) bool {
 	t := p.task
-	if t.failureCount > 0 && l.now < t.failureTime+computeBackoff(pollInterval/4, t.failureCount, failureMemory/2) {
+	if t.failureCount > 0 && l.now < t.failureTime+retry.DoubleDelay(pollInterval/4, t.failureCount, failureMemory/2) {
 		return false
 	}
 	isLevel := func(m member) bool {

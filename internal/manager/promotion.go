@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -87,7 +88,7 @@ func (l *Leader) getSealDeadline(p *partitionState, a *attempt, isEssential bool
 	case p.number == id.InitialNumber:
 		return a.quorumTime + creationTimeout
 	default:
-		return a.quorumTime + computeBackoff(preferredTimeout, p.task.failureCount, creationTimeout)
+		return a.quorumTime + retry.DoubleDelay(preferredTimeout, p.task.failureCount, creationTimeout)
 	}
 }
 

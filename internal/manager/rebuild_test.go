@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -27,7 +28,7 @@ func TestPendingChangeNeedsOnlyQuorumOfOld(t *testing.T) {
 	c.requireWrite(0)
 	c.kill(primary, added)
 	c.runUntilAvailable()
-	requireEqual(t, "the membership of the removed node", slices.Contains(c.listVoters(0), removed), true)
+	testutil.RequireValue(t, "the membership of the removed node", slices.Contains(c.listVoters(0), removed), true)
 	c.requireWrite(0)
 }
 
@@ -46,10 +47,10 @@ func TestRebuildNeedsQuorumOfNewAfterConfigChange(t *testing.T) {
 	c.kill(primary, added)
 	c.rebuild(1)
 	c.run(time.Minute)
-	requireEqual(t, "the rebuilding count with only a quorum of Old", c.getStatus().PartitionsRebuilding, 1)
+	testutil.RequireValue(t, "the rebuilding count with only a quorum of Old", c.getStatus().PartitionsRebuilding, 1)
 	c.start(added)
 	c.runUntilAvailable()
-	requireEqual(t, "the membership of the removed node", slices.Contains(c.listVoters(0), removed), false)
+	testutil.RequireValue(t, "the membership of the removed node", slices.Contains(c.listVoters(0), removed), false)
 	c.requireWrite(0)
 }
 
@@ -62,10 +63,10 @@ func TestRebuiltRecordKeepsBothQuorumsUntilFinalized(t *testing.T) {
 	c.kill(primary, added)
 	c.replaceLeader()
 	c.run(time.Minute)
-	requireEqual(t, "the unavailable count with only a quorum of Old", c.getStatus().PartitionsWithoutPrimary, 1)
+	testutil.RequireValue(t, "the unavailable count with only a quorum of Old", c.getStatus().PartitionsWithoutPrimary, 1)
 	c.start(added)
 	c.runUntilAvailable()
-	requireEqual(t, "the membership of the added node", slices.Contains(c.listVoters(0), added), true)
+	testutil.RequireValue(t, "the membership of the added node", slices.Contains(c.listVoters(0), added), true)
 }
 
 func TestRebuildCountsNoTombstone(t *testing.T) {
@@ -85,13 +86,13 @@ func TestRebuildCountsNoTombstone(t *testing.T) {
 	c.rebuild(1)
 	c.start(stale)
 	c.run(time.Minute)
-	requireEqual(t, "the rebuilding count", c.getStatus().PartitionsRebuilding, 1)
-	requireEqual(t, "the replica count of the stale node", stale.countReplicas(), 1)
+	testutil.RequireValue(t, "the rebuilding count", c.getStatus().PartitionsRebuilding, 1)
+	testutil.RequireValue(t, "the replica count of the stale node", stale.countReplicas(), 1)
 	c.start(current[:2]...)
 	c.runUntilAvailable()
 	c.requireWrite(0)
 	c.run(5 * time.Second)
-	requireEqual(t, "the replica count of the stale node", stale.countReplicas(), 0)
+	testutil.RequireValue(t, "the replica count of the stale node", stale.countReplicas(), 0)
 }
 
 // The first rebuild promotes a replica and is lost. The second hears only from nodes that have not seen the first, so
@@ -115,18 +116,18 @@ func TestTwoRebuildsThatHearFromDifferentNodesShareNoNumber(t *testing.T) {
 		setMuted(false, c.nodes...)
 		setMuted(true, voters[:2]...)
 		c.rebuild(nonces[1])
-		requireEqual(t, "the second epoch", c.leader.getGeneration()>>id.NonceBits, first>>id.NonceBits)
+		testutil.RequireValue(t, "the second epoch", c.leader.getGeneration()>>id.NonceBits, first>>id.NonceBits)
 		c.run(5 * time.Second)
 		setMuted(false, c.nodes...)
 		voters[2].isCutOff = false
 		c.run(5 * time.Second)
-		requireEqual(t, "the need for another rebuild", c.getStatus().RebuildRequired, nonces[1] < nonces[0])
+		testutil.RequireValue(t, "the need for another rebuild", c.getStatus().RebuildRequired, nonces[1] < nonces[0])
 		if c.getStatus().RebuildRequired {
 			c.rebuild(0)
 		}
 		c.runUntilAvailable()
 		c.requireWrite(0)
-		requireEqual(t, "the number of distinct promoted numbers", len(c.primaries), 3)
+		testutil.RequireValue(t, "the number of distinct promoted numbers", len(c.primaries), 3)
 	}
 }
 
@@ -156,7 +157,7 @@ func TestRebuildRecoversTablesDropsAndReplicaCounts(t *testing.T) {
 	if len(tables) != 2 || tables[0].ReplicaCount != 4 || tables[1].Name != "events" || tables[1].PartitionCount != 4 {
 		t.Errorf("the tables are %v", tables)
 	}
-	requireEqual(t, "the partition count of events in routing", c.state.routing.FindTable("events").GetPartitionCount(), 4)
+	testutil.RequireValue(t, "the partition count of events in routing", c.state.routing.FindTable("events").GetPartitionCount(), 4)
 	c.requireNoGarbage()
 }
 
@@ -166,11 +167,11 @@ func TestRolledBackManagerStopsAndAsksForRebuild(t *testing.T) {
 	for _, n := range c.nodes {
 		c.invoke("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: n.heartbeat.Name}, &keelsonv1.MovePrimaryResponse{})
 	}
-	requireEqual(t, "the error of Restore", c.state.Restore(snapshot), nil)
+	testutil.RequireValue(t, "the error of Restore", c.state.Restore(snapshot), nil)
 	c.replaceLeader()
 	c.run(time.Minute)
-	requireEqual(t, "the need for a rebuild", c.getStatus().RebuildRequired, true)
-	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
+	testutil.RequireValue(t, "the need for a rebuild", c.getStatus().RebuildRequired, true)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
 	c.rebuild(1)
 	c.runUntilAvailable()
 	c.requireWrite(0)

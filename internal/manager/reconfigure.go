@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -95,7 +96,7 @@ func (l *Leader) isDue(p *partitionState, m member, r *resender) bool {
 		if !l.isReachable(m) {
 			return false
 		}
-		deadline := r.sendTime + computeBackoff(minResendInterval, r.sendCount-1, maxResendInterval)
+		deadline := r.sendTime + retry.DoubleDelay(minResendInterval, r.sendCount-1, maxResendInterval)
 		if n := l.getNode(m.node); n.reachableSince > r.sendTime {
 			r.sendCount = 0
 		} else if l.waitUntil(p, max(deadline, min(n.readyTime+minResendInterval, r.sendTime+maxResendInterval))) {
@@ -103,7 +104,7 @@ func (l *Leader) isDue(p *partitionState, m member, r *resender) bool {
 		}
 	}
 	r.sendTime, r.sendCount = l.now, r.sendCount+1
-	l.wakeAt(p, l.now+computeBackoff(minResendInterval, r.sendCount-1, maxResendInterval))
+	l.wakeAt(p, l.now+retry.DoubleDelay(minResendInterval, r.sendCount-1, maxResendInterval))
 	return true
 }
 
@@ -130,7 +131,7 @@ func (l *Leader) retry(p *partitionState, why reason) {
 		return
 	}
 	if t := p.task; t != nil && t.failureCount > immediateRetryCount {
-		if l.waitUntil(p, t.failureTime+computeBackoff(minRetryDelay, t.failureCount-immediateRetryCount, maxRetryDelay)) {
+		if l.waitUntil(p, t.failureTime+retry.DoubleDelay(minRetryDelay, t.failureCount-immediateRetryCount, maxRetryDelay)) {
 			return
 		}
 	}
@@ -154,7 +155,7 @@ func (l *Leader) isStalled(p *partitionState) bool {
 		return l.isReachable(m) && l.getNode(m.node).reachableSince+stallValidity <= t.stallTime
 	}
 	return l.now < t.stallTime+stallValidity && hasMajority(p.voters, isEstablished) &&
-		(t.failureCount == 0 || l.now >= t.failureTime+computeBackoff(stallValidity/2, t.failureCount, maxStallDelay))
+		(t.failureCount == 0 || l.now >= t.failureTime+retry.DoubleDelay(stallValidity/2, t.failureCount, maxStallDelay))
 }
 
 func (l *Leader) replaceStalledPrimary(p *partitionState) {
@@ -251,7 +252,7 @@ func (l *Leader) promote(p *partitionState, a *attempt, primary, source *slot) {
 
 func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 	n := l.getNode(a.primary.node)
-	deadline := a.promoteTime + computeBackoff(minPromoteTimeout, p.task.failureCount, maxPromoteTimeout)
+	deadline := a.promoteTime + retry.DoubleDelay(minPromoteTimeout, p.task.failureCount, maxPromoteTimeout)
 	deadline = max(deadline, min(n.readyTime+busyInterval, a.promoteTime+maxPromoteTimeout))
 	switch {
 	case !l.isReachable(a.primary) || n.condition.incarnation != a.incarnation:

@@ -7,15 +7,16 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 func TestCreationIsBalancedAndTakesOneReconfiguration(t *testing.T) {
 	c := startCluster(t, 10, 5, 200, Options{})
-	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 200)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 200)
 	for _, n := range c.leader.listNodes().Nodes {
-		requireEqual(t, "the replica count of "+n.Name, n.ReplicaCount, 60)
-		requireEqual(t, "the primary count of "+n.Name, n.PrimaryCount, 20)
+		testutil.RequireValue(t, "the replica count of "+n.Name, n.ReplicaCount, 60)
+		testutil.RequireValue(t, "the primary count of "+n.Name, n.PrimaryCount, 20)
 	}
 }
 
@@ -26,9 +27,9 @@ func TestFailoverWaitsForNoTimerAndTouchesOnlyAffectedPartitions(t *testing.T) {
 	if elapsed := c.runUntilAvailable(); elapsed > 10*messageDuration {
 		t.Errorf("the failover took %v of simulated time", elapsed)
 	}
-	requireEqual(t, "the reconfiguration count", c.leader.state.reconfigurationCount, 220)
+	testutil.RequireValue(t, "the reconfiguration count", c.leader.state.reconfigurationCount, 220)
 	c.run(time.Second)
-	requireEqual(t, "the order count for 20 partitions", len(c.orders), 20*(3+1+1))
+	testutil.RequireValue(t, "the order count for 20 partitions", len(c.orders), 20*(3+1+1))
 	for _, n := range c.leader.listNodes().Nodes[1:] {
 		if n.PrimaryCount > 24 {
 			t.Errorf("%s has %d of 200 primaries", n.Name, n.PrimaryCount)
@@ -45,7 +46,7 @@ func TestFailoverKeepsWriteThatOneSurvivorLacks(t *testing.T) {
 		voters[laggingIndex].isCutOff = false
 		c.kill(voters[0])
 		c.runUntilAvailable()
-		requireEqual(t, "the primary", c.listVoters(0)[0], voters[3-laggingIndex])
+		testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[3-laggingIndex])
 		c.requireWrite(0)
 	}
 }
@@ -75,7 +76,7 @@ func TestCopyingVoterIsSourceButNotPrimary(t *testing.T) {
 	voters[2].isCutOff = false
 	c.kill(voters[0])
 	c.runUntilAvailable()
-	requireEqual(t, "the primary", c.listVoters(0)[0], voters[2])
+	testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[2])
 	c.requireWrite(0)
 }
 
@@ -84,7 +85,7 @@ func TestNoOrderPrecedesItsCommit(t *testing.T) {
 	c.holdsCommands, c.orders = true, nil
 	c.kill(c.listVoters(0)[0])
 	c.run(5 * time.Second)
-	requireEqual(t, "the order count before the proposal is applied", len(c.orders), 0)
+	testutil.RequireValue(t, "the order count before the proposal is applied", len(c.orders), 0)
 
 	// The commands have been repeated meanwhile, and apply once.
 	c.holdsCommands = false
@@ -93,11 +94,11 @@ func TestNoOrderPrecedesItsCommit(t *testing.T) {
 		return false
 	}
 	c.run(5 * time.Second)
-	requireEqual(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_PROMOTE)
+	testutil.RequireValue(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_PROMOTE)
 	c.holdsCommands, c.dropsReport, c.proposals = false, nil, nil
 	c.run(2 * time.Second)
-	requireEqual(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_FINALIZE)
-	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 2)
+	testutil.RequireValue(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_FINALIZE)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 2)
 }
 
 func TestSupersededLeaderCannotFinalize(t *testing.T) {
@@ -114,7 +115,7 @@ func TestSupersededLeaderCannotFinalize(t *testing.T) {
 	c.runUntilAvailable()
 	c.proposals = append(c.proposals, stale...)
 	c.run(time.Second)
-	requireEqual(t, "the committed number", c.state.tables[c.getPartition(0).id.Table()].records[0].number, staleNumber+1)
+	testutil.RequireValue(t, "the committed number", c.state.tables[c.getPartition(0).id.Table()].records[0].number, staleNumber+1)
 	c.requireWrite(0)
 }
 
@@ -128,7 +129,7 @@ func TestRestartBetweenSealAndPromoteTakesNewNumber(t *testing.T) {
 	// The manager hears of the restart only through the refusal.
 	promoted.replicas[p.id].promotable, c.dropsOrder = 0, nil
 	c.runUntilAvailable()
-	requireEqual(t, "the number", p.number, number+1)
+	testutil.RequireValue(t, "the number", p.number, number+1)
 }
 
 func TestLateReadyIsNotFinalized(t *testing.T) {
@@ -143,7 +144,7 @@ func TestLateReadyIsNotFinalized(t *testing.T) {
 	c.dropsOrder, c.dropsReport = func(*fakeNode, *wire.Order) bool { return true }, nil
 	c.sendReport(promoted, late)
 	c.run(100 * time.Millisecond)
-	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
 }
 
 func TestRestartUnseenByDetectorFailsOver(t *testing.T) {
@@ -163,8 +164,8 @@ func TestUnreachableQuorumIsNotSealed(t *testing.T) {
 		c.leader.SetAlive(c.now, n.getID(), false)
 	}
 	c.run(10 * time.Second)
-	requireEqual(t, "the order count", len(c.orders), 0)
-	requireEqual(t, "the unavailable count", c.getStatus().PartitionsWithoutPrimary, 1)
+	testutil.RequireValue(t, "the order count", len(c.orders), 0)
+	testutil.RequireValue(t, "the unavailable count", c.getStatus().PartitionsWithoutPrimary, 1)
 	c.requireWrite(0)
 }
 
@@ -177,7 +178,7 @@ func TestCutOffPrimaryIsReplacedOnce(t *testing.T) {
 		}
 		c.run(500 * time.Millisecond)
 	}
-	requireEqual(t, "the reconfiguration count after 10 minutes", c.getStatus().ReconfigurationsTotal, 9+3)
+	testutil.RequireValue(t, "the reconfiguration count after 10 minutes", c.getStatus().ReconfigurationsTotal, 9+3)
 	for index := range 9 {
 		c.requireWrite(index)
 	}
@@ -196,7 +197,7 @@ func TestFlappingNodeStopsCausingReconfigurations(t *testing.T) {
 		return c.getStatus().ReconfigurationsTotal - before
 	}
 	flap(3)
-	requireEqual(t, "the reconfiguration count of later flaps", flap(20), 0)
+	testutil.RequireValue(t, "the reconfiguration count of later flaps", flap(20), 0)
 }
 
 func TestWipedLearnerIsNotMadeVoter(t *testing.T) {
@@ -230,7 +231,7 @@ func TestWipedLearnerIsNotMadeVoter(t *testing.T) {
 	learner.isMuted = false
 	c.start(learner)
 	c.runUntilIdle()
-	requireEqual(t, "the drain's completion", c.drain(voters[2], false).Complete, true)
+	testutil.RequireValue(t, "the drain's completion", c.drain(voters[2], false).Complete, true)
 	c.requireWrite(0)
 }
 
@@ -294,6 +295,6 @@ func TestDrainingSourceIsPromotedWhenOtherCandidateRefuses(t *testing.T) {
 	}
 	c.kill(voters[0])
 	c.runUntilAvailable()
-	requireEqual(t, "the primary", c.listVoters(0)[0], voters[1])
+	testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[1])
 	c.requireWrite(0)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -16,7 +17,7 @@ func (c *fakeCluster) requireDistinctRacks() {
 		for _, n := range c.listVoters(index) {
 			racks[n.heartbeat.Rack] = true
 		}
-		requireEqual(c.t, "the rack count of a partition", len(racks), len(c.listVoters(index)))
+		testutil.RequireValue(c.t, "the rack count of a partition", len(racks), len(c.listVoters(index)))
 	}
 }
 
@@ -25,9 +26,9 @@ func TestDownNodeIsReplacedOnlyAfterDelay(t *testing.T) {
 	c.kill(c.nodes[0])
 	c.run(299 * time.Second)
 	status := c.getStatus()
-	requireEqual(t, "the copy count before the delay", uint64(status.CopiesActive)+status.CopiesTotal, 0)
+	testutil.RequireValue(t, "the copy count before the delay", uint64(status.CopiesActive)+status.CopiesTotal, 0)
 	c.runUntilIdle()
-	requireEqual(t, "the copy count", c.getStatus().CopiesTotal, 30)
+	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesTotal, 30)
 	c.requireDistinctRacks()
 	// The returning node's old replicas are garbage, and it gets its share again.
 	c.start(c.nodes[0])
@@ -44,10 +45,10 @@ func TestCopyIsCancelledWhenVoterReturns(t *testing.T) {
 	c.holdsCopies = true
 	c.kill(voters[1])
 	c.run(301 * time.Second)
-	requireEqual(t, "the copy count", c.getStatus().CopiesActive, 1)
+	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesActive, 1)
 	c.start(voters[1])
 	c.runUntilIdle()
-	requireEqual(t, "the completed copy count", c.getStatus().CopiesTotal, 0)
+	testutil.RequireValue(t, "the completed copy count", c.getStatus().CopiesTotal, 0)
 	c.requireNoGarbage()
 }
 
@@ -61,7 +62,7 @@ func TestMostExposedPartitionsAreCopiedFirst(t *testing.T) {
 	}
 	for index := range 200 {
 		if p := c.getPartition(index); p.hasLearner() {
-			requireEqual(t, "the live voter count of a partition that is being copied", countMembers(p.voters, c.leader.isReachable), 3)
+			testutil.RequireValue(t, "the live voter count of a partition that is being copied", countMembers(p.voters, c.leader.isReachable), 3)
 		}
 	}
 }
@@ -79,7 +80,7 @@ func TestCopySurvivesFailoverAndLeaderChange(t *testing.T) {
 	c.start(voters[0])
 	c.nodesByID[learner.node].replicas[c.getPartition(0).id].isCopying = false
 	c.runUntilIdle()
-	requireEqual(t, "the membership of the first learner", slices.Contains(c.getPartition(0).voters, learner), true)
+	testutil.RequireValue(t, "the membership of the first learner", slices.Contains(c.getPartition(0).voters, learner), true)
 }
 
 func TestDoublingMovesLittleMoreThanMinimum(t *testing.T) {
@@ -111,7 +112,7 @@ func TestSetReplicasGrowsAndShrinks(t *testing.T) {
 		c.invoke("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: replicaCount}, &keelsonv1.SetReplicasResponse{})
 		c.runUntilIdle()
 		for index := range 12 {
-			requireEqual(t, "the voter count", len(c.listVoters(index)), int(replicaCount))
+			testutil.RequireValue(t, "the voter count", len(c.listVoters(index)), int(replicaCount))
 			c.requireWrite(index)
 		}
 		c.requireNoGarbage()
@@ -123,11 +124,11 @@ func TestPartlyPlacedTableIsCompletedByNextLeader(t *testing.T) {
 	c := startCluster(t, 5, 5, 1, Options{})
 	c.leader.createTable("large", partitionCount, 3)
 	c.leader.Flush(c.now)
-	requireEqual(t, "the unplaced count", c.leader.findTable("large").voterlessCount, 100)
-	requireEqual(t, "the error of the first command", c.state.Apply(c.proposals[0]), nil)
+	testutil.RequireValue(t, "the unplaced count", c.leader.findTable("large").voterlessCount, 100)
+	testutil.RequireValue(t, "the error of the first command", c.state.Apply(c.proposals[0]), nil)
 	c.replaceLeader()
 	c.runUntilAvailable()
-	requireEqual(t, "the partition count", c.getStatus().PartitionCount, partitionCount+1)
+	testutil.RequireValue(t, "the partition count", c.getStatus().PartitionCount, partitionCount+1)
 }
 
 func TestLearnerThatPrimaryCannotReachIsReplaced(t *testing.T) {
@@ -138,7 +139,7 @@ func TestLearnerThatPrimaryCannotReachIsReplaced(t *testing.T) {
 	silent := c.nodesByID[c.getPartition(0).learner.node]
 	silent.isCutOff, c.holdsCopies = true, false
 	c.runUntil(6*time.Minute, "a copy completes", func() bool { return c.getStatus().CopiesTotal == 1 })
-	requireEqual(t, "the membership of the cut-off node", slices.Contains(c.listVoters(0), silent), false)
+	testutil.RequireValue(t, "the membership of the cut-off node", slices.Contains(c.listVoters(0), silent), false)
 }
 
 func TestDelayedInventoryDoesNotDisturbLaterReplicaOnSameNode(t *testing.T) {
@@ -148,7 +149,7 @@ func TestDelayedInventoryDoesNotDisturbLaterReplicaOnSameNode(t *testing.T) {
 	earlier.replica = 5
 	c.leader.checkReplica(p, earlier, &wire.Report{})
 	c.runUntilIdle()
-	requireEqual(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
 	c.requireWrite(0)
 }
 
@@ -159,10 +160,10 @@ func TestVoterRebuiltInPlaceCountsAsMissing(t *testing.T) {
 	c.sendReport(voters[0], voters[0].makeReport(wire.ReportType_REPORT_TYPE_STATUS, p.id, uint64(p.number)))
 	for range 2 {
 		c.run(time.Second)
-		requireEqual(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 1)
+		testutil.RequireValue(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 1)
 		plan := &keelsonv1.PlanUpgradeResponse{}
 		c.invoke("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{}, plan)
-		requireEqual(t, "the number of nodes that must not restart", len(plan.Blockers), 2)
+		testutil.RequireValue(t, "the number of nodes that must not restart", len(plan.Blockers), 2)
 		c.replaceLeader()
 	}
 	voters[1].replicas[p.id].isCopying = false

@@ -3,7 +3,6 @@ package manager
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -197,9 +196,4 @@ func (t *table) describe() *keelsonv1.TableInfo {
 		PartitionsWithoutPrimary: uint32(t.unavailableCount), PartitionsUnderReplicated: uint32(t.underReplicatedCount),
 		PartitionsResizing: uint32(t.resizingCount),
 	}
-}
-
-// computeBackoff returns base doubled count times, and at most limit.
-func computeBackoff(base time.Duration, count int, limit time.Duration) time.Duration {
-	return min(base<<min(count, 16), limit)
 }

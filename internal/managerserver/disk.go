@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	"github.com/dilworth-freight/keelson/internal/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -20,18 +21,17 @@ const (
 
 // disk is a consensus.Disk whose I/O runs on its own goroutine. To the member, a full disk looks like a stalled one.
 type disk struct {
-	log           *wal.Log
-	logger        *slog.Logger
-	releaseBefore atomic.Uint64
-	// requested and synced are wake-ups that do not accumulate.
-	requested, synced chan struct{}
+	log               *wal.Log
+	logger            *slog.Logger
+	releaseBefore     atomic.Uint64
+	requested, synced wait.Signal
 	failure           chan error
 	closing, closed   chan struct{}
 }
 
 func startDisk(log *wal.Log, logger *slog.Logger) *disk {
 	d := &disk{
-		log: log, logger: logger, requested: make(chan struct{}, 1), synced: make(chan struct{}, 1), failure: make(chan error, 1),
+		log: log, logger: logger, requested: wait.NewSignal(), synced: wait.NewSignal(), failure: make(chan error, 1),
 		closing: make(chan struct{}), closed: make(chan struct{}),
 	}
 	go func() {
@@ -45,18 +45,11 @@ func startDisk(log *wal.Log, logger *slog.Logger) *disk {
 
 func (d *disk) Append(record *wire.Fragment) (start, end id.Position) { return d.log.Append(record) }
 
-func (d *disk) RequestSync() { notify(d.requested) }
+func (d *disk) RequestSync() { d.requested.Notify() }
 
 func (d *disk) Release(before id.Position) {
 	d.releaseBefore.Store(uint64(before))
-	notify(d.requested)
-}
-
-func notify(wakeUp chan<- struct{}) {
-	select {
-	case wakeUp <- struct{}{}:
-	default:
-	}
+	d.requested.Notify()
 }
 
 func (d *disk) runSyncs() error {
@@ -83,7 +76,7 @@ func (d *disk) runSyncs() error {
 			return err
 		default:
 			retry = nil
-			notify(d.synced)
+			d.synced.Notify()
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (c *clientConnection) handleControlRequest(request *wire.Request) {
 		c.conn.Flush()
 	}
 	if request.Admin == nil {
-		n.control.ServeRouting(request, respond)
+		respond(n.control.ServeRouting(request.Routing))
 	} else if err := security.AuditAdmin(n.logger, c.conn.Identity(), c.conn.RemoteAddress().String(), request.Admin); err != nil {
 		respond(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
 	} else {

@@ -33,7 +33,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 			scrubCount++
 			scrubTimer.Reset(n.getScrubInterval())
 		case <-ticker.C:
-			n.disk.usedBytes.Store(n.database.GetMetrics().DiskBytes + uint64(n.log.End()-n.log.First()))
+			n.disk.usedBytes.Store(n.database.MeasureDiskBytes() + uint64(n.log.End()-n.log.First()))
 			isDue = n.disk.isFull.Load() && n.log.End()-n.log.First() > n.disk.checkpointBytes
 		case <-n.maintenanceSignal:
 		}
@@ -77,7 +77,7 @@ func (n *node) runCheckpoint(ctx context.Context) error {
 	disk.checkpointPosition.Store(uint64(start + end - flushEnd))
 	// The sync loop is the only caller of Sync.
 	for n.log.Durable() < end {
-		n.syncSignal.notify()
+		n.syncSignal.Notify()
 		select {
 		case <-ctx.Done():
 			return nil

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/agent"
 	"github.com/dilworth-freight/keelson/internal/datadir"
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/nodecontrol"
@@ -30,6 +31,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/store"
 	"github.com/dilworth-freight/keelson/internal/transport"
 	"github.com/dilworth-freight/keelson/internal/version"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	"github.com/dilworth-freight/keelson/internal/wal"
 	"github.com/dilworth-freight/keelson/internal/workerhub"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -75,19 +77,9 @@ type node struct {
 	copyLimiter *rate.Limiter
 
 	// Each signal wakes one goroutine.
-	syncSignal, maintenanceSignal signal
+	syncSignal, maintenanceSignal wait.Signal
 	// failure receives the first error that stops the node.
 	failure chan error
-}
-
-// signal is a wake-up that is not lost and does not accumulate.
-type signal chan struct{}
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 // Run serves until ctx is cancelled, then hands the node's primaries over and returns. It must be the only job of its
@@ -123,7 +115,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 	n := &node{
 		config: config, id: id.HashNodeName(config.Name), storeID: identity.StoreID, logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
-		syncSignal: make(signal, 1), maintenanceSignal: make(signal, 1),
+		syncSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(),
 		copyLimiter: rate.NewLimiter(rate.Inf, 0),
 	}
 	if config.CopyBytesPerSecond > 0 {
@@ -234,10 +226,12 @@ func (n *node) connectControlPlane() (transport.Config, error) {
 	}
 	identity, adapter := n.directory.GetIdentity(), controlAdapter{n}
 	n.control = nodecontrol.New(nodecontrol.Config{
-		Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
-		SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses,
-		ClusterID: identity.ClusterID, Generation: identity.Generation, Store: n.storeID,
-		RecoveredPosition: n.log.End(), RetiredStores: retiredStores,
+		Identity: agent.Identity{
+			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
+			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses,
+			ClusterID: identity.ClusterID, Generation: identity.Generation, Store: n.storeID,
+			RecoveredPosition: n.log.End(), RetiredStores: retiredStores,
+		},
 		DataPlane: adapter, Disk: adapter, Network: adapter, Logger: n.logger,
 	})
 	config := transport.Config{

@@ -48,7 +48,7 @@ func (o *output) flush() {
 		n.dispatcher.unansweredCount.Add(-o.responseCount)
 	}
 	if o.wakesSyncLoop {
-		n.syncSignal.notify()
+		n.syncSignal.Notify()
 	}
 	for _, target := range o.flushers {
 		target.Flush()

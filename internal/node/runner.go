@@ -137,7 +137,7 @@ func (r *shardRunner) flushAndUnlock() {
 		r.timer.Reset(deadline - time.Duration(r.lockTime.Load()))
 	}
 	if r.shard.NeedsCheckpoint() && !r.node.disk.needsCheckpoint.Swap(true) {
-		r.node.maintenanceSignal.notify()
+		r.node.maintenanceSignal.Notify()
 	}
 	r.output = nil
 	r.lockTime.Store(0)

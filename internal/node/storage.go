@@ -101,7 +101,7 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 		n.disk.syncStart.Store(0)
 		if errors.Is(err, wal.ErrDiskFull) {
 			n.disk.isFull.Store(true)
-			time.AfterFunc(diskFullRetryDelay, n.syncSignal.notify)
+			time.AfterFunc(diskFullRetryDelay, n.syncSignal.Notify)
 		} else if err != nil {
 			return fmt.Errorf("sync the WAL: %w", err)
 		}
@@ -113,7 +113,7 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 		n.metrics.syncDuration.Observe((n.getMonotonicTime() - start).Seconds())
 		n.announceDurable(durable)
 		if durable-id.Position(n.disk.checkpointPosition.Load()) >= n.disk.checkpointBytes {
-			n.maintenanceSignal.notify()
+			n.maintenanceSignal.Notify()
 		}
 		if uint64(durable) >= n.disk.nextSpaceCheck.Load() {
 			if _, err := n.checkSpace(); err != nil {

@@ -14,20 +14,7 @@ var ErrStoreRetired = agent.ErrStoreRetired
 
 // Config configures a Control.
 type Config struct {
-	Name, Rack           string
-	Address, HTTPAddress string
-	SoftwareVersion      string
-	// ManagerAddresses lists advertised addresses of manager members. The node learns the current list from any of them.
-	ManagerAddresses []string
-
-	// ClusterID and Generation are the values of the last Disk.SaveCluster, or 0.
-	ClusterID  uint64
-	Generation id.Generation
-	Store      id.Store
-	// RecoveredPosition is the end of the WAL when this process opened it.
-	RecoveredPosition id.Position
-	RetiredStores     []id.Store
-
+	Identity  agent.Identity
 	DataPlane DataPlane
 	Disk      Disk
 	Network   Network

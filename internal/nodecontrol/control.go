@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/agent"
@@ -41,14 +40,11 @@ type Control struct {
 	mutex sync.Mutex
 	agent *agent.Agent
 	// refusals holds the manager addresses that have refused the handshake.
-	refusals map[string]bool
-	// routingChanged is closed and replaced when the routing table changes.
-	routingChanged chan struct{}
-	lastUpdate     cachedUpdate
+	refusals   map[string]bool
+	lastUpdate cachedUpdate
 
 	// routingMutex is held, in addition to mutex, while the routing table changes.
 	routingMutex sync.RWMutex
-	waiterCount  atomic.Int64
 }
 
 // New returns a Control that sends nothing until Run or HandleFrame.
@@ -56,14 +52,9 @@ func New(config Config) *Control {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Control{
 		config: config, startTime: time.Now(), tasks: make(chan func() error, maxTaskCount), failure: make(chan error, 1),
-		refusals: map[string]bool{}, routingChanged: make(chan struct{}),
+		refusals: map[string]bool{},
 	}
-	c.agent = agent.New(0, agent.Identity{
-		Name: config.Name, Rack: config.Rack, Address: config.Address, HTTPAddress: config.HTTPAddress,
-		SoftwareVersion: config.SoftwareVersion, ManagerAddresses: config.ManagerAddresses,
-		ClusterID: config.ClusterID, Generation: config.Generation, Store: config.Store,
-		RecoveredPosition: config.RecoveredPosition, RetiredStores: config.RetiredStores,
-	}, host{c}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), config.Logger)
+	c.agent = agent.New(0, config.Identity, host{c}, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), config.Logger)
 	return c
 }
 

@@ -7,11 +7,8 @@ import (
 	"slices"
 )
 
-// Set is a set of up to MaxMembers members, by their index in a list that the caller keeps.
+// Set is a set of up to 32 members, by their index in a list that the caller keeps.
 type Set uint32
-
-// MaxMembers is the capacity of a Set.
-const MaxMembers = 32
 
 // With returns s with member added.
 func (s Set) With(member int) Set { return s | 1<<member }

@@ -135,9 +135,6 @@ func (h *Host) Flush() {
 	h.dirty = h.dirty[:0]
 }
 
-// NeedsFlush reports whether Flush has work.
-func (h *Host) NeedsFlush() bool { return len(h.dirty) > 0 }
-
 // HandleDurable reports that every WAL record before position is synced.
 func (h *Host) HandleDurable(position id.Position) {
 	if position <= h.durable {

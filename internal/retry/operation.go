@@ -125,7 +125,12 @@ func (o *Operation) NextBackoff(random *rand.Rand) time.Duration {
 // ComputeBackoff returns a random delay between half of a bound and the bound. The bound is minimum for a
 // failureCount of 1, and doubles up to maximum.
 func ComputeBackoff(failureCount int, minimum, maximum time.Duration, random *rand.Rand) time.Duration {
-	const maxDoublings = 20
-	bound := min(minimum<<min(failureCount-1, maxDoublings), maximum)
+	bound := DoubleDelay(minimum, failureCount-1, maximum)
 	return bound/2 + time.Duration(random.Int64N(int64(bound/2)+1))
+}
+
+// DoubleDelay returns base doubled count times, and at most limit. count must not be negative.
+func DoubleDelay(base time.Duration, count int, limit time.Duration) time.Duration {
+	const maxDoublings = 20
+	return min(base<<min(count, maxDoublings), limit)
 }

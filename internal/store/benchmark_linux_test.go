@@ -15,6 +15,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
 	"github.com/dilworth-freight/keelson/internal/partition"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -54,8 +55,8 @@ func drawBenchmarkKeys() []*benchmarkKey {
 
 func openBenchmarkShard(b *testing.B) (shard *Shard, randomBytes []byte) {
 	db, err := Open(b.TempDir(), Options{MemoryBytes: 1 << 30})
-	requireNoError(b, err)
-	b.Cleanup(func() { requireNoError(b, db.Close()) })
+	testutil.RequireNoError(b, err)
+	b.Cleanup(func() { testutil.RequireNoError(b, db.Close()) })
 	randomBytes = make([]byte, 8<<20)
 	_, _ = cryptorand.Read(randomBytes) // Read never fails.
 	return db.NewShard(), randomBytes
@@ -64,12 +65,12 @@ func openBenchmarkShard(b *testing.B) (shard *Shard, randomBytes []byte) {
 // startMeasurement returns a function that flushes the shard and reports the CPU time of all threads.
 func startMeasurement(b *testing.B, shard *Shard) (report func()) {
 	var before, after unix.Rusage
-	requireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	testutil.RequireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
 	b.ResetTimer()
 	return func() {
 		shard.WriteBack()
-		requireNoError(b, shard.db.Flush())
-		requireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
+		testutil.RequireNoError(b, shard.db.Flush())
+		testutil.RequireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
 		b.ReportMetric(float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano())/float64(b.N), "cpu-ns/op")
 	}
 }
@@ -124,7 +125,7 @@ func BenchmarkGet(b *testing.B) {
 		shard.Apply(key.partition, batch, &wire.Progress{})
 	}
 	shard.WriteBack()
-	requireNoError(b, shard.db.Flush())
+	testutil.RequireNoError(b, shard.db.Flush())
 	for variant, get := range []func([]byte) ([]byte, bool){shard.Get, shard.readUncached} {
 		b.Run([]string{"cached", "plain"}[variant], func(b *testing.B) {
 			for index := 0; b.Loop(); index++ {

@@ -109,24 +109,8 @@ func (db *DB) Close() error {
 	return db.pebble.Close()
 }
 
-// Metrics describes the state of Pebble.
-type Metrics struct {
-	DiskBytes, CompactionDebtBytes   uint64
-	ReadAmplification                int
-	BlockCacheHits, BlockCacheMisses int64
-}
-
-// GetMetrics returns the current metrics. It takes Pebble's mutex, so it is not for a hot path.
-func (db *DB) GetMetrics() Metrics {
-	metrics := db.pebble.Metrics()
-	return Metrics{
-		DiskBytes:           metrics.DiskSpaceUsage(),
-		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
-		ReadAmplification:   metrics.ReadAmp(),
-		BlockCacheHits:      metrics.BlockCache.Hits,
-		BlockCacheMisses:    metrics.BlockCache.Misses,
-	}
-}
+// MeasureDiskBytes returns the size of Pebble's files. It takes Pebble's mutex, so it is not for a hot path.
+func (db *DB) MeasureDiskBytes() uint64 { return db.pebble.Metrics().DiskSpaceUsage() }
 
 // failOnError passes a non-nil err to OnFailure, and does not return in that case.
 func (db *DB) failOnError(operation string, err error) {

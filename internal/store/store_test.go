@@ -21,6 +21,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
 	"github.com/dilworth-freight/keelson/internal/partition"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -28,13 +29,6 @@ const (
 	testTable          = id.Table(7)
 	testPartitionCount = 3
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // partitionModel holds the state of a partition after each call. The applied index of a call is its index in states.
 type partitionModel struct {
@@ -182,10 +176,10 @@ func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, ra
 			t.Fatalf("applied index %d, expected %d", index, len(model.states)-1)
 		}
 	case operation < 299:
-		requireNoError(t, shard.db.Flush())
+		testutil.RequireNoError(t, shard.db.Flush())
 	default:
 		shard.WriteBack()
-		requireNoError(t, shard.db.Flush())
+		testutil.RequireNoError(t, shard.db.Flush())
 		for _, flushed := range models {
 			flushed.flushedIndex = len(flushed.states) - 1
 		}
@@ -200,7 +194,7 @@ func TestShardMatchesModelAcrossCrashes(t *testing.T) {
 			models := []*partitionModel{newPartitionModel(0), newPartitionModel(1), newPartitionModel(2)}
 			for range 10 {
 				db, err := Open("store", Options{MemoryBytes: memoryBytes, FS: fs})
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				shard := db.NewShard()
 				for _, model := range models {
 					model.checkRecovery(t, shard)
@@ -212,7 +206,7 @@ func TestShardMatchesModelAcrossCrashes(t *testing.T) {
 					}
 				}
 				fs = fs.CrashClone(vfs.CrashCloneCfg{})
-				requireNoError(t, db.Close())
+				testutil.RequireNoError(t, db.Close())
 			}
 		})
 	}
@@ -224,13 +218,13 @@ func writeFlushedItem(t *testing.T, shard *Shard, model *partitionModel) []byte 
 	batch.Put(model.prefixes[2], bytes.Repeat([]byte("value"), 100))
 	shard.Apply(model.id, batch, model.recordBatch(batch))
 	shard.WriteBack()
-	requireNoError(t, shard.db.Flush())
+	testutil.RequireNoError(t, shard.db.Flush())
 	return model.prefixes[2]
 }
 
 func TestDropRemovesDataAndProgress(t *testing.T) {
 	db, err := Open("store", Options{FS: vfs.NewMem()})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	shard, model := db.NewShard(), newPartitionModel(0)
 	key := writeFlushedItem(t, shard, model)
 	if shard.EstimateSize(model.keyRange) == 0 {
@@ -243,7 +237,7 @@ func TestDropRemovesDataAndProgress(t *testing.T) {
 			t.Errorf("after Drop: item found %v, progress %v", found, progress)
 		}
 	}
-	requireNoError(t, db.Close())
+	testutil.RequireNoError(t, db.Close())
 }
 
 func TestDamagedTableIsReportedAsCorruption(t *testing.T) {
@@ -253,17 +247,17 @@ func TestDamagedTableIsReportedAsCorruption(t *testing.T) {
 		select {}
 	}}
 	db, err := Open(directory, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	key := writeFlushedItem(t, db.NewShard(), newPartitionModel(0))
-	requireNoError(t, db.Close())
+	testutil.RequireNoError(t, db.Close())
 	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	data, err := os.ReadFile(paths[0])
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(paths[0], bytes.Replace(data, []byte("value"), []byte("valve"), 1), 0o600))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(paths[0], bytes.Replace(data, []byte("value"), []byte("valve"), 1), 0o600))
 
 	db, err = Open(directory, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	go func() {
 		value, _ := db.NewShard().Get(key)
 		failures <- fmt.Errorf("Get returned %q", value)
@@ -284,12 +278,12 @@ func TestFlushResumesAfterFullDisk(t *testing.T) {
 		return nil
 	}))
 	db, err := Open("store", Options{FS: fs})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	full.Store(true)
 	time.AfterFunc(2*diskFullRetryDelay, func() { full.Store(false) })
 	writeFlushedItem(t, db.NewShard(), newPartitionModel(0))
 	if count := failureCount.Load(); count > 10 {
 		t.Errorf("%d failed writes, expected a delay between attempts", count)
 	}
-	requireNoError(t, db.Close())
+	testutil.RequireNoError(t, db.Close())
 }

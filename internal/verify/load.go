@@ -13,6 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/checker"
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
+	"github.com/dilworth-freight/keelson/internal/wait"
 )
 
 const (
@@ -107,10 +108,8 @@ func (l *Load) newCaller(number int) *caller {
 
 func (c *caller) runBursts(ctx context.Context, s *slot, period, phase time.Duration) {
 	for {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, period-(c.GetTime()+phase)%period) {
 			return
-		case <-time.After(period - (c.GetTime()+phase)%period):
 		}
 		for count := 0; count < burstLength && ctx.Err() == nil; count++ {
 			operation, sequence := c.beginOperation(s)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 )
 
 const (
@@ -22,19 +23,12 @@ const (
 	benchmarkRetention = 128 << 20
 )
 
-func checkError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
-
 // startMeasurement returns a function that reports the process's CPU time and written bytes for each record.
 func startMeasurement(b *testing.B, groupSize int) (report func()) {
 	var before, after unix.Rusage
-	checkError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	testutil.RequireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &before))
 	return func() {
-		checkError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
+		testutil.RequireNoError(b, unix.Getrusage(unix.RUSAGE_SELF, &after))
 		recordCount := float64(b.N * groupSize)
 		cpuTime := time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
 		b.ReportMetric(float64(cpuTime)/recordCount, "cpu-ns/record")
@@ -59,7 +53,7 @@ func BenchmarkGroupCommit(b *testing.B) {
 
 func benchmarkLog(b *testing.B, groupSize int, getPayload func(int) []byte) {
 	log, err := Open(b.TempDir(), Options{}, nil)
-	checkError(b, err)
+	testutil.RequireNoError(b, err)
 	defer log.Close()
 	defer startMeasurement(b, groupSize)()
 	for sequence := 0; b.Loop(); {
@@ -68,9 +62,9 @@ func benchmarkLog(b *testing.B, groupSize int, getPayload func(int) []byte) {
 			log.Append(Bytes(getPayload(sequence)))
 		}
 		durable, err := log.Sync()
-		checkError(b, err)
+		testutil.RequireNoError(b, err)
 		if durable-log.First() > benchmarkRetention {
-			checkError(b, log.Release(durable-id.Position(benchmarkRetention/2)))
+			testutil.RequireNoError(b, log.Release(durable-id.Position(benchmarkRetention/2)))
 		}
 	}
 }
@@ -84,7 +78,7 @@ func benchmarkPebbleLog(b *testing.B, groupSize int, getPayload func(int) []byte
 	db, err := pebble.Open(b.TempDir(), &pebble.Options{
 		MemTableSize: 64 << 20, MemTableStopWritesThreshold: 4, L0StopWritesThreshold: 32, Logger: silentLogger{pebble.DefaultLogger},
 	})
-	checkError(b, err)
+	testutil.RequireNoError(b, err)
 	defer db.Close()
 	defer startMeasurement(b, groupSize)()
 	makeKey := func(partition, sequence int) []byte {
@@ -94,13 +88,13 @@ func benchmarkPebbleLog(b *testing.B, groupSize int, getPayload func(int) []byte
 		batch := db.NewBatch()
 		for range groupSize {
 			sequence++
-			checkError(b, batch.Set(makeKey(sequence%benchmarkPartitionCount, sequence), getPayload(sequence), nil))
+			testutil.RequireNoError(b, batch.Set(makeKey(sequence%benchmarkPartitionCount, sequence), getPayload(sequence), nil))
 			for partition := 0; sequence%retainedCount == 0 && partition < benchmarkPartitionCount; partition++ {
-				checkError(b, batch.DeleteRange(makeKey(partition, 0), makeKey(partition, sequence-retainedCount), nil))
+				testutil.RequireNoError(b, batch.DeleteRange(makeKey(partition, 0), makeKey(partition, sequence-retainedCount), nil))
 			}
 		}
-		checkError(b, batch.Commit(pebble.Sync))
-		checkError(b, batch.Close())
+		testutil.RequireNoError(b, batch.Commit(pebble.Sync))
+		testutil.RequireNoError(b, batch.Close())
 	}
 }
 
@@ -114,18 +108,18 @@ func BenchmarkWriteMode(b *testing.B) {
 		}{{"buffered", 0}, {"direct", unix.O_DIRECT}, {"direct-dsync", unix.O_DIRECT | unix.O_DSYNC}, {"append", unix.O_DIRECT | unix.O_APPEND}} {
 			b.Run(fmt.Sprintf("bytes=%d/%s", size, mode.name), func(b *testing.B) {
 				descriptor, err := unix.Open(filepath.Join(b.TempDir(), "file"), os.O_CREATE|os.O_WRONLY|mode.flags, 0o600)
-				checkError(b, err)
-				defer func() { checkError(b, unix.Close(descriptor)) }()
+				testutil.RequireNoError(b, err)
+				defer func() { testutil.RequireNoError(b, unix.Close(descriptor)) }()
 				_, err = unix.Write(descriptor, allocateAligned(fileSize))
-				checkError(b, err)
-				checkError(b, unix.Fsync(descriptor))
+				testutil.RequireNoError(b, err)
+				testutil.RequireNoError(b, unix.Fsync(descriptor))
 				data := allocateAligned(size)
 				defer startMeasurement(b, 1)()
 				for offset := 0; b.Loop(); offset = (offset + size) % fileSize {
 					_, err := unix.Pwrite(descriptor, data, int64(offset))
-					checkError(b, err)
+					testutil.RequireNoError(b, err)
 					if mode.flags&unix.O_DSYNC == 0 {
-						checkError(b, unix.Fdatasync(descriptor))
+						testutil.RequireNoError(b, unix.Fdatasync(descriptor))
 					}
 				}
 			})

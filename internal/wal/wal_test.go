@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/wal"
 	"github.com/dilworth-freight/keelson/internal/wal/memdisk"
 )
@@ -34,13 +35,6 @@ func openLog(directory string, options wal.Options) (*wal.Log, []loggedRecord, e
 	return log, replayed, err
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func appendPayload(log *wal.Log, payload []byte) loggedRecord {
 	start, end := log.Append(wal.Bytes(payload))
 	return loggedRecord{start, end, payload}
@@ -50,12 +44,12 @@ func appendPayload(log *wal.Log, payload []byte) loggedRecord {
 func writeSyncedRecords(t testing.TB, count int) (*memdisk.Disk, *wal.Log, []loggedRecord) {
 	disk := memdisk.New()
 	log, _, err := openOnDisk(disk)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var records []loggedRecord
 	for index := range count {
 		records = append(records, appendPayload(log, fmt.Appendf(nil, "record %d", index)))
 		_, err := log.Sync()
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	return disk, log, records
 }
@@ -170,7 +164,7 @@ func TestReadDetectsDamage(t *testing.T) {
 
 func TestMissingSegmentIsCorruption(t *testing.T) {
 	disk, _, _ := writeSyncedRecords(t, 20)
-	requireNoError(t, disk.Remove(disk.ListPaths()[1]))
+	testutil.RequireNoError(t, disk.Remove(disk.ListPaths()[1]))
 	if _, _, err := openOnDisk(disk); !errors.Is(err, wal.ErrCorrupt) {
 		t.Fatalf("error %v, expected ErrCorrupt", err)
 	}
@@ -179,7 +173,7 @@ func TestMissingSegmentIsCorruption(t *testing.T) {
 func TestNewerFormatIsRefused(t *testing.T) {
 	disk, _, _ := writeSyncedRecords(t, 1)
 	path := disk.ListPaths()[0]
-	requireNoError(t, disk.Rename(path, strings.Replace(path, ".v1.", ".v2.", 1)))
+	testutil.RequireNoError(t, disk.Rename(path, strings.Replace(path, ".v1.", ".v2.", 1)))
 	if _, _, err := openOnDisk(disk); !errors.Is(err, wal.ErrUnsupportedFormat) || !strings.Contains(err.Error(), "version 2") {
 		t.Fatalf("error %v, expected ErrUnsupportedFormat that names version 2", err)
 	}
@@ -213,7 +207,7 @@ func TestFullDiskIsRetryable(t *testing.T) {
 func TestConcurrentUseOnSystemFS(t *testing.T) {
 	directory, options := t.TempDir()+"/nested/wal", wal.Options{SegmentSize: 64 << 10}
 	log, _, err := openLog(directory, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var group sync.WaitGroup
 	for writer := range 4 {
 		group.Go(func() {
@@ -232,13 +226,13 @@ func TestConcurrentUseOnSystemFS(t *testing.T) {
 	}
 	group.Wait()
 	first, end := log.First(), log.End()
-	requireNoError(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 	log, replayed, err := openLog(directory, options)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if first == 0 || log.First() != first || log.End() != end || len(replayed) == 0 {
 		t.Fatalf("reopened [%d, %d) with %d records, expected [%d, %d)", log.First(), log.End(), len(replayed), first, end)
 	}
-	requireNoError(t, log.Close())
+	testutil.RequireNoError(t, log.Close())
 }
 
 // FuzzRecovery overwrites part of a segment and truncates it. Open must report corruption or replay a prefix.
@@ -252,11 +246,11 @@ func FuzzRecovery(f *testing.F) {
 		path := disk.ListPaths()[0]
 		copy(disk.GetContent(path)[offset%testSegmentSize:], damage)
 		file, _, err := disk.OpenFile(path)
-		requireNoError(t, err)
-		requireNoError(t, file.Truncate(int64(size)))
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, file.Truncate(int64(size)))
 		log, replayed, err := openOnDisk(disk)
 		if !errors.Is(err, wal.ErrCorrupt) {
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			(&crashModel{records: records}).checkReplay(t, log, replayed)
 		}
 	})

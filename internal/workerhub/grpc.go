@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/security"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -23,7 +24,7 @@ const (
 // grpcStream queues batches for the handler goroutine, whose Send may block.
 type grpcStream struct {
 	cancel context.CancelCauseFunc
-	wake   chan struct{}
+	wake   wait.Signal
 
 	mutex                  sync.Mutex
 	queue                  []*keelsonv1.NodeBatch
@@ -47,10 +48,7 @@ func (s *grpcStream) Enqueue(batch *keelsonv1.NodeBatch) bool {
 }
 
 func (s *grpcStream) Flush() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.wake.Notify()
 }
 
 func (s *grpcStream) Close(reason error) { s.cancel(reason) }
@@ -67,7 +65,7 @@ func (s *grpcStream) takeQueue() []*keelsonv1.NodeBatch {
 func (h *Hub) Attach(ctx context.Context, remote *connect.BidiStream[keelsonv1.WorkerBatch, keelsonv1.NodeBatch]) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	output := &grpcStream{cancel: cancel, wake: make(chan struct{}, 1)}
+	output := &grpcStream{cancel: cancel, wake: wait.NewSignal()}
 	served := h.newSession(output, security.GetIdentity(ctx))
 	// Neither Receive nor Send can be interrupted, so the fence must not wait for them.
 	var handling sync.Mutex

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/activation"
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -53,7 +54,7 @@ type Hub struct {
 	// lifetime ends when Run returns.
 	lifetime context.Context //nolint:containedctx // Transfers start under a shard's lock, where there is no caller context.
 	stop     context.CancelFunc
-	wake     chan struct{}
+	wake     wait.Signal
 	metrics  *metrics
 
 	// sessions maps an activation.WorkerID to its *session.
@@ -69,7 +70,7 @@ type Hub struct {
 
 // New returns a Hub. It calls no function of config until Run or a connection.
 func New(config Config) *Hub {
-	h := &Hub{config: config, wake: make(chan struct{}, 1), needs: map[need]*needState{}}
+	h := &Hub{config: config, wake: wait.NewSignal(), needs: map[need]*needState{}}
 	h.lifetime, h.stop = context.WithCancel(context.Background())
 	h.metrics = newMetrics(h)
 	return h
@@ -103,10 +104,7 @@ func (h *Hub) Run(ctx context.Context) error {
 }
 
 func (h *Hub) wakeLoop() {
-	select {
-	case h.wake <- struct{}{}:
-	default:
-	}
+	h.wake.Notify()
 }
 
 func (h *Hub) forEachSession(visit func(*session)) {
@@ -218,10 +216,8 @@ func (h *Hub) startResidents(ctx context.Context, definition *keelsonv1.Workflow
 			if attempt%60 == 10 {
 				h.config.Logger.Warn("cannot start a resident workflow", "type", definition.Name, "id", workflowID, "error", err)
 			}
-			select {
-			case <-ctx.Done():
+			if !wait.Sleep(ctx, retryInterval) {
 				return
-			case <-time.After(retryInterval):
 			}
 		}
 	}

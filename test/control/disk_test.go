@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
@@ -46,7 +47,7 @@ func corruptSnapshot(t *testing.T, cluster *harness.Cluster, member *harness.Pro
 	t.Helper()
 	for _, path := range member.ListDataFiles("*") {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if offset := bytes.Index(content, []byte(member.Address)); offset >= 0 && strings.Contains(path, "/wal/") {
 			cluster.FlipBit(path, int64(offset))
 			return
@@ -155,7 +156,7 @@ func TestPeersWitnessRollbackOfNode(t *testing.T) {
 	cluster.Kill(cluster.ListManagers()...)
 	cluster.Pause(victim)
 	snapshot := t.TempDir()
-	requireNoError(t, os.CopyFS(snapshot, os.DirFS(victim.BackingDirectory)))
+	testutil.RequireNoError(t, os.CopyFS(snapshot, os.DirFS(victim.BackingDirectory)))
 	cluster.Resume(victim)
 	// Each commit now needs the victim's acknowledgement.
 	cluster.Kill(other)

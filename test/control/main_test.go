@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -19,13 +20,6 @@ func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
 	t.Helper()
 	t.Parallel()
 	return harness.Start(t, options)
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // waitForVoters waits until the members are exactly the given processes, all reachable voters, and returns their IDs.
@@ -101,7 +95,7 @@ func listDeaths(t *testing.T, members ...*harness.Process) []string {
 				Node  string
 				Alive bool
 			}
-			if requireNoError(t, json.Unmarshal(line, &verdict)); !verdict.Alive {
+			if testutil.RequireNoError(t, json.Unmarshal(line, &verdict)); !verdict.Alive {
 				names = append(names, verdict.Node)
 			}
 		}

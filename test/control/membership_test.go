@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -14,7 +15,7 @@ import (
 func runCommand(t *testing.T, cluster *harness.Cluster, arguments ...string) {
 	t.Helper()
 	_, err := cluster.RunCommand(t.Context(), arguments...)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 }
 
 // TestAllMembersAreReplaced ends with nodes whose command lines name no current member.

@@ -9,6 +9,7 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/examples/freight"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -16,9 +17,9 @@ import (
 func callShipment(t *testing.T, store *client.Client, id, method, input string) freight.Status {
 	t.Helper()
 	result, err := store.Call(t.Context(), client.Message{Type: freight.ShipmentType, ID: id, Method: method, Input: []byte(input)})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	var status freight.Status
-	requireNoError(t, json.Unmarshal(result.Output, &status))
+	testutil.RequireNoError(t, json.Unmarshal(result.Output, &status))
 	return status
 }
 
@@ -26,7 +27,7 @@ func callShipment(t *testing.T, store *client.Client, id, method, input string) 
 func requireLogOffset(t *testing.T, process *harness.Process, offset time.Duration) {
 	t.Helper()
 	var line struct{ Time time.Time }
-	requireNoError(t, json.Unmarshal([]byte(process.ReadLogTail(1)), &line))
+	testutil.RequireNoError(t, json.Unmarshal([]byte(process.ReadLogTail(1)), &line))
 	if actual := time.Until(line.Time); (actual - offset).Abs() > 5*time.Minute {
 		t.Fatalf("the clock of %s has the offset %v, expected %v", process, actual, offset)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/checker"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -37,10 +38,10 @@ func TestVerifyCommandRecordsMergesAndRejects(t *testing.T) {
 	}
 
 	history, err := checker.Load(paths[0])
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	final := slices.IndexFunc(history.Operations, func(operation checker.Operation) bool { return operation.Final && len(operation.Items) > 0 })
 	history.Operations[final].Items[0].Value = "forged"
-	requireNoError(t, history.Save(paths[0]))
+	testutil.RequireNoError(t, history.Save(paths[0]))
 	if report, err := runVerify(paths[0]); err == nil || !strings.HasPrefix(report.Violations[0].Picture, directory) {
 		t.Fatalf("the check of a forged history returned %+v and error %v", report, err)
 	}

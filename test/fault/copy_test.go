@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -21,7 +22,7 @@ func readProcessField(t *testing.T, process *harness.Process, file, label string
 	harness.RequireFeature(t, "/proc/PID/"+file, err)
 	_, rest, _ := strings.Cut(string(content), label)
 	value, err := strconv.ParseInt(strings.Fields(rest)[0], 10, 64)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return value
 }
 
@@ -93,9 +94,9 @@ func TestUncommittedTailOfOldPrimaryNeverAppears(t *testing.T) {
 	// This client never reaches another replica, so only the old primary can hold its writes.
 	cluster.SplitHosts(harness.Addresses{host.Address}, others)
 	tailClient, err := client.New([]string{old.Address}, client.WithDialer(host.Dial))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = tailClient.Put(t.Context(), "committed", "", nil)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	cluster.Isolate(old)
 	ctx, tailValue := newContext(t, refusalTimeout), []byte(strings.Repeat("tail", tailValueBytes/4))
@@ -108,7 +109,7 @@ func TestUncommittedTailOfOldPrimaryNeverAppears(t *testing.T) {
 		})
 	}
 	writers.Wait()
-	requireNoError(t, tailClient.Close())
+	testutil.RequireNoError(t, tailClient.Close())
 	cluster.Kill(old)
 	requireStoredText(t, old, tailValue[:64])
 

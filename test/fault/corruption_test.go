@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
@@ -24,7 +25,7 @@ func corruptItem(t *testing.T, cluster *harness.Cluster, node *harness.Process, 
 			continue
 		}
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if offset := bytes.Index(content, value[1000:1016]); offset >= 0 {
 			cluster.FlipBit(path, int64(offset))
 			flipCount++

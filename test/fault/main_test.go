@@ -18,6 +18,7 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/checker"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
@@ -36,13 +37,6 @@ func startCluster(t *testing.T, options harness.Options) *harness.Cluster {
 	t.Helper()
 	t.Parallel()
 	return harness.Start(t, options)
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func newContext(t *testing.T, timeout time.Duration) context.Context {
@@ -155,7 +149,7 @@ func (d dataset) visitItems(t *testing.T, visit func(ctx context.Context, key st
 			}
 		})
 	}
-	requireNoError(t, group.Wait())
+	testutil.RequireNoError(t, group.Wait())
 }
 
 func (d dataset) writeItems(t *testing.T, store *client.Client) {

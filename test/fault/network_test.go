@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -55,7 +56,7 @@ func TestIsolatedPrimaryAnswersNothing(t *testing.T) {
 	minorityClient := cluster.NewClient(client.WithDialer(host.Dial))
 	minorityLoad, load := cluster.StartLoad(verify.Options{}, cluster.NewLoadClient(host)), cluster.StartLoad(verify.Options{})
 	_, err := minorityClient.Get(t.Context(), "refused", "")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	primary := cluster.FindPrimary(0)
 	cluster.SplitHosts(append(cluster.ListAddresses(primary), host.Address),

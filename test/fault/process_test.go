@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/test/harness/faultfs"
@@ -91,7 +92,7 @@ func TestKeySurvivesDeathOfPrimaryAtAcknowledgement(t *testing.T) {
 		primary, key := cluster.FindPrimary(0), fmt.Sprintf("new-%d", round)
 		version, err := writer.Put(t.Context(), key, "", []byte(key))
 		cluster.CutPower(faultfs.LossTruncate, primary)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		item, err := reader.Get(t.Context(), key, "")
 		if err != nil || item.Version != version || !bytes.Equal(item.Value, []byte(key)) {
 			t.Fatalf("get of %s returned %+v and error %v, expected version %d", key, item, err, version)

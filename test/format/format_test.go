@@ -19,6 +19,7 @@ import (
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/datadir"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -33,13 +34,6 @@ var writesFixture = flag.Bool("write-fixture", false, "write the archive of the 
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // runCluster starts the cluster in directory, calls use, and kills the cluster.
 func runCluster(t *testing.T, directory string, use func(ctx context.Context, store *client.Client)) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -53,11 +47,11 @@ func runCluster(t *testing.T, directory string, use func(ctx context.Context, st
 			}
 		},
 	})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer cluster.Close()
-	requireNoError(t, cluster.WaitReady(ctx))
+	testutil.RequireNoError(t, cluster.WaitReady(ctx))
 	store, err := client.New(cluster.ListEndpoints())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer store.Close()
 	use(ctx, store)
 }
@@ -68,7 +62,7 @@ func makeItem(index int) (partitionKey, sortKey string, value []byte) {
 
 func chargeShipment(ctx context.Context, t *testing.T, store *client.Client) []byte {
 	result, err := store.Call(ctx, client.Message{Type: "shipment", ID: "fixture", Method: "charge", Input: []byte(`{"cents":500}`)})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return result.Output
 }
 
@@ -79,7 +73,7 @@ func writeFixture(t *testing.T) {
 		for index := range itemCount {
 			partitionKey, sortKey, value := makeItem(index)
 			_, err := store.Put(ctx, partitionKey, sortKey, value)
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
 	})
 	for _, pattern := range []string{"*.log", "*.jsonl", "*/BALLAST-*", "*/*/wal/*.spare"} {
@@ -87,12 +81,12 @@ func writeFixture(t *testing.T) {
 		for _, path := range paths {
 			err = errors.Join(err, os.Remove(path))
 		}
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
-	requireNoError(t, errors.Join(writer.AddFS(os.DirFS(directory)), writer.Close()))
-	requireNoError(t, os.WriteFile(fmt.Sprintf("testdata/v%d.zip", datadir.FormatVersion), archive.Bytes(), 0o600))
+	testutil.RequireNoError(t, errors.Join(writer.AddFS(os.DirFS(directory)), writer.Close()))
+	testutil.RequireNoError(t, os.WriteFile(fmt.Sprintf("testdata/v%d.zip", datadir.FormatVersion), archive.Bytes(), 0o600))
 }
 
 func TestEveryFormatVersionIsReadable(t *testing.T) {
@@ -101,9 +95,9 @@ func TestEveryFormatVersionIsReadable(t *testing.T) {
 	}
 	for version := 1; version <= datadir.FormatVersion; version++ {
 		archive, err := zip.OpenReader(fmt.Sprintf("testdata/v%d.zip", version))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		directory := t.TempDir()
-		requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+		testutil.RequireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 		runCluster(t, directory, func(ctx context.Context, store *client.Client) {
 			for index := range itemCount {
 				partitionKey, sortKey, expected := makeItem(index)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness/faultfs"
 )
 
@@ -32,12 +33,12 @@ func mountTestDisk(t *testing.T) *testDisk {
 	RequireFeature(t, "FUSE", err)
 	d := &testDisk{Disk: disk, t: t, path: filepath.Join(directory, "mount", "file")}
 	d.descriptor, err = syscall.Open(d.path, syscall.O_CREAT|syscall.O_RDWR|syscall.O_CLOEXEC, 0o600)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, errors.Join(syscall.Close(d.descriptor), disk.Unmount())) })
-	requireNoError(t, errors.Join(d.writePage(0, oldPage), syscall.Fsync(d.descriptor)))
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, errors.Join(syscall.Close(d.descriptor), disk.Unmount())) })
+	testutil.RequireNoError(t, errors.Join(d.writePage(0, oldPage), syscall.Fsync(d.descriptor)))
 	parent, err := os.Open(filepath.Dir(d.path))
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(parent.Sync(), parent.Close()))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, errors.Join(parent.Sync(), parent.Close()))
 	return d
 }
 
@@ -49,9 +50,9 @@ func (d *testDisk) writePage(index int, page []byte) error {
 func (d *testDisk) requireContentAfterLoss(loss faultfs.Loss, pages ...[]byte) {
 	d.t.Helper()
 	_, err := d.LoseUnsyncedWrites(loss, rand.New(rand.NewPCG(1, 1)))
-	requireNoError(d.t, err)
+	testutil.RequireNoError(d.t, err)
 	content, err := os.ReadFile(d.path)
-	requireNoError(d.t, err)
+	testutil.RequireNoError(d.t, err)
 	if expected := bytes.Join(pages, nil); !bytes.Equal(content, expected) {
 		d.t.Fatalf("file has %d bytes %.8q, expected %d bytes %.8q", len(content), content, len(expected), expected)
 	}
@@ -59,15 +60,15 @@ func (d *testDisk) requireContentAfterLoss(loss faultfs.Loss, pages ...[]byte) {
 
 func TestPowerLossRevertsOnlyUnsyncedPages(t *testing.T) {
 	disk := mountTestDisk(t)
-	requireNoError(t, errors.Join(disk.writePage(0, newPage), disk.writePage(1, newPage)))
+	testutil.RequireNoError(t, errors.Join(disk.writePage(0, newPage), disk.writePage(1, newPage)))
 	disk.requireContentAfterLoss(faultfs.LossTruncate, oldPage)
-	requireNoError(t, errors.Join(disk.writePage(0, newPage), syscall.Fsync(disk.descriptor), disk.writePage(1, newPage)))
+	testutil.RequireNoError(t, errors.Join(disk.writePage(0, newPage), syscall.Fsync(disk.descriptor), disk.writePage(1, newPage)))
 	disk.requireContentAfterLoss(faultfs.LossZero, newPage, make([]byte, len(newPage)))
 }
 
 func TestPowerLossRevertsUnsyncedRename(t *testing.T) {
 	disk := mountTestDisk(t)
-	requireNoError(t, errors.Join(os.WriteFile(disk.path+".tmp", newPage, 0o600), os.Rename(disk.path+".tmp", disk.path)))
+	testutil.RequireNoError(t, errors.Join(os.WriteFile(disk.path+".tmp", newPage, 0o600), os.Rename(disk.path+".tmp", disk.path)))
 	disk.requireContentAfterLoss(faultfs.LossTruncate, oldPage)
 	if _, err := os.Stat(disk.path + ".tmp"); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("stat of a file whose creation was not synced returned %v", err)
@@ -77,23 +78,23 @@ func TestPowerLossRevertsUnsyncedRename(t *testing.T) {
 func TestLaterSyncDoesNotSavePagesOfFailedSync(t *testing.T) {
 	disk := mountTestDisk(t)
 	disk.FailNextSync("*")
-	requireNoError(t, disk.writePage(0, newPage))
+	testutil.RequireNoError(t, disk.writePage(0, newPage))
 	if err := syscall.Fsync(disk.descriptor); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("sync returned %v, expected EIO", err)
 	}
-	requireNoError(t, errors.Join(disk.writePage(1, newPage), syscall.Fsync(disk.descriptor)))
+	testutil.RequireNoError(t, errors.Join(disk.writePage(1, newPage), syscall.Fsync(disk.descriptor)))
 	disk.requireContentAfterLoss(faultfs.LossTruncate, oldPage, newPage)
 }
 
 func TestFullDiskRefusesOnlyGrowth(t *testing.T) {
 	disk := mountTestDisk(t)
 	disk.SetFull(true)
-	requireNoError(t, disk.writePage(0, newPage))
+	testutil.RequireNoError(t, disk.writePage(0, newPage))
 	if err := disk.writePage(1, newPage); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("append returned %v, expected ENOSPC", err)
 	}
 	disk.SetFull(false)
-	requireNoError(t, disk.writePage(1, newPage))
+	testutil.RequireNoError(t, disk.writePage(1, newPage))
 }
 
 func TestStalledDiskBlocksSync(t *testing.T) {
@@ -107,5 +108,5 @@ func TestStalledDiskBlocksSync(t *testing.T) {
 	case <-time.After(100 * time.Millisecond):
 	}
 	disk.SetStalled(false)
-	requireNoError(t, <-result)
+	testutil.RequireNoError(t, <-result)
 }

@@ -3,10 +3,3 @@ package harness
 import "testing"
 
 func TestMain(m *testing.M) { Main(m) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}

@@ -9,48 +9,49 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
 
 func newTestHost(t *testing.T) *sandbox.Host {
 	RequireFeature(t, "namespaces", errNoSandbox)
 	host, err := sandbox.NewHost()
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, host.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, host.Close()) })
 	return host
 }
 
 func isDelivered(t *testing.T, sender, receiver net.Conn, timeout time.Duration) bool {
 	_, err := sender.Write([]byte{1})
-	requireNoError(t, errors.Join(err, receiver.SetReadDeadline(time.Now().Add(timeout))))
+	testutil.RequireNoError(t, errors.Join(err, receiver.SetReadDeadline(time.Now().Add(timeout))))
 	if _, err = receiver.Read(make([]byte, 1)); errors.Is(err, os.ErrDeadlineExceeded) {
 		return false
 	}
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return true
 }
 
 func TestDroppedLinkIsSilentAndOneWay(t *testing.T) {
 	host := newTestHost(t)
 	listener, err := net.Listen("tcp", net.JoinHostPort(sandbox.RouterAddress.String(), "0"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer listener.Close()
 	inner, err := host.Dial(t.Context(), "tcp", listener.Addr().String())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer inner.Close()
 	outer, err := listener.Accept()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer outer.Close()
 
 	links := []sandbox.Link{{From: host.Address, To: sandbox.RouterAddress}}
-	requireNoError(t, sandbox.SetDropped(links, true))
+	testutil.RequireNoError(t, sandbox.SetDropped(links, true))
 	if isDelivered(t, inner, outer, 100*time.Millisecond) {
 		t.Fatal("a byte crossed the dropped direction")
 	}
 	if !isDelivered(t, outer, inner, RecoveryTimeout) {
 		t.Fatal("no byte crossed the other direction")
 	}
-	requireNoError(t, sandbox.SetDropped(links, false))
+	testutil.RequireNoError(t, sandbox.SetDropped(links, false))
 	if !isDelivered(t, inner, outer, RecoveryTimeout) {
 		t.Fatal("no byte crossed the healed direction")
 	}

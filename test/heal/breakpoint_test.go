@@ -12,6 +12,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/cli"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -54,22 +55,15 @@ func (w breakpointWriter) Write(line []byte) (int, error) {
 // configure is a harness.Options.Configure.
 func (b *breakpoints) configure(spec *devcluster.Spec) {
 	executable, err := os.Executable()
-	b.requireNoError(err)
+	testutil.RequireNoError(b.t, err)
 	if spec.Role != devcluster.RoleWorker {
 		spec.Binary, spec.Environment = executable, append(spec.Environment, breakpointVariable+"="+b.directory)
 	}
 }
 
-func (b *breakpoints) requireNoError(err error) {
-	b.t.Helper()
-	if err != nil {
-		b.t.Fatal(err)
-	}
-}
-
 // arm makes the next process that logs message stop there.
 func (b *breakpoints) arm(message string) {
-	b.requireNoError(os.WriteFile(filepath.Join(b.directory, armedFileName), []byte(strconv.Quote(message)), 0o600))
+	testutil.RequireNoError(b.t, os.WriteFile(filepath.Join(b.directory, armedFileName), []byte(strconv.Quote(message)), 0o600))
 }
 
 // waitForHit returns the process that has stopped.
@@ -89,4 +83,6 @@ func (b *breakpoints) waitForHit(cluster *harness.Cluster) (stopped *harness.Pro
 	return stopped
 }
 
-func (b *breakpoints) release() { b.requireNoError(os.Remove(filepath.Join(b.directory, hitFileName))) }
+func (b *breakpoints) release() {
+	testutil.RequireNoError(b.t, os.Remove(filepath.Join(b.directory, hitFileName)))
+}

@@ -25,11 +25,11 @@ var (
 // swap is a cluster of one partition that has stopped in the change from {primary, kept, removed} to
 // {primary, kept, added}.
 type swap struct {
-	cluster                       *harness.Cluster
-	load                          *harness.Load
-	breakpoints                   *breakpoints
-	leader                        *harness.Process
-	primary, kept, removed, added *harness.Process
+	cluster                 *harness.Cluster
+	load                    *harness.Load
+	breakpoints             *breakpoints
+	leader                  *harness.Process
+	primary, removed, added *harness.Process
 }
 
 func startSwap(t *testing.T, stop step) *swap {
@@ -40,7 +40,7 @@ func startSwap(t *testing.T, stop step) *swap {
 	s.load = s.cluster.StartLoad(verify.Options{KeyCount: 4, Rate: 300})
 	waitUntilIdle(s.cluster)
 	voters := s.cluster.ListVoters(0)
-	s.primary, s.kept, s.removed = voters[0], voters[1], voters[2]
+	s.primary, s.removed = voters[0], voters[2]
 	s.added = harness.Exclude(s.cluster.ListNodes(), voters...)[0]
 	s.leader = s.cluster.FindManagerLeader()
 	s.breakpoints.arm(stop.message)

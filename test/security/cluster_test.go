@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
 	"github.com/dilworth-freight/keelson/internal/security"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -66,7 +66,7 @@ func startSecuredCluster(t *testing.T, prepare func(*securedCluster)) *securedCl
 	t.Helper()
 	c := &securedCluster{certificateDirectory: t.TempDir()}
 	runKeelson(t, "cert", "ca", "--cert-dir", c.certificateDirectory)
-	requireNoError(t, os.WriteFile(c.getPath("tokens"), nil, 0o600))
+	testutil.RequireNoError(t, os.WriteFile(c.getPath("tokens"), nil, 0o600))
 	prepare(c)
 	var err error
 	c.Cluster, err = devcluster.Start(devcluster.Options{
@@ -82,31 +82,22 @@ func startSecuredCluster(t *testing.T, prepare func(*securedCluster)) *securedCl
 			t.Errorf("%s exited: %v\n%s", process.Name, err, process.ReadLogTail(10))
 		},
 	})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, c.Close()) })
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, c.Close()) })
 	c.node, c.manager = c.FindProcess("node-0"), c.FindProcess("manager-0")
 	admin := c.newClient(t, c.issueCertificate(t, "setup", "--grant", "admin")).Admin()
-	waitUntil(t, "every partition has a primary", func() bool {
+	testutil.WaitUntil(t, harness.RecoveryTimeout, "every partition has a primary", func() bool {
 		status, err := admin.GetStatus(t.Context(), &keelsonv1.GetStatusRequest{})
 		return err == nil && status.PartitionCount != 0 && status.PartitionsWithoutPrimary == 0
 	})
 	return c
 }
 
-func waitUntil(t *testing.T, description string, isTrue func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(harness.RecoveryTimeout); !isTrue(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout of %v while waiting until %s", harness.RecoveryTimeout, description)
-		}
-	}
-}
-
 func (c *securedCluster) newClient(t *testing.T, presented credential) *client.Client {
 	t.Helper()
 	files := presented.files
 	created, err := client.New(c.ListEndpoints(), client.WithCredentialFiles(files.CAFile, files.CertFile, files.KeyFile), client.WithToken(presented.token))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { _ = created.Close() })
 	return created
 }
@@ -114,7 +105,7 @@ func (c *securedCluster) newClient(t *testing.T, presented credential) *client.C
 func (c credential) makeTLSConfig(t *testing.T) *tls.Config {
 	t.Helper()
 	config, err := security.Load(c.files, nil)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return config.MakeClientTLS()
 }
 

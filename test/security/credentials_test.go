@@ -18,6 +18,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/devcluster"
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/security"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
@@ -51,7 +52,7 @@ func TestSecuredCluster(t *testing.T) {
 		readerToken = runKeelson(t, "cert", "token", "dashboard", "--grant", "reader", "--tokens-file", c.getPath("tokens"))
 		var err error
 		expiredToken, err = security.CreateToken(c.getPath("tokens"), "old", []security.Grant{{Role: security.RoleAdmin}}, -time.Minute)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	})
 	admin := c.issueCertificate(t, "ops", "--grant", "admin")
 	t.Run("main job", func(t *testing.T) { checkMainJob(t, c, admin) })
@@ -67,9 +68,9 @@ func checkMainJob(t *testing.T, c *securedCluster, admin credential) {
 	writer := c.issueCertificate(t, "tracker", "--grant", "writer")
 	native := c.newClient(t, writer)
 	_, err := native.Put(t.Context(), "k", "", []byte("saved"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	result, err := native.Call(t.Context(), client.Message{Type: "shipment", ID: "s", Method: "charge", Input: []byte(`{"cents":500}`)})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	checkText(t, "workflow call", string(result.Output), "500")
 	checkText(t, "HTTP get", writer.sendHTTP(t, c.node, getPath, getBody), "c2F2ZWQ=")
 	checkText(t, "command", runKeelson(t, append([]string{"get", "k", "", "--endpoints", c.node.Address}, writer.listFlags()...)...), "saved")
@@ -83,7 +84,7 @@ func checkInvalidCredentials(t *testing.T, c *securedCluster, expiredToken strin
 	// Both certificates have the most powerful role.
 	request := security.CertificateRequest{Name: "expired", Grants: []security.Grant{{Role: security.RoleNode}}, Hosts: []string{"127.0.0.1"}, Validity: -time.Minute}
 	expired, err := security.IssueCertificate(c.certificateDirectory, request)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	other := &securedCluster{certificateDirectory: t.TempDir()}
 	runKeelson(t, "cert", "ca", "--cert-dir", other.certificateDirectory)
 	foreign := other.issueCertificate(t, "foreign", "--grant", "node", "--host", "127.0.0.1")
@@ -132,7 +133,7 @@ func checkPeerMessages(t *testing.T, c *securedCluster, admin credential) {
 			}
 			for _, frameType := range []wire.FrameType{wire.FrameType_FRAME_TYPE_PEER, wire.FrameType_FRAME_TYPE_CONTROL, wire.FrameType_FRAME_TYPE_CONSENSUS} {
 				conn, err := presented.dialNative(t, process, role)
-				requireNoError(t, err)
+				testutil.RequireNoError(t, err)
 				conn.Send(frameType, transport.RawMessage(nil))
 				// The timeout is below the idle timeout, so only the frame can make the server close the connection.
 				timer := time.AfterFunc(harness.RecoveryTimeout, func() { conn.CloseWithError(context.DeadlineExceeded) })
@@ -150,7 +151,7 @@ func checkPeerMessages(t *testing.T, c *securedCluster, admin credential) {
 func checkRoles(t *testing.T, c *securedCluster, reader, admin credential) {
 	native := c.newClient(t, reader)
 	_, err := native.Get(t.Context(), "k", "")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, putError := native.Put(t.Context(), "k", "", nil)
 	_, callError := native.Call(t.Context(), client.Message{Type: "shipment", ID: "s", Method: "get"})
 	_, cancelError := native.CancelWorkflow(t.Context(), &keelsonv1.CancelRequest{Type: "shipment", Id: "s"})
@@ -179,7 +180,7 @@ func checkRoles(t *testing.T, c *securedCluster, reader, admin credential) {
 	http2 := &http.Transport{TLSClientConfig: admin.makeTLSConfig(t), ForceAttemptHTTP2: true}
 	defer http2.CloseIdleConnections()
 	stream, err := keelsonv1connect.NewWorkerServiceClient(&http.Client{Transport: http2}, "https://"+c.node.HTTPAddress, connect.WithGRPC()).Attach(t.Context())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = stream.Receive()
 	checkErrorText(t, "admin as a gRPC worker", err, "permission_denied")
 }
@@ -187,11 +188,11 @@ func checkRoles(t *testing.T, c *securedCluster, reader, admin credential) {
 func checkTableGrants(t *testing.T, c *securedCluster, admin credential) {
 	administrator := c.newClient(t, admin)
 	_, err := administrator.Admin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "orders", PartitionCount: 1})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	limited := c.issueCertificate(t, "orders-app", "--grant", "writer:orders")
 	native := c.newClient(t, limited)
 	_, err = native.Table("orders").Put(t.Context(), "k", "", nil)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	_, err = native.Get(t.Context(), "k", "")
 	checkErrorText(t, "native get in another table", err, "permission_denied")
 	_, err = native.ListWorkflows(t.Context(), &keelsonv1.ListRequest{})
@@ -202,10 +203,10 @@ func checkTableGrants(t *testing.T, c *securedCluster, admin credential) {
 
 	// The body names the granted table, but the partition belongs to another one.
 	layout, err := administrator.GetLayout(t.Context())
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	index := layout.FindPartitionIndex("k")
 	conn, err := limited.dialNative(t, c.FindProcess(layout.Routes[index].Primary), wire.Role_ROLE_CLIENT)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	conn.Send(wire.FrameType_FRAME_TYPE_REQUEST, &wire.Request{
 		Id: 1, Partition: uint64(id.MakePartition(id.Table(layout.TableID), uint32(index))), Get: &keelsonv1.GetRequest{Table: "orders", PartitionKey: "k"},
 	})
@@ -220,7 +221,7 @@ func checkAuditLog(t *testing.T, c *securedCluster) {
 	var actions []string
 	for _, node := range c.ListProcesses(devcluster.RoleNode) {
 		log, err := os.ReadFile(node.LogPath)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		if strings.Contains(string(log), "keelson_") {
 			t.Errorf("the log of %s holds a token", node.Name)
 		}
@@ -239,15 +240,15 @@ func checkAuditLog(t *testing.T, c *securedCluster) {
 func checkReload(t *testing.T, c *securedCluster, reader credential) {
 	open := c.newClient(t, reader)
 	_, err := open.Get(t.Context(), "k", "")
-	requireNoError(t, err)
-	requireNoError(t, os.Truncate(c.getPath("tokens"), 0))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.Truncate(c.getPath("tokens"), 0))
 	replacement := c.useToken(runKeelson(t, "cert", "token", "new", "--grant", "reader", "--tokens-file", c.getPath("tokens")))
 	for _, process := range []*devcluster.Process{c.node, c.manager} {
 		c.issueCertificate(t, process.Name, "--grant", "node", "--host", "127.0.0.1,renewed.test", "--overwrite")
 		for _, address := range []string{process.Address, process.HTTPAddress} {
 			config := replacement.makeTLSConfig(t)
 			config.ServerName = "renewed.test"
-			waitUntil(t, address+" presents the renewed certificate", func() bool {
+			testutil.WaitUntil(t, harness.RecoveryTimeout, address+" presents the renewed certificate", func() bool {
 				conn, err := tls.Dial("tcp", address, config)
 				return err == nil && conn.Close() == nil
 			})
@@ -255,7 +256,7 @@ func checkReload(t *testing.T, c *securedCluster, reader credential) {
 	}
 	checkText(t, "new token", replacement.sendHTTP(t, c.node, getPath, getBody), "200 OK")
 	checkText(t, "removed token", reader.sendHTTP(t, c.node, getPath, getBody), "401 Unauthorized")
-	waitUntil(t, "the open connections of the removed token are closed", func() bool {
+	testutil.WaitUntil(t, harness.RecoveryTimeout, "the open connections of the removed token are closed", func() bool {
 		_, err := open.Get(t.Context(), "k", "")
 		return errors.Is(err, client.ErrUnauthenticated)
 	})

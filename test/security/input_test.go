@@ -13,6 +13,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
@@ -36,7 +37,7 @@ func TestBadInput(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Shape: smallShape})
 	c, node := cluster.NewClient(), cluster.ListNodes()[0]
 	_, err := c.Put(t.Context(), "k", "text", []byte("not a number"))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	t.Run("writes", func(t *testing.T) { checkBadWrites(t, c, node) })
 	t.Run("other calls", func(t *testing.T) { checkBadCalls(t, c, node) })
 	t.Run("malformed frames", func(t *testing.T) { checkMalformedFrames(t, node) })
@@ -106,17 +107,17 @@ func checkBadCalls(t *testing.T, c *client.Client, node *harness.Process) {
 
 func checkMalformedFrames(t *testing.T, node *harness.Process) {
 	manyFields, err := (&wire.Request{Id: 1, Write: makeWrite(slices.Repeat([]*keelsonv1.Mutation{{}}, 1<<20)...)}).MarshalVT()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for expected, payload := range map[string][]byte{"malformed request": {0xff, 0xff}, "is malformed or has 1048578 fields": manyFields} {
 		conn, err := credential{}.dialNative(t, node.Process, wire.Role_ROLE_CLIENT)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		conn.Send(wire.FrameType_FRAME_TYPE_REQUEST, transport.RawMessage(payload))
 		response := &wire.Response{}
 		_ = conn.ReadFrames(func(frames []transport.Frame) { conn.CloseWithError(response.UnmarshalVT(frames[0].Payload)) })
 		checkText(t, "native request", response.String(), expected)
 	}
 	wrongPort, err := client.New([]string{node.HTTPAddress})
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer wrongPort.Close()
 	_, err = wrongPort.Get(t.Context(), "k", "")
 	checkErrorText(t, "Go client on the HTTP port", err, "does not speak the native protocol")
@@ -144,14 +145,14 @@ func checkLargestValidInput(t *testing.T, c *client.Client, node *harness.Proces
 	checkText(t, "write of 4 MiB", sendHTTP(t, http.DefaultClient, "http://"+node.HTTPAddress+writePath, protojson.Format(write), nil), "200 OK")
 	value := []byte(strings.Repeat("v", 1<<20))
 	_, err := c.Put(t.Context(), key, key, value)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	get := protojson.Format(&keelsonv1.GetRequest{PartitionKey: key, SortKey: key})
 	if !strings.Contains(sendHTTP(t, http.DefaultClient, "http://"+node.HTTPAddress+getPath, get, nil), base64.StdEncoding.EncodeToString(value)) {
 		t.Error("HTTP get does not return the value of 1 MiB")
 	}
 	itemCount := 0
 	for _, err := range c.ScanAll(t.Context(), key, client.ScanOptions{}) {
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		itemCount++
 	}
 	if itemCount != 5 {

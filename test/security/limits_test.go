@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -24,7 +25,7 @@ func makeFrameHeader(frameType wire.FrameType, payloadBytes int) []byte {
 
 func makeHelloFrame(t *testing.T) []byte {
 	hello, err := (&wire.Hello{MinVersion: 1, MaxVersion: 1, Role: wire.Role_ROLE_CLIENT}).MarshalVT()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return append(makeFrameHeader(wire.FrameType_FRAME_TYPE_HELLO, len(hello)), hello...)
 }
 
@@ -92,9 +93,9 @@ func TestIncompleteFramesAndBodiesStayWithinTheMemoryCap(t *testing.T) {
 	readHeapBytes := func() float64 {
 		// This profile runs a collection first, so that the metric shows live memory.
 		_, err := node.FetchPage("/debug/pprof/heap?gc=1")
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		heapBytes, err := node.ReadMetric("go_memstats_heap_alloc_bytes")
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return heapBytes
 	}
 	const (
@@ -125,7 +126,7 @@ func TestIncompleteFramesAndBodiesStayWithinTheMemoryCap(t *testing.T) {
 		peakBytes = max(peakBytes, readHeapBytes()-initialBytes)
 		for index := range 8 {
 			_, err := c.Put(t.Context(), fmt.Sprint(index), "", []byte("small"))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 		}
 		checkText(t, "small HTTP write", sendHTTP(t, http.DefaultClient, "http://"+node.HTTPAddress+writePath, writeBody, nil), "200 OK")
 	}
@@ -136,6 +137,6 @@ func TestIncompleteFramesAndBodiesStayWithinTheMemoryCap(t *testing.T) {
 	}
 	for index := range 8 {
 		_, err := c.Put(t.Context(), fmt.Sprint(index), "", content[:1<<20])
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 	}
 }

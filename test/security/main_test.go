@@ -9,17 +9,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func checkErrorText(t *testing.T, description string, err error, expected string) {
 	t.Helper()
@@ -37,7 +31,7 @@ func sendHTTP(t *testing.T, httpClient *http.Client, url, body string, headers m
 		method = http.MethodGet
 	}
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	request.Header.Set("Content-Type", "application/json")
 	for key, value := range headers {
 		request.Header.Set(key, value)
@@ -49,7 +43,7 @@ func sendHTTP(t *testing.T, httpClient *http.Client, url, body string, headers m
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return response.Status + " " + string(content)
 }
 

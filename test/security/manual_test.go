@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
@@ -26,7 +27,7 @@ func TestManualSetsUpSecuredCluster(t *testing.T) {
 	_, err := exec.LookPath("curl")
 	harness.RequireFeature(t, "curl", err)
 	manual, err := os.ReadFile("../../docs/security.md")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(manual, -1)
 	if len(blocks) != 4 {
 		t.Fatalf("the manual has %d shell blocks, expected 4", len(blocks))
@@ -36,7 +37,7 @@ func TestManualSetsUpSecuredCluster(t *testing.T) {
 		"show_status() {\n%s}\nuntil show_status > status.txt; grep -qw 64 status.txt; do sleep 0.1; done\n%s",
 		blocks[0][1], blocks[1][1], blocks[2][1], blocks[3][1])
 	directory := t.TempDir()
-	requireNoError(t, os.Symlink(harness.GetBinary(), filepath.Join(directory, "keelson")))
+	testutil.RequireNoError(t, os.Symlink(harness.GetBinary(), filepath.Join(directory, "keelson")))
 	ctx, cancel := context.WithTimeout(t.Context(), 2*harness.RecoveryTimeout)
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-c", script)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -40,7 +41,7 @@ func TestClientStartStorm(t *testing.T) {
 	var clients sync.WaitGroup
 	for index := range *stormClientCount {
 		c, err := client.New(cluster.ListEndpoints(), client.WithDialer(dial), client.WithDefaultTimeout(callTimeout))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		clients.Go(func() {
 			defer c.Close()
 			<-start
@@ -66,7 +67,7 @@ func TestClientStartStorm(t *testing.T) {
 	var shedCount float64
 	for _, node := range cluster.ListNodes() {
 		count, err := node.ReadMetric("keelson_requests_shed_total")
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		shedCount += count
 	}
 	t.Logf("%d clients finished in %v with %d dials, %d failed calls, %.0f shed attempts and %d reconfigurations; recovery took %v",
@@ -84,7 +85,7 @@ func TestClientReconnectsAfterSplit(t *testing.T) {
 	host := cluster.NewHost()
 	c := cluster.NewClient(client.WithDialer(host.Dial))
 	_, err := c.Increment(t.Context(), "counter", "", 1)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	cluster.SplitHosts(harness.Addresses{host.Address}, cluster.ListAddresses(cluster.ListProcesses()...))
 	result := make(chan string)

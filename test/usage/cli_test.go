@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -27,9 +28,9 @@ func TestCommands(t *testing.T) {
 
 func (c *devCluster) checkStatus(t *testing.T) {
 	status := decodeJSON[map[string]any](t, c.getOutput(t, "status", "--json", "--wait"))
-	requireEqual(t, status["partition_count"], 64.0)
-	requireEqual(t, status["partitions_without_primary"], 0.0)
-	requireEqual(t, status["partitions_under_replicated"], 0.0)
+	testutil.RequireEqual(t, status["partition_count"], 64.0)
+	testutil.RequireEqual(t, status["partitions_without_primary"], 0.0)
+	testutil.RequireEqual(t, status["partitions_under_replicated"], 0.0)
 	if _, isNumber := status["reconfigurations_total"].(float64); !isNumber {
 		t.Fatalf("reconfigurations_total is %#v, expected a number", status["reconfigurations_total"])
 	}
@@ -41,28 +42,28 @@ func (c *devCluster) checkItems(t *testing.T) {
 	written := decodeJSON[struct{ Version uint64 }](t, c.getOutput(t, "put", "shipment-1", "status", "loaded", "--if-version", "0", "--json"))
 	c.runCommand(t, "put", "shipment-1", "status", "lost", "--if-version", "0").requireFailure(t, 4, "version")
 	c.getOutput(t, "put", "shipment-1", "status", "in transit", "--if-version", fmt.Sprint(written.Version))
-	requireEqual(t, c.getOutput(t, "get", "shipment-1", "status"), "in transit")
+	testutil.RequireEqual(t, c.getOutput(t, "get", "shipment-1", "status"), "in transit")
 
 	const binaryValue = "\xef\xbb\xbf\x00\xff\r\n"
 	c.runWithInput(t, binaryValue, "put", "shipment-1", "label", "--file", "-").requireSuccess(t)
-	requireEqual(t, c.runCommand(t, "get", "shipment-1", "label", "--raw").stdout, binaryValue)
+	testutil.RequireEqual(t, c.runCommand(t, "get", "shipment-1", "label", "--raw").stdout, binaryValue)
 	c.runWithInput(t, strings.Repeat("x", 1<<20+1), "put", "shipment-1", "label", "--file", "-").requireFailure(t, 1, "1048577")
 	c.runCommand(t, "put", "", "status", "x").requireFailure(t, 1, "empty")
 	c.runCommand(t, "get", "shipment-1", "status", "--table", "absent").requireFailure(t, 3, "absent")
 
-	requireEqual(t, c.getOutput(t, "incr", "shipment-1", "parcels", "5", "--request-id", "r1"), "5")
-	requireEqual(t, c.getOutput(t, "incr", "shipment-1", "parcels", "5", "--request-id", "r1"), "5")
-	requireEqual(t, c.getOutput(t, "incr", "shipment-1", "parcels", "--", "-2"), "3")
+	testutil.RequireEqual(t, c.getOutput(t, "incr", "shipment-1", "parcels", "5", "--request-id", "r1"), "5")
+	testutil.RequireEqual(t, c.getOutput(t, "incr", "shipment-1", "parcels", "5", "--request-id", "r1"), "5")
+	testutil.RequireEqual(t, c.getOutput(t, "incr", "shipment-1", "parcels", "--", "-2"), "3")
 
 	c.getOutput(t, "delete", "shipment-1", "label")
-	requireEqual(t, strings.Count(c.getOutput(t, "scan", "shipment-1"), "\n"), 2)
+	testutil.RequireEqual(t, strings.Count(c.getOutput(t, "scan", "shipment-1"), "\n"), 2)
 	type page struct {
 		Items         []struct{ Value []byte }
 		NextPageToken string `json:"next_page_token"`
 	}
 	first := decodeJSON[page](t, c.getOutput(t, "scan", "shipment-1", "--reverse", "--limit", "1", "--json"))
 	second := decodeJSON[page](t, c.getOutput(t, "scan", "shipment-1", "--reverse", "--page-token", first.NextPageToken, "--json"))
-	requireEqual(t, fmt.Sprintf("%s %s", first.Items, second.Items), "[{in transit}] [{3}]")
+	testutil.RequireEqual(t, fmt.Sprintf("%s %s", first.Items, second.Items), "[{in transit}] [{3}]")
 }
 
 func (c *devCluster) checkControlCharacters(t *testing.T) {
@@ -93,10 +94,10 @@ type shipmentOutput struct {
 func (c *devCluster) checkWorkflows(t *testing.T) {
 	for range 2 {
 		output := c.getOutput(t, "workflow", "call", "shipment", "shipment-2", "charge", `{"cents": 500}`, "--request-id", "r1")
-		requireEqual(t, decodeJSON[shipmentOutput](t, output), shipmentOutput{Step: 1, BilledCents: 500})
+		testutil.RequireEqual(t, decodeJSON[shipmentOutput](t, output), shipmentOutput{Step: 1, BilledCents: 500})
 	}
 	c.runWithInput(t, "\ufeff{\r\n\"cents\": 25}\r\n", "workflow", "send", "shipment", "shipment-2", "charge", "--file", "-").requireSuccess(t)
-	waitUntil(t, "both charges are billed", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "both charges are billed", func() bool {
 		paths, _ := filepath.Glob(filepath.Join(c.directory, "billing-*.jsonl"))
 		var ledger string
 		for _, path := range paths {
@@ -108,7 +109,7 @@ func (c *devCluster) checkWorkflows(t *testing.T) {
 	requireContains(t, c.getOutput(t, "workflow", "describe", "shipment", "shipment-2"), "running", "525", "delayed message")
 	c.getOutput(t, "workflow", "retry", "shipment", "shipment-2")
 	c.getOutput(t, "workflow", "cancel", "shipment", "shipment-2", "--yes")
-	requireEqual(t, strings.Join(strings.Fields(c.getOutput(t, "workflow", "list", "shipment", "--status", "cancelled")), " "),
+	testutil.RequireEqual(t, strings.Join(strings.Fields(c.getOutput(t, "workflow", "list", "shipment", "--status", "cancelled")), " "),
 		"TYPE ID STATUS shipment shipment-2 cancelled")
 	c.runCommand(t, "workflow", "describe", "shipment", "absent").requireFailure(t, 3, "absent")
 }
@@ -120,10 +121,10 @@ func (c *devCluster) checkCurl(t *testing.T) {
 	}
 	post("StoreService/Write", `{"partitionKey": "shipment-3", "mutations": [{"put": {"sortKey": "status", "value": "bG9hZGVk"}}]}`)
 	read := decodeJSON[struct{ Item struct{ Value []byte } }](t, post("StoreService/Get", `{"partitionKey": "shipment-3", "sortKey": "status"}`))
-	requireEqual(t, string(read.Item.Value), "loaded")
+	testutil.RequireEqual(t, string(read.Item.Value), "loaded")
 	called := decodeJSON[struct{ Output []byte }](t,
 		post("WorkflowService/Call", `{"type": "shipment", "id": "shipment-3", "method": "charge", "input": "eyJjZW50cyI6IDUwMH0="}`))
-	requireEqual(t, decodeJSON[shipmentOutput](t, string(called.Output)), shipmentOutput{Step: 1, BilledCents: 500})
+	testutil.RequireEqual(t, decodeJSON[shipmentOutput](t, string(called.Output)), shipmentOutput{Step: 1, BilledCents: 500})
 }
 
 func (c *devCluster) checkAlertMetrics(t *testing.T) {
@@ -147,13 +148,13 @@ func (c *devCluster) checkTables(t *testing.T) {
 
 	c.getOutput(t, "table", "set-replicas", "depots", "5")
 	described := decodeJSON[struct{ Replicas []any }](t, c.getOutput(t, "partition", "describe", "0", "--table", "depots", "--json"))
-	requireEqual(t, len(described.Replicas), 5)
+	testutil.RequireEqual(t, len(described.Replicas), 5)
 	c.runCommand(t, "table", "set-replicas", "depots", "3").requireFailure(t, 2, "--yes")
 
 	c.runCommand(t, "table", "drop", "depots").requireFailure(t, 2, "--yes")
-	requireEqual(t, c.getOutput(t, "get", "depot-1", "city", "--table", "depots"), "Leeds")
+	testutil.RequireEqual(t, c.getOutput(t, "get", "depot-1", "city", "--table", "depots"), "Leeds")
 	c.getOutput(t, "table", "drop", "depots", "--yes")
-	requireEqual(t, strings.Contains(c.getOutput(t, "table", "list"), "depots"), false)
+	testutil.RequireEqual(t, strings.Contains(c.getOutput(t, "table", "list"), "depots"), false)
 }
 
 func (c *devCluster) checkPartitions(t *testing.T) {
@@ -166,15 +167,15 @@ func (c *devCluster) checkPartitions(t *testing.T) {
 	secondary := described.Replicas[slices.IndexFunc(described.Replicas, func(r replica) bool { return r.Role == "secondary" })].Node
 	requireContains(t, c.getOutput(t, "partition", "move-primary", index, secondary), secondary+" is the primary")
 	requireContains(t, c.getOutput(t, "partition", "describe", index), "default/"+index, secondary)
-	requireEqual(t, strings.Count(c.getOutput(t, "partition", "list"), "\n"), 64)
+	testutil.RequireEqual(t, strings.Count(c.getOutput(t, "partition", "list"), "\n"), 64)
 	c.runCommand(t, "partition", "force-recover", index, "--yes").requireFailure(t, 4, "quorum")
 }
 
 func (c *devCluster) checkMembership(t *testing.T) {
-	requireEqual(t, strings.Count(c.getOutput(t, "manager", "list"), "leader"), 1)
+	testutil.RequireEqual(t, strings.Count(c.getOutput(t, "manager", "list"), "leader"), 1)
 	requireContains(t, c.getOutput(t, "node", "drain", "node-4"), "Drained node-4")
 	requireContains(t, strings.Join(strings.Fields(c.getOutput(t, "node", "list")), " "), "up, draining 0 0")
 	c.getOutput(t, "node", "undrain", "node-4")
-	requireEqual(t, strings.Contains(c.getOutput(t, "node", "list"), "draining"), false)
+	testutil.RequireEqual(t, strings.Contains(c.getOutput(t, "node", "list"), "draining"), false)
 	c.runCommand(t, "node", "drain", "node-9").requireFailure(t, 3, "node-9")
 }

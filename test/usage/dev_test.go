@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -32,28 +33,28 @@ func (c *devCluster) listRunningPIDs() (pids []int) {
 func TestDevClusterLifecycle(t *testing.T) {
 	binary, directory := harness.GetBinary(), filepath.Join(t.TempDir(), "with space")
 	cluster := startDevCluster(t, binary, directory, "--nodes", "3", "--partitions", "8", "--workers", "1")
-	requireEqual(t, len(cluster.listRunningPIDs()), 3+3+1)
+	testutil.RequireEqual(t, len(cluster.listRunningPIDs()), 3+3+1)
 	cluster.getOutput(t, "put", "shipment-1", "status", "loaded")
 	runProgram(t, "", nil, binary, "dev", "--data-dir", directory).requireFailure(t, 1, "in use by another cluster")
 
 	victim := cluster.processes[devcluster.RoleNode][0]
-	requireEqual(t, syscall.Kill(victim.PID, syscall.SIGKILL), nil)
-	waitUntil(t, "keelson dev reports the exit", func() bool { return strings.Contains(readFile(t, cluster.logPath), "node-0 exited") })
-	requireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status"), "loaded")
+	testutil.RequireEqual(t, syscall.Kill(victim.PID, syscall.SIGKILL), nil)
+	testutil.WaitUntil(t, waitTimeout, "keelson dev reports the exit", func() bool { return strings.Contains(readFile(t, cluster.logPath), "node-0 exited") })
+	testutil.RequireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status"), "loaded")
 	restarted := startProcess(t, t.TempDir(), victim.Argv...)
-	requireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status", "--endpoints", victim.Address), "loaded")
-	requireEqual(t, restarted.stopWithSignal(syscall.SIGTERM), 0)
+	testutil.RequireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status", "--endpoints", victim.Address), "loaded")
+	testutil.RequireEqual(t, restarted.stopWithSignal(syscall.SIGTERM), 0)
 
-	requireEqual(t, cluster.stopWithSignal(syscall.SIGINT), 0)
-	requireEqual(t, len(cluster.listRunningPIDs()), 0)
+	testutil.RequireEqual(t, cluster.stopWithSignal(syscall.SIGINT), 0)
+	testutil.RequireEqual(t, len(cluster.listRunningPIDs()), 0)
 	if _, err := devcluster.ReadClusterFile(directory); !os.IsNotExist(err) {
 		t.Fatalf("reading cluster.json after the stop gives %v, expected a missing file", err)
 	}
 	runProgram(t, "", nil, binary, "dev", "--data-dir", directory, "--managers", "1").requireFailure(t, 1, "holds a cluster with 3 managers")
 
 	cluster = startDevCluster(t, binary, directory)
-	requireEqual(t, len(cluster.listRunningPIDs()), 3+3+1)
-	requireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status"), "loaded")
+	testutil.RequireEqual(t, len(cluster.listRunningPIDs()), 3+3+1)
+	testutil.RequireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status"), "loaded")
 	cluster.killAndWaitForChildren(t)
 }
 
@@ -72,11 +73,11 @@ func TestReexecutedNodeDiesWithDevCluster(t *testing.T) {
 	segments, _ := filepath.Glob(filepath.Join(node.DataDirectory, "*", "wal", "*.wal"))
 	for _, segment := range segments {
 		content := strings.ReplaceAll(readFile(t, segment), "value-to-corrupt", "VALUE-TO-CORRUPT")
-		requireEqual(t, os.WriteFile(segment, []byte(content), 0o600), nil)
+		testutil.RequireEqual(t, os.WriteFile(segment, []byte(content), 0o600), nil)
 	}
 
 	cluster = startDevCluster(t, binary, directory)
-	waitUntil(t, node.Name+" runs with a new store", func() bool {
+	testutil.WaitUntil(t, waitTimeout, node.Name+" runs with a new store", func() bool {
 		_, laterLog, _ := strings.Cut(readFile(t, node.LogPath), "retiring the store")
 		return strings.Contains(laterLog, "node started")
 	})
@@ -92,5 +93,5 @@ func (c *devCluster) killAndWaitForChildren(t *testing.T) {
 		}
 	}()
 	c.stopWithSignal(syscall.SIGKILL)
-	waitUntil(t, "the children have died with keelson dev", func() bool { return len(c.listRunningPIDs()) == 0 })
+	testutil.WaitUntil(t, waitTimeout, "the children have died with keelson dev", func() bool { return len(c.listRunningPIDs()) == 0 })
 }

@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/testutil"
 )
 
 // cloneWorkingTree commits the working tree to a new repository, and clones that from its file URL.
@@ -22,9 +24,9 @@ func cloneWorkingTree(t *testing.T) string {
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}
-		requireEqual(t, err, nil)
-		requireEqual(t, os.MkdirAll(filepath.Dir(filepath.Join(origin, name)), 0o700), nil)
-		requireEqual(t, os.WriteFile(filepath.Join(origin, name), []byte(readFile(t, repositoryRoot, name)), info.Mode()), nil)
+		testutil.RequireEqual(t, err, nil)
+		testutil.RequireEqual(t, os.MkdirAll(filepath.Dir(filepath.Join(origin, name)), 0o700), nil)
+		testutil.RequireEqual(t, os.WriteFile(filepath.Join(origin, name), []byte(readFile(t, repositoryRoot, name)), info.Mode()), nil)
 	}
 	runProgram(t, origin, nil, "sh", "-ec",
 		"git init -q; git add -A; git -c user.name=test -c user.email=test@example.com -c commit.gpgsign=false commit -qm snapshot").requireSuccess(t)
@@ -35,9 +37,9 @@ func cloneWorkingTree(t *testing.T) string {
 func (c *devCluster) checkMainJob(t *testing.T) {
 	t.Helper()
 	c.getOutput(t, "put", "shipment-1", "status", "loaded")
-	requireEqual(t, c.getOutput(t, "get", "shipment-1", "status"), "loaded")
+	testutil.RequireEqual(t, c.getOutput(t, "get", "shipment-1", "status"), "loaded")
 	output := c.getOutput(t, "workflow", "call", "shipment", "shipment-1", "charge", `{"cents": 500}`)
-	requireEqual(t, decodeJSON[shipmentOutput](t, output), shipmentOutput{Step: 1, BilledCents: 500})
+	testutil.RequireEqual(t, decodeJSON[shipmentOutput](t, output), shipmentOutput{Step: 1, BilledCents: 500})
 	requireContains(t, runProgram(t, "", nil, "curl", "-sS", "--fail", c.getURL("/")).requireSuccess(t), "<title>Keelson</title>")
 }
 
@@ -48,23 +50,23 @@ func TestInstallation(t *testing.T) {
 	archive := runProgram(t, "", nil, filepath.Join(clone, "deploy/build-archive.sh"), "v9.8.7", prefix).requireSuccess(t)
 	consumer := buildConsumerModule(t, clone)
 	// Nothing that is installed may depend on the source tree.
-	requireEqual(t, os.RemoveAll(clone), nil)
+	testutil.RequireEqual(t, os.RemoveAll(clone), nil)
 
 	t.Run("git URL", func(t *testing.T) {
 		cluster := startDevCluster(t, filepath.Join(prefix, "keelson"), t.TempDir())
 		cluster.checkMainJob(t)
-		requireEqual(t, runProgram(t, "", nil, consumer, cluster.getEndpoints()).requireSuccess(t), `loaded {"step":1,"billed_cents":500} 7`)
+		testutil.RequireEqual(t, runProgram(t, "", nil, consumer, cluster.getEndpoints()).requireSuccess(t), `loaded {"step":1,"billed_cents":500} 7`)
 	})
 	t.Run("archive", func(t *testing.T) {
 		runProgram(t, prefix, nil, "sha256sum", "-c", archive+".sha256").requireSuccess(t)
 		runProgram(t, prefix, nil, "tar", "-xzf", archive).requireSuccess(t)
 		binary := filepath.Join(strings.TrimSuffix(archive, ".tar.gz"), "keelson")
-		requireEqual(t, runProgram(t, "", nil, binary, "--version").requireSuccess(t), "keelson version v9.8.7")
+		testutil.RequireEqual(t, runProgram(t, "", nil, binary, "--version").requireSuccess(t), "keelson version v9.8.7")
 		if runtime.GOOS == "linux" {
 			executable, err := elf.Open(binary)
-			requireEqual(t, err, nil)
+			testutil.RequireEqual(t, err, nil)
 			defer executable.Close()
-			requireEqual(t, executable.Section(".interp"), nil)
+			testutil.RequireEqual(t, executable.Section(".interp"), nil)
 		}
 		cluster := startDevCluster(t, binary, t.TempDir())
 		cluster.checkMainJob(t)
@@ -82,7 +84,7 @@ func buildModule(t *testing.T, clone, source string) string {
 		// The requirements are those of the clone, so that the build needs no network.
 		"go.mod": readFile(t, clone, "go.mod"),
 	} {
-		requireEqual(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600), nil)
+		testutil.RequireEqual(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600), nil)
 	}
 	const modulePath = "github.com/dilworth-freight/keelson"
 	runProgram(t, directory, nil, "go", "mod", "edit", "-module", "example.com/consumer",

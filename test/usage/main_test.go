@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -26,15 +27,6 @@ const (
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s while waiting until %s", waitTimeout, description)
-		}
-	}
-}
 
 type result struct {
 	exitCode       int
@@ -71,13 +63,6 @@ func (r result) requireFailure(t *testing.T, exitCode int, message string) {
 	t.Helper()
 	if r.exitCode != exitCode || !strings.Contains(r.stderr, message) {
 		t.Fatalf("exit code %d and stderr %q, expected exit code %d and %q", r.exitCode, r.stderr, exitCode, message)
-	}
-}
-
-func requireEqual[T comparable](t *testing.T, actual, expected T) {
-	t.Helper()
-	if actual != expected {
-		t.Fatalf("got %#v, expected %#v", actual, expected)
 	}
 }
 
@@ -164,7 +149,7 @@ func startDevCluster(t *testing.T, binary, directory string, flags ...string) *d
 func waitForDevCluster(t *testing.T, process *backgroundProcess, binary, directory string) *devCluster {
 	t.Helper()
 	cluster := &devCluster{process, binary, directory, map[devcluster.Role][]devcluster.Description{}}
-	waitUntil(t, "keelson dev reports that it is ready", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "keelson dev reports that it is ready", func() bool {
 		select {
 		case <-process.exited:
 			t.Fatalf("keelson dev exited:\n%s", readFile(t, process.logPath))

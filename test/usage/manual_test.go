@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
@@ -78,8 +79,8 @@ func checkReadmeCommands(t *testing.T, clone string) {
 	}
 
 	// Ctrl-C signals the foreground process group.
-	requireEqual(t, syscall.Kill(-dev.Process.Pid, syscall.SIGINT), nil)
-	waitUntil(t, "the cluster has stopped", func() bool { return len(cluster.listRunningPIDs()) == 0 })
+	testutil.RequireEqual(t, syscall.Kill(-dev.Process.Pid, syscall.SIGINT), nil)
+	testutil.WaitUntil(t, waitTimeout, "the cluster has stopped", func() bool { return len(cluster.listRunningPIDs()) == 0 })
 }
 
 func TestDeploymentGuide(t *testing.T) {
@@ -103,7 +104,7 @@ func TestDeploymentGuide(t *testing.T) {
 	t.Setenv("KEELSON_YES", "true")
 	members := runScript(t, directory, "{\n"+check+getScript("Replace a manager member")+"} >/dev/null; keelson manager list").requireSuccess(t)
 	requireContains(t, members, "127.0.4.10:7400")
-	requireEqual(t, strings.Contains(members, "127.0.1.10:7400"), false)
+	testutil.RequireEqual(t, strings.Contains(members, "127.0.1.10:7400"), false)
 	nodes := runScript(t, directory, "{\n"+check+getScript("Add or remove a node")+"} >/dev/null; keelson node list").requireSuccess(t)
-	requireEqual(t, strings.Contains(nodes, "node-4"), false)
+	testutil.RequireEqual(t, strings.Contains(nodes, "node-4"), false)
 }

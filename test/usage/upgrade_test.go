@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/internal/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -20,7 +21,7 @@ func checkRollingUpgrade(t *testing.T, cluster *harness.Cluster, batchSize int, 
 	t.Setenv("REQUEST_DIRECTORY", requestDirectory)
 	listRequests := func() (nodes []*harness.Process) {
 		requests, err := os.ReadDir(requestDirectory)
-		requireEqual(t, err, nil)
+		testutil.RequireEqual(t, err, nil)
 		for _, request := range requests {
 			nodes = append(nodes, cluster.FindProcess(request.Name()))
 		}
@@ -32,9 +33,9 @@ func checkRollingUpgrade(t *testing.T, cluster *harness.Cluster, batchSize int, 
 		_, err := cluster.RunCommand(t.Context(), append(arguments, flags...)...)
 		finished <- err
 	}()
-	waitUntil(t, "the first batch is complete", func() bool { return len(listRequests()) >= batchSize || len(finished) > 0 })
+	testutil.WaitUntil(t, waitTimeout, "the first batch is complete", func() bool { return len(listRequests()) >= batchSize || len(finished) > 0 })
 	restartCounts := map[*harness.Process]int{}
-	waitUntil(t, "the upgrade has finished", func() bool {
+	testutil.WaitUntil(t, waitTimeout, "the upgrade has finished", func() bool {
 		if batch := listRequests(); len(batch) > 0 {
 			for _, node := range batch {
 				cluster.Terminate(node)
@@ -43,22 +44,22 @@ func checkRollingUpgrade(t *testing.T, cluster *harness.Cluster, batchSize int, 
 				t.Fatalf("the next batch started while %v were down: %v", batch, pending)
 			}
 			for _, node := range batch {
-				requireEqual(t, os.Remove(filepath.Join(requestDirectory, node.Name)), nil)
+				testutil.RequireEqual(t, os.Remove(filepath.Join(requestDirectory, node.Name)), nil)
 				restartCounts[node]++
 			}
 			cluster.StartProcesses(batch...)
 		}
 		return len(finished) > 0
 	})
-	requireEqual(t, <-finished, nil)
+	testutil.RequireEqual(t, <-finished, nil)
 	for _, node := range cluster.ListNodes() {
-		requireEqual(t, restartCounts[node], 1)
+		testutil.RequireEqual(t, restartCounts[node], 1)
 	}
-	requireEqual(t, cluster.GetStatus().NodesDraining, 0)
-	requireEqual(t, cluster.GetStatus().CopiesTotal, 0)
+	testutil.RequireEqual(t, cluster.GetStatus().NodesDraining, 0)
+	testutil.RequireEqual(t, cluster.GetStatus().CopiesTotal, 0)
 	summary := verify.Summarize(load.ListOperations(0))
 	t.Log(summary)
-	requireEqual(t, summary.ErrorCount, 0)
+	testutil.RequireEqual(t, summary.ErrorCount, 0)
 	load.Check()
 }
 
@@ -76,5 +77,5 @@ func TestRollingUpgrade(t *testing.T) {
 		t.Fatal("the upgrade succeeded although its restart command failed")
 	}
 	requireContains(t, err.Error(), "no such unit", "may still be drained")
-	requireEqual(t, cluster.GetStatus().NodesDraining, 1)
+	testutil.RequireEqual(t, cluster.GetStatus().NodesDraining, 1)
 }

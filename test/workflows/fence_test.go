@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -20,7 +21,7 @@ import (
 func (f *fixture) startBlockedStep(ctx context.Context, workflowType, workflowID string) (logLine, <-chan error) {
 	f.t.Helper()
 	first, err := makeBillMethod(workflowType).Call(ctx, f.client, workflowID, billInput{})
-	f.requireNoError(err)
+	testutil.RequireNoError(f.t, err)
 	result := make(chan error, 1)
 	go func() {
 		_, err := makeBillMethod(workflowType).Call(ctx, f.client, workflowID, billInput{BlockThrough: first.Steps[0].Activation})
@@ -54,7 +55,7 @@ func TestPausedWorkerCommitsNothing(t *testing.T) {
 	blocked, result := f.startBlockedStep(t.Context(), accountType, "account")
 	paused, pauseTime := f.FindProcess(blocked.Worker), time.Now()
 	f.Pause(paused)
-	f.requireNoError(<-result)
+	testutil.RequireNoError(f.t, <-result)
 	f.reportDuration("time from the pause to the replacement's commit", time.Since(pauseTime), 2*time.Second)
 	f.writeFile(releaseFile, "")
 	f.Resume(paused)
@@ -72,7 +73,7 @@ func TestDelayedResultIsRejectedAfterRead(t *testing.T) {
 		t.Fatalf("the blocked call returned %v, expected a handler timeout", err)
 	}
 	_, err := makeGetMethod(shortTimeoutType).Call(t.Context(), f.client, blocked.ID, struct{}{})
-	f.requireNoError(err)
+	testutil.RequireNoError(f.t, err)
 	f.releaseStep(blocked)
 	f.waitForMetric("keelson_workflow_rejected_results_total", 1, f.ListNodes()...)
 	f.checkStaleStep(shortTimeoutType, blocked, 1)
@@ -92,7 +93,7 @@ func TestDelayedCommitIsRejectedAfterRead(t *testing.T) {
 	f.addWorker()
 	f.Split(f.listSides())
 	_, err := makeGetMethod(accountType).Call(t.Context(), f.client, blocked.ID, struct{}{})
-	f.requireNoError(err)
+	testutil.RequireNoError(f.t, err)
 	stepCount := f.readMetric("keelson_workflow_steps_total", staleNode)
 	f.releaseStep(blocked)
 	f.WaitUntil(waitTimeout, "the stale primary proposes the step", func() error {
@@ -119,7 +120,7 @@ func TestDrainFencesHandlerThatNeverReturns(t *testing.T) {
 		}
 		return nil
 	})
-	f.requireNoError(<-result)
+	testutil.RequireNoError(f.t, <-result)
 	f.WaitUntil(harness.RecoveryTimeout, "the status names the handler", func() error {
 		output, err := f.RunCommand(t.Context(), "status")
 		if err == nil && (!strings.Contains(output, blocked.ID) || !strings.Contains(output, blocked.Worker)) {

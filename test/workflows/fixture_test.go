@@ -25,6 +25,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -91,13 +92,6 @@ func startFixture(t *testing.T, options harness.Options) *fixture {
 	return f
 }
 
-func (f *fixture) requireNoError(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
 // addWorker starts a worker and waits until every node has it.
 func (f *fixture) addWorker() *harness.Process {
 	f.t.Helper()
@@ -120,7 +114,7 @@ func sumMetric(name string, nodes ...*harness.Process) (total float64, _ error) 
 func (f *fixture) readMetric(name string, nodes ...*harness.Process) float64 {
 	f.t.Helper()
 	total, err := sumMetric(name, nodes...)
-	f.requireNoError(err)
+	testutil.RequireNoError(f.t, err)
 	return total
 }
 
@@ -145,14 +139,14 @@ func (f *fixture) reportDuration(description string, actual, limit time.Duration
 
 func (f *fixture) writeFile(name, content string) {
 	f.t.Helper()
-	f.requireNoError(os.WriteFile(filepath.Join(f.directory, name), []byte(content), 0o600))
+	testutil.RequireNoError(f.t, os.WriteFile(filepath.Join(f.directory, name), []byte(content), 0o600))
 }
 
 // makeIDs returns count workflow IDs. If primary is not nil, they are all in partitions of which it is the primary.
 func (f *fixture) makeIDs(prefix string, count int, primary *harness.Process) []string {
 	f.t.Helper()
 	layout, err := f.client.GetLayout(f.t.Context())
-	f.requireNoError(err)
+	testutil.RequireNoError(f.t, err)
 	if primary != nil && !slices.ContainsFunc(layout.Routes, func(route client.Route) bool { return route.Primary == primary.Name }) {
 		f.t.Fatalf("%v is the primary of no partition", primary)
 	}
@@ -251,7 +245,7 @@ func (f *fixture) readHistories(workflowType string, workflowIDs []string) []his
 	histories := make([]history, len(workflowIDs))
 	ctx, cancel := context.WithTimeout(f.t.Context(), waitTimeout)
 	defer cancel()
-	f.requireNoError(runForEach(ctx, workflowIDs, concurrency, func(ctx context.Context, index int, workflowID string) error {
+	testutil.RequireNoError(f.t, runForEach(ctx, workflowIDs, concurrency, func(ctx context.Context, index int, workflowID string) error {
 		for ; ; time.Sleep(20 * time.Millisecond) {
 			description, err := f.client.DescribeWorkflow(ctx, &keelsonv1.DescribeRequest{Type: workflowType, Id: workflowID})
 			if err != nil {
@@ -271,7 +265,7 @@ func (f *fixture) checkLedger(workflowType string, workflowIDs []string) []histo
 	f.t.Helper()
 	histories := f.readHistories(workflowType, workflowIDs)
 	deliveries, err := f.ledger.readLines()
-	f.requireNoError(err)
+	testutil.RequireNoError(f.t, err)
 	received, noncesByKey := map[string][]uint64{}, map[string]uint64{}
 	for _, delivery := range deliveries {
 		if nonce, isRepeat := noncesByKey[delivery.Key]; !isRepeat {
@@ -294,7 +288,7 @@ func (f *fixture) checkLedger(workflowType string, workflowIDs []string) []histo
 		}
 	}
 	lines, err := f.handlerLog.readLines()
-	f.requireNoError(err)
+	testutil.RequireNoError(f.t, err)
 	drawnCount := 0
 	for _, line := range lines {
 		if line.Event == eventStep {
@@ -313,7 +307,7 @@ func (f *fixture) checkLedger(workflowType string, workflowIDs []string) []histo
 // startResidents creates resident workflows and waits until they all run.
 func (f *fixture) startResidents(workflowIDs []string) map[string]logLine {
 	f.t.Helper()
-	f.requireNoError(runForEach(f.t.Context(), workflowIDs, concurrency, func(ctx context.Context, _ int, workflowID string) error {
+	testutil.RequireNoError(f.t, runForEach(f.t.Context(), workflowIDs, concurrency, func(ctx context.Context, _ int, workflowID string) error {
 		_, err := makeBillMethod(residentType).Call(ctx, f.client, workflowID, billInput{}, workflow.WithRequestID("start"))
 		return err
 	}))
@@ -329,6 +323,6 @@ func (f *fixture) stopBilling() {
 		time.Sleep(time.Second)
 		f.waitForMetric("keelson_workflow_queued_calls", 0, f.ListNodes()...)
 		_, err := f.handlerLog.readLines()
-		f.requireNoError(err)
+		testutil.RequireNoError(f.t, err)
 	}
 }

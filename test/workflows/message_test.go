@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/workflow"
 )
@@ -48,7 +49,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 		}
 	}
 	isStopped.Store(true)
-	f.requireNoError(<-sending)
+	testutil.RequireNoError(f.t, <-sending)
 
 	sent := f.checkLedger(accountType, senderIDs)
 	for index, received := range f.readHistories(accountType, receiverIDs) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -51,7 +52,7 @@ func TestEveryPrimaryFindsWorkerWithoutManager(t *testing.T) {
 		return nil
 	})
 	start := time.Now()
-	f.requireNoError(runForEach(t.Context(), workflowIDs, concurrency, func(ctx context.Context, _ int, workflowID string) error {
+	testutil.RequireNoError(f.t, runForEach(t.Context(), workflowIDs, concurrency, func(ctx context.Context, _ int, workflowID string) error {
 		_, err := create.Call(ctx, f.client, workflowID, struct{}{})
 		return err
 	}))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -89,7 +90,7 @@ func TestWorkflowStartedOnBothSidesExistsOnce(t *testing.T) {
 		host := f.NewHost()
 		sides[side], clients[side] = append(sides[side], host.Address), f.NewClient(client.WithDialer(host.Dial), client.WithDefaultTimeout(waitTimeout))
 		_, err := clients[side].GetLayout(t.Context())
-		f.requireNoError(err)
+		testutil.RequireNoError(f.t, err)
 	}
 	f.SplitHosts(sides...)
 
@@ -104,9 +105,9 @@ func TestWorkflowStartedOnBothSidesExistsOnce(t *testing.T) {
 	// All calls of the minority side are in progress at once, and are retried until the heal.
 	minorityDone := make(chan error, 1)
 	go func() { minorityDone <- startAll(0, len(workflowIDs)) }()
-	f.requireNoError(startAll(1, concurrency))
+	testutil.RequireNoError(f.t, startAll(1, concurrency))
 	f.HealNetwork()
-	f.requireNoError(<-minorityDone)
+	testutil.RequireNoError(f.t, <-minorityDone)
 
 	for index, committed := range f.checkLedger(accountType, workflowIDs) {
 		if expected := fmt.Sprint(committed); len(committed.Steps) != 1 || fmt.Sprint(results[0][index]) != expected || fmt.Sprint(results[1][index]) != expected {
@@ -116,7 +117,7 @@ func TestWorkflowStartedOnBothSidesExistsOnce(t *testing.T) {
 	listedCount := 0
 	for request := (&keelsonv1.ListRequest{Type: accountType}); ; {
 		page, err := f.client.ListWorkflows(t.Context(), request)
-		f.requireNoError(err)
+		testutil.RequireNoError(f.t, err)
 		if listedCount, request.PageToken = listedCount+len(page.Workflows), page.NextPageToken; request.PageToken == "" {
 			break
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -13,7 +14,7 @@ import (
 func (f *fixture) armTimers(workflowIDs []string, dueTime time.Time) {
 	f.t.Helper()
 	start := time.Now()
-	f.requireNoError(runForEach(f.t.Context(), workflowIDs, 4*concurrency, func(ctx context.Context, index int, workflowID string) error {
+	testutil.RequireNoError(f.t, runForEach(f.t.Context(), workflowIDs, 4*concurrency, func(ctx context.Context, index int, workflowID string) error {
 		_, err := arm.Call(ctx, f.client, workflowID, computeDueTime(dueTime, index, len(workflowIDs)))
 		return err
 	}))
@@ -59,7 +60,7 @@ func (f *fixture) measureIdleCost() (heapBytes, cores float64) {
 	for _, node := range f.ListNodes() {
 		for range 2 { // The second collection empties the pools.
 			_, err := node.FetchPage("/debug/pprof/heap?gc=1")
-			f.requireNoError(err)
+			testutil.RequireNoError(f.t, err)
 		}
 	}
 	heapBytes = f.readMetric("go_memstats_heap_alloc_bytes", f.ListNodes()...)

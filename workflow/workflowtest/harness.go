@@ -22,6 +22,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/kv"
 	"github.com/dilworth-freight/keelson/internal/memprimary"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 	"github.com/dilworth-freight/keelson/workflow"
@@ -51,13 +52,13 @@ type Harness struct {
 	// deferred holds the calls into the service that its own outputs caused.
 	deferred []func()
 	// changed receives a signal after each use of the service.
-	changed chan struct{}
+	changed wait.Signal
 }
 
 // Start runs worker until the end of the test. The worker needs no endpoints.
 func Start(t testing.TB, worker *workflow.Worker) *Harness {
 	t.Helper()
-	h := &Harness{t: t, items: kv.NewService(), primary: memprimary.New(id.Time(StartTime.UnixMicro())), changed: make(chan struct{}, 1)}
+	h := &Harness{t: t, items: kv.NewService(), primary: memprimary.New(id.Time(StartTime.UnixMicro())), changed: wait.NewSignal()}
 	h.stream = newStream(h)
 	h.service = activation.NewService(activation.Config{Items: h.items, Output: h.stream, Now: func() time.Duration { return h.elapsed }})
 	h.service.StartPrimary(h.primary)
@@ -87,10 +88,7 @@ func (h *Harness) run(action func()) {
 			h.deferred = append(h.deferred, h.service.Tick)
 		}
 	}
-	select {
-	case h.changed <- struct{}{}:
-	default:
-	}
+	h.changed.Notify()
 }
 
 var errorCodes = map[wire.Code]client.Code{

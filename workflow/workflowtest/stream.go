@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/activation"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -23,11 +24,11 @@ type stream struct {
 
 	mutex   sync.Mutex
 	pending *keelsonv1.NodeBatch
-	wake    chan struct{}
+	wake    wait.Signal
 }
 
 func newStream(harness *Harness) *stream {
-	s := &stream{harness: harness, registered: make(chan error, 1), pending: &keelsonv1.NodeBatch{}, wake: make(chan struct{}, 1)}
+	s := &stream{harness: harness, registered: make(chan error, 1), pending: &keelsonv1.NodeBatch{}, wake: wait.NewSignal()}
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
 	return s
 }
@@ -90,10 +91,7 @@ func (s *stream) SendToWorker(_ activation.WorkerID, batch *keelsonv1.NodeBatch)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	proto.Merge(s.pending, batch)
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.wake.Notify()
 }
 
 func (s *stream) SendTransfer(transferID uint64, _ *wire.Table, request *wire.TransferRequest) {

@@ -103,9 +103,7 @@ type RoutingRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// 0 requests a full update.
-	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// If nothing is newer, the server waits up to this long for a change.
-	WaitMs        uint32 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,13 +148,6 @@ func (x *RoutingRequest) GetGeneration() uint64 {
 func (x *RoutingRequest) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
-	}
-	return 0
-}
-
-func (x *RoutingRequest) GetWaitMs() uint32 {
-	if x != nil {
-		return x.WaitMs
 	}
 	return 0
 }
@@ -507,13 +498,12 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"c\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\"J\n" +
 	"\x0eRoutingRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
-	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\xc2\x03\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xc2\x03\n" +
 	"\rRoutingUpdate\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
