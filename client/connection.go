@@ -109,8 +109,8 @@ func (c *connection) decodeResponse(payload []byte, response *wire.Response) err
 	return err
 }
 
-// exchange sends request and waits for the response.
-func (c *connection) exchange(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+// exchangeRequest sends request and waits for the response.
+func (c *connection) exchangeRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	events := makeEventChannel()
 	if err := c.startCall(ctx, request, events); err != nil {
 		return nil, err

@@ -24,9 +24,9 @@ func (c *Client) Do(ctx context.Context, request *wire.Request) (*wire.Response,
 		return nil, &Error{Code: ErrInvalidArgument, Message: "request has no get, scan, write, call, send or admin body"}
 	}
 	o := c.cluster.newOperation(target)
-	defer o.release()
+	defer o.releaseToPool()
 	o.request = wire.Request{Get: request.Get, Scan: request.Scan, Write: request.Write, Call: request.Call, Send: request.Send, Admin: request.Admin}
-	if err := o.execute(ctx); err != nil {
+	if err := o.executeAttempts(ctx); err != nil {
 		return nil, err
 	}
 	return &wire.Response{Get: o.response.Get, Scan: o.response.Scan, Write: o.response.Write, Call: o.response.Call, Body: o.response.Body}, nil
@@ -66,13 +66,13 @@ func (c *Client) invokeMessage(ctx context.Context, target destination, method s
 // invokeSerialized sends a workflow invocation if target has a table, and otherwise an admin invocation.
 func (c *Client) invokeSerialized(ctx context.Context, target destination, invocation *wire.Invocation) ([]byte, error) {
 	o := c.cluster.newOperation(target)
-	defer o.release()
+	defer o.releaseToPool()
 	if target.table == "" {
 		o.request.Admin = invocation
 	} else {
 		o.request.Workflow = invocation
 	}
-	if err := o.execute(ctx); err != nil {
+	if err := o.executeAttempts(ctx); err != nil {
 		return nil, err
 	}
 	return o.response.Body, nil

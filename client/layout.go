@@ -32,7 +32,7 @@ func (l Layout) FindPartitionIndex(partitionKey string) int {
 // GetLayout fetches the current routing of the client's table from a node. It does not need the manager.
 func (c *Client) GetLayout(ctx context.Context) (Layout, error) {
 	o := c.cluster.newOperation(destination{table: c.table})
-	defer o.release()
+	defer o.releaseToPool()
 	o.setDeadline(ctx, time.Now())
 	defer o.stopWaiting()
 	if err := o.waitForTable(); err != nil {
@@ -40,7 +40,7 @@ func (c *Client) GetLayout(ctx context.Context) (Layout, error) {
 	}
 	c.cluster.mutex.Lock()
 	defer c.cluster.mutex.Unlock()
-	routes := c.cluster.router.Table()
+	routes := c.cluster.router.GetTable()
 	table := routes.FindTable(c.table)
 	if table == nil || o.ctx.Err() != nil {
 		return Layout{}, o.makeInterruptionError()
@@ -49,7 +49,7 @@ func (c *Client) GetLayout(ctx context.Context) (Layout, error) {
 	for index := range table.PartitionCount {
 		route, _ := routes.GetRoute(id.MakePartition(id.Table(table.Id), index))
 		layout.Routes[index] = Route{Number: uint64(route.Number), Primary: routes.GetNode(route.Primary).GetName()}
-		for _, voter := range route.Voters() {
+		for _, voter := range route.ListVoters() {
 			layout.Routes[index].Voters = append(layout.Routes[index].Voters, routes.GetNode(voter).GetName())
 		}
 	}

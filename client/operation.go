@@ -71,14 +71,14 @@ func (c *cluster) newOperation(target destination) *operation {
 	return o
 }
 
-func (o *operation) release() {
+func (o *operation) releaseToPool() {
 	clear(o.mutations.storage[:min(len(o.write.Mutations), maxInlineMutations)])
 	*o = operation{events: o.events, mutations: o.mutations}
 	operationPool.Put(o)
 }
 
-// execute runs o.request until it has a result. If it returns nil, o.response has CODE_OK.
-func (o *operation) execute(ctx context.Context) error {
+// executeAttempts runs o.request until it has a result. If it returns nil, o.response has CODE_OK.
+func (o *operation) executeAttempts(ctx context.Context) error {
 	// A node closes the connection for a write with very many elements, so that limit is checked here.
 	if write := o.request.Write; write != nil && (len(write.Mutations) > kv.MaxMutations || len(write.Conditions) > kv.MaxConditions) {
 		return o.makeError(ErrInvalidArgument, describeOversizedRequest(&o.request))

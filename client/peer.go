@@ -95,7 +95,7 @@ func (c *cluster) runConnection(target *peer, started *dial) {
 	} else {
 		target.failureCount, started.connection = 0, &connection{conn: conn}
 		target.connection.Store(started.connection)
-		c.clusterID.CompareAndSwap(0, conn.Remote().ClusterId)
+		c.clusterID.CompareAndSwap(0, conn.GetRemoteHello().ClusterId)
 	}
 	c.mutex.Unlock()
 	close(started.done)
@@ -122,7 +122,7 @@ func (c *cluster) listServers() []*peer {
 		c.getPeerLocked(endpoint)
 	}
 	alive := map[*peer]bool{}
-	for _, node := range c.router.Table().ListNodes() {
+	for _, node := range c.router.GetTable().ListNodes() {
 		alive[c.getPeerLocked(node.Address)] = node.Alive
 	}
 	for _, candidate := range c.peers {

@@ -143,9 +143,9 @@ func (c *cluster) fetchRoutingFrom(ctx context.Context, source *peer) error {
 		return err
 	}
 	c.mutex.Lock()
-	request := &wire.RoutingRequest{Generation: c.router.Table().Generation(), Version: c.router.Table().Version()}
+	request := &wire.RoutingRequest{Generation: c.router.GetTable().GetGeneration(), Version: c.router.GetTable().GetVersion()}
 	c.mutex.Unlock()
-	response, err := connected.exchange(ctx, &wire.Request{Routing: request})
+	response, err := connected.exchangeRequest(ctx, &wire.Request{Routing: request})
 	switch {
 	case err != nil:
 		return fmt.Errorf("fetch routing from %s: %w", source.address, err)

@@ -22,7 +22,7 @@ func (c *cluster) findTable(name string) *tableCache {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	tables, table := *c.tables.Load(), c.router.Table().FindTable(name)
+	tables, table := *c.tables.Load(), c.router.GetTable().FindTable(name)
 	if tables[name] == nil && table != nil {
 		tables = maps.Clone(tables)
 		tables[name] = &tableCache{table, make([]atomic.Pointer[peer], table.PartitionCount)}
@@ -45,7 +45,7 @@ func (c *cluster) findPrimary(cache *tableCache, partition id.Partition) *peer {
 
 func (c *cluster) findPrimaryLocked(partition id.Partition) *peer {
 	_, primary := c.router.FindPrimary(partition)
-	if node := c.router.Table().GetNode(primary); node != nil {
+	if node := c.router.GetTable().GetNode(primary); node != nil {
 		return c.getPeerLocked(node.Address)
 	}
 	return nil
@@ -54,7 +54,7 @@ func (c *cluster) findPrimaryLocked(partition id.Partition) *peer {
 func (c *cluster) listReplicasLocked(partition id.Partition) []*peer {
 	var replicas []*peer
 	for _, replica := range c.router.ListReplicas(partition) {
-		if node := c.router.Table().GetNode(replica); node != nil {
+		if node := c.router.GetTable().GetNode(replica); node != nil {
 			replicas = append(replicas, c.getPeerLocked(node.Address))
 		}
 	}
@@ -64,8 +64,8 @@ func (c *cluster) listReplicasLocked(partition id.Partition) []*peer {
 func (c *cluster) applyRouting(update *wire.RoutingUpdate) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	table := c.router.Table()
-	generation, version := table.Generation(), table.Version()
+	table := c.router.GetTable()
+	generation, version := table.GetGeneration(), table.GetVersion()
 	if err := c.router.ApplyUpdate(update); err != nil || !table.IsNewerThan(generation, version) {
 		return err
 	}
@@ -100,7 +100,7 @@ func (c *cluster) applyHint(partition id.Partition, hint *wire.PrimaryHint) {
 }
 
 func (c *cluster) invalidatePrimaryLocked(partition id.Partition) {
-	cache := (*c.tables.Load())[c.router.Table().GetTable(partition.Table()).GetName()]
+	cache := (*c.tables.Load())[c.router.GetTable().GetTable(partition.Table()).GetName()]
 	if cache != nil && int(partition.Index()) < len(cache.primaries) {
 		cache.primaries[partition.Index()].Store(nil)
 	}

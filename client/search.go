@@ -93,7 +93,7 @@ func (c *cluster) askReplicas(ctx context.Context, active *search) {
 // askReplica ignores errors: the next round asks again, and the operations report their own failures.
 func (c *cluster) askReplica(ctx context.Context, active *search, replica *peer) {
 	if connected, err := c.connectPeer(ctx, replica); err == nil {
-		if response, err := connected.exchange(ctx, &wire.Request{Partition: uint64(active.partition), Locate: true}); err == nil {
+		if response, err := connected.exchangeRequest(ctx, &wire.Request{Partition: uint64(active.partition), Locate: true}); err == nil {
 			c.applyHint(active.partition, response.Primary)
 		}
 	}

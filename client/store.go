@@ -24,10 +24,10 @@ func (i Item) Exists() bool { return i.Version != 0 }
 // Get reads one item. An absent item is not an error: its Version is 0.
 func (c *Client) Get(ctx context.Context, partitionKey, sortKey string) (Item, error) {
 	o := c.cluster.newOperation(destination{table: c.table, key: partitionKey})
-	defer o.release()
+	defer o.releaseToPool()
 	o.get.Table, o.get.PartitionKey, o.get.SortKey = c.table, partitionKey, sortKey
 	o.request.Get = &o.get
-	if err := o.execute(ctx); err != nil {
+	if err := o.executeAttempts(ctx); err != nil {
 		return Item{}, err
 	}
 	return Item{SortKey: sortKey, Value: slices.Clip(o.item.Value), Version: o.item.Version}, nil
@@ -57,12 +57,12 @@ func (c *Client) Scan(ctx context.Context, partitionKey string, options ScanOpti
 		return Page{}, &Error{Code: ErrInvalidArgument, Message: fmt.Sprintf("scan limit %d is out of range", options.Limit)}
 	}
 	o := c.cluster.newOperation(destination{table: c.table, key: partitionKey})
-	defer o.release()
+	defer o.releaseToPool()
 	o.request.Scan = &keelsonv1.ScanRequest{
 		Table: c.table, PartitionKey: partitionKey, StartKey: options.StartKey, EndKey: options.EndKey,
 		Reverse: options.Reverse, Limit: uint32(options.Limit), PageToken: options.PageToken,
 	}
-	if err := o.execute(ctx); err != nil {
+	if err := o.executeAttempts(ctx); err != nil {
 		return Page{}, err
 	}
 	page := Page{Items: make([]Item, len(o.response.Scan.GetItems())), NextPageToken: o.response.Scan.GetNextPageToken()}
@@ -149,14 +149,14 @@ type WriteResult struct {
 // Write executes write at most once. If a condition does not hold, the error is ErrConditionFailed.
 func (c *Client) Write(ctx context.Context, write Write) (WriteResult, error) {
 	o := c.cluster.newOperation(destination{table: c.table, key: write.PartitionKey})
-	defer o.release()
+	defer o.releaseToPool()
 	o.write.Table, o.write.PartitionKey, o.write.RequestId = c.table, write.PartitionKey, write.RequestID
 	for _, condition := range write.Conditions {
 		o.write.Conditions = append(o.write.Conditions, &keelsonv1.Condition{SortKey: condition.SortKey, Version: condition.Version})
 	}
 	o.write.Mutations = o.mutations.encodeMutations(write.Mutations)
 	o.request.Write = &o.write
-	if err := o.execute(ctx); err != nil {
+	if err := o.executeAttempts(ctx); err != nil {
 		return WriteResult{}, err
 	}
 	return WriteResult{Version: o.writeResponse.Version, Counters: o.writeResponse.Counters}, nil

@@ -129,7 +129,7 @@ func (o *operation) waitForRetry(target *peer) {
 	if moved {
 		return
 	}
-	timer := time.NewTimer(o.retry.NextBackoff(random))
+	timer := time.NewTimer(o.retry.DrawBackoff(random))
 	defer timer.Stop()
 	for !moved {
 		select {
@@ -149,7 +149,7 @@ func (o *operation) waitForBudget() bool {
 	if o.throttleTime.IsZero() {
 		o.throttleTime = time.Now()
 	}
-	for c := o.cluster; wait.Sleep(o.getBoundedContext(), o.retry.NextBackoff(random)); {
+	for c := o.cluster; wait.Sleep(o.getBoundedContext(), o.retry.DrawBackoff(random)); {
 		c.mutex.Lock()
 		allowed := c.budget.Withdraw(time.Since(c.startTime), c.successCount.Load())
 		c.mutex.Unlock()

@@ -32,11 +32,11 @@ type CallResult struct {
 // returns an error, the error is ErrHandlerFailed.
 func (c *Client) Call(ctx context.Context, message Message) (CallResult, error) {
 	o := c.cluster.newOperation(destination{table: c.table, key: message.ID})
-	defer o.release()
+	defer o.releaseToPool()
 	o.request.Call = &keelsonv1.CallRequest{
 		Table: c.table, Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
 	}
-	if err := o.execute(ctx); err != nil {
+	if err := o.executeAttempts(ctx); err != nil {
 		return CallResult{}, err
 	}
 	return CallResult{Output: slices.Clip(o.response.Call.GetOutput()), ActivationNumber: o.response.Call.GetActivationNumber()}, nil
@@ -45,14 +45,14 @@ func (c *Client) Call(ctx context.Context, message Message) (CallResult, error) 
 // Send returns after message is stored in the workflow's inbox.
 func (c *Client) Send(ctx context.Context, message Message) error {
 	o := c.cluster.newOperation(destination{table: c.table, key: message.ID})
-	defer o.release()
+	defer o.releaseToPool()
 	o.request.Send = &keelsonv1.SendRequest{
 		Table: c.table, Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
 	}
 	if message.Delay != 0 {
 		o.request.Send.Delay = durationpb.New(message.Delay)
 	}
-	return o.execute(ctx)
+	return o.executeAttempts(ctx)
 }
 
 // DescribeWorkflow returns a workflow's state and pending work, or ErrNotFound. In this and the following methods, an

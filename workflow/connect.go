@@ -155,7 +155,7 @@ func (c *connector) serveStream(ctx context.Context, stream Stream, address stri
 	registration := c.worker.makeRegistration()
 	registration.RetiredTaskCount = uint32(retiredCount)
 	served := &session{worker: c.worker, stream: stream, follow: func(batch *keelsonv1.NodeBatch) { c.followDirections(ctx, batch) }}
-	retiredCount, err := served.serve(ctx, registration)
+	retiredCount, err := served.serveStream(ctx, registration)
 	if errors.Is(err, ErrRefused) {
 		c.stop(err)
 	} else if !errors.Is(err, errDrained) {

@@ -39,7 +39,7 @@ func (r *Resident[S]) ActivationNumber() uint64 { return r.execution.task.Activa
 func (r *Resident[S]) Commit(body func(step *Step[S]) error) error {
 	run := r.execution
 	pending := &pendingRequest{step: func(current *execution) error { return r.workflowType.runStep(current, body) }}
-	err := run.session.exchange(run, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
+	err := run.session.exchangeRequest(run, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
 		return &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: requestID, RunTaskId: run.task.Id}}}
 	})
 	// A fenced body may still be running, and it must not outlive this call.

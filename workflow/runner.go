@@ -19,11 +19,11 @@ type runnerPool struct {
 	userCount int
 }
 
-func (p *runnerPool) start(next *execution) {
+func (p *runnerPool) startTask(next *execution) {
 	p.mutex.Lock()
 	if len(p.idle) == 0 {
 		p.mutex.Unlock()
-		go p.run(next)
+		go p.runTasks(next)
 		return
 	}
 	inbox := p.idle[len(p.idle)-1]
@@ -32,10 +32,10 @@ func (p *runnerPool) start(next *execution) {
 	inbox <- next
 }
 
-func (p *runnerPool) run(next *execution) {
+func (p *runnerPool) runTasks(next *execution) {
 	inbox, reply := make(chan *execution, 1), &keelsonv1.WorkerBatch{}
 	for ; next != nil; next = <-inbox {
-		next.run(reply)
+		next.runTask(reply)
 		p.mutex.Lock()
 		if p.userCount == 0 || len(p.idle) == maxIdleRunners {
 			p.mutex.Unlock()

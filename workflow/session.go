@@ -69,9 +69,9 @@ type pendingRequest struct {
 	stepError error
 }
 
-// serve registers and runs tasks until the stream closes. When ctx ends it asks for a drain. It returns the number of
+// serveStream registers and runs tasks until the stream closes. When ctx ends it asks for a drain. It returns the number of
 // executions that the end of the stream cancelled.
-func (s *session) serve(ctx context.Context, registration *keelsonv1.Registration) (retiredCount int, _ error) {
+func (s *session) serveStream(ctx context.Context, registration *keelsonv1.Registration) (retiredCount int, _ error) {
 	s.executions, s.requests = map[uint64]*execution{}, map[uint64]*pendingRequest{}
 	s.stream.Send(&keelsonv1.WorkerBatch{Registration: registration})
 	finished, finish := context.WithCancel(context.Background())
@@ -133,7 +133,7 @@ func (s *session) handleBatch(batch *keelsonv1.NodeBatch) {
 	}
 	s.mutex.Unlock()
 	for _, next := range started {
-		s.worker.runners.start(next)
+		s.worker.runners.startTask(next)
 	}
 	if s.follow != nil && (batch.Assignment != nil || len(batch.Invitations) > 0) {
 		s.follow(batch)
@@ -153,8 +153,8 @@ func (s *session) answerLocked(requestID uint64, readResult *keelsonv1.ItemReadR
 	}
 }
 
-// exchange sends a request of owner and waits for its answer. It returns ErrFenced if owner is cancelled first.
-func (s *session) exchange(owner *execution, pending *pendingRequest, makeBatch func(requestID uint64) *keelsonv1.WorkerBatch) error {
+// exchangeRequest sends a request of owner and waits for its answer. It returns ErrFenced if owner is cancelled first.
+func (s *session) exchangeRequest(owner *execution, pending *pendingRequest, makeBatch func(requestID uint64) *keelsonv1.WorkerBatch) error {
 	ctx := owner.getContext()
 	if ctx.Err() != nil {
 		return ErrFenced
@@ -194,9 +194,9 @@ func (e *execution) cancelLocked() {
 	}
 }
 
-func (e *execution) read(request *keelsonv1.ItemRead) (*keelsonv1.ItemReadResult, error) {
+func (e *execution) readItems(request *keelsonv1.ItemRead) (*keelsonv1.ItemReadResult, error) {
 	pending := &pendingRequest{}
-	err := e.session.exchange(e, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
+	err := e.session.exchangeRequest(e, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
 		request.Id, request.TaskId = requestID, e.task.Id
 		return &keelsonv1.WorkerBatch{Reads: []*keelsonv1.ItemRead{request}}
 	})
@@ -206,8 +206,8 @@ func (e *execution) read(request *keelsonv1.ItemRead) (*keelsonv1.ItemReadResult
 	return pending.readResult, err
 }
 
-// run executes the task or the delivery and sends its result, also after a panic or runtime.Goexit.
-func (e *execution) run(reply *keelsonv1.WorkerBatch) {
+// runTask executes the task or the delivery and sends its result, also after a panic or runtime.Goexit.
+func (e *execution) runTask(reply *keelsonv1.WorkerBatch) {
 	worker, deliveredCount, err := e.session.worker, 0, errGoroutineExited
 	defer func() {
 		if value := recover(); value != nil {
@@ -215,7 +215,7 @@ func (e *execution) run(reply *keelsonv1.WorkerBatch) {
 			worker.config.Logger.Error("handler panicked", "type", e.task.GetType(), "method", e.task.GetMethod(),
 				"sink", e.delivery.GetSink(), "panic", value, "stack", string(debug.Stack()))
 		}
-		e.finish(reply, deliveredCount, err)
+		e.finishTask(reply, deliveredCount, err)
 	}()
 	if e.task != nil {
 		err = worker.executeTask(e)
@@ -226,8 +226,8 @@ func (e *execution) run(reply *keelsonv1.WorkerBatch) {
 
 var errGoroutineExited = errors.New("the handler's goroutine exited")
 
-// finish sends the result. reply is scratch space.
-func (e *execution) finish(reply *keelsonv1.WorkerBatch, deliveredCount int, err error) {
+// finishTask sends the result. reply is scratch space.
+func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveredCount int, err error) {
 	const maxResultBytes, maxErrorBytes = transport.MaxClientFrameBytes - 1024, 2 << 10
 	if size := e.result.SizeVT(); err == nil && size > maxResultBytes {
 		err = fmt.Errorf("the step's result is %d bytes; the limit is %d bytes", size, maxResultBytes)

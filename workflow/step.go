@@ -102,7 +102,7 @@ func (s *StepContext) Delete() {
 // GetItem reads an item whose partition key is the workflow ID. It does not see this step's own writes. If the item
 // changes before the step commits, the handler runs again.
 func (s *StepContext) GetItem(sortKey string) (client.Item, error) {
-	result, err := s.execution.read(&keelsonv1.ItemRead{Get: &keelsonv1.GetRequest{SortKey: sortKey}})
+	result, err := s.execution.readItems(&keelsonv1.ItemRead{Get: &keelsonv1.GetRequest{SortKey: sortKey}})
 	item := result.GetGet().GetItem()
 	return client.Item{SortKey: sortKey, Value: item.GetValue(), Version: item.GetVersion()}, err
 }
@@ -112,7 +112,7 @@ func (s *StepContext) ScanItems(options client.ScanOptions) (client.Page, error)
 	if options.Limit < 0 || int64(options.Limit) > math.MaxUint32 {
 		return client.Page{}, fmt.Errorf("scan limit %d is out of range", options.Limit)
 	}
-	result, err := s.execution.read(&keelsonv1.ItemRead{Scan: &keelsonv1.ScanRequest{
+	result, err := s.execution.readItems(&keelsonv1.ItemRead{Scan: &keelsonv1.ScanRequest{
 		StartKey: options.StartKey, EndKey: options.EndKey, Reverse: options.Reverse, Limit: uint32(options.Limit), PageToken: options.PageToken,
 	}})
 	page := client.Page{NextPageToken: result.GetScan().GetNextPageToken()}

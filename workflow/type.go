@@ -138,11 +138,11 @@ func (t *Type[S]) runStep(current *execution, body func(*Step[S]) error) error {
 
 // Definition is a *Type with any state.
 type Definition interface {
-	describe() *keelsonv1.WorkflowType
-	execute(*execution) error
+	describeType() *keelsonv1.WorkflowType
+	executeTask(*execution) error
 }
 
-func (t *Type[S]) describe() *keelsonv1.WorkflowType {
+func (t *Type[S]) describeType() *keelsonv1.WorkflowType {
 	return &keelsonv1.WorkflowType{
 		Name: t.name, Methods: slices.Sorted(maps.Keys(t.handlers)), Resident: t.run != nil, ResidentIds: t.residentIDs,
 		HandlerTimeoutMs: uint32(min(max(convertToMilliseconds(t.HandlerTimeout), 0), math.MaxUint32)),
@@ -155,7 +155,7 @@ func convertToMilliseconds(duration time.Duration) int64 {
 	return duration.Milliseconds() + min(int64(duration%time.Millisecond), 1)
 }
 
-func (t *Type[S]) execute(current *execution) error {
+func (t *Type[S]) executeTask(current *execution) error {
 	switch current.task.Kind {
 	case keelsonv1.TaskKind_TASK_KIND_RUN:
 		if t.run == nil {

@@ -76,7 +76,7 @@ func NewWorker(config Config) *Worker {
 // Register adds workflow types. It panics if a name is already registered.
 func (w *Worker) Register(definitions ...Definition) {
 	for _, definition := range definitions {
-		name := definition.describe().Name
+		name := definition.describeType().Name
 		if w.types[name] != nil {
 			panic(fmt.Sprintf("workflow: type %q is already registered", name))
 		}
@@ -95,7 +95,7 @@ func (w *Worker) RegisterSink(name string, sink Sink) {
 func (w *Worker) makeRegistration() *keelsonv1.Registration {
 	registration := &keelsonv1.Registration{WorkerName: w.config.Name, Tables: w.config.Tables, Sinks: slices.Sorted(maps.Keys(w.sinks))}
 	for _, name := range slices.Sorted(maps.Keys(w.types)) {
-		description := w.types[name].describe()
+		description := w.types[name].describeType()
 		if len(w.config.Tables) > 0 {
 			description.ResidentTable = w.config.Tables[0]
 		}
@@ -109,7 +109,7 @@ func (w *Worker) makeRegistration() *keelsonv1.Registration {
 func (w *Worker) Serve(ctx context.Context, stream Stream) error {
 	w.runners.addUsers(1)
 	defer w.runners.addUsers(-1)
-	if _, err := (&session{worker: w, stream: stream}).serve(ctx, w.makeRegistration()); !errors.Is(err, errDrained) {
+	if _, err := (&session{worker: w, stream: stream}).serveStream(ctx, w.makeRegistration()); !errors.Is(err, errDrained) {
 		return err
 	}
 	return nil
@@ -120,7 +120,7 @@ func (w *Worker) executeTask(current *execution) error {
 	if definition == nil {
 		return fmt.Errorf("worker %q has no workflow type %q", w.config.Name, current.task.Type)
 	}
-	return definition.execute(current)
+	return definition.executeTask(current)
 }
 
 func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error {

@@ -66,16 +66,16 @@ func (s *Service) pushCall(workflow *instance, added *call) {
 		return
 	}
 	added.time, added.arrival = workflow.primary.Now(), s.config.Now()
-	workflow.calls.push(&added.link, added)
+	workflow.calls.pushEntry(&added.link, added)
 	s.queuedCallCount++
 	s.queuedCallBytes += len(added.input)
 	if workflow.waitLink.owner == nil {
-		s.advance(workflow)
+		s.advanceWorkflow(workflow)
 	}
 }
 
 func (s *Service) removeCall(removed *call) *call {
-	removed.link.unlink()
+	removed.link.unlinkEntry()
 	s.queuedCallCount--
 	s.queuedCallBytes -= len(removed.input)
 	return removed
@@ -85,7 +85,7 @@ func (s *Service) popCall(workflow *instance) *call { return s.removeCall(workfl
 
 // selectCall answers the leading calls that have expired or already have a result, and returns the next one or nil.
 func (s *Service) selectCall(workflow *instance) *call {
-	for first := range workflow.calls.all() {
+	for first := range workflow.calls.iterateValues() {
 		if first.timeout > 0 && s.config.Now()-first.arrival > first.timeout {
 			s.removeCall(first).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, "the deadline passed before the step started"))
 		} else if !s.answerDuplicate(workflow, first) {

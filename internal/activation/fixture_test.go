@@ -95,7 +95,7 @@ func (f *fixture) addWorker(worker WorkerID, changes ...func(*keelsonv1.Registra
 // reply holds the response to a request. Response is nil until then.
 type reply struct{ *wire.Response }
 
-func (f *fixture) submit(request *wire.Request) *reply {
+func (f *fixture) submitRequest(request *wire.Request) *reply {
 	if f.sequence++; request.Session == nil {
 		request.Session = &wire.Session{Id: 1, Sequence: f.sequence, IssueTime: int64(f.primary.Time)}
 	}
@@ -117,33 +117,33 @@ func makeSend(workflowID, input string) *wire.Request {
 	return &wire.Request{Send: &keelsonv1.SendRequest{Type: testType, Id: workflowID, Method: "method", Input: []byte(input)}}
 }
 
-func (f *fixture) invoke(method string, request proto.Message) *reply {
+func (f *fixture) invokeMethod(method string, request proto.Message) *reply {
 	body, err := proto.Marshal(request)
 	if err != nil {
 		f.Fatal(err)
 	}
-	return f.submit(&wire.Request{Workflow: &wire.Invocation{Method: method, Body: body}})
+	return f.submitRequest(&wire.Request{Workflow: &wire.Invocation{Method: method, Body: body}})
 }
 
-// query commits, and decodes the successful response of an invocation.
-func (f *fixture) query(method string, request, response proto.Message) {
+// queryMethod commits, and decodes the successful response of an invocation.
+func (f *fixture) queryMethod(method string, request, response proto.Message) {
 	f.Helper()
-	result := f.invoke(method, request)
+	result := f.invokeMethod(method, request)
 	f.expectCode(result, wire.Code_CODE_OK)
 	if err := proto.Unmarshal(result.Body, response); err != nil {
 		f.Fatal(err)
 	}
 }
 
-func (f *fixture) describe(workflowID string) *keelsonv1.DescribeResponse {
+func (f *fixture) describeWorkflow(workflowID string) *keelsonv1.DescribeResponse {
 	f.Helper()
 	description := &keelsonv1.DescribeResponse{}
-	f.query(MethodDescribe, &keelsonv1.DescribeRequest{Type: testType, Id: workflowID}, description)
+	f.queryMethod(MethodDescribe, &keelsonv1.DescribeRequest{Type: testType, Id: workflowID}, description)
 	return description
 }
 
-// advance commits, and runs every Tick in the next duration.
-func (f *fixture) advance(duration time.Duration) {
+// advanceTime commits, and runs every Tick in the next duration.
+func (f *fixture) advanceTime(duration time.Duration) {
 	for end := f.now + duration; ; f.service.Tick() {
 		f.primary.Commit()
 		deadline := f.service.GetDeadline()
@@ -166,7 +166,7 @@ func (f *fixture) failOver(keepUncommitted bool) {
 // takeTask commits, and returns the only task that has been sent.
 func (f *fixture) takeTask() sentTask {
 	f.Helper()
-	if f.advance(0); len(f.tasks) != 1 {
+	if f.advanceTime(0); len(f.tasks) != 1 {
 		f.Fatalf("%d tasks were sent, expected 1: %v", len(f.tasks), f.tasks)
 	}
 	sent := f.tasks[0]
@@ -174,7 +174,7 @@ func (f *fixture) takeTask() sentTask {
 	return sent
 }
 
-func (f *fixture) finish(sent sentTask, result *keelsonv1.TaskResult) {
+func (f *fixture) finishTask(sent sentTask, result *keelsonv1.TaskResult) {
 	result.Id = sent.Id
 	f.service.HandleWorkerBatch(sent.worker, &keelsonv1.WorkerBatch{Results: []*keelsonv1.TaskResult{result}})
 }
@@ -182,9 +182,9 @@ func (f *fixture) finish(sent sentTask, result *keelsonv1.TaskResult) {
 // runCall runs one call with the given result.
 func (f *fixture) runCall(workflowID string, result *keelsonv1.TaskResult) *reply {
 	f.Helper()
-	response := f.submit(makeCall(workflowID, ""))
-	f.finish(f.takeTask(), result)
-	f.advance(0)
+	response := f.submitRequest(makeCall(workflowID, ""))
+	f.finishTask(f.takeTask(), result)
+	f.advanceTime(0)
 	return response
 }
 

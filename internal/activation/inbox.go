@@ -74,13 +74,13 @@ func (s *Service) storeMessage(workflow *instance, batch *partition.Batch, next 
 func (s *Service) commitMessages(workflow *instance, batch *partition.Batch, next control, done partition.Completion) {
 	hadWakeEntry := workflow.control.wakeTime != 0
 	s.saveControl(workflow, batch, next)
-	commit(workflow.primary, batch, done)
+	commitBatch(workflow.primary, batch, done)
 	switch {
 	case workflow.control.inboxTail == 0 || workflow.isBlocked():
 		s.retainInstance(workflow)
 	case workflow.run != nil || workflow.pool.acceptsNewWork(s.config.Now()):
 		workflow.acquireSlot()
-		s.advance(workflow)
+		s.advanceWorkflow(workflow)
 	default:
 		if !hadWakeEntry {
 			s.scheduleEntry(workflow.primary, workflow.pool.key, makeWorkflowEntry(workflow, workflow.control.wakeTime, ""))
@@ -143,7 +143,7 @@ func (s *Service) selectMessage(workflow *instance) work {
 		cleared, batch := *current, s.beginBatch()
 		cleared.clearFailures()
 		s.saveControl(workflow, batch, cleared)
-		propose(workflow.primary, batch, nil)
+		proposeBatch(workflow.primary, batch, nil)
 	}
 	return next
 }

@@ -40,7 +40,7 @@ type instance struct {
 	idleSince time.Duration
 }
 
-func (w *instance) resume(s *Service) { s.advance(w) }
+func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }
 
 // isBlocked reports whether messages, timers and a new Run must not start. Calls are never blocked.
 func (w *instance) isBlocked() bool {
@@ -61,7 +61,7 @@ func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance
 		primary.instances = map[instanceKey]*instance{}
 	}
 	primary.instances[workflow.key] = workflow
-	primary.instanceList.push(&workflow.primaryLink, workflow)
+	primary.instanceList.pushEntry(&workflow.primaryLink, workflow)
 	return workflow
 }
 
@@ -75,18 +75,18 @@ func (s *Service) retainInstance(workflow *instance) {
 		return
 	}
 	workflow.idleSince = s.config.Now()
-	s.idleInstances.push(&workflow.idleLink, workflow)
+	s.idleInstances.pushEntry(&workflow.idleLink, workflow)
 	if s.idleInstances.length > s.config.MaxIdleActivations {
 		s.unloadInstance(s.idleInstances.first.value)
 	}
 }
 
 func (s *Service) unloadInstance(workflow *instance) {
-	s.fence(workflow, ReasonIdle)
+	s.fenceActivation(workflow, ReasonIdle)
 	s.releaseSlot(workflow.pool, &workflow.slot)
-	workflow.idleLink.unlink()
-	workflow.waitLink.unlink()
-	workflow.primaryLink.unlink()
+	workflow.idleLink.unlinkEntry()
+	workflow.waitLink.unlinkEntry()
+	workflow.primaryLink.unlinkEntry()
 	primary := workflow.primary
 	if delete(primary.instances, workflow.key); len(primary.instances) == 0 {
 		primary.instances = nil // A map never shrinks.
@@ -94,10 +94,10 @@ func (s *Service) unloadInstance(workflow *instance) {
 	s.releasePool(workflow.pool)
 }
 
-func (w *instance) acquireSlot() { w.pool.slots.push(&w.slot, w.primary) }
+func (w *instance) acquireSlot() { w.pool.slots.pushEntry(&w.slot, w.primary) }
 
-// fence ends the live activation, if there is one, and cancels its tasks. A call in progress stays in the queue.
-func (s *Service) fence(workflow *instance, reason Reason) {
+// fenceActivation ends the live activation, if there is one, and cancels its tasks. A call in progress stays in the queue.
+func (s *Service) fenceActivation(workflow *instance, reason Reason) {
 	if workflow.member == nil {
 		return
 	}
@@ -116,13 +116,13 @@ func (s *Service) fence(workflow *instance, reason Reason) {
 	workflow.step, workflow.run = nil, nil
 }
 
-// advance starts the workflow's next step, or leaves the instance waiting or idle.
-func (s *Service) advance(workflow *instance) {
+// advanceWorkflow starts the workflow's next step, or leaves the instance waiting or idle.
+func (s *Service) advanceWorkflow(workflow *instance) {
 	if workflow.step != nil || workflow.confirming {
 		return
 	}
-	workflow.idleLink.unlink()
-	workflow.waitLink.unlink()
+	workflow.idleLink.unlinkEntry()
+	workflow.waitLink.unlinkEntry()
 	for {
 		next := s.selectWork(workflow)
 		needsRun := workflow.control.resident && workflow.run == nil && !workflow.isBlocked()
@@ -149,13 +149,13 @@ func (s *Service) advance(workflow *instance) {
 func (s *Service) prepareActivation(workflow *instance, method string) bool {
 	current, workflowID := workflow.member, workflow.key.workflowID
 	if current != nil && (current.removed || workflow.pool.hasBetterMember(current, workflowID, method, workflow.run == nil)) {
-		s.fence(workflow, ReasonMoved)
+		s.fenceActivation(workflow, ReasonMoved)
 	}
 	if workflow.member == nil {
 		if chosen := workflow.pool.chooseMember(workflowID, method); chosen != nil {
-			s.activate(workflow, chosen)
+			s.activateWorkflow(workflow, chosen)
 		} else {
-			workflow.pool.waiters.push(&workflow.waitLink, workflow)
+			workflow.pool.waiters.pushEntry(&workflow.waitLink, workflow)
 			s.reportWaiting(workflow.pool)
 		}
 		return false
@@ -165,7 +165,7 @@ func (s *Service) prepareActivation(workflow *instance, method string) bool {
 		return false
 	}
 	if owner := workflow.member.worker; !owner.hasCapacity() {
-		owner.waiters.push(&workflow.waitLink, workflow)
+		owner.waiters.pushEntry(&workflow.waitLink, workflow)
 		return false
 	}
 	return true
@@ -180,8 +180,8 @@ type numberBlock struct {
 	committed   bool
 }
 
-// activate raises the fence at once, and advances the workflow after a quorum has confirmed the primary.
-func (s *Service) activate(workflow *instance, chosen *member) {
+// activateWorkflow raises the fence at once, and advances the workflow after a quorum has confirmed the primary.
+func (s *Service) activateWorkflow(workflow *instance, chosen *member) {
 	primary := workflow.primary
 	block := &primary.numbers
 	if block.next == block.limit {
@@ -210,7 +210,7 @@ func (s *Service) suspendInstance(workflow *instance) partition.Completion {
 	return func(succeeded bool) {
 		if succeeded {
 			workflow.confirming = false
-			s.advance(workflow)
+			s.advanceWorkflow(workflow)
 		}
 	}
 }

@@ -30,23 +30,23 @@ func (s *Service) handleInvocation(primary *primaryState, request *wire.Request,
 	body := request.Workflow.GetBody()
 	switch method := request.Workflow.GetMethod(); method {
 	case MethodTransfer:
-		return invoke(body, func(decoded *wire.TransferRequest) error { return s.handleTransfer(primary, decoded, respond) })
+		return invokeHandler(body, func(decoded *wire.TransferRequest) error { return s.handleTransfer(primary, decoded, respond) })
 	case MethodStartResident:
-		return invoke(body, func(decoded *wire.StartResidentRequest) error {
+		return invokeHandler(body, func(decoded *wire.StartResidentRequest) error {
 			return s.handleStartResident(primary, decoded, respond)
 		})
 	case MethodDescribe:
-		return invoke(body, func(decoded *keelsonv1.DescribeRequest) error { return s.handleDescribe(primary, decoded, respond) })
+		return invokeHandler(body, func(decoded *keelsonv1.DescribeRequest) error { return s.handleDescribe(primary, decoded, respond) })
 	case MethodList:
-		return invoke(body, func(decoded *keelsonv1.ListRequest) error { return handleList(primary, decoded, respond) })
+		return invokeHandler(body, func(decoded *keelsonv1.ListRequest) error { return handleList(primary, decoded, respond) })
 	case MethodRetry:
-		return invoke(body, func(decoded *keelsonv1.RetryRequest) error {
+		return invokeHandler(body, func(decoded *keelsonv1.RetryRequest) error {
 			return s.changeWorkflow(primary, request, instanceKey{decoded.Type, decoded.Id}, respond, func(workflow *instance, batch *partition.Batch) error {
 				return s.retryWorkflow(workflow, batch, decoded.SkipMessage)
 			})
 		})
 	case MethodCancel:
-		return invoke(body, func(decoded *keelsonv1.CancelRequest) error {
+		return invokeHandler(body, func(decoded *keelsonv1.CancelRequest) error {
 			return s.changeWorkflow(primary, request, instanceKey{decoded.Type, decoded.Id}, respond, func(workflow *instance, batch *partition.Batch) error {
 				s.cancelWorkflow(workflow, batch, decoded.Delete)
 				return nil
@@ -57,7 +57,7 @@ func (s *Service) handleInvocation(primary *primaryState, request *wire.Request,
 	}
 }
 
-func invoke[T any, P interface {
+func invokeHandler[T any, P interface {
 	*T
 	record
 }](body []byte, handle func(P) error) error {
@@ -102,14 +102,14 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, k
 		return nil
 	}
 	workflow, batch, response := s.loadInstance(primary, key), s.beginBatch(), &wire.Response{}
-	if !workflow.control.exists() && workflow.step == nil && len(s.listOutboxes(workflow)) == 0 {
+	if !workflow.control.isStored() && workflow.step == nil && len(s.listOutboxes(workflow)) == 0 {
 		response = makeNotFound(key)
 	} else if err := change(workflow, batch); err != nil {
 		response = kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error())
 	}
 	s.config.Items.RecordResult(primary.Primary, batch, &operation, response)
-	propose(primary, batch, kv.RespondAfter(response, respond))
-	s.advance(workflow)
+	proposeBatch(primary, batch, kv.RespondAfter(response, respond))
+	s.advanceWorkflow(workflow)
 	return nil
 }
 
@@ -121,7 +121,7 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 		if next.failureCount == 0 || next.runFailed || failed.message == nil {
 			return fmt.Errorf("workflow %q has no failed message to skip", workflow.key.workflowID)
 		}
-		s.fence(workflow, ReasonEnded)
+		s.fenceActivation(workflow, ReasonEnded)
 		s.stats.DiscardedMessages++
 		if failed.timer.name == "" {
 			s.removeFirstMessage(workflow, batch, &next)
@@ -146,7 +146,7 @@ func (s *Service) cancelWorkflow(workflow *instance, batch *partition.Batch, del
 	if workflow.step != nil && workflow.step.call != nil {
 		s.failCall(workflow, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, "the workflow was cancelled during the step"))
 	}
-	s.fence(workflow, ReasonEnded)
+	s.fenceActivation(workflow, ReasonEnded)
 	next := workflow.control
 	if !next.hasEnded() {
 		s.endWorkflow(workflow, batch, &next, statusCancelled)
@@ -165,7 +165,7 @@ func (s *Service) handleDescribe(primary *primaryState, request *keelsonv1.Descr
 	}
 	workflow := s.loadInstance(primary, key)
 	description, response := s.describeWorkflow(workflow), makeNotFound(key)
-	if workflow.control.exists() || workflow.step != nil || description.UndeliveredEffectCount > 0 {
+	if workflow.control.isStored() || workflow.step != nil || description.UndeliveredEffectCount > 0 {
 		response = makeBodyResponse(description)
 	}
 	respondAfterBarrier(primary, response, respond)

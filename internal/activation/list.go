@@ -15,9 +15,9 @@ type list[T any] struct {
 	length      int
 }
 
-// push moves entry to the end of l.
-func (l *list[T]) push(entry *link[T], value T) {
-	entry.unlink()
+// pushEntry moves entry to the end of l.
+func (l *list[T]) pushEntry(entry *link[T], value T) {
+	entry.unlinkEntry()
 	*entry = link[T]{previous: l.last, owner: l, value: value}
 	if l.last == nil {
 		l.first = entry
@@ -35,8 +35,8 @@ func (l *list[T]) getFirst() (value T, found bool) {
 	return l.first.value, true
 }
 
-// all iterates over the values. The loop body may unlink the current entry, but no other.
-func (l *list[T]) all() iter.Seq[T] {
+// iterateValues iterates over the values. The loop body may unlink the current entry, but no other.
+func (l *list[T]) iterateValues() iter.Seq[T] {
 	return func(yield func(T) bool) {
 		for entry := l.first; entry != nil; {
 			next := entry.next
@@ -48,8 +48,8 @@ func (l *list[T]) all() iter.Seq[T] {
 	}
 }
 
-// unlink removes the entry from its list, if it is in one.
-func (entry *link[T]) unlink() {
+// unlinkEntry removes the entry from its list, if it is in one.
+func (entry *link[T]) unlinkEntry() {
 	owner := entry.owner
 	if owner == nil {
 		return

@@ -46,7 +46,7 @@ type outbox struct {
 	sentCount uint32
 }
 
-func (o *outbox) resume(s *Service) { s.deliver(o) }
+func (o *outbox) resumeWork(s *Service) { s.deliverOutbox(o) }
 
 func (s *Service) makeOutboxKey(primary *primaryState, key outboxKey, kind keys.Kind) []byte {
 	prefix := append(s.makeKey(primary, key.sender, kind), byte(key.destination.kind))
@@ -140,7 +140,7 @@ func (s *Service) releaseEffects(primary *primaryState, outboxes []storedOutbox)
 	for _, changed := range outboxes {
 		switch loaded := primary.outboxes[changed.key]; {
 		case loaded != nil:
-			s.deliver(loaded)
+			s.deliverOutbox(loaded)
 		case !changed.created:
 			// The outbox is in the schedule.
 		case s.loadPool(primary, changed.key.destination).acceptsNewWork(s.config.Now()):
@@ -157,13 +157,13 @@ func (s *Service) startOutbox(primary *primaryState, key outboxKey) {
 	}
 	started := &outbox{primary: primary, key: key, pool: s.loadPool(primary, key.destination)}
 	started.pool.referenceCount++
-	started.pool.slots.push(&started.slot, primary)
+	started.pool.slots.pushEntry(&started.slot, primary)
 	if primary.outboxes == nil {
 		primary.outboxes = map[outboxKey]*outbox{}
 	}
 	primary.outboxes[key] = started
-	primary.outboxList.push(&started.primaryLink, started)
-	s.deliver(started)
+	primary.outboxList.pushEntry(&started.primaryLink, started)
+	s.deliverOutbox(started)
 }
 
 func (s *Service) unloadOutbox(target *outbox) {
@@ -171,8 +171,8 @@ func (s *Service) unloadOutbox(target *outbox) {
 		s.cancelTask(target.delivery)
 		target.endDelivery()
 	}
-	target.waitLink.unlink()
-	target.primaryLink.unlink()
+	target.waitLink.unlinkEntry()
+	target.primaryLink.unlinkEntry()
 	delete(target.primary.outboxes, target.key)
 	s.releaseSlot(target.pool, &target.slot)
 	s.releasePool(target.pool)
@@ -185,20 +185,20 @@ func (o *outbox) endDelivery() {
 	o.delivery, o.member = nil, nil
 }
 
-// deliver sends the leading committed effects. If there are none, releaseEffects calls it again.
-func (s *Service) deliver(source *outbox) {
+// deliverOutbox sends the leading committed effects. If there are none, releaseEffects calls it again.
+func (s *Service) deliverOutbox(source *outbox) {
 	if source.delivery != nil || source.waitLink.owner != nil {
 		return
 	}
 	primary, key := source.primary, source.key
 	chosen := source.pool.chooseMember(key.sender.workflowID, "")
 	if source.pool.lacksWorker() {
-		source.pool.waiters.push(&source.waitLink, source)
+		source.pool.waiters.pushEntry(&source.waitLink, source)
 		s.reportWaiting(source.pool)
 		return
 	}
 	if chosen != nil && !chosen.worker.hasCapacity() {
-		chosen.worker.waiters.push(&source.waitLink, source)
+		chosen.worker.waiters.pushEntry(&source.waitLink, source)
 		return
 	}
 	effects, size := s.readCommittedEffects(source)
@@ -287,11 +287,11 @@ func (s *Service) settleOutbox(source *outbox, deliveredCount uint32, failure st
 	default:
 		batch.Put(s.makeOutboxKey(primary, key, kindOutbox), s.encodeRecord(stored))
 	}
-	propose(primary, batch, nil)
+	proposeBatch(primary, batch, nil)
 	if failed || stored.Head == stored.Tail {
 		s.unloadOutbox(source)
 	} else {
-		s.deliver(source)
+		s.deliverOutbox(source)
 	}
 }
 

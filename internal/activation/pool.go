@@ -44,7 +44,7 @@ type poolID struct {
 }
 
 // waiter is an instance or an outbox that needs a worker.
-type waiter interface{ resume(s *Service) }
+type waiter interface{ resumeWork(s *Service) }
 
 // pool holds the workers for one workflow type or sink, and the work that waits for them.
 type pool struct {
@@ -84,8 +84,8 @@ func (m *member) addLoad(delta int) {
 	}
 }
 
-// supports reports whether the worker has a handler for method. Every member supports the empty method.
-func (m *member) supports(method string) bool {
+// supportsMethod reports whether the worker has a handler for method. Every member supports the empty method.
+func (m *member) supportsMethod(method string) bool {
 	return method == "" || slices.Contains(m.definition.GetMethods(), method)
 }
 
@@ -95,8 +95,8 @@ func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
 	if result == nil {
 		result = &pool{poolID: identifier}
 		s.pools[identifier] = result
-		s.poolList.push(&result.link, result)
-		for candidate := range s.workerList.all() {
+		s.poolList.pushEntry(&result.link, result)
+		for candidate := range s.workerList.iterateValues() {
 			candidate.joinPool(result)
 		}
 	}
@@ -128,7 +128,7 @@ func (p *pool) chooseMember(workflowID, method string) *member {
 	bestSupports, offset := false, xxh3.HashString(workflowID)>>1
 	for index := range p.members {
 		candidate := p.members[(offset+uint64(index))%uint64(len(p.members))]
-		supports := candidate.supports(method)
+		supports := candidate.supportsMethod(method)
 		if best == nil || supports && !bestSupports || supports == bestSupports && candidate.load < best.load {
 			best, bestSupports = candidate, supports
 		}
@@ -138,8 +138,8 @@ func (p *pool) chooseMember(workflowID, method string) *member {
 
 // hasBetterMember reports whether an activation on current must move before it runs method.
 func (p *pool) hasBetterMember(current *member, workflowID, method string, balance bool) bool {
-	if !current.supports(method) {
-		return p.chooseMember(workflowID, method).supports(method)
+	if !current.supportsMethod(method) {
+		return p.chooseMember(workflowID, method).supportsMethod(method)
 	}
 	// The margin of 5% plus 2 activations keeps an even spread from moving anything.
 	if !balance || (current.load-2)*len(p.members)*20 <= p.loadSum*21 {
@@ -150,7 +150,7 @@ func (p *pool) hasBetterMember(current *member, workflowID, method string, balan
 
 func (s *Service) releaseSlot(target *pool, slot *link[*primaryState]) {
 	if slot.owner != nil {
-		slot.unlink()
+		slot.unlinkEntry()
 		s.resumeLane(target)
 	}
 }
@@ -161,7 +161,7 @@ func reclaimSlots(target *pool) {
 	for slot := target.slots.first; slot != nil; {
 		next := slot.next
 		if code, _ := slot.value.CheckCapacity(); code == wire.Code_CODE_UNAVAILABLE {
-			slot.unlink()
+			slot.unlinkEntry()
 		}
 		slot = next
 	}
@@ -170,7 +170,7 @@ func reclaimSlots(target *pool) {
 // resumeLane lets the next Tick run the pool's due lanes, if the pool has capacity.
 func (s *Service) resumeLane(target *pool) {
 	if target.dueLanes.length > 0 && target.hasCapacity(s.config.Now()) {
-		for due := range target.dueLanes.all() {
+		for due := range target.dueLanes.iterateValues() {
 			s.delayLane(due, 0)
 		}
 	}
@@ -180,8 +180,8 @@ func (s *Service) resumeLane(target *pool) {
 func (s *Service) resumeWaiters(waiters *list[waiter], canContinue func() bool) {
 	for count := waiters.length; count > 0 && waiters.first != nil && canContinue(); count-- {
 		entry := waiters.first
-		entry.unlink()
-		entry.value.resume(s)
+		entry.unlinkEntry()
+		entry.value.resumeWork(s)
 	}
 }
 
@@ -204,7 +204,7 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 			left.worker.members = slices.DeleteFunc(left.worker.members, func(candidate *member) bool { return candidate == left })
 		}
 		delete(s.pools, target.poolID)
-		target.link.unlink()
+		target.link.unlinkEntry()
 		return
 	}
 	if target.dueLanes.length > 0 {
@@ -217,7 +217,7 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 	if target.balanceTime != 0 {
 		s.requestSweep()
 	}
-	for entry := range target.waiters.all() {
+	for entry := range target.waiters.iterateValues() {
 		if workflow, isInstance := entry.(*instance); isInstance && workflow.calls.length > 0 {
 			s.refuseWaitingCalls(workflow, now)
 		}
@@ -228,12 +228,12 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 }
 
 func (s *Service) refuseWaitingCalls(workflow *instance, now time.Duration) {
-	for waiting := range workflow.calls.all() {
+	for waiting := range workflow.calls.iterateValues() {
 		if now-waiting.arrival < workerWaitTimeout {
 			return
 		}
 		s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE,
 			fmt.Sprintf("no worker has registered the workflow type %q", workflow.key.workflowType)))
 	}
-	s.advance(workflow)
+	s.advanceWorkflow(workflow)
 }

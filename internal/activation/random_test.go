@@ -69,15 +69,15 @@ func (r *randomRun) runEvent(index int) {
 	workflowID, input := sourceIDs[r.random.IntN(len(sourceIDs))], fmt.Sprint("request:", index)
 	switch choice := r.random.IntN(100); {
 	case choice < 5:
-		r.replies[input] = r.submit(makeCall(workflowID, input))
+		r.replies[input] = r.submitRequest(makeCall(workflowID, input))
 	case choice < 10:
-		r.replies[input] = r.submit(makeSend(workflowID, input))
+		r.replies[input] = r.submitRequest(makeSend(workflowID, input))
 	case choice < 70:
 		r.answerOne()
 	case choice < 82:
 		r.primary.Commit()
 	case choice < 90:
-		r.advance(time.Duration(r.random.ExpFloat64() * float64(time.Second)))
+		r.advanceTime(time.Duration(r.random.ExpFloat64() * float64(time.Second)))
 	case choice < 92:
 		r.failOver(r.random.IntN(2) == 0)
 	case choice < 94:
@@ -89,9 +89,9 @@ func (r *randomRun) runEvent(index int) {
 			r.service.DrainWorker(worker)
 		}
 	case choice < 98:
-		r.invoke(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: workflowID})
+		r.invokeMethod(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: workflowID})
 	case len(r.oldTransfers) > 0:
-		r.invoke(MethodTransfer, r.oldTransfers[r.random.IntN(len(r.oldTransfers))].request)
+		r.invokeMethod(MethodTransfer, r.oldTransfers[r.random.IntN(len(r.oldTransfers))].request)
 	}
 }
 
@@ -99,7 +99,7 @@ func (r *randomRun) injectFault() bool { return r.faultsEnabled && r.random.IntN
 
 func (r *randomRun) answerOne() {
 	if sent, found := takeRandom(r.random, &r.tasks); found {
-		r.finish(sent, r.runHandler(sent.Task))
+		r.finishTask(sent, r.runHandler(sent.Task))
 	}
 	if sent, found := takeRandom(r.random, &r.deliveries); found {
 		for _, effect := range sent.Effects {
@@ -117,7 +117,7 @@ func (r *randomRun) answerOne() {
 	}
 	if sent, found := takeRandom(r.random, &r.transfers); found {
 		r.oldTransfers = append(r.oldTransfers, sent)
-		if result := r.invoke(MethodTransfer, sent.request); !r.injectFault() {
+		if result := r.invokeMethod(MethodTransfer, sent.request); !r.injectFault() {
 			r.expectCode(result, wire.Code_CODE_OK)
 			response := &wire.TransferResponse{}
 			testutil.RequireValue(r.fixture, "the decoding error", proto.Unmarshal(result.Body, response), nil)
@@ -147,10 +147,10 @@ func (r *randomRun) finishAllWork() {
 	r.faultsEnabled = false
 	r.joinWorker()
 	for _, workflowID := range append(sourceIDs, "receiver") {
-		r.invoke(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: workflowID})
+		r.invokeMethod(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: workflowID})
 	}
 	for range 120 {
-		for r.advance(time.Second); len(r.tasks)+len(r.deliveries)+len(r.transfers) > 0; r.advance(0) {
+		for r.advanceTime(time.Second); len(r.tasks)+len(r.deliveries)+len(r.transfers) > 0; r.advanceTime(0) {
 			r.answerOne()
 		}
 	}
@@ -158,7 +158,7 @@ func (r *randomRun) finishAllWork() {
 }
 
 func (r *randomRun) listEntries(workflowID, prefix string) []string {
-	result, description := r.invoke(MethodDescribe, &keelsonv1.DescribeRequest{Type: testType, Id: workflowID}), &keelsonv1.DescribeResponse{}
+	result, description := r.invokeMethod(MethodDescribe, &keelsonv1.DescribeRequest{Type: testType, Id: workflowID}), &keelsonv1.DescribeResponse{}
 	r.primary.Commit()
 	testutil.RequireValue(r.fixture, "the decoding error", proto.Unmarshal(result.Body, description), nil)
 	return slices.DeleteFunc(strings.Fields(string(description.State)), func(entry string) bool { return !strings.HasPrefix(entry, prefix) })

@@ -69,7 +69,7 @@ type control struct {
 // initialControl describes a workflow that does not exist.
 var initialControl = control{status: statusRunning}
 
-func (c *control) exists() bool { return *c != initialControl }
+func (c *control) isStored() bool { return *c != initialControl }
 
 func (c *control) hasEnded() bool { return c.status == statusCompleted || c.status == statusCancelled }
 
@@ -240,13 +240,13 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 			batch.Put(makeWorkflowEntry(workflow, next.wakeTime, ""))
 		}
 	}
-	if !next.exists() && previous.exists() {
+	if !next.isStored() && previous.isStored() {
 		batch.Delete(makeListingKey(primary, workflow.key))
-	} else if next.exists() && (!previous.exists() || next.status != previous.status) {
+	} else if next.isStored() && (!previous.isStored() || next.status != previous.status) {
 		batch.Put(makeListingKey(primary, workflow.key), []byte{byte(next.status)})
 	}
 	next.hasState, previous.hasState = false, false
-	if key := s.makeKey(primary, workflow.key, kindControl); !next.exists() && previous.exists() {
+	if key := s.makeKey(primary, workflow.key, kindControl); !next.isStored() && previous.isStored() {
 		batch.Delete(key)
 	} else if next != previous {
 		batch.Put(key, s.encodeRecord(&wire.WorkflowControl{

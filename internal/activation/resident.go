@@ -31,17 +31,17 @@ func (s *Service) handleStartResident(primary *primaryState, request *wire.Start
 		next.resident = true
 		s.saveControl(workflow, batch, next)
 	}
-	commit(primary, batch, kv.RespondAfter(&wire.Response{}, respond))
-	s.advance(workflow)
+	commitBatch(primary, batch, kv.RespondAfter(&wire.Response{}, respond))
+	s.advanceWorkflow(workflow)
 	return nil
 }
 
-// commit runs done after batch, which may be empty, and everything before it has committed.
-func commit(primary *primaryState, batch *partition.Batch, done partition.Completion) {
+// commitBatch runs done after batch, which may be empty, and everything before it has committed.
+func commitBatch(primary *primaryState, batch *partition.Batch, done partition.Completion) {
 	if len(*batch) == 0 {
 		primary.Barrier(done)
 	} else {
-		propose(primary, batch, done)
+		proposeBatch(primary, batch, done)
 	}
 }
 
@@ -61,7 +61,7 @@ func (s *Service) startRun(workflow *instance) {
 func (s *Service) balanceResidents(target *pool) (movedCount int) {
 	for _, source := range target.members {
 		var candidates []*instance
-		for running := range source.worker.tasks.all() {
+		for running := range source.worker.tasks.iterateValues() {
 			if workflow := running.instance; workflow != nil && workflow.run == running && workflow.member == source && workflow.step == nil {
 				if candidates = append(candidates, workflow); len(candidates) == maxMovesPerSweep {
 					break
@@ -70,8 +70,8 @@ func (s *Service) balanceResidents(target *pool) (movedCount int) {
 		}
 		for _, workflow := range candidates {
 			if target.hasBetterMember(source, workflow.key.workflowID, "", true) {
-				s.fence(workflow, ReasonMoved)
-				s.advance(workflow)
+				s.fenceActivation(workflow, ReasonMoved)
+				s.advanceWorkflow(workflow)
 				movedCount++
 			}
 		}
@@ -104,7 +104,7 @@ func (s *Service) handleStepRequest(sender *worker, request *keelsonv1.StepReque
 
 // dropResidentSteps refuses the queued steps of a Run function that has ended.
 func (s *Service) dropResidentSteps(workflow *instance) {
-	for queued := range workflow.calls.all() {
+	for queued := range workflow.calls.iterateValues() {
 		if queued.stepRequestID != 0 {
 			s.removeCall(queued).respond(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
 		}
@@ -117,7 +117,7 @@ func (s *Service) finishRun(run *task, failure string) {
 	maxAttempts := getMaxAttempts(workflow.member)
 	s.dropResidentSteps(workflow)
 	workflow.run = nil
-	s.fence(workflow, ReasonEnded)
+	s.fenceActivation(workflow, ReasonEnded)
 	if failure != "" {
 		s.recordFailure(workflow, failure, maxAttempts, true, s.config.Now()-run.since >= stableRunDuration)
 		return
@@ -125,5 +125,5 @@ func (s *Service) finishRun(run *task, failure string) {
 	next, batch := workflow.control, s.beginBatch()
 	s.endWorkflow(workflow, batch, &next, statusCompleted)
 	s.saveControl(workflow, batch, next)
-	propose(workflow.primary, batch, nil)
+	proposeBatch(workflow.primary, batch, nil)
 }

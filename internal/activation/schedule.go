@@ -101,7 +101,7 @@ func (s *Service) scheduleEntry(primary *primaryState, key poolKey, entry []byte
 func (s *Service) delayLane(target *lane, minDelay time.Duration) {
 	wait := min(target.getDueTime(target.cursor)-target.primary.Now(), convertDuration(maxLaneWait))
 	target.deadline = s.config.Now() + max(time.Duration(max(wait, 0))*time.Microsecond, minDelay)
-	target.dueLink.unlink()
+	target.dueLink.unlinkEntry()
 	if target.heapIndex >= 0 {
 		heap.Fix(&s.timedLanes, target.heapIndex)
 	} else {
@@ -110,7 +110,7 @@ func (s *Service) delayLane(target *lane, minDelay time.Duration) {
 }
 
 func (s *Service) removeLane(target *lane) {
-	target.dueLink.unlink()
+	target.dueLink.unlinkEntry()
 	if target.heapIndex >= 0 {
 		heap.Remove(&s.timedLanes, target.heapIndex)
 	}
@@ -126,7 +126,7 @@ func (s *Service) runLane(target *lane) {
 		return
 	}
 	if !target.pool.hasCapacity(s.config.Now()) {
-		target.pool.dueLanes.push(&target.dueLink, target)
+		target.pool.dueLanes.pushEntry(&target.dueLink, target)
 		s.reportWaiting(target.pool)
 		return
 	}

@@ -164,14 +164,14 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 	for len(state.lanes) > 0 {
 		s.removeLane(state.lanes[len(state.lanes)-1])
 	}
-	for workflow := range state.instanceList.all() {
-		s.fence(workflow, ReasonPrimaryStopped)
+	for workflow := range state.instanceList.iterateValues() {
+		s.fenceActivation(workflow, ReasonPrimaryStopped)
 		for workflow.calls.length > 0 {
 			s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
 		}
 		s.unloadInstance(workflow)
 	}
-	for pending := range state.outboxList.all() {
+	for pending := range state.outboxList.iterateValues() {
 		s.unloadOutbox(pending)
 	}
 	s.stats.UndeliveredEffects -= state.effectCount
@@ -215,7 +215,7 @@ func (s *Service) Tick() {
 	for count := len(s.timedLanes); count > 0 && len(s.timedLanes) > 0 && s.timedLanes[0].deadline <= now; count-- {
 		s.runLane(heap.Pop(&s.timedLanes).(*lane))
 	}
-	for workflow := range s.idleInstances.all() {
+	for workflow := range s.idleInstances.iterateValues() {
 		if workflow.idleSince+s.config.IdleTimeout > now {
 			break
 		}
@@ -224,7 +224,7 @@ func (s *Service) Tick() {
 	if now >= s.nextSweep {
 		s.nextSweep = NoDeadline
 		s.sweepTasks(now)
-		for candidate := range s.poolList.all() {
+		for candidate := range s.poolList.iterateValues() {
 			s.sweepPool(candidate, now)
 		}
 	}
@@ -242,7 +242,7 @@ func (s *Service) beginBatch() *partition.Batch {
 	return &s.batchBuffer
 }
 
-func propose(primary *primaryState, batch *partition.Batch, done partition.Completion) {
+func proposeBatch(primary *primaryState, batch *partition.Batch, done partition.Completion) {
 	primary.Propose(append(make(partition.Batch, 0, len(*batch)), *batch...), done)
 }
 

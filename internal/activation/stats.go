@@ -58,12 +58,12 @@ type Stats struct {
 func (s *Service) GetStats() Stats {
 	stats := s.stats
 	stats.QueuedCalls, stats.RunningTasks = s.queuedCallCount, s.timedTasks.length
-	for candidate := range s.poolList.all() {
+	for candidate := range s.poolList.iterateValues() {
 		if candidate.key.kind != poolOfType {
 			continue
 		}
 		stats.LiveActivations += candidate.loadSum
-		for due := range candidate.dueLanes.all() {
+		for due := range candidate.dueLanes.iterateValues() {
 			stats.ScheduleLag = max(stats.ScheduleLag, time.Duration(due.primary.Now()-due.getDueTime(due.cursor))*time.Microsecond)
 		}
 	}

@@ -53,7 +53,7 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 		workflow.step = nil
 		s.finishStep(finished, result)
 	}
-	s.advance(workflow)
+	s.advanceWorkflow(workflow)
 }
 
 func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
@@ -88,7 +88,7 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 		maxAttempts := getMaxAttempts(workflow.member)
 		if workflow.run == nil {
 			// The next attempt may choose a worker that has newer code.
-			s.fence(workflow, ReasonEnded)
+			s.fenceActivation(workflow, ReasonEnded)
 		}
 		s.recordFailure(workflow, fmt.Sprintf("%s: %s", step.method, failure.Message), maxAttempts, false, false)
 	}
@@ -136,12 +136,12 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 	}
 	s.saveControl(workflow, batch, next)
 	if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
-		s.fence(workflow, ReasonEnded)
+		s.fenceActivation(workflow, ReasonEnded)
 	}
 	if size := len(*batch); size > smallStepBytes || step.call == nil {
 		done = primary.countUncommitted(size, done)
 	}
-	propose(primary, batch, done)
+	proposeBatch(primary, batch, done)
 	return nil
 }
 
@@ -243,10 +243,10 @@ func (s *Service) recordFailure(workflow *instance, message string, maxAttempts 
 	if next.failureCount >= maxAttempts {
 		next.status = statusParked
 		s.stats.ParkedWorkflows++
-		s.fence(workflow, ReasonEnded)
+		s.fenceActivation(workflow, ReasonEnded)
 	} else {
 		s.scheduleEntry(primary, workflow.pool.key, makeWorkflowEntry(workflow, next.wakeTime, ""))
 	}
 	s.saveControl(workflow, batch, next)
-	propose(primary, batch, nil)
+	proposeBatch(primary, batch, nil)
 }

@@ -49,18 +49,18 @@ func (s *Service) startTask(started *task) {
 	if owner := started.worker; owner != nil {
 		started.size += taskOverheadBytes
 		owner.taskBytes += started.size
-		owner.tasks.push(&started.workerLink, started)
+		owner.tasks.pushEntry(&started.workerLink, started)
 	}
 	if started.timeout > 0 {
-		s.timedTasks.push(&started.stateLink, started)
+		s.timedTasks.pushEntry(&started.stateLink, started)
 		s.requestSweep()
 	}
 }
 
 func (s *Service) releaseTask(released *task) {
-	released.stateLink.unlink()
+	released.stateLink.unlinkEntry()
 	if released.workerLink.owner != nil {
-		released.workerLink.unlink()
+		released.workerLink.unlinkEntry()
 		released.worker.taskBytes -= released.size
 		s.checkDrained(released.worker)
 	}
@@ -81,7 +81,7 @@ func (s *Service) cancelTask(cancelled *task) {
 	s.releaseTask(cancelled)
 	s.requestSweep()
 	cancelled.since, cancelled.call, cancelled.reads = s.config.Now(), nil, nil
-	s.fencedTasks.push(&cancelled.stateLink, cancelled)
+	s.fencedTasks.pushEntry(&cancelled.stateLink, cancelled)
 	if s.fencedTasks.length > maxFencedTasks {
 		s.forgetTask(s.fencedTasks.first.value)
 	}
@@ -90,7 +90,7 @@ func (s *Service) cancelTask(cancelled *task) {
 // sweepTasks aborts the tasks that exceeded their timeout, and resumes the work that waits for a busy worker.
 func (s *Service) sweepTasks(now time.Duration) {
 	var expired []*task
-	for running := range s.timedTasks.all() {
+	for running := range s.timedTasks.iterateValues() {
 		if now-running.since >= running.timeout {
 			expired = append(expired, running)
 		}
@@ -102,7 +102,7 @@ func (s *Service) sweepTasks(now time.Duration) {
 		}
 		s.abortTask(running, ReasonTimeout, message)
 	}
-	for candidate := range s.workerList.all() {
+	for candidate := range s.workerList.iterateValues() {
 		candidate.runBytes = 0
 		s.resumeWaiters(&candidate.waiters, candidate.hasCapacity)
 	}
@@ -122,15 +122,15 @@ func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 	workflow := aborted.instance
 	step, maxAttempts := workflow.step, getMaxAttempts(workflow.member)
 	if step != nil && step.call == nil {
-		s.fence(workflow, reason)
+		s.fenceActivation(workflow, reason)
 		s.recordFailure(workflow, message, maxAttempts, false, false)
 	} else {
 		if step != nil && reason == ReasonTimeout {
 			s.failCall(workflow, makeHandlerError(message))
 		}
-		s.fence(workflow, reason)
+		s.fenceActivation(workflow, reason)
 	}
-	s.advance(workflow)
+	s.advanceWorkflow(workflow)
 }
 
 // StuckHandler is a fenced handler that has not returned.
@@ -141,7 +141,7 @@ type StuckHandler struct {
 // ListStuckHandlers returns the handlers that have not returned within minDuration of their fence, oldest first.
 func (s *Service) ListStuckHandlers(minDuration time.Duration) []StuckHandler {
 	var handlers []StuckHandler
-	for fenced := range s.fencedTasks.all() {
+	for fenced := range s.fencedTasks.iterateValues() {
 		if s.config.Now()-fenced.since >= minDuration && fenced.instance != nil {
 			key := fenced.instance.key
 			handlers = append(handlers, StuckHandler{fenced.worker.name, key.workflowType, key.workflowID, fenced.method})

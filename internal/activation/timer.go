@@ -39,7 +39,7 @@ func (s *Service) wakeInstance(primary *primaryState, key instanceKey, timer due
 		workflow.addDueTimer(timer)
 	}
 	workflow.acquireSlot()
-	s.advance(workflow)
+	s.advanceWorkflow(workflow)
 }
 
 func (w *instance) addDueTimer(timer dueTimer) {

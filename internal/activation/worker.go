@@ -50,8 +50,8 @@ func (w *worker) joinPool(target *pool) {
 func (s *Service) AddWorker(workerID WorkerID, registration *keelsonv1.Registration) {
 	added := &worker{id: workerID, name: registration.WorkerName, registration: registration}
 	s.workers[workerID] = added
-	s.workerList.push(&added.link, added)
-	for candidate := range s.poolList.all() {
+	s.workerList.pushEntry(&added.link, added)
+	for candidate := range s.poolList.iterateValues() {
 		added.joinPool(candidate)
 	}
 	for _, joined := range added.members {
@@ -76,7 +76,7 @@ func (s *Service) leavePools(leaving *worker, reason Reason) {
 		left.removed = true
 	}
 	leaving.members = nil
-	leaving.link.unlink()
+	leaving.link.unlinkEntry()
 	s.resumeWaiters(&leaving.waiters, func() bool { return true })
 }
 
@@ -92,7 +92,7 @@ func (s *Service) RemoveWorker(workerID WorkerID) {
 	for removed.tasks.first != nil {
 		s.abortTask(removed.tasks.first.value, ReasonWorkerLost, fmt.Sprintf("the connection to worker %q ended", removed.name))
 	}
-	for fenced := range s.fencedTasks.all() {
+	for fenced := range s.fencedTasks.iterateValues() {
 		if fenced.worker == removed {
 			s.forgetTask(fenced)
 		}
@@ -106,10 +106,10 @@ func (s *Service) DrainWorker(workerID WorkerID) {
 		return
 	}
 	s.leavePools(draining, ReasonMoved)
-	for _, running := range slices.Collect(draining.tasks.all()) {
+	for _, running := range slices.Collect(draining.tasks.iterateValues()) {
 		if workflow := running.instance; workflow != nil && workflow.run == running {
-			s.fence(workflow, ReasonMoved)
-			s.advance(workflow)
+			s.fenceActivation(workflow, ReasonMoved)
+			s.advanceWorkflow(workflow)
 		}
 	}
 	draining.draining = true

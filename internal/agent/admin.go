@@ -39,7 +39,7 @@ func (a *Agent) ForwardAdmin(now time.Duration, request *wire.Request, respond f
 	call := adminCall{id: a.admin.lastID + 1, requestID: request.Id, respond: respond}
 	switch {
 	case len(a.admin.calls) == maxAdminCallCount:
-		call.fail(wire.Code_CODE_OVERLOADED, fmt.Sprintf("the node already forwards %d admin calls", maxAdminCallCount))
+		call.respondWithError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("the node already forwards %d admin calls", maxAdminCallCount))
 		return
 	case method == rebuildMethod:
 		call.broadcast, timeout = true, min(timeout, 10*leaderlessAdminTimeout)
@@ -48,7 +48,7 @@ func (a *Agent) ForwardAdmin(now time.Duration, request *wire.Request, respond f
 		// Members whose state is lost answer with the reason.
 		call.broadcast, timeout = true, min(timeout, leaderlessAdminTimeout)
 	default:
-		call.fail(wire.Code_CODE_UNAVAILABLE, a.describeMissingLeader())
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, a.describeMissingLeader())
 		return
 	}
 	call.deadline = now + timeout
@@ -65,7 +65,7 @@ func (a *Agent) describeMissingLeader() string {
 	return fmt.Sprintf("node %s reaches no manager leader at %v", a.identity.Name, a.ListManagerAddresses())
 }
 
-func (c *adminCall) fail(code wire.Code, message string) {
+func (c *adminCall) respondWithError(code wire.Code, message string) {
 	c.respond(&wire.Response{Id: c.requestID, Code: code, Message: message})
 }
 
@@ -82,7 +82,7 @@ func (a *Agent) handleAdminResponse(response *wire.Response) {
 func (a *Agent) interruptAdminCalls() {
 	a.admin.calls = slices.DeleteFunc(a.admin.calls, func(call adminCall) bool {
 		if !call.broadcast {
-			call.fail(wire.Code_CODE_INTERRUPTED, "the manager leader changed during the call")
+			call.respondWithError(wire.Code_CODE_INTERRUPTED, "the manager leader changed during the call")
 		}
 		return !call.broadcast
 	})
@@ -92,9 +92,9 @@ func (a *Agent) expireAdminCalls() {
 	a.admin.calls = slices.DeleteFunc(a.admin.calls, func(call adminCall) bool {
 		switch {
 		case call.broadcast && a.now >= call.deadline:
-			call.fail(wire.Code_CODE_UNAVAILABLE, a.describeMissingLeader())
+			call.respondWithError(wire.Code_CODE_UNAVAILABLE, a.describeMissingLeader())
 		case !call.broadcast && (a.now >= call.deadline || !a.HasLeader()):
-			call.fail(wire.Code_CODE_INTERRUPTED, "the manager leader did not answer")
+			call.respondWithError(wire.Code_CODE_INTERRUPTED, "the manager leader did not answer")
 		default:
 			return false
 		}

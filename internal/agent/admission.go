@@ -110,7 +110,7 @@ func (a *Agent) beginPeerCheck(response *wire.HeartbeatResponse, assignment *wir
 func (a *Agent) requestLostRouting() {
 	nodes := a.admission.registeredNodes
 	for _, node := range nodes[:min(len(nodes), lostRoutingSourceCount)] {
-		if a.routing.table.Version() == 0 && id.Node(node.Id) != a.node {
+		if a.routing.table.GetVersion() == 0 && id.Node(node.Id) != a.node {
 			a.sendToNode(id.Node(node.Id), &wire.ControlMessage{RoutingRequest: &wire.RoutingRequest{}})
 		}
 	}
@@ -123,7 +123,7 @@ func (a *Agent) askPeers(peers []*wire.NodeRoute) {
 
 func (a *Agent) advancePeerCheck() {
 	check := &a.admission
-	switch hasTable := a.routing.table.Version() != 0; {
+	switch hasTable := a.routing.table.GetVersion() != 0; {
 	case check.phase != phaseLoadingRouting:
 	case check.registeredNodes == nil:
 		if hasTable && !a.isRoutingBehind() {
@@ -159,9 +159,9 @@ func (a *Agent) listPeers() []*wire.NodeRoute {
 	for _, described := range table.ListTables() {
 		for index := range described.PartitionCount {
 			route, _ := table.GetRoute(id.MakePartition(id.Table(described.Id), index))
-			isIncomplete = isIncomplete || len(route.Voters()) == 0
-			if slices.Contains(route.Voters(), a.node) {
-				for _, voter := range route.Voters() {
+			isIncomplete = isIncomplete || len(route.ListVoters()) == 0
+			if slices.Contains(route.ListVoters(), a.node) {
+				for _, voter := range route.ListVoters() {
 					isPeer[voter] = true
 				}
 			}

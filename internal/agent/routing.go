@@ -71,7 +71,7 @@ func (a *Agent) requestRouting() {
 	state := &a.routing
 	state.subscribed, state.retryAt = true, a.now+routingRetryInterval
 	message := &wire.ControlMessage{
-		RoutingRequest: &wire.RoutingRequest{Generation: state.table.Generation(), Version: state.table.Version()},
+		RoutingRequest: &wire.RoutingRequest{Generation: state.table.GetGeneration(), Version: state.table.GetVersion()},
 	}
 	if state.relay == a.node || a.isRoutingBehind() && a.now >= state.targetTime+relayTimeout {
 		a.sendToLeader(message)
@@ -82,7 +82,7 @@ func (a *Agent) requestRouting() {
 
 func (a *Agent) applyRouting(update *wire.RoutingUpdate) {
 	table := a.routing.table
-	generation, version := table.Generation(), table.Version()
+	generation, version := table.GetGeneration(), table.GetVersion()
 	// A gap is the answer to a request of the node's previous process.
 	if err := table.Apply(update); err != nil && !errors.Is(err, routing.ErrGap) {
 		a.logger.Warn("routing update ignored", "error", err)
@@ -114,10 +114,10 @@ func (a *Agent) chooseWatchers() {
 
 func (a *Agent) serveSubscribers() {
 	state, table := &a.routing, a.routing.table
-	if state.sentBytes >= maxRelayBytes || !state.subscribers.HasStale(table.Generation(), table.Version()) {
+	if state.sentBytes >= maxRelayBytes || !state.subscribers.HasStale(table.GetGeneration(), table.GetVersion()) {
 		return
 	}
-	state.subscribers.Serve(table.Generation(), table.Version(), table.MakeUpdate, func(node id.Node, update *wire.RoutingUpdate) bool {
+	state.subscribers.Serve(table.GetGeneration(), table.GetVersion(), table.MakeUpdate, func(node id.Node, update *wire.RoutingUpdate) bool {
 		a.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
 		state.sentBytes += update.SizeVT()
 		return state.sentBytes < maxRelayBytes

@@ -31,7 +31,7 @@ func (c *connectionFlags) completeNames(listNames func(*session) []string) cobra
 }
 
 func listTableNames(s *session) (names []string) {
-	response, _ := invoke(s, s.admin.ListTables, &keelsonv1.ListTablesRequest{})
+	response, _ := invokeMethod(s, s.admin.ListTables, &keelsonv1.ListTablesRequest{})
 	for _, table := range response.GetTables() {
 		names = append(names, table.Name)
 	}
@@ -39,7 +39,7 @@ func listTableNames(s *session) (names []string) {
 }
 
 func listNodeNames(s *session) (names []string) {
-	response, _ := invoke(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
+	response, _ := invokeMethod(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
 	for _, node := range response.GetNodes() {
 		names = append(names, node.Name)
 	}

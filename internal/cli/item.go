@@ -34,7 +34,7 @@ func newGetCommand(connection *connectionFlags) *cobra.Command {
 	raw := command.Flags().Bool("raw", false, "write the value's exact bytes, without escaping or a line feed")
 	command.RunE = connection.withSession(func(s *session, arguments []string) error {
 		request := &keelsonv1.GetRequest{Table: s.table, PartitionKey: arguments[0], SortKey: getArgument(arguments, 1)}
-		reply, err := s.execute(&wire.Request{Get: request})
+		reply, err := s.executeRequest(&wire.Request{Get: request})
 		if err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ func addWriteFlags(command *cobra.Command) func(s *session, partitionKey, sortKe
 		if command.Flags().Changed("if-version") {
 			request.Conditions = []*keelsonv1.Condition{{SortKey: sortKey, Version: *expectedVersion}}
 		}
-		reply, err := s.execute(&wire.Request{Write: request})
+		reply, err := s.executeRequest(&wire.Request{Write: request})
 		if err != nil {
 			return err
 		}
@@ -203,7 +203,7 @@ func newScanCommand(connection *connectionFlags) *cobra.Command {
 		rows := [][]any{{"SORT KEY", "VERSION", "VALUE"}}
 		for itemCount, more := 0, true; more; {
 			request.Limit = getPageSize(*limit, itemCount)
-			reply, err := s.execute(&wire.Request{Scan: request})
+			reply, err := s.executeRequest(&wire.Request{Scan: request})
 			if err != nil {
 				return err
 			}

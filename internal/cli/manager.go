@@ -17,7 +17,7 @@ func newManagerListCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "List the manager's members", Example: "  keelson manager list", Args: requireArguments,
 		RunE: connection.withSession(func(s *session, _ []string) error {
-			response, err := invoke(s, s.admin.ListManagers, &keelsonv1.ListManagersRequest{})
+			response, err := invokeMethod(s, s.admin.ListManagers, &keelsonv1.ListManagersRequest{})
 			if err != nil {
 				return err
 			}
@@ -43,7 +43,7 @@ func newManagerAddCommand(connection *connectionFlags) *cobra.Command {
 		Example: "  keelson manager add 10.0.4.10:7400",
 		Args:    requireArguments,
 		RunE: connection.withSession(func(s *session, arguments []string) error {
-			response, err := invoke(s, s.admin.AddManager, &keelsonv1.AddManagerRequest{Address: arguments[0]})
+			response, err := invokeMethod(s, s.admin.AddManager, &keelsonv1.AddManagerRequest{Address: arguments[0]})
 			if err != nil {
 				return err
 			}
@@ -64,7 +64,7 @@ func newManagerRemoveCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm("This removes manager member " + arguments[0] + "."); err != nil {
 			return err
 		}
-		response, err := invoke(s, s.admin.RemoveManager, &keelsonv1.RemoveManagerRequest{Address: arguments[0]})
+		response, err := invokeMethod(s, s.admin.RemoveManager, &keelsonv1.RemoveManagerRequest{Address: arguments[0]})
 		if err != nil {
 			return err
 		}
@@ -87,7 +87,7 @@ The rebuild starts a new generation, and the nodes then refuse orders from every
 		if err := confirm("This replaces the manager's state with what the nodes report, and reconfigures every partition."); err != nil {
 			return err
 		}
-		response, err := invoke(s, s.admin.RebuildManager, &keelsonv1.RebuildManagerRequest{})
+		response, err := invokeMethod(s, s.admin.RebuildManager, &keelsonv1.RebuildManagerRequest{})
 		if err == nil && *wait {
 			err = s.waitUntil(s.checkRebuilt)
 		}
@@ -100,7 +100,7 @@ The rebuild starts a new generation, and the nodes then refuse orders from every
 }
 
 func (s *session) checkRebuilt() (waitState, error) {
-	status, err := invoke(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
+	status, err := invokeMethod(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
 	if err != nil {
 		return waitState{}, err
 	}

@@ -21,7 +21,7 @@ func newNodeListCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "List the nodes", Example: "  keelson node list", Args: requireArguments,
 		RunE: connection.withSession(func(s *session, _ []string) error {
-			response, err := invoke(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
+			response, err := invokeMethod(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
 			if err != nil {
 				return err
 			}
@@ -83,7 +83,7 @@ func (s *session) drainNode(request *keelsonv1.DrainNodeRequest, wait bool) (*ke
 	totalCount := 0
 	err := s.waitUntil(func() (waitState, error) {
 		var err error
-		if response, err = invoke(s, s.admin.DrainNode, request); err != nil {
+		if response, err = invokeMethod(s, s.admin.DrainNode, request); err != nil {
 			return waitState{}, err
 		}
 		pendingCount := int(response.ReplicaCount)
@@ -107,7 +107,7 @@ func newNodeUndrainCommand(connection *connectionFlags) *cobra.Command {
 		Args:              requireArguments,
 		ValidArgsFunction: connection.completeNames(listNodeNames),
 		RunE: connection.withSession(func(s *session, arguments []string) error {
-			response, err := invoke(s, s.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: arguments[0]})
+			response, err := invokeMethod(s, s.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: arguments[0]})
 			if err != nil {
 				return err
 			}
@@ -132,7 +132,7 @@ func newNodeRemoveCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		for index, name := range names {
-			if _, err := invoke(s, s.admin.RemoveNode, &keelsonv1.RemoveNodeRequest{Node: name, Force: *force}); err != nil {
+			if _, err := invokeMethod(s, s.admin.RemoveNode, &keelsonv1.RemoveNodeRequest{Node: name, Force: *force}); err != nil {
 				if index > 0 {
 					err = fmt.Errorf("removed only %s: %w", strings.Join(names[:index], ", "), err)
 				}

@@ -27,7 +27,7 @@ func newPartitionListCommand(connection *connectionFlags) *cobra.Command {
 	}
 	unhealthy := command.Flags().Bool("unhealthy", false, "omit the healthy partitions")
 	command.RunE = connection.withSession(func(s *session, _ []string) error {
-		response, err := invoke(s, s.admin.GetPartitionMap, &keelsonv1.GetPartitionMapRequest{Table: s.table})
+		response, err := invokeMethod(s, s.admin.GetPartitionMap, &keelsonv1.GetPartitionMapRequest{Table: s.table})
 		if err != nil {
 			return err
 		}
@@ -66,7 +66,7 @@ func newPartitionDescribeCommand(connection *connectionFlags) *cobra.Command {
 				return err
 			}
 		}
-		partition, err := invoke(s, s.admin.DescribePartition, request)
+		partition, err := invokeMethod(s, s.admin.DescribePartition, request)
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func newMovePrimaryCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			response, err := invoke(s, s.admin.MovePrimary, &keelsonv1.MovePrimaryRequest{Table: s.table, Partition: index, Node: arguments[1]})
+			response, err := invokeMethod(s, s.admin.MovePrimary, &keelsonv1.MovePrimaryRequest{Table: s.table, Partition: index, Node: arguments[1]})
 			if err != nil {
 				return err
 			}
@@ -143,7 +143,7 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		request.Table = s.table
-		response, err := invoke(s, s.admin.ForceRecover, request)
+		response, err := invokeMethod(s, s.admin.ForceRecover, request)
 		if err != nil {
 			return err
 		}
@@ -154,7 +154,7 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		request.Confirm = true
-		if response, err = invoke(s, s.admin.ForceRecover, request); err != nil {
+		if response, err = invokeMethod(s, s.admin.ForceRecover, request); err != nil {
 			return err
 		}
 		return s.printResult(response, "Started the recovery of partition %d. %s", request.Partition, formatRecovery(response))

@@ -99,7 +99,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 	}
 	connection := &connectionFlags{}
-	connection.register(root.PersistentFlags())
+	connection.registerFlags(root.PersistentFlags())
 	addGroup(root, "Items and workflows", newGetCommand(connection), newPutCommand(connection), newDeleteCommand(connection),
 		newIncrementCommand(connection), newScanCommand(connection), newWorkflowCommand(connection))
 	addGroup(root, "Servers and membership", newDevCommand(connection), newNodeCommand(connection), newManagerCommand(connection),

@@ -22,7 +22,7 @@ type processFlags struct {
 	logLevel string
 }
 
-func (f *processFlags) register(command *cobra.Command, nameUsage string) {
+func (f *processFlags) registerFlags(command *cobra.Command, nameUsage string) {
 	command.Flags().StringVar(&f.name, "name", "", nameUsage)
 	command.Flags().StringVar(&f.logLevel, "log-level", "info", "lowest level that is logged: debug, info, warn or error")
 	registerChoices(command, "log-level", "debug", "info", "warn", "error")
@@ -54,8 +54,8 @@ type serverFlags struct {
 	insecure                                           bool
 }
 
-func (f *serverFlags) register(command *cobra.Command, port int, nameUsage string) {
-	f.processFlags.register(command, nameUsage)
+func (f *serverFlags) registerFlags(command *cobra.Command, port int, nameUsage string) {
+	f.processFlags.registerFlags(command, nameUsage)
 	flags := command.Flags()
 	flags.StringVar(&f.dataDirectory, "data-dir", "", "data directory (required)")
 	flags.StringVar(&f.listenAddress, "listen", fmt.Sprintf("127.0.0.1:%d", port), "address of the native protocol")
@@ -121,7 +121,7 @@ func newNodeServerCommand(connection *connectionFlags) *cobra.Command {
 	}
 	var flags serverFlags
 	var config node.Config
-	flags.register(command, defaultNodePort, "identity of the node across restarts and disk replacements (required)")
+	flags.registerFlags(command, defaultNodePort, "identity of the node across restarts and disk replacements (required)")
 	command.Flags().StringVar(&config.Rack, "rack", "", "failure domain; a partition's replicas are spread across racks (required)")
 	command.Flags().StringVar(&config.HTTPAddress, "http-advertise", "", "HTTP address that gRPC workers dial (default: the host of --advertise with the port of --http-listen)")
 	command.Flags().StringSliceVar(&config.AllowedHosts, "allowed-hosts", nil, "further host names under which the HTTP port is called, such as a load balancer's")
@@ -155,7 +155,7 @@ func newManagerServerCommand(connection *connectionFlags) *cobra.Command {
 	}
 	var flags serverFlags
 	var config managerserver.Config
-	flags.register(command, defaultBasePort, "name in the log")
+	flags.registerFlags(command, defaultBasePort, "name in the log")
 	command.Flags().IntVar(&config.DefaultPartitionCount, "partitions", 64, `partition count of a new cluster's table "default" (0: no table)`)
 	command.Flags().IntVar(&config.DefaultReplicaCount, "replicas", 3, `replica count of a new cluster's table "default"`)
 	command.Flags().IntVar(&config.InitialNodeCount, "initial-nodes", 0, `create the table "default" once this many nodes are up (default: --replicas)`)

@@ -34,7 +34,7 @@ type connectionFlags struct {
 	token     string
 }
 
-func (c *connectionFlags) register(flags *pflag.FlagSet) {
+func (c *connectionFlags) registerFlags(flags *pflag.FlagSet) {
 	var devEndpoints []string
 	for index := range 3 {
 		devEndpoints = append(devEndpoints, fmt.Sprintf("127.0.0.1:%d", defaultNodePort+2*index))
@@ -108,14 +108,14 @@ func (c *connectionFlags) withSession(run func(s *session, arguments []string) e
 	}
 }
 
-// invoke calls method with the deadline of --timeout.
-func invoke[Request, Response any](s *session, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
+// invokeMethod calls method with the deadline of --timeout.
+func invokeMethod[Request, Response any](s *session, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(s.command.Context(), s.timeout)
 	defer cancel()
 	return method(ctx, request)
 }
 
-// execute sends an item or workflow request.
-func (s *session) execute(request *wire.Request) (*wire.Response, error) {
-	return invoke(s, s.client.Do, request)
+// executeRequest sends an item or workflow request.
+func (s *session) executeRequest(request *wire.Request) (*wire.Response, error) {
+	return invokeMethod(s, s.client.Do, request)
 }

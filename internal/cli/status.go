@@ -26,7 +26,7 @@ func newStatusCommand(connection *connectionFlags) *cobra.Command {
 				return err
 			}
 		}
-		status, err := invoke(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
+		status, err := invokeMethod(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
 		if err != nil {
 			return err
 		}
@@ -36,7 +36,7 @@ func newStatusCommand(connection *connectionFlags) *cobra.Command {
 		operations := &keelsonv1.ListOperationsResponse{}
 		// A manager without state answers only GetStatus, and reports no operation.
 		if status.ReconfigurationsActive+status.CopiesActive > 0 {
-			if operations, err = invoke(s, s.admin.ListOperations, &keelsonv1.ListOperationsRequest{Limit: listedOperationCount}); err != nil {
+			if operations, err = invokeMethod(s, s.admin.ListOperations, &keelsonv1.ListOperationsRequest{Limit: listedOperationCount}); err != nil {
 				return err
 			}
 		}
@@ -46,7 +46,7 @@ func newStatusCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func (s *session) checkFullyReplicated() (waitState, error) {
-	status, err := invoke(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
+	status, err := invokeMethod(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
 	if err != nil {
 		return waitState{}, err
 	}

@@ -28,7 +28,7 @@ func newTableCreateCommand(connection *connectionFlags) *cobra.Command {
 	wait := addWaitFlag(command)
 	command.RunE = connection.withSession(func(s *session, arguments []string) error {
 		request.Name = arguments[0]
-		response, err := invoke(s, s.admin.CreateTable, request)
+		response, err := invokeMethod(s, s.admin.CreateTable, request)
 		if err == nil && *wait {
 			response.Table, err = s.waitForTable(request.Name, "Partitions with a primary", (*keelsonv1.TableInfo).GetPartitionsWithoutPrimary)
 		}
@@ -59,7 +59,7 @@ func (s *session) waitForTable(name, description string, countPending func(*keel
 }
 
 func (s *session) findTable(name string) (*keelsonv1.TableInfo, error) {
-	response, err := invoke(s, s.admin.ListTables, &keelsonv1.ListTablesRequest{})
+	response, err := invokeMethod(s, s.admin.ListTables, &keelsonv1.ListTablesRequest{})
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func newTableListCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "List the tables", Example: "  keelson table list", Args: requireArguments,
 		RunE: connection.withSession(func(s *session, _ []string) error {
-			response, err := invoke(s, s.admin.ListTables, &keelsonv1.ListTablesRequest{})
+			response, err := invokeMethod(s, s.admin.ListTables, &keelsonv1.ListTablesRequest{})
 			if err != nil {
 				return err
 			}
@@ -110,7 +110,7 @@ func newTableSetReplicasCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		response, err := invoke(s, s.admin.SetReplicas, &keelsonv1.SetReplicasRequest{Table: table.Name, ReplicaCount: replicaCount})
+		response, err := invokeMethod(s, s.admin.SetReplicas, &keelsonv1.SetReplicasRequest{Table: table.Name, ReplicaCount: replicaCount})
 		if err == nil && *wait {
 			response.Table, err = s.waitForTable(table.Name, "Resized partitions", (*keelsonv1.TableInfo).GetPartitionsResizing)
 		}
@@ -147,7 +147,7 @@ func newTableDropCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm(fmt.Sprintf("This deletes table %q with all its items and workflows. It cannot be undone.", table.Name)); err != nil {
 			return err
 		}
-		response, err := invoke(s, s.admin.DropTable, &keelsonv1.DropTableRequest{Table: table.Name})
+		response, err := invokeMethod(s, s.admin.DropTable, &keelsonv1.DropTableRequest{Table: table.Name})
 		if err != nil {
 			return err
 		}

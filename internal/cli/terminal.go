@@ -87,7 +87,7 @@ func newProgress(command *cobra.Command) *progress {
 	return &progress{writer: command.ErrOrStderr(), lastLine: time.Now()}
 }
 
-func (p *progress) update(description string, doneCount, totalCount int) {
+func (p *progress) showProgress(description string, doneCount, totalCount int) {
 	description = escapeText(description)
 	if !isTerminal(p.writer) {
 		if time.Since(p.lastLine) >= progressLogInterval {
@@ -106,7 +106,7 @@ func (p *progress) update(description string, doneCount, totalCount int) {
 	_ = p.bar.Set(min(max(doneCount, 0), totalCount))
 }
 
-func (p *progress) finish() {
+func (p *progress) finishDisplay() {
 	if p.bar != nil {
 		_ = p.bar.Finish()
 	}

@@ -52,7 +52,7 @@ command gets the variables NODE_NAME, NODE_RACK and NODE_ADDRESS.`,
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *session, _ []string) error {
 		upgrade.session = s
-		plan, err := invoke(s, s.admin.PlanUpgrade, upgrade.request)
+		plan, err := invokeMethod(s, s.admin.PlanUpgrade, upgrade.request)
 		if err != nil {
 			return err
 		}
@@ -90,7 +90,7 @@ func formatUpgradePlan(plan *keelsonv1.PlanUpgradeResponse) [][]any {
 }
 
 func (s *session) getNodesByName() (map[string]*keelsonv1.NodeInfo, error) {
-	response, err := invoke(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
+	response, err := invokeMethod(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
 	if err != nil {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func (u rollingUpgrade) restartNodes(nodes map[string]*keelsonv1.NodeInfo) (*kee
 func (u rollingUpgrade) waitForSafeBatch(pending map[string]*keelsonv1.NodeInfo) ([]string, error) {
 	var largest []string
 	err := u.waitUntil(func() (waitState, error) {
-		plan, err := invoke(u.session, u.admin.PlanUpgrade, &keelsonv1.PlanUpgradeRequest{BatchPercent: u.request.BatchPercent})
+		plan, err := invokeMethod(u.session, u.admin.PlanUpgrade, &keelsonv1.PlanUpgradeRequest{BatchPercent: u.request.BatchPercent})
 		if err != nil {
 			return waitState{}, err
 		}
@@ -170,7 +170,7 @@ func (u rollingUpgrade) restartBatch(names []string) error {
 		return err
 	}
 	for _, name := range undrained {
-		if _, err := invoke(u.session, u.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: name}); err != nil {
+		if _, err := invokeMethod(u.session, u.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: name}); err != nil {
 			return err
 		}
 	}

@@ -34,7 +34,7 @@ func addWaitFlag(command *cobra.Command) *bool {
 // waitUntil polls check until it is done or fails. It shows the progress, and each blocker once.
 func (s *session) waitUntil(check func() (waitState, error)) error {
 	progress := newProgress(s.command)
-	defer progress.finish()
+	defer progress.finishDisplay()
 	shownBlockers := map[string]bool{}
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		state, err := check()
@@ -47,7 +47,7 @@ func (s *session) waitUntil(check func() (waitState, error)) error {
 				progress.printNotice("Waiting: " + blocker)
 			}
 		}
-		progress.update(state.description, state.doneCount, state.totalCount)
+		progress.showProgress(state.description, state.doneCount, state.totalCount)
 		if !wait.Sleep(s.command.Context(), interval) {
 			return fmt.Errorf("interrupted at %q (%d/%d); the cluster continues the work", state.description, state.doneCount, state.totalCount)
 		}

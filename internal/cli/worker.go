@@ -16,7 +16,7 @@ func newExampleWorkerCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	var flags processFlags
-	flags.register(command, "unique name of the worker (default: the host name with a random suffix)")
+	flags.registerFlags(command, "unique name of the worker (default: the host name with a random suffix)")
 	billingPath := command.Flags().String("billing-file", "billing.jsonl", `file to which the sink "billing" appends`)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if err := normalizeAddresses("--endpoints", connection.endpoints); err != nil {

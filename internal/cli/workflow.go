@@ -35,7 +35,7 @@ func newWorkflowCallCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		reply, err := s.execute(&wire.Request{Call: &keelsonv1.CallRequest{
+		reply, err := s.executeRequest(&wire.Request{Call: &keelsonv1.CallRequest{
 			Table: s.table, Type: arguments[0], Id: arguments[1], Method: arguments[2], Input: input, RequestId: *requestID,
 		}})
 		if err != nil {
@@ -63,7 +63,7 @@ func newWorkflowSendCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, err = s.execute(&wire.Request{Send: &keelsonv1.SendRequest{
+		_, err = s.executeRequest(&wire.Request{Send: &keelsonv1.SendRequest{
 			Table: s.table, Type: arguments[0], Id: arguments[1], Method: arguments[2], Input: input, RequestId: *requestID,
 			Delay: durationpb.New(*delay),
 		}})
@@ -82,7 +82,7 @@ func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
 		Example: "  keelson workflow describe shipment shipment-42",
 		Args:    requireArguments,
 		RunE: connection.withSession(func(s *session, arguments []string) error {
-			workflow, err := invoke(s, s.client.DescribeWorkflow, &keelsonv1.DescribeRequest{Table: s.table, Type: arguments[0], Id: arguments[1]})
+			workflow, err := invokeMethod(s, s.client.DescribeWorkflow, &keelsonv1.DescribeRequest{Table: s.table, Type: arguments[0], Id: arguments[1]})
 			if err != nil {
 				return err
 			}
@@ -137,7 +137,7 @@ func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
 		result := &keelsonv1.ListResponse{}
 		for more := true; more; more = request.PageToken != "" && getPageSize(*limit, len(result.Workflows)) > 0 {
 			request.Limit = getPageSize(*limit, len(result.Workflows))
-			page, err := invoke(s, s.client.ListWorkflows, request)
+			page, err := invokeMethod(s, s.client.ListWorkflows, request)
 			if err != nil {
 				return err
 			}
@@ -173,7 +173,7 @@ func newWorkflowRetryCommand(connection *connectionFlags) *cobra.Command {
 				return err
 			}
 		}
-		response, err := invoke(s, s.client.RetryWorkflow, request)
+		response, err := invokeMethod(s, s.client.RetryWorkflow, request)
 		if err != nil {
 			return err
 		}
@@ -201,7 +201,7 @@ func newWorkflowCancelCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm(fmt.Sprintf("This discards the %s of %s workflow %q.", discarded, request.Type, request.Id)); err != nil {
 			return err
 		}
-		response, err := invoke(s, s.client.CancelWorkflow, request)
+		response, err := invokeMethod(s, s.client.CancelWorkflow, request)
 		if err != nil {
 			return err
 		}

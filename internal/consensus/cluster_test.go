@@ -86,11 +86,11 @@ func newTestCluster(t *testing.T, seed uint64, memberCount int) *testCluster {
 func (c *testCluster) addProcess(address string, peers []string) *testProcess {
 	process := &testProcess{cluster: c, address: address, peers: peers}
 	c.processes = append(c.processes, process)
-	process.start()
+	process.startMember()
 	return process
 }
 
-func (p *testProcess) start() {
+func (p *testProcess) startMember() {
 	c := p.cluster
 	p.disk.records = p.disk.records[:p.disk.durable]
 	var recovery Recovery
@@ -110,8 +110,8 @@ func (p *testProcess) start() {
 	}
 }
 
-// kill resets the process's connections.
-func (p *testProcess) kill() {
+// killMember resets the process's connections.
+func (p *testProcess) killMember() {
 	p.member, p.leading = nil, false
 	for _, other := range p.cluster.processes {
 		if other.member != nil && !other.paused && !other.isolated && !p.isolated {
@@ -121,9 +121,9 @@ func (p *testProcess) kill() {
 }
 
 func (p *testProcess) restartWithDisk(disk testDisk) {
-	p.kill()
+	p.killMember()
 	p.disk = disk
-	p.start()
+	p.startMember()
 }
 
 func (p *testProcess) copyDisk() testDisk {
@@ -192,7 +192,7 @@ func (p *testProcess) StopLeading() { p.leading = false }
 
 func (p *testProcess) CountNodes() int { return testNodeCount }
 
-func (c *testCluster) step() {
+func (c *testCluster) runStep() {
 	c.now += stepDuration
 	pending := c.inFlight
 	c.inFlight = nil
@@ -210,12 +210,12 @@ func (c *testCluster) step() {
 	}
 	for _, process := range c.processes {
 		if process.member != nil && !process.paused {
-			process.step()
+			process.runStep()
 		}
 	}
 }
 
-func (p *testProcess) step() {
+func (p *testProcess) runStep() {
 	c := p.cluster
 	if p.syncAt != 0 && c.now >= p.syncAt && !p.stalled {
 		p.syncAt, p.disk.durable = 0, len(p.disk.records)
@@ -233,7 +233,7 @@ func (p *testProcess) step() {
 		p.restartWithDisk(testDisk{})
 	case errors.Is(err, ErrRemoved):
 		p.removed = true
-		p.kill()
+		p.killMember()
 	case err != nil:
 		c.t.Fatal(err)
 	}
@@ -256,13 +256,13 @@ func (p *testProcess) exchangeWithNodes() {
 
 func (c *testCluster) runFor(duration time.Duration) {
 	for end := c.now + duration; c.now < end; {
-		c.step()
+		c.runStep()
 	}
 }
 
 func (c *testCluster) runUntil(timeout time.Duration, description string, isDone func() bool) {
 	c.t.Helper()
-	for end := c.now + timeout; !isDone(); c.step() {
+	for end := c.now + timeout; !isDone(); c.runStep() {
 		if c.now >= end {
 			for _, p := range c.processes {
 				if p.member != nil {
@@ -327,8 +327,8 @@ func (c *testCluster) repeatCall(call func(*Member) error) error {
 	return err
 }
 
-// rebuild asks every member until one gives a result.
-func (c *testCluster) rebuild() error {
+// rebuildGroup asks every member until one gives a result.
+func (c *testCluster) rebuildGroup() error {
 	c.t.Helper()
 	err := ErrInProgress
 	c.runUntil(10*time.Second, "the end of the rebuild", func() bool {

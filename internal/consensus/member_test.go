@@ -29,14 +29,14 @@ func TestNewClusterNeedsANodeAndEveryPeer(t *testing.T) {
 	if err := c.processes[0].member.CheckReady(); err != nil || c.findLeader() != nil {
 		t.Fatalf("without nodes: readiness %v, leader %v; expected readiness and no leader", err, c.findLeader())
 	}
-	c.processes[2].kill()
+	c.processes[2].killMember()
 	c.runFor(2 * time.Second)
 	c.nodesSilent = false
 	c.runFor(2 * time.Second)
 	if c.findLeader() != nil {
 		t.Fatal("a group was created without one of its peers")
 	}
-	c.processes[2].start()
+	c.processes[2].startMember()
 	c.waitForLeader(time.Second)
 }
 
@@ -45,7 +45,7 @@ func TestLeaderIsReplaced(t *testing.T) {
 		injectFault func(*testProcess)
 		timeout     time.Duration
 	}{
-		"reset":        {(*testProcess).kill, 30 * time.Millisecond},
+		"reset":        {(*testProcess).killMember, 30 * time.Millisecond},
 		"pause":        {func(p *testProcess) { p.paused = true }, 300 * time.Millisecond},
 		"resignation":  {func(p *testProcess) { p.member.Resign(p.cluster.now) }, 30 * time.Millisecond},
 		"stalled disk": {func(p *testProcess) { p.stalled = true; p.member.Propose([]byte("x")) }, 600 * time.Millisecond},
@@ -78,7 +78,7 @@ func TestReturningFollowerCausesNoElection(t *testing.T) {
 func TestLargeSnapshotReachesLaggingMember(t *testing.T) {
 	c := startCluster(t, 3)
 	lagging := c.listFollowers()[0]
-	lagging.kill()
+	lagging.killMember()
 	c.commitCommand(strings.Repeat("x", 2*maxFragmentBytes+1))
 	lagging.restartWithDisk(testDisk{})
 	c.waitUntilConverged()
@@ -93,7 +93,7 @@ func TestCheckpointsBoundTheLog(t *testing.T) {
 	c := startCluster(t, 3)
 	for index := range 2000 {
 		c.findLeader().member.Propose([]byte{'a' + byte(index%26)})
-		c.step()
+		c.runStep()
 	}
 	c.waitUntilConverged()
 	for _, process := range c.processes {
@@ -128,21 +128,21 @@ func TestNodesWitnessRollback(t *testing.T) {
 	disk := followers[0].copyDisk()
 	followers[1].isolated = true
 	c.commitCommand("second")
-	leader.kill()
+	leader.killMember()
 	followers[0].restartWithDisk(disk)
 	followers[1].isolated = false
 	c.runFor(5 * time.Second)
 	if c.findLeader() != nil || followers[0].discardCount != 1 {
 		t.Fatalf("leader %v after %d discards; expected none after 1", c.findLeader(), followers[0].discardCount)
 	}
-	leader.start()
+	leader.startMember()
 	c.waitUntilConverged()
 }
 
 func TestRestartedMemberWaitsForWitnesses(t *testing.T) {
 	c := startCluster(t, 3)
 	c.nodesSilent = true
-	c.processes[0].kill()
+	c.processes[0].killMember()
 	c.processes[1].restartWithDisk(c.processes[1].disk)
 	c.runFor(5 * time.Second)
 	if c.findLeader() != nil {
@@ -164,7 +164,7 @@ func TestLostStateRequiresRebuild(t *testing.T) {
 			if err := c.processes[(offset+2)%3].member.CheckReady(); c.findLeader() != nil || !errors.Is(err, ErrRebuildRequired) {
 				t.Fatalf("%d lost disks: leader %v, readiness %v", lostCount, c.findLeader(), err)
 			}
-			if err := c.rebuild(); err != nil {
+			if err := c.rebuildGroup(); err != nil {
 				t.Fatal(err)
 			}
 			c.commitCommand("rebuilt")
@@ -196,16 +196,16 @@ func TestRollbackOfAllMembersRequiresRebuild(t *testing.T) {
 
 func TestRebuildIsRefusedWhileStateMayExist(t *testing.T) {
 	c := startCluster(t, 3)
-	if err := c.rebuild(); err == nil {
+	if err := c.rebuildGroup(); err == nil {
 		t.Fatal("a healthy manager was rebuilt")
 	}
 	c.processes[0].restartWithDisk(testDisk{})
-	c.processes[1].kill()
+	c.processes[1].killMember()
 	c.runFor(3 * time.Second)
-	if err := c.rebuild(); err == nil || !strings.Contains(err.Error(), c.processes[1].address) {
+	if err := c.rebuildGroup(); err == nil || !strings.Contains(err.Error(), c.processes[1].address) {
 		t.Fatalf("rebuild returned %v, expected an error that names the unreachable member", err)
 	}
-	c.processes[1].start()
+	c.processes[1].startMember()
 	c.waitUntilConverged()
 }
 
@@ -238,7 +238,7 @@ func TestMembershipChangesSurviveRestarts(t *testing.T) {
 func TestRemovalThatBreaksTheQuorumIsRefused(t *testing.T) {
 	c := startCluster(t, 3)
 	followers := c.listFollowers()
-	followers[0].kill()
+	followers[0].killMember()
 	if err := c.repeatCall(func(m *Member) error { return m.RemoveMember(followers[1].address) }); err == nil {
 		t.Fatal("the removal succeeded")
 	}

@@ -44,7 +44,7 @@ func Start(options Options) (*Cluster, error) {
 // New locks the directory and assigns addresses, but starts no process. The caller starts each with Process.Start.
 func New(options Options) (*Cluster, error) {
 	options.Shape = options.applyDefaults()
-	if err := options.validate(); err != nil {
+	if err := options.validateFields(); err != nil {
 		return nil, err
 	}
 	var err error

@@ -109,7 +109,7 @@ func (s Shape) Validate() error {
 	return nil
 }
 
-func (o Options) validate() error {
+func (o Options) validateFields() error {
 	if o.Binary == "" || o.Directory == "" {
 		return errors.New("the options Binary and Directory are required")
 	}

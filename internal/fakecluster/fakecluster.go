@@ -81,7 +81,7 @@ func (c *Cluster) PublishRouting(t testing.TB, update *wire.RoutingUpdate) {
 	t.Helper()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	update.Generation, update.BaseVersion, update.Version = 1, c.table.Version(), c.table.Version()+1
+	update.Generation, update.BaseVersion, update.Version = 1, c.table.GetVersion(), c.table.GetVersion()+1
 	if err := c.table.Apply(update); err != nil {
 		t.Error(err)
 	}

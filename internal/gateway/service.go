@@ -69,7 +69,7 @@ func (g *gateway) makeAdminHandler(method protoreflect.MethodDescriptor, options
 		}
 		invocation := &wire.Invocation{Method: name, Body: body}
 		denial := security.AuditAdmin(g.Logger, security.GetIdentity(ctx), getCallState(ctx).remoteAddress, invocation)
-		return execute(ctx, g, denial, request, func(c *client.Client, ctx context.Context, request *dynamicpb.Message) (*dynamicpb.Message, error) {
+		return executeCall(ctx, g, denial, request, func(c *client.Client, ctx context.Context, request *dynamicpb.Message) (*dynamicpb.Message, error) {
 			response := dynamicpb.NewMessage(method.Output())
 			return response, c.InvokeAdmin(ctx, name, request, response)
 		})
@@ -81,8 +81,8 @@ func (g *gateway) makeAdminHandler(method protoreflect.MethodDescriptor, options
 	return procedure, connect.NewUnaryHandlerSimple(procedure, forward, options, connect.WithSchema(method), connect.WithRequestInitializer(initialize))
 }
 
-// execute runs a method of the client, unless denial, the result of the authorization, is an error.
-func execute[Request, Response any](ctx context.Context, g *gateway, denial error, request Request,
+// executeCall runs a method of the client, unless denial, the result of the authorization, is an error.
+func executeCall[Request, Response any](ctx context.Context, g *gateway, denial error, request Request,
 	method func(*client.Client, context.Context, Request) (*Response, error),
 ) (*Response, error) {
 	if denial != nil {
@@ -130,7 +130,7 @@ func convertError(err error) *connect.Error {
 // forwardRequest authorizes and executes a request that has a routing key.
 func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	table, _, _ := request.GetRoutingKey()
-	response, err := execute(ctx, g, security.GetIdentity(ctx).AuthorizeRequest(request, table), request, (*client.Client).Do)
+	response, err := executeCall(ctx, g, security.GetIdentity(ctx).AuthorizeRequest(request, table), request, (*client.Client).Do)
 	if err != nil || request.IsMutation() {
 		return response, err
 	}
@@ -176,17 +176,17 @@ func (g *gateway) Send(ctx context.Context, request *keelsonv1.SendRequest) (*ke
 }
 
 func (g *gateway) Describe(ctx context.Context, request *keelsonv1.DescribeRequest) (*keelsonv1.DescribeResponse, error) {
-	return execute(ctx, g, authorizeWorkflowMethod(ctx, "Describe", request.Table), request, (*client.Client).DescribeWorkflow)
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Describe", request.Table), request, (*client.Client).DescribeWorkflow)
 }
 
 func (g *gateway) List(ctx context.Context, request *keelsonv1.ListRequest) (*keelsonv1.ListResponse, error) {
-	return execute(ctx, g, authorizeWorkflowMethod(ctx, "List", request.Table), request, (*client.Client).ListWorkflows)
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "List", request.Table), request, (*client.Client).ListWorkflows)
 }
 
 func (g *gateway) Retry(ctx context.Context, request *keelsonv1.RetryRequest) (*keelsonv1.RetryResponse, error) {
-	return execute(ctx, g, authorizeWorkflowMethod(ctx, "Retry", request.Table), request, (*client.Client).RetryWorkflow)
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Retry", request.Table), request, (*client.Client).RetryWorkflow)
 }
 
 func (g *gateway) Cancel(ctx context.Context, request *keelsonv1.CancelRequest) (*keelsonv1.CancelResponse, error) {
-	return execute(ctx, g, authorizeWorkflowMethod(ctx, "Cancel", request.Table), request, (*client.Client).CancelWorkflow)
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Cancel", request.Table), request, (*client.Client).CancelWorkflow)
 }

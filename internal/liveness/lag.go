@@ -25,7 +25,7 @@ type LagMeter struct {
 
 // Observe records that an event came later than planned.
 func (m *LagMeter) Observe(now, delay time.Duration) {
-	m.rotate(now)
+	m.rotateWindow(now)
 	if delay <= maxLag {
 		m.current = max(m.current, delay-toleratedLag)
 	}
@@ -33,11 +33,11 @@ func (m *LagMeter) Observe(now, delay time.Duration) {
 
 // GetLag returns the recent delay beyond that of an unloaded machine.
 func (m *LagMeter) GetLag(now time.Duration) time.Duration {
-	m.rotate(now)
+	m.rotateWindow(now)
 	return max(m.current, m.previous)
 }
 
-func (m *LagMeter) rotate(now time.Duration) {
+func (m *LagMeter) rotateWindow(now time.Duration) {
 	switch window := int64(now / lagWindow); window - m.window {
 	case 0:
 	case 1:

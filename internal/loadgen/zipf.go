@@ -19,13 +19,13 @@ type zipf struct {
 // newZipf requires 0 <= exponent < 1. Exponent 0 is the uniform distribution.
 func newZipf(count uint64, exponent float64) *zipf {
 	z := &zipf{count: count, exponent: exponent}
-	z.low = z.integrate(1.5) - 1
-	z.high = z.integrate(float64(count) + 0.5)
-	z.squeeze = 2 - z.invertIntegral(z.integrate(2.5)-math.Pow(2, -exponent))
+	z.low = z.integrateDensity(1.5) - 1
+	z.high = z.integrateDensity(float64(count) + 0.5)
+	z.squeeze = 2 - z.invertIntegral(z.integrateDensity(2.5)-math.Pow(2, -exponent))
 	return z
 }
 
-func (z *zipf) integrate(x float64) float64 {
+func (z *zipf) integrateDensity(x float64) float64 {
 	return math.Expm1((1-z.exponent)*math.Log(x)) / (1 - z.exponent)
 }
 
@@ -41,7 +41,7 @@ func (z *zipf) drawRank(random *rand.Rand) uint64 {
 		y := z.high + random.Float64()*(z.low-z.high)
 		x := z.invertIntegral(y)
 		rank := min(max(math.Floor(x+0.5), 1), float64(z.count))
-		if rank-x <= z.squeeze || y >= z.integrate(rank+0.5)-math.Pow(rank, -z.exponent) {
+		if rank-x <= z.squeeze || y >= z.integrateDensity(rank+0.5)-math.Pow(rank, -z.exponent) {
 			return uint64(rank) - 1
 		}
 	}

@@ -37,87 +37,87 @@ func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, res
 	call := &adminCall{leader: l, respond: respond}
 	l.calls = append(l.calls, call)
 	if l.isLoaded {
-		l.dispatch(call, invocation)
+		l.dispatchInvocation(call, invocation)
 	} else {
 		// maxCallCount bounds these entries.
-		l.deferred = append(l.deferred, func() { l.dispatch(call, invocation) })
+		l.deferred = append(l.deferred, func() { l.dispatchInvocation(call, invocation) })
 	}
 }
 
-func (l *Leader) dispatch(call *adminCall, invocation *wire.Invocation) {
+func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation) {
 	l.reconcileDirty()
 	body := invocation.Body
 	switch invocation.Method {
 	case "GetStatus":
-		call.succeed(l.GetStatus(l.now))
+		call.respondWithResult(l.GetStatus(l.now))
 	case "GetPartitionMap":
-		invoke(call, body, l.handleGetPartitionMap)
+		invokeHandler(call, body, l.handleGetPartitionMap)
 	case "ListOperations":
-		invoke(call, body, l.handleListOperations)
+		invokeHandler(call, body, l.handleListOperations)
 	case "CreateTable":
-		invoke(call, body, l.handleCreateTable)
+		invokeHandler(call, body, l.handleCreateTable)
 	case "ListTables":
-		call.succeed(l.listTables())
+		call.respondWithResult(l.listTables())
 	case "SetReplicas":
-		invoke(call, body, l.handleSetReplicas)
+		invokeHandler(call, body, l.handleSetReplicas)
 	case "DropTable":
-		invoke(call, body, l.handleDropTable)
+		invokeHandler(call, body, l.handleDropTable)
 	case "ListNodes":
-		call.succeed(l.listNodes())
+		call.respondWithResult(l.listNodes())
 	case "DrainNode":
-		invoke(call, body, l.handleDrainNode)
+		invokeHandler(call, body, l.handleDrainNode)
 	case "UndrainNode":
-		invoke(call, body, l.handleUndrainNode)
+		invokeHandler(call, body, l.handleUndrainNode)
 	case "RemoveNode":
-		invoke(call, body, l.handleRemoveNode)
+		invokeHandler(call, body, l.handleRemoveNode)
 	case "PlanUpgrade":
-		invoke(call, body, l.handlePlanUpgrade)
+		invokeHandler(call, body, l.handlePlanUpgrade)
 	case "DescribePartition":
-		invoke(call, body, l.handleDescribePartition)
+		invokeHandler(call, body, l.handleDescribePartition)
 	case "MovePrimary":
-		invoke(call, body, l.handleMovePrimary)
+		invokeHandler(call, body, l.handleMovePrimary)
 	case "ForceRecover":
-		invoke(call, body, l.handleForceRecover)
+		invokeHandler(call, body, l.handleForceRecover)
 	default:
-		call.fail(wire.Code_CODE_INVALID_ARGUMENT, "unknown admin method %q", invocation.Method)
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "unknown admin method %q", invocation.Method)
 	}
 }
 
-func invoke[Request any, Pointer interface {
+func invokeHandler[Request any, Pointer interface {
 	*Request
 	UnmarshalVT([]byte) error
 }](call *adminCall, body []byte, handle func(*adminCall, Pointer)) {
 	request := Pointer(new(Request))
 	if err := request.UnmarshalVT(body); err != nil {
-		call.fail(wire.Code_CODE_INVALID_ARGUMENT, "malformed admin request: %v", err)
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "malformed admin request: %v", err)
 		return
 	}
 	handle(call, request)
 }
 
-func (c *adminCall) succeed(result encodable) {
+func (c *adminCall) respondWithResult(result encodable) {
 	body, err := result.MarshalVT()
 	if err != nil {
 		panic("encode admin response: " + err.Error())
 	}
-	c.finish(&wire.Response{Body: body})
+	c.finishCall(&wire.Response{Body: body})
 }
 
-func (c *adminCall) fail(code wire.Code, format string, arguments ...any) {
-	c.finish(&wire.Response{Code: code, Message: fmt.Sprintf(format, arguments...)})
+func (c *adminCall) respondWithError(code wire.Code, format string, arguments ...any) {
+	c.finishCall(&wire.Response{Code: code, Message: fmt.Sprintf(format, arguments...)})
 }
 
-// finish answers the call once every change that the answer may reflect is committed.
-func (c *adminCall) finish(response *wire.Response) {
+// finishCall answers the call once every change that the answer may reflect is committed.
+func (c *adminCall) finishCall(response *wire.Response) {
 	c.poll = nil
-	c.leader.commands.runAfterCommit(func() { c.send(response) })
+	c.leader.commands.runAfterCommit(func() { c.sendResponse(response) })
 }
 
-func (c *adminCall) interrupt() {
-	c.send(&wire.Response{Code: wire.Code_CODE_INTERRUPTED, Message: "the manager leader changed during the call"})
+func (c *adminCall) interruptCall() {
+	c.sendResponse(&wire.Response{Code: wire.Code_CODE_INTERRUPTED, Message: "the manager leader changed during the call"})
 }
 
-func (c *adminCall) send(response *wire.Response) {
+func (c *adminCall) sendResponse(response *wire.Response) {
 	if respond := c.respond; respond != nil {
 		c.respond = nil
 		respond(response)
@@ -139,9 +139,9 @@ func (c *adminCall) requireTable(name string) *table {
 	switch {
 	case t != nil:
 	case c.leader.isRebuildStarting():
-		c.fail(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+		c.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
 	default:
-		c.fail(wire.Code_CODE_NOT_FOUND, "table %q does not exist", routing.ResolveTableName(name))
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q does not exist", routing.ResolveTableName(name))
 	}
 	return t
 }
@@ -153,7 +153,7 @@ func (c *adminCall) requirePartition(tableName string, index uint32) *partitionS
 		return nil
 	}
 	if int(index) >= len(t.partitions) {
-		c.fail(wire.Code_CODE_NOT_FOUND, "table %q has partitions 0 to %d, not %d", t.info.Name, len(t.partitions)-1, index)
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q has partitions 0 to %d, not %d", t.info.Name, len(t.partitions)-1, index)
 		return nil
 	}
 	return &t.partitions[index]
@@ -163,7 +163,7 @@ func (c *adminCall) requirePartition(tableName string, index uint32) *partitionS
 func (c *adminCall) requireNode(name string) *node {
 	n := c.leader.findNode(name)
 	if n == nil {
-		c.fail(wire.Code_CODE_NOT_FOUND, "node %q is not a member of the cluster", name)
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "node %q is not a member of the cluster", name)
 	}
 	return n
 }

@@ -69,7 +69,7 @@ func (l *Leader) handleDrainNode(call *adminCall, request *keelsonv1.DrainNodeRe
 	}
 	response.Complete = len(n.partitions) == 0 ||
 		request.KeepReplicas && response.PrimaryCount == 0 && n.PrimaryCount == 0 && len(response.Blockers) == 0
-	call.succeed(response)
+	call.respondWithResult(response)
 }
 
 func (l *Leader) setDrainMode(n *node, mode wire.DrainMode) {
@@ -129,7 +129,7 @@ func (l *Leader) describeMember(p *partitionState, m member) string {
 func (l *Leader) handleUndrainNode(call *adminCall, request *keelsonv1.UndrainNodeRequest) {
 	if n := call.requireNode(request.Node); n != nil {
 		l.setDrainMode(n, wire.DrainMode_DRAIN_MODE_NONE)
-		call.succeed(&keelsonv1.UndrainNodeResponse{})
+		call.respondWithResult(&keelsonv1.UndrainNodeResponse{})
 	}
 }
 
@@ -139,32 +139,32 @@ func (l *Leader) handleRemoveNode(call *adminCall, request *keelsonv1.RemoveNode
 		return
 	}
 	if n.isRegistered() && !n.record.Down && !n.isStalled && len(n.partitions) > 0 {
-		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "node %q is %s and holds %d replicas; drain it first",
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q is %s and holds %d replicas; drain it first",
 			n.getName(), n.describeState(), len(n.partitions))
 		return
 	}
 	if l.countRebuilding() > 0 && !request.Force {
-		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "%d partitions have an unknown configuration and may need node %q", l.countRebuilding(), n.getName())
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%d partitions have an unknown configuration and may need node %q", l.countRebuilding(), n.getName())
 		return
 	}
 	for _, p := range n.partitions {
 		isNeeded := slices.ContainsFunc(p.listMembers(), func(m member) bool { return m.node == n.ID && m != p.learner && !l.isLost(m) })
 		if !request.Force && isNeeded && !p.hasQuorum(func(m member) bool { return m.node != n.ID && l.isReachable(m) }) {
-			call.fail(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has no quorum without node %q (%s); a removed node can never return its data",
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has no quorum without node %q (%s); a removed node can never return its data",
 				p.getName(), n.getName(), l.describeVoters(p))
 			return
 		}
 	}
 	n.record.Removed = true
 	l.writeNode(n)
-	call.succeed(&keelsonv1.RemoveNodeResponse{})
+	call.respondWithResult(&keelsonv1.RemoveNodeResponse{})
 }
 
 // handlePlanUpgrade fills batches first-fit in rack order. Nodes of one rack rarely share a partition, so most batches
 // are a part of one rack.
 func (l *Leader) handlePlanUpgrade(call *adminCall, request *keelsonv1.PlanUpgradeRequest) {
 	if request.BatchPercent > 100 {
-		call.fail(wire.Code_CODE_INVALID_ARGUMENT, "batch_percent is %d; it must be at most 100", request.BatchPercent)
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "batch_percent is %d; it must be at most 100", request.BatchPercent)
 		return
 	}
 	nodes := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return !n.isRegistered() })
@@ -201,5 +201,5 @@ func (l *Leader) handlePlanUpgrade(call *adminCall, request *keelsonv1.PlanUpgra
 		}
 		response.Batches[index].Nodes, batchIndexes[n] = append(response.Batches[index].Nodes, n.getName()), index
 	}
-	call.succeed(response)
+	call.respondWithResult(response)
 }

@@ -48,12 +48,12 @@ func (c *adminCall) inspectReplicas(p *partitionState, done func()) {
 	for _, m := range p.listKnownReplicas() {
 		c.answers = append(c.answers, slot{member: m})
 		if l.isReachable(m) {
-			l.inspect(p, m)
+			l.inspectReplica(p, m)
 		}
 	}
 	c.poll = func() {
 		if p.table.isDropped {
-			c.fail(wire.Code_CODE_NOT_FOUND, "table %q was dropped", p.table.info.Name)
+			c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q was dropped", p.table.info.Name)
 		} else if l.now >= deadline || !l.isAwaiting(c.answers) {
 			done()
 		}
@@ -76,7 +76,7 @@ func (l *Leader) handleDescribePartition(call *adminCall, request *keelsonv1.Des
 		index = keys.FindPartitionIndex(request.PartitionKey, t.info.PartitionCount)
 	}
 	if p := call.requirePartition(request.Table, index); p != nil {
-		call.inspectReplicas(p, func() { call.succeed(l.describePartition(p, call.answers)) })
+		call.inspectReplicas(p, func() { call.respondWithResult(l.describePartition(p, call.answers)) })
 	}
 }
 
@@ -160,7 +160,7 @@ func (l *Leader) handleMovePrimary(call *adminCall, request *keelsonv1.MovePrima
 	case n == nil:
 		return
 	case !slices.ContainsFunc(p.voters, func(m member) bool { return m.node == n.ID && !l.isLost(m) }):
-		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "node %q is not a voter of partition %s: %s", request.Node, p.getName(), l.describeVoters(p))
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q is not a voter of partition %s: %s", request.Node, p.getName(), l.describeVoters(p))
 		return
 	}
 	deadline := l.now + moveTimeout
@@ -169,11 +169,11 @@ func (l *Leader) handleMovePrimary(call *adminCall, request *keelsonv1.MovePrima
 		case p.primary == n.ID && p.pendingNumber == 0 && l.hasPrimary(p) && !p.table.isDropped:
 			l.getTask(p).pinEnd = l.now + pinDuration
 			l.markDirty(p)
-			call.succeed(&keelsonv1.MovePrimaryResponse{Number: p.number.String()})
+			call.respondWithResult(&keelsonv1.MovePrimaryResponse{Number: p.number.String()})
 		case !n.canLead() || !p.hasQuorum(l.isReachable):
-			call.fail(wire.Code_CODE_FAILED_PRECONDITION, "node %q cannot be the primary of partition %s: %s", request.Node, p.getName(), l.describeVoters(p))
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q cannot be the primary of partition %s: %s", request.Node, p.getName(), l.describeVoters(p))
 		case l.now >= deadline || p.table.isDropped:
-			call.fail(wire.Code_CODE_FAILED_PRECONDITION, "node %q did not catch up with partition %s within %s", request.Node, p.getName(), moveTimeout)
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q did not catch up with partition %s within %s", request.Node, p.getName(), moveTimeout)
 		case p.pendingNumber == 0 && l.hasPrimary(p) && (p.task == nil || p.task.moveTarget == 0):
 			l.requestPrimaryMove(p, n.ID)
 			p.task.moveDeadline = deadline
@@ -191,15 +191,15 @@ func (l *Leader) handleForceRecover(call *adminCall, request *keelsonv1.ForceRec
 // advanced of them, and repairs restore the replica count.
 func (l *Leader) forceRecover(call *adminCall, p *partitionState, request *keelsonv1.ForceRecoverRequest) {
 	if l.isRebuildStarting() {
-		call.fail(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes, which takes up to %s", maxRebuildStart)
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes, which takes up to %s", maxRebuildStart)
 		return
 	}
 	if p.hasQuorum(l.isReachable) || len(p.voters) == 0 && !p.table.isDiscovered {
-		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has not lost its quorum, so it recovers by itself", p.getName())
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has not lost its quorum, so it recovers by itself", p.getName())
 		return
 	}
 	if l.isAwaiting(call.answers) {
-		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "a replica of partition %s is up but did not answer within %s; repeat the call", p.getName(), inspectionTimeout)
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "a replica of partition %s is up but did not answer within %s; repeat the call", p.getName(), inspectionTimeout)
 		return
 	}
 	// Each generation starts above the counts of the earlier ones, which the survivors may not have seen.
@@ -230,7 +230,7 @@ func (l *Leader) forceRecover(call *adminCall, p *partitionState, request *keels
 		return
 	}
 	response.Started = request.Confirm
-	call.succeed(response)
+	call.respondWithResult(response)
 }
 
 // startRecovery proposes next, or fails the call and returns false.
@@ -238,7 +238,7 @@ func (l *Leader) startRecovery(call *adminCall, p *partitionState, next record, 
 	if next.voters == nil {
 		target := l.chooseEmptyTarget(p)
 		if !allowsEmpty || target == nil {
-			call.fail(wire.Code_CODE_FAILED_PRECONDITION,
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 				"partition %s has no surviving replica; recovering it as an empty partition needs allow_empty and a node that is up", p.getName())
 			return false
 		}
@@ -247,7 +247,7 @@ func (l *Leader) startRecovery(call *adminCall, p *partitionState, next record, 
 	l.options.Logger.Warn("forced recovery", "partition", p.getName(), "voters", l.listNames(next.voters), "recovery_count", next.recoveryCount)
 	t := l.getTask(p)
 	t.failureCount, t.garbage = 0, append(t.garbage, p.listKnownReplicas()...)
-	l.propose(p, next, &attempt{reason: reasonRecover})
+	l.proposeRecord(p, next, &attempt{reason: reasonRecover})
 	return true
 }
 

@@ -44,32 +44,32 @@ func (l *Leader) handleCreateTable(call *adminCall, request *keelsonv1.CreateTab
 	shapeErr, nodeCount := ValidateTableShape(partitionCount, replicaCount), l.countEligibleNodes()
 	switch {
 	case !tableNamePattern.MatchString(request.Name):
-		call.fail(wire.Code_CODE_INVALID_ARGUMENT,
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
 			"table name %.80q must have 1 to 64 letters, digits, '_', '.' or '-', and start with a letter or digit", request.Name)
 	case shapeErr != nil:
-		call.fail(wire.Code_CODE_INVALID_ARGUMENT, "%v", shapeErr)
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", shapeErr)
 	case l.isRebuildStarting():
-		call.fail(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
 	case l.findTable(request.Name) != nil:
-		call.fail(wire.Code_CODE_ALREADY_EXISTS, "table %q already exists", request.Name)
+		call.respondWithError(wire.Code_CODE_ALREADY_EXISTS, "table %q already exists", request.Name)
 	case nodeCount < replicaCount:
-		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "%d replicas need as many nodes, but only %d are up and not draining", replicaCount, nodeCount)
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%d replicas need as many nodes, but only %d are up and not draining", replicaCount, nodeCount)
 	case len(l.tables) >= maxTableCount:
-		call.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "the cluster has reached its limit of %d tables", maxTableCount)
+		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the cluster has reached its limit of %d tables", maxTableCount)
 	case totalPartitionCount > maxPartitionCount:
-		call.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "the cluster would have %d partitions; the limit is %d", totalPartitionCount, maxPartitionCount)
+		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the cluster would have %d partitions; the limit is %d", totalPartitionCount, maxPartitionCount)
 	case totalReplicaCount > nodeCount*maxNodeReplicaCount:
-		call.fail(wire.Code_CODE_RESOURCE_EXHAUSTED, "each node would have %d replicas; the limit is %d", totalReplicaCount/nodeCount, maxNodeReplicaCount)
+		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "each node would have %d replicas; the limit is %d", totalReplicaCount/nodeCount, maxNodeReplicaCount)
 	default:
 		t := l.createTable(request.Name, uint32(partitionCount), uint32(replicaCount))
-		call.succeed(&keelsonv1.CreateTableResponse{Table: t.describe()})
+		call.respondWithResult(&keelsonv1.CreateTableResponse{Table: t.describeTable()})
 	}
 }
 
 func (l *Leader) listTables() *keelsonv1.ListTablesResponse {
 	response := &keelsonv1.ListTablesResponse{}
 	for _, t := range l.tables {
-		response.Tables = append(response.Tables, t.describe())
+		response.Tables = append(response.Tables, t.describeTable())
 	}
 	slices.SortFunc(response.Tables, func(a, b *keelsonv1.TableInfo) int { return cmp.Compare(a.Name, b.Name) })
 	return response
@@ -81,24 +81,24 @@ func (l *Leader) handleSetReplicas(call *adminCall, request *keelsonv1.SetReplic
 		return
 	}
 	if err := ValidateTableShape(len(t.partitions), int(request.ReplicaCount)); err != nil {
-		call.fail(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return
 	}
 	if nodeCount := l.countEligibleNodes(); request.ReplicaCount > t.info.ReplicaCount && nodeCount < int(request.ReplicaCount) {
-		call.fail(wire.Code_CODE_FAILED_PRECONDITION, "%d replicas need as many nodes, but only %d are up and not draining", request.ReplicaCount, nodeCount)
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%d replicas need as many nodes, but only %d are up and not draining", request.ReplicaCount, nodeCount)
 		return
 	}
 	if request.ReplicaCount != t.info.ReplicaCount {
 		l.setReplicaCount(t, request.ReplicaCount, l.makeRevision())
 	}
-	call.succeed(&keelsonv1.SetReplicasResponse{Table: t.describe()})
+	call.respondWithResult(&keelsonv1.SetReplicasResponse{Table: t.describeTable()})
 }
 
 func (l *Leader) handleDropTable(call *adminCall, request *keelsonv1.DropTableRequest) {
 	if request.Table == "" {
-		call.fail(wire.Code_CODE_INVALID_ARGUMENT, "the name of the table to drop is empty")
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "the name of the table to drop is empty")
 	} else if t := call.requireTable(request.Table); t != nil {
 		l.dropTable(id.Table(t.info.Id))
-		call.succeed(&keelsonv1.DropTableResponse{})
+		call.respondWithResult(&keelsonv1.DropTableResponse{})
 	}
 }

@@ -20,9 +20,9 @@ type balancer struct {
 	rackCount int
 }
 
-// balance starts moves of replicas and primaries towards even counts. It uses at most half of each node's copies,
+// balanceCluster starts moves of replicas and primaries towards even counts. It uses at most half of each node's copies,
 // which leaves the rest for repairs.
-func (l *Leader) balance() {
+func (l *Leader) balanceCluster() {
 	if l.now < l.balancer.nextTime || l.isRebuildStarting() {
 		return
 	}

@@ -34,7 +34,7 @@ func (c *benchmarkCluster) SendOrders(_ id.Node, orders *wire.Orders) {
 	c.orders = append(c.orders, orders)
 }
 
-func (c *benchmarkCluster) measure(work func()) {
+func (c *benchmarkCluster) measureWork(work func()) {
 	start := time.Now()
 	work()
 	elapsed := time.Since(start)
@@ -60,11 +60,11 @@ func answerOrders(orders *wire.Orders) *wire.Reports {
 	return reports
 }
 
-// settle exchanges messages, without advancing the time, until there are none.
-func (c *benchmarkCluster) settle() {
+// runUntilIdle exchanges messages, without advancing the time, until there are none.
+func (c *benchmarkCluster) runUntilIdle() {
 	var deadline time.Duration
 	flush := func() { deadline = c.leader.Flush(c.now) }
-	for c.measure(flush); len(c.proposals)+len(c.orders) > 0 || deadline <= c.now; c.measure(flush) {
+	for c.measureWork(flush); len(c.proposals)+len(c.orders) > 0 || deadline <= c.now; c.measureWork(flush) {
 		proposals, orders := c.proposals, c.orders
 		c.proposals, c.orders = nil, nil
 		for _, batch := range orders {
@@ -73,13 +73,13 @@ func (c *benchmarkCluster) settle() {
 			}
 			encoded, err := answerOrders(batch).MarshalVT()
 			testutil.RequireNoError(c.b, err)
-			c.measure(func() {
+			c.measureWork(func() {
 				reports := &wire.Reports{}
 				testutil.RequireNoError(c.b, reports.UnmarshalVT(encoded))
 				c.leader.HandleReports(c.now, reports)
 			})
 		}
-		c.measure(func() {
+		c.measureWork(func() {
 			for _, command := range proposals {
 				testutil.RequireNoError(c.b, c.state.Apply(command))
 			}
@@ -92,7 +92,7 @@ func (c *benchmarkCluster) settle() {
 
 func (c *benchmarkCluster) startLeader() {
 	c.leader = NewLeader(c.now, c.state, Options{BalanceDelay: time.Hour}, c, rand.New(rand.NewPCG(c.state.sequence, 1)))
-	c.settle()
+	c.runUntilIdle()
 }
 
 func startBenchmarkCluster(b *testing.B, partitionCount int) *benchmarkCluster {
@@ -104,10 +104,10 @@ func startBenchmarkCluster(b *testing.B, partitionCount int) *benchmarkCluster {
 			Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index%benchmarkRackCount),
 		}, func(*wire.HeartbeatResponse) {})
 	}
-	c.settle()
+	c.runUntilIdle()
 	c.managerTime, c.longestCall = 0, 0
-	c.measure(func() { c.leader.createTable("default", uint32(partitionCount), 3) })
-	c.settle()
+	c.measureWork(func() { c.leader.createTable("default", uint32(partitionCount), 3) })
+	c.runUntilIdle()
 	return c
 }
 
@@ -128,9 +128,9 @@ func BenchmarkScale(b *testing.B) {
 			}
 			c.runBenchmark(b, "takeover", c.startLeader)
 			var snapshot []byte
-			c.runBenchmark(b, "snapshot", func() { c.measure(func() { snapshot, _ = c.state.Snapshot() }) })
+			c.runBenchmark(b, "snapshot", func() { c.measureWork(func() { snapshot, _ = c.state.Snapshot() }) })
 			c.runBenchmark(b, "restore", func() {
-				c.measure(func() { testutil.RequireNoError(c.b, NewState(c.state.identity).Restore(snapshot)) })
+				c.measureWork(func() { testutil.RequireNoError(c.b, NewState(c.state.identity).Restore(snapshot)) })
 			})
 		})
 	}
@@ -160,13 +160,13 @@ func (c *benchmarkCluster) failOver(rack, primaryCount int) {
 		victims, primaryCount = append(victims, c.leader.nodes[index]), primaryCount-c.leader.nodes[index].PrimaryCount
 	}
 	for _, n := range victims {
-		c.measure(func() { c.leader.SetAlive(c.now, n.ID, false) })
+		c.measureWork(func() { c.leader.SetAlive(c.now, n.ID, false) })
 	}
-	c.settle()
+	c.runUntilIdle()
 	managerTime, longestCall := c.managerTime, c.longestCall
 	for _, n := range victims {
 		c.leader.SetAlive(c.now, n.ID, true)
 	}
-	c.settle()
+	c.runUntilIdle()
 	c.managerTime, c.longestCall = managerTime, longestCall
 }

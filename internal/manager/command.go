@@ -42,14 +42,14 @@ func (c *commandLog) getOpen() *command {
 		if last := c.queue[len(c.queue)-1]; last.message != nil && len(last.partitions) < maxCommandPartitionCount {
 			return last
 		}
-		c.queue[len(c.queue)-1].encode()
+		c.queue[len(c.queue)-1].encodeRecords()
 	}
 	sequence := c.appliedSequence + uint64(len(c.queue)) + 1
 	c.queue = append(c.queue, &command{sequence: sequence, message: &wire.ManagerCommand{LeaderId: c.leaderID, Sequence: sequence}})
 	return c.queue[len(c.queue)-1]
 }
 
-func (c *command) encode() {
+func (c *command) encodeRecords() {
 	if c.message == nil {
 		return
 	}
@@ -81,13 +81,13 @@ func (c *commandLog) popApplied(now time.Duration, state *State) *command {
 	return applied
 }
 
-func (c *commandLog) propose(now time.Duration, output Output) {
+func (c *commandLog) proposeCommands(now time.Duration, output Output) {
 	if c.proposedCount == 0 || now-c.progressTime >= proposalTimeout {
 		c.proposedCount, c.progressTime = 0, now
 	}
 	for ; c.proposedCount < min(len(c.queue), maxProposedCount); c.proposedCount++ {
 		next := c.queue[c.proposedCount]
-		next.encode()
+		next.encodeRecords()
 		output.Propose(next.encoded)
 	}
 }

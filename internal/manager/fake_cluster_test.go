@@ -118,8 +118,8 @@ func (c *fakeCluster) sendHeartbeat(n *fakeNode) {
 	})
 }
 
-// step delivers everything in flight, or else advances the time to the next deadline.
-func (c *fakeCluster) step() {
+// runStep delivers everything in flight, or else advances the time to the next deadline.
+func (c *fakeCluster) runStep() {
 	deadline := c.leader.Flush(c.now)
 	if c.holdsCommands && len(c.deliveries) == 0 || len(c.proposals)+len(c.deliveries) == 0 {
 		c.now = max(c.now, min(deadline, c.nextHeartbeat))
@@ -143,9 +143,9 @@ func (c *fakeCluster) step() {
 	}
 }
 
-func (c *fakeCluster) run(duration time.Duration) {
+func (c *fakeCluster) runFor(duration time.Duration) {
 	for end := c.now + duration; c.now < end; {
-		c.step()
+		c.runStep()
 	}
 }
 
@@ -153,7 +153,7 @@ func (c *fakeCluster) run(duration time.Duration) {
 func (c *fakeCluster) runUntil(timeout time.Duration, description string, isDone func() bool) time.Duration {
 	c.t.Helper()
 	start := c.now
-	for c.step(); !isDone(); c.step() {
+	for c.runStep(); !isDone(); c.runStep() {
 		if c.now > start+timeout {
 			c.t.Fatalf("waited %v until %s; status is {%v}", timeout, description, c.getStatus())
 		}
@@ -198,8 +198,8 @@ func (c *fakeCluster) replaceLeader() {
 	}
 }
 
-// rebuild replaces the manager with an empty one, whose generation follows those of the nodes that it can hear.
-func (c *fakeCluster) rebuild(nonce uint64) {
+// rebuildManager replaces the manager with an empty one, whose generation follows those of the nodes that it can hear.
+func (c *fakeCluster) rebuildManager(nonce uint64) {
 	var highest id.Generation
 	for _, n := range c.nodes {
 		if !n.isDown && !n.isMuted {
@@ -210,7 +210,7 @@ func (c *fakeCluster) rebuild(nonce uint64) {
 	c.replaceLeader()
 }
 
-func (c *fakeCluster) kill(nodes ...*fakeNode) {
+func (c *fakeCluster) killNodes(nodes ...*fakeNode) {
 	for _, n := range nodes {
 		n.isDown, n.heartbeat.Active, n.heartbeat.Stopping, n.heartbeat.Incarnation = true, false, false, c.random.Uint64()
 		n.heartbeat.RecoveredPosition = n.heartbeat.DurablePosition
@@ -221,7 +221,7 @@ func (c *fakeCluster) kill(nodes ...*fakeNode) {
 	}
 }
 
-func (c *fakeCluster) start(nodes ...*fakeNode) {
+func (c *fakeCluster) startNodes(nodes ...*fakeNode) {
 	for _, n := range nodes {
 		n.isDown = false
 		c.sendHeartbeat(n)
@@ -229,7 +229,7 @@ func (c *fakeCluster) start(nodes ...*fakeNode) {
 	}
 }
 
-func (c *fakeCluster) wipe(n *fakeNode) {
+func (c *fakeCluster) wipeNode(n *fakeNode) {
 	n.heartbeat.StoreId, n.heartbeat.ClusterId, n.heartbeat.Generation = c.random.Uint64(), 0, 0
 	clear(n.replicas)
 }
@@ -253,15 +253,15 @@ func (c *fakeCluster) listOthers(excluded ...*fakeNode) []*fakeNode {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *fakeNode) bool { return slices.Contains(excluded, n) })
 }
 
-// write offers a new value to every replica that believes it is the primary, and reports whether one committed it.
-func (c *fakeCluster) write(partition id.Partition) (isAcknowledged bool) {
+// writeEntry offers a new value to every replica that believes it is the primary, and reports whether one committed it.
+func (c *fakeCluster) writeEntry(partition id.Partition) (isAcknowledged bool) {
 	for _, n := range c.nodes {
 		r := n.replicas[partition]
 		if r == nil || r.term == nil || !r.isReady {
 			continue
 		}
 		value := c.random.Int()
-		if r.log = append(r.log, fakeEntry{number: r.promised, value: value}); n.replicate(partition) {
+		if r.log = append(r.log, fakeEntry{number: r.promised, value: value}); n.replicateLog(partition) {
 			c.requireAcknowledgedWrites(partition, r)
 			c.acknowledged[partition], isAcknowledged = append(c.acknowledged[partition], value), true
 		} else {
@@ -273,7 +273,7 @@ func (c *fakeCluster) write(partition id.Partition) (isAcknowledged bool) {
 
 func (c *fakeCluster) requireWrite(index int) {
 	c.t.Helper()
-	if !c.write(c.getPartition(index).id) {
+	if !c.writeEntry(c.getPartition(index).id) {
 		c.t.Fatalf("partition %d refused a write; status is {%v}", index, c.getStatus())
 	}
 }
@@ -294,8 +294,8 @@ func (c *fakeCluster) recordPromotion(partition id.Partition, number uint64, n *
 	c.primaries[key] = n
 }
 
-// invoke runs an admin call to its end. It returns the response, and on success decodes its body into result.
-func (c *fakeCluster) invoke(method string, request, result proto.Message) *wire.Response {
+// invokeMethod runs an admin call to its end. It returns the response, and on success decodes its body into result.
+func (c *fakeCluster) invokeMethod(method string, request, result proto.Message) *wire.Response {
 	c.t.Helper()
 	body, err := proto.Marshal(request)
 	var response *wire.Response
@@ -307,10 +307,10 @@ func (c *fakeCluster) invoke(method string, request, result proto.Message) *wire
 	return response
 }
 
-func (c *fakeCluster) drain(n *fakeNode, keepsReplicas bool) *keelsonv1.DrainNodeResponse {
+func (c *fakeCluster) drainNode(n *fakeNode, keepsReplicas bool) *keelsonv1.DrainNodeResponse {
 	c.t.Helper()
 	response := &keelsonv1.DrainNodeResponse{}
-	c.invoke("DrainNode", &keelsonv1.DrainNodeRequest{Node: n.heartbeat.Name, KeepReplicas: keepsReplicas}, response)
+	c.invokeMethod("DrainNode", &keelsonv1.DrainNodeRequest{Node: n.heartbeat.Name, KeepReplicas: keepsReplicas}, response)
 	return response
 }
 

@@ -111,8 +111,8 @@ func (n *fakeNode) findPeer(partition id.Partition, m *wire.Member) *fakeReplica
 	return nil
 }
 
-// replicate copies the primary's log to its reachable members, and reports whether the required quorums have it.
-func (n *fakeNode) replicate(partition id.Partition) bool {
+// replicateLog copies the primary's log to its reachable members, and reports whether the required quorums have it.
+func (n *fakeNode) replicateLog(partition id.Partition) bool {
 	r := n.replicas[partition]
 	copyLog := func(members []*wire.Member) (hasMajority bool) {
 		count := 0
@@ -159,7 +159,7 @@ func (n *fakeNode) executeOrder(order *wire.Order) wire.ReportType {
 		}
 		return wire.ReportType_REPORT_TYPE_SEALED
 	case order.Type == wire.OrderType_ORDER_TYPE_PROMOTE:
-		return n.promote(partition, r, order)
+		return n.promoteReplica(partition, r, order)
 	case r.term == nil || r.promised != order.Number:
 		return wire.ReportType_REPORT_TYPE_REFUSED
 	case order.Type == wire.OrderType_ORDER_TYPE_SET_LEARNERS:
@@ -170,13 +170,13 @@ func (n *fakeNode) executeOrder(order *wire.Order) wire.ReportType {
 		}
 		r.log, r.isSettled = append(r.log, fakeEntry{number: r.promised, configuration: final}), true
 	}
-	if !n.replicate(partition) {
+	if !n.replicateLog(partition) {
 		return wire.ReportType_REPORT_TYPE_STALLED
 	}
 	return wire.ReportType_REPORT_TYPE_STATUS
 }
 
-func (n *fakeNode) promote(partition id.Partition, r *fakeReplica, order *wire.Order) wire.ReportType {
+func (n *fakeNode) promoteReplica(partition id.Partition, r *fakeReplica, order *wire.Order) wire.ReportType {
 	if r.term == nil {
 		if r.promotable != order.Number || r.isCopying {
 			return wire.ReportType_REPORT_TYPE_REFUSED
@@ -189,7 +189,7 @@ func (n *fakeNode) promote(partition id.Partition, r *fakeReplica, order *wire.O
 		r.log = append(slices.Clip(source.log), fakeEntry{number: order.Number, configuration: order.Configuration})
 		r.term, r.promotable, r.isReady, r.isSettled, r.learners = order.Configuration, 0, false, false, nil
 	}
-	if r.isReady = r.isReady || n.replicate(partition); !r.isReady {
+	if r.isReady = r.isReady || n.replicateLog(partition); !r.isReady {
 		return 0
 	}
 	n.cluster.requireAcknowledgedWrites(partition, r)

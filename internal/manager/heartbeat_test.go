@@ -23,21 +23,21 @@ func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	n := c.nodes[0]
 	oldStore := n.heartbeat.StoreId
 	n.heartbeat.DurablePosition = 5000
-	c.run(3 * time.Second)
-	c.kill(n)
+	c.runFor(3 * time.Second)
+	c.killNodes(n)
 	c.replaceLeader()
 	n.heartbeat.RecoveredPosition = 4999
-	c.start(n)
-	c.run(time.Second)
+	c.startNodes(n)
+	c.runFor(time.Second)
 	testutil.RequireValue(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_STORE_RETIRED)
 
 	c.holdsCopies = true
-	c.kill(n)
+	c.killNodes(n)
 	retired := proto.CloneOf(n.heartbeat)
-	c.wipe(n)
+	c.wipeNode(n)
 	n.heartbeat.RetiredStores, n.heartbeat.DurablePosition = []uint64{oldStore}, 0
-	c.start(n)
-	c.run(3 * time.Second)
+	c.startNodes(n)
+	c.runFor(3 * time.Second)
 	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesActive, 4)
 	testutil.RequireValue(t, "the deletable store count during the copies", len(n.response.DeletableStores), 0)
 	for _, r := range n.replicas {
@@ -52,16 +52,16 @@ func TestReportRaisesMark(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	n := c.nodes[0]
 	c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 100})
-	c.kill(n)
+	c.killNodes(n)
 	testutil.RequireValue(t, "the admission", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_STORE_RETIRED)
 }
 
 func TestAdmissionWaitsForCommit(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	c.holdsCommands = true
-	c.kill(c.nodes[0])
-	c.start(c.nodes[0])
-	c.run(5 * time.Second)
+	c.killNodes(c.nodes[0])
+	c.startNodes(c.nodes[0])
+	c.runFor(5 * time.Second)
 	testutil.RequireValue(t, "the activation without a commit", c.nodes[0].heartbeat.Active, false)
 }
 
@@ -70,8 +70,8 @@ func TestDelayedHeartbeatsChangeNothing(t *testing.T) {
 	n := c.nodes[0]
 	earlierProcess, unknownStore := proto.CloneOf(n.heartbeat), proto.CloneOf(n.heartbeat)
 	unknownStore.StoreId, unknownStore.Incarnation, unknownStore.Active = 99, 99, false
-	c.kill(n)
-	c.start(n)
+	c.killNodes(n)
+	c.startNodes(n)
 	c.runUntilIdle()
 	before := c.getStatus().ReconfigurationsTotal
 	testutil.RequireValue(t, "the admission of an earlier process", c.requestAdmission(earlierProcess), wire.Admission_ADMISSION_PENDING)
@@ -85,7 +85,7 @@ func TestDuplicateNameAndForeignClusterAreRefused(t *testing.T) {
 	duplicate, foreign := proto.CloneOf(c.nodes[0].heartbeat), proto.CloneOf(c.nodes[1].heartbeat)
 	duplicate.StoreId, duplicate.Incarnation, duplicate.Active, foreign.ClusterId = 99, 99, false, testClusterID+1
 	c.requestAdmission(duplicate)
-	c.run(5 * time.Second)
+	c.runFor(5 * time.Second)
 	testutil.RequireValue(t, "the admission of a new disk at the same address", c.requestAdmission(duplicate), wire.Admission_ADMISSION_PENDING)
 	duplicate.Address = "other-machine:7410"
 	testutil.RequireValue(t, "the admission of a duplicate name", c.requestAdmission(duplicate), wire.Admission_ADMISSION_REFUSED)
@@ -110,7 +110,7 @@ func TestNodesThatStopTogetherDoNotWaitForEachOther(t *testing.T) {
 		n.heartbeat.Stopping = true
 		c.sendHeartbeat(n)
 	}
-	c.step()
+	c.runStep()
 	for _, n := range c.nodes {
 		testutil.RequireValue(t, "the handover's completion", n.response.HandoverComplete, true)
 	}
@@ -119,7 +119,7 @@ func TestNodesThatStopTogetherDoNotWaitForEachOther(t *testing.T) {
 func TestStatusShowsWarningsOfNodes(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	c.nodes[1].heartbeat.Warnings, c.nodes[1].heartbeat.DiskFull = []string{"a handler is stuck"}, true
-	c.run(2 * time.Second)
+	c.runFor(2 * time.Second)
 	requireText(t, c.getStatus().Warnings[0], "full disk")
 	requireText(t, c.getStatus().Warnings[1], "node-1: a handler is stuck")
 }
@@ -127,10 +127,10 @@ func TestStatusShowsWarningsOfNodes(t *testing.T) {
 func TestPrimariesLeaveFullDiskOnlyForWritableQuorum(t *testing.T) {
 	c := startCluster(t, 3, 3, 30, Options{})
 	c.nodes[0].heartbeat.DiskFull = true
-	c.run(2 * time.Second)
+	c.runFor(2 * time.Second)
 	testutil.RequireValue(t, "the primary count of the full node", c.leader.listNodes().Nodes[0].PrimaryCount, 0)
 	c.nodes[1].heartbeat.DiskFull = true
-	c.run(time.Minute)
+	c.runFor(time.Minute)
 	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 30+10)
 }
 
@@ -138,12 +138,12 @@ func TestPrimariesLeaveFullDiskOnlyForWritableQuorum(t *testing.T) {
 func TestReorderedStartsRetireNoStore(t *testing.T) {
 	c := startCluster(t, 3, 3, 4, Options{})
 	n := c.nodes[0]
-	c.kill(n)
+	c.killNodes(n)
 	predecessor := proto.CloneOf(n.heartbeat)
-	c.kill(n)
+	c.killNodes(n)
 	successor := proto.CloneOf(n.heartbeat)
-	c.start(n)
-	c.run(time.Second)
+	c.startNodes(n)
+	c.runFor(time.Second)
 	c.requestAdmission(predecessor)
 	n.heartbeat.DurablePosition = 4096
 	c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 4096})
@@ -159,7 +159,7 @@ func TestClaimantIsNotRetiredByItsOwnLaterReport(t *testing.T) {
 	claimant := proto.CloneOf(n.heartbeat)
 	claimant.Incarnation++
 	c.requestAdmission(claimant)
-	c.run(2 * claimDelay)
+	c.runFor(2 * claimDelay)
 	c.leader.HandleReports(c.now, &wire.Reports{NodeId: claimant.NodeId, StoreId: claimant.StoreId, DurablePosition: 4096})
 	testutil.RequireValue(t, "the admission", c.requestAdmission(claimant), wire.Admission_ADMISSION_ADMITTED)
 }
@@ -168,15 +168,15 @@ func TestNewStoreIsNotComparedWithMarkOfItsPredecessor(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	n := c.nodes[0]
 	n.heartbeat.DurablePosition = 5000
-	c.run(2 * time.Second)
-	c.kill(n)
-	c.wipe(n)
+	c.runFor(2 * time.Second)
+	c.killNodes(n)
+	c.wipeNode(n)
 	n.heartbeat.DurablePosition, n.heartbeat.RecoveredPosition = 0, 0
 	delayed := proto.CloneOf(n.heartbeat)
-	c.kill(n)
-	c.start(n)
+	c.killNodes(n)
+	c.startNodes(n)
 	c.runUntil(5*time.Second, "the new store is admitted", func() bool { return n.heartbeat.Active })
 	c.requestAdmission(delayed)
-	c.run(5 * time.Second)
+	c.runFor(5 * time.Second)
 	testutil.RequireValue(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
 }

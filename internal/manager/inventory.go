@@ -104,13 +104,13 @@ func (l *Leader) checkReplica(p *partitionState, m member, report *wire.Report) 
 	}
 }
 
-func (l *Leader) inspect(p *partitionState, m member) {
+func (l *Leader) inspectReplica(p *partitionState, m member) {
 	l.sendOrder(p, m, &wire.Order{Type: wire.OrderType_ORDER_TYPE_INSPECT, Number: uint64(inspectionNumber)})
 }
 
 func (l *Leader) handleInspection(p *partitionState, sender member, report *wire.Report) {
 	if sender == p.learner && report.Type == wire.ReportType_REPORT_TYPE_STATUS {
-		l.getTask(p).copy.update(l.now, report)
+		l.getTask(p).copy.applyReport(l.now, report)
 	}
 	for _, call := range l.calls {
 		if call.inspected == p {

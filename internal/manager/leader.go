@@ -91,12 +91,12 @@ func NewLeader(now time.Duration, state *State, options Options, output Output, 
 		nodesByID: map[id.Node]*node{}, tablesByID: map[id.Table]*table{},
 	}
 	l.commands.getOpen()
-	l.commands.runAfterCommit(l.load)
+	l.commands.runAfterCommit(l.loadState)
 	return l
 }
 
-// load copies the nodes and tables of State.
-func (l *Leader) load() {
+// loadState copies the nodes and tables of State.
+func (l *Leader) loadState() {
 	l.loadTime = l.now
 	l.isBootstrapped, l.droppedTables = l.state.isBootstrapped, maps.Clone(l.state.droppedTables)
 	for _, nodeID := range slices.Sorted(maps.Keys(l.state.nodes)) {
@@ -126,7 +126,7 @@ func (l *Leader) loadPartitions() {
 			p := &t.partitions[t.loadedCount]
 			l.replaceRecord(p, records[t.loadedCount])
 			if p.change == noChange && l.hasPrimary(p) {
-				l.reconcile(p)
+				l.reconcilePartition(p)
 			} else {
 				// This one may need a proposal, which should know the detector's deferred verdicts.
 				l.updateHealth(p)
@@ -172,7 +172,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		l.reconcileDirty()
 		l.scheduleRepairs()
 		if now >= l.nextTick {
-			l.tick()
+			l.handleTick()
 		}
 		for _, t := range l.tables {
 			l.placePartitions(t)
@@ -184,7 +184,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 			deadline = now
 		}
 	}
-	l.commands.propose(now, l.output)
+	l.commands.proposeCommands(now, l.output)
 	l.sendOrders()
 	if len(l.timers) > 0 {
 		deadline = min(deadline, l.timers[0].time)
@@ -192,21 +192,21 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 	return deadline
 }
 
-func (l *Leader) tick() {
+func (l *Leader) handleTick() {
 	l.nextTick = l.now + tickInterval
 	for _, n := range l.nodes {
 		l.refreshNode(n)
 	}
 	l.commitMarks()
 	l.requestInventories()
-	l.bootstrap()
-	l.balance()
+	l.bootstrapCluster()
+	l.balanceCluster()
 }
 
 // Stop ends the term and fails the admin calls in progress.
 func (l *Leader) Stop() {
 	for _, call := range l.calls {
-		call.interrupt()
+		call.interruptCall()
 	}
 	l.calls = nil
 }
@@ -223,7 +223,7 @@ func (l *Leader) reconcileDirty() {
 	for _, p := range l.dirty[:count] {
 		p.isDirty = false
 		if !p.table.isDropped {
-			l.reconcile(p)
+			l.reconcilePartition(p)
 		}
 	}
 	clear(l.dirty[:count])

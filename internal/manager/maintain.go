@@ -23,9 +23,9 @@ const (
 	catchUpTimeout = 3 * time.Second
 )
 
-// maintain handles a partition that has a working primary. A planned reconfiguration pauses the partition, so it
+// maintainPartition handles a partition that has a working primary. A planned reconfiguration pauses the partition, so it
 // starts only on a status of the primary that shows it will be brief.
-func (l *Leader) maintain(p *partitionState) {
+func (l *Leader) maintainPartition(p *partitionState) {
 	if p.hasLearner() && !l.isLearnerUseful(p) {
 		l.cancelLearner(p)
 		return
@@ -99,7 +99,7 @@ func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 	l.wakeAt(p, l.now+interval)
 	l.sendOrder(p, p.getPrimaryMember(), &wire.Order{Type: wire.OrderType_ORDER_TYPE_FINALIZE, Number: uint64(p.number)})
 	if p.hasLearner() && l.isReachable(p.learner) {
-		l.inspect(p, p.learner)
+		l.inspectReplica(p, p.learner)
 	}
 }
 
@@ -138,7 +138,7 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.Report, isLe
 		}
 		next := p.record
 		next.editChange().pendingVoters = voters
-		l.propose(p, next, &attempt{reason: reasonMembers, preferred: preferred})
+		l.proposeRecord(p, next, &attempt{reason: reasonMembers, preferred: preferred})
 		return true
 	}
 	target := id.Node(0)
@@ -151,7 +151,7 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.Report, isLe
 		target = l.chooseSuccessor(p.voters, p.primary, isLevel)
 	}
 	if target != 0 {
-		l.propose(p, p.record, &attempt{reason: reasonMove, preferred: target})
+		l.proposeRecord(p, p.record, &attempt{reason: reasonMove, preferred: target})
 	}
 	return target != 0
 }

@@ -79,7 +79,7 @@ type damper struct {
 	level int
 }
 
-func (d *damper) trigger(now, penalty time.Duration) {
+func (d *damper) addPenalty(now, penalty time.Duration) {
 	if d.end != 0 && now < d.end+damperMemory {
 		d.level = min(d.level+1, maxDamperLevel)
 	} else {
@@ -141,10 +141,10 @@ func (n *node) describeState() string {
 	}
 }
 
-// penalize records that n failed as a primary. Failures during a penalty have the same cause and do not extend it.
-func (l *Leader) penalize(n *node) {
+// penalizeNode records that n failed as a primary. Failures during a penalty have the same cause and do not extend it.
+func (l *Leader) penalizeNode(n *node) {
 	if l.now >= n.stalls.end {
-		n.stalls.trigger(l.now, stallPenalty)
+		n.stalls.addPenalty(l.now, stallPenalty)
 	}
 }
 
@@ -181,7 +181,7 @@ func (l *Leader) refreshNode(n *node) {
 	switch {
 	case next.isReachable && (!previous.isReachable || next.incarnation != previous.incarnation):
 		if n.reachableSince != 0 {
-			n.flaps.trigger(l.now, l.options.BalanceDelay)
+			n.flaps.addPenalty(l.now, l.options.BalanceDelay)
 		}
 		n.reachableSince, n.inventory = max(l.now, 1), inventory{}
 	case !next.isReachable && previous.isReachable:
@@ -192,7 +192,7 @@ func (l *Leader) refreshNode(n *node) {
 		}
 	}
 	if previous.isFull && !next.isFull {
-		l.penalize(n)
+		l.penalizeNode(n)
 	}
 	if next.isLeaving && !previous.isLeaving {
 		l.leavingCount++

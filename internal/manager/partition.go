@@ -99,9 +99,9 @@ func (l *Leader) releaseTask(p *partitionState) {
 	l.active[len(l.active)-1], l.active, p.task = nil, l.active[:len(l.active)-1], nil
 }
 
-// reconcile takes the next step towards a partition that has a primary and the voters it should have. It depends only
+// reconcilePartition takes the next step towards a partition that has a primary and the voters it should have. It depends only
 // on the record, the task and the nodes' conditions, so calling it again is harmless.
-func (l *Leader) reconcile(p *partitionState) {
+func (l *Leader) reconcilePartition(p *partitionState) {
 	isApplied := p.sequence <= l.commands.appliedSequence
 	if isApplied && p.pendingNumber == 0 && p.task != nil && p.task.attempt != nil {
 		l.logStep(p, "finalization committed")
@@ -113,14 +113,14 @@ func (l *Leader) reconcile(p *partitionState) {
 		l.advanceAttempt(p)
 	case len(p.voters) == 0:
 		if p.table.isDiscovered {
-			l.retry(p, reasonRebuild)
+			l.retryAttempt(p, reasonRebuild)
 		}
 	case !l.hasPrimary(p):
-		l.retry(p, reasonFailover)
+		l.retryAttempt(p, reasonFailover)
 	case p.task != nil && l.isStalled(p):
 		l.replaceStalledPrimary(p)
 	default:
-		l.maintain(p)
+		l.maintainPartition(p)
 	}
 	l.updateHealth(p)
 }
@@ -170,10 +170,10 @@ func (p *partitionState) getPrimaryMember() member {
 
 // writeRecord changes the record of p and adds it to the open command.
 func (l *Leader) writeRecord(p *partitionState, next record) {
-	next.compact()
+	next.compactMembers()
 	l.replaceRecord(p, next)
 	open := l.commands.getOpen()
-	open.message.Partitions = append(open.message.Partitions, next.encode(p.id, &wire.PartitionRecord{}))
+	open.message.Partitions = append(open.message.Partitions, next.encodeRecord(p.id, &wire.PartitionRecord{}))
 	open.partitions, p.sequence = append(open.partitions, p), open.sequence
 	l.updateHealth(p)
 }

@@ -75,7 +75,7 @@ func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
 	if compareLogs(primary.report, source.report) >= 0 {
 		source = primary
 	}
-	l.promote(p, a, primary, source)
+	l.promoteCandidate(p, a, primary, source)
 }
 
 func (l *Leader) getSealDeadline(p *partitionState, a *attempt, isEssential bool) time.Duration {

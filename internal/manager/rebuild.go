@@ -119,8 +119,8 @@ func (l *Leader) canRebuild(p *partitionState) bool {
 func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 	for _, known := range slices.Concat(p.task.sightings, a.slots) {
 		current, joint := getRequiredVoters(known.report.GetConfiguration())
-		l.seal(p, a, current, current)
-		l.seal(p, a, joint, nil)
+		l.sealReplicas(p, a, current, current)
+		l.sealReplicas(p, a, joint, nil)
 	}
 	var best *slot
 	for index := range a.slots {

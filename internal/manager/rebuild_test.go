@@ -17,7 +17,7 @@ func startSwap(t *testing.T) (c *fakeCluster, primary, kept, removed, added *fak
 	c = startCluster(t, 4, 4, 1, Options{})
 	voters := c.listVoters(0)
 	hasDropped := c.dropReports(wire.ReportType_REPORT_TYPE_READY)
-	c.drain(voters[2], false)
+	c.drainNode(voters[2], false)
 	c.runUntil(5*time.Second, "the primary is ready", hasDropped)
 	c.dropsReport = nil
 	return c, voters[0], voters[1], voters[2], c.listOthers(voters...)[0]
@@ -26,7 +26,7 @@ func startSwap(t *testing.T) (c *fakeCluster, primary, kept, removed, added *fak
 func TestPendingChangeNeedsOnlyQuorumOfOld(t *testing.T) {
 	c, primary, _, removed, added := startSwap(t)
 	c.requireWrite(0)
-	c.kill(primary, added)
+	c.killNodes(primary, added)
 	c.runUntilAvailable()
 	testutil.RequireValue(t, "the membership of the removed node", slices.Contains(c.listVoters(0), removed), true)
 	c.requireWrite(0)
@@ -44,11 +44,11 @@ func finalizeOnMajority(c *fakeCluster, kept, removed *fakeNode) {
 func TestRebuildNeedsQuorumOfNewAfterConfigChange(t *testing.T) {
 	c, primary, kept, removed, added := startSwap(t)
 	finalizeOnMajority(c, kept, removed)
-	c.kill(primary, added)
-	c.rebuild(1)
-	c.run(time.Minute)
+	c.killNodes(primary, added)
+	c.rebuildManager(1)
+	c.runFor(time.Minute)
 	testutil.RequireValue(t, "the rebuilding count with only a quorum of Old", c.getStatus().PartitionsRebuilding, 1)
-	c.start(added)
+	c.startNodes(added)
 	c.runUntilAvailable()
 	testutil.RequireValue(t, "the membership of the removed node", slices.Contains(c.listVoters(0), removed), false)
 	c.requireWrite(0)
@@ -56,15 +56,15 @@ func TestRebuildNeedsQuorumOfNewAfterConfigChange(t *testing.T) {
 
 func TestRebuiltRecordKeepsBothQuorumsUntilFinalized(t *testing.T) {
 	c, primary, _, _, added := startSwap(t)
-	c.rebuild(1)
+	c.rebuildManager(1)
 	hasDropped := c.dropReports(wire.ReportType_REPORT_TYPE_READY)
 	c.runUntil(5*time.Second, "the change is redone", hasDropped)
 	c.dropsReport = nil
-	c.kill(primary, added)
+	c.killNodes(primary, added)
 	c.replaceLeader()
-	c.run(time.Minute)
+	c.runFor(time.Minute)
 	testutil.RequireValue(t, "the unavailable count with only a quorum of Old", c.getStatus().PartitionsWithoutPrimary, 1)
-	c.start(added)
+	c.startNodes(added)
 	c.runUntilAvailable()
 	testutil.RequireValue(t, "the membership of the added node", slices.Contains(c.listVoters(0), added), true)
 }
@@ -74,24 +74,24 @@ func TestRebuildCountsNoTombstone(t *testing.T) {
 	old := c.listVoters(0)
 	// The stale replica still names the first configuration, whose other two members become tombstones.
 	stale := old[2]
-	c.kill(stale)
-	c.invoke("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: stale.heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
+	c.killNodes(stale)
+	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: stale.heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
 	c.addNodes(1, 6)
-	c.drain(old[0], false)
-	c.drain(old[1], false)
+	c.drainNode(old[0], false)
+	c.drainNode(old[1], false)
 	c.runUntilIdle()
 	c.requireWrite(0)
 	current := c.listVoters(0)
-	c.kill(current...)
-	c.rebuild(1)
-	c.start(stale)
-	c.run(time.Minute)
+	c.killNodes(current...)
+	c.rebuildManager(1)
+	c.startNodes(stale)
+	c.runFor(time.Minute)
 	testutil.RequireValue(t, "the rebuilding count", c.getStatus().PartitionsRebuilding, 1)
 	testutil.RequireValue(t, "the replica count of the stale node", stale.countReplicas(), 1)
-	c.start(current[:2]...)
+	c.startNodes(current[:2]...)
 	c.runUntilAvailable()
 	c.requireWrite(0)
-	c.run(5 * time.Second)
+	c.runFor(5 * time.Second)
 	testutil.RequireValue(t, "the replica count of the stale node", stale.countReplicas(), 0)
 }
 
@@ -108,22 +108,22 @@ func TestTwoRebuildsThatHearFromDifferentNodesShareNoNumber(t *testing.T) {
 		}
 		setMuted(true, c.listOthers(voters[:2]...)...)
 		voters[2].isCutOff = true
-		c.rebuild(nonces[0])
+		c.rebuildManager(nonces[0])
 		first := c.leader.getGeneration()
 		c.runUntilAvailable()
 		c.requireWrite(0)
 
 		setMuted(false, c.nodes...)
 		setMuted(true, voters[:2]...)
-		c.rebuild(nonces[1])
+		c.rebuildManager(nonces[1])
 		testutil.RequireValue(t, "the second epoch", c.leader.getGeneration()>>id.NonceBits, first>>id.NonceBits)
-		c.run(5 * time.Second)
+		c.runFor(5 * time.Second)
 		setMuted(false, c.nodes...)
 		voters[2].isCutOff = false
-		c.run(5 * time.Second)
+		c.runFor(5 * time.Second)
 		testutil.RequireValue(t, "the need for another rebuild", c.getStatus().RebuildRequired, nonces[1] < nonces[0])
 		if c.getStatus().RebuildRequired {
-			c.rebuild(0)
+			c.rebuildManager(0)
 		}
 		c.runUntilAvailable()
 		c.requireWrite(0)
@@ -134,24 +134,24 @@ func TestTwoRebuildsThatHearFromDifferentNodesShareNoNumber(t *testing.T) {
 func TestRebuildRecoversTablesDropsAndReplicaCounts(t *testing.T) {
 	c := startCluster(t, 6, 6, 12, Options{})
 	create := func(partitionCount uint32) {
-		c.invoke("CreateTable", &keelsonv1.CreateTableRequest{Name: "events", PartitionCount: partitionCount}, &keelsonv1.CreateTableResponse{})
+		c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{Name: "events", PartitionCount: partitionCount}, &keelsonv1.CreateTableResponse{})
 		c.runUntilAvailable()
 	}
 	create(8)
 	// The node that is down keeps replicas of the dropped table and the earlier replica count.
-	c.kill(c.nodes[0])
-	c.invoke("DropTable", &keelsonv1.DropTableRequest{Table: "events"}, &keelsonv1.DropTableResponse{})
+	c.killNodes(c.nodes[0])
+	c.invokeMethod("DropTable", &keelsonv1.DropTableRequest{Table: "events"}, &keelsonv1.DropTableResponse{})
 	create(4)
-	c.invoke("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: 4}, &keelsonv1.SetReplicasResponse{})
-	c.run(time.Minute)
-	c.kill(c.nodes[1:]...)
-	c.start(c.nodes[0])
-	c.rebuild(1)
-	c.run(time.Second)
+	c.invokeMethod("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: 4}, &keelsonv1.SetReplicasResponse{})
+	c.runFor(time.Minute)
+	c.killNodes(c.nodes[1:]...)
+	c.startNodes(c.nodes[0])
+	c.rebuildManager(1)
+	c.runFor(time.Second)
 	if update := c.state.MakeRoutingUpdate(testGeneration, 1); update != nil {
 		t.Errorf("the rebuild published the incomplete routing table {%v}", update)
 	}
-	c.start(c.nodes[1:]...)
+	c.startNodes(c.nodes[1:]...)
 	c.runUntilIdle()
 	tables := c.leader.listTables().Tables
 	if len(tables) != 2 || tables[0].ReplicaCount != 4 || tables[1].Name != "events" || tables[1].PartitionCount != 4 {
@@ -165,14 +165,14 @@ func TestRolledBackManagerStopsAndAsksForRebuild(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	snapshot, _ := c.state.Snapshot()
 	for _, n := range c.nodes {
-		c.invoke("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: n.heartbeat.Name}, &keelsonv1.MovePrimaryResponse{})
+		c.invokeMethod("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: n.heartbeat.Name}, &keelsonv1.MovePrimaryResponse{})
 	}
 	testutil.RequireValue(t, "the error of Restore", c.state.Restore(snapshot), nil)
 	c.replaceLeader()
-	c.run(time.Minute)
+	c.runFor(time.Minute)
 	testutil.RequireValue(t, "the need for a rebuild", c.getStatus().RebuildRequired, true)
 	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
-	c.rebuild(1)
+	c.rebuildManager(1)
 	c.runUntilAvailable()
 	c.requireWrite(0)
 }

@@ -114,8 +114,8 @@ func (l *Leader) takeNumber(r *record) id.Number {
 	return id.MakeNumber(l.getGeneration(), r.counter)
 }
 
-// propose writes next with a new pending number, which supersedes any earlier one.
-func (l *Leader) propose(p *partitionState, next record, a *attempt) {
+// proposeRecord writes next with a new pending number, which supersedes any earlier one.
+func (l *Leader) proposeRecord(p *partitionState, next record, a *attempt) {
 	number := l.takeNumber(&next)
 	next.editChange().pendingNumber = number
 	t := l.getTask(p)
@@ -124,9 +124,9 @@ func (l *Leader) propose(p *partitionState, next record, a *attempt) {
 	l.writeRecord(p, next)
 }
 
-// retry proposes the current voters again, unless they cannot elect a primary: sealing them would then only depose a
+// retryAttempt proposes the current voters again, unless they cannot elect a primary: sealing them would then only depose a
 // primary that the manager cannot see.
-func (l *Leader) retry(p *partitionState, why reason) {
+func (l *Leader) retryAttempt(p *partitionState, why reason) {
 	if !p.hasQuorum(l.isReachable) && !l.canRebuild(p) {
 		return
 	}
@@ -145,7 +145,7 @@ func (l *Leader) retry(p *partitionState, why reason) {
 	if why == reasonRetry && (l.hasPrimary(p) || p.number == id.InitialNumber) && !l.getNode(p.primary).isUnreliable(l.now) {
 		a.preferred = p.primary
 	}
-	l.propose(p, next, a)
+	l.proposeRecord(p, next, a)
 }
 
 // isStalled reports whether the primary makes no progress although a quorum has been reachable for a while.
@@ -163,7 +163,7 @@ func (l *Leader) replaceStalledPrimary(p *partitionState) {
 		return
 	}
 	l.recordFailure(p, p.primary)
-	l.propose(p, p.record, &attempt{reason: reasonStall})
+	l.proposeRecord(p, p.record, &attempt{reason: reasonStall})
 }
 
 // recordFailure delays the partition's next attempts. If culprit is not 0, they avoid that node as the primary.
@@ -172,7 +172,7 @@ func (l *Leader) recordFailure(p *partitionState, culprit id.Node) {
 	t.failureCount, t.failureTime = t.failureCount+1, l.now
 	if culprit != 0 {
 		t.failedPrimaries = append(slices.DeleteFunc(t.failedPrimaries, func(n id.Node) bool { return n == culprit }), culprit)
-		l.penalize(l.getNode(culprit))
+		l.penalizeNode(l.getNode(culprit))
 	}
 }
 
@@ -180,7 +180,7 @@ func (l *Leader) failAttempt(p *partitionState, culprit id.Node, cause string) {
 	l.logStep(p, "reconfiguration failed", "cause", cause)
 	p.task.attempt.hasFailed = true
 	l.recordFailure(p, culprit)
-	l.retry(p, reasonRetry)
+	l.retryAttempt(p, reasonRetry)
 }
 
 // advanceAttempt drives the pending configuration from its applied proposal to its finalization.
@@ -188,9 +188,9 @@ func (l *Leader) advanceAttempt(p *partitionState) {
 	a := l.getTask(p).attempt
 	switch {
 	case a != nil && a.isReady:
-		l.finalize(p, a)
+		l.finalizeConfiguration(p, a)
 	case a == nil || a.hasFailed:
-		l.retry(p, reasonRetry)
+		l.retryAttempt(p, reasonRetry)
 	case a.primary.replica != 0:
 		l.awaitReady(p, a)
 	case len(p.voters) == 0:
@@ -199,15 +199,15 @@ func (l *Leader) advanceAttempt(p *partitionState) {
 		if a.slots == nil {
 			l.logStep(p, "proposal committed")
 		}
-		l.seal(p, a, p.voters, p.voters)
-		l.seal(p, a, p.pendingVoters, nil)
+		l.sealReplicas(p, a, p.voters, p.voters)
+		l.sealReplicas(p, a, p.pendingVoters, nil)
 		l.tryPromotion(p, a)
 	}
 }
 
-// seal sends SEAL to those of members that have not answered. An initial member that has missed every earlier SEAL is
+// sealReplicas sends SEAL to those of members that have not answered. An initial member that has missed every earlier SEAL is
 // created with creationVoters, which must be the voters of a configuration that was once current, or nil.
-func (l *Leader) seal(p *partitionState, a *attempt, members, creationVoters []member) {
+func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVoters []member) {
 	for _, m := range members {
 		s := findSlot(a.slots, m)
 		if s == nil {
@@ -243,7 +243,7 @@ func (s *slot) getReport() *wire.Report {
 	return s.report
 }
 
-func (l *Leader) promote(p *partitionState, a *attempt, primary, source *slot) {
+func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source *slot) {
 	l.logStep(p, "quorum sealed", "primary", l.getNode(primary.node).record.Name, "source", l.getNode(source.node).record.Name)
 	a.primary, a.source, a.promoteTime = primary.member, *source, l.now
 	a.incarnation, a.slots = l.getNode(primary.node).condition.incarnation, nil
@@ -275,7 +275,7 @@ func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 func (l *Leader) makePromotion(p *partitionState, a *attempt) *wire.Order {
 	return &wire.Order{
 		Type: wire.OrderType_ORDER_TYPE_PROMOTE, Number: uint64(p.pendingNumber),
-		Source: a.source.encode(), LastNumber: a.source.report.LastNumber, LastIndex: a.source.report.LastIndex,
+		Source: a.source.encodeMember(), LastNumber: a.source.report.LastNumber, LastIndex: a.source.report.LastIndex,
 		Configuration: &wire.Configuration{
 			Number: uint64(p.pendingNumber), OldVoters: encodeMembers(p.voters), NewVoters: encodeMembers(p.getNewVoters()),
 			PrimaryNodeId: uint64(a.primary.node), Table: p.table.info, RecoveryCount: a.getRecoveryCount(p),
@@ -288,8 +288,8 @@ func (a *attempt) getRecoveryCount(p *partitionState) uint32 {
 	return max(p.recoveryCount, a.source.report.Configuration.GetRecoveryCount())
 }
 
-// finalize makes the pending configuration current. The primary is told once that is applied.
-func (l *Leader) finalize(p *partitionState, a *attempt) {
+// finalizeConfiguration makes the pending configuration current. The primary is told once that is applied.
+func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	l.logStep(p, "primary ready")
 	t, next := p.task, p.record
 	next.number, next.voters, next.recoveryCount = p.pendingNumber, p.getNewVoters(), a.getRecoveryCount(p)

@@ -23,12 +23,12 @@ func TestCreationIsBalancedAndTakesOneReconfiguration(t *testing.T) {
 func TestFailoverWaitsForNoTimerAndTouchesOnlyAffectedPartitions(t *testing.T) {
 	c := startCluster(t, 10, 5, 200, Options{})
 	c.orders = nil
-	c.kill(c.nodes[0])
+	c.killNodes(c.nodes[0])
 	if elapsed := c.runUntilAvailable(); elapsed > 10*messageDuration {
 		t.Errorf("the failover took %v of simulated time", elapsed)
 	}
 	testutil.RequireValue(t, "the reconfiguration count", c.leader.state.reconfigurationCount, 220)
-	c.run(time.Second)
+	c.runFor(time.Second)
 	testutil.RequireValue(t, "the order count for 20 partitions", len(c.orders), 20*(3+1+1))
 	for _, n := range c.leader.listNodes().Nodes[1:] {
 		if n.PrimaryCount > 24 {
@@ -44,7 +44,7 @@ func TestFailoverKeepsWriteThatOneSurvivorLacks(t *testing.T) {
 		voters[laggingIndex].isCutOff = true
 		c.requireWrite(0)
 		voters[laggingIndex].isCutOff = false
-		c.kill(voters[0])
+		c.killNodes(voters[0])
 		c.runUntilAvailable()
 		testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[3-laggingIndex])
 		c.requireWrite(0)
@@ -56,14 +56,14 @@ func TestSourceIsChosenByNumberBeforeIndex(t *testing.T) {
 	first, partition := c.listVoters(0)[0], c.getPartition(0).id
 	first.isCutOff, first.isMuted = true, true
 	for range 10 {
-		c.write(partition)
+		c.writeEntry(partition)
 	}
-	c.kill(first)
+	c.killNodes(first)
 	c.runUntilAvailable()
 	c.requireWrite(0)
 	first.isCutOff, first.isMuted = false, false
-	c.kill(c.listVoters(0)[0])
-	c.start(first)
+	c.killNodes(c.listVoters(0)[0])
+	c.startNodes(first)
 	c.runUntilAvailable()
 	c.requireWrite(0)
 }
@@ -74,7 +74,7 @@ func TestCopyingVoterIsSourceButNotPrimary(t *testing.T) {
 	voters[1].replicas[c.getPartition(0).id].isCopying, voters[2].isCutOff = true, true
 	c.requireWrite(0)
 	voters[2].isCutOff = false
-	c.kill(voters[0])
+	c.killNodes(voters[0])
 	c.runUntilAvailable()
 	testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[2])
 	c.requireWrite(0)
@@ -83,8 +83,8 @@ func TestCopyingVoterIsSourceButNotPrimary(t *testing.T) {
 func TestNoOrderPrecedesItsCommit(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	c.holdsCommands, c.orders = true, nil
-	c.kill(c.listVoters(0)[0])
-	c.run(5 * time.Second)
+	c.killNodes(c.listVoters(0)[0])
+	c.runFor(5 * time.Second)
 	testutil.RequireValue(t, "the order count before the proposal is applied", len(c.orders), 0)
 
 	// The commands have been repeated meanwhile, and apply once.
@@ -93,10 +93,10 @@ func TestNoOrderPrecedesItsCommit(t *testing.T) {
 		c.holdsCommands = c.holdsCommands || report.Type == wire.ReportType_REPORT_TYPE_READY
 		return false
 	}
-	c.run(5 * time.Second)
+	c.runFor(5 * time.Second)
 	testutil.RequireValue(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_PROMOTE)
 	c.holdsCommands, c.dropsReport, c.proposals = false, nil, nil
-	c.run(2 * time.Second)
+	c.runFor(2 * time.Second)
 	testutil.RequireValue(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_FINALIZE)
 	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 2)
 }
@@ -107,14 +107,14 @@ func TestSupersededLeaderCannotFinalize(t *testing.T) {
 		c.holdsCommands = c.holdsCommands || report.Type == wire.ReportType_REPORT_TYPE_READY
 		return false
 	}
-	c.kill(c.listVoters(0)[0])
+	c.killNodes(c.listVoters(0)[0])
 	c.runUntil(time.Second, "the finalization is proposed", func() bool { return c.holdsCommands && len(c.proposals) > 0 })
 	stale, staleNumber := c.proposals, c.getPartition(0).number
 	c.holdsCommands, c.dropsReport = false, nil
 	c.replaceLeader()
 	c.runUntilAvailable()
 	c.proposals = append(c.proposals, stale...)
-	c.run(time.Second)
+	c.runFor(time.Second)
 	testutil.RequireValue(t, "the committed number", c.state.tables[c.getPartition(0).id.Table()].records[0].number, staleNumber+1)
 	c.requireWrite(0)
 }
@@ -122,7 +122,7 @@ func TestSupersededLeaderCannotFinalize(t *testing.T) {
 func TestRestartBetweenSealAndPromoteTakesNewNumber(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	hasDropped := c.dropOrders(wire.OrderType_ORDER_TYPE_PROMOTE)
-	c.kill(c.listVoters(0)[0])
+	c.killNodes(c.listVoters(0)[0])
 	c.runUntil(time.Second, "PROMOTE is sent", hasDropped)
 	p := c.getPartition(0)
 	promoted, number := c.nodesByID[p.task.attempt.primary.node], p.pendingNumber
@@ -135,7 +135,7 @@ func TestRestartBetweenSealAndPromoteTakesNewNumber(t *testing.T) {
 func TestLateReadyIsNotFinalized(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	hasDropped := c.dropReports(wire.ReportType_REPORT_TYPE_READY)
-	c.kill(c.listVoters(0)[0])
+	c.killNodes(c.listVoters(0)[0])
 	c.runUntil(time.Second, "READY is sent", hasDropped)
 	p := c.getPartition(0)
 	promoted, number := c.nodesByID[p.task.attempt.primary.node], p.pendingNumber
@@ -143,15 +143,15 @@ func TestLateReadyIsNotFinalized(t *testing.T) {
 	c.runUntil(5*time.Second, "the number is superseded", func() bool { return p.pendingNumber > number })
 	c.dropsOrder, c.dropsReport = func(*fakeNode, *wire.Order) bool { return true }, nil
 	c.sendReport(promoted, late)
-	c.run(100 * time.Millisecond)
+	c.runFor(100 * time.Millisecond)
 	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
 }
 
 func TestRestartUnseenByDetectorFailsOver(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{BalanceDelay: time.Hour})
 	primary := c.listVoters(0)[0]
-	c.kill(primary)
-	c.start(primary)
+	c.killNodes(primary)
+	c.startNodes(primary)
 	c.runUntil(time.Second, "a new primary is finalized", func() bool { return c.getStatus().ReconfigurationsTotal == 2 })
 	c.requireWrite(0)
 }
@@ -163,7 +163,7 @@ func TestUnreachableQuorumIsNotSealed(t *testing.T) {
 	for _, n := range voters[:2] {
 		c.leader.SetAlive(c.now, n.getID(), false)
 	}
-	c.run(10 * time.Second)
+	c.runFor(10 * time.Second)
 	testutil.RequireValue(t, "the order count", len(c.orders), 0)
 	testutil.RequireValue(t, "the unavailable count", c.getStatus().PartitionsWithoutPrimary, 1)
 	c.requireWrite(0)
@@ -174,9 +174,9 @@ func TestCutOffPrimaryIsReplacedOnce(t *testing.T) {
 	c.nodes[0].isCutOff = true
 	for range 1200 {
 		for index := range 9 {
-			c.write(c.getPartition(index).id)
+			c.writeEntry(c.getPartition(index).id)
 		}
-		c.run(500 * time.Millisecond)
+		c.runFor(500 * time.Millisecond)
 	}
 	testutil.RequireValue(t, "the reconfiguration count after 10 minutes", c.getStatus().ReconfigurationsTotal, 9+3)
 	for index := range 9 {
@@ -190,9 +190,9 @@ func TestFlappingNodeStopsCausingReconfigurations(t *testing.T) {
 		before := c.getStatus().ReconfigurationsTotal
 		for range count {
 			c.leader.SetAlive(c.now, c.nodes[0].getID(), false)
-			c.run(time.Second)
+			c.runFor(time.Second)
 			c.leader.SetAlive(c.now, c.nodes[0].getID(), true)
-			c.run(15 * time.Second)
+			c.runFor(15 * time.Second)
 		}
 		return c.getStatus().ReconfigurationsTotal - before
 	}
@@ -211,11 +211,11 @@ func TestWipedLearnerIsNotMadeVoter(t *testing.T) {
 		}
 		return delayed != nil
 	}
-	c.drain(voters[2], false)
+	c.drainNode(voters[2], false)
 	c.runUntil(5*time.Second, "the learner is level", func() bool { return delayed != nil })
 	wipedStore := id.Store(learner.heartbeat.StoreId)
 	// The manager learns nothing of the wipe before the report arrives.
-	c.wipe(learner)
+	c.wipeNode(learner)
 	learner.isMuted, c.dropsReport = true, nil
 	c.sendReport(voters[0], delayed)
 	c.runUntil(time.Second, "the change is proposed", func() bool { return p.pendingVoters != nil })
@@ -227,11 +227,11 @@ func TestWipedLearnerIsNotMadeVoter(t *testing.T) {
 	}) {
 		t.Fatal("an order made the wiped store a voter")
 	}
-	c.kill(learner)
+	c.killNodes(learner)
 	learner.isMuted = false
-	c.start(learner)
+	c.startNodes(learner)
 	c.runUntilIdle()
-	testutil.RequireValue(t, "the drain's completion", c.drain(voters[2], false).Complete, true)
+	testutil.RequireValue(t, "the drain's completion", c.drainNode(voters[2], false).Complete, true)
 	c.requireWrite(0)
 }
 
@@ -245,21 +245,21 @@ func TestRandomFaultsLoseNoWriteAndEndHealthy(t *testing.T) {
 		c.dropsReport = func(*fakeNode, *wire.Report) bool { return c.random.IntN(8) == 0 }
 		for range 1500 {
 			c.injectRandomFault()
-			c.write(id.MakePartition(table, c.random.Uint32N(partitionCount)))
-			c.step()
+			c.writeEntry(id.MakePartition(table, c.random.Uint32N(partitionCount)))
+			c.runStep()
 		}
 		c.dropsOrder, c.dropsReport = nil, nil
 		for _, n := range c.nodes {
 			n.isCutOff = false
-			c.start(n)
+			c.startNodes(n)
 		}
-		c.run(2 * time.Second)
+		c.runFor(2 * time.Second)
 		if c.getStatus().RebuildRequired {
-			c.rebuild(0)
+			c.rebuildManager(0)
 		}
 		c.runUntilAvailable()
 		c.runUntilIdle()
-		c.run(2 * inventoryInterval)
+		c.runFor(2 * inventoryInterval)
 		for index := range partitionCount {
 			c.requireWrite(index)
 		}
@@ -270,15 +270,15 @@ func TestRandomFaultsLoseNoWriteAndEndHealthy(t *testing.T) {
 func (c *fakeCluster) injectRandomFault() {
 	switch n, draw := c.nodes[c.random.IntN(len(c.nodes))], c.random.IntN(1000); {
 	case draw < 15:
-		c.kill(n)
+		c.killNodes(n)
 	case draw < 60:
-		c.start(n)
+		c.startNodes(n)
 	case draw < 80:
 		n.isCutOff = c.random.IntN(4) == 0
 	case draw < 90:
 		c.replaceLeader()
 	case draw < 94 && slices.ContainsFunc(c.nodes, func(n *fakeNode) bool { return !n.isDown }):
-		c.rebuild(c.random.Uint64())
+		c.rebuildManager(c.random.Uint64())
 	}
 }
 
@@ -286,14 +286,14 @@ func (c *fakeCluster) injectRandomFault() {
 func TestDrainingSourceIsPromotedWhenOtherCandidateRefuses(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	voters := c.listVoters(0)
-	c.drain(voters[1], true)
+	c.drainNode(voters[1], true)
 	c.dropsOrder = func(n *fakeNode, order *wire.Order) bool {
 		if n == voters[2] && order.Type == wire.OrderType_ORDER_TYPE_PROMOTE {
 			n.replicas[id.Partition(order.Partition)].promotable = 0
 		}
 		return false
 	}
-	c.kill(voters[0])
+	c.killNodes(voters[0])
 	c.runUntilAvailable()
 	testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[1])
 	c.requireWrite(0)

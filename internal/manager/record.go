@@ -18,7 +18,7 @@ func decodeMember(m *wire.Member) member {
 	return member{id.Node(m.GetNodeId()), id.Store(m.GetStoreId()), id.Replica(m.GetReplicaId())}
 }
 
-func (m member) encode() *wire.Member {
+func (m member) encodeMember() *wire.Member {
 	return &wire.Member{NodeId: uint64(m.node), StoreId: uint64(m.store), ReplicaId: uint64(m.replica)}
 }
 
@@ -117,8 +117,8 @@ func (r *record) listMembers() []member {
 	return members
 }
 
-// compact releases a change that holds nothing.
-func (r *record) compact() {
+// compactMembers releases a change that holds nothing.
+func (r *record) compactMembers() {
 	if r.pendingNumber == 0 && r.pendingVoters == nil && !r.hasLearner() {
 		r.change = noChange
 	}
@@ -135,12 +135,12 @@ func decodeRecord(encoded *wire.PartitionRecord) record {
 			learner: decodeMember(encoded.Learner), replaced: id.Replica(encoded.ReplacedReplica),
 		},
 	}
-	r.compact()
+	r.compactMembers()
 	return r
 }
 
-// encode overwrites encoded and returns it.
-func (r *record) encode(partition id.Partition, encoded *wire.PartitionRecord) *wire.PartitionRecord {
+// encodeRecord overwrites encoded and returns it.
+func (r *record) encodeRecord(partition id.Partition, encoded *wire.PartitionRecord) *wire.PartitionRecord {
 	*encoded = wire.PartitionRecord{
 		Partition: uint64(partition), Counter: r.counter, RecoveryCount: r.recoveryCount, Number: uint64(r.number),
 		PrimaryNodeId: uint64(r.primary), PrimaryIncarnation: r.incarnation, Voters: reuseMembers(encoded.Voters, r.voters),
@@ -148,7 +148,7 @@ func (r *record) encode(partition id.Partition, encoded *wire.PartitionRecord) *
 		ReplacedReplica: uint64(r.replaced), Balancing: r.isBalancing,
 	}
 	if r.hasLearner() {
-		encoded.Learner = r.learner.encode()
+		encoded.Learner = r.learner.encodeMember()
 	}
 	return encoded
 }

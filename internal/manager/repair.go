@@ -43,7 +43,7 @@ type copyProgress struct {
 	bytesPerSecond float64
 }
 
-func (c *copyProgress) update(now time.Duration, report *wire.Report) {
+func (c *copyProgress) applyReport(now time.Duration, report *wire.Report) {
 	c.copiedBytes, c.totalBytes = report.CopiedBytes, max(report.TotalBytes, report.CopiedBytes)
 	if report.Consistent {
 		c.copiedBytes = c.totalBytes

@@ -23,15 +23,15 @@ func (c *fakeCluster) requireDistinctRacks() {
 
 func TestDownNodeIsReplacedOnlyAfterDelay(t *testing.T) {
 	c := startCluster(t, 10, 5, 100, Options{})
-	c.kill(c.nodes[0])
-	c.run(299 * time.Second)
+	c.killNodes(c.nodes[0])
+	c.runFor(299 * time.Second)
 	status := c.getStatus()
 	testutil.RequireValue(t, "the copy count before the delay", uint64(status.CopiesActive)+status.CopiesTotal, 0)
 	c.runUntilIdle()
 	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesTotal, 30)
 	c.requireDistinctRacks()
 	// The returning node's old replicas are garbage, and it gets its share again.
-	c.start(c.nodes[0])
+	c.startNodes(c.nodes[0])
 	c.runUntilIdle()
 	c.requireNoGarbage()
 	if count := c.nodes[0].countReplicas(); count < 29 {
@@ -43,10 +43,10 @@ func TestCopyIsCancelledWhenVoterReturns(t *testing.T) {
 	c := startCluster(t, 4, 4, 1, Options{})
 	voters := c.listVoters(0)
 	c.holdsCopies = true
-	c.kill(voters[1])
-	c.run(301 * time.Second)
+	c.killNodes(voters[1])
+	c.runFor(301 * time.Second)
 	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesActive, 1)
-	c.start(voters[1])
+	c.startNodes(voters[1])
 	c.runUntilIdle()
 	testutil.RequireValue(t, "the completed copy count", c.getStatus().CopiesTotal, 0)
 	c.requireNoGarbage()
@@ -55,8 +55,8 @@ func TestCopyIsCancelledWhenVoterReturns(t *testing.T) {
 func TestMostExposedPartitionsAreCopiedFirst(t *testing.T) {
 	c := startCluster(t, 10, 10, 200, Options{BootstrapReplicaCount: 5, CopiesPerNode: 1})
 	c.holdsCopies = true
-	c.kill(c.nodes[:2]...)
-	c.run(301 * time.Second)
+	c.killNodes(c.nodes[:2]...)
+	c.runFor(301 * time.Second)
 	if count := c.getStatus().CopiesActive; count == 0 || count > 8 {
 		t.Fatalf("8 nodes with a limit of 1 have %d copies", count)
 	}
@@ -71,13 +71,13 @@ func TestCopySurvivesFailoverAndLeaderChange(t *testing.T) {
 	c := startCluster(t, 4, 4, 1, Options{})
 	voters := c.listVoters(0)
 	c.holdsCopies = true
-	c.drain(voters[2], false)
-	c.run(time.Second)
+	c.drainNode(voters[2], false)
+	c.runFor(time.Second)
 	learner := c.getPartition(0).learner
-	c.kill(voters[0])
+	c.killNodes(voters[0])
 	c.replaceLeader()
 	c.runUntilAvailable()
-	c.start(voters[0])
+	c.startNodes(voters[0])
 	c.nodesByID[learner.node].replicas[c.getPartition(0).id].isCopying = false
 	c.runUntilIdle()
 	testutil.RequireValue(t, "the membership of the first learner", slices.Contains(c.getPartition(0).voters, learner), true)
@@ -109,7 +109,7 @@ func TestNewRackSpreadsCrowdedPartitions(t *testing.T) {
 func TestSetReplicasGrowsAndShrinks(t *testing.T) {
 	c := startCluster(t, 6, 6, 12, Options{})
 	for _, replicaCount := range []uint32{5, 3, 1, 4} {
-		c.invoke("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: replicaCount}, &keelsonv1.SetReplicasResponse{})
+		c.invokeMethod("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: replicaCount}, &keelsonv1.SetReplicasResponse{})
 		c.runUntilIdle()
 		for index := range 12 {
 			testutil.RequireValue(t, "the voter count", len(c.listVoters(index)), int(replicaCount))
@@ -134,8 +134,8 @@ func TestPartlyPlacedTableIsCompletedByNextLeader(t *testing.T) {
 func TestLearnerThatPrimaryCannotReachIsReplaced(t *testing.T) {
 	c := startCluster(t, 5, 5, 1, Options{})
 	c.holdsCopies = true
-	c.drain(c.listVoters(0)[1], false)
-	c.run(time.Second)
+	c.drainNode(c.listVoters(0)[1], false)
+	c.runFor(time.Second)
 	silent := c.nodesByID[c.getPartition(0).learner.node]
 	silent.isCutOff, c.holdsCopies = true, false
 	c.runUntil(6*time.Minute, "a copy completes", func() bool { return c.getStatus().CopiesTotal == 1 })
@@ -159,10 +159,10 @@ func TestVoterRebuiltInPlaceCountsAsMissing(t *testing.T) {
 	voters[1].replicas[p.id].isCopying = true
 	c.sendReport(voters[0], voters[0].makeReport(wire.ReportType_REPORT_TYPE_STATUS, p.id, uint64(p.number)))
 	for range 2 {
-		c.run(time.Second)
+		c.runFor(time.Second)
 		testutil.RequireValue(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 1)
 		plan := &keelsonv1.PlanUpgradeResponse{}
-		c.invoke("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{}, plan)
+		c.invokeMethod("PlanUpgrade", &keelsonv1.PlanUpgradeRequest{}, plan)
 		testutil.RequireValue(t, "the number of nodes that must not restart", len(plan.Blockers), 2)
 		c.replaceLeader()
 	}

@@ -68,7 +68,7 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 	s.reconfigurationCount += command.ReconfigurationCount
 	s.copyCount += command.CopyCount
 	update := &wire.RoutingUpdate{
-		Generation: uint64(s.identity.Generation), BaseVersion: s.routing.Version(), Version: s.routing.Version() + 1,
+		Generation: uint64(s.identity.Generation), BaseVersion: s.routing.GetVersion(), Version: s.routing.GetVersion() + 1,
 	}
 	s.applyNodes(command, update)
 	s.applyTables(command, update)
@@ -143,7 +143,7 @@ func (s *State) applyTables(command *wire.ManagerCommand, update *wire.RoutingUp
 // Snapshot serializes the state.
 func (s *State) Snapshot() ([]byte, error) {
 	command := &wire.ManagerCommand{
-		LeaderId: s.leaderID, Sequence: s.sequence, Bootstrapped: s.isBootstrapped, RoutingVersion: s.routing.Version(),
+		LeaderId: s.leaderID, Sequence: s.sequence, Bootstrapped: s.isBootstrapped, RoutingVersion: s.routing.GetVersion(),
 		ReconfigurationCount: s.reconfigurationCount, CopyCount: s.copyCount,
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.nodes)) {
@@ -167,7 +167,7 @@ func (s *State) Snapshot() ([]byte, error) {
 		info := s.tables[table].Table
 		snapshot = slices.Grow(snapshot, int(info.PartitionCount)*(recordBytes+memberBytes*int(info.ReplicaCount)))
 		for index, r := range s.tables[table].records {
-			size := r.encode(id.MakePartition(table, uint32(index)), encoded).SizeVT()
+			size := r.encodeRecord(id.MakePartition(table, uint32(index)), encoded).SizeVT()
 			snapshot = protowire.AppendVarint(protowire.AppendTag(snapshot, field, protowire.BytesType), uint64(size))
 			snapshot = slices.Grow(snapshot, size)[:len(snapshot)+size]
 			if _, err := encoded.MarshalToSizedBufferVT(snapshot); err != nil {
@@ -206,7 +206,7 @@ func (s *State) GetRoutingVersion() uint64 {
 	if s.identity.Rebuilt && !s.isBootstrapped {
 		return 0
 	}
-	return s.routing.Version()
+	return s.routing.GetVersion()
 }
 
 // MakeRoutingUpdate returns the changes after a version, a full update, or nil if nothing is newer.

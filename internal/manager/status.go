@@ -126,7 +126,7 @@ func (l *Leader) handleGetPartitionMap(call *adminCall, request *keelsonv1.GetPa
 		for index := range t.partitions {
 			response.Health[index] = byte(t.partitions[index].health.state)
 		}
-		call.succeed(response)
+		call.respondWithResult(response)
 	}
 }
 
@@ -154,7 +154,7 @@ func (l *Leader) handleListOperations(call *adminCall, request *keelsonv1.ListOp
 	for _, p := range copying[:min(len(copying), limit)] {
 		response.Copies = append(response.Copies, l.describeCopy(p))
 	}
-	call.succeed(response)
+	call.respondWithResult(response)
 }
 
 // describeReconfiguration returns nil if p has none in progress.

@@ -82,8 +82,8 @@ func (l *Leader) countEligibleNodes() int {
 	return count
 }
 
-// bootstrap creates the default table of a new cluster, or ends the start of a manager rebuild.
-func (l *Leader) bootstrap() {
+// bootstrapCluster creates the default table of a new cluster, or ends the start of a manager rebuild.
+func (l *Leader) bootstrapCluster() {
 	o := &l.options
 	switch {
 	case l.isBootstrapped:
@@ -143,7 +143,7 @@ func (l *Leader) createPartition(p *partitionState, nodes []*placement.Node) {
 	for index, n := range nodes {
 		r.voters[index] = member{n.ID, l.getNode(n.ID).condition.store, id.Replica(index + 1)}
 	}
-	l.propose(p, r, &attempt{reason: reasonCreate, preferred: r.primary})
+	l.proposeRecord(p, r, &attempt{reason: reasonCreate, preferred: r.primary})
 }
 
 func (l *Leader) setReplicaCount(t *table, replicaCount uint32, revision uint64) {
@@ -190,7 +190,7 @@ func (l *Leader) dropTable(tableID id.Table) {
 	}
 }
 
-func (t *table) describe() *keelsonv1.TableInfo {
+func (t *table) describeTable() *keelsonv1.TableInfo {
 	return &keelsonv1.TableInfo{
 		Name: t.info.Name, Id: fmt.Sprintf("%010x", t.info.Id), PartitionCount: t.info.PartitionCount, ReplicaCount: t.info.ReplicaCount,
 		PartitionsWithoutPrimary: uint32(t.unavailableCount), PartitionsUnderReplicated: uint32(t.underReplicatedCount),

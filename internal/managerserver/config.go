@@ -42,8 +42,8 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// complete validates the configuration and sets its defaults.
-func (c *Config) complete() error {
+// completeFields validates the configuration and sets its defaults.
+func (c *Config) completeFields() error {
 	c.AdvertiseAddress = cmp.Or(c.AdvertiseAddress, c.ListenAddress)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if len(c.Peers) == 0 {

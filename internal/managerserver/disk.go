@@ -81,7 +81,7 @@ func (d *disk) runSyncs() error {
 	}
 }
 
-func (d *disk) close() {
+func (d *disk) closeLog() {
 	close(d.closing)
 	select {
 	case <-d.closed:

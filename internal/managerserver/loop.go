@@ -34,7 +34,7 @@ type eventLoop struct {
 	cleanupStarted           bool
 }
 
-func (l *eventLoop) run(ctx context.Context) error {
+func (l *eventLoop) runEvents(ctx context.Context) error {
 	defer l.cleanup.Wait()
 	watchdog := time.AfterFunc(keepaliveInterval, l.sendKeepalives)
 	defer watchdog.Stop()
@@ -89,7 +89,7 @@ func (l *eventLoop) runStep(next event) time.Duration {
 	deadline := l.member.Flush(l.getTime())
 	l.network.flushLinks()
 	l.clusterID.Store(l.member.GetConsensus().GetGroup().GetClusterId())
-	l.keepalive.update(start, l.member)
+	l.keepalive.refreshContent(start, l.member)
 	if start >= l.readinessAt {
 		l.readinessAt = start + readinessInterval
 		l.checkReadiness()
@@ -136,7 +136,7 @@ type keepaliveContent struct {
 	addresses []string
 }
 
-func (k *keepalive) update(now time.Duration, member *managermember.Member) {
+func (k *keepalive) refreshContent(now time.Duration, member *managermember.Member) {
 	if !member.IsLeader() {
 		k.content.Store(nil)
 	} else if k.content.Load() == nil || now >= k.refreshAt {

@@ -61,7 +61,7 @@ func (n *network) flushLinks() {
 }
 
 func (n *network) serveConnection(conn *transport.Conn) {
-	if transport.IsPeerRole(conn.Remote().Role) {
+	if transport.IsPeerRole(conn.GetRemoteHello().Role) {
 		n.mesh.Serve(conn)
 		return
 	}

@@ -44,7 +44,7 @@ type server struct {
 
 // Run runs the member until ctx is cancelled. A leader transfers its leadership before Run returns.
 func Run(ctx context.Context, config Config) error {
-	if err := config.complete(); err != nil {
+	if err := config.completeFields(); err != nil {
 		return err
 	}
 	directory, err := datadir.Open(config.DataDirectory, datadir.RoleManager, config.AdvertiseAddress)
@@ -56,10 +56,10 @@ func Run(ctx context.Context, config Config) error {
 		config: config, startTime: time.Now(), directory: directory, registry: prometheus.NewRegistry(),
 		urgentEvents: make(chan event, maxEventCount), events: make(chan event, maxEventCount), stopped: make(chan struct{}),
 	}
-	return s.serve(ctx)
+	return s.servePorts(ctx)
 }
 
-func (s *server) serve(ctx context.Context) error {
+func (s *server) servePorts(ctx context.Context) error {
 	var listenConfig net.ListenConfig
 	listener, err := listenConfig.Listen(ctx, "tcp", s.config.ListenAddress)
 	if err != nil {
@@ -136,7 +136,7 @@ func (s *server) runMember(ctx context.Context) error {
 		return fmt.Errorf("open the manager's log: %w", err)
 	}
 	disk := startDisk(log, s.config.Logger)
-	defer disk.close()
+	defer disk.closeLog()
 	member, err := managermember.New(s.getTime(), managermember.Config{
 		Address: s.config.AdvertiseAddress, Peers: s.config.Peers, Options: s.config.getOptions(), Disk: disk, Network: s.network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: s.config.Logger,
@@ -145,7 +145,7 @@ func (s *server) runMember(ctx context.Context) error {
 		return err
 	}
 	loop := &eventLoop{server: s, member: member, disk: disk}
-	return loop.run(ctx)
+	return loop.runEvents(ctx)
 }
 
 func (s *server) getTime() time.Duration { return time.Since(s.startTime) }

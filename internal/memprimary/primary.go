@@ -35,7 +35,7 @@ func (r rows) Scan(start, end []byte, reverse bool, visit func(key, value []byte
 	})
 }
 
-func (r rows) apply(batch partition.Batch, includeRanges bool) {
+func (r rows) applyBatch(batch partition.Batch, includeRanges bool) {
 	for mutation := range batch.All() {
 		switch {
 		case mutation.Operation == partition.OperationPut:
@@ -93,7 +93,7 @@ func (p *Primary) Commit() {
 		next := p.pending[0]
 		p.pending = p.pending[1:]
 		if next.batch != nil {
-			p.committed.apply(next.batch, true)
+			p.committed.applyBatch(next.batch, true)
 			p.committedVersion++
 		}
 		if next.done != nil {
@@ -108,7 +108,7 @@ func (p *Primary) Commit() {
 func (p *Primary) Stop(keepUncommitted bool) *Primary {
 	for _, next := range p.pending {
 		if keepUncommitted && next.batch != nil {
-			p.committed.apply(next.batch, true)
+			p.committed.applyBatch(next.batch, true)
 			p.committedVersion++
 		}
 		if next.done != nil {
@@ -146,7 +146,7 @@ func (p *Primary) Now() id.Time { return p.Time }
 
 // Propose implements partition.Primary.
 func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
-	p.apply(batch, false)
+	p.applyBatch(batch, false)
 	p.lastVersion++
 	p.pending = append(p.pending, operation{append(partition.Batch{}, batch...), done})
 }

@@ -16,18 +16,18 @@ type clientConnection struct {
 }
 
 func (n *node) serveConnection(conn *transport.Conn) {
-	if transport.IsPeerRole(conn.Remote().Role) {
+	if transport.IsPeerRole(conn.GetRemoteHello().Role) {
 		n.mesh.Serve(conn)
 		return
 	}
 	client := &clientConnection{node: n, conn: conn}
 	var err error
-	if conn.Remote().Role == wire.Role_ROLE_WORKER {
+	if conn.GetRemoteHello().Role == wire.Role_ROLE_WORKER {
 		err = n.hub.ServeConn(conn)
 	} else {
 		err = conn.ReadFrames(client.handleFrames)
 	}
-	n.logger.Debug("connection closed", "remote", conn.RemoteAddress(), "reason", err)
+	n.logger.Debug("connection closed", "remote", conn.GetRemoteAddress(), "reason", err)
 }
 
 func (c *clientConnection) handleFrames(frames []transport.Frame) {
@@ -36,7 +36,7 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	for _, frame := range frames {
 		r := acquireRequest()
 		if err := r.decode(frame); err != nil {
-			n.logger.Warn("closing a connection that sent a malformed frame", "remote", c.conn.RemoteAddress(), "error", err)
+			n.logger.Warn("closing a connection that sent a malformed frame", "remote", c.conn.GetRemoteAddress(), "error", err)
 			c.conn.Send(wire.FrameType_FRAME_TYPE_RESPONSE, kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 			c.conn.CloseWithError(err)
 			break
@@ -75,7 +75,7 @@ func (c *clientConnection) handleControlRequest(request *wire.Request) {
 	}
 	if request.Admin == nil {
 		respond(n.control.ServeRouting(request.Routing))
-	} else if err := security.AuditAdmin(n.logger, c.conn.Identity(), c.conn.RemoteAddress().String(), request.Admin); err != nil {
+	} else if err := security.AuditAdmin(n.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin); err != nil {
 		respond(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
 	} else {
 		n.control.ForwardAdmin(request, respond)

@@ -67,7 +67,7 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 			return
 		}
 	}
-	peer := replica.Peer{Node: id.Node(conn.Remote().NodeId), Store: id.Store(conn.Remote().StoreId)}
+	peer := replica.Peer{Node: id.Node(conn.GetRemoteHello().NodeId), Store: id.Store(conn.GetRemoteHello().StoreId)}
 	n.runOnShards(shards, func(runner *shardRunner) {
 		for _, message := range batch.byShard[runner.index] {
 			runner.shard.HandleMessage(peer, message)

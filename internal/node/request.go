@@ -127,14 +127,14 @@ func (r *clientRequest) execute() {
 
 // authorize checks the request against the table of its partition. Without a primary the request is only redirected.
 func (r *clientRequest) authorize() error {
-	if r.conn.Identity() == nil {
+	if r.conn.GetIdentity() == nil {
 		return nil
 	}
 	primary, _ := r.runner.shard.FindPrimary(id.Partition(r.request.Partition))
 	if primary == nil {
 		return nil
 	}
-	return r.conn.Identity().AuthorizeRequest(r.request, primary.Table().Name)
+	return r.conn.GetIdentity().AuthorizeRequest(r.request, primary.Table().Name)
 }
 
 // sendResponse runs under the lock of the request's shard.

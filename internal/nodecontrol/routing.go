@@ -21,7 +21,7 @@ func (c *Control) ReadRouting(read func(table *routing.Table)) {
 func (c *Control) handleRoutingUpdate(message *wire.ControlMessage) {
 	table := c.agent.GetRouting()
 	c.mutex.Lock()
-	generation, version := table.Generation(), table.Version()
+	generation, version := table.GetGeneration(), table.GetVersion()
 	c.routingMutex.Lock()
 	c.agent.HandleMessage(c.getTime(), message)
 	c.routingMutex.Unlock()
@@ -41,7 +41,7 @@ func (c *Control) ServeRouting(request *wire.RoutingRequest) *wire.Response {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	table := c.agent.GetRouting()
-	if table.Version() == 0 {
+	if table.GetVersion() == 0 {
 		return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: "the node has not received the routing table from the manager"}
 	}
 	if c.lastUpdate.update == nil || c.lastUpdate.generation != generation || c.lastUpdate.version != version {

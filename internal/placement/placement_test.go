@@ -76,8 +76,8 @@ func (l *layout) MovePrimary(partition id.Partition, to *Node) {
 	to.PrimaryCount++
 }
 
-// balance runs the balancer until it has found nothing to do several times, since each call samples.
-func (l *layout) balance(t *testing.T) {
+// balanceTable runs the balancer until it has found nothing to do several times, since each call samples.
+func (l *layout) balanceTable(t *testing.T) {
 	for passCount, idleCount := 0, 0; idleCount < 3; passCount++ {
 		if idleCount++; BalanceReplicas(l.nodes, l, 2, l.random)+BalancePrimaries(l.nodes, l, l.random) > 0 {
 			idleCount = 0
@@ -155,7 +155,7 @@ func TestBalancingOnUnequalRacksConvergesAndKeepsSpread(t *testing.T) {
 		l.addNodes(rackCount+l.random.IntN(20), chooseRack)
 		l.placeTable(300, 3)
 		l.addNodes(1+l.random.IntN(15), chooseRack)
-		l.balance(t)
+		l.balanceTable(t)
 		l.requireSpread(t)
 		for rack := range rackCount {
 			nodes := slices.DeleteFunc(slices.Clone(l.nodes), func(n *Node) bool { return n.Rack != fmt.Sprint(rack) })
@@ -175,7 +175,7 @@ func TestGrowthIsEvenWithFewMovesAndPeers(t *testing.T) {
 		l.addNodes(size.before, chooseRack)
 		l.placeTable(size.partitionCount, 3)
 		l.addNodes(size.after-size.before, chooseRack)
-		l.balance(t)
+		l.balanceTable(t)
 		l.requireSpread(t)
 		l.requireEven(t)
 		minimum := 3 * size.partitionCount * (size.after - size.before) / size.after

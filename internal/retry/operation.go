@@ -113,8 +113,8 @@ func (o *Operation) HandleResponse(response *wire.Response, wallTime id.Time) Ac
 	}
 }
 
-// NextBackoff counts a failure and returns the delay before the next attempt.
-func (o *Operation) NextBackoff(random *rand.Rand) time.Duration {
+// DrawBackoff counts a failure and returns the delay before the next attempt.
+func (o *Operation) DrawBackoff(random *rand.Rand) time.Duration {
 	o.failureCount++
 	if o.overloaded {
 		return ComputeBackoff(o.failureCount, minOverloadBackoff, maxOverloadBackoff, random)

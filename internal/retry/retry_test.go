@@ -65,7 +65,7 @@ func TestBackoffDoublesWithinItsBounds(t *testing.T) {
 	var operation Operation
 	bound := minBackoff
 	for range 100 {
-		if backoff := operation.NextBackoff(random); backoff < bound/2 || backoff > bound {
+		if backoff := operation.DrawBackoff(random); backoff < bound/2 || backoff > bound {
 			t.Fatalf("backoff = %v, expected %v to %v", backoff, bound/2, bound)
 		}
 		bound = min(2*bound, maxBackoff)
@@ -91,7 +91,7 @@ func TestRouterPrefersTheHighestNumber(t *testing.T) {
 	publishRoute := func(number, primary uint64) {
 		t.Helper()
 		if err := router.ApplyUpdate(&wire.RoutingUpdate{
-			Version: router.Table().Version() + 1, Tables: []*wire.Table{{Id: 1, PartitionCount: 1}},
+			Version: router.GetTable().GetVersion() + 1, Tables: []*wire.Table{{Id: 1, PartitionCount: 1}},
 			Partitions: []*wire.PartitionRoute{{Partition: uint64(partition), Number: number, Primary: primary, Voters: []uint64{1, 2, 3}}},
 		}); err != nil {
 			t.Fatal(err)

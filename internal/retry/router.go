@@ -50,8 +50,8 @@ type Router struct {
 // NewRouter returns a Router with an empty table.
 func NewRouter() *Router { return &Router{table: routing.New(), hints: map[id.Partition]primaryHint{}} }
 
-// Table returns the routing table, for lookups.
-func (r *Router) Table() *routing.Table { return r.table }
+// GetTable returns the routing table, for lookups.
+func (r *Router) GetTable() *routing.Table { return r.table }
 
 // ApplyUpdate applies update to the table, and discards the hints that it makes obsolete.
 func (r *Router) ApplyUpdate(update *wire.RoutingUpdate) error {
@@ -93,7 +93,7 @@ func (r *Router) FindPrimary(partition id.Partition) (id.Number, id.Node) {
 // ListReplicas returns the nodes that may know the primary of partition.
 func (r *Router) ListReplicas(partition id.Partition) []id.Node {
 	route, _ := r.table.GetRoute(partition)
-	nodes := route.Voters()
+	nodes := route.ListVoters()
 	if _, primary := r.FindPrimary(partition); primary != 0 && !slices.Contains(nodes, primary) {
 		nodes = append(nodes, primary)
 	}

@@ -31,7 +31,7 @@ func (t *Table) Apply(update *wire.RoutingUpdate) error {
 			ErrGap, update.Generation, update.BaseVersion, t.generation, t.version)
 	}
 	t.applyChanges(update)
-	t.changes.record(update, t.partitionCount)
+	t.changes.recordUpdate(update, t.partitionCount)
 	return nil
 }
 

@@ -37,7 +37,7 @@ type changeLog struct {
 	records     []change
 }
 
-func (l *changeLog) record(update *wire.RoutingUpdate, partitionCount int) {
+func (l *changeLog) recordUpdate(update *wire.RoutingUpdate, partitionCount int) {
 	limit := max(minChangeLogLength, partitionCount/changeLogDivisor)
 	if len(update.Partitions) > limit {
 		*l = changeLog{baseVersion: update.Version}
@@ -112,7 +112,7 @@ func (t *Table) appendCurrentValue(update *wire.RoutingUpdate, record change) {
 			return
 		}
 		voters := make([]uint64, route.voterCount)
-		for index, voter := range route.Voters() {
+		for index, voter := range route.ListVoters() {
 			voters[index] = uint64(voter)
 		}
 		update.Partitions = append(update.Partitions, &wire.PartitionRoute{

@@ -29,8 +29,8 @@ type Route struct {
 	voterCount int
 }
 
-// Voters returns the nodes of the partition's voters.
-func (r *Route) Voters() []id.Node { return r.voters[:r.voterCount] }
+// ListVoters returns the nodes of the partition's voters.
+func (r *Route) ListVoters() []id.Node { return r.voters[:r.voterCount] }
 
 // nodeReference is an index into Table.nodeIDs. 0 is no node.
 type nodeReference uint32
@@ -76,11 +76,11 @@ func New() *Table {
 	}
 }
 
-// Generation returns the generation of the manager that issued Version.
-func (t *Table) Generation() uint64 { return t.generation }
+// GetGeneration returns the generation of the manager that issued Version.
+func (t *Table) GetGeneration() uint64 { return t.generation }
 
-// Version returns the version of the last applied update, or 0.
-func (t *Table) Version() uint64 { return t.version }
+// GetVersion returns the version of the last applied update, or 0.
+func (t *Table) GetVersion() uint64 { return t.version }
 
 // IsNewerThan reports whether t is ahead of a table with the given generation and version.
 func (t *Table) IsNewerThan(generation, version uint64) bool {

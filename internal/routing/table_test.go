@@ -25,16 +25,16 @@ func makeRoute(random *rand.Rand, table id.Table, index uint32, nodeCount uint64
 
 func applyNext(t testing.TB, table *Table, update *wire.RoutingUpdate) {
 	t.Helper()
-	update.Generation, update.BaseVersion, update.Version = 1, table.Version(), table.Version()+1
+	update.Generation, update.BaseVersion, update.Version = 1, table.GetVersion(), table.GetVersion()+1
 	if err := table.Apply(update); err != nil {
 		t.Fatal(err)
 	}
 }
 
-// synchronize passes an update through its wire form, and returns it.
-func synchronize(t testing.TB, receiver, source *Table) *wire.RoutingUpdate {
+// synchronizeTable passes an update through its wire form, and returns it.
+func synchronizeTable(t testing.TB, receiver, source *Table) *wire.RoutingUpdate {
 	t.Helper()
-	encoded, err := source.MakeUpdate(receiver.Generation(), receiver.Version()).MarshalVT()
+	encoded, err := source.MakeUpdate(receiver.GetGeneration(), receiver.GetVersion()).MarshalVT()
 	update := &wire.RoutingUpdate{}
 	if err := errors.Join(err, update.UnmarshalVT(encoded), receiver.Apply(update)); err != nil {
 		t.Fatal(err)
@@ -44,12 +44,12 @@ func synchronize(t testing.TB, receiver, source *Table) *wire.RoutingUpdate {
 
 func formatTable(table *Table) string {
 	var text strings.Builder
-	fmt.Fprintln(&text, table.Generation(), table.Version(), table.ListNodes())
+	fmt.Fprintln(&text, table.GetGeneration(), table.GetVersion(), table.ListNodes())
 	for _, listed := range table.ListTables() {
 		fmt.Fprintln(&text, listed, table.FindTable(listed.Name).Id)
 		for index := range listed.PartitionCount {
 			route, _ := table.GetRoute(id.MakePartition(id.Table(listed.Id), index))
-			fmt.Fprintln(&text, route.Number, route.Primary, route.Voters())
+			fmt.Fprintln(&text, route.Number, route.Primary, route.ListVoters())
 		}
 	}
 	return text.String()
@@ -89,15 +89,15 @@ func TestReceiversConvergeThroughRelays(t *testing.T) {
 		history := map[uint64]string{0: formatTable(source)}
 		for range 300 {
 			applyNext(t, source, makeRandomChange(random, source))
-			history[source.Version()] = formatTable(source)
+			history[source.GetVersion()] = formatTable(source)
 			// Receivers with a higher index synchronize less often, and any other table may be their source.
 			for index, receiver := range receivers {
 				if random.IntN(1+index*index*8) != 0 {
 					continue
 				}
-				synchronize(t, receiver, append(receivers[:len(receivers):len(receivers)], source, source)[random.IntN(len(receivers)+2)])
-				if formatTable(receiver) != history[receiver.Version()] {
-					t.Fatalf("seed %d: receiver %d differs from the source at version %d", seed, index, receiver.Version())
+				synchronizeTable(t, receiver, append(receivers[:len(receivers):len(receivers)], source, source)[random.IntN(len(receivers)+2)])
+				if formatTable(receiver) != history[receiver.GetVersion()] {
+					t.Fatalf("seed %d: receiver %d differs from the source at version %d", seed, index, receiver.GetVersion())
 				}
 			}
 			if len(source.changes.records) > minChangeLogLength {
@@ -129,13 +129,13 @@ func TestLargeTableIsCompactAndDeltasAreProportional(t *testing.T) {
 	heapBefore := measureHeap()
 	source, receiver := makeLargeTable(t, random), New()
 	heapBytes := measureHeap() - heapBefore
-	fullBytes := synchronize(t, receiver, source).SizeVT()
+	fullBytes := synchronizeTable(t, receiver, source).SizeVT()
 	change := &wire.RoutingUpdate{}
 	for index := range uint32(100) {
 		change.Partitions = append(change.Partitions, makeRoute(random, 1, index, 1000))
 	}
 	applyNext(t, source, change)
-	deltaBytes := synchronize(t, receiver, source).SizeVT()
+	deltaBytes := synchronizeTable(t, receiver, source).SizeVT()
 	t.Logf("heap %d bytes, full update %d bytes, delta of 100 partitions %d bytes", heapBytes, fullBytes, deltaBytes)
 	if heapBytes > 4<<20 || fullBytes > 3<<19 || deltaBytes > 100*70 || receiver.FindTable("") == nil {
 		t.Fatal("a size exceeds its bound, or the default table is missing")
@@ -166,8 +166,8 @@ func TestHigherGenerationReplacesHigherVersion(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if table.Generation() != 2 || table.Version() != 1 {
-		t.Fatalf("table is at %d.%d, expected 2.1", table.Generation(), table.Version())
+	if table.GetGeneration() != 2 || table.GetVersion() != 1 {
+		t.Fatalf("table is at %d.%d, expected 2.1", table.GetGeneration(), table.GetVersion())
 	}
 }
 
@@ -175,6 +175,6 @@ func BenchmarkFullUpdate(b *testing.B) {
 	source := makeLargeTable(b, rand.New(rand.NewPCG(1, 0)))
 	b.ReportAllocs()
 	for b.Loop() {
-		synchronize(b, New(), source)
+		synchronizeTable(b, New(), source)
 	}
 }

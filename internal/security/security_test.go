@@ -62,8 +62,8 @@ func (c *pipeConn) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// connect performs a handshake and authenticates the client. It also returns the name in the server's certificate.
-func connect(server, client *Config, token string) (*Identity, string, error) {
+// connectPeers performs a handshake and authenticates the client. It also returns the name in the server's certificate.
+func connectPeers(server, client *Config, token string) (*Identity, string, error) {
 	toServer, toClient := make(chan []byte, 100), make(chan []byte, 100)
 	clientTLS := client.MakeClientTLS()
 	clientTLS.ServerName = "node.test"
@@ -186,7 +186,7 @@ func TestFilesFromWindowsEditorsLoad(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	identity, _, err := connect(requireValue(LoadServer(files, false, nil)), requireValue(Load(Files{CAFile: files.CAFile}, nil)), token)
+	identity, _, err := connectPeers(requireValue(LoadServer(files, false, nil)), requireValue(Load(Files{CAFile: files.CAFile}, nil)), token)
 	if err != nil || identity.Name != "app" {
 		t.Fatalf("connect = %+v, %v", identity, err)
 	}
@@ -202,7 +202,7 @@ func TestCertificatesReloadAndSurviveInvalidFiles(t *testing.T) {
 		checkServerName := func(expected string) {
 			t.Helper()
 			time.Sleep(reloadInterval)
-			if identity, name, err := connect(server, client, ""); err != nil || name != expected || identity.Name != "app" || len(identity.Grants) != 2 {
+			if identity, name, err := connectPeers(server, client, ""); err != nil || name != expected || identity.Name != "app" || len(identity.Grants) != 2 {
 				t.Fatalf("connect = %+v, %q, %v; expected the server %q", identity, name, err, expected)
 			}
 		}
@@ -231,7 +231,7 @@ func TestOpenConnectionsLoseExpiredAndRevokedCredentials(t *testing.T) {
 		server, anonymous := requireValue(LoadServer(files, false, nil)), requireValue(Load(Files{CAFile: files.CAFile}, nil))
 		revocations := make(chan error, 4)
 		watch := func(client *Config, token string) {
-			identity, _, err := connect(server, client, token)
+			identity, _, err := connectPeers(server, client, token)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -242,7 +242,7 @@ func TestOpenConnectionsLoseExpiredAndRevokedCredentials(t *testing.T) {
 		watch(requireValue(Load(issueFiles(directory, "short", 2*time.Minute, "reader"), nil)), "")
 		watch(requireValue(Load(issueFiles(directory, "long", 50*time.Hour, "reader"), nil)), "")
 		for token, expected := range map[string]string{"": "a client certificate or a token is required", "x": "the token is unknown"} {
-			_, _, err := connect(server, anonymous, token)
+			_, _, err := connectPeers(server, anonymous, token)
 			checkErrorText(t, err, expected)
 		}
 		checkErrorText(t, <-revocations, `token "short" expired`)

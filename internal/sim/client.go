@@ -46,8 +46,8 @@ func (c *client) runLoad() {
 }
 
 func (c *client) refreshRouting() {
-	source, table := choose(c.world.random, c.world.nodes...), c.router.Table()
-	request := &wire.RoutingRequest{Generation: table.Generation(), Version: table.Version()}
+	source, table := choose(c.world.random, c.world.nodes...), c.router.GetTable()
+	request := &wire.RoutingRequest{Generation: table.GetGeneration(), Version: table.GetVersion()}
 	sendMessage(c.machine, source.machine, deliverAtMostOnce, request, func(request *wire.RoutingRequest) {
 		if update := source.agent.GetRouting().MakeUpdate(request.Generation, request.Version); update != nil {
 			sendMessage(source.machine, c.machine, deliverAtMostOnce, update, func(update *wire.RoutingUpdate) {
@@ -125,7 +125,7 @@ func (c *call) handleResponse(response *wire.Response) {
 	case action == retry.RetryNow || action == retry.Relocate && sender.router.ApplyHint(id.Partition(c.request.Partition), response.Primary):
 		c.sendAttempt(false)
 	default:
-		delay := 5*time.Millisecond + c.operation.NextBackoff(sender.world.random)
+		delay := 5*time.Millisecond + c.operation.DrawBackoff(sender.world.random)
 		sender.process.runAfter(delay, func() { c.sendAttempt(action == retry.Relocate && sender.world.drawChance(0.5)) })
 	}
 }

@@ -142,13 +142,13 @@ func (w *world) hasQuorumIn(record *partitionRecord, machines []*machine) bool {
 func (w *world) findCurrentVoters(partitionID id.Partition) (voters []*wire.Member) {
 	table := routing.New()
 	for _, m := range w.managers {
-		if m.member != nil && m.member.GetState() != nil && m.member.GetState().GetRoutingVersion() > table.Version() {
+		if m.member != nil && m.member.GetState() != nil && m.member.GetState().GetRoutingVersion() > table.GetVersion() {
 			table = routing.New()
 			mustSucceed(table.Apply(m.member.GetState().MakeRoutingUpdate(0, 0)))
 		}
 	}
 	route, _ := table.GetRoute(partitionID)
-	for _, voter := range route.Voters() {
+	for _, voter := range route.ListVoters() {
 		voters = append(voters, &wire.Member{NodeId: uint64(voter)})
 	}
 	return voters

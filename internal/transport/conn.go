@@ -54,18 +54,18 @@ func newConn(s *socket, local, remote *wire.Hello, limits *Limits) *Conn {
 	}
 }
 
-// Remote returns the remote's Hello, without its token. It must not be modified.
-func (c *Conn) Remote() *wire.Hello { return c.remote }
+// GetRemoteHello returns the remote's Hello, without its token. It must not be modified.
+func (c *Conn) GetRemoteHello() *wire.Hello { return c.remote }
 
-// RemoteAddress returns the remote's TCP address.
-func (c *Conn) RemoteAddress() net.Addr { return c.socket.tcp.RemoteAddr() }
+// GetRemoteAddress returns the remote's TCP address.
+func (c *Conn) GetRemoteAddress() net.Addr { return c.socket.tcp.RemoteAddr() }
 
-// Identity returns the authenticated remote of an accepted connection. It is nil, which has all permissions, without
+// GetIdentity returns the authenticated remote of an accepted connection. It is nil, which has all permissions, without
 // TLS and on a dialled connection.
-func (c *Conn) Identity() *security.Identity { return c.identity }
+func (c *Conn) GetIdentity() *security.Identity { return c.identity }
 
-// WireVersion returns the highest wire version that both ends support.
-func (c *Conn) WireVersion() uint32 { return c.version }
+// GetWireVersion returns the highest wire version that both ends support.
+func (c *Conn) GetWireVersion() uint32 { return c.version }
 
 // Done returns a channel that is closed when the connection closes.
 func (c *Conn) Done() <-chan struct{} { return c.lifetime.Done() }
@@ -139,7 +139,7 @@ func (c *Conn) Flush() {
 			return
 		}
 	}
-	go c.drain(nil, nil, 0)
+	go c.drainQueue(nil, nil, 0)
 }
 
 // tryWriteBatch returns true if it wrote the whole batch. Otherwise it has passed the write side to a goroutine.
@@ -147,18 +147,18 @@ func (c *Conn) tryWriteBatch() bool {
 	for index, next := range c.batch {
 		data, owner := c.encryptChunk(next)
 		if data = c.socket.tryWrite(data); len(data) != 0 {
-			go c.drain(data, owner, index+1)
+			go c.drainQueue(data, owner, index+1)
 			return false
 		}
 		if owner != nil {
-			owner.release()
+			owner.releaseToPool()
 		}
 	}
 	return true
 }
 
-// drain writes remainder, the batch from nextIndex, and later batches until the queue is empty. It blocks.
-func (c *Conn) drain(remainder []byte, owner *buffer, nextIndex int) {
+// drainQueue writes remainder, the batch from nextIndex, and later batches until the queue is empty. It blocks.
+func (c *Conn) drainQueue(remainder []byte, owner *buffer, nextIndex int) {
 	c.writeBlocking(remainder, owner)
 	for more := true; more; more = c.takeNextBatch() {
 		for _, next := range c.batch[nextIndex:] {
@@ -169,7 +169,7 @@ func (c *Conn) drain(remainder []byte, owner *buffer, nextIndex int) {
 }
 
 func (c *Conn) encryptChunk(next chunk) ([]byte, *buffer) {
-	data, owner, err := c.socket.encrypt(next.data)
+	data, owner, err := c.socket.encryptData(next.data)
 	if err != nil {
 		c.CloseWithError(fmt.Errorf("encrypt: %w", err))
 	}
@@ -183,7 +183,7 @@ func (c *Conn) writeBlocking(data []byte, owner *buffer) {
 		}
 	}
 	if owner != nil {
-		owner.release()
+		owner.releaseToPool()
 	}
 }
 

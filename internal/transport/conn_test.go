@@ -109,8 +109,8 @@ func TestHandshakeSelectsHighestCommonVersion(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	if conn.WireVersion() != MaxWireVersion {
-		t.Fatalf("wire version = %d, expected %d", conn.WireVersion(), MaxWireVersion)
+	if conn.GetWireVersion() != MaxWireVersion {
+		t.Fatalf("wire version = %d, expected %d", conn.GetWireVersion(), MaxWireVersion)
 	}
 }
 
@@ -137,7 +137,7 @@ func TestServerClosesMisbehavingClient(t *testing.T) {
 		if _, err := dialServer(t, address, makeConfig(wire.Role_ROLE_CLIENT)).socket.tcp.Write(test.data); err != nil {
 			t.Fatal(err)
 		}
-		if err := receive(t, reasons); !strings.Contains(err.Error(), expected) {
+		if err := receiveValue(t, reasons); !strings.Contains(err.Error(), expected) {
 			t.Errorf("close reason = %v, expected the text %q", err, expected)
 		}
 	}
@@ -191,7 +191,7 @@ func TestSilentHandshakesAreEvictedOrTimeOut(t *testing.T) {
 func TestRespondSubstitutesInterruptedWhenQueueIsFull(t *testing.T) {
 	config := makeConfig(wire.Role_ROLE_NODE)
 	config.Limits.SendQueueBytes = 1 << 10
-	listener := listen(t, "127.0.0.1:0")
+	listener := openListener(t, "127.0.0.1:0")
 	startServer(t, listener, config, func(conn *Conn) {
 		conn.Respond(&wire.Response{Id: 1, Body: make([]byte, 2<<10)})
 		conn.Respond(&wire.Response{Id: 2, Body: make([]byte, 2<<10)})

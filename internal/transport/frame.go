@@ -117,7 +117,7 @@ func acquireBuffer(capacity int) *buffer {
 	return &buffer{make([]byte, 0, 1<<class)}
 }
 
-func (b *buffer) release() {
+func (b *buffer) releaseToPool() {
 	if class := bits.Len(uint(cap(b.data) - 1)); class <= maxPooledBits {
 		b.data = b.data[:0]
 		bufferPools[class].Put(b)

@@ -25,7 +25,7 @@ func makeConfig(role wire.Role) Config {
 	return Config{Hello: func() *wire.Hello { return &wire.Hello{Role: role, ClusterId: 1} }}
 }
 
-func listen(t *testing.T, address string) net.Listener {
+func openListener(t *testing.T, address string) net.Listener {
 	t.Helper()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
@@ -54,7 +54,7 @@ func startServer(t *testing.T, listener net.Listener, config Config, handle func
 // startEchoServer returns the server's address and the reasons for which its connections close.
 func startEchoServer(t *testing.T, config Config) (string, <-chan error) {
 	t.Helper()
-	listener, reasons := listen(t, "127.0.0.1:0"), make(chan error, 100)
+	listener, reasons := openListener(t, "127.0.0.1:0"), make(chan error, 100)
 	startServer(t, listener, config, func(conn *Conn) {
 		reasons <- conn.ReadFrames(func(frames []Frame) {
 			for _, frame := range frames {
@@ -78,7 +78,7 @@ func dialServer(t *testing.T, address string, config Config) *Conn {
 	return conn
 }
 
-func receive[Value any](t *testing.T, channel <-chan Value) (value Value) {
+func receiveValue[Value any](t *testing.T, channel <-chan Value) (value Value) {
 	t.Helper()
 	select {
 	case value = <-channel:

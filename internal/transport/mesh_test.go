@@ -23,7 +23,7 @@ type meshNode struct {
 // startMeshNode registers its address in addresses, which maps an id.Node to a string.
 func startMeshNode(t *testing.T, node id.Node, addresses *sync.Map) *meshNode {
 	t.Helper()
-	listener := listen(t, "127.0.0.1:0")
+	listener := openListener(t, "127.0.0.1:0")
 	addresses.Store(node, listener.Addr().String())
 	n := &meshNode{payloads: make(chan string, 1000), disconnects: make(chan error, 1000)}
 	config := Config{Hello: func() *wire.Hello {
@@ -61,11 +61,11 @@ func TestMeshQueuesWhileDiallingAndSharesTheConnection(t *testing.T) {
 	addresses.Delete(id.Node(1)) // The reply can only use the accepted connection.
 	first.sendText(2, "a")
 	first.sendText(2, "b")
-	if received := receive(t, second.payloads) + receive(t, second.payloads); received != "ab" {
+	if received := receiveValue(t, second.payloads) + receiveValue(t, second.payloads); received != "ab" {
 		t.Fatalf("received %q", received)
 	}
 	second.sendText(1, "reply")
-	if received := receive(t, first.payloads); received != "reply" {
+	if received := receiveValue(t, first.payloads); received != "reply" {
 		t.Fatalf("received %q", received)
 	}
 	if second.GetNodeLink(1, wire.Lane_LANE_BULK).GetConn() != nil {
@@ -89,8 +89,8 @@ func TestSimultaneousDialLosesNoFrame(t *testing.T) {
 		}
 		senders.Wait()
 		for range frameCount {
-			receive(t, first.payloads)
-			receive(t, second.payloads)
+			receiveValue(t, first.payloads)
+			receiveValue(t, second.payloads)
 		}
 	}
 }
@@ -99,9 +99,9 @@ func TestMeshReportsDisconnectAndRedials(t *testing.T) {
 	var addresses sync.Map
 	first, second := startMeshNode(t, 1, &addresses), startMeshNode(t, 2, &addresses)
 	first.sendText(2, "before")
-	receive(t, second.payloads)
+	receiveValue(t, second.payloads)
 	second.stop()
-	if reason := receive(t, first.disconnects); reason == nil {
+	if reason := receiveValue(t, first.disconnects); reason == nil {
 		t.Fatal("the disconnect has no reason")
 	}
 
@@ -111,7 +111,7 @@ func TestMeshReportsDisconnectAndRedials(t *testing.T) {
 	if !first.sendText(2, "misdirected") {
 		t.Fatal("the first dial after a disconnect was delayed")
 	}
-	if err := receive(t, first.disconnects); !strings.Contains(err.Error(), "belongs to node 0000000000000003") || len(wrong.payloads) != 0 {
+	if err := receiveValue(t, first.disconnects); !strings.Contains(err.Error(), "belongs to node 0000000000000003") || len(wrong.payloads) != 0 {
 		t.Fatalf("dial of a reused address = %v, with %d delivered frames", err, len(wrong.payloads))
 	}
 
@@ -119,7 +119,7 @@ func TestMeshReportsDisconnectAndRedials(t *testing.T) {
 	for !first.sendText(2, "after") {
 		time.Sleep(time.Millisecond)
 	}
-	if received := receive(t, restarted.payloads); received != "after" {
+	if received := receiveValue(t, restarted.payloads); received != "after" {
 		t.Fatalf("received %q", received)
 	}
 }
@@ -135,7 +135,7 @@ func TestDialRepeatsAnUnansweredConnect(t *testing.T) {
 		}
 		return (&net.Dialer{}).DialContext(ctx, network, address)
 	}
-	if remote := dialServer(t, address, config).Remote(); remote.Role != wire.Role_ROLE_NODE {
+	if remote := dialServer(t, address, config).GetRemoteHello(); remote.Role != wire.Role_ROLE_NODE {
 		t.Fatalf("remote = %v", remote)
 	}
 }

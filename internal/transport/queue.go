@@ -69,7 +69,7 @@ func (q *sendQueue) releaseChunks(chunks []chunk) []chunk {
 		if released.chargedBytes != 0 {
 			q.budget.Release(released.chargedBytes)
 		}
-		released.release()
+		released.releaseToPool()
 	}
 	clear(chunks)
 	return chunks[:0]

@@ -42,7 +42,7 @@ type reader struct {
 }
 
 func (r *reader) readBatch() error {
-	count, err := r.conn.socket.read(r.data[len(r.data):cap(r.data)])
+	count, err := r.conn.socket.readData(r.data[len(r.data):cap(r.data)])
 	if count == 0 && err != nil {
 		return r.handleReadError(err)
 	}
@@ -114,7 +114,7 @@ func (r *reader) releaseLargeBuffer() {
 	if r.large == nil {
 		return
 	}
-	r.large.release()
+	r.large.releaseToPool()
 	r.large = nil
 	if cap(r.frames) > maxIdleBatchCapacity {
 		r.frames = nil
@@ -138,7 +138,7 @@ func (r *reader) readLargeFrame(prefix []byte, length int) error {
 		defer budget.Release(int64(length))
 	}
 	frame := acquireBuffer(length)
-	defer frame.release()
+	defer frame.releaseToPool()
 	data := frame.data[:length]
 	if err := r.conn.socket.tcp.SetReadDeadline(deadline); err != nil {
 		return err

@@ -71,12 +71,12 @@ func (s *socket) finishHandshake() error {
 	return s.tcp.SetDeadline(time.Time{})
 }
 
-// encrypt returns the bytes to write for plaintext. If owner is not nil, the caller releases it after the write.
-func (s *socket) encrypt(plaintext []byte) (data []byte, owner *buffer, err error) {
+// encryptData returns the bytes to write for plaintext. If owner is not nil, the caller releases it after the write.
+func (s *socket) encryptData(plaintext []byte) (data []byte, owner *buffer, err error) {
 	if s.recorder == nil || len(plaintext) == 0 {
 		return plaintext, nil, nil
 	}
-	s.recorder.reserve(len(plaintext) + len(plaintext)/tlsOverheadDivisor + tlsOverheadBytes)
+	s.recorder.reserveBytes(len(plaintext) + len(plaintext)/tlsOverheadDivisor + tlsOverheadBytes)
 	if _, err := s.stream.Write(plaintext); err != nil {
 		return nil, nil, err
 	}
@@ -84,9 +84,9 @@ func (s *socket) encrypt(plaintext []byte) (data []byte, owner *buffer, err erro
 	return owner.data, owner, nil
 }
 
-// read blocks until data is available. crypto/tls returns one record at a time, so with TLS it continues with the
+// readData blocks until data is available. crypto/tls returns one record at a time, so with TLS it continues with the
 // records that are already in memory: one batch of frames then corresponds to one system call, as without TLS.
-func (s *socket) read(buffer []byte) (int, error) {
+func (s *socket) readData(buffer []byte) (int, error) {
 	count, err := s.stream.Read(buffer)
 	if s.recorder == nil || err != nil {
 		return count, err
@@ -138,7 +138,7 @@ func (r *ciphertextRecorder) Write(data []byte) (int, error) {
 	if !r.recording {
 		return r.Conn.Write(data)
 	}
-	r.reserve(len(data))
+	r.reserveBytes(len(data))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ciphertext == nil { // takeCiphertext ran after reserve.
@@ -148,8 +148,8 @@ func (r *ciphertextRecorder) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// reserve makes room for byteCount more bytes in a pooled buffer.
-func (r *ciphertextRecorder) reserve(byteCount int) {
+// reserveBytes makes room for byteCount more bytes in a pooled buffer.
+func (r *ciphertextRecorder) reserveBytes(byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	previous := r.ciphertext
@@ -158,7 +158,7 @@ func (r *ciphertextRecorder) reserve(byteCount int) {
 	} else if cap(previous.data)-len(previous.data) < byteCount {
 		r.ciphertext = acquireBuffer(len(previous.data) + byteCount)
 		r.ciphertext.data = append(r.ciphertext.data, previous.data...)
-		previous.release()
+		previous.releaseToPool()
 	}
 }
 

@@ -76,7 +76,7 @@ or a timeout of the checker.`,
 	return command
 }
 
-func (f *commandFlags) validate() error {
+func (f *commandFlags) validateFields() error {
 	switch {
 	case f.Rate < 1 || f.KeyCount < 1 || f.WorkflowCount < 0:
 		return fmt.Errorf("--rate %d and --keys %d must be positive, and --workflows %d must not be negative", f.Rate, f.KeyCount, f.WorkflowCount)
@@ -94,7 +94,7 @@ func (f *commandFlags) validate() error {
 }
 
 func (f *commandFlags) runCommand(command *cobra.Command, connection Connection, paths []string) error {
-	if err := f.validate(); err != nil {
+	if err := f.validateFields(); err != nil {
 		return err
 	}
 	var history *checker.History

@@ -72,7 +72,7 @@ func (h *Hub) Attach(ctx context.Context, remote *connect.BidiStream[keelsonv1.W
 	context.AfterFunc(ctx, func() {
 		handling.Lock()
 		defer handling.Unlock()
-		served.finish(context.Cause(ctx))
+		served.finishSession(context.Cause(ctx))
 	})
 	go func() {
 		for ctx.Err() == nil {

@@ -161,7 +161,7 @@ func (h *Hub) NewOutput(addFlusher func(Flusher)) activation.Output { return &ou
 func (o *output) SendToWorker(worker activation.WorkerID, batch *keelsonv1.NodeBatch) {
 	if value, found := o.hub.sessions.Load(worker); found {
 		receiver := value.(*session)
-		receiver.enqueue(batch)
+		receiver.enqueueBatch(batch)
 		o.addFlusher(receiver.stream)
 	}
 }

@@ -64,10 +64,10 @@ func (c *fakeCluster) sendRecruit(to id.Node, request *wire.RecruitRequest) {
 	}
 }
 
-func (c *fakeCluster) attach(address string, identity *security.Identity, registration *keelsonv1.Registration) (*session, *fakeStream) {
+func (c *fakeCluster) attachWorker(address string, identity *security.Identity, registration *keelsonv1.Registration) (*session, *fakeStream) {
 	output := &fakeStream{received: &keelsonv1.NodeBatch{}}
 	served := c.hubs[address].newSession(output, identity)
-	c.t.Cleanup(func() { served.finish(nil) })
+	c.t.Cleanup(func() { served.finishSession(nil) })
 	if err := served.handleBatch(&keelsonv1.WorkerBatch{Registration: registration}); err != nil {
 		c.t.Fatal(err)
 	}
@@ -77,19 +77,19 @@ func (c *fakeCluster) attach(address string, identity *security.Identity, regist
 func (c *fakeCluster) connectWorker(name string, addresses []*keelsonv1.NodeAddress) {
 	for _, node := range addresses {
 		if c.streams[name][node.Address] == nil && !c.unreachable[node.Address] {
-			_, c.streams[name][node.Address] = c.attach(node.Address, nil, &keelsonv1.Registration{WorkerName: name, Sinks: []string{"sink"}})
+			_, c.streams[name][node.Address] = c.attachWorker(node.Address, nil, &keelsonv1.Registration{WorkerName: name, Sinks: []string{"sink"}})
 		}
 	}
 }
 
 func (c *fakeCluster) addWorker(name string) {
-	_, discovery := c.attach("500", nil, &keelsonv1.Registration{WorkerName: name, Discover: true})
+	_, discovery := c.attachWorker("500", nil, &keelsonv1.Registration{WorkerName: name, Discover: true})
 	c.streams[name] = map[string]*fakeStream{}
 	c.connectWorker(name, discovery.received.Assignment.Nodes)
 }
 
-// recruit runs one round on each reachable node that has no worker, and returns how many of them there were.
-func (c *fakeCluster) recruit() (lackingCount int) {
+// recruitWorkers runs one round on each reachable node that has no worker, and returns how many of them there were.
+func (c *fakeCluster) recruitWorkers() (lackingCount int) {
 	for address, hub := range c.hubs {
 		if hub.sessionCount == 0 && !c.unreachable[address] {
 			lackingCount++
@@ -115,7 +115,7 @@ func TestEveryNodeGetsWorkerWithBoundedConnections(t *testing.T) {
 		for index := range workerCount {
 			c.addWorker(fmt.Sprint("worker-", index))
 		}
-		if c.recruit(); c.recruit() != 0 {
+		if c.recruitWorkers(); c.recruitWorkers() != 0 {
 			t.Fatalf("with %d workers, some nodes have none after one round", workerCount)
 		}
 		limit, maxCount := assignedNodeCount+directoryCount+invitedCount*nodeCount/workerCount, 0
@@ -136,7 +136,7 @@ func TestRecruitmentSurvivesLossOfDirectories(t *testing.T) {
 	}
 	c.addWorker("worker")
 	roundCount := 0
-	for ; c.recruit() > 0; roundCount++ {
+	for ; c.recruitWorkers() > 0; roundCount++ {
 		if roundCount == 20 {
 			t.Fatalf("some nodes have no worker after %d rounds", roundCount)
 		}
@@ -146,7 +146,7 @@ func TestRecruitmentSurvivesLossOfDirectories(t *testing.T) {
 
 func TestAssignmentFollowsDirectories(t *testing.T) {
 	c := newFakeCluster(t, 1000)
-	_, output := c.attach("500", nil, &keelsonv1.Registration{WorkerName: "worker"})
+	_, output := c.attachWorker("500", nil, &keelsonv1.Registration{WorkerName: "worker"})
 	output.received.Reset()
 	previous := c.hubs["500"].refreshAssignments(nil)
 	if output.received.Assignment != nil {
@@ -160,8 +160,8 @@ func TestAssignmentFollowsDirectories(t *testing.T) {
 }
 
 func TestSilentWorkerIsClosedWithinOneSecond(t *testing.T) {
-	served, output := newFakeCluster(t, 1).attach("1", nil, &keelsonv1.Registration{WorkerName: "worker"})
-	served.enqueue(&keelsonv1.NodeBatch{Tasks: []*keelsonv1.Task{{}}})
+	served, output := newFakeCluster(t, 1).attachWorker("1", nil, &keelsonv1.Registration{WorkerName: "worker"})
+	served.enqueueBatch(&keelsonv1.NodeBatch{Tasks: []*keelsonv1.Task{{}}})
 	for range 100 {
 		if served.checkLiveness(); output.received.Ping {
 			output.received.Ping = false
@@ -188,11 +188,11 @@ func TestRegistrationIsValidatedAndAuthorized(t *testing.T) {
 		"other":                {WorkerName: "w", Tables: []string{"other"}},
 		"default":              {WorkerName: "w", Types: []*keelsonv1.WorkflowType{{Name: "t", ResidentIds: []string{"a"}}}},
 	} {
-		if served, output := c.attach("1", identity, registration); served.id != 0 || !strings.Contains(output.received.Error, expected) {
+		if served, output := c.attachWorker("1", identity, registration); served.id != 0 || !strings.Contains(output.received.Error, expected) {
 			t.Errorf("registration {%v} got the error %q, expected one with %q", registration, output.received.Error, expected)
 		}
 	}
-	served, _ := c.attach("1", identity, &keelsonv1.Registration{WorkerName: "w"})
+	served, _ := c.attachWorker("1", identity, &keelsonv1.Registration{WorkerName: "w"})
 	if !slices.Equal(served.registration.Tables, []string{"orders"}) {
 		t.Errorf("the worker serves the tables %q, expected only that of its grant", served.registration.Tables)
 	}

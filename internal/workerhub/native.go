@@ -20,7 +20,7 @@ func (s nativeStream) Close(reason error) { s.conn.CloseWithError(reason) }
 
 // ServeConn serves an accepted connection with the worker role until it closes, and returns the reason.
 func (h *Hub) ServeConn(conn *transport.Conn) error {
-	served := h.newSession(nativeStream{conn}, conn.Identity())
+	served := h.newSession(nativeStream{conn}, conn.GetIdentity())
 	batch := &keelsonv1.WorkerBatch{}
 	err := conn.ReadFrames(func(frames []transport.Frame) {
 		err := mergeFrames(batch, frames)
@@ -33,7 +33,7 @@ func (h *Hub) ServeConn(conn *transport.Conn) error {
 		clear(batch.Results)
 		*batch = keelsonv1.WorkerBatch{Results: batch.Results[:0]}
 	})
-	served.finish(err)
+	served.finishSession(err)
 	return err
 }
 

@@ -63,15 +63,15 @@ func (h *Hub) newSession(output stream, identity *security.Identity) *session {
 	})}
 }
 
-func (s *session) enqueue(batch *keelsonv1.NodeBatch) {
+func (s *session) enqueueBatch(batch *keelsonv1.NodeBatch) {
 	s.unansweredCount.Add(int64(len(batch.Tasks) + len(batch.Deliveries)))
 	if !s.stream.Enqueue(batch) {
 		s.stream.Close(errors.New("the send queue to the worker is full"))
 	}
 }
 
-func (s *session) send(batch *keelsonv1.NodeBatch) {
-	s.enqueue(batch)
+func (s *session) sendBatch(batch *keelsonv1.NodeBatch) {
+	s.enqueueBatch(batch)
 	s.stream.Flush()
 }
 
@@ -84,7 +84,7 @@ func (s *session) handleBatch(batch *keelsonv1.WorkerBatch) error {
 	defer s.isHandling.Store(false)
 	defer s.hasReceived.Store(true)
 	if batch.Registration != nil {
-		s.register(batch.Registration)
+		s.registerWorker(batch.Registration)
 	}
 	if s.id == 0 {
 		return nil
@@ -94,7 +94,7 @@ func (s *session) handleBatch(batch *keelsonv1.WorkerBatch) error {
 		s.hub.config.RunOnShards(mask, func(service *activation.Service) { service.HandleWorkerBatch(s.id, batch) })
 	}
 	if batch.Drain && !s.isDraining.Swap(true) {
-		s.drain()
+		s.drainWorker()
 	}
 	return nil
 }
@@ -115,15 +115,15 @@ func findShards(batch *keelsonv1.WorkerBatch) (mask uint64) {
 	return mask
 }
 
-func (s *session) register(registration *keelsonv1.Registration) {
+func (s *session) registerWorker(registration *keelsonv1.Registration) {
 	h := s.hub
 	s.registration = registration
 	if err := errors.Join(activation.ValidateRegistration(registration), authorizeTables(s.identity, registration)); err != nil {
-		s.send(&keelsonv1.NodeBatch{Error: err.Error()})
+		s.sendBatch(&keelsonv1.NodeBatch{Error: err.Error()})
 		return
 	}
 	s.assignment = newTopology(h.config.ListNodes()).makeAssignment(registration.WorkerName)
-	s.send(&keelsonv1.NodeBatch{Assignment: s.assignment})
+	s.sendBatch(&keelsonv1.NodeBatch{Assignment: s.assignment})
 	if registration.Discover {
 		return
 	}
@@ -177,20 +177,20 @@ func authorizeTables(identity *security.Identity, registration *keelsonv1.Regist
 	return nil
 }
 
-// drain holds one count of its own, so that the total cannot reach 0 before every shard has been asked.
-func (s *session) drain() {
+// drainWorker holds one count of its own, so that the total cannot reach 0 before every shard has been asked.
+func (s *session) drainWorker() {
 	s.undrainedCount.Add(1)
 	s.hub.config.RunOnShards(allShards, func(service *activation.Service) {
 		s.undrainedCount.Add(1)
 		service.DrainWorker(s.id)
 	})
 	if s.undrainedCount.Add(-1) == 0 {
-		s.send(&keelsonv1.NodeBatch{Drained: true})
+		s.sendBatch(&keelsonv1.NodeBatch{Drained: true})
 	}
 }
 
-// finish fences the worker's activations. It is called once, after the last handleBatch.
-func (s *session) finish(reason error) {
+// finishSession fences the worker's activations. It is called once, after the last handleBatch.
+func (s *session) finishSession(reason error) {
 	s.registrationTimer.Stop()
 	if s.id == 0 {
 		return
@@ -219,6 +219,6 @@ func (s *session) checkLiveness() {
 		s.pingAge++
 	case s.ticksSincePing >= idlePingTicks || s.silentTicks >= busyPingTicks && s.unansweredCount.Load() > 0:
 		s.pingAge, s.ticksSincePing = 1, 0
-		s.send(&keelsonv1.NodeBatch{Ping: true})
+		s.sendBatch(&keelsonv1.NodeBatch{Ping: true})
 	}
 }

@@ -107,7 +107,7 @@ func (h *Hub) refreshAssignments(previous *topology) *topology {
 		s.isAssignmentChecked = true
 		if assignment := current.makeAssignment(name); !proto.Equal(assignment, s.assignment) {
 			s.assignment = assignment
-			s.send(&keelsonv1.NodeBatch{Assignment: assignment})
+			s.sendBatch(&keelsonv1.NodeBatch{Assignment: assignment})
 		}
 	})
 	return current
@@ -180,7 +180,7 @@ func (h *Hub) recruitWorkers() {
 	}
 }
 
-func (s *session) satisfies(request *wire.RecruitRequest) bool {
+func (s *session) satisfiesRequest(request *wire.RecruitRequest) bool {
 	if tables := s.registration.Tables; s.isDraining.Load() || len(tables) > 0 && !slices.Contains(tables, request.Table) {
 		return false
 	}
@@ -206,13 +206,13 @@ func (h *Hub) HandleRecruit(payload []byte) error {
 	}
 	var candidates []candidate
 	h.forEachSession(func(s *session) {
-		if s.satisfies(request) {
+		if s.satisfiesRequest(request) {
 			candidates = append(candidates, candidate{xxh3.HashStringSeed(s.registration.WorkerName, request.NodeId+uint64(request.Round)), s})
 		}
 	})
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
 	for _, invited := range candidates[:min(len(candidates), invitedCount)] {
-		invited.session.send(&keelsonv1.NodeBatch{Invitations: []*keelsonv1.NodeAddress{makeAddress(nodes[index])}})
+		invited.session.sendBatch(&keelsonv1.NodeBatch{Invitations: []*keelsonv1.NodeAddress{makeAddress(nodes[index])}})
 	}
 	return nil
 }

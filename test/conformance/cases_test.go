@@ -26,25 +26,25 @@ var independentCases = map[string]func(s suite, workflowID string){
 func makeAppend(value string) action { return action{Op: "append", Value: value} }
 
 func checkState(s suite, workflowID string) {
-	s.expectStrings(s.call(workflowID).Log)
-	if _, err := s.describe("conformance", workflowID); !errors.Is(err, client.ErrNotFound) {
+	s.expectStrings(s.callWorkflow(workflowID).Log)
+	if _, err := s.describeWorkflow("conformance", workflowID); !errors.Is(err, client.ErrNotFound) {
 		s.Fatalf("describe after a step without changes returned %v, expected not_found", err)
 	}
 	large := strings.Repeat("x", 900<<10)
-	s.call(workflowID, makeAppend("<é\x00😀>"))
-	s.expectStrings(s.call(workflowID, makeAppend(large)).Log, "<é\x00😀>", large)
+	s.callWorkflow(workflowID, makeAppend("<é\x00😀>"))
+	s.expectStrings(s.callWorkflow(workflowID, makeAppend(large)).Log, "<é\x00😀>", large)
 	s.expectFailure(workflowID, client.ErrHandlerFailed, "the limit is", makeAppend(large))
-	s.call(workflowID)
+	s.callWorkflow(workflowID)
 	s.waitForDescription("conformance", workflowID, func(description *keelsonv1.DescribeResponse) bool { return description.StepCount == 2 })
 }
 
 func checkErrors(s suite, workflowID string) {
-	s.call(workflowID, makeAppend("kept"))
+	s.callWorkflow(workflowID, makeAppend("kept"))
 	for _, op := range []string{"fail", "panic"} {
 		s.expectFailure(workflowID, client.ErrHandlerFailed, "the cause",
 			makeAppend("discarded"), action{Op: "emit", Value: "discarded"}, action{Op: "put", Key: "k"}, action{Op: op, Value: "the cause"})
 	}
-	result := s.call(workflowID, action{Op: "scan"})
+	result := s.callWorkflow(workflowID, action{Op: "scan"})
 	s.expectStrings(append(result.Log, result.Reads...), "kept")
 	for _, message := range []client.Message{{Method: "absent"}, {Method: "execute", Input: []byte("{")}} {
 		message.Type, message.ID = "conformance", workflowID
@@ -59,15 +59,15 @@ func checkErrors(s suite, workflowID string) {
 }
 
 func checkItems(s suite, workflowID string) {
-	s.call(workflowID, action{Op: "require", Key: "a"}, action{Op: "put", Key: "a", Value: "1"}, action{Op: "put", Key: "b", Value: "2"},
+	s.callWorkflow(workflowID, action{Op: "require", Key: "a"}, action{Op: "put", Key: "a", Value: "1"}, action{Op: "put", Key: "b", Value: "2"},
 		action{Op: "put", Key: "c", Value: "3"}, action{Op: "increment", Key: "n", Number: 5})
 	s.expectFailure(workflowID, client.ErrConditionFailed, `"a"`, action{Op: "require", Key: "a"}, makeAppend("discarded"))
 	item, err := s.client.Get(s.Context(), workflowID, "a")
 	if err != nil {
 		s.Fatal(err)
 	}
-	s.call(workflowID, action{Op: "require", Key: "a", Number: int64(item.Version)}, action{Op: "delete", Key: "b"}, action{Op: "increment", Key: "n", Number: -7})
-	result := s.call(workflowID, action{Op: "get", Key: "n"}, action{Op: "get", Key: "b"}, action{Op: "scan", Key: "a", Value: "d"})
+	s.callWorkflow(workflowID, action{Op: "require", Key: "a", Number: int64(item.Version)}, action{Op: "delete", Key: "b"}, action{Op: "increment", Key: "n", Number: -7})
+	result := s.callWorkflow(workflowID, action{Op: "get", Key: "n"}, action{Op: "get", Key: "b"}, action{Op: "scan", Key: "a", Value: "d"})
 	s.expectStrings(append(result.Reads, result.Log...), "-2", "", "a=1", "c=3")
 }
 
@@ -76,9 +76,9 @@ func checkTimers(s suite, workflowID string) {
 		return action{Op: "set_timer", Key: name, Number: delayMs, Actions: []action{makeAppend(name)}}
 	}
 	const hourMs = 3_600_000
-	s.call(workflowID, makeTimer("moved", hourMs), makeTimer("cancelled", hourMs), makeTimer("pending", hourMs))
+	s.callWorkflow(workflowID, makeTimer("moved", hourMs), makeTimer("cancelled", hourMs), makeTimer("pending", hourMs))
 	start := time.Now()
-	s.call(workflowID, makeTimer("moved", 400), makeTimer("first", 100), action{Op: "cancel_timer", Key: "cancelled"})
+	s.callWorkflow(workflowID, makeTimer("moved", 400), makeTimer("first", 100), action{Op: "cancel_timer", Key: "cancelled"})
 	s.waitForLog(workflowID, "first", "moved")
 	if elapsed := time.Since(start); elapsed < 400*time.Millisecond {
 		s.Fatalf("a timer of 400 ms fired after %v", elapsed)
@@ -93,9 +93,9 @@ func checkMessages(s suite, workflowID string) {
 	var expected []string
 	for index := range 20 {
 		expected = append(expected, fmt.Sprint(index))
-		s.send(workflowID, action{Op: "send", Key: receiver, Actions: []action{makeAppend(expected[index])}})
+		s.sendMessage(workflowID, action{Op: "send", Key: receiver, Actions: []action{makeAppend(expected[index])}})
 	}
-	s.send(workflowID, action{Op: "send", Key: receiver, Number: 300, Actions: []action{makeAppend("delayed")}},
+	s.sendMessage(workflowID, action{Op: "send", Key: receiver, Number: 300, Actions: []action{makeAppend("delayed")}},
 		action{Op: "send", Key: receiver, Actions: []action{makeAppend("immediate")}})
 	s.waitForLog(receiver, append(expected, "immediate", "delayed")...)
 }
@@ -106,9 +106,9 @@ func checkEffects(s suite, workflowID string) {
 	if err := os.WriteFile(marker, nil, 0o600); err != nil {
 		s.Fatal(err)
 	}
-	s.call(workflowID, action{Op: "emit", Value: "a"}, action{Op: "emit", Value: "b"})
-	s.call(workflowID, action{Op: "emit", Value: "c"}, action{Op: "delete_workflow"})
-	s.call(workflowID, action{Op: "emit", Value: "d"})
+	s.callWorkflow(workflowID, action{Op: "emit", Value: "a"}, action{Op: "emit", Value: "b"})
+	s.callWorkflow(workflowID, action{Op: "emit", Value: "c"}, action{Op: "delete_workflow"})
+	s.callWorkflow(workflowID, action{Op: "emit", Value: "d"})
 	s.waitForDescription("conformance", workflowID, func(description *keelsonv1.DescribeResponse) bool {
 		return description.UndeliveredEffectCount == 4 && description.Outboxes[0].LastError != ""
 	})
@@ -126,9 +126,9 @@ func checkEffects(s suite, workflowID string) {
 }
 
 func checkParking(s suite, workflowID string) {
-	s.send(workflowID, action{Op: "fail", Value: "transient", Number: 1}, makeAppend("third attempt"))
-	s.send(workflowID, action{Op: "fail", Value: "permanent", Number: 1000})
-	s.send(workflowID, makeAppend("after the skipped message"))
+	s.sendMessage(workflowID, action{Op: "fail", Value: "transient", Number: 1}, makeAppend("third attempt"))
+	s.sendMessage(workflowID, action{Op: "fail", Value: "permanent", Number: 1000})
+	s.sendMessage(workflowID, makeAppend("after the skipped message"))
 	s.waitForDescription("conformance", workflowID, func(description *keelsonv1.DescribeResponse) bool {
 		return description.Status == keelsonv1.WorkflowStatus_WORKFLOW_STATUS_PARKED && description.InboxCount == 2 &&
 			description.FailureCount == 3 && strings.Contains(description.LastError, "permanent")
@@ -145,15 +145,15 @@ func checkTimeout(s suite, workflowID string) {
 	if events := s.waitForEvents("cancelled", workflowID, 1); len(events) != 1 {
 		s.Fatalf("the handler ran %d times, expected once", len(events))
 	}
-	s.expectStrings(s.call(workflowID, makeAppend("next")).Log, "next")
+	s.expectStrings(s.callWorkflow(workflowID, makeAppend("next")).Log, "next")
 }
 
 func checkLifecycle(s suite, workflowID string) {
-	s.call(workflowID, makeAppend("deleted"))
-	s.call(workflowID, action{Op: "delete_workflow"})
-	s.expectStrings(s.call(workflowID, makeAppend("final"), action{Op: "complete"}).Log, "final")
+	s.callWorkflow(workflowID, makeAppend("deleted"))
+	s.callWorkflow(workflowID, action{Op: "delete_workflow"})
+	s.expectStrings(s.callWorkflow(workflowID, makeAppend("final"), action{Op: "complete"}).Log, "final")
 	s.expectFailure(workflowID, client.ErrConditionFailed, "completed", makeAppend("late"))
-	s.expectStrings(s.call(workflowID).Log, "final")
+	s.expectStrings(s.callWorkflow(workflowID).Log, "final")
 }
 
 // checkConcurrency would exceed the client's timeout if a worker ran its handlers one at a time.
@@ -178,7 +178,7 @@ func checkConcurrency(s suite, workflowID string) {
 
 func checkClient(s suite, workflowID string) {
 	nested := action{Op: "call", Key: workflowID + "-callee", Value: "request-1", Actions: []action{makeAppend("once")}}
-	s.expectStrings(s.call(workflowID, nested, nested).Reads, "once", "once")
+	s.expectStrings(s.callWorkflow(workflowID, nested, nested).Reads, "once", "once")
 }
 
 // checkResidentAndDrain terminates the resident's worker while that worker runs a handler.
@@ -196,7 +196,7 @@ func checkResidentAndDrain(s suite) {
 		return runsOn(description, description.Worker)
 	})
 	workflowID := "drain"
-	for s.call(workflowID).Worker != before.Worker {
+	for s.callWorkflow(workflowID).Worker != before.Worker {
 		workflowID += "+"
 	}
 	var group errgroup.Group

@@ -110,7 +110,7 @@ func (s suite) waitForWorkers(expected int) {
 	}
 }
 
-func (s suite) call(workflowID string, actions ...action) output {
+func (s suite) callWorkflow(workflowID string, actions ...action) output {
 	s.Helper()
 	result, err := execute.Call(s.Context(), s.client, workflowID, append([]action{}, actions...))
 	if err != nil {
@@ -119,7 +119,7 @@ func (s suite) call(workflowID string, actions ...action) output {
 	return result
 }
 
-func (s suite) send(workflowID string, actions ...action) {
+func (s suite) sendMessage(workflowID string, actions ...action) {
 	s.Helper()
 	if err := execute.Send(s.Context(), s.client, workflowID, actions); err != nil {
 		s.Fatalf("send to workflow %q: %v", workflowID, err)
@@ -149,17 +149,17 @@ func (s suite) expectStrings(actual []string, expected ...string) {
 
 func (s suite) waitForLog(workflowID string, expected ...string) {
 	s.Helper()
-	s.waitUntil("the log of "+workflowID+" is complete", func() error { return compareStrings(s.call(workflowID).Log, expected...) })
+	s.waitUntil("the log of "+workflowID+" is complete", func() error { return compareStrings(s.callWorkflow(workflowID).Log, expected...) })
 }
 
-func (s suite) describe(workflowType, workflowID string) (*keelsonv1.DescribeResponse, error) {
+func (s suite) describeWorkflow(workflowType, workflowID string) (*keelsonv1.DescribeResponse, error) {
 	return s.client.DescribeWorkflow(context.Background(), &keelsonv1.DescribeRequest{Type: workflowType, Id: workflowID})
 }
 
 func (s suite) waitForDescription(workflowType, workflowID string, isExpected func(*keelsonv1.DescribeResponse) bool) (result *keelsonv1.DescribeResponse) {
 	s.Helper()
 	s.waitUntil("the description of "+workflowID+" is as expected", func() (err error) {
-		if result, err = s.describe(workflowType, workflowID); err == nil && !isExpected(result) {
+		if result, err = s.describeWorkflow(workflowType, workflowID); err == nil && !isExpected(result) {
 			err = fmt.Errorf("the description is {%v}", result)
 		}
 		return err

@@ -52,8 +52,8 @@ func (w breakpointWriter) Write(line []byte) (int, error) {
 	return count, err
 }
 
-// configure is a harness.Options.Configure.
-func (b *breakpoints) configure(spec *devcluster.Spec) {
+// configureSpec is a harness.Options.Configure.
+func (b *breakpoints) configureSpec(spec *devcluster.Spec) {
 	executable, err := os.Executable()
 	testutil.RequireNoError(b.t, err)
 	if spec.Role != devcluster.RoleWorker {
@@ -61,8 +61,8 @@ func (b *breakpoints) configure(spec *devcluster.Spec) {
 	}
 }
 
-// arm makes the next process that logs message stop there.
-func (b *breakpoints) arm(message string) {
+// setBreakpoint makes the next process that logs message stop there.
+func (b *breakpoints) setBreakpoint(message string) {
 	testutil.RequireNoError(b.t, os.WriteFile(filepath.Join(b.directory, armedFileName), []byte(strconv.Quote(message)), 0o600))
 }
 
@@ -83,6 +83,6 @@ func (b *breakpoints) waitForHit(cluster *harness.Cluster) (stopped *harness.Pro
 	return stopped
 }
 
-func (b *breakpoints) release() {
+func (b *breakpoints) releaseBreakpoint() {
 	testutil.RequireNoError(b.t, os.Remove(filepath.Join(b.directory, hitFileName)))
 }

@@ -35,7 +35,7 @@ type swap struct {
 func startSwap(t *testing.T, stop step) *swap {
 	s := &swap{breakpoints: newBreakpoints(t)}
 	s.cluster = harness.Start(t, harness.Options{
-		Shape: devcluster.Shape{NodeCount: 4, PartitionCount: 1}, Configure: s.breakpoints.configure,
+		Shape: devcluster.Shape{NodeCount: 4, PartitionCount: 1}, Configure: s.breakpoints.configureSpec,
 	})
 	s.load = s.cluster.StartLoad(verify.Options{KeyCount: 4, Rate: 300})
 	waitUntilIdle(s.cluster)
@@ -43,7 +43,7 @@ func startSwap(t *testing.T, stop step) *swap {
 	s.primary, s.removed = voters[0], voters[2]
 	s.added = harness.Exclude(s.cluster.ListNodes(), voters...)[0]
 	s.leader = s.cluster.FindManagerLeader()
-	s.breakpoints.arm(stop.message)
+	s.breakpoints.setBreakpoint(stop.message)
 	startDrain(s.cluster, s.removed)
 	if stopped := s.breakpoints.waitForHit(s.cluster); stopped.Role == devcluster.RoleManager {
 		s.leader = stopped
@@ -58,8 +58,8 @@ func (s *swap) requireRecovery() {
 	s.cluster.Logf("every key took a write %v after the fault", time.Since(start).Round(time.Millisecond))
 }
 
-// finish restarts every process, and requires that the change completes and that the history is correct.
-func (s *swap) finish() {
+// finishSwap restarts every process, and requires that the change completes and that the history is correct.
+func (s *swap) finishSwap() {
 	s.cluster.StartProcesses(s.cluster.ListProcesses()...)
 	drainNode(s.cluster, s.removed)
 	waitUntilIdle(s.cluster)
@@ -74,7 +74,7 @@ func runAtEachStep(t *testing.T, test func(t *testing.T, s *swap, stop step)) {
 			t.Parallel()
 			s := startSwap(t, stop)
 			test(t, s, stop)
-			s.finish()
+			s.finishSwap()
 		})
 	}
 }
@@ -82,7 +82,7 @@ func runAtEachStep(t *testing.T, test func(t *testing.T, s *swap, stop step)) {
 func TestReconfigurationSurvivesDeathOfManagerLeader(t *testing.T) {
 	runAtEachStep(t, func(_ *testing.T, s *swap, _ step) {
 		s.cluster.Kill(s.leader)
-		s.breakpoints.release()
+		s.breakpoints.releaseBreakpoint()
 		s.requireRecovery()
 	})
 }
@@ -90,7 +90,7 @@ func TestReconfigurationSurvivesDeathOfManagerLeader(t *testing.T) {
 func TestReconfigurationSurvivesDeathOfPrimary(t *testing.T) {
 	runAtEachStep(t, func(_ *testing.T, s *swap, _ step) {
 		s.cluster.Kill(s.primary)
-		s.breakpoints.release()
+		s.breakpoints.releaseBreakpoint()
 		s.requireRecovery()
 	})
 }
@@ -103,7 +103,7 @@ func TestReconfigurationSurvivesDeathOfNewMajority(t *testing.T) {
 			victims = append(victims, s.leader)
 		}
 		s.cluster.Kill(victims...)
-		s.breakpoints.release()
+		s.breakpoints.releaseBreakpoint()
 		expectedVoter := s.removed
 		if stop == finalizeStep {
 			// New is current, so the two survivors of Old must refuse, and a quorum of New must suffice.
@@ -124,7 +124,7 @@ func TestReconfigurationSurvivesDeathOfNewMajority(t *testing.T) {
 func TestPausedManagerLeaderChangesNothingAfterItsSuccessor(t *testing.T) {
 	runAtEachStep(t, func(t *testing.T, s *swap, stop step) {
 		s.cluster.Pause(s.leader)
-		s.breakpoints.release()
+		s.breakpoints.releaseBreakpoint()
 		drainNode(s.cluster, s.removed)
 		movePrimary(s.cluster, s.added)
 		waitUntilIdle(s.cluster)
@@ -145,7 +145,7 @@ func TestWipedLearnerDoesNotBecomeVoter(t *testing.T) {
 	s := startSwap(t, proposeStep)
 	s.cluster.Kill(s.added)
 	s.cluster.WipeData(s.added)
-	s.breakpoints.release()
+	s.breakpoints.releaseBreakpoint()
 	s.requireRecovery()
 	if voters := s.cluster.ListVoters(0); slices.Contains(voters, s.added) {
 		t.Fatalf("the voters are %v, which include the wiped learner", voters)
@@ -156,5 +156,5 @@ func TestWipedLearnerDoesNotBecomeVoter(t *testing.T) {
 	s.cluster.Kill(s.primary, s.removed)
 	movePrimary(s.cluster, s.added)
 	s.requireRecovery()
-	s.finish()
+	s.finishSwap()
 }

@@ -35,7 +35,7 @@ func rebuildManager(t *testing.T, cluster *harness.Cluster, expectedCount uint32
 func TestManagerRebuildCompletesInterruptedReconfiguration(t *testing.T) {
 	runAtEachStep(t, func(t *testing.T, s *swap, _ step) {
 		eraseManagers(s.cluster)
-		s.breakpoints.release()
+		s.breakpoints.releaseBreakpoint()
 		rebuildManager(t, s.cluster, 1)
 		s.requireRecovery()
 	})
@@ -46,7 +46,7 @@ func TestManagerRebuildRecoversEveryTable(t *testing.T) {
 	breakpoints := newBreakpoints(t)
 	partitionCount := selectSize(48, 1000)
 	cluster := harness.Start(t, harness.Options{
-		Shape: devcluster.Shape{NodeCount: 6, RackCount: 6, PartitionCount: partitionCount}, Configure: breakpoints.configure,
+		Shape: devcluster.Shape{NodeCount: 6, RackCount: 6, PartitionCount: partitionCount}, Configure: breakpoints.configureSpec,
 	})
 	for _, name := range []string{"resized", "dropped"} {
 		harness.CallAdmin(cluster, admin.CreateTable, &keelsonv1.CreateTableRequest{Name: name, PartitionCount: 4})
@@ -60,11 +60,11 @@ func TestManagerRebuildRecoversEveryTable(t *testing.T) {
 
 	// The drain moves the node's primaries and replicas, so many reconfigurations are at different steps.
 	drained := cluster.ListNodes()[0]
-	breakpoints.arm(catchUpStep.message)
+	breakpoints.setBreakpoint(catchUpStep.message)
 	startDrain(cluster, drained)
 	breakpoints.waitForHit(cluster)
 	eraseManagers(cluster)
-	breakpoints.release()
+	breakpoints.releaseBreakpoint()
 	rebuildManager(t, cluster, uint32(partitionCount+4))
 	for _, load := range loads {
 		load.WaitForProgress()

@@ -74,8 +74,8 @@ func Start(t testing.TB, worker *workflow.Worker) *Harness {
 	return h
 }
 
-// run runs action on the service, and then everything that is due without a change of time.
-func (h *Harness) run(action func()) {
+// runAction runs action on the service, and then everything that is due without a change of time.
+func (h *Harness) runAction(action func()) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.deferred = append(h.deferred, action)
@@ -99,10 +99,10 @@ var errorCodes = map[wire.Code]client.Code{
 	wire.Code_CODE_HANDLER_FAILED:      client.ErrHandlerFailed,
 }
 
-func (h *Harness) execute(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+func (h *Harness) executeRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	responses := make(chan *wire.Response, 1)
 	respond := func(response *wire.Response) { responses <- response }
-	h.run(func() {
+	h.runAction(func() {
 		h.sequence++
 		request.Session = &wire.Session{Id: 1, Sequence: h.sequence, IssueTime: int64(h.primary.Time)}
 		switch workflowType := request.Call.GetType(); {
@@ -131,7 +131,7 @@ func (h *Harness) execute(ctx context.Context, request *wire.Request) (*wire.Res
 
 // Call is client.Client.Call. Call Settle to wait for the step's effects and messages.
 func (h *Harness) Call(ctx context.Context, message client.Message) (client.CallResult, error) {
-	response, err := h.execute(ctx, &wire.Request{Call: &keelsonv1.CallRequest{
+	response, err := h.executeRequest(ctx, &wire.Request{Call: &keelsonv1.CallRequest{
 		Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
 	}})
 	return client.CallResult{Output: response.GetCall().GetOutput(), ActivationNumber: response.GetCall().GetActivationNumber()}, err
@@ -139,7 +139,7 @@ func (h *Harness) Call(ctx context.Context, message client.Message) (client.Call
 
 // Send is client.Client.Send.
 func (h *Harness) Send(ctx context.Context, message client.Message) error {
-	_, err := h.execute(ctx, &wire.Request{Send: &keelsonv1.SendRequest{
+	_, err := h.executeRequest(ctx, &wire.Request{Send: &keelsonv1.SendRequest{
 		Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
 		Delay: durationpb.New(message.Delay),
 	}})
@@ -172,7 +172,7 @@ func (h *Harness) Settle() {
 func (h *Harness) Advance(duration time.Duration) {
 	h.t.Helper()
 	for h.Settle(); duration > 0; h.Settle() {
-		h.run(func() {
+		h.runAction(func() {
 			increment := min(duration, h.service.GetDeadline()-h.elapsed)
 			h.elapsed, duration = h.elapsed+increment, duration-increment
 			h.primary.Time = id.Time(StartTime.Add(h.elapsed).UnixMicro())
@@ -182,7 +182,7 @@ func (h *Harness) Advance(duration time.Duration) {
 
 // Failover replaces the primary. Every workflow gets a new activation, and Run functions start again.
 func (h *Harness) Failover() {
-	h.run(func() {
+	h.runAction(func() {
 		next := h.primary.Stop(false)
 		h.service.StopPrimary(h.primary)
 		h.items.StopPrimary(h.primary)
@@ -191,12 +191,12 @@ func (h *Harness) Failover() {
 	})
 }
 
-func (h *Harness) invoke(method string, request interface{ MarshalVT() ([]byte, error) }) []byte {
+func (h *Harness) invokeMethod(method string, request interface{ MarshalVT() ([]byte, error) }) []byte {
 	h.t.Helper()
 	body, err := request.MarshalVT()
 	var response *wire.Response
 	if err == nil {
-		response, err = h.execute(context.Background(), &wire.Request{Workflow: &wire.Invocation{Method: method, Body: body}})
+		response, err = h.executeRequest(context.Background(), &wire.Request{Workflow: &wire.Invocation{Method: method, Body: body}})
 	}
 	if err != nil {
 		h.t.Fatalf("%s {%v}: %v", method, request, err)
@@ -209,7 +209,7 @@ func (h *Harness) Describe(workflowType, workflowID string) *keelsonv1.DescribeR
 	h.t.Helper()
 	h.Settle()
 	description := &keelsonv1.DescribeResponse{}
-	if err := description.UnmarshalVT(h.invoke(activation.MethodDescribe, &keelsonv1.DescribeRequest{Type: workflowType, Id: workflowID})); err != nil {
+	if err := description.UnmarshalVT(h.invokeMethod(activation.MethodDescribe, &keelsonv1.DescribeRequest{Type: workflowType, Id: workflowID})); err != nil {
 		h.t.Fatal(err)
 	}
 	return description
@@ -218,14 +218,14 @@ func (h *Harness) Describe(workflowType, workflowID string) *keelsonv1.DescribeR
 // Retry resumes a parked workflow, and settles.
 func (h *Harness) Retry(workflowType, workflowID string) {
 	h.t.Helper()
-	h.invoke(activation.MethodRetry, &keelsonv1.RetryRequest{Type: workflowType, Id: workflowID})
+	h.invokeMethod(activation.MethodRetry, &keelsonv1.RetryRequest{Type: workflowType, Id: workflowID})
 	h.Settle()
 }
 
 // GetItem returns an item. An absent one has version 0.
 func (h *Harness) GetItem(partitionKey, sortKey string) client.Item {
 	var item *keelsonv1.Item
-	h.run(func() { item = h.items.ReadItem(h.primary, h.primary.ID().Table(), partitionKey, sortKey) })
+	h.runAction(func() { item = h.items.ReadItem(h.primary, h.primary.ID().Table(), partitionKey, sortKey) })
 	return client.Item{SortKey: sortKey, Value: item.GetValue(), Version: item.GetVersion()}
 }
 
@@ -235,7 +235,7 @@ func (h *Harness) PutItem(partitionKey, sortKey string, value []byte) {
 	write := &keelsonv1.WriteRequest{PartitionKey: partitionKey, Mutations: []*keelsonv1.Mutation{put}}
 	err := kv.ValidateWrite(write)
 	if err == nil {
-		_, err = h.execute(context.Background(), &wire.Request{Write: write})
+		_, err = h.executeRequest(context.Background(), &wire.Request{Write: write})
 	}
 	if err != nil {
 		h.t.Errorf("put the item (%q, %q): %v", partitionKey, sortKey, err)

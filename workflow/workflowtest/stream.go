@@ -40,13 +40,13 @@ func (s *stream) hasType(name string) bool {
 func (s *stream) Send(batch *keelsonv1.WorkerBatch) {
 	batch = proto.CloneOf(batch)
 	if batch.Registration == nil {
-		s.harness.run(func() { s.harness.service.HandleWorkerBatch(workerID, batch) })
+		s.harness.runAction(func() { s.harness.service.HandleWorkerBatch(workerID, batch) })
 		return
 	}
 	s.registration, batch.Registration.Tables = batch.Registration, nil
 	err := activation.ValidateRegistration(s.registration)
 	if err == nil {
-		s.harness.run(func() {
+		s.harness.runAction(func() {
 			s.harness.service.AddWorker(workerID, s.registration)
 			for _, definition := range s.registration.Types {
 				for _, workflowID := range definition.ResidentIds {
