@@ -1,0 +1,107 @@
+# An independent check of the promises
+
+The fault tests and the simulator were written together with the product, so they share its authors' reading of the
+promises. `test/promises` was written by a model that wrote none of the product. Its recorder and checks come from the
+documents alone, and use neither `internal/checker` nor `internal/verify`. Only the fault harness is shared.
+
+## The promises
+
+"Record" names a check of the recorded history. "Contract" is `TestContractHoldsWithoutFaults`. Both use the Go client and
+plain HTTP.
+
+| Promise | Checked by |
+|---|---|
+| An acknowledged write survives while a quorum does, also a power loss of all machines | Record: durability; a second scan of all rounds' keys at the end |
+| Gets, scans and failed conditions are linearizable, across reconfigurations | Record: linearizability |
+| A write is atomic, and executes once however often a library resends it | Record: atomic write, executed once |
+| A write applies only if its conditions hold | Record: conditions |
+| Versions only rise, across deletes; a write returns its version and counters | Record: version and counter of a write; linearizability |
+| A scan page is one snapshot, ordered, in both directions | Record: linearizability |
+| Pages stay within 4 MiB and together cover the range | Contract |
+| An error that says "not applied" applied nothing, then or later | Record: not applied |
+| Only `unavailable`, `deadline_exceeded` and `canceled` have an unknown outcome; valid requests get no undocumented code | Record: error codes |
+| A repeated request ID returns the first result, also a failed condition or a handler error | Record: request ID (concurrent and delayed repeats, through other nodes) |
+| A request ID is scoped to its partition key, and another body is an error | Contract |
+| Each size limit is accepted, and one more is refused with both numbers | Contract |
+| A bad counter or an overflow fails the whole write | Contract |
+| A side without a quorum answers nothing | Record: minority refuses |
+| A connected quorum has a primary within 30 s, also while the fault lasts | Record: availability |
+| An old or empty disk never votes | Record: durability, in the rollback and wipe scenarios; `TestSecondaryWitnessesRollbackOfPrimary` |
+| One activation commits; steps have no gap or repeat; activation numbers only rise | Record: single activation |
+| A call commits at most once, and once if it succeeds; a stored message and a resident's acknowledged step commit once | Record: step commits once |
+| A failed handler changes nothing | Record: not applied |
+| Calls and queries are linearizable, and the inbox is in order | Record: step order |
+| A call sees every earlier message | Contract |
+| A step runs again if an item that it read has changed | Record: item reads of a step |
+| The partition time never decreases | Record: partition time |
+| A timer fires once, unless a step moves or cancels it | Record: timer fires once |
+| A timer or a delayed message is never early, even with one wrong clock | Record: timer is not early; `TestSlowClockFiresNoTimerEarly` |
+| Messages between workflows arrive once and in order, in the same table | Record: messages between workflows; `TestMessageOfDroppedTableMissesItsSuccessor` |
+| Effects of committed steps are delivered, first deliveries in order, and nothing of a fenced step | Record: effect delivery |
+| An effect has one idempotency key of at most 40 characters, which no other effect has | Record: idempotency key |
+
+Not checked here, and so resting on the authors' tests: the 24-hour and 2-minute retentions, bit flips and failed syncs,
+forced recovery, service without a manager, the absence of errors during planned changes, parking and cancellation, the
+restart time of a Run function, the limits of inboxes, timers and connections, binary gRPC, the TypeScript SDK and security.
+
+## Method
+
+Each write also increments a counter and stores an item that names the operation. Each step stores an item with a random
+nonce of its execution, and emits that nonce. The final scan therefore gives the exact set of applied operations, and their
+versions give the order. With the order of changes known, linearizability needs no search: each read takes the earliest
+matching state that real time allows. Porcupine was not used, because 9% of the attempts have an unknown outcome by design,
+and each one would stay concurrent with the rest of the history. The cost of this method is that the load has no
+write that is only a put.
+
+One attempt in eight has a 2 ms timeout, so abandoned operations race with their repeats even without a fault. All processes
+read `CLOCK_MONOTONIC`, which the clock faults do not change, so timers are checked against real time too, with a
+tolerance of 100 ms.
+
+## Can the checks fail?
+
+`TestChecksDetectMutatedRecords` applies 39 mutations to a small valid record, at least one for each of the 20 checks. Ten
+builds of the product, each without one rule (`go build -overlay`, then `HARNESS_BINARY`), ran the default test once:
+
+| Removed rule | Reported as |
+|---|---|
+| Read confirmation | minority refuses, linearizability |
+| Deduplication | 9 checks, including atomic write, request ID and step commits once |
+| The old-disk check | 6 checks, including durability |
+| The client's record of an unknown outcome | 5 checks, including not applied |
+| Timers wait until due (300 ms early) | timer is not early |
+| Validation of a step's reads | item reads of a step |
+| Sequence numbers of messages | messages between workflows |
+| Stable idempotency keys | idempotency key, effect delivery |
+| Effects wait for their commit | passed at first; then effect delivery |
+| Acknowledgements wait for the sync | passed at first; then a node's panic and no progress for 30 s |
+
+The last two passed because the power loss restarted every node, so the primary's own disk restored what no quorum had. The
+scenario now slows the other disks first and recovers without that primary.
+
+## Findings
+
+The random runs found no violation. All four findings came from reading the code, and each has a test that failed before
+its fix.
+
+1. **Acknowledged writes were lost after a rollback of the primary's disk, although a live secondary held them.** Marks
+   travelled only in acknowledgements, which a primary never sends. With the manager's mark out of date, the node was
+   readmitted and formed a quorum with a lagging voter: a read returned version 4 after version 14 was acknowledged. The
+   existing test rolled back a secondary. Every APPEND now carries the mark. An idle primary's last sync is still
+   unwitnessed until its commit notice, about 0.5 s later.
+2. **One slow clock fired timers early.** After a failover two clocks remain. If one was slow, the partition time resumed at
+   the last entry, and jumped when the third voter returned: a 3 s timer fired after 1.6 s. The lag is the smaller of the
+   clock error and the idle time, and it shortens the retention of request IDs too. A replica now carries the partition time
+   forward on its monotonic clock. The first two versions of the test passed without the fix: the schedule waits on the
+   monotonic clock for up to 30 s, which hid the jump until an earlier timer caused a scan. The lag remains possible after
+   a restart of the new primary. Two clocks that disagree cannot tell which is right, so the workflow manual states that limit.
+3. **A message of a dropped table ran in a new table with the same name.** Transfers were routed by name. By the code, its
+   sequence number would also hide the first messages of the new sender with the same ID. Transfers now carry the table ID.
+4. **A call without a request ID could never commit if its handler ran for more than 2 to 3 minutes** on a partition with
+   other writes. Its session record's range had expired, so the result was refused as an unknown outcome. No other attempt
+   can overtake the running one, so the lookup is now skipped for it.
+
+Left as it is: after an undetectable rollback, a replica that returns with the lost entries panics and stops its whole node.
+Retiring its store instead would keep the node up, but would later delete the only copy of those writes.
+
+Read without a finding: the WAL, the store's write-back and session buckets, read confirmation, copies, checkpoints and
+replay, promotion, the manager rebuild, the client's retries and the gateway's error mapping.
