@@ -10,8 +10,8 @@ import (
 // leader.
 type Admin struct{ client *Client }
 
-// Admin returns the cluster's administration methods.
-func (c *Client) Admin() Admin { return Admin{c} }
+// GetAdmin returns the cluster's administration methods.
+func (c *Client) GetAdmin() Admin { return Admin{c} }
 
 // GetStatus calls AdminService.GetStatus.
 func (a Admin) GetStatus(ctx context.Context, request *keelsonv1.GetStatusRequest) (*keelsonv1.GetStatusResponse, error) {

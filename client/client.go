@@ -55,11 +55,11 @@ func New(endpoints []string, options ...Option) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (&Client{cluster: newCluster(endpoints, settings)}).Table(settings.table), nil
+	return (&Client{cluster: newCluster(endpoints, settings)}).SelectTable(settings.table), nil
 }
 
-// Table returns a client for the named table, which shares the connections of c. An empty name is "default".
-func (c *Client) Table(name string) *Client {
+// SelectTable returns a client for the named table, which shares the connections of c. An empty name is "default".
+func (c *Client) SelectTable(name string) *Client {
 	return &Client{cluster: c.cluster, table: routing.ResolveTableName(name)}
 }
 

@@ -241,7 +241,7 @@ func TestSilentEndpointsAreBypassed(t *testing.T) {
 	if _, err := c.Get(t.Context(), findKey(), ""); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := c.Admin().GetStatus(t.Context(), &keelsonv1.GetStatusRequest{}); err != nil {
+	if _, err := c.GetAdmin().GetStatus(t.Context(), &keelsonv1.GetStatusRequest{}); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -310,7 +310,7 @@ func TestRecreatedTableIsResolvedAgain(t *testing.T) {
 	var currentTable atomic.Uint64
 	currentTable.Store(fakecluster.TableID)
 	cluster, c := startCluster(t, func(_ int, request *wire.Request) *wire.Response {
-		if uint64(id.Partition(request.Partition).Table()) != currentTable.Load() {
+		if uint64(id.Partition(request.Partition).GetTable()) != currentTable.Load() {
 			return &wire.Response{Code: wire.Code_CODE_NOT_PRIMARY}
 		}
 		return makeWriteResponse()
@@ -357,7 +357,7 @@ func TestScanAllFollowsPageTokens(t *testing.T) {
 
 func TestListWorkflowsVisitsPartitionsUntilTheLimit(t *testing.T) {
 	_, c := startCluster(t, func(_ int, request *wire.Request) *wire.Response {
-		index := id.Partition(request.Partition).Index()
+		index := id.Partition(request.Partition).GetIndex()
 		page := &keelsonv1.ListResponse{Workflows: []*keelsonv1.WorkflowSummary{{Id: fmt.Sprint(index)}}}
 		if index+1 < fakecluster.PartitionCount {
 			page.NextPageToken = fmt.Sprint(index+1, ".")

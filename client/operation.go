@@ -258,7 +258,7 @@ func (o *operation) wasTableReplaced() bool {
 		return false
 	}
 	cache := o.cluster.findTable(o.destination.table)
-	return cache != nil && id.Table(cache.table.Id) != o.partition.Table()
+	return cache != nil && id.Table(cache.table.Id) != o.partition.GetTable()
 }
 
 // makeError returns an error with code, or ErrUnavailable if an attempt may have been applied.

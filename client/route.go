@@ -33,13 +33,13 @@ func (c *cluster) findTable(name string) *tableCache {
 
 // findPrimary returns nil if the primary or its address is unknown.
 func (c *cluster) findPrimary(cache *tableCache, partition id.Partition) *peer {
-	if primary := cache.primaries[partition.Index()].Load(); primary != nil {
+	if primary := cache.primaries[partition.GetIndex()].Load(); primary != nil {
 		return primary
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	primary := c.findPrimaryLocked(partition)
-	cache.primaries[partition.Index()].Store(primary)
+	cache.primaries[partition.GetIndex()].Store(primary)
 	return primary
 }
 
@@ -100,8 +100,8 @@ func (c *cluster) applyHint(partition id.Partition, hint *wire.PrimaryHint) {
 }
 
 func (c *cluster) invalidatePrimaryLocked(partition id.Partition) {
-	cache := (*c.tables.Load())[c.router.GetTable().GetTable(partition.Table()).GetName()]
-	if cache != nil && int(partition.Index()) < len(cache.primaries) {
-		cache.primaries[partition.Index()].Store(nil)
+	cache := (*c.tables.Load())[c.router.GetTable().GetTable(partition.GetTable()).GetName()]
+	if cache != nil && int(partition.GetIndex()) < len(cache.primaries) {
+		cache.primaries[partition.GetIndex()].Store(nil)
 	}
 }

@@ -28,11 +28,11 @@ type Resident[S any] struct {
 	execution    *execution
 }
 
-// WorkflowID returns the ID of the workflow.
-func (r *Resident[S]) WorkflowID() string { return r.execution.task.WorkflowId }
+// GetWorkflowID returns the ID of the workflow.
+func (r *Resident[S]) GetWorkflowID() string { return r.execution.task.WorkflowId }
 
-// ActivationNumber returns the number of the activation. An outside system can use it as a fencing token.
-func (r *Resident[S]) ActivationNumber() uint64 { return r.execution.task.ActivationNumber }
+// GetActivationNumber returns the number of the activation. An outside system can use it as a fencing token.
+func (r *Resident[S]) GetActivationNumber() uint64 { return r.execution.task.ActivationNumber }
 
 // Commit runs body as one step on the current state, in turn with the workflow's messages, and returns after the step
 // has committed. Like a handler, body may run more than once. A body that changes nothing is a linearizable read.

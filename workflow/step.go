@@ -26,23 +26,23 @@ type StepContext struct {
 	err       error
 }
 
-// Context returns a context that is cancelled when the step is fenced.
-func (s *StepContext) Context() context.Context { return s.execution.getContext() }
+// GetContext returns a context that is cancelled when the step is fenced.
+func (s *StepContext) GetContext() context.Context { return s.execution.getContext() }
 
-// WorkflowID returns the ID of the workflow.
-func (s *StepContext) WorkflowID() string { return s.execution.task.WorkflowId }
+// GetWorkflowID returns the ID of the workflow.
+func (s *StepContext) GetWorkflowID() string { return s.execution.task.WorkflowId }
 
-// ActivationNumber returns the number of the activation. A later activation of the workflow has a higher number.
-func (s *StepContext) ActivationNumber() uint64 { return s.execution.task.ActivationNumber }
+// GetActivationNumber returns the number of the activation. A later activation of the workflow has a higher number.
+func (s *StepContext) GetActivationNumber() uint64 { return s.execution.task.ActivationNumber }
 
 // StepCount returns the number of earlier steps that changed something.
 func (s *StepContext) StepCount() uint64 { return s.execution.task.StepCount }
 
-// FailureCount returns the number of consecutive failed attempts of this message or timer.
-func (s *StepContext) FailureCount() int { return int(s.execution.task.FailureCount) }
+// GetFailureCount returns the number of consecutive failed attempts of this message or timer.
+func (s *StepContext) GetFailureCount() int { return int(s.execution.task.FailureCount) }
 
-// Now returns the partition time at the start of the step. It never decreases, and timers use it.
-func (s *StepContext) Now() time.Time { return time.UnixMicro(s.execution.task.Time) }
+// GetTime returns the partition time at the start of the step. It never decreases, and timers use it.
+func (s *StepContext) GetTime() time.Time { return time.UnixMicro(s.execution.task.Time) }
 
 // Emit queues an effect. After the step commits, a sink gets it at least once, in order, with one idempotency key.
 func (s *StepContext) Emit(sink string, payload any) {
@@ -70,7 +70,7 @@ func (s *StepContext) SendAfter(delay time.Duration, workflowID string, message 
 
 // SetTimer delivers message to this workflow once, after delay. It replaces the timer with the same name.
 func (s *StepContext) SetTimer(name string, delay time.Duration, message Message) {
-	s.SetTimerAt(name, s.Now().Add(delay), message)
+	s.SetTimerAt(name, s.GetTime().Add(delay), message)
 }
 
 // SetTimerAt is SetTimer with a due time.

@@ -85,7 +85,7 @@ func TestPeriodicTimerSurvivesFailover(t *testing.T) {
 		t.Fatal(err)
 	}
 	harness.Advance(10 * time.Hour)
-	harness.Failover()
+	harness.FailOver()
 	harness.Advance(14*time.Hour - time.Second)
 	expectTotal(t, harness, 23)
 }
@@ -142,7 +142,7 @@ func TestResidentCommitsAndIsFenced(t *testing.T) {
 	})
 	for expected := 1; expected <= 3; expected++ {
 		if expected > 1 {
-			harness.Failover()
+			harness.FailOver()
 		}
 		if err := <-results; err != nil {
 			t.Fatal(err)

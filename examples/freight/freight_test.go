@@ -45,7 +45,7 @@ func TestInvoiceChargesOnceWhenDue(t *testing.T) {
 	}
 	harness.Advance(59 * time.Second)
 	expectStatus(t, harness, freight.Status{Step: 1})
-	harness.Failover()
+	harness.FailOver()
 	harness.Advance(time.Hour)
 	expectStatus(t, harness, freight.Status{Step: 2, BilledCents: 500})
 
@@ -66,7 +66,7 @@ func TestFeedScansEachLineOnce(t *testing.T) {
 	worker := workflow.NewWorker(workflow.Config{})
 	worker.Register(freight.NewShipmentType(), freight.NewFeedType(path))
 	harness := workflowtest.Start(t, worker)
-	harness.Failover()
+	harness.FailOver()
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {
 		if state := harness.Describe(freight.FeedType, freight.FeedID).State; bytes.Contains(state, []byte(`"malformed_count":1`)) {
 			break

@@ -236,7 +236,7 @@ func makeListRange(primary *primaryState, prefix []byte, request *keelsonv1.List
 	index, position, found := strings.Cut(request.PageToken, ".")
 	suffix, err := base64.RawURLEncoding.DecodeString(position)
 	first := append(bytes.Clone(prefix), suffix...)
-	if !found || err != nil || index != strconv.Itoa(int(primary.ID().Index())) || len(suffix) > 0 && !bytes.HasPrefix(first, start) {
+	if !found || err != nil || index != strconv.Itoa(int(primary.ID().GetIndex())) || len(suffix) > 0 && !bytes.HasPrefix(first, start) {
 		return keys.Range{}, fmt.Errorf("page token %.64q did not come from a list response with the same filter", request.PageToken)
 	}
 	if len(suffix) > 0 {
@@ -257,7 +257,7 @@ func handleList(primary *primaryState, request *keelsonv1.ListRequest, respond p
 	if err != nil {
 		return err
 	}
-	page, index, visitedCount, size := &keelsonv1.ListResponse{}, primary.ID().Index(), 0, 0
+	page, index, visitedCount, size := &keelsonv1.ListResponse{}, primary.ID().GetIndex(), 0, 0
 	if index+1 < primary.Table().GetPartitionCount() {
 		page.NextPageToken = fmt.Sprintf("%d.", index+1)
 	}

@@ -210,7 +210,7 @@ func (s *Service) deliverOutbox(source *outbox) {
 		s.startTask(source.delivery)
 		s.config.Output.SendTransfer(source.delivery.id, primary.Table(), &wire.TransferRequest{
 			Type: key.destination.name, Id: key.destinationID, SenderType: key.sender.workflowType, SenderId: key.sender.workflowID, Messages: effects,
-			TableId: uint64(primary.ID().Table()),
+			TableId: uint64(primary.ID().GetTable()),
 		})
 		return
 	}

@@ -95,7 +95,7 @@ func splitID(data []byte) (workflowID string, rest []byte) {
 func (s *Service) makeKey(primary *primaryState, workflow instanceKey, kind keys.Kind) []byte {
 	const maxKeyBytes = 4 << 10
 	s.keyBuffer = slices.Grow(s.keyBuffer[:0], maxKeyBytes)
-	return appendName(keys.AppendKeyPrefix(s.keyBuffer, primary.ID().Table(), workflow.workflowID, kind), workflow.workflowType)
+	return appendName(keys.AppendKeyPrefix(s.keyBuffer, primary.ID().GetTable(), workflow.workflowID, kind), workflow.workflowType)
 }
 
 func (s *Service) makeInboxKey(workflow *instance, sequence uint64) []byte {

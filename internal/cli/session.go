@@ -98,7 +98,7 @@ func (c *connectionFlags) withSession(run func(s *session, arguments []string) e
 		}
 		defer connected.Close()
 		err = run(&session{
-			output: c.newOutput(command), command: command, client: connected, admin: connected.Admin(), table: c.table, timeout: c.timeout,
+			output: c.newOutput(command), command: command, client: connected, admin: connected.GetAdmin(), table: c.table, timeout: c.timeout,
 		}, arguments)
 		if errors.Is(err, client.ErrDeadlineExceeded) && strings.Contains(err.Error(), syscall.ECONNREFUSED.Error()) &&
 			!command.Flags().Changed("endpoints") {

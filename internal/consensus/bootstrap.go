@@ -95,7 +95,7 @@ func (m *Member) maybeCreateGroup() {
 		return
 	}
 	if peers, err := m.listConfiguredPeers(); err == nil {
-		generation := id.Generation(0).Next(m.config.Random.Uint64())
+		generation := id.Generation(0).MakeNext(m.config.Random.Uint64())
 		m.createGroup(&wire.Group{ClusterId: m.config.Random.Uint64() | 1, Generation: uint64(generation)}, peers)
 	}
 }
@@ -149,7 +149,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 		return err
 	}
 	if m.isCoordinator() && m.check == nil && !m.discardGroups(peers) {
-		generation := highest.Next(m.config.Random.Uint64())
+		generation := highest.MakeNext(m.config.Random.Uint64())
 		m.createGroup(&wire.Group{ClusterId: clusterID, Generation: uint64(generation), Rebuilt: true}, peers)
 	}
 	return ErrInProgress

@@ -91,12 +91,12 @@ func (m *Member) repairMembership() {
 			continue
 		}
 		other := m.ensurePeer(slot.Address)
-		isApplicant := m.now < other.statusUntil && other.group == nil && other.memberID != slot.MemberId &&
+		isJoining := m.now < other.statusUntil && other.group == nil && other.memberID != slot.MemberId &&
 			!slices.Contains(m.membership.RetiredIds, other.memberID)
 		switch {
-		case slot.MemberId == 0 && isApplicant:
+		case slot.MemberId == 0 && isJoining:
 			m.proposeChange(raftpb.ConfChangeAddLearnerNode, other.memberID, &wire.ManagerSlot{Address: slot.Address, MemberId: other.memberID})
-		case isApplicant:
+		case isJoining:
 			m.proposeChange(raftpb.ConfChangeRemoveNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address})
 		case slot.MemberId == 0 || other.memberID != slot.MemberId:
 			m.requestStatus(slot.Address)

@@ -43,7 +43,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 func (c *Cluster) checkReady(ctx context.Context, connected *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, readyCheckTimeout)
 	defer cancel()
-	listed, err := connected.Admin().ListNodes(ctx, &keelsonv1.ListNodesRequest{})
+	listed, err := connected.GetAdmin().ListNodes(ctx, &keelsonv1.ListNodesRequest{})
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (c *Cluster) checkReady(ctx context.Context, connected *client.Client) erro
 			return fmt.Errorf("the state of %s is %q", node.Name, state)
 		}
 	}
-	status, err := connected.Admin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+	status, err := connected.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
 	if err != nil {
 		return err
 	}

@@ -33,13 +33,15 @@ func MakePartition(table Table, index uint32) Partition {
 	return Partition(uint64(table)<<PartitionIndexBits | uint64(index))
 }
 
-// Table returns the partition's table.
-func (p Partition) Table() Table { return Table(p >> PartitionIndexBits) }
+// GetTable returns the partition's table.
+func (p Partition) GetTable() Table { return Table(p >> PartitionIndexBits) }
 
-// Index returns the index of the partition in its table.
-func (p Partition) Index() uint32 { return uint32(p & (1<<PartitionIndexBits - 1)) }
+// GetIndex returns the index of the partition in its table.
+func (p Partition) GetIndex() uint32 { return uint32(p & (1<<PartitionIndexBits - 1)) }
 
-func (p Partition) String() string { return fmt.Sprintf("%010x/%d", uint64(p.Table()), p.Index()) }
+func (p Partition) String() string {
+	return fmt.Sprintf("%010x/%d", uint64(p.GetTable()), p.GetIndex())
+}
 
 // Bit widths of the three parts of a Number.
 const (
@@ -51,8 +53,8 @@ const (
 // Generation identifies one lifetime of the manager's state: an epoch followed by a random nonce.
 type Generation uint64
 
-// Next returns a generation with a higher epoch than g. It uses the low NonceBits of nonce.
-func (g Generation) Next(nonce uint64) Generation {
+// MakeNext returns a generation with a higher epoch than g. It uses the low NonceBits of nonce.
+func (g Generation) MakeNext(nonce uint64) Generation {
 	return (g>>NonceBits+1)<<NonceBits | Generation(nonce&(1<<NonceBits-1))
 }
 
@@ -68,13 +70,15 @@ func MakeNumber(generation Generation, counter uint32) Number {
 	return Number(uint64(generation)<<CounterBits | uint64(counter))
 }
 
-// Generation returns the generation of the manager that issued n.
-func (n Number) Generation() Generation { return Generation(n >> CounterBits) }
+// GetGeneration returns the generation of the manager that issued n.
+func (n Number) GetGeneration() Generation { return Generation(n >> CounterBits) }
 
-// Counter returns the position of n in its generation.
-func (n Number) Counter() uint32 { return uint32(n & (1<<CounterBits - 1)) }
+// GetCounter returns the position of n in its generation.
+func (n Number) GetCounter() uint32 { return uint32(n & (1<<CounterBits - 1)) }
 
-func (n Number) String() string { return fmt.Sprintf("%x.%d", uint64(n.Generation()), n.Counter()) }
+func (n Number) String() string {
+	return fmt.Sprintf("%x.%d", uint64(n.GetGeneration()), n.GetCounter())
+}
 
 // Replica identifies one membership of a store in a partition. The initial members have the IDs 1 to
 // MaxInitialReplica. A later member's ID is an unused Number of its partition, so IDs rise.

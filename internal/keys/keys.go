@@ -46,7 +46,7 @@ func FindPartitionIndex(partitionKey string, partitionCount uint32) uint32 {
 
 // MakePartitionRange returns the range of all keys of a partition.
 func MakePartitionRange(partition id.Partition, partitionCount uint32) Range {
-	table, index := partition.Table(), partition.Index()
+	table, index := partition.GetTable(), partition.GetIndex()
 	start := appendRangePrefix(nil, table, findFirstHash(index, partitionCount))
 	if index+1 == partitionCount {
 		return Range{start, appendRangePrefix(nil, table+1, 0)}

@@ -85,7 +85,7 @@ func appendTimeKey(key []byte, primary partition.Primary, kind keys.Kind, at id.
 func (s *Service) makeRecordKey(primary partition.Primary, operation *Operation) []byte {
 	key := s.keyBuffer[:0]
 	if operation.RequestID != "" {
-		key = append(keys.AppendKeyPrefix(key, primary.ID().Table(), operation.PartitionKey, keys.KindRequest), operation.RequestID...)
+		key = append(keys.AppendKeyPrefix(key, primary.ID().GetTable(), operation.PartitionKey, keys.KindRequest), operation.RequestID...)
 	} else {
 		key = appendTimeKey(key, primary, keys.KindSession, id.Time(operation.Session.IssueTime))
 		key = binary.AppendUvarint(binary.BigEndian.AppendUint64(key, operation.Session.Id), operation.Session.Sequence)

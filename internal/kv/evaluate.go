@@ -15,7 +15,7 @@ import (
 func (s *Service) Evaluate(primary partition.Primary, batch *partition.Batch, partitionKey string,
 	conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
 ) (counters []int64, err error) {
-	table := primary.ID().Table()
+	table := primary.ID().GetTable()
 	for _, condition := range conditions {
 		var version uint64
 		if stored, found := primary.Get(s.makeItemKey(table, partitionKey, condition.GetSortKey())); found {

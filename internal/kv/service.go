@@ -49,7 +49,7 @@ func RespondAfter(result *wire.Response, respond partition.Responder) partition.
 func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetRequest, respond partition.Responder) {
 	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
 	r.response.Get = &r.get
-	if s.readItemInto(&r.item, primary.Committed(), primary.ID().Table(), request.PartitionKey, request.SortKey) {
+	if s.readItemInto(&r.item, primary.Committed(), primary.ID().GetTable(), request.PartitionKey, request.SortKey) {
 		r.get.Item = &r.item
 	}
 	primary.Confirm(r.done)
@@ -59,7 +59,7 @@ func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetReq
 func (s *Service) HandleScan(primary partition.Primary, request *keelsonv1.ScanRequest, respond partition.Responder) {
 	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
 	r.page = takeOrCreate(&s.freePages)
-	if err := r.page.fill(primary.Committed(), primary.ID().Table(), request); err != nil {
+	if err := r.page.fill(primary.Committed(), primary.ID().GetTable(), request); err != nil {
 		r.response.Code, r.response.Message = wire.Code_CODE_INVALID_ARGUMENT, err.Error()
 		r.complete(true)
 		return

@@ -90,7 +90,7 @@ func TestAnsweredProbeClearsSuspicionAndDisconnect(t *testing.T) {
 	}
 }
 
-func TestPausedLeaderDeclaresNobodyDead(t *testing.T) {
+func TestPausedLeaderDeclaresNoNodeDead(t *testing.T) {
 	for _, pause := range []time.Duration{200 * time.Millisecond, time.Second, time.Minute} {
 		rig := newDetectorRig()
 		rig.suspectSubject()
@@ -104,7 +104,7 @@ func TestPausedLeaderDeclaresNobodyDead(t *testing.T) {
 	}
 }
 
-func TestIsolatedLeaderDeclaresNobodyDead(t *testing.T) {
+func TestIsolatedLeaderDeclaresNoNodeDead(t *testing.T) {
 	rig := newDetectorRig()
 	rig.silent[subjectID] = true
 	rig.runFor(HeartbeatInterval)

@@ -99,7 +99,7 @@ func TestDisconnectIsReportedUnlessTheLastBeaconCame(t *testing.T) {
 	}
 }
 
-func TestDelayedWatcherSuspectsNobodyAndReportsItsLag(t *testing.T) {
+func TestDelayedWatcherSuspectsNoNodeAndReportsItsLag(t *testing.T) {
 	for delay, expectedLag := range map[time.Duration]time.Duration{400 * time.Millisecond: 400*time.Millisecond - toleratedLag, time.Minute: 0} {
 		rig := newWatcherRig()
 		rig.SetCandidates(0, []Candidate{{2, "b"}})

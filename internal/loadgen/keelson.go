@@ -42,7 +42,7 @@ func (c *Cluster) BindFlags(flags *pflag.FlagSet) {
 
 // BindNativeFlags declares the flags that NewClient needs.
 func (c *Cluster) BindNativeFlags(flags *pflag.FlagSet) {
-	flags.StringSliceVar(&c.Endpoints, "endpoints", []string{"127.0.0.1:7410", "127.0.0.1:7412", "127.0.0.1:7414"}, "native addresses of nodes")
+	flags.StringSliceVarP(&c.Endpoints, "endpoints", "e", []string{"127.0.0.1:7410", "127.0.0.1:7412", "127.0.0.1:7414"}, "native addresses of nodes")
 	flags.StringVar(&c.Credentials.CAFile, "tls-ca", "", "PEM file of the cluster's CA; enables TLS")
 	flags.StringVar(&c.Credentials.CertFile, "tls-cert", "", "PEM file of the client certificate")
 	flags.StringVar(&c.Credentials.KeyFile, "tls-key", "", "PEM file of the client key")
@@ -142,7 +142,7 @@ stay in the table, so prefer a table of its own.
 
 Workloads:`)
 	for _, name := range ListWorkloads() {
-		fmt.Fprintf(&text, "\n  %-14s %s; %d keys", name, definitions[name].Description, definitions[name].defaults.KeyCount)
+		fmt.Fprintf(&text, "\n  %-14s %s; --keys %d", name, definitions[name].Description, definitions[name].defaults.KeyCount)
 	}
 	return text.String()
 }

@@ -54,7 +54,7 @@ func (t nativeTarget) Close() error {
 // connectPrimaries reads one absent item from each node that holds a primary of table, which opens the connections.
 func (t nativeTarget) connectPrimaries(ctx context.Context, table string) error {
 	const keysPerPartition = 8
-	c := t.client.Table(table)
+	c := t.client.SelectTable(table)
 	layout, err := c.GetLayout(ctx)
 	if err != nil {
 		return err

@@ -29,7 +29,7 @@ const (
 func (p *partitionState) listKnownReplicas() []member {
 	members := p.listMembers()
 	if len(p.voters) == 0 && p.task != nil {
-		for _, s := range p.task.sightings {
+		for _, s := range p.task.inventoryReports {
 			current, joint := getRequiredVoters(s.report.Configuration)
 			for _, m := range slices.Concat(current, joint) {
 				if !s.report.Tombstone && !slices.Contains(members, m) {
@@ -82,7 +82,7 @@ func (l *Leader) handleDescribePartition(call *adminCall, request *keelsonv1.Des
 
 func (l *Leader) describePartition(p *partitionState, answers []slot) *keelsonv1.DescribePartitionResponse {
 	response := &keelsonv1.DescribePartitionResponse{
-		Table: p.table.info.Name, Partition: p.id.Index(), Health: p.health.state, Number: p.number.String(),
+		Table: p.table.info.Name, Partition: p.id.GetIndex(), Health: p.health.state, Number: p.number.String(),
 		RecoveryCount: p.recoveryCount, Reconfiguration: l.describeReconfiguration(p), Copy: l.describeCopy(p),
 	}
 	response.Problem, response.Remedy = l.explainHealth(p)

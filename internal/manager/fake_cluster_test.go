@@ -206,7 +206,7 @@ func (c *fakeCluster) rebuildManager(nonce uint64) {
 			highest = max(highest, id.Generation(n.heartbeat.Generation))
 		}
 	}
-	c.state, c.deliveries = NewState(Identity{ClusterID: testClusterID, Generation: highest.Next(nonce), Rebuilt: true}), nil
+	c.state, c.deliveries = NewState(Identity{ClusterID: testClusterID, Generation: highest.MakeNext(nonce), Rebuilt: true}), nil
 	c.replaceLeader()
 }
 

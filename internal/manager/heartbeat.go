@@ -29,8 +29,8 @@ type claim struct {
 	since       time.Duration
 	// mark is the store's mark when the claim began. The claimant's own reports may have raised it since.
 	mark uint64
-	// rivalCount is the number of heartbeats of the recorded process since the claim began.
-	rivalCount int
+	// registeredHeartbeatCount is the number of heartbeats of the recorded process since the claim began.
+	registeredHeartbeatCount int
 }
 
 // HandleHeartbeat registers, admits and tracks a node.
@@ -111,7 +111,7 @@ func (l *Leader) decideNewStore(n *node, heartbeat *wire.Heartbeat) (admission w
 	case heartbeat.Address == n.record.Address:
 		// Two processes cannot listen on one address, so the heartbeats of the recorded one were delayed.
 		return wire.Admission_ADMISSION_PENDING, ""
-	case n.claim.rivalCount >= duplicateEvidenceCount && n.heartbeatTime > n.claim.since+claimDelay:
+	case n.claim.registeredHeartbeatCount >= duplicateEvidenceCount && n.heartbeatTime > n.claim.since+claimDelay:
 		return wire.Admission_ADMISSION_REFUSED, fmt.Sprintf("the name %q belongs to the running node at %s", heartbeat.Name, n.record.Address)
 	default:
 		return wire.Admission_ADMISSION_PENDING, ""
@@ -157,7 +157,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	n.warnings = heartbeat.Warnings
 	n.softwareVersion, n.heartbeatTime, n.hasHeartbeat = heartbeat.SoftwareVersion, l.now, true
 	if !isNewProcess {
-		n.claim.rivalCount++
+		n.claim.registeredHeartbeatCount++
 		l.refreshNode(n)
 		return
 	}

@@ -64,7 +64,7 @@ func (l *Leader) handleInventory(n *node, reports *wire.Reports) {
 		partition := id.Partition(report.Partition)
 		if p := l.findPartition(partition); p != nil {
 			l.checkReplica(p, member{n.ID, n.condition.store, id.Replica(report.ReplicaId)}, report)
-		} else if l.droppedTables[partition.Table()] && !report.TableDropped {
+		} else if l.droppedTables[partition.GetTable()] && !report.TableDropped {
 			dropOrders = append(dropOrders, &wire.Order{Type: wire.OrderType_ORDER_TYPE_DROP, Partition: report.Partition})
 		}
 	}
@@ -88,7 +88,7 @@ func (l *Leader) checkReplica(p *partitionState, m member, report *wire.Report) 
 	switch {
 	case len(p.voters) == 0:
 		if p.table.isDiscovered {
-			l.recordSighting(p, m, report)
+			l.recordInventoryReport(p, m, report)
 		}
 	case report.Tombstone:
 	case !slices.Contains(p.listMembers(), m):

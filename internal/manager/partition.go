@@ -68,8 +68,8 @@ type task struct {
 	// silentLearner is the node of a recent learner that the primary could not reach.
 	silentLearner id.Node
 
-	// sightings are the inventory reports on a partition whose configuration is unknown.
-	sightings []slot
+	// inventoryReports describe a partition whose configuration is unknown.
+	inventoryReports []slot
 }
 
 type health struct {
@@ -226,9 +226,9 @@ func (l *Leader) adjustLoads(p *partitionState, delta int) {
 		l.repairs.isDue = true
 	}
 	if delta > 0 {
-		placement.AddPartition(p.id.Table(), nodes)
+		placement.AddPartition(p.id.GetTable(), nodes)
 	} else {
-		placement.RemovePartition(p.id.Table(), nodes)
+		placement.RemovePartition(p.id.GetTable(), nodes)
 	}
 }
 
@@ -288,5 +288,5 @@ func (p *partitionState) setHealth(next health) {
 }
 
 func (p *partitionState) getName() string {
-	return fmt.Sprintf("%s/%d", p.table.info.Name, p.id.Index())
+	return fmt.Sprintf("%s/%d", p.table.info.Name, p.id.GetIndex())
 }

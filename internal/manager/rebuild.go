@@ -42,7 +42,7 @@ func (l *Leader) countRebuilding() int {
 // discoverTables recovers tables, their latest replica counts and their drops from an inventory.
 func (l *Leader) discoverTables(reports []*wire.Report) {
 	for _, report := range reports {
-		if tableID := id.Partition(report.Partition).Table(); report.TableDropped && !l.droppedTables[tableID] {
+		if tableID := id.Partition(report.Partition).GetTable(); report.TableDropped && !l.droppedTables[tableID] {
 			l.dropTable(tableID)
 		}
 	}
@@ -83,9 +83,9 @@ func (l *Leader) addDiscoveredTable(info *wire.Table) {
 	l.writeTable(t)
 }
 
-func (l *Leader) recordSighting(p *partitionState, m member, report *wire.Report) {
+func (l *Leader) recordInventoryReport(p *partitionState, m member, report *wire.Report) {
 	t := l.getTask(p)
-	t.sightings = append(slices.DeleteFunc(t.sightings, func(s slot) bool { return s.node == m.node }), slot{member: m, report: report})
+	t.inventoryReports = append(slices.DeleteFunc(t.inventoryReports, func(s slot) bool { return s.node == m.node }), slot{member: m, report: report})
 	l.markDirty(p)
 }
 
@@ -108,7 +108,7 @@ func meetsRequirement(configuration *wire.Configuration, matches func(member) bo
 // canRebuild reports whether the configuration of p is unknown and one that a replica has reported has a reachable
 // quorum.
 func (l *Leader) canRebuild(p *partitionState) bool {
-	return len(p.voters) == 0 && p.task != nil && slices.ContainsFunc(p.task.sightings, func(s slot) bool {
+	return len(p.voters) == 0 && p.task != nil && slices.ContainsFunc(p.task.inventoryReports, func(s slot) bool {
 		return !s.report.Tombstone && meetsRequirement(s.report.Configuration, l.isReachable)
 	})
 }
@@ -117,7 +117,7 @@ func (l *Leader) canRebuild(p *partitionState) bool {
 // replicas that are not ahead of it. That report's configuration then becomes the record, and the attempt continues
 // as any other.
 func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
-	for _, known := range slices.Concat(p.task.sightings, a.slots) {
+	for _, known := range slices.Concat(p.task.inventoryReports, a.slots) {
 		current, joint := getRequiredVoters(known.report.GetConfiguration())
 		l.sealReplicas(p, a, current, current)
 		l.sealReplicas(p, a, joint, nil)
@@ -141,7 +141,7 @@ func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 	next.voters, c.pendingVoters = getRequiredVoters(configuration)
 	next.number, next.recoveryCount, c.isJoint = id.Number(configuration.Number), configuration.RecoveryCount, c.pendingVoters != nil
 	a.preferred = id.Node(configuration.PrimaryNodeId)
-	for _, s := range p.task.sightings {
+	for _, s := range p.task.inventoryReports {
 		if !s.report.Tombstone && !slices.Contains(next.listMembers(), s.member) {
 			p.task.garbage = append(p.task.garbage, s.member)
 		}

@@ -166,20 +166,20 @@ func (l *Leader) replaceStalledPrimary(p *partitionState) {
 	l.proposeRecord(p, p.record, &attempt{reason: reasonStall})
 }
 
-// recordFailure delays the partition's next attempts. If culprit is not 0, they avoid that node as the primary.
-func (l *Leader) recordFailure(p *partitionState, culprit id.Node) {
+// recordFailure delays the partition's next attempts. If failedNode is not 0, they avoid that node as the primary.
+func (l *Leader) recordFailure(p *partitionState, failedNode id.Node) {
 	t := p.task
 	t.failureCount, t.failureTime = t.failureCount+1, l.now
-	if culprit != 0 {
-		t.failedPrimaries = append(slices.DeleteFunc(t.failedPrimaries, func(n id.Node) bool { return n == culprit }), culprit)
-		l.penalizeNode(l.getNode(culprit))
+	if failedNode != 0 {
+		t.failedPrimaries = append(slices.DeleteFunc(t.failedPrimaries, func(n id.Node) bool { return n == failedNode }), failedNode)
+		l.penalizeNode(l.getNode(failedNode))
 	}
 }
 
-func (l *Leader) failAttempt(p *partitionState, culprit id.Node, cause string) {
+func (l *Leader) failAttempt(p *partitionState, failedNode id.Node, cause string) {
 	l.logStep(p, "reconfiguration failed", "cause", cause)
 	p.task.attempt.hasFailed = true
-	l.recordFailure(p, culprit)
+	l.recordFailure(p, failedNode)
 	l.retryAttempt(p, reasonRetry)
 }
 
@@ -309,7 +309,7 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 			t.garbage = append(t.garbage, m)
 		}
 	}
-	t.isDeposed, t.needsStatus, t.pollTime, t.status, t.sightings = false, true, never, nil, nil
+	t.isDeposed, t.needsStatus, t.pollTime, t.status, t.inventoryReports = false, true, never, nil, nil
 	l.writeRecord(p, next)
 }
 

@@ -115,7 +115,7 @@ func TestSupersededLeaderCannotFinalize(t *testing.T) {
 	c.runUntilAvailable()
 	c.proposals = append(c.proposals, stale...)
 	c.runFor(time.Second)
-	testutil.RequireValue(t, "the committed number", c.state.tables[c.getPartition(0).id.Table()].records[0].number, staleNumber+1)
+	testutil.RequireValue(t, "the committed number", c.state.tables[c.getPartition(0).id.GetTable()].records[0].number, staleNumber+1)
 	c.requireWrite(0)
 }
 
@@ -240,7 +240,7 @@ func TestRandomFaultsLoseNoWriteAndEndHealthy(t *testing.T) {
 	for seed := range uint64(150) {
 		c := startCluster(t, 7, 4, partitionCount, Options{ReplaceDelay: time.Second, BootstrapReplicaCount: 3 + int(seed%3)})
 		c.random = rand.New(rand.NewPCG(seed, 0))
-		table := c.getPartition(0).id.Table()
+		table := c.getPartition(0).id.GetTable()
 		c.dropsOrder = func(*fakeNode, *wire.Order) bool { return c.random.IntN(8) == 0 }
 		c.dropsReport = func(*fakeNode, *wire.Report) bool { return c.random.IntN(8) == 0 }
 		for range 1500 {

@@ -55,8 +55,8 @@ func (l *Leader) handleReport(n *node, p *partitionState, report *wire.Report) {
 
 // checkPromise detects a promise that this manager cannot have asked for.
 func (l *Leader) checkPromise(p *partitionState, promised id.Number) {
-	l.highestGeneration = max(l.highestGeneration, promised.Generation())
-	if promised.Generation() == l.getGeneration() && promised.Counter() > p.counter && !l.isOutdated {
+	l.highestGeneration = max(l.highestGeneration, promised.GetGeneration())
+	if promised.GetGeneration() == l.getGeneration() && promised.GetCounter() > p.counter && !l.isOutdated {
 		l.isOutdated = true
 		l.options.Logger.Warn("a replica has promised a number that this leader has not issued; it stops all reconfigurations",
 			"partition", p.getName(), "promised", promised.String())

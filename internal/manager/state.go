@@ -74,14 +74,14 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 	s.applyTables(command, update)
 	for _, encoded := range command.Partitions {
 		partition := id.Partition(encoded.Partition)
-		table := s.tables[partition.Table()]
+		table := s.tables[partition.GetTable()]
 		if table == nil {
 			continue // The same command dropped the table.
 		}
-		if int(partition.Index()) >= len(table.records) {
+		if int(partition.GetIndex()) >= len(table.records) {
 			return fmt.Errorf("manager command names partition %s of a table with %d partitions", partition, len(table.records))
 		}
-		stored, next := &table.records[partition.Index()], decodeRecord(encoded)
+		stored, next := &table.records[partition.GetIndex()], decodeRecord(encoded)
 		if stored.number != next.number || stored.incarnation != next.incarnation || !slices.Equal(stored.voters, next.voters) {
 			update.Partitions = append(update.Partitions, next.makeRoute(partition))
 		}

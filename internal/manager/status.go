@@ -172,7 +172,7 @@ func (l *Leader) describeReconfiguration(p *partitionState) *keelsonv1.Reconfigu
 		step = "seal"
 	}
 	return &keelsonv1.Reconfiguration{
-		Table: p.table.info.Name, Partition: p.id.Index(), Number: cmp.Or(p.pendingNumber, p.number).String(), Step: step, Reason: string(a.reason),
+		Table: p.table.info.Name, Partition: p.id.GetIndex(), Number: cmp.Or(p.pendingNumber, p.number).String(), Step: step, Reason: string(a.reason),
 		OldVoters: l.listNames(p.voters), NewVoters: l.listNames(p.getNewVoters()), ElapsedSeconds: (l.now - a.startTime).Seconds(),
 	}
 }
@@ -187,7 +187,7 @@ func (l *Leader) describeCopy(p *partitionState) *keelsonv1.Copy {
 		progress = p.task.copy
 	}
 	description := &keelsonv1.Copy{
-		Table: p.table.info.Name, Partition: p.id.Index(), Node: l.getNode(p.learner.node).getName(), Reason: "repair",
+		Table: p.table.info.Name, Partition: p.id.GetIndex(), Node: l.getNode(p.learner.node).getName(), Reason: "repair",
 		CopiedBytes: progress.copiedBytes, TotalBytes: progress.totalBytes, SecondsLeft: progress.estimateSecondsLeft(),
 		ElapsedSeconds: (l.now - max(progress.startTime, l.loadTime)).Seconds(),
 	}

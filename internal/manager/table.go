@@ -32,8 +32,8 @@ type table struct {
 	resizingCount        int
 	// loadedCount is the number of records that a new Leader has copied from State.
 	loadedCount int
-	// All partitions before placeIndex are placed, the last of them at placeTime.
-	placeIndex int
+	// All partitions before placementIndex are placed, the last of them at placementTime.
+	placementIndex int
 }
 
 func (l *Leader) addTable(encoded *wire.TableRecord) *table {
@@ -66,8 +66,8 @@ func (l *Leader) findTable(name string) *table {
 }
 
 func (l *Leader) findPartition(partition id.Partition) *partitionState {
-	if t := l.tablesByID[partition.Table()]; t != nil && int(partition.Index()) < len(t.partitions) {
-		return &t.partitions[partition.Index()]
+	if t := l.tablesByID[partition.GetTable()]; t != nil && int(partition.GetIndex()) < len(t.partitions) {
+		return &t.partitions[partition.GetIndex()]
 	}
 	return nil
 }
@@ -127,8 +127,8 @@ func (l *Leader) placePartitions(t *table) {
 		return
 	}
 	placements := placement.PlaceTable(l.loads, id.Table(t.info.Id), count, int(t.info.ReplicaCount), l.random)
-	for ; len(placements) > 0; t.placeIndex++ {
-		if p := &t.partitions[t.placeIndex]; len(p.voters) == 0 {
+	for ; len(placements) > 0; t.placementIndex++ {
+		if p := &t.partitions[t.placementIndex]; len(p.voters) == 0 {
 			l.createPartition(p, placements[0])
 			placements = placements[1:]
 		}

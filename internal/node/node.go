@@ -214,7 +214,7 @@ func (n *node) handOver(ctx context.Context) {
 	n.logger.Info("handing primaries over")
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	if err := n.control.Handover(ctx); err != nil {
+	if err := n.control.HandOverPrimaries(ctx); err != nil {
 		n.logger.Warn("exiting without a complete handover", "error", err)
 	}
 }

@@ -175,8 +175,8 @@ func (c *Control) ForwardAdmin(request *wire.Request, respond func(*wire.Respons
 	c.agent.ForwardAdmin(c.getTime(), request, respond)
 }
 
-// Handover asks the manager to move this node's primaries and waits until it has. Run must still be running.
-func (c *Control) Handover(ctx context.Context) error {
+// HandOverPrimaries asks the manager to move this node's primaries and waits until it has. Run must still be running.
+func (c *Control) HandOverPrimaries(ctx context.Context) error {
 	c.mutex.Lock()
 	c.agent.BeginHandover(c.getTime())
 	c.mutex.Unlock()

@@ -145,7 +145,7 @@ func (b *balancer) choosePartition(source, target *Node) (best id.Partition, fou
 		if len(b.nodes) > PeerLimit {
 			peerCount = target.countNewPeers(replicas, source)
 		}
-		surplus := source.tableCounts[partition.Table()] - target.tableCounts[partition.Table()]
+		surplus := source.tableCounts[partition.GetTable()] - target.tableCounts[partition.GetTable()]
 		if !found || cmp.Or(peerCount-bestPeerCount, bestSurplus-surplus) < 0 {
 			best, found, bestPeerCount, bestSurplus = partition, true, peerCount, surplus
 		}

@@ -56,7 +56,7 @@ func (l *layout) ListMovable(node *Node) iter.Seq2[id.Partition, []*Node] {
 }
 
 func (l *layout) MoveReplica(partition id.Partition, from, to *Node) {
-	index := int(partition.Index())
+	index := int(partition.GetIndex())
 	replicas := l.partitions[index]
 	RemovePartition(testTable, replicas)
 	replicas[0].PrimaryCount--
@@ -70,7 +70,7 @@ func (l *layout) MoveReplica(partition id.Partition, from, to *Node) {
 }
 
 func (l *layout) MovePrimary(partition id.Partition, to *Node) {
-	replicas := l.partitions[partition.Index()]
+	replicas := l.partitions[partition.GetIndex()]
 	replicas[0].PrimaryCount--
 	replicas[slices.Index(replicas, to)], replicas[0] = replicas[0], to
 	to.PrimaryCount++

@@ -100,7 +100,7 @@ func (c *copier) selectSource() (source address, found bool) {
 	var bestRank time.Duration
 	for offset := range voters {
 		// The rotation spreads the copies of many partitions over their secondaries.
-		candidate := getAddress(voters[(offset+int(r.partition.Index()))%len(voters)])
+		candidate := getAddress(voters[(offset+int(r.partition.GetIndex()))%len(voters)])
 		var rank time.Duration
 		if avoidUntil := c.avoidUntil[candidate.replica]; avoidUntil > r.host.now {
 			rank = avoidUntil

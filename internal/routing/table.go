@@ -126,11 +126,11 @@ func (t *Table) GetRoute(partition id.Partition) (route Route, found bool) {
 }
 
 func (t *Table) findStoredRoute(partition id.Partition) *storedRoute {
-	entry := t.tables[partition.Table()]
-	if entry == nil || int(partition.Index()) >= len(entry.routes) {
+	entry := t.tables[partition.GetTable()]
+	if entry == nil || int(partition.GetIndex()) >= len(entry.routes) {
 		return nil
 	}
-	return &entry.routes[partition.Index()]
+	return &entry.routes[partition.GetIndex()]
 }
 
 func (r *storedRoute) listVoters() []nodeReference {

@@ -143,7 +143,7 @@ func validateRequest(primary partition.Primary, request *wire.Request) error {
 	}
 	table := primary.Table()
 	if err == nil && (routing.ResolveTableName(tableName) != table.Name ||
-		keys.FindPartitionIndex(partitionKey, table.PartitionCount) != primary.ID().Index()) {
+		keys.FindPartitionIndex(partitionKey, table.PartitionCount) != primary.ID().GetIndex()) {
 		return fmt.Errorf("key %.64q of table %.64q is not in partition %v of table %q", partitionKey, tableName, primary.ID(), table.Name)
 	}
 	return err

@@ -70,7 +70,7 @@ type call struct {
 }
 
 func (w *world) findPartition(partitionKey string) id.Partition {
-	return id.MakePartition(w.oracle.partitions[0].id.Table(), keys.FindPartitionIndex(partitionKey, uint32(w.partitionCount)))
+	return id.MakePartition(w.oracle.partitions[0].id.GetTable(), keys.FindPartitionIndex(partitionKey, uint32(w.partitionCount)))
 }
 
 // startCall sends request to the partition in request.Partition, and retries until timeout.

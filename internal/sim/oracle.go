@@ -86,7 +86,7 @@ func (o *oracle) getPartition(partitionID id.Partition) *partitionRecord {
 	record := o.records[partitionID]
 	if record == nil {
 		record = &partitionRecord{id: partitionID, entries: map[id.Index]committedEntry{}, primaries: map[id.Number]bool{}}
-		if o.records[partitionID] = record; len(o.partitions) == 0 || o.partitions[0].id.Table() == partitionID.Table() {
+		if o.records[partitionID] = record; len(o.partitions) == 0 || o.partitions[0].id.GetTable() == partitionID.GetTable() {
 			o.partitions = append(o.partitions, record)
 		}
 	}
@@ -237,7 +237,7 @@ func (o *oracle) observeOrder(order *wire.Order) {
 			o.world.counters["path: membership change finalized"]++
 		}
 		// After a rebuild, the erased manager's order can follow a commit under a newer generation.
-		if record.lastIndex != 0 && record.entries[record.lastIndex].number.Generation() <= id.Number(order.Number).Generation() {
+		if record.lastIndex != 0 && record.entries[record.lastIndex].number.GetGeneration() <= id.Number(order.Number).GetGeneration() {
 			o.checkQuorum(record, record.lastIndex)
 		}
 	}

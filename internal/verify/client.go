@@ -63,7 +63,7 @@ func (c nativeClient) Send(ctx context.Context, request *keelsonv1.SendRequest) 
 
 // FetchTable returns the table with the given name, and the primaries that the routing of c names for it.
 func FetchTable(ctx context.Context, c *client.Client, name string) (Table, []checker.Primary, error) {
-	layout, err := c.Table(name).GetLayout(ctx)
+	layout, err := c.SelectTable(name).GetLayout(ctx)
 	if err != nil {
 		return Table{}, nil, fmt.Errorf("fetch the routing of table %q: %w", name, err)
 	}

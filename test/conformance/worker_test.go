@@ -104,7 +104,7 @@ func (g *goWorker) deliverEffect(_ context.Context, effect workflow.Effect) erro
 }
 
 func (g *goWorker) runResident(ctx context.Context, resident *workflow.Resident[state]) error {
-	err := errors.Join(g.recordEvent(event{Event: "run_started", WorkflowID: resident.WorkflowID()}),
+	err := errors.Join(g.recordEvent(event{Event: "run_started", WorkflowID: resident.GetWorkflowID()}),
 		resident.Commit(func(step *workflow.Step[state]) error {
 			step.State.Log = append(step.State.Log, g.name)
 			return nil
@@ -113,7 +113,7 @@ func (g *goWorker) runResident(ctx context.Context, resident *workflow.Resident[
 		return err
 	}
 	<-ctx.Done()
-	return g.recordEvent(event{Event: "run_cancelled", WorkflowID: resident.WorkflowID()})
+	return g.recordEvent(event{Event: "run_cancelled", WorkflowID: resident.GetWorkflowID()})
 }
 
 func (g *goWorker) runActions(step *workflow.Step[state], actions []action) (output, error) {
@@ -135,17 +135,17 @@ func (g *goWorker) runAction(step *workflow.Step[state], next action) (reads []s
 	case "append":
 		step.State.Log = append(step.State.Log, next.Value)
 	case "fail":
-		if int64(step.FailureCount()) <= next.Number {
+		if int64(step.GetFailureCount()) <= next.Number {
 			err = errors.New(next.Value)
 		}
 	case "panic":
 		panic(next.Value)
 	case "sleep":
-		err = g.recordEvent(event{Event: "sleeping", WorkflowID: step.WorkflowID()})
+		err = g.recordEvent(event{Event: "sleeping", WorkflowID: step.GetWorkflowID()})
 		time.Sleep(delay)
 	case "await_cancel":
-		<-step.Context().Done()
-		err = g.recordEvent(event{Event: "cancelled", WorkflowID: step.WorkflowID()})
+		<-step.GetContext().Done()
+		err = g.recordEvent(event{Event: "cancelled", WorkflowID: step.GetWorkflowID()})
 	case "emit":
 		step.Emit("conformance", next.Value)
 	case "send":
@@ -172,7 +172,7 @@ func (g *goWorker) runAction(step *workflow.Step[state], next action) (reads []s
 		}
 		return reads, err
 	case "call":
-		result, err := execute.Call(step.Context(), g.client, next.Key, next.Actions, workflow.WithRequestID(next.Value))
+		result, err := execute.Call(step.GetContext(), g.client, next.Key, next.Actions, workflow.WithRequestID(next.Value))
 		return result.Log, err
 	case "complete":
 		step.Complete()

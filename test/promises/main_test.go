@@ -146,7 +146,7 @@ func (f *fixture) startLoad(prefix string, transports []transport) {
 	for _, template := range []keyHistory{{Table: "default"}, {Table: resizedTable}, {Table: "default", WorkflowType: accountType}} {
 		var layout client.Layout
 		f.WaitUntil(recoveryLimit, "table "+template.Table+" has a layout", func() (err error) {
-			layout, err = f.client.Table(template.Table).GetLayout(f.t.Context())
+			layout, err = f.client.SelectTable(template.Table).GetLayout(f.t.Context())
 			return err
 		})
 		for suffix, index := 0, 0; index < len(layout.Routes); suffix++ {
@@ -268,7 +268,7 @@ func (f *fixture) countIdleSteps() (stepCount uint64, _ error) {
 }
 
 func (f *fixture) scanItems(key *keyHistory) (items []item, _ error) {
-	for found, err := range f.client.Table(key.Table).ScanAll(f.t.Context(), key.Key, client.ScanOptions{}) {
+	for found, err := range f.client.SelectTable(key.Table).ScanAll(f.t.Context(), key.Key, client.ScanOptions{}) {
 		if err != nil {
 			return nil, err
 		}

@@ -21,7 +21,7 @@ func TestMessageOfDroppedTableMissesItsSuccessor(t *testing.T) {
 	f := startFixture(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 1}}, 1)
 	creation := &keelsonv1.CreateTableRequest{Name: tableName, PartitionCount: 3, ReplicaCount: 1}
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable, creation)
-	table := f.client.Table(tableName)
+	table := f.client.SelectTable(tableName)
 	var layout client.Layout
 	f.WaitUntil(recoveryLimit, "the table has its primaries", func() (err error) {
 		if layout, err = table.GetLayout(t.Context()); err == nil && (layout.Routes[0].Primary == "" || layout.Routes[1].Primary == "" || layout.Routes[2].Primary == "") {

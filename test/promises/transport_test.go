@@ -22,7 +22,7 @@ func newNativeTransport(name string, native *client.Client) transport {
 	return transport{name, func(method string, body request, timeout time.Duration) result {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
-		response, err := executeNative(ctx, native.Table(body.Table), method, body)
+		response, err := executeNative(ctx, native.SelectTable(body.Table), method, body)
 		if err != nil {
 			code := cmp.Or(string(client.GetCode(err)), "unclassified")
 			return result{Code: code, Message: err.Error(), IsUnknown: client.IsOutcomeUnknown(err)}

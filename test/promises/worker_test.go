@@ -78,7 +78,7 @@ var applyToAccount = workflow.NewMethod[command, accountState](accountType, appl
 func applyCommand(step *workflow.Step[accountState], input command) (accountState, error) {
 	entry := stepEntry{
 		Command: input, Number: step.State.StepCount + 1, Nonce: rand.Text(), PreviousNonce: step.State.Nonce,
-		ActivationNumber: step.ActivationNumber(), PartitionTime: step.Now().UnixMicro(), Time: readMonotonicClock(),
+		ActivationNumber: step.GetActivationNumber(), PartitionTime: step.GetTime().UnixMicro(), Time: readMonotonicClock(),
 	}
 	if input.ReadsCounter {
 		counter, err := step.GetItem(countKey)
@@ -92,7 +92,7 @@ func applyCommand(step *workflow.Step[accountState], input command) (accountStat
 	step.PutItem(stepPrefix+entry.Nonce, encodeJSON(entry))
 	step.Emit(sinkName, []byte(entry.Nonce))
 	if input.Receiver != "" {
-		step.Send(input.Receiver, applyToAccount.With(command{ID: entry.Nonce, Sender: step.WorkflowID()}))
+		step.Send(input.Receiver, applyToAccount.With(command{ID: entry.Nonce, Sender: step.GetWorkflowID()}))
 	}
 	if input.TimerDelay > 0 {
 		step.SetTimer(input.Timer, input.TimerDelay, applyToAccount.With(command{ID: entry.Nonce, FiredTimer: input.Timer}))
@@ -128,7 +128,7 @@ func runResident(resident *workflow.Resident[accountState], appendEvent func(wor
 		if err != nil || state.IsStopped {
 			return err
 		}
-		if err := appendEvent(workerEvent{WorkflowID: resident.WorkflowID(), Nonce: state.Nonce}); err != nil {
+		if err := appendEvent(workerEvent{WorkflowID: resident.GetWorkflowID(), Nonce: state.Nonce}); err != nil {
 			return err
 		}
 	}

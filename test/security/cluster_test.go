@@ -85,7 +85,7 @@ func startSecuredCluster(t *testing.T, prepare func(*securedCluster)) *securedCl
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, c.Close()) })
 	c.node, c.manager = c.FindProcess("node-0"), c.FindProcess("manager-0")
-	admin := c.newClient(t, c.issueCertificate(t, "setup", "--grant", "admin")).Admin()
+	admin := c.newClient(t, c.issueCertificate(t, "setup", "--grant", "admin")).GetAdmin()
 	testutil.WaitUntil(t, harness.RecoveryTimeout, "every partition has a primary", func() bool {
 		status, err := admin.GetStatus(t.Context(), &keelsonv1.GetStatusRequest{})
 		return err == nil && status.PartitionCount != 0 && status.PartitionsWithoutPrimary == 0

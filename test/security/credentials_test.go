@@ -155,7 +155,7 @@ func checkRoles(t *testing.T, c *securedCluster, reader, admin credential) {
 	_, putError := native.Put(t.Context(), "k", "", nil)
 	_, callError := native.Call(t.Context(), client.Message{Type: "shipment", ID: "s", Method: "get"})
 	_, cancelError := native.CancelWorkflow(t.Context(), &keelsonv1.CancelRequest{Type: "shipment", Id: "s"})
-	_, dropError := native.Admin().DropTable(t.Context(), &keelsonv1.DropTableRequest{Table: "default"})
+	_, dropError := native.GetAdmin().DropTable(t.Context(), &keelsonv1.DropTableRequest{Table: "default"})
 	for index, err := range []error{putError, callError, cancelError, dropError} {
 		if !errors.Is(err, client.ErrPermissionDenied) {
 			t.Errorf("native operation %d of a reader = %v", index, err)
@@ -187,11 +187,11 @@ func checkRoles(t *testing.T, c *securedCluster, reader, admin credential) {
 
 func checkTableGrants(t *testing.T, c *securedCluster, admin credential) {
 	administrator := c.newClient(t, admin)
-	_, err := administrator.Admin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "orders", PartitionCount: 1})
+	_, err := administrator.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "orders", PartitionCount: 1})
 	testutil.RequireNoError(t, err)
 	limited := c.issueCertificate(t, "orders-app", "--grant", "writer:orders")
 	native := c.newClient(t, limited)
-	_, err = native.Table("orders").Put(t.Context(), "k", "", nil)
+	_, err = native.SelectTable("orders").Put(t.Context(), "k", "", nil)
 	testutil.RequireNoError(t, err)
 	_, err = native.Get(t.Context(), "k", "")
 	checkErrorText(t, "native get in another table", err, "permission_denied")

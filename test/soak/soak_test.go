@@ -116,7 +116,7 @@ func listDigests(table string, history *checker.History) []keyDigest {
 func requireDigests(t *testing.T, store *client.Client, digests []keyDigest) {
 	for _, digest := range digests {
 		var items []checker.Item
-		for item, err := range store.Table(digest.table).ScanAll(t.Context(), digest.key, client.ScanOptions{}) {
+		for item, err := range store.SelectTable(digest.table).ScanAll(t.Context(), digest.key, client.ScanOptions{}) {
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -160,8 +160,8 @@ func (w *testWorker) newType(name string) *workflow.Type[history] {
 	created := workflow.NewType[history](name)
 	workflow.HandleQuery(created, makeGetMethod(name), func(state history, _ struct{}) (history, error) { return state, nil })
 	workflow.Handle(created, makeBillMethod(name), func(step *workflow.Step[history], input billInput) (history, error) {
-		if step.ActivationNumber() <= input.BlockThrough {
-			w.appendLine(w.handlerLog, logLine{Event: eventBlocked, ID: step.WorkflowID(), Activation: step.ActivationNumber()})
+		if step.GetActivationNumber() <= input.BlockThrough {
+			w.appendLine(w.handlerLog, logLine{Event: eventBlocked, ID: step.GetWorkflowID(), Activation: step.GetActivationNumber()})
 			for _, err := os.Stat(filepath.Join(w.directory, releaseFile)); err != nil; _, err = os.Stat(filepath.Join(w.directory, releaseFile)) {
 				time.Sleep(10 * time.Millisecond)
 			}
@@ -175,15 +175,15 @@ func (w *testWorker) newType(name string) *workflow.Type[history] {
 // billNonce draws a nonce, records it in the state and bills it. It ignores cancellation, like a careless handler.
 func (w *testWorker) billNonce(step *workflow.Step[history]) uint64 {
 	nonce := rand.Uint64()
-	step.State.Steps = append(step.State.Steps, committedStep{Number: step.StepCount() + 1, Activation: step.ActivationNumber(), Nonce: nonce})
+	step.State.Steps = append(step.State.Steps, committedStep{Number: step.StepCount() + 1, Activation: step.GetActivationNumber(), Nonce: nonce})
 	step.Emit("ledger", nonce)
-	w.appendLine(w.handlerLog, logLine{Event: eventStep, ID: step.WorkflowID(), Activation: step.ActivationNumber(), Nonce: nonce})
+	w.appendLine(w.handlerLog, logLine{Event: eventStep, ID: step.GetWorkflowID(), Activation: step.GetActivationNumber(), Nonce: nonce})
 	return nonce
 }
 
 func (w *testWorker) runBiller(ctx context.Context, resident *workflow.Resident[history]) error {
 	const pollInterval = time.Second
-	line := logLine{Event: eventRunStarted, ID: resident.WorkflowID(), Activation: resident.ActivationNumber()}
+	line := logLine{Event: eventRunStarted, ID: resident.GetWorkflowID(), Activation: resident.GetActivationNumber()}
 	w.appendLine(w.handlerLog, line)
 	defer func() {
 		w.appendLine(w.handlerLog, logLine{Event: eventRunEnded, ID: line.ID, Activation: line.Activation})

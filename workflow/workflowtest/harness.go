@@ -180,8 +180,8 @@ func (h *Harness) Advance(duration time.Duration) {
 	}
 }
 
-// Failover replaces the primary. Every workflow gets a new activation, and Run functions start again.
-func (h *Harness) Failover() {
+// FailOver replaces the primary. Every workflow gets a new activation, and Run functions start again.
+func (h *Harness) FailOver() {
 	h.runAction(func() {
 		next := h.primary.Stop(false)
 		h.service.StopPrimary(h.primary)
@@ -225,7 +225,7 @@ func (h *Harness) Retry(workflowType, workflowID string) {
 // GetItem returns an item. An absent one has version 0.
 func (h *Harness) GetItem(partitionKey, sortKey string) client.Item {
 	var item *keelsonv1.Item
-	h.runAction(func() { item = h.items.ReadItem(h.primary, h.primary.ID().Table(), partitionKey, sortKey) })
+	h.runAction(func() { item = h.items.ReadItem(h.primary, h.primary.ID().GetTable(), partitionKey, sortKey) })
 	return client.Item{SortKey: sortKey, Value: item.GetValue(), Version: item.GetVersion()}
 }
 

@@ -119,7 +119,7 @@ func (c *collector) newMonitor(ctx context.Context, faults []Fault) (*monitor, [
 	if err != nil {
 		return nil, nil, errors.Join(err, native.Close())
 	}
-	tables, err := native.Admin().ListTables(ctx, &keelsonv1.ListTablesRequest{})
+	tables, err := native.GetAdmin().ListTables(ctx, &keelsonv1.ListTablesRequest{})
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("list the tables: %w", err), native.Close())
 	}

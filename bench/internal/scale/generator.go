@@ -115,7 +115,7 @@ func (g *generator) observeTargets(ctx context.Context, native *client.Client, t
 	if err != nil || !hasVictims(faults) {
 		return targets, recorder, err
 	}
-	if recorder.layout, err = native.Table(g.plan.Table).GetLayout(ctx); err != nil {
+	if recorder.layout, err = native.SelectTable(g.plan.Table).GetLayout(ctx); err != nil {
 		return nil, nil, fmt.Errorf("fetch the layout of table %q: %w", g.plan.Table, err)
 	}
 	for _, fault := range faults {

@@ -88,7 +88,7 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	requestTime := time.Since(m.start)
-	status, err := m.client.Admin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+	status, err := m.client.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
 	if err != nil {
 		return
 	}
@@ -98,7 +98,7 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 	}
 	if sample.WithoutPrimary > 0 && requestTime >= m.quorumSampleTime {
 		for _, table := range m.tables {
-			response, err := m.client.Admin().GetPartitionMap(ctx, &keelsonv1.GetPartitionMapRequest{Table: table})
+			response, err := m.client.GetAdmin().GetPartitionMap(ctx, &keelsonv1.GetPartitionMapRequest{Table: table})
 			if err != nil {
 				return
 			}

@@ -47,7 +47,7 @@ func parseFaults(texts []string) ([]Fault, error) {
 
 // resolveVictims returns the names of the nodes that each fault stops.
 func resolveVictims(ctx context.Context, c *client.Client, faults []Fault) ([][]string, error) {
-	response, err := c.Admin().ListNodes(ctx, &keelsonv1.ListNodesRequest{})
+	response, err := c.GetAdmin().ListNodes(ctx, &keelsonv1.ListNodesRequest{})
 	if err != nil {
 		return nil, fmt.Errorf("list the nodes: %w", err)
 	}
