@@ -63,3 +63,6 @@ func (c *Config) validate() error {
 		return nil
 	}
 }
+
+// getStoreBytes returns the store's part of the memory. The rest is for queues, logs, workflows and garbage.
+func (c *Config) getStoreBytes() int64 { return c.MemoryBytes / 2 }

@@ -58,10 +58,7 @@ func (n *node) runCheckpoint(ctx context.Context) error {
 	disk.checkpointPosition.Store(uint64(start))
 	disk.needsCheckpoint.Store(false)
 	for _, runner := range n.shards {
-		runner.run(func() {
-			runner.shard.BeginCheckpoint()
-			runner.store.WriteBack()
-		})
+		n.beginCheckpoint(runner)
 	}
 	if err := n.database.Flush(); err != nil {
 		return err
@@ -86,4 +83,23 @@ func (n *node) runCheckpoint(ctx context.Context) error {
 	}
 	n.metrics.checkpoints.Inc()
 	return n.log.Release(needed)
+}
+
+// beginCheckpoint hands the shard's data to Pebble one partition at a time, so that requests meet neither a long hold of
+// the lock nor a burst of background work.
+func (n *node) beginCheckpoint(runner *shardRunner) {
+	var dirtyCount int
+	runner.run(func() {
+		runner.shard.BeginCheckpoint()
+		dirtyCount = runner.store.CountDirtyPartitions()
+	})
+	for range dirtyCount {
+		var done <-chan struct{}
+		start := time.Now()
+		if runner.run(func() { done = runner.store.WriteBackOldest() }); done == nil {
+			return
+		}
+		<-done
+		time.Sleep(n.pacer.getBackgroundPause(time.Since(start)))
+	}
 }

@@ -89,8 +89,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	adviseHugePages(config.MemoryBytes * 3 / 4)
-	debug.SetMemoryLimit(config.MemoryBytes * 7 / 8)
+	heapBytes := config.MemoryBytes*7/8 - config.getStoreBytes()*store.ManualMemoryPercent/100
+	adviseHugePages(heapBytes * 6 / 7)
+	debug.SetMemoryLimit(heapBytes)
 	debug.SetGCPercent(garbageCollectionPercent)
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	if os.Getenv("GOMAXPROCS") == "" && coreCount < minProcessorCount {
@@ -101,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n := newNode(config, directory)
-	n.pacer.coreCount = coreCount
+	n.pacer.coreCount, n.pacer.startTime = coreCount, n.startTime
 	// A failed disk read blocks its goroutine forever, so this goroutine only waits for the result.
 	go func() { n.reportResult(n.serve(ctx)) }()
 	if err = <-n.failure; requiresNewStore(err) {

@@ -12,6 +12,7 @@ const (
 	// The delay grows by paceStep above highUtilization and shrinks below lowUtilization.
 	highUtilization, lowUtilization = 0.75, 0.6
 	paceStep, maxPaceDelay          = 250 * time.Microsecond, 2 * time.Millisecond
+	maxBackgroundPause              = 30 * time.Millisecond
 	// Batches of these sizes gain too little from a delay.
 	fullRequestBatch = 48
 	fullSyncBytes    = 64 << 10
@@ -22,6 +23,8 @@ const (
 // lowUtilization there is no delay. journal/request-dispatch.md has the measurements.
 type pacer struct {
 	coreCount int
+	// startTime is the origin of the monotonic time.
+	startTime time.Time
 	delay     atomic.Int64
 
 	mutex sync.Mutex
@@ -38,6 +41,14 @@ func (p *pacer) getDelay(now time.Duration) time.Duration {
 		p.mutex.Unlock()
 	}
 	return time.Duration(p.delay.Load())
+}
+
+// getBackgroundPause limits a background task to a third of a core while the node is short of CPU time.
+func (p *pacer) getBackgroundPause(busyTime time.Duration) time.Duration {
+	if p.getDelay(time.Since(p.startTime)) == 0 {
+		return 0
+	}
+	return min(2*busyTime, maxBackgroundPause)
 }
 
 func (p *pacer) adjustDelay(now time.Duration) {

@@ -56,7 +56,9 @@ func (n *node) openStorage() error {
 	}
 	n.disk.retentionBytes = id.Position(min(uint64(n.config.LogRetentionBytes), space.TotalBytes/4))
 	n.disk.checkpointBytes = n.disk.retentionBytes / 8
-	n.database, err = store.Open(n.directory.GetPebblePath(), store.Options{MemoryBytes: n.config.MemoryBytes / 2, OnFailure: n.fail, Logger: n.logger})
+	n.database, err = store.Open(n.directory.GetPebblePath(), store.Options{
+		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.fail, GetBackgroundPause: n.pacer.getBackgroundPause, Logger: n.logger,
+	})
 	if err != nil {
 		return err
 	}

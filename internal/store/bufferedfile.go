@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,33 +15,42 @@ const tableWriteSize = 256 << 10
 type bufferedFile struct {
 	vfs.File
 	writer *bufio.Writer
+	db     *DB
+	// busySince is the end of the last pause of the flush or compaction that writes the file.
+	busySince time.Time
 }
 
-func newBufferedFile(file vfs.File) vfs.File {
-	return bufferedFile{file, bufio.NewWriterSize(file, tableWriteSize)}
+func newBufferedFile(file vfs.File, db *DB) vfs.File {
+	return &bufferedFile{file, bufio.NewWriterSize(file, tableWriteSize), db, time.Now()}
 }
 
-func (f bufferedFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
+func (f *bufferedFile) Write(data []byte) (int, error) {
+	if time.Since(f.busySince) >= minBusyTime {
+		f.db.pauseBackground(f.busySince)
+		f.busySince = time.Now()
+	}
+	return f.writer.Write(data)
+}
 
-func (f bufferedFile) Sync() error {
+func (f *bufferedFile) Sync() error {
 	if err := f.writer.Flush(); err != nil {
 		return err
 	}
 	return f.File.Sync()
 }
 
-func (f bufferedFile) SyncData() error {
+func (f *bufferedFile) SyncData() error {
 	if err := f.writer.Flush(); err != nil {
 		return err
 	}
 	return f.File.SyncData()
 }
 
-func (f bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
+func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
 	if err := f.writer.Flush(); err != nil {
 		return false, err
 	}
 	return f.File.SyncTo(length)
 }
 
-func (f bufferedFile) Close() error { return errors.Join(f.writer.Flush(), f.File.Close()) }
+func (f *bufferedFile) Close() error { return errors.Join(f.writer.Flush(), f.File.Close()) }

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,7 +23,8 @@ const (
 	// DefaultMemoryBytes is the default of Options.MemoryBytes.
 	DefaultMemoryBytes = 512 << 20
 	// rowCachePercent is the part of the memory for the row caches. Pebble's block cache and memtables get the rest.
-	rowCachePercent = 50
+	// Each cached row is an object that every garbage collection visits.
+	rowCachePercent = 35
 )
 
 // ErrCorrupt means that stored data is damaged or missing. The store must be retired.
@@ -35,6 +37,9 @@ type Options struct {
 	// OnFailure receives an error after which the store must not be used; errors.Is(err, ErrCorrupt) identifies
 	// corruption. It can run on any goroutine and must not return or call the store. The default panics.
 	OnFailure func(error)
+	// GetBackgroundPause, which may be nil, returns how long a flush or a compaction sleeps after it has run for
+	// busyTime. The store ignores it while Pebble is behind.
+	GetBackgroundPause func(busyTime time.Duration) time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// FS defaults to the operating system's file system.
@@ -47,6 +52,8 @@ type DB struct {
 	options Options
 	// shardBudget is the row cache size of each shard, in bytes.
 	shardBudget atomic.Int64
+	backlog     backlogMonitor
+	isOpen      atomic.Bool
 	closing     atomic.Bool
 	committers  sync.WaitGroup
 
@@ -71,6 +78,7 @@ func Open(directory string, options Options) (*DB, error) {
 		}
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
+	db.isOpen.Store(true)
 	return db, nil
 }
 
@@ -101,6 +109,7 @@ func (db *DB) Flush() error {
 
 // Close stops the store without flushing it. No other call may be in progress or follow.
 func (db *DB) Close() error {
+	db.isOpen.Store(false)
 	db.closing.Store(true)
 	for _, shard := range db.shards {
 		close(shard.jobs)

@@ -92,6 +92,7 @@ func (db *DB) handleBackgroundError(err error) {
 type diskFullFS struct {
 	vfs.FS
 	tableFS vfs.FS
+	db      *DB
 }
 
 func (db *DB) makeDiskFullFS(directory string) vfs.FS {
@@ -105,6 +106,7 @@ func (db *DB) makeDiskFullFS(directory string) vfs.FS {
 		}
 	}
 	return diskFullFS{
+		db:      db,
 		FS:      vfs.OnDiskFull(db.options.FS, waitForSpace),
 		tableFS: vfs.OnDiskFull(db.options.FS, func() { time.Sleep(diskFullRetryDelay) }),
 	}
@@ -122,7 +124,7 @@ func (fs diskFullFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err != nil {
 		return nil, err
 	}
-	return newBufferedFile(file), nil
+	return newBufferedFile(file, fs.db), nil
 }
 
 type pebbleLogger struct{ db *DB }

@@ -17,7 +17,7 @@ const (
 	maxJobsInFlight        = 1024
 	// Parts of a shard's budget. Dirty data beyond its part is written back. A write waits while the jobs in flight
 	// exceed theirs.
-	dirtyPercent    = 50
+	dirtyPercent    = 60
 	inFlightPercent = 75
 	// overloadPercent is the part of the budget for jobs in flight above which the shard reports overload.
 	overloadPercent = 60
@@ -39,11 +39,23 @@ type commitJob struct {
 
 // WriteBack hands every earlier write to the shard's committer, so that the next DB.Flush makes it durable.
 func (s *Shard) WriteBack() {
-	s.collectCompletedJobs()
-	for len(s.dirtyQueue) > 0 {
-		s.dirtyQueue[0].cacheSessions = false
-		s.writeBackPartition(s.dirtyQueue[0])
+	for s.WriteBackOldest() != nil {
 	}
+}
+
+// CountDirtyPartitions returns the number of WriteBackOldest calls that together have the effect of a WriteBack now.
+func (s *Shard) CountDirtyPartitions() int { return len(s.dirtyQueue) }
+
+// WriteBackOldest is WriteBack for the partition that has been dirty for the longest time. It returns a channel that is
+// closed when Pebble has the data, or nil if nothing is dirty.
+func (s *Shard) WriteBackOldest() <-chan struct{} {
+	s.collectCompletedJobs()
+	if len(s.dirtyQueue) == 0 {
+		return nil
+	}
+	s.dirtyQueue[0].cacheSessions = false
+	s.writeBackPartition(s.dirtyQueue[0])
+	return s.jobsInFlight[len(s.jobsInFlight)-1].done
 }
 
 // IsOverloaded reports whether Pebble is so far behind that further writes could block. The caller should then

@@ -72,10 +72,22 @@ func (s *session) findHighestRate(ctx context.Context, name string, l load, firs
 	return rate, s.recordCosts(name, best)
 }
 
+// waitUntilIdle waits for the end of the flushes and compactions that a preload has left.
+func (s *session) waitUntilIdle(ctx context.Context) {
+	const interval, maxWait = time.Second, time.Minute
+	for start := time.Now(); time.Since(start) < maxWait && ctx.Err() == nil; {
+		before := sumCPUTime(s.servers)
+		if sleepUntil(ctx, time.Now().Add(interval)); sumCPUTime(s.servers)-before < interval/2 {
+			return
+		}
+	}
+}
+
 func (s *session) measureTracking(ctx context.Context) (err error) {
 	if err := s.preloadOnce(ctx, s.newTrackingLoad()); err != nil {
 		return err
 	}
+	s.waitUntilIdle(ctx)
 	s.trackingRate, err = s.findHighestRate(ctx, "tracking", s.newTrackingLoad(), 8000)
 	return err
 }
@@ -131,7 +143,7 @@ func (s *session) measureColdTracking(ctx context.Context) error {
 		return err
 	}
 	s.recordFigure(Figure{Name: "tracking-cold, data", Unit: "times the memory limit", HigherIsBetter: true}, float64(dataBytes)/float64(limitBytes))
-	sleepUntil(ctx, time.Now().Add(5*time.Second)) // The preload's compactions end.
+	s.waitUntilIdle(ctx)
 	_, err = s.findHighestRate(ctx, "tracking-cold", l, 2000)
 	return err
 }

@@ -1,0 +1,7 @@
+//go:build cgo
+
+package store
+
+// ManualMemoryPercent is the part of Options.MemoryBytes outside the Go heap. With cgo, Pebble allocates its block cache
+// and memtables with malloc.
+const ManualMemoryPercent = 100 - rowCachePercent
