@@ -33,7 +33,7 @@ linters:
         - fmt.Fprintf
         - fmt.Fprintln
     funlen:
-      lines: 80
+      lines: 70
       statements: -1
     gocritic:
       disabled-checks: [appendAssign, ifElseChain, singleCaseSwitch]

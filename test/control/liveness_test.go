@@ -10,7 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-func TestPausedOrIsolatedLeaderEvictsNoWorker(t *testing.T) {
+func TestPausedOrIsolatedLeaderEvictsNoNode(t *testing.T) {
 	cluster := startCluster(t, harness.Options{NetworkFaults: true})
 	load := cluster.StartLoad(verify.Options{})
 	// Each fault outlasts the heartbeat timeout.
