@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"container/heap"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -228,50 +227,6 @@ func (l *Leader) reconcileDirty() {
 	}
 	clear(l.dirty[:count])
 	l.dirty = l.dirty[count:]
-}
-
-// wakeAt makes Flush reconcile p again no later than at deadline.
-func (l *Leader) wakeAt(p *partitionState, deadline time.Duration) {
-	if t := l.getTask(p); t.wakeTime <= l.now || deadline < t.wakeTime {
-		t.wakeTime = deadline
-		heap.Push(&l.timers, timer{deadline, p})
-	}
-}
-
-// waitUntil reports whether deadline is in the future, and if so reconciles p again then.
-func (l *Leader) waitUntil(p *partitionState, deadline time.Duration) (isWaiting bool) {
-	if l.now < deadline {
-		l.wakeAt(p, deadline)
-	}
-	return l.now < deadline
-}
-
-func (l *Leader) fireTimers() {
-	for len(l.timers) > 0 && l.timers[0].time <= l.now {
-		fired := heap.Pop(&l.timers).(timer)
-		if t := fired.partition.task; t != nil && t.wakeTime == fired.time {
-			l.markDirty(fired.partition)
-		}
-	}
-}
-
-type timer struct {
-	time      time.Duration
-	partition *partitionState
-}
-
-type timerHeap []timer
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].time < h[j].time }
-func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *timerHeap) Push(value any)    { *h = append(*h, value.(timer)) }
-
-func (h *timerHeap) Pop() any {
-	index := len(*h) - 1
-	last := (*h)[index]
-	(*h)[index], *h = timer{}, (*h)[:index]
-	return last
 }
 
 // sendOrder addresses order to the replica m of p. An order for a retired store is dropped.
