@@ -13,6 +13,9 @@ const (
 	maxRewriteBytes = 256 << 10
 	// maxForcedRewriteBytes replaces maxRewriteBytes when the WAL has reached its retention limit.
 	maxForcedRewriteBytes = 64 << 20
+	// maxRewriteReadCount bounds the entries that one checkpoint reads from the WAL for rewrites that are not forced.
+	// Each is a disk read that blocks the shard, and while a voter is down, every replica has entries to rewrite.
+	maxRewriteReadCount = 32
 )
 
 // checkpointState is what a replica had handed to the store at BeginCheckpoint.
@@ -41,13 +44,13 @@ func (h *Host) BeginCheckpoint() {
 // Before oldPosition it drops the entries that every member holds, and rewrites what idle replicas have left there.
 // Before limitPosition it also drops the entries that a lagging member lacks, which costs that member a copy.
 func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) id.Position {
-	needed := id.Position(math.MaxUint64)
+	needed, readBudget := id.Position(math.MaxUint64), maxRewriteReadCount
 	for _, r := range h.listReplicas() {
 		if r.copy != nil && r.checkpoint.hasAllData {
 			r.copy, r.isProbed = nil, true
 			r.markDirty()
 		}
-		r.compactLog(oldPosition, limitPosition)
+		r.compactLog(oldPosition, limitPosition, &readBudget)
 		needed = min(needed, r.statePosition)
 		if len(r.log.positions) > 0 {
 			needed = min(needed, r.log.positions[0])
@@ -62,7 +65,7 @@ func (l *entryLog) findLastIndexBefore(position id.Position) id.Index {
 	return l.getBaseIndex() + id.Index(count)
 }
 
-func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
+func (r *replica) compactLog(oldPosition, limitPosition id.Position, readBudget *int) {
 	l := &r.log
 	index := min(r.checkpoint.applied, r.stable, max(min(r.retain, l.findLastIndexBefore(oldPosition)), l.findLastIndexBefore(limitPosition)))
 	isTruncated := index > l.getBaseIndex()
@@ -73,7 +76,7 @@ func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 	var tail []*wire.Entry
 	if len(l.positions) > 0 && l.positions[0] < oldPosition {
 		r.requestCommit()
-		tail = r.readTail(l.positions[0] < limitPosition)
+		tail = r.readTail(l.positions[0] < limitPosition, readBudget)
 	}
 	if isTruncated || tail != nil || r.statePosition < oldPosition {
 		r.writeState(false)
@@ -83,8 +86,8 @@ func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 	}
 }
 
-// readTail returns the whole log, or nil if it is too large to rewrite.
-func (r *replica) readTail(isForced bool) []*wire.Entry {
+// readTail returns the whole log, or nil if it is too large to rewrite. It subtracts its disk reads from readBudget.
+func (r *replica) readTail(isForced bool, readBudget *int) []*wire.Entry {
 	maxBytes := maxRewriteBytes
 	if isForced {
 		maxBytes = maxForcedRewriteBytes
@@ -93,6 +96,11 @@ func (r *replica) readTail(isForced bool) []*wire.Entry {
 	if len(r.log.positions) > maxBytes/(8*entryOverheadBytes) {
 		return nil
 	}
+	readCount := int(r.log.getFirstCachedIndex() - r.log.getBaseIndex() - 1)
+	if !isForced && readCount > max(*readBudget, 0) {
+		return nil
+	}
+	*readBudget -= readCount
 	entries, _ := r.readEntries(r.log.getBaseIndex()+1, r.log.getLastIndex(), maxBytes)
 	if len(entries) < len(r.log.positions) {
 		return nil
