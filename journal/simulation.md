@@ -12,14 +12,14 @@ it shares no code with the servers. Real-process tests run about one schedule a 
 - **Pebble is replaced** by an ordered map with an undo log. Pebble's goroutines would end exact replay. The store has its own
   model test against the same contract.
 - **An oracle checks invariants at the event that breaks them.** With only client histories, a missing quorum shows
-  up only if the right disks also fail afterwards. With the oracle, the quorum mutants die within the first dozens of seeds.
+  up only if the right disks also fail afterwards. With the oracle, the quorum mutants die within the first 20 seeds.
 - **Each seed draws its own rates and its own subset of faults,** and some faults are aimed at the milliseconds of a
   reconfiguration.
 - **Scripts for the rest.** Seven of the twelve protocol mutants survived the first 880 seeds, so each got a scripted
   schedule. Longer random runs were not tried on them.
 
-Speed: the first version needed about 130 ms a seed, and over half of it was one livelock, the first row below. It now needs
-about 60 ms.
+Speed: the first version needed about 130 ms a seed, and over half of it was one livelock, the first row below. With that
+fixed, 100,000 seeds take under 12 minutes on 14 threads of a shared machine.
 
 ## What it found
 
