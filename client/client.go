@@ -94,7 +94,9 @@ type cluster struct {
 	_            [64]byte
 	sequence     atomic.Uint64
 	successCount atomic.Uint64
-	_            [64]byte
+	// throttledCount is the number of operations in waitForBudget.
+	throttledCount atomic.Int64
+	_              [64]byte
 
 	// mutex guards the fields below and the state of each peer. An operation that succeeds at its first attempt on a
 	// cached route does not take it.

@@ -109,8 +109,7 @@ func (o *operation) setDeadline(ctx context.Context, now time.Time) {
 
 // runAttempt sends the request once, and after a failure waits until the next attempt is due.
 func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
-	remaining := o.deadline.Sub(now)
-	if remaining <= 0 || o.ctx.Err() != nil || o.cluster.lifetime.Err() != nil {
+	if o.isInterrupted(now) {
 		return true, o.makeInterruptionError()
 	}
 	target, err := o.selectTarget()
@@ -121,11 +120,43 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 	if connected == nil {
 		return o.connectTarget(target)
 	}
+	if o.isLimited() && connected.limiter.isActive.Load() && !o.retry.IsUncertain() {
+		return o.sendWithSlot(target, connected, now)
+	}
+	return o.sendAttempt(target, connected, now, false)
+}
 
+// isLimited reports whether the request takes part in callLimiter. The duration of the other requests, and their
+// refusals, depend on workers or the manager and not on the node's load.
+func (o *operation) isLimited() bool {
+	return o.request.Call == nil && o.request.Workflow == nil && o.request.Admin == nil
+}
+
+// sendWithSlot is sendAttempt for a node that sheds load.
+func (o *operation) sendWithSlot(target *peer, connected *connection, now time.Time) (finished bool, _ error) {
+	hasSlot := connected.limiter.acquireSlot(o.ctx, now, o.deadline.Sub(now))
+	if now = time.Now(); o.isInterrupted(now) {
+		connected.limiter.finishCall(hasSlot, resultUnanswered)
+		return true, o.makeInterruptionError()
+	}
+	if !hasSlot {
+		return true, o.makeError(ErrResourceExhausted, "not sent: node "+target.address+" is overloaded")
+	}
+	return o.sendAttempt(target, connected, now, true)
+}
+
+func (o *operation) isInterrupted(now time.Time) bool {
+	return !now.Before(o.deadline) || o.ctx.Err() != nil || o.cluster.lifetime.Err() != nil
+}
+
+// sendAttempt is the part of runAttempt that has a connection. If hasSlot is set, it releases the slot.
+func (o *operation) sendAttempt(target *peer, connected *connection, now time.Time, hasSlot bool) (finished bool, _ error) {
+	remaining := o.deadline.Sub(now)
 	o.request.Partition = uint64(o.partition)
 	o.request.TimeoutMs = uint32(min(remaining/time.Millisecond+1, math.MaxUint32))
 	o.retry.PrepareAttempt(&o.request, id.Time(now.UnixMicro()))
 	if err := connected.startCall(o.ctx, &o.request, o.events); err != nil {
+		connected.limiter.finishCall(hasSlot, resultUnanswered)
 		if o.request.SizeVT() > transport.MaxClientFrameBytes {
 			return true, o.makeError(ErrInvalidArgument, describeOversizedRequest(&o.request))
 		}
@@ -133,7 +164,7 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 		o.waitForRetry(target)
 		return false, nil
 	}
-	if !o.waitForResponse(target, connected, remaining) {
+	if !o.waitForResponse(target, connected, remaining, hasSlot) {
 		o.retry.AbandonAttempt()
 		return false, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/retry"
 	"github.com/dilworth-freight/keelson/internal/transport"
 	"github.com/dilworth-freight/keelson/internal/wait"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // serverDialTimeout is how long an operation that any node can serve waits for one node's dial.
@@ -66,7 +67,7 @@ func (o *operation) leaveSearch() {
 }
 
 // waitForResponse reports whether o.response has arrived. If not, the call is abandoned and the next attempt is due.
-func (o *operation) waitForResponse(target *peer, connected *connection, remaining time.Duration) bool {
+func (o *operation) waitForResponse(target *peer, connected *connection, remaining time.Duration, hasSlot bool) bool {
 	// A plain receive is much cheaper than a select on a context that many goroutines share. The monitor
 	// watches the context instead, except when the deadline is too close for its resolution.
 	var event callEvent
@@ -85,17 +86,31 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 	if event.kind == callDelayed {
 		event = o.waitForDelayedResponse(target, connected)
 	}
+	o.resetResponse()
+	isAnswered := event.kind == callAnswered && connected.decodeResponse(event.payload, &o.response) == nil
+	connected.limiter.finishCall(hasSlot, o.classifyResult(isAnswered))
+	if isAnswered {
+		return true
+	}
 	if event.kind == callDelayed {
 		o.lastFailure = fmt.Errorf("node %s did not answer", target.address)
 		o.fallbackCount++
 		return false
 	}
-	if o.resetResponse(); event.kind == callAnswered && connected.decodeResponse(event.payload, &o.response) == nil {
-		return true
-	}
 	o.lastFailure = fmt.Errorf("connection to %s closed: %w", target.address, connected.conn.Err())
 	o.waitForRetry(target)
 	return false
+}
+
+func (o *operation) classifyResult(isAnswered bool) callResult {
+	switch {
+	case !isAnswered || !o.isLimited():
+		return resultUnanswered
+	case o.response.Code == wire.Code_CODE_OVERLOADED:
+		return resultShed
+	default:
+		return resultAccepted
+	}
 }
 
 // waitForDelayedResponse returns the final event, or callDelayed if it has abandoned the call.
@@ -146,6 +161,10 @@ func (o *operation) waitForRetry(target *peer) {
 // waitForBudget waits until a retry after an overload is allowed. It returns false if the operation should fail.
 func (o *operation) waitForBudget() bool {
 	o.leaveSearch()
+	defer o.cluster.throttledCount.Add(-1)
+	if o.cluster.throttledCount.Add(1) > maxWaitingCount {
+		return false
+	}
 	if o.throttleTime.IsZero() {
 		o.throttleTime = time.Now()
 	}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minCallLimit is the lowest limit of calls in flight to a node that sheds load.
+	minCallLimit = 16
+	// limitIncrement is what an accepted call adds to a limit above the threshold. A shed call subtracts 1.
+	limitIncrement = 1.0 / 16
+	// thresholdDecay is the factor on the threshold for each tick with a shed call.
+	thresholdDecay = 0.9
+	// limitTicks is the time without a shed call after which the limit is removed.
+	limitTicks = uint64(900 * time.Millisecond / tickInterval)
+	// maxWaitingCount bounds the operations that wait for one node's slots, and those that wait for the retry budget.
+	maxWaitingCount = 8192
+	// An operation is rejected if the oldest waiter has waited for the operation's remaining time divided by
+	// rejectionDivisor. Otherwise it waits for its remaining time divided by waitDivisor.
+	rejectionDivisor = 8
+	waitDivisor      = 2
+)
+
+// callLimiter bounds the calls in flight on one connection while the node sheds load. Without it, the node spends its
+// CPU on refusals, and an open loop accumulates goroutines until every call misses its deadline. journal/overload.md
+// has the measurements.
+type callLimiter struct {
+	// isActive changes under mutex. While it is false, calls take neither a slot nor the mutex.
+	isActive atomic.Bool
+
+	mutex sync.Mutex
+	// A node sheds until its queue is empty, which takes limit to its minimum. Below threshold, which is about half
+	// of the limit before that, each accepted call adds 1, as in TCP's slow start.
+	limit, threshold float64
+	slotCount        int
+	// ticksSinceShed counts the monitor's ticks since the last shed call.
+	ticksSinceShed uint64
+	// waiters holds a *slotWaiter for each waiting operation, oldest first.
+	waiters list.List
+}
+
+type slotWaiter struct {
+	startTime time.Time
+	// granted is closed, under the limiter's mutex, when the waiter has a slot.
+	granted chan struct{}
+}
+
+// callResult is what the end of a call says about the node's load.
+type callResult uint8
+
+const (
+	resultUnanswered callResult = iota
+	resultAccepted
+	resultShed
+)
+
+// acquireSlot reports whether it took a slot, which the caller must pass to finishCall. remaining is the time from now
+// to the operation's deadline.
+func (l *callLimiter) acquireSlot(ctx context.Context, now time.Time, remaining time.Duration) bool {
+	l.mutex.Lock()
+	oldest := l.waiters.Front()
+	if oldest == nil && l.hasFreeSlotLocked() {
+		l.slotCount++
+		l.mutex.Unlock()
+		return true
+	}
+	if oldest != nil && (l.waiters.Len() >= maxWaitingCount || now.Sub(oldest.Value.(*slotWaiter).startTime) > remaining/rejectionDivisor) {
+		l.mutex.Unlock()
+		return false
+	}
+	waiter := &slotWaiter{startTime: now, granted: make(chan struct{})}
+	element := l.waiters.PushBack(waiter)
+	l.mutex.Unlock()
+
+	timer := time.NewTimer(remaining / waitDivisor)
+	defer timer.Stop()
+	select {
+	case <-waiter.granted:
+		return true
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	select {
+	case <-waiter.granted:
+		return true
+	default:
+		l.waiters.Remove(element)
+		return false
+	}
+}
+
+// finishCall adjusts the limit for result, and releases the call's slot if hasSlot is set.
+func (l *callLimiter) finishCall(hasSlot bool, result callResult) {
+	if !hasSlot && result != resultShed && !l.isActive.Load() {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if hasSlot {
+		l.slotCount--
+	}
+	switch {
+	case result == resultShed:
+		if !l.isActive.Swap(true) {
+			l.limit, l.threshold = minCallLimit, 0
+		} else if l.ticksSinceShed > 0 {
+			l.threshold = max(l.limit/2, l.threshold*thresholdDecay)
+		}
+		if l.ticksSinceShed = 0; hasSlot {
+			l.limit = max(l.limit-1, minCallLimit)
+		}
+	case result == resultAccepted && hasSlot && l.limit >= l.threshold:
+		l.limit += limitIncrement
+	case result == resultAccepted:
+		// A call without a slot began before the limit did, so the limit starts at the number that the node had accepted.
+		l.limit++
+	}
+	l.grantSlotsLocked()
+}
+
+// advanceTick removes the limit if the node no longer sheds. It also does so if isSilent is set, because waiters would
+// not notice a failover.
+func (l *callLimiter) advanceTick(isSilent bool) {
+	if !l.isActive.Load() {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.ticksSinceShed++; isSilent || l.ticksSinceShed > limitTicks {
+		l.isActive.Store(false)
+		l.grantSlotsLocked()
+	}
+}
+
+func (l *callLimiter) hasFreeSlotLocked() bool {
+	return l.slotCount < int(l.limit) || !l.isActive.Load()
+}
+
+func (l *callLimiter) grantSlotsLocked() {
+	for l.waiters.Len() > 0 && l.hasFreeSlotLocked() {
+		l.slotCount++
+		close(l.waiters.Remove(l.waiters.Front()).(*slotWaiter).granted)
+	}
+}

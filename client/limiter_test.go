@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// makeFullLimiter returns an active limiter whose minCallLimit slots are taken.
+func makeFullLimiter(t *testing.T) *callLimiter {
+	t.Helper()
+	l := &callLimiter{}
+	l.finishCall(false, resultShed)
+	for index := range minCallLimit {
+		if !l.acquireSlot(t.Context(), time.Now(), time.Second) {
+			t.Fatalf("slot %d was refused", index)
+		}
+	}
+	return l
+}
+
+// startWaiter returns the channel that receives the result of acquireSlot.
+func startWaiter(ctx context.Context, l *callLimiter, remaining time.Duration) <-chan bool {
+	results := make(chan bool, 1)
+	go func() { results <- l.acquireSlot(ctx, time.Now(), remaining) }()
+	synctest.Wait()
+	return results
+}
+
+func checkWaiter(t *testing.T, results <-chan bool, expected string) {
+	t.Helper()
+	synctest.Wait()
+	state := "waiting"
+	if len(results) != 0 {
+		state = map[bool]string{true: "granted", false: "refused"}[<-results]
+	}
+	if state != expected {
+		t.Fatalf("waiter is %s, expected %s", state, expected)
+	}
+}
+
+func TestLimiterRejectsByRemainingTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := makeFullLimiter(t)
+		oldest := startWaiter(t.Context(), l, time.Second)
+		time.Sleep(200 * time.Millisecond)
+		checkWaiter(t, startWaiter(t.Context(), l, time.Second), "refused")
+		ctx, cancel := context.WithCancel(t.Context())
+		first, second := startWaiter(ctx, l, time.Minute), startWaiter(ctx, l, time.Minute)
+		checkWaiter(t, oldest, "waiting")
+		time.Sleep(300 * time.Millisecond)
+		checkWaiter(t, oldest, "refused")
+		l.finishCall(true, resultAccepted)
+		checkWaiter(t, first, "granted")
+		checkWaiter(t, second, "waiting")
+		cancel()
+		checkWaiter(t, second, "refused")
+		if l.waiters.Len() != 0 || l.slotCount != minCallLimit {
+			t.Fatalf("%d waiters and %d slots remain, expected 0 and %d", l.waiters.Len(), l.slotCount, minCallLimit)
+		}
+	})
+}
+
+func TestLimiterBoundsWaitersAndReleasesThemOnSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := makeFullLimiter(t)
+		for range maxWaitingCount - 1 {
+			go l.acquireSlot(t.Context(), time.Now(), time.Minute)
+		}
+		synctest.Wait()
+		last := startWaiter(t.Context(), l, time.Minute)
+		checkWaiter(t, startWaiter(t.Context(), l, time.Minute), "refused")
+		l.advanceTick(true)
+		checkWaiter(t, last, "granted")
+	})
+}
+
+func TestLimitEndsWithoutShedCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := makeFullLimiter(t)
+		waiter := startWaiter(t.Context(), l, time.Minute)
+		for range limitTicks {
+			l.advanceTick(false)
+		}
+		checkWaiter(t, waiter, "waiting")
+		l.advanceTick(false)
+		checkWaiter(t, waiter, "granted")
+	})
+}
+
+func TestLimitReturnsToHalfAfterShedding(t *testing.T) {
+	const acceptedCount, limitBefore = 984, 1000
+	l := &callLimiter{}
+	l.finishCall(false, resultShed)
+	for range acceptedCount {
+		l.finishCall(false, resultAccepted)
+	}
+	l.advanceTick(false)
+	for _, step := range []struct {
+		result        callResult
+		callCount     int
+		expectedLimit float64
+	}{
+		{resultShed, limitBefore, minCallLimit},
+		{resultAccepted, limitBefore/2 - minCallLimit, limitBefore / 2},
+		{resultAccepted, 160, limitBefore/2 + 160*limitIncrement},
+	} {
+		for range step.callCount {
+			l.finishCall(l.acquireSlot(t.Context(), time.Now(), time.Second), step.result)
+		}
+		if l.limit != step.expectedLimit {
+			t.Fatalf("limit = %v after %d calls with result %d, expected %v", l.limit, step.callCount, step.result, step.expectedLimit)
+		}
+	}
+}
