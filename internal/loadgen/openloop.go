@@ -112,6 +112,9 @@ func (d *dispatcher) acquireQueue(ctx context.Context) chan arrival {
 	d.queues = append(d.queues, queue)
 	w := newWorker(nil, d.Seed, uint64(len(d.queues)*d.count+d.index))
 	d.group.Go(func() {
+		// Each deadline context locks its parent twice, so the goroutines do not share one.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
 		for next := range queue {
 			w.target = next.target
 			_, _ = d.measureOperation(ctx, w, d.buffer, next.intendedTime) // It records the error.

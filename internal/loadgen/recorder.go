@@ -49,7 +49,11 @@ func (r *recorder) getBuffer(index int) *sampleBuffer {
 
 func (r *recorder) recordError(err error) {
 	isWrongAnswer := errors.Is(err, ErrWrongAnswer)
-	r.errorMutex.Lock()
+	if isWrongAnswer {
+		r.errorMutex.Lock()
+	} else if !r.errorMutex.TryLock() {
+		return // The message is only an example, and under overload every processor would wait for this mutex.
+	}
 	defer r.errorMutex.Unlock()
 	if isWrongAnswer {
 		r.result.WrongAnswerCount++

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
+	"github.com/dilworth-freight/keelson/internal/loadgen"
 )
 
 func TestSearchRateFindsTheCapacity(t *testing.T) {
@@ -89,5 +91,35 @@ func TestInvalidSelectionsAreRefused(t *testing.T) {
 		if _, err := options.buildSystems(); err == nil {
 			t.Errorf("systems %q with builds %q were accepted", options.Systems, options.KeelsonBuilds)
 		}
+	}
+}
+
+func TestRecoveryIsInfiniteWithoutNormalLatency(t *testing.T) {
+	var latency loadgen.Histogram
+	latency.RecordLatency(time.Millisecond)
+	normal, failed, empty := loadgen.IntervalStatistics{Latency: latency}, loadgen.IntervalStatistics{ErrorCount: 1}, loadgen.IntervalStatistics{}
+	for name, test := range map[string]struct {
+		series              []loadgen.IntervalStatistics
+		normalP99, expected float64
+	}{
+		"recovery":                   {[]loadgen.IntervalStatistics{failed, failed, normal}, 20, 1},
+		"errors until the end":       {[]loadgen.IntervalStatistics{failed, normal, failed}, 20, math.Inf(1)},
+		"no operations":              {[]loadgen.IntervalStatistics{failed, empty, empty}, 20, math.Inf(1)},
+		"errors before the overload": {[]loadgen.IntervalStatistics{failed, failed, failed}, math.Inf(1), math.Inf(1)},
+	} {
+		result := &loadgen.Result{
+			Duration: 3 * time.Second, Interval: time.Second,
+			Series: map[loadgen.Class][]loadgen.IntervalStatistics{loadgen.ClassRead: test.series},
+		}
+		if seconds := findRecoverySeconds(result, time.Second, loadgen.Milliseconds(test.normalP99)); seconds != test.expected {
+			t.Errorf("%s: recovery time = %v s, expected %v s", name, seconds, test.expected)
+		}
+	}
+}
+
+func TestRateChangesAreDividedAmongGenerators(t *testing.T) {
+	const expected = "3s=300.000,11s=12.500"
+	if value, err := divideRateChanges("3s=1200,11s=50", 4); err != nil || value != expected {
+		t.Errorf("divideRateChanges = %q, %v, expected %q", value, err, expected)
 	}
 }

@@ -2,21 +2,25 @@ package compare
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/internal/loadgen"
 )
 
-const trackingClientCount = 256
+const trackingClientCount, overloadClientCount = 256, 8
 
-// runGenerators runs the measurement l. On the tracking rigs it divides the rate and the clients among several
-// processes, because one Go process polls at most 128 sockets at a time and starves them when it is saturated.
+// runGenerators runs the measurement l. On the tracking and overload rigs it divides an open loop's rate and clients
+// among several processes. One Go process polls at most 128 sockets at a time and starves them when it is saturated,
+// and its garbage collector delays all of its arrivals together.
 func (s *session) runGenerators(ctx context.Context, l load) (*loadgen.Report, error) {
 	cores, rateIndex := s.layout.generatorCores, slices.Index(l, "--rate")+1
-	if len(s.nodes) != trackingNodeCount || rateIndex == 0 {
+	isOverloadRig := s.layout.name == rigOverload
+	if len(s.nodes) != trackingNodeCount && !isOverloadRig || rateIndex == 0 {
 		return s.runGenerator(ctx, cores, l)
 	}
 	rate, err := strconv.ParseFloat(l[rateIndex], 64)
@@ -24,13 +28,23 @@ func (s *session) runGenerators(ctx context.Context, l load) (*loadgen.Report, e
 		return nil, err
 	}
 	count := max(1, min(s.options.GeneratorCount, len(cores)))
+	clientCount, coreCount := trackingClientCount, 1
+	if isOverloadRig {
+		count = min(count, overloadClientCount)
+		clientCount, coreCount = overloadClientCount, len(cores)/count
+	}
 	reports := make([]*loadgen.Report, count)
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range count {
-		share := l.addFlags("--rate", rate/float64(count), "--clients", (trackingClientCount+index)/count,
+		share := l.addFlags("--rate", rate/float64(count), "--clients", (clientCount+index)/count,
 			"--generator-count", count, "--generator-index", index)
+		if changeIndex := slices.Index(share, "--rate-change") + 1; changeIndex != 0 {
+			if share[changeIndex], err = divideRateChanges(share[changeIndex], count); err != nil {
+				return nil, err
+			}
+		}
 		group.Go(func() (err error) {
-			reports[index], err = s.runGenerator(ctx, cores[index:][:1], share)
+			reports[index], err = s.runGenerator(ctx, cores[index*coreCount:][:coreCount], share)
 			return err
 		})
 	}
@@ -45,4 +59,18 @@ func (s *session) runGenerators(ctx context.Context, l load) (*loadgen.Report, e
 	}
 	merged.SetResult(merged.Result)
 	return merged, nil
+}
+
+// divideRateChanges divides each rate in a value of --rate-change by generatorCount.
+func divideRateChanges(value string, generatorCount int) (string, error) {
+	changes := strings.Split(value, ",")
+	for index, change := range changes {
+		offset, rateText, _ := strings.Cut(change, "=")
+		rate, err := strconv.ParseFloat(rateText, 64)
+		if err != nil {
+			return "", fmt.Errorf("rate change %q: %w", change, err)
+		}
+		changes[index] = fmt.Sprintf("%s=%.3f", offset, rate/float64(generatorCount))
+	}
+	return strings.Join(changes, ","), nil
 }

@@ -85,15 +85,26 @@ func (s *session) measureOverload(ctx context.Context) error {
 		100*m.Result.SummarizeRange(begin, end).Throughput/peak.Throughput)
 	s.recordFigure(Figure{Name: "overload, highest node memory", Unit: "% of --memory"}, 100*peakMemory*(1<<20)/overloadNodeMemory)
 	s.recordFigure(Figure{Name: "overload, reconfigurations", Unit: "count"}, countAfter-countBefore)
-	normalP99 := max(2*m.Result.GetWorstP99(0, begin-timeout), maxP99)
+	during, p99Before := m.Result.SummarizeRange(begin, end), m.Result.GetWorstP99(0, begin-timeout)
+	s.recordFigure(Figure{Name: "overload, offered load", Unit: "% of the peak", HigherIsBetter: true},
+		100*float64(during.SuccessCount+during.ErrorCount)/(end-begin).Seconds()/peak.Throughput)
+	s.recordFigure(Figure{Name: "overload, p99 before it", Unit: "ms"}, float64(p99Before))
+	normalP99 := max(2*p99Before, maxP99)
 	s.recordFigure(Figure{Name: "overload, time until p99 is normal", Unit: "s"}, findRecoverySeconds(m.Result, end, normalP99))
 	return s.writeTimeline("overload", m.Result)
 }
 
 // findRecoverySeconds returns the time after end from which the rest of the run has a p99 of at most normalP99 in its
-// first interval and as a whole, or infinity.
+// first interval and as a whole. It returns infinity if there is no such time, or if normalP99 is infinite, which means
+// that operations failed before the overload.
 func findRecoverySeconds(result *loadgen.Result, end time.Duration, normalP99 loadgen.Milliseconds) float64 {
+	if math.IsInf(float64(normalP99), 1) {
+		return math.Inf(1)
+	}
 	for offset := end; offset < result.Duration; offset += result.Interval {
+		if result.SummarizeRange(offset, offset+result.Interval).SuccessCount == 0 {
+			continue // An interval without operations has a p99 of 0.
+		}
 		if max(result.GetWorstP99(offset, offset+result.Interval), result.GetWorstP99(offset, result.Duration)) <= normalP99 {
 			return (offset - end).Seconds()
 		}
