@@ -65,7 +65,7 @@ func (s *Service) pushCall(workflow *instance, added *call) {
 		added.respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("%d calls wait for this workflow", workflow.calls.length)))
 		return
 	}
-	added.time, added.arrival = workflow.primary.Now(), s.config.Now()
+	added.time, added.arrival = workflow.primary.GetTime(), s.config.Now()
 	workflow.calls.pushEntry(&added.link, added)
 	s.queuedCallCount++
 	s.queuedCallBytes += len(added.input)
@@ -105,7 +105,7 @@ func (s *Service) answerDuplicate(workflow *instance, queued *call) bool {
 	}
 	result := s.config.Items.FindResult(workflow.primary.Primary, &queued.operation)
 	if result != nil {
-		workflow.primary.Barrier(kv.RespondAfter(result, s.removeCall(queued).respond))
+		workflow.primary.AddBarrier(kv.RespondAfter(result, s.removeCall(queued).respond))
 	}
 	return result != nil
 }
@@ -125,7 +125,7 @@ func (s *Service) failCall(workflow *instance, failure *wire.Response) {
 func (s *Service) answerUnchanged(workflow *instance, result *wire.Response) {
 	first := workflow.calls.first.value
 	if first.stepRequestID != 0 {
-		workflow.primary.Barrier(kv.RespondAfter(result, s.removeCall(first).respond))
+		workflow.primary.AddBarrier(kv.RespondAfter(result, s.removeCall(first).respond))
 	} else if !s.answerDuplicate(workflow, first) {
 		s.config.Items.Reject(workflow.primary.Primary, &first.operation, result, s.removeCall(first).respond)
 	}

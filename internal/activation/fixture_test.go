@@ -208,7 +208,7 @@ func (f *fixture) expectCode(result *reply, code wire.Code) {
 // listKinds returns the kinds of the committed workflow records, without duplicates.
 func (f *fixture) listKinds() string {
 	var kinds []byte
-	f.primary.Committed().Scan(f.primary.Range().Start, f.primary.Range().End, false, func(key, _ []byte) bool {
+	f.primary.GetCommitted().Scan(f.primary.GetRange().Start, f.primary.GetRange().End, false, func(key, _ []byte) bool {
 		if kind := key[keys.MeasurePrefix(key)-1]; kind >= 'a' && bytes.IndexByte(kinds, kind) < 0 {
 			kinds = append(kinds, kind)
 		}
@@ -222,7 +222,7 @@ func (f *fixture) listKinds() string {
 func (f *fixture) expectIdle() {
 	f.Helper()
 	s := f.service
-	state := s.primaries[f.primary.ID()]
+	state := s.primaries[f.primary.GetID()]
 	if len(state.instances)+len(state.outboxes)+len(state.lanes)+len(s.pools)+s.timedTasks.length+s.queuedCallCount+s.queuedCallBytes != 0 {
 		f.Fatalf("the service holds %d instances, %d outboxes, %d lanes, %d pools, %d tasks and %d calls, expected none",
 			len(state.instances), len(state.outboxes), len(state.lanes), len(s.pools), s.timedTasks.length, s.queuedCallCount)

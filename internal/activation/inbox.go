@@ -41,7 +41,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 		s.config.Items.Reject(primary.Primary, &operation, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, makeEndedError(workflow).Error()), respond)
 	} else if err := s.storeMessage(workflow, batch, &next, &wire.StoredMessage{Method: body.Method, Payload: body.Input}, delay, 0); err != nil {
 		// Like a full disk, a full inbox is not logged, so the same request ID can be used again.
-		primary.Barrier(kv.RespondAfter(kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error()), respond))
+		primary.AddBarrier(kv.RespondAfter(kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error()), respond))
 	} else {
 		response := &wire.Response{}
 		s.config.Items.RecordResult(primary.Primary, batch, &operation, response)
@@ -54,12 +54,12 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 
 // storeMessage appends a message to the inbox, or stores it as a timer. index is unique in batch.
 func (s *Service) storeMessage(workflow *instance, batch *partition.Batch, next *control, message *wire.StoredMessage, delay time.Duration, index int) error {
-	message.Time = int64(workflow.primary.Now() + convertDuration(delay))
+	message.Time = int64(workflow.primary.GetTime() + convertDuration(delay))
 	if delay > 0 {
 		if next.timerCount >= MaxTimers {
 			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.timerCount, MaxTimers)
 		}
-		s.storeTimer(workflow, batch, next, makeDelayedMessageName(workflow.primary.NextVersion(), index), message)
+		s.storeTimer(workflow, batch, next, makeDelayedMessageName(workflow.primary.GetNextVersion(), index), message)
 		return nil
 	}
 	if count := next.inboxTail - next.inboxHead; count >= MaxInboxMessages {

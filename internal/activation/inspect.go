@@ -103,7 +103,7 @@ func makeListRange(primary *primaryState, prefix []byte, request *keelsonv1.List
 	index, position, found := strings.Cut(request.PageToken, ".")
 	suffix, err := base64.RawURLEncoding.DecodeString(position)
 	first := append(bytes.Clone(prefix), suffix...)
-	if !found || err != nil || index != strconv.Itoa(int(primary.ID().GetIndex())) || len(suffix) > 0 && !bytes.HasPrefix(first, start) {
+	if !found || err != nil || index != strconv.Itoa(int(primary.GetID().GetIndex())) || len(suffix) > 0 && !bytes.HasPrefix(first, start) {
 		return keys.Range{}, fmt.Errorf("page token %.64q did not come from a list response with the same filter", request.PageToken)
 	}
 	if len(suffix) > 0 {
@@ -119,16 +119,16 @@ func handleList(primary *primaryState, request *keelsonv1.ListRequest, respond p
 	} else if limit > maxListedEntries {
 		return fmt.Errorf("list limit is %d workflows; the limit is %d workflows", limit, maxListedEntries)
 	}
-	prefix := keys.AppendPartitionPrefix(nil, primary.Range(), kindListing)
+	prefix := keys.AppendPartitionPrefix(nil, primary.GetRange(), kindListing)
 	bounds, err := makeListRange(primary, prefix, request)
 	if err != nil {
 		return err
 	}
-	page, index, visitedCount, size := &keelsonv1.ListResponse{}, primary.ID().GetIndex(), 0, 0
-	if index+1 < primary.Table().GetPartitionCount() {
+	page, index, visitedCount, size := &keelsonv1.ListResponse{}, primary.GetID().GetIndex(), 0, 0
+	if index+1 < primary.GetTable().GetPartitionCount() {
 		page.NextPageToken = fmt.Sprintf("%d.", index+1)
 	}
-	primary.Committed().Scan(bounds.Start, bounds.End, false, func(key, value []byte) bool {
+	primary.GetCommitted().Scan(bounds.Start, bounds.End, false, func(key, value []byte) bool {
 		if len(page.Workflows) == limit || visitedCount == maxListedEntries || size >= maxListBytes {
 			page.NextPageToken = fmt.Sprintf("%d.%s", index, base64.RawURLEncoding.EncodeToString(key[len(prefix):]))
 			return false

@@ -44,7 +44,7 @@ func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }
 
 // isBlocked reports whether messages, timers and a new Run must not start. Calls are never blocked.
 func (w *instance) isBlocked() bool {
-	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.Now()
+	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.GetTime()
 }
 
 // loadInstance returns the workflow's instance. The caller must pass it to advance or retainInstance.
@@ -161,7 +161,7 @@ func (s *Service) prepareActivation(workflow *instance, method string) bool {
 		return false
 	}
 	if workflow.primary.uncommittedBytes > maxUncommittedBytes {
-		workflow.primary.Barrier(s.suspendInstance(workflow))
+		workflow.primary.AddBarrier(s.suspendInstance(workflow))
 		return false
 	}
 	if owner := workflow.member.worker; !owner.hasCapacity() {
@@ -192,7 +192,7 @@ func (s *Service) activateWorkflow(workflow *instance, chosen *member) {
 		writeCounter(primary, &batch, kindNumberLimit, limit)
 		primary.Propose(batch, func(succeeded bool) { block.committed = succeeded && block.limit == limit })
 	}
-	recoveryBits := primary.NextVersion() >> partition.VersionIndexBits << partition.VersionIndexBits
+	recoveryBits := primary.GetNextVersion() >> partition.VersionIndexBits << partition.VersionIndexBits
 	workflow.number, workflow.member = recoveryBits|block.next, chosen
 	block.next++
 	chosen.addLoad(1)
@@ -200,7 +200,7 @@ func (s *Service) activateWorkflow(workflow *instance, chosen *member) {
 	if block.committed {
 		primary.Confirm(s.suspendInstance(workflow))
 	} else {
-		primary.Barrier(s.suspendInstance(workflow))
+		primary.AddBarrier(s.suspendInstance(workflow))
 	}
 }
 
@@ -241,7 +241,7 @@ func (s *Service) selectWork(workflow *instance) work {
 // sendTask sends the task with the current state to the activation's worker.
 func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.TaskKind, input []byte) {
 	message := &s.taskMessage
-	message.Time, message.Table = int64(workflow.primary.Now()), workflow.primary.Table().GetName()
+	message.Time, message.Table = int64(workflow.primary.GetTime()), workflow.primary.GetTable().GetName()
 	var state storedState
 	if workflow.control.hasState {
 		state, _ = s.readState(workflow)

@@ -61,7 +61,7 @@ func makeBodyResponse(body interface{ MarshalVT() ([]byte, error) }) *wire.Respo
 
 // respondAfterBarrier answers a request that changed nothing.
 func respondAfterBarrier(primary *primaryState, response *wire.Response, respond partition.Responder) {
-	primary.Barrier(func(succeeded bool) {
+	primary.AddBarrier(func(succeeded bool) {
 		if !succeeded {
 			response = kv.MakeError(wire.Code_CODE_NOT_PRIMARY, "")
 		}

@@ -132,7 +132,7 @@ func TestScheduleBoundsWorkInMemory(t *testing.T) {
 		f.submitRequest(makeSend(fmt.Sprint(index), ""))
 	}
 	f.advanceTime(time.Minute)
-	testutil.RequireValue(f, "the instance count without a worker", len(f.service.primaries[f.primary.ID()].instances), 0)
+	testutil.RequireValue(f, "the instance count without a worker", len(f.service.primaries[f.primary.GetID()].instances), 0)
 	testutil.RequireValue(f, "the schedule lag", f.service.GetStats().ScheduleLag, time.Minute)
 	f.addWorker(1)
 	for finishedCount := 0; finishedCount < workflowCount; {
@@ -205,8 +205,8 @@ func TestResidentsSpreadToJoiningWorker(t *testing.T) {
 // otherPrimary is the primary of a second table with the same name, so that both partitions share their pools.
 type otherPrimary struct{ *memprimary.Primary }
 
-func (otherPrimary) ID() id.Partition    { return id.MakePartition(2, 0) }
-func (p otherPrimary) Range() keys.Range { return keys.MakePartitionRange(p.ID(), 1) }
+func (otherPrimary) GetID() id.Partition    { return id.MakePartition(2, 0) }
+func (p otherPrimary) GetRange() keys.Range { return keys.MakePartitionRange(p.GetID(), 1) }
 
 func TestPartitionWithoutQuorumBlocksNoOther(t *testing.T) {
 	f := newFixture(t)

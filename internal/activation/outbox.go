@@ -93,7 +93,7 @@ func (s *Service) listOutboxes(workflow *instance) []storedOutbox {
 // storeEffects appends a step's effects to their outboxes. It returns the batch's completion, which starts their
 // delivery and then runs done if that is not nil.
 func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, effects []*keelsonv1.Effect, done partition.Completion) partition.Completion {
-	primary, version := workflow.primary, workflow.primary.NextVersion()
+	primary, version := workflow.primary, workflow.primary.GetNextVersion()
 	var outboxes []storedOutbox
 	for effectIndex, effect := range effects {
 		key := outboxKey{sender: workflow.key, destination: poolKey{poolOfSink, effect.Sink}}
@@ -112,7 +112,7 @@ func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, effec
 	}
 	for _, changed := range outboxes {
 		if changed.created {
-			changed.control.WakeTime = int64(primary.Now())
+			changed.control.WakeTime = int64(primary.GetTime())
 			batch.Put(makeOutboxEntry(primary, changed.key, changed.control.WakeTime))
 		}
 		batch.Put(s.makeOutboxKey(primary, changed.key, kindOutbox), s.encodeRecord(changed.control))
@@ -208,9 +208,9 @@ func (s *Service) deliverOutbox(source *outbox) {
 	source.delivery, source.sentCount = &task{outbox: source, timeout: TransferTimeout}, uint32(len(effects))
 	if chosen == nil {
 		s.startTask(source.delivery)
-		s.config.Output.SendTransfer(source.delivery.id, primary.Table(), &wire.TransferRequest{
+		s.config.Output.SendTransfer(source.delivery.id, primary.GetTable(), &wire.TransferRequest{
 			Type: key.destination.name, Id: key.destinationID, SenderType: key.sender.workflowType, SenderId: key.sender.workflowID, Messages: effects,
-			TableId: uint64(primary.ID().GetTable()),
+			TableId: uint64(primary.GetID().GetTable()),
 		})
 		return
 	}
@@ -218,12 +218,12 @@ func (s *Service) deliverOutbox(source *outbox) {
 	chosen.addLoad(1)
 	s.startTask(source.delivery)
 	delivery := &keelsonv1.Delivery{
-		Id: source.delivery.id, Sink: key.destination.name, Table: primary.Table().GetName(),
+		Id: source.delivery.id, Sink: key.destination.name, Table: primary.GetTable().GetName(),
 		Type: key.sender.workflowType, WorkflowId: key.sender.workflowID,
 	}
 	for _, effect := range effects {
 		// A committed version names one log entry of the partition forever, whatever happens to the workflow.
-		idempotencyKey := fmt.Sprintf("%016x-%x-%x", uint64(primary.ID()), effect.Version, effect.EffectIndex)
+		idempotencyKey := fmt.Sprintf("%016x-%x-%x", uint64(primary.GetID()), effect.Version, effect.EffectIndex)
 		delivery.Effects = append(delivery.Effects, &keelsonv1.SinkEffect{IdempotencyKey: idempotencyKey, Payload: effect.Payload})
 	}
 	s.sendToWorker(chosen.worker, &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{delivery}})
@@ -298,7 +298,7 @@ func (s *Service) settleOutbox(source *outbox, deliveredCount uint32, failure st
 // moveOutbox saves the control record with its schedule entry due after delay.
 func (s *Service) moveOutbox(primary *primaryState, batch *partition.Batch, moved storedOutbox, delay time.Duration) {
 	batch.Delete(makeOutboxEntry(primary, moved.key, moved.control.WakeTime))
-	moved.control.WakeTime = int64(primary.Now() + convertDuration(delay))
+	moved.control.WakeTime = int64(primary.GetTime() + convertDuration(delay))
 	entry := makeOutboxEntry(primary, moved.key, moved.control.WakeTime)
 	batch.Put(entry)
 	batch.Put(s.makeOutboxKey(primary, moved.key, kindOutbox), s.encodeRecord(moved.control))

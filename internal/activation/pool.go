@@ -90,7 +90,7 @@ func (m *member) supportsMethod(method string) bool {
 }
 
 func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
-	identifier := poolID{primary.Table().GetName(), key}
+	identifier := poolID{primary.GetTable().GetName(), key}
 	result := s.pools[identifier]
 	if result == nil {
 		result = &pool{poolID: identifier}

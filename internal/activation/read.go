@@ -40,7 +40,7 @@ func (s *Service) handleRead(sender *worker, request *keelsonv1.ItemRead) {
 }
 
 func (s *Service) executeRead(workflow *instance, request *keelsonv1.ItemRead, result *keelsonv1.ItemReadResult) (digest xxh3.Uint128, err error) {
-	primary, table := workflow.primary, workflow.primary.ID().GetTable()
+	primary, table := workflow.primary, workflow.primary.GetID().GetTable()
 	var items []*keelsonv1.Item
 	switch {
 	case request.Get != nil:

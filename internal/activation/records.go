@@ -95,7 +95,7 @@ func splitID(data []byte) (workflowID string, rest []byte) {
 func (s *Service) makeKey(primary *primaryState, workflow instanceKey, kind keys.Kind) []byte {
 	const maxKeyBytes = 4 << 10
 	s.keyBuffer = slices.Grow(s.keyBuffer[:0], maxKeyBytes)
-	return appendName(keys.AppendKeyPrefix(s.keyBuffer, primary.ID().GetTable(), workflow.workflowID, kind), workflow.workflowType)
+	return appendName(keys.AppendKeyPrefix(s.keyBuffer, primary.GetID().GetTable(), workflow.workflowID, kind), workflow.workflowType)
 }
 
 func (s *Service) makeInboxKey(workflow *instance, sequence uint64) []byte {
@@ -107,7 +107,7 @@ func (s *Service) makeTimerKey(workflow *instance, name string) []byte {
 }
 
 func makeListingKey(primary *primaryState, workflow instanceKey) []byte {
-	key := keys.AppendPartitionPrefix(nil, primary.Range(), kindListing)
+	key := keys.AppendPartitionPrefix(nil, primary.GetRange(), kindListing)
 	return append(appendName(key, workflow.workflowType), workflow.workflowID...)
 }
 
@@ -152,7 +152,7 @@ func readMessage(reader partition.Reader, key []byte) *wire.StoredMessage {
 }
 
 func readCounter(primary *primaryState, kind keys.Kind) uint64 {
-	data, _ := primary.Get(keys.AppendPartitionPrefix(nil, primary.Range(), kind))
+	data, _ := primary.Get(keys.AppendPartitionPrefix(nil, primary.GetRange(), kind))
 	value, _ := binary.Uvarint(data)
 	return value
 }
@@ -160,7 +160,7 @@ func readCounter(primary *primaryState, kind keys.Kind) uint64 {
 func writeCounter(primary *primaryState, batch *partition.Batch, kind keys.Kind, value uint64) {
 	var key [32]byte
 	var encoded [binary.MaxVarintLen64]byte
-	batch.Put(keys.AppendPartitionPrefix(key[:0], primary.Range(), kind), binary.AppendUvarint(encoded[:0], value))
+	batch.Put(keys.AppendPartitionPrefix(key[:0], primary.GetRange(), kind), binary.AppendUvarint(encoded[:0], value))
 }
 
 // maxCachedStateBytes bounds the state that an instance keeps in memory.
@@ -229,7 +229,7 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 	case !needsWake || next.status != statusRunning:
 		next.wakeTime = 0
 	case next.wakeTime == 0:
-		next.wakeTime = max(primary.Now(), 1)
+		next.wakeTime = max(primary.GetTime(), 1)
 	}
 	workflow.control = next
 	if next.wakeTime != previous.wakeTime {

@@ -39,7 +39,7 @@ func (s *Service) handleStartResident(primary *primaryState, request *wire.Start
 // commitBatch runs done after batch, which may be empty, and everything before it has committed.
 func commitBatch(primary *primaryState, batch *partition.Batch, done partition.Completion) {
 	if len(*batch) == 0 {
-		primary.Barrier(done)
+		primary.AddBarrier(done)
 	} else {
 		proposeBatch(primary, batch, done)
 	}

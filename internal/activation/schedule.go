@@ -48,7 +48,7 @@ func (l *lane) getDueTime(key []byte) id.Time {
 
 func makeLanePrefix(primary *primaryState, key poolKey, extraBytes int) []byte {
 	const fixedBytes = 32
-	prefix := keys.AppendPartitionPrefix(make([]byte, 0, fixedBytes+len(key.name)+extraBytes), primary.Range(), kindSchedule)
+	prefix := keys.AppendPartitionPrefix(make([]byte, 0, fixedBytes+len(key.name)+extraBytes), primary.GetRange(), kindSchedule)
 	return appendName(append(prefix, byte(key.kind)), key.name)
 }
 
@@ -63,10 +63,10 @@ func makeWorkflowEntry(workflow *instance, dueTime id.Time, timerName string) []
 
 // loadLanes finds the first entry of each lane.
 func (s *Service) loadLanes(primary *primaryState) {
-	prefix := keys.AppendPartitionPrefix(nil, primary.Range(), kindSchedule)
+	prefix := keys.AppendPartitionPrefix(nil, primary.GetRange(), kindSchedule)
 	for start, end := prefix, keys.MakePrefixEnd(prefix); ; {
 		var first []byte
-		primary.Committed().Scan(start, end, false, func(key, _ []byte) bool {
+		primary.GetCommitted().Scan(start, end, false, func(key, _ []byte) bool {
 			first = bytes.Clone(key)
 			return false
 		})
@@ -99,7 +99,7 @@ func (s *Service) scheduleEntry(primary *primaryState, key poolKey, entry []byte
 
 // delayLane runs the lane when its cursor is due, but not before minDelay.
 func (s *Service) delayLane(target *lane, minDelay time.Duration) {
-	wait := min(target.getDueTime(target.cursor)-target.primary.Now(), convertDuration(maxLaneWait))
+	wait := min(target.getDueTime(target.cursor)-target.primary.GetTime(), convertDuration(maxLaneWait))
 	target.deadline = s.config.Now() + max(time.Duration(max(wait, 0))*time.Microsecond, minDelay)
 	target.dueLink.unlinkEntry()
 	if target.heapIndex >= 0 {
@@ -120,7 +120,7 @@ func (s *Service) removeLane(target *lane) {
 
 // runLane starts the work of up to laneBatchSize due entries.
 func (s *Service) runLane(target *lane) {
-	primary, now := target.primary, target.primary.Now()
+	primary, now := target.primary, target.primary.GetTime()
 	if target.getDueTime(target.cursor) > now {
 		s.delayLane(target, time.Millisecond)
 		return

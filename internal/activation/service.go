@@ -145,8 +145,8 @@ func NewService(config Config) *Service {
 
 // StartPrimary implements partition.Observer. It costs one seek for each schedule lane.
 func (s *Service) StartPrimary(primary partition.Primary) {
-	state := &primaryState{Primary: primary, committedVersion: primary.NextVersion() - 1}
-	s.primaries[primary.ID()] = state
+	state := &primaryState{Primary: primary, committedVersion: primary.GetNextVersion() - 1}
+	s.primaries[primary.GetID()] = state
 	s.loadLanes(state)
 	if len(state.lanes) > 0 {
 		state.effectCount = readCounter(state, kindEffectCount)
@@ -156,11 +156,11 @@ func (s *Service) StartPrimary(primary partition.Primary) {
 
 // StopPrimary implements partition.Observer. It fences every activation of the partition.
 func (s *Service) StopPrimary(primary partition.Primary) {
-	state := s.primaries[primary.ID()]
+	state := s.primaries[primary.GetID()]
 	if state == nil {
 		return
 	}
-	delete(s.primaries, primary.ID())
+	delete(s.primaries, primary.GetID())
 	for len(state.lanes) > 0 {
 		s.removeLane(state.lanes[len(state.lanes)-1])
 	}
@@ -181,7 +181,7 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 // Handle validates and executes a request that has Call, Send or Workflow set, on a started primary. It retains the
 // request. The caller checks that the workflow ID belongs to the partition only for Call and Send.
 func (s *Service) Handle(primary partition.Primary, request *wire.Request, respond partition.Responder) {
-	state := s.primaries[primary.ID()]
+	state := s.primaries[primary.GetID()]
 	var err error
 	switch {
 	case request.Call != nil:

@@ -182,7 +182,7 @@ func (s *Service) applyChanges(step *task, result *keelsonv1.TaskResult, batch *
 	}
 	if step.timer.name != "" {
 		s.stats.FiredTimers++
-		s.stats.TimerLagSum += time.Duration(workflow.primary.Now()-step.timer.time) * time.Microsecond
+		s.stats.TimerLagSum += time.Duration(workflow.primary.GetTime()-step.timer.time) * time.Microsecond
 	}
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_DELETE {
 		s.deleteWorkflow(workflow, batch, next, step.timer.name)
@@ -239,7 +239,7 @@ func (s *Service) recordFailure(workflow *instance, message string, maxAttempts 
 	s.stats.FailedSteps++
 	next.failureCount++
 	next.lastError, next.runFailed = truncateError(message), runFailed
-	next.wakeTime = primary.Now() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
+	next.wakeTime = primary.GetTime() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
 	if next.failureCount >= maxAttempts {
 		next.status = statusParked
 		s.stats.ParkedWorkflows++

@@ -22,11 +22,11 @@ func TestStepsPipelineAndReplyAfterCommit(t *testing.T) {
 	first, second := f.submitRequest(makeCall("a", "")), f.submitRequest(makeCall("a", ""))
 	testutil.RequireValue(f, "the task count before the confirmation", len(f.tasks), 0)
 	sent := f.takeTask()
-	version := f.primary.NextVersion()
+	version := f.primary.GetNextVersion()
 	f.finishTask(sent, &keelsonv1.TaskResult{
 		State: []byte("1"), Effects: []*keelsonv1.Effect{{Sink: "sink"}}, Timers: []*keelsonv1.TimerChange{f.makeTimer("t", time.Hour)},
 	})
-	testutil.RequireValue(f, "the entry count", f.primary.NextVersion()-version, 1)
+	testutil.RequireValue(f, "the entry count", f.primary.GetNextVersion()-version, 1)
 	testutil.RequireValue(f, "the state of the next task", string(f.tasks[0].State), "1")
 	if first.Response != nil || len(f.deliveries) > 0 {
 		t.Fatal("a reply or an effect left before the commit")
@@ -172,7 +172,7 @@ func TestMemoryIsBounded(t *testing.T) {
 	}
 	testutil.RequireValue(f, "the live activation count", f.service.GetStats().LiveActivations, 200)
 	f.advanceTime(time.Minute)
-	testutil.RequireValue(f, "the instance count", len(f.service.primaries[f.primary.ID()].instances), 0)
+	testutil.RequireValue(f, "the instance count", len(f.service.primaries[f.primary.GetID()].instances), 0)
 	for index := range 20 {
 		f.submitRequest(makeCall(fmt.Sprint(index), strings.Repeat("x", 1<<20)))
 	}

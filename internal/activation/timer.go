@@ -66,7 +66,7 @@ func (s *Service) scanTimers(workflow *instance, visit func(name string, timer *
 func (s *Service) selectTimer(workflow *instance) work {
 	if workflow.timersSkipped {
 		workflow.timersSkipped = false
-		now := workflow.primary.Now()
+		now := workflow.primary.GetTime()
 		s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
 			if id.Time(timer.Time) <= now {
 				workflow.addDueTimer(dueTimer{id.Time(timer.Time), name})
@@ -113,7 +113,7 @@ func (s *Service) changeTimers(workflow *instance, batch *partition.Batch, next 
 			}
 		}
 		if !change.Cancel {
-			now := workflow.primary.Now()
+			now := workflow.primary.GetTime()
 			dueTime := int64(min(max(id.Time(change.DueTime), now), now+convertDuration(MaxDelay)))
 			s.storeTimer(workflow, batch, next, change.Name, &wire.StoredMessage{Method: change.Method, Payload: change.Input, Time: dueTime})
 		}

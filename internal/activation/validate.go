@@ -56,8 +56,8 @@ func validateInstanceKey(primary *primaryState, key instanceKey) error {
 	if err := errors.Join(validateName("workflow type", key.workflowType), kv.ValidatePartitionKey("workflow ID", key.workflowID)); err != nil {
 		return err
 	}
-	if index := keys.FindPartitionIndex(key.workflowID, primary.Table().GetPartitionCount()); index != primary.ID().GetIndex() {
-		return fmt.Errorf("workflow ID %q belongs to partition %d, not %d", key.workflowID, index, primary.ID().GetIndex())
+	if index := keys.FindPartitionIndex(key.workflowID, primary.GetTable().GetPartitionCount()); index != primary.GetID().GetIndex() {
+		return fmt.Errorf("workflow ID %q belongs to partition %d, not %d", key.workflowID, index, primary.GetID().GetIndex())
 	}
 	return nil
 }
@@ -70,7 +70,7 @@ func validateDelay(delayMs uint64) error {
 }
 
 func validateTransfer(primary *primaryState, request *wire.TransferRequest) error {
-	if tableID := uint64(primary.ID().GetTable()); request.TableId != tableID {
+	if tableID := uint64(primary.GetID().GetTable()); request.TableId != tableID {
 		return fmt.Errorf("transfer is for table ID %x, but the table has ID %x", request.TableId, tableID)
 	}
 	if len(request.Messages) > maxDeliveryEffects {

@@ -61,31 +61,31 @@ type deduplicationState struct {
 }
 
 func (s *Service) loadDeduplicationState(primary partition.Primary) *deduplicationState {
-	state := s.states[primary.ID()]
+	state := s.states[primary.GetID()]
 	if state == nil {
-		state = &deduplicationState{expiryCursor: keys.AppendPartitionPrefix(nil, primary.Range(), keys.KindRequestExpiry)}
-		if stored, found := primary.Committed().Get(makeBoundsKey(primary)); found {
+		state = &deduplicationState{expiryCursor: keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindRequestExpiry)}
+		if stored, found := primary.GetCommitted().Get(makeBoundsKey(primary)); found {
 			state.horizon = id.Time(binary.BigEndian.Uint64(stored))
 			state.retryBound = id.Time(binary.BigEndian.Uint64(stored[8:]))
 		}
-		s.states[primary.ID()] = state
+		s.states[primary.GetID()] = state
 	}
 	return state
 }
 
 func makeBoundsKey(primary partition.Primary) []byte {
-	return keys.AppendPartitionPrefix(nil, primary.Range(), keys.KindSessionBounds)
+	return keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSessionBounds)
 }
 
 func appendTimeKey(key []byte, primary partition.Primary, kind keys.Kind, at id.Time) []byte {
-	return binary.BigEndian.AppendUint64(keys.AppendPartitionPrefix(key, primary.Range(), kind), uint64(at))
+	return binary.BigEndian.AppendUint64(keys.AppendPartitionPrefix(key, primary.GetRange(), kind), uint64(at))
 }
 
 // makeRecordKey returns the key of the operation's record. It is valid until the next use of the key buffer.
 func (s *Service) makeRecordKey(primary partition.Primary, operation *Operation) []byte {
 	key := s.keyBuffer[:0]
 	if operation.RequestID != "" {
-		key = append(keys.AppendKeyPrefix(key, primary.ID().GetTable(), operation.PartitionKey, keys.KindRequest), operation.RequestID...)
+		key = append(keys.AppendKeyPrefix(key, primary.GetID().GetTable(), operation.PartitionKey, keys.KindRequest), operation.RequestID...)
 	} else {
 		key = appendTimeKey(key, primary, keys.KindSession, id.Time(operation.Session.IssueTime))
 		key = binary.AppendUvarint(binary.BigEndian.AppendUint64(key, operation.Session.Id), operation.Session.Sequence)
@@ -102,14 +102,14 @@ func (s *Service) Admit(primary partition.Primary, operation *Operation, respond
 			respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, "request has neither a request ID nor a session"))
 			return false
 		}
-		now, issueTime := primary.Now(), id.Time(operation.Session.IssueTime)
+		now, issueTime := primary.GetTime(), id.Time(operation.Session.IssueTime)
 		if !operation.Retry && (issueTime < now-maxClockSkew || issueTime > now+maxClockSkew) {
 			respond(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: int64(now)})
 			return false
 		}
 	}
 	if result := s.FindResult(primary, operation); result != nil {
-		primary.Barrier(RespondAfter(result, respond))
+		primary.AddBarrier(RespondAfter(result, respond))
 		return false
 	}
 	if code, message := primary.CheckCapacity(); code != wire.Code_CODE_OK {
@@ -162,7 +162,7 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 		panic(err)
 	}
 	result.Logged = true
-	state, now, key := s.loadDeduplicationState(primary), primary.Now(), s.makeRecordKey(primary, operation)
+	state, now, key := s.loadDeduplicationState(primary), primary.GetTime(), s.makeRecordKey(primary, operation)
 	horizon, retryBound := state.horizon, state.retryBound
 	if operation.RequestID != "" {
 		batch.Put(key, binary.BigEndian.AppendUint64(nil, operation.BodyHash), s.valueBuffer)
@@ -175,7 +175,7 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 	}
 	if now-horizon >= SessionRetention+expiryInterval {
 		state.horizon = now - SessionRetention
-		batch.DeleteRange(keys.AppendPartitionPrefix(nil, primary.Range(), keys.KindSession), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
+		batch.DeleteRange(keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSession), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
 	}
 	if state.horizon != horizon || state.retryBound != retryBound {
 		batch.Put(makeBoundsKey(primary),
@@ -192,7 +192,7 @@ func (state *deduplicationState) removeExpiredRequests(primary partition.Primary
 	end := appendTimeKey(nil, primary, keys.KindRequestExpiry, now)
 	start, removedCount := state.expiryCursor, 0
 	state.expiryCursor, state.nextExpiry = end, now+expiryInterval
-	primary.Committed().Scan(start, end, false, func(key, _ []byte) bool {
+	primary.GetCommitted().Scan(start, end, false, func(key, _ []byte) bool {
 		if removedCount == maxExpiredPerWrite {
 			state.expiryCursor, state.nextExpiry = bytes.Clone(key), now
 			return false
@@ -208,7 +208,7 @@ func (state *deduplicationState) removeExpiredRequests(primary partition.Primary
 // another attempt of the operation may still arrive.
 func (s *Service) Reject(primary partition.Primary, operation *Operation, result *wire.Response, respond partition.Responder) {
 	if operation.RequestID == "" && !operation.Retry {
-		primary.Barrier(func(succeeded bool) {
+		primary.AddBarrier(func(succeeded bool) {
 			if !succeeded {
 				result = MakeError(wire.Code_CODE_NOT_PRIMARY, "")
 			}

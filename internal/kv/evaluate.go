@@ -15,7 +15,7 @@ import (
 func (s *Service) Evaluate(primary partition.Primary, batch *partition.Batch, partitionKey string,
 	conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
 ) (counters []int64, err error) {
-	table := primary.ID().GetTable()
+	table := primary.GetID().GetTable()
 	for _, condition := range conditions {
 		var version uint64
 		if stored, found := primary.Get(s.makeItemKey(table, partitionKey, condition.GetSortKey())); found {
@@ -27,7 +27,7 @@ func (s *Service) Evaluate(primary partition.Primary, batch *partition.Batch, pa
 		}
 	}
 	var version [versionBytes]byte
-	binary.BigEndian.PutUint64(version[:], primary.NextVersion())
+	binary.BigEndian.PutUint64(version[:], primary.GetNextVersion())
 	result := *batch
 	for index, mutation := range mutations {
 		key := s.makeItemKey(table, partitionKey, getSortKey(mutation))

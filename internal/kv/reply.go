@@ -43,13 +43,13 @@ func takeOrCreate[T any](free *[]*T) *T {
 func (s *Service) takeReply(respond partition.Responder, failureCode wire.Code) *reply {
 	r := takeOrCreate(&s.freeReplies)
 	if r.done == nil {
-		r.service, r.done = s, r.complete
+		r.service, r.done = s, r.completeRequest
 	}
 	r.respond, r.failureCode = respond, failureCode
 	return r
 }
 
-func (r *reply) complete(succeeded bool) {
+func (r *reply) completeRequest(succeeded bool) {
 	if !succeeded {
 		r.response = wire.Response{Code: r.failureCode}
 	}

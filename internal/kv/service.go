@@ -27,7 +27,7 @@ func NewService() *Service {
 }
 
 // StopPrimary discards what the service holds for primary.
-func (s *Service) StopPrimary(primary partition.Primary) { delete(s.states, primary.ID()) }
+func (s *Service) StopPrimary(primary partition.Primary) { delete(s.states, primary.GetID()) }
 
 // MakeError returns a response without a body.
 func MakeError(code wire.Code, message string) *wire.Response {
@@ -49,7 +49,7 @@ func RespondAfter(result *wire.Response, respond partition.Responder) partition.
 func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetRequest, respond partition.Responder) {
 	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
 	r.response.Get = &r.get
-	if s.readItemInto(&r.item, primary.Committed(), primary.ID().GetTable(), request.PartitionKey, request.SortKey) {
+	if s.readItemInto(&r.item, primary.GetCommitted(), primary.GetID().GetTable(), request.PartitionKey, request.SortKey) {
 		r.get.Item = &r.item
 	}
 	primary.Confirm(r.done)
@@ -59,9 +59,9 @@ func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetReq
 func (s *Service) HandleScan(primary partition.Primary, request *keelsonv1.ScanRequest, respond partition.Responder) {
 	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
 	r.page = takeOrCreate(&s.freePages)
-	if err := r.page.fill(primary.Committed(), primary.ID().GetTable(), request); err != nil {
+	if err := r.page.fill(primary.GetCommitted(), primary.GetID().GetTable(), request); err != nil {
 		r.response.Code, r.response.Message = wire.Code_CODE_INVALID_ARGUMENT, err.Error()
-		r.complete(true)
+		r.completeRequest(true)
 		return
 	}
 	r.response.Scan = &r.page.response
@@ -85,7 +85,7 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 		return
 	}
 	r := s.takeReply(respond, wire.Code_CODE_INTERRUPTED)
-	r.response.Write, r.write.Version, r.write.Counters = &r.write, primary.NextVersion(), counters
+	r.response.Write, r.write.Version, r.write.Counters = &r.write, primary.GetNextVersion(), counters
 	s.RecordResult(primary, &s.batchBuffer, &operation, &r.response)
 	primary.Propose(bytes.Clone(s.batchBuffer), r.done)
 }

@@ -31,14 +31,14 @@ func newFakePrimary() *fakePrimary {
 	return &fakePrimary{service: NewService(), rows: map[string][]byte{}, now: 1e15}
 }
 
-func (p *fakePrimary) ID() id.Partition                   { return id.MakePartition(1, 0) }
-func (p *fakePrimary) Range() keys.Range                  { return keys.MakePartitionRange(p.ID(), 1) }
-func (p *fakePrimary) Committed() partition.Reader        { return p }
-func (p *fakePrimary) NextVersion() uint64                { return p.version + 1 }
-func (p *fakePrimary) Now() id.Time                       { return p.now }
-func (p *fakePrimary) Confirm(done partition.Completion)  { done(true) }
-func (p *fakePrimary) Barrier(done partition.Completion)  { done(true) }
-func (p *fakePrimary) CheckCapacity() (wire.Code, string) { return wire.Code_CODE_OK, "" }
+func (p *fakePrimary) GetID() id.Partition                  { return id.MakePartition(1, 0) }
+func (p *fakePrimary) GetRange() keys.Range                 { return keys.MakePartitionRange(p.GetID(), 1) }
+func (p *fakePrimary) GetCommitted() partition.Reader       { return p }
+func (p *fakePrimary) GetNextVersion() uint64               { return p.version + 1 }
+func (p *fakePrimary) GetTime() id.Time                     { return p.now }
+func (p *fakePrimary) Confirm(done partition.Completion)    { done(true) }
+func (p *fakePrimary) AddBarrier(done partition.Completion) { done(true) }
+func (p *fakePrimary) CheckCapacity() (wire.Code, string)   { return wire.Code_CODE_OK, "" }
 
 func (p *fakePrimary) Get(key []byte) ([]byte, bool) {
 	value, found := p.rows[string(key)]
@@ -58,7 +58,7 @@ func (p *fakePrimary) Scan(start, end []byte, reverse bool, visit func(key, valu
 }
 
 func (p *fakePrimary) Propose(batch partition.Batch, done partition.Completion) {
-	for mutation := range batch.All() {
+	for mutation := range batch.IterateMutations() {
 		switch mutation.Operation {
 		case partition.OperationPut:
 			p.rows[string(mutation.Key)] = mutation.Value

@@ -85,7 +85,7 @@ func (l *eventLoop) runStep(next event) time.Duration {
 			break
 		}
 	}
-	l.member.HandleSynced(l.getTime(), l.disk.log.Durable())
+	l.member.HandleSynced(l.getTime(), l.disk.log.GetDurable())
 	deadline := l.member.Flush(l.getTime())
 	l.network.flushLinks()
 	l.clusterID.Store(l.member.GetConsensus().GetGroup().GetClusterId())

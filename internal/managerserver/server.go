@@ -140,7 +140,7 @@ func (s *server) runMember(ctx context.Context) error {
 	member, err := managermember.New(s.getTime(), managermember.Config{
 		Address: s.config.AdvertiseAddress, Peers: s.config.Peers, Options: s.config.getOptions(), Disk: disk, Network: s.network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: s.config.Logger,
-	}, &recovery, log.End())
+	}, &recovery, log.GetEnd())
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ func (r rows) Scan(start, end []byte, reverse bool, visit func(key, value []byte
 }
 
 func (r rows) applyBatch(batch partition.Batch, includeRanges bool) {
-	for mutation := range batch.All() {
+	for mutation := range batch.IterateMutations() {
 		switch {
 		case mutation.Operation == partition.OperationPut:
 			r.tree.ReplaceOrInsert(row{string(mutation.Key), mutation.Value})
@@ -123,26 +123,26 @@ func (p *Primary) Stop(keepUncommitted bool) *Primary {
 	}
 }
 
-// Committed implements partition.Primary.
-func (p *Primary) Committed() partition.Reader { return p.committed }
+// GetCommitted implements partition.Primary.
+func (p *Primary) GetCommitted() partition.Reader { return p.committed }
 
-// ID implements partition.Primary.
-func (p *Primary) ID() id.Partition { return id.MakePartition(id.Table(p.table.Id), 0) }
+// GetID implements partition.Primary.
+func (p *Primary) GetID() id.Partition { return id.MakePartition(id.Table(p.table.Id), 0) }
 
-// Table implements partition.Primary.
-func (p *Primary) Table() *wire.Table { return p.table }
+// GetTable implements partition.Primary.
+func (p *Primary) GetTable() *wire.Table { return p.table }
 
-// Range implements partition.Primary.
-func (p *Primary) Range() keys.Range { return keys.MakePartitionRange(p.ID(), 1) }
+// GetRange implements partition.Primary.
+func (p *Primary) GetRange() keys.Range { return keys.MakePartitionRange(p.GetID(), 1) }
 
-// Number implements partition.Primary.
-func (p *Primary) Number() id.Number { return p.number }
+// GetNumber implements partition.Primary.
+func (p *Primary) GetNumber() id.Number { return p.number }
 
-// NextVersion implements partition.Primary.
-func (p *Primary) NextVersion() uint64 { return p.lastVersion + 1 }
+// GetNextVersion implements partition.Primary.
+func (p *Primary) GetNextVersion() uint64 { return p.lastVersion + 1 }
 
-// Now implements partition.Primary.
-func (p *Primary) Now() id.Time { return p.Time }
+// GetTime implements partition.Primary.
+func (p *Primary) GetTime() id.Time { return p.Time }
 
 // Propose implements partition.Primary.
 func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
@@ -152,10 +152,10 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 }
 
 // Confirm implements partition.Primary.
-func (p *Primary) Confirm(done partition.Completion) { p.Barrier(done) }
+func (p *Primary) Confirm(done partition.Completion) { p.AddBarrier(done) }
 
-// Barrier implements partition.Primary.
-func (p *Primary) Barrier(done partition.Completion) {
+// AddBarrier implements partition.Primary.
+func (p *Primary) AddBarrier(done partition.Completion) {
 	p.pending = append(p.pending, operation{done: done})
 }
 

@@ -35,7 +35,7 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	requests, now := c.decoded[:0], n.getMonotonicTime()
 	for _, frame := range frames {
 		r := acquireRequest()
-		if err := r.decode(frame); err != nil {
+		if err := r.decodeFrame(frame); err != nil {
 			n.logger.Warn("closing a connection that sent a malformed frame", "remote", c.conn.GetRemoteAddress(), "error", err)
 			c.conn.Send(wire.FrameType_FRAME_TYPE_RESPONSE, kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 			c.conn.CloseWithError(err)
@@ -43,7 +43,7 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 		}
 		if r.request.Routing != nil || r.request.Admin != nil {
 			c.handleControlRequest(r.request)
-			r.release()
+			r.releaseToPool()
 		} else {
 			r.node, r.conn, r.runner, r.arrivalTime = n, c.conn, n.findShard(r.request.Partition), now
 			requests = append(requests, r)
@@ -52,13 +52,13 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	if len(requests) == 0 {
 		return
 	}
-	if shed := n.dispatcher.submit(requests); len(shed) > 0 {
+	if shed := n.dispatcher.submitRequests(requests); len(shed) > 0 {
 		n.metrics.shedRequests.Add(float64(len(shed)))
 		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "too many requests are queued")
 		for _, r := range shed {
 			response.Id = r.request.Id
 			c.conn.Respond(response)
-			r.release()
+			r.releaseToPool()
 		}
 		c.conn.Flush()
 	}

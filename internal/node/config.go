@@ -47,7 +47,7 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
-func (c *Config) validate() error {
+func (c *Config) validateFields() error {
 	switch {
 	case c.Name == "":
 		return errors.New("the node name is empty")

@@ -45,7 +45,7 @@ func (a controlAdapter) GetPeerMark(store id.Store) id.Position {
 
 func (a controlAdapter) GetHealth() nodecontrol.Health {
 	return nodecontrol.Health{
-		DurablePosition: a.log.Durable(), Stalled: a.isDiskStalled(), Full: a.disk.isFull.Load(), UsedBytes: a.disk.usedBytes.Load(),
+		DurablePosition: a.log.GetDurable(), Stalled: a.isDiskStalled(), Full: a.disk.isFull.Load(), UsedBytes: a.disk.usedBytes.Load(),
 		Warnings: a.hub.ListStuckHandlers(),
 	}
 }

@@ -53,8 +53,8 @@ type dispatcher struct {
 	submittedCount int64
 }
 
-// submit queues requests, and returns those that it sheds in the same slice.
-func (d *dispatcher) submit(requests []*clientRequest) (shed []*clientRequest) {
+// submitRequests queues requests, and returns those that it sheds in the same slice.
+func (d *dispatcher) submitRequests(requests []*clientRequest) (shed []*clientRequest) {
 	n, now := d.node, requests[0].arrivalTime
 	shed = requests[:0]
 	d.mutex.Lock()
@@ -78,7 +78,7 @@ func (d *dispatcher) submit(requests []*clientRequest) (shed []*clientRequest) {
 	switch {
 	case startsExecutor && isIdle:
 		// Nothing can be batched with this request, so it saves the wake-up.
-		if d.execute(nil) {
+		if d.executeRequests(nil) {
 			d.wakeups <- struct{}{}
 		}
 	case startsExecutor:
@@ -100,7 +100,7 @@ func (d *dispatcher) reserveExecutor(now time.Duration) bool {
 // runExecutor is one of as many goroutines as there are shards.
 func (d *dispatcher) runExecutor(ctx context.Context) error {
 	var yielder networkYielder
-	defer yielder.close()
+	defer yielder.closeDescriptors()
 	buffer := make([]*clientRequest, 0, maxRequestsPerTurn)
 	for {
 		select {
@@ -111,8 +111,8 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 		// The other connections that are ready submit their requests first.
 		runtime.Gosched()
 		d.waitForBatch()
-		for d.execute(buffer) {
-			if err := yielder.yield(); err != nil {
+		for d.executeRequests(buffer) {
+			if err := yielder.yieldToNetwork(); err != nil {
 				return err
 			}
 		}
@@ -137,8 +137,8 @@ func (d *dispatcher) waitForBatch() {
 	time.Sleep(remaining)
 }
 
-// execute runs turns for up to yieldInterval. It returns false if it has found no work and is no longer active.
-func (d *dispatcher) execute(buffer []*clientRequest) (isActive bool) {
+// executeRequests runs turns for up to yieldInterval. It returns false if it has found no work and is no longer active.
+func (d *dispatcher) executeRequests(buffer []*clientRequest) (isActive bool) {
 	n := d.node
 	out := acquireOutput(n)
 	defer out.flushAndRelease()
@@ -165,16 +165,16 @@ func (d *dispatcher) execute(buffer []*clientRequest) (isActive bool) {
 		d.mutex.Unlock()
 
 		if !isLocked {
-			runner.lock(out)
+			runner.lockShard(out)
 		}
 		for _, queued := range buffer {
-			queued.execute()
+			queued.executeOnShard()
 		}
 		runner.flushAndUnlock()
 		clear(buffer)
 		if now-flushTime > flushInterval {
 			flushTime = now
-			out.flush()
+			out.flushMessages()
 		}
 	}
 }

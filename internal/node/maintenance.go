@@ -29,15 +29,15 @@ func (n *node) runMaintenance(ctx context.Context) error {
 			return nil
 		case <-scrubTimer.C:
 			runner := n.shards[scrubCount%len(n.shards)]
-			runner.run(runner.shard.StartScrub)
+			runner.runAction(runner.shard.StartScrub)
 			scrubCount++
 			scrubTimer.Reset(n.getScrubInterval())
 		case <-ticker.C:
-			n.disk.usedBytes.Store(n.database.MeasureDiskBytes() + uint64(n.log.End()-n.log.First()))
-			isDue = n.disk.isFull.Load() && n.log.End()-n.log.First() > n.disk.checkpointBytes
+			n.disk.usedBytes.Store(n.database.MeasureDiskBytes() + uint64(n.log.GetEnd()-n.log.GetFirst()))
+			isDue = n.disk.isFull.Load() && n.log.GetEnd()-n.log.GetFirst() > n.disk.checkpointBytes
 		case <-n.maintenanceSignal:
 		}
-		isDue = isDue || n.disk.needsCheckpoint.Load() || n.log.End()-id.Position(n.disk.checkpointPosition.Load()) >= n.disk.checkpointBytes
+		isDue = isDue || n.disk.needsCheckpoint.Load() || n.log.GetEnd()-id.Position(n.disk.checkpointPosition.Load()) >= n.disk.checkpointBytes
 		if isDue && n.isActive.Load() {
 			if err := n.runCheckpoint(ctx); err != nil {
 				return fmt.Errorf("checkpoint: %w", err)
@@ -54,7 +54,7 @@ func (n *node) getScrubInterval() time.Duration {
 
 // runCheckpoint flushes the store and recycles the WAL segments that no replica needs afterwards.
 func (n *node) runCheckpoint(ctx context.Context) error {
-	disk, start := &n.disk, n.log.End()
+	disk, start := &n.disk, n.log.GetEnd()
 	disk.checkpointPosition.Store(uint64(start))
 	disk.needsCheckpoint.Store(false)
 	for _, runner := range n.shards {
@@ -65,15 +65,15 @@ func (n *node) runCheckpoint(ctx context.Context) error {
 	}
 	// Recent entries stay for a learner whose new primary has not been told of it yet.
 	oldPosition, limitPosition := start-min(start, disk.checkpointBytes/8), start-min(start, disk.retentionBytes)
-	needed, flushEnd := start, n.log.End()
+	needed, flushEnd := start, n.log.GetEnd()
 	for _, runner := range n.shards {
-		runner.run(func() { needed = min(needed, runner.shard.FinishCheckpoint(oldPosition, limitPosition)) })
+		runner.runAction(func() { needed = min(needed, runner.shard.FinishCheckpoint(oldPosition, limitPosition)) })
 	}
 	// Rewritten entries must not count towards the next checkpoint, which would rewrite them again.
-	end := n.log.End()
+	end := n.log.GetEnd()
 	disk.checkpointPosition.Store(uint64(start + end - flushEnd))
 	// The sync loop is the only caller of Sync.
-	for n.log.Durable() < end {
+	for n.log.GetDurable() < end {
 		n.syncSignal.Notify()
 		select {
 		case <-ctx.Done():
@@ -89,14 +89,14 @@ func (n *node) runCheckpoint(ctx context.Context) error {
 // the lock nor a burst of background work.
 func (n *node) beginCheckpoint(runner *shardRunner) {
 	var dirtyCount int
-	runner.run(func() {
+	runner.runAction(func() {
 		runner.shard.BeginCheckpoint()
 		dirtyCount = runner.store.CountDirtyPartitions()
 	})
 	for range dirtyCount {
 		var done <-chan struct{}
 		start := time.Now()
-		if runner.run(func() { done = runner.store.WriteBackOldest() }); done == nil {
+		if runner.runAction(func() { done = runner.store.WriteBackOldest() }); done == nil {
 			return
 		}
 		<-done

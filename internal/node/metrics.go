@@ -32,7 +32,7 @@ func newMetrics(n *node) *metrics {
 	}
 	addGauge("keelson_disk_full", "1 if the node refuses writes for lack of space.", func() float64 { return countTrue(n.disk.isFull.Load()) })
 	addGauge("keelson_disk_stalled", "1 if a disk operation has run for over a second.", func() float64 { return countTrue(n.isDiskStalled()) })
-	addGauge("keelson_wal_bytes", "Size of the retained WAL.", func() float64 { return float64(n.log.End() - n.log.First()) })
+	addGauge("keelson_wal_bytes", "Size of the retained WAL.", func() float64 { return float64(n.log.GetEnd() - n.log.GetFirst()) })
 	addGauge("keelson_retired_stores", "Stores that were retired as old or corrupt and whose replicas are not replaced yet.", func() float64 {
 		stores, _ := n.directory.ListRetiredStores() // A directory that cannot be read stops the node elsewhere.
 		return float64(len(stores))
@@ -67,7 +67,7 @@ func sumStatistic[T int | uint64](n *node, getValue func(replica.Statistics) T) 
 	return func() (sum float64) {
 		for _, runner := range n.shards {
 			if !runner.isLockedSince(diskStallTimeout) {
-				runner.run(func() { sum += float64(getValue(runner.shard.GetStatistics())) })
+				runner.runAction(func() { sum += float64(getValue(runner.shard.GetStatistics())) })
 			}
 		}
 		return sum

@@ -86,7 +86,7 @@ type node struct {
 // process: it sets the memory limit, leaves resources open after an error, and replaces the process with a new
 // instance of itself if the store has to be retired.
 func Run(ctx context.Context, config Config) error {
-	if err := config.validate(); err != nil {
+	if err := config.validateFields(); err != nil {
 		return err
 	}
 	heapBytes := config.MemoryBytes*7/8 - config.getStoreBytes()*store.ManualMemoryPercent/100
@@ -104,7 +104,7 @@ func Run(ctx context.Context, config Config) error {
 	n := newNode(config, directory)
 	n.pacer.coreCount, n.pacer.startTime = coreCount, n.startTime
 	// A failed disk read blocks its goroutine forever, so this goroutine only waits for the result.
-	go func() { n.reportResult(n.serve(ctx)) }()
+	go func() { n.reportResult(n.servePorts(ctx)) }()
 	if err = <-n.failure; requiresNewStore(err) {
 		return n.restartWithNewStore(err)
 	}
@@ -135,8 +135,8 @@ func (n *node) reportResult(err error) {
 	}
 }
 
-// fail stops the node and never returns, so that the caller uses no result of the failed operation.
-func (n *node) fail(err error) {
+// failProcess stops the node and never returns, so that the caller uses no result of the failed operation.
+func (n *node) failProcess(err error) {
 	n.reportResult(err)
 	select {}
 }
@@ -155,7 +155,7 @@ func (n *node) restartWithNewStore(cause error) error {
 	return errors.Join(cause, reexecuteProcess())
 }
 
-func (n *node) serve(ctx context.Context) error {
+func (n *node) servePorts(ctx context.Context) error {
 	var listenConfig net.ListenConfig
 	listener, err := listenConfig.Listen(ctx, "tcp", n.config.ListenAddress)
 	if err != nil {
@@ -201,14 +201,14 @@ func (n *node) serve(ctx context.Context) error {
 	frontEnds.Go(func() { runTask(func(context.Context) error { return n.serveGateway(serving, httpListener) }) })
 
 	<-ctx.Done()
-	n.handOver(running)
+	n.handOverPrimaries(running)
 	stopServing()
 	frontEnds.Wait()
 	// Everything acknowledged is in the WAL, so a clean exit needs no further disk work.
 	return nil
 }
 
-func (n *node) handOver(ctx context.Context) {
+func (n *node) handOverPrimaries(ctx context.Context) {
 	if !n.isActive.Load() {
 		return
 	}
@@ -231,7 +231,7 @@ func (n *node) connectControlPlane() (transport.Config, error) {
 			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
 			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses,
 			ClusterID: identity.ClusterID, Generation: identity.Generation, Store: n.storeID,
-			RecoveredPosition: n.log.End(), RetiredStores: retiredStores,
+			RecoveredPosition: n.log.GetEnd(), RetiredStores: retiredStores,
 		},
 		DataPlane: adapter, Disk: adapter, Network: adapter, Logger: n.logger,
 	})

@@ -38,11 +38,11 @@ func (o *output) addFlusher(target flusher) {
 }
 
 func (o *output) flushAndRelease() {
-	o.flush()
+	o.flushMessages()
 	outputPool.Put(o)
 }
 
-func (o *output) flush() {
+func (o *output) flushMessages() {
 	n := o.node
 	if o.responseCount > 0 {
 		n.dispatcher.unansweredCount.Add(-o.responseCount)

@@ -31,7 +31,7 @@ func (b *peerBatch) takeMessage() *wire.PeerMessage {
 	return message
 }
 
-func (b *peerBatch) release() {
+func (b *peerBatch) releaseToPool() {
 	for index, messages := range b.byShard {
 		for _, message := range messages {
 			clear(message.Entries)
@@ -45,7 +45,7 @@ func (b *peerBatch) release() {
 // handlePeerFrames handles the frames of one read from a node or a manager member.
 func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) {
 	batch := peerBatchPool.Get().(*peerBatch)
-	defer batch.release()
+	defer batch.releaseToPool()
 	var shards shardSet
 	for _, frame := range frames {
 		var err error

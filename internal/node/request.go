@@ -62,13 +62,13 @@ func acquireRequest() *clientRequest {
 	return r
 }
 
-func (r *clientRequest) release() {
+func (r *clientRequest) releaseToPool() {
 	clear(r.write.Mutations)
 	*r = clientRequest{respond: r.respond, payload: r.payload[:0], write: keelsonv1.WriteRequest{Mutations: r.write.Mutations[:0]}}
 	requestPool.Put(r)
 }
 
-func (r *clientRequest) decode(frame transport.Frame) error {
+func (r *clientRequest) decodeFrame(frame transport.Frame) error {
 	if frame.Type != wire.FrameType_FRAME_TYPE_REQUEST {
 		return fmt.Errorf("%w: frame of type %v, expected a request", transport.ErrProtocol, frame.Type)
 	}
@@ -112,21 +112,21 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 	return true
 }
 
-// execute runs under the lock of the request's shard.
-func (r *clientRequest) execute() {
+// executeOnShard runs under the lock of the request's shard.
+func (r *clientRequest) executeOnShard() {
 	runner := r.runner
 	if runner.requestCount++; runner.requestCount%latencySampleInterval == 1 {
 		r.latency = r.node.metrics.findLatencyHistogram(r.request)
 	}
-	if err := r.authorize(); err != nil {
+	if err := r.authorizeCaller(); err != nil {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
 	} else {
 		runner.shard.HandleRequest(r.request, r.respond)
 	}
 }
 
-// authorize checks the request against the table of its partition. Without a primary the request is only redirected.
-func (r *clientRequest) authorize() error {
+// authorizeCaller checks the request against the table of its partition. Without a primary the request is only redirected.
+func (r *clientRequest) authorizeCaller() error {
 	if r.conn.GetIdentity() == nil {
 		return nil
 	}
@@ -134,7 +134,7 @@ func (r *clientRequest) authorize() error {
 	if primary == nil {
 		return nil
 	}
-	return r.conn.GetIdentity().AuthorizeRequest(r.request, primary.Table().Name)
+	return r.conn.GetIdentity().AuthorizeRequest(r.request, primary.GetTable().Name)
 }
 
 // sendResponse runs under the lock of the request's shard.
@@ -151,5 +151,5 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 	out := r.runner.output
 	out.addFlusher(r.conn)
 	out.responseCount++
-	r.release()
+	r.releaseToPool()
 }

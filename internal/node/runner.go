@@ -55,11 +55,11 @@ func (n *node) newShardRunner(index, shardCount int) *shardRunner {
 }
 
 func (n *node) logPrimaryStart(primary *replica.Primary) {
-	voters := make([]uint64, len(primary.Configuration().NewVoters))
-	for index, voter := range primary.Configuration().NewVoters {
+	voters := make([]uint64, len(primary.GetConfiguration().NewVoters))
+	for index, voter := range primary.GetConfiguration().NewVoters {
 		voters[index] = voter.NodeId
 	}
-	n.logger.Debug("primary started", "partition", primary.ID().String(), "number", primary.Number().String(), "voters", voters)
+	n.logger.Debug("primary started", "partition", primary.GetID().String(), "number", primary.GetNumber().String(), "voters", voters)
 }
 
 // getChunkBytes sizes a chunk of a copy so that it holds a shard's lock briefly if copies are throttled.
@@ -93,9 +93,9 @@ func (n *node) runOnShards(shards shardSet, action func(*shardRunner)) {
 			}
 		}
 		if runner == nil {
-			out.flush()
+			out.flushMessages()
 			runner = n.shards[bits.TrailingZeros64(uint64(shards))]
-			runner.lock(out)
+			runner.lockShard(out)
 		}
 		action(runner)
 		runner.flushAndUnlock()
@@ -103,26 +103,26 @@ func (n *node) runOnShards(shards shardSet, action func(*shardRunner)) {
 	}
 }
 
-// run is runOnShards for one shard.
-func (r *shardRunner) run(action func()) {
+// runAction is runOnShards for one shard.
+func (r *shardRunner) runAction(action func()) {
 	r.node.runOnShards(1<<r.index, func(*shardRunner) { action() })
 }
 
-// lock takes the shard. Until the unlock, its I/O is recorded in out.
-func (r *shardRunner) lock(out *output) {
+// lockShard takes the shard. Until the unlock, its I/O is recorded in out.
+func (r *shardRunner) lockShard(out *output) {
 	r.mutex.Lock()
-	r.enter(out)
+	r.enterShard(out)
 }
 
 func (r *shardRunner) tryLock(out *output) bool {
 	if !r.mutex.TryLock() {
 		return false
 	}
-	r.enter(out)
+	r.enterShard(out)
 	return true
 }
 
-func (r *shardRunner) enter(out *output) {
+func (r *shardRunner) enterShard(out *output) {
 	now := time.Now()
 	monotonic := now.Sub(r.node.startTime)
 	r.lockTime.Store(int64(monotonic))
@@ -145,7 +145,7 @@ func (r *shardRunner) flushAndUnlock() {
 }
 
 func (r *shardRunner) handleTimer() {
-	r.run(func() {
+	r.runAction(func() {
 		r.timerDeadline = 0
 		r.shard.Tick()
 	})
@@ -195,7 +195,7 @@ func (r *shardRunner) ReadRecord(start id.Position) *wire.LogRecord {
 		err = record.UnmarshalVT(data)
 	}
 	if err != nil {
-		r.node.fail(fmt.Errorf("read the WAL record at position %d: %w", start, err))
+		r.node.failProcess(fmt.Errorf("read the WAL record at position %d: %w", start, err))
 	}
 	return record
 }
@@ -227,5 +227,5 @@ func (r *shardRunner) ReserveCopyBandwidth(byteCount int) (delay time.Duration) 
 
 // HandleDivergence implements replica.Environment.
 func (r *shardRunner) HandleDivergence(partition id.Partition) {
-	r.node.fail(fmt.Errorf("scrub of partition %v: %w", partition, errDiverged))
+	r.node.failProcess(fmt.Errorf("scrub of partition %v: %w", partition, errDiverged))
 }

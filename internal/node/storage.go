@@ -57,7 +57,7 @@ func (n *node) openStorage() error {
 	n.disk.retentionBytes = id.Position(min(uint64(n.config.LogRetentionBytes), space.TotalBytes/4))
 	n.disk.checkpointBytes = n.disk.retentionBytes / 8
 	n.database, err = store.Open(n.directory.GetPebblePath(), store.Options{
-		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.fail, GetBackgroundPause: n.pacer.getBackgroundPause, Logger: n.logger,
+		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundPause: n.pacer.getBackgroundPause, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -78,12 +78,12 @@ func (n *node) openStorage() error {
 	if err != nil {
 		return err
 	}
-	n.disk.durable.Store(uint64(n.log.Durable()))
-	n.disk.checkpointPosition.Store(uint64(n.log.First()))
+	n.disk.durable.Store(uint64(n.log.GetDurable()))
+	n.disk.checkpointPosition.Store(uint64(n.log.GetFirst()))
 	errs := make([]error, len(n.shards))
 	var group sync.WaitGroup
 	for index, runner := range n.shards {
-		group.Go(func() { runner.run(func() { errs[index] = runner.shard.Recover(n.log.End()) }) })
+		group.Go(func() { runner.runAction(func() { errs[index] = runner.shard.Recover(n.log.GetEnd()) }) })
 	}
 	group.Wait()
 	return errors.Join(errs...)

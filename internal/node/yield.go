@@ -13,8 +13,8 @@ type networkYielder struct {
 	raw            syscall.RawConn
 }
 
-// yield makes a pipe readable and waits for the poller to report it.
-func (y *networkYielder) yield() (err error) {
+// yieldToNetwork makes a pipe readable and waits for the poller to report it.
+func (y *networkYielder) yieldToNetwork() (err error) {
 	if y.raw == nil {
 		if y.reader, y.writer, err = os.Pipe(); err != nil {
 			return err
@@ -37,7 +37,7 @@ func (y *networkYielder) yield() (err error) {
 	return errors.Join(waitError, err)
 }
 
-func (y *networkYielder) close() {
+func (y *networkYielder) closeDescriptors() {
 	// A pipe has no data to lose, and Close accepts nil.
 	_, _ = y.reader.Close(), y.writer.Close()
 }

@@ -50,8 +50,8 @@ func (b *Batch) appendMutation(operation Operation, key []byte, valueParts ...[]
 	*b = data
 }
 
-// All iterates over the mutations in order. Keys and values alias the batch, which must be well formed.
-func (b Batch) All() iter.Seq[Mutation] {
+// IterateMutations iterates over the mutations in order. Keys and values alias the batch, which must be well formed.
+func (b Batch) IterateMutations() iter.Seq[Mutation] {
 	return func(yield func(Mutation) bool) {
 		for rest := []byte(b); len(rest) > 0; {
 			mutation := Mutation{Operation: Operation(rest[0])}

@@ -42,24 +42,24 @@ type Completion func(succeeded bool)
 // that depends on such a read may leave the process before a later Propose or Barrier has succeeded.
 type Primary interface {
 	Reader
-	// Committed reads applied state only. A result is linearizable once a later Confirm has succeeded.
-	Committed() Reader
-	ID() id.Partition
-	Table() *wire.Table
-	Range() keys.Range
-	Number() id.Number
-	// NextVersion returns the version of the next proposed batch. Versions rise across all primaries of the
+	// GetCommitted reads applied state only. A result is linearizable once a later Confirm has succeeded.
+	GetCommitted() Reader
+	GetID() id.Partition
+	GetTable() *wire.Table
+	GetRange() keys.Range
+	GetNumber() id.Number
+	// GetNextVersion returns the version of the next proposed batch. Versions rise across all primaries of the
 	// partition. The bits above VersionIndexBits count forced recoveries.
-	NextVersion() uint64
-	// Now returns the partition time. It never decreases, and a single wrong clock cannot advance it.
-	Now() id.Time
+	GetNextVersion() uint64
+	// GetTime returns the partition time. It never decreases, and a single wrong clock cannot advance it.
+	GetTime() id.Time
 	// Propose appends batch to the log and takes ownership of it. done, which may be nil, runs after the batch has
 	// committed and is applied. Completions of Propose run in log order.
 	Propose(batch Batch, done Completion)
 	// Confirm runs done after a quorum has confirmed this primary in a round that began after the call.
 	Confirm(done Completion)
-	// Barrier is Confirm that also waits until every batch proposed so far is applied.
-	Barrier(done Completion)
+	// AddBarrier is Confirm that also waits until every batch proposed so far is applied.
+	AddBarrier(done Completion)
 	// CheckCapacity returns wire.Code_CODE_OK if the node has room for a new client write. Otherwise it returns
 	// CODE_OVERLOADED, or CODE_RESOURCE_EXHAUSTED if the disk is full, with a message.
 	CheckCapacity() (wire.Code, string)

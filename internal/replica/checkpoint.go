@@ -113,7 +113,7 @@ func (r *replica) requestCommit() {
 	configuration := r.getConfiguration()
 	for _, member := range configuration.NewVoters {
 		if primary := getAddress(member); member.NodeId == configuration.PrimaryNodeId && primary.replica != r.id {
-			r.send(primary, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST, primary, r.promised))
+			r.sendMessage(primary, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST, primary, r.promised))
 		}
 	}
 }

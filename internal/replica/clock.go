@@ -22,10 +22,10 @@ type clockSample struct {
 
 func toPartitionTime(monotonic time.Duration) id.Time { return id.Time(monotonic / time.Microsecond) }
 
-// Now implements partition.Primary. The partition time continues from the time of the log's last entry, follows the
+// GetTime implements partition.Primary. The partition time continues from the time of the log's last entry, follows the
 // monotonic clock since this process appended that entry, and jumps forward only to a time that a quorum's wall clocks
 // have reached.
-func (p *Primary) Now() id.Time { return toPartitionTime(p.host.now) + p.clockOffset }
+func (p *Primary) GetTime() id.Time { return toPartitionTime(p.host.now) + p.clockOffset }
 
 func (p *Primary) sampleClock(f *follower, wallTime id.Time) {
 	f.clock = clockSample{wallTime - toPartitionTime(p.host.now), p.host.now}

@@ -48,7 +48,7 @@ func (s *mapStore) deleteRange(start, end []byte) {
 }
 
 func (s *mapStore) Apply(_ id.Partition, batch partition.Batch, progress *wire.Progress) {
-	for mutation := range batch.All() {
+	for mutation := range batch.IterateMutations() {
 		switch mutation.Operation {
 		case partition.OperationPut:
 			s.rows[string(mutation.Key)] = mutation.Value
@@ -112,10 +112,10 @@ func newTestCluster(t *testing.T) *testCluster {
 		node := &testNode{cluster: c, member: &wire.Member{NodeId: nodeID, StoreId: nodeID, ReplicaId: replicaID}}
 		node.flushedStore.rows = map[string][]byte{}
 		c.nodes = append(c.nodes, node)
-		node.restart()
+		node.restartHost()
 	}
-	c.reconfigure(0, 0, []int{0, 1, 2}, []int{0, 1, 2})
-	c.finalize(0)
+	c.reconfigurePartition(0, 0, []int{0, 1, 2}, []int{0, 1, 2})
+	c.finalizeConfiguration(0)
 	return c
 }
 
@@ -150,8 +150,8 @@ func (n *testNode) setTime() {
 	n.host.SetTime(n.cluster.now, wallTimeOrigin+toPartitionTime(n.cluster.now)+n.clockError)
 }
 
-// restart loses the unsynced records and the unflushed data.
-func (n *testNode) restart() {
+// restartHost loses the unsynced records and the unflushed data.
+func (n *testNode) restartHost() {
 	n.records, n.store = n.records[:n.syncCount], mapStore{maps.Clone(n.flushedStore.rows), n.flushedStore.progress}
 	n.host = NewHost(Config{
 		Node: id.Node(n.member.NodeId), StoreID: id.Store(n.member.StoreId), Environment: n, Store: &n.store, Observer: n, ChunkBytes: 100,
@@ -196,8 +196,8 @@ func (n *testNode) getPrimary() *Primary {
 	return primary
 }
 
-// settle syncs and delivers until nothing is left, without advancing time.
-func (c *testCluster) settle() {
+// runUntilIdle syncs and delivers until nothing is left, without advancing time.
+func (c *testCluster) runUntilIdle() {
 	for isActive := true; isActive; {
 		isActive = false
 		for _, node := range c.nodes {
@@ -220,14 +220,14 @@ func (c *testCluster) settle() {
 	}
 }
 
-func (c *testCluster) advance(duration time.Duration) {
+func (c *testCluster) advanceTime(duration time.Duration) {
 	for end := c.now + duration; c.now < end; {
 		c.now += 5 * time.Millisecond
 		for _, node := range c.nodes {
 			node.setTime()
 			node.host.Tick()
 		}
-		c.settle()
+		c.runUntilIdle()
 	}
 }
 
@@ -241,11 +241,11 @@ func (c *testCluster) listMembers(indexes []int) (members []*wire.Member) {
 func (c *testCluster) sendOrder(index int, order *wire.Order) {
 	order.Partition, order.ReplicaId, order.Number = uint64(testPartition), c.nodes[index].member.ReplicaId, uint64(c.number)
 	c.nodes[index].host.HandleOrder(order)
-	c.settle()
+	c.runUntilIdle()
 }
 
-// seal proposes the next number and seals the members that are not cut off.
-func (c *testCluster) seal(indexes []int) {
+// sealReplicas proposes the next number and seals the members that are not cut off.
+func (c *testCluster) sealReplicas(indexes []int) {
 	c.number++
 	for _, index := range indexes {
 		if !c.nodes[index].isCutOff {
@@ -255,7 +255,7 @@ func (c *testCluster) seal(indexes []int) {
 	}
 }
 
-func (c *testCluster) promote(primary, source int, oldVoters, newVoters []int) {
+func (c *testCluster) promoteReplica(primary, source int, oldVoters, newVoters []int) {
 	report := c.nodes[source].findReport(wire.ReportType_REPORT_TYPE_SEALED, c.number)
 	c.sendOrder(primary, &wire.Order{
 		Type: wire.OrderType_ORDER_TYPE_PROMOTE, Source: c.nodes[source].member, LastNumber: report.LastNumber, LastIndex: report.LastIndex,
@@ -263,12 +263,12 @@ func (c *testCluster) promote(primary, source int, oldVoters, newVoters []int) {
 	})
 }
 
-func (c *testCluster) reconfigure(primary, source int, oldVoters, newVoters []int) {
-	c.seal(slices.Concat(oldVoters, newVoters))
-	c.promote(primary, source, oldVoters, newVoters)
+func (c *testCluster) reconfigurePartition(primary, source int, oldVoters, newVoters []int) {
+	c.sealReplicas(slices.Concat(oldVoters, newVoters))
+	c.promoteReplica(primary, source, oldVoters, newVoters)
 }
 
-func (c *testCluster) finalize(primary int) {
+func (c *testCluster) finalizeConfiguration(primary int) {
 	c.t.Helper()
 	c.sendOrder(primary, &wire.Order{Type: wire.OrderType_ORDER_TYPE_FINALIZE})
 	if !c.nodes[primary].findReport(wire.ReportType_REPORT_TYPE_STATUS, c.number).GetSettled() {
@@ -297,8 +297,8 @@ func trackOutcome() (*outcome, partition.Completion) {
 	}
 }
 
-// put proposes a write. An empty value deletes the key.
-func (c *testCluster) put(primary int, name, value string) *outcome {
+// putValue proposes a write. An empty value deletes the key.
+func (c *testCluster) putValue(primary int, name, value string) *outcome {
 	var batch partition.Batch
 	if value == "" {
 		batch.Delete(makeKey(name))
@@ -307,14 +307,14 @@ func (c *testCluster) put(primary int, name, value string) *outcome {
 	}
 	result, done := trackOutcome()
 	c.nodes[primary].getPrimary().Propose(batch, done)
-	c.settle()
+	c.runUntilIdle()
 	return result
 }
 
-func (c *testCluster) confirm(primary int) *outcome {
+func (c *testCluster) confirmRead(primary int) *outcome {
 	result, done := trackOutcome()
 	c.nodes[primary].getPrimary().Confirm(done)
-	c.settle()
+	c.runUntilIdle()
 	return result
 }
 

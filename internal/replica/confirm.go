@@ -65,7 +65,7 @@ func (p *Primary) restartRoundTimers() {
 	c, now := &p.confirmation, p.host.now
 	c.waitStart, c.hedgeDeadline = now, now+min(max(hedgeFactor*p.host.meanRoundTime, minHedgeDelay), hedgeInterval)
 	c.hedgeDeadline = c.hedgeDeadline.Truncate(minHedgeDelay) + minHedgeDelay // The replicas share a wake-up.
-	p.replica.schedule(c.hedgeDeadline)
+	p.replica.scheduleTick(c.hedgeDeadline)
 }
 
 func (p *Primary) sendRound() {
@@ -74,7 +74,7 @@ func (p *Primary) sendRound() {
 		if c.targets.Contains(index+1) && f.confirmedRound < c.round {
 			message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM, f.address, r.promised)
 			message.Round = c.round
-			r.send(f.address, message)
+			r.sendMessage(f.address, message)
 		}
 	}
 }
@@ -90,7 +90,7 @@ func (p *Primary) hedgeRound() {
 		c.targets, c.hedgeDeadline = p.quorum.Old|p.quorum.New, now+hedgeInterval
 		p.sendRound()
 	}
-	p.replica.schedule(c.hedgeDeadline)
+	p.replica.scheduleTick(c.hedgeDeadline)
 }
 
 func (p *Primary) completeReads() {

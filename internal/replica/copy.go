@@ -45,7 +45,7 @@ type copier struct {
 
 func (r *replica) startCopy() {
 	r.copy = &copier{replica: r, avoidUntil: map[id.Replica]time.Duration{}, chunkBytes: r.host.config.ChunkBytes}
-	r.copy.wait(0)
+	r.copy.delayRequest(0)
 }
 
 // hasAllData reports whether the store holds the complete state at the applied index.
@@ -60,21 +60,21 @@ func (c *copier) limitApply(limit id.Index) id.Index {
 	return min(limit, c.requestIndex)
 }
 
-func (c *copier) wait(delay time.Duration) {
+func (c *copier) delayRequest(delay time.Duration) {
 	c.deadline = c.replica.host.now + delay
-	c.replica.schedule(c.deadline)
+	c.replica.scheduleTick(c.deadline)
 }
 
-func (c *copier) tick() {
+func (c *copier) handleTick() {
 	r, h := c.replica, c.replica.host
 	switch {
 	case len(r.progress.CopyCursor) == 0:
 	case h.now < c.deadline:
-		r.schedule(c.deadline)
+		r.scheduleTick(c.deadline)
 	case c.requestID != 0:
 		c.abandonRequest(failedSourceDelay)
 	case r.resetEnd > h.durable || h.environment.GetDiskState() != DiskReady:
-		c.wait(chunkRetryDelay)
+		c.delayRequest(chunkRetryDelay)
 	default:
 		// Entries that were held back for a refused request stay unapplied, so that a slower source can reach them.
 		c.sendRequest(r.progress.CopyCursor, r.getApplied())
@@ -83,7 +83,7 @@ func (c *copier) tick() {
 
 func (c *copier) abandonRequest(avoidFor time.Duration) {
 	c.requestID, c.avoidUntil[c.source.replica] = 0, c.replica.host.now+avoidFor
-	c.wait(chunkRetryDelay)
+	c.delayRequest(chunkRetryDelay)
 }
 
 func (c *copier) handleDisconnect(node id.Node) {
@@ -118,7 +118,7 @@ func (c *copier) sendRequest(startKey []byte, minimumIndex id.Index) {
 	r, h := c.replica, c.replica.host
 	source, found := c.selectSource()
 	if !found {
-		c.wait(chunkTimeout)
+		c.delayRequest(chunkTimeout)
 		return
 	}
 	h.nextRequestID++
@@ -127,7 +127,7 @@ func (c *copier) sendRequest(startKey []byte, minimumIndex id.Index) {
 	message.Round, message.Index = c.requestID, uint64(minimumIndex)
 	message.Chunk = &wire.Chunk{StartKey: startKey, MaxBytes: uint32(c.chunkBytes), TotalBytes: c.totalBytes}
 	h.environment.Send(source.Node, wire.Lane_LANE_BULK, message)
-	c.wait(chunkTimeout)
+	c.delayRequest(chunkTimeout)
 }
 
 func (c *copier) handleResponse(from address, message *wire.PeerMessage) {
@@ -171,7 +171,7 @@ func (c *copier) installChunk(chunk *wire.Chunk, chunkIndex id.Index) {
 		// The source reads the next chunk while this one is stored.
 		c.sendRequest(chunk.EndKey, min(r.commit, r.durableIndex))
 	default:
-		c.wait(delay)
+		c.delayRequest(delay)
 	}
 	h.config.Store.ReplaceRange(r.partition, keys.Range{Start: chunk.StartKey, End: chunk.EndKey}, chunk.Data, progress)
 	r.applyCommitted()

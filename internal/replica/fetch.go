@@ -18,7 +18,7 @@ type fetch struct {
 
 func (r *replica) continueFetch() {
 	order := r.fetch.order
-	if r.log.contains(id.Number(order.LastNumber), id.Index(order.LastIndex)) {
+	if r.log.containsEntry(id.Number(order.LastNumber), id.Index(order.LastIndex)) {
 		r.fetch = nil
 		r.startPrimary(order.Configuration)
 	} else {
@@ -30,13 +30,13 @@ func (r *replica) sendFetch() {
 	source := getAddress(r.fetch.order.Source)
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH, source, r.promised)
 	message.Index = uint64(r.fetch.cursor)
-	r.send(source, message)
-	r.schedule(r.host.now + fetchRetryInterval)
+	r.sendMessage(source, message)
+	r.scheduleTick(r.host.now + fetchRetryInterval)
 }
 
 func (r *replica) abortFetch() {
 	r.fetch = nil
-	r.report(wire.ReportType_REPORT_TYPE_REFUSED, r.promised)
+	r.sendReport(wire.ReportType_REPORT_TYPE_REFUSED, r.promised)
 }
 
 // handleFetch serves the log that this replica reported for the promised number. Only the primary of that number can
@@ -58,7 +58,7 @@ func (r *replica) handleFetched(message *wire.PeerMessage) {
 	if end <= r.fetch.cursor {
 		return
 	}
-	if previous > r.fetch.cursor && !r.log.contains(id.Number(message.IndexNumber), previous) {
+	if previous > r.fetch.cursor && !r.log.containsEntry(id.Number(message.IndexNumber), previous) {
 		// The source no longer has the entries that this replica lacks.
 		r.abortFetch()
 		return

@@ -199,7 +199,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	if !f.isLevel && p.isLevel(f) {
 		f.isLevel = true
 		if p.isLearner(f) {
-			r.report(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+			r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
 		}
 	}
 }
@@ -244,7 +244,7 @@ func (p *Primary) sendReset(f *follower, index id.Index) {
 	f.inflight, f.inflightBytes, f.bulkIndex = nil, 0, 0
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.address, r.promised)
 	message.Base, message.Learner = r.log.makeBase(index), p.isLearner(f)
-	r.send(f.address, message)
+	r.sendMessage(f.address, message)
 	p.startWaiting(f)
 }
 
@@ -285,7 +285,7 @@ func (p *Primary) handleDisconnect(node id.Node) {
 		}
 		if p.confirmation.targets.Contains(index + 1) {
 			p.confirmation.hedgeDeadline = p.host.now
-			p.replica.schedule(p.host.now)
+			p.replica.scheduleTick(p.host.now)
 		}
 	}
 }

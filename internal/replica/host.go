@@ -127,7 +127,7 @@ func (h *Host) Flush() {
 		r := h.dirty[index]
 		r.isDirty = false
 		if r.primary != nil {
-			r.primary.flush()
+			r.primary.flushMessages()
 		} else {
 			r.sendAcknowledgement()
 		}
@@ -169,9 +169,9 @@ func (h *Host) Tick() {
 		deadline := r.deadline
 		r.deadline = 0
 		if deadline > h.now {
-			r.schedule(deadline)
+			r.scheduleTick(deadline)
 		} else {
-			r.tick()
+			r.handleTick()
 		}
 	}
 }

@@ -59,8 +59,8 @@ func (l *entryLog) findRun(index id.Index) numberRun {
 	return l.runs[run]
 }
 
-// contains reports whether the log holds, or has as its base, the entry (number, index).
-func (l *entryLog) contains(number id.Number, index id.Index) bool {
+// containsEntry reports whether the log holds, or has as its base, the entry (number, index).
+func (l *entryLog) containsEntry(number id.Number, index id.Index) bool {
 	return index >= l.getBaseIndex() && index <= l.getLastIndex() && l.findRun(index).number == number
 }
 
@@ -81,8 +81,8 @@ func (l *entryLog) makeBase(index id.Index) *wire.LogBase {
 	}
 }
 
-// add indexes the entry that follows the last one. It does not cache it.
-func (l *entryLog) add(entry *wire.Entry, position id.Position) {
+// addEntry indexes the entry that follows the last one. It does not cache it.
+func (l *entryLog) addEntry(entry *wire.Entry, position id.Position) {
 	index, number := id.Index(entry.Index), id.Number(entry.Number)
 	lastNumber := l.runs[len(l.runs)-1].number
 	if index != l.getLastIndex()+1 || number < lastNumber {

@@ -36,11 +36,11 @@ func (r *replica) handlePrimaryMessage(from address, message *wire.PeerMessage) 
 	number := id.Number(message.Number)
 	switch {
 	case number < r.promised:
-		r.send(from, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, from, number))
+		r.sendMessage(from, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, from, number))
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM:
 		response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED, from, number)
 		response.Round = message.Round
-		r.send(from, response)
+		r.sendMessage(from, response)
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND:
 		r.followPrimary(from, number)
 		r.handleAppend(message)

@@ -27,17 +27,17 @@ func (h *Host) HandleOrder(order *wire.Order) {
 	case r == nil:
 		h.environment.Report(&wire.Report{Type: wire.ReportType_REPORT_TYPE_ABSENT, Partition: order.Partition, Number: order.Number})
 	case r.isTombstone || r.id != replicaID:
-		r.report(wire.ReportType_REPORT_TYPE_ABSENT, id.Number(order.Number))
+		r.sendReport(wire.ReportType_REPORT_TYPE_ABSENT, id.Number(order.Number))
 	case order.Type == wire.OrderType_ORDER_TYPE_SEAL:
 		r.handleSeal(id.Number(order.Number))
 	case order.Type == wire.OrderType_ORDER_TYPE_PROMOTE:
 		r.handlePromote(order)
 	case order.Type == wire.OrderType_ORDER_TYPE_INSPECT:
-		r.report(wire.ReportType_REPORT_TYPE_STATUS, id.Number(order.Number))
+		r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, id.Number(order.Number))
 	case r.primary == nil || r.promised != id.Number(order.Number):
-		r.report(wire.ReportType_REPORT_TYPE_REFUSED, id.Number(order.Number))
+		r.sendReport(wire.ReportType_REPORT_TYPE_REFUSED, id.Number(order.Number))
 	case order.Type == wire.OrderType_ORDER_TYPE_FINALIZE:
-		r.primary.finalize()
+		r.primary.finalizeConfiguration()
 	case order.Type == wire.OrderType_ORDER_TYPE_SET_LEARNERS:
 		r.primary.setLearners(order.Learners)
 	}
@@ -58,7 +58,7 @@ func (h *Host) ListReplicas() []*wire.Report {
 
 func (r *replica) handleSeal(number id.Number) {
 	if number < r.promised {
-		r.report(wire.ReportType_REPORT_TYPE_REFUSED, number)
+		r.sendReport(wire.ReportType_REPORT_TYPE_REFUSED, number)
 		return
 	}
 	if number > r.promised {
@@ -78,7 +78,7 @@ func (r *replica) handlePromote(order *wire.Order) {
 	}
 	// A second term under one number could write a different entry at an index that the first term has sent.
 	if number != r.promotable || r.copy != nil || !listsReplica(order.Configuration.GetNewVoters(), r.id) {
-		r.report(wire.ReportType_REPORT_TYPE_REFUSED, number)
+		r.sendReport(wire.ReportType_REPORT_TYPE_REFUSED, number)
 		return
 	}
 	r.promotable = 0
@@ -98,10 +98,10 @@ func (r *replica) handleDelete(order *wire.Order) {
 		r.id, r.promised = replicaID, max(r.promised, id.Number(configuration.GetNumber()))
 		r.becomeTombstone(configuration)
 	case !isVacant && replicaID == r.id:
-		r.report(wire.ReportType_REPORT_TYPE_STATUS, id.Number(order.Number))
+		r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, id.Number(order.Number))
 		return
 	case !isVacant:
-		r.report(wire.ReportType_REPORT_TYPE_ABSENT, id.Number(order.Number))
+		r.sendReport(wire.ReportType_REPORT_TYPE_ABSENT, id.Number(order.Number))
 		return
 	}
 	r.reportWhenDurable(wire.ReportType_REPORT_TYPE_ABSENT, id.Number(order.Number))
@@ -123,7 +123,7 @@ func listsReplica(members []*wire.Member, replicaID id.Replica) bool {
 	return slices.ContainsFunc(members, func(member *wire.Member) bool { return id.Replica(member.ReplicaId) == replicaID })
 }
 
-func (r *replica) report(reportType wire.ReportType, number id.Number) {
+func (r *replica) sendReport(reportType wire.ReportType, number id.Number) {
 	r.host.environment.Report(r.makeReport(reportType, number))
 }
 

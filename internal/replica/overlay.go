@@ -33,7 +33,7 @@ func (p *Primary) updateOverlay() {
 		if o.rows == nil {
 			o.rows = map[string]overlayRow{}
 		}
-		for mutation := range partition.Batch(entry.Payload).All() {
+		for mutation := range partition.Batch(entry.Payload).IterateMutations() {
 			if mutation.Operation != partition.OperationDeleteRange {
 				o.rows[string(mutation.Key)] = overlayRow{mutation, o.lastIndex}
 			}
@@ -41,14 +41,14 @@ func (p *Primary) updateOverlay() {
 	}
 }
 
-// remove forgets the rows of an entry that has been applied.
-func (o *overlay) remove(entry *wire.Entry) {
+// removeEntry forgets the rows of an entry that has been applied.
+func (o *overlay) removeEntry(entry *wire.Entry) {
 	index := id.Index(entry.Index)
 	switch {
 	case index == o.lastIndex:
 		clear(o.rows)
 	case index < o.lastIndex && entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE:
-		for mutation := range partition.Batch(entry.Payload).All() {
+		for mutation := range partition.Batch(entry.Payload).IterateMutations() {
 			if o.rows[string(mutation.Key)].index == index {
 				delete(o.rows, string(mutation.Key))
 			}

@@ -136,7 +136,7 @@ func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
 		panic("proposal on a stopped primary of partition " + r.partition.String())
 	}
 	index := r.log.getLastIndex() + 1
-	r.appendEntry(&wire.Entry{Number: uint64(r.promised), Index: uint64(index), Time: int64(p.Now()), Kind: kind, Payload: payload})
+	r.appendEntry(&wire.Entry{Number: uint64(r.promised), Index: uint64(index), Time: int64(p.GetTime()), Kind: kind, Payload: payload})
 	p.addUnappliedBytes(len(payload) + entryOverheadBytes)
 	for _, f := range p.followers {
 		f.credit = max(f.credit-len(payload)-entryOverheadBytes, 0)
@@ -209,7 +209,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 		return
 	}
 	p.addUnappliedBytes(-len(entry.Payload) - entryOverheadBytes)
-	p.overlay.remove(entry)
+	p.overlay.removeEntry(entry)
 	switch index {
 	case p.changeIndex:
 		p.synchronizeClock()
@@ -217,7 +217,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 		h.config.Observer.StartPrimary(p)
 	case p.finalIndex:
 		p.updateMembers()
-		r.report(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+		r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
 	}
 	count := 0
 	for ; count < len(p.completions) && p.completions[count].index <= index; count++ {
@@ -228,16 +228,16 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 
 func (p *Primary) reportReady() {
 	if p.isReady {
-		p.replica.report(wire.ReportType_REPORT_TYPE_READY, p.replica.promised)
+		p.replica.sendReport(wire.ReportType_REPORT_TYPE_READY, p.replica.promised)
 		p.nextReadyReport = p.host.now + readyReportInterval
 	}
 }
 
-// finalize leaves the joint phase after the manager has made this configuration current.
-func (p *Primary) finalize() {
+// finalizeConfiguration leaves the joint phase after the manager has made this configuration current.
+func (p *Primary) finalizeConfiguration() {
 	switch {
 	case p.isSettled():
-		p.replica.report(wire.ReportType_REPORT_TYPE_STATUS, p.replica.promised)
+		p.replica.sendReport(wire.ReportType_REPORT_TYPE_STATUS, p.replica.promised)
 	case p.isReady && p.finalIndex == 0:
 		change := p.configuration
 		p.finalIndex = p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL, mustMarshal(&wire.Configuration{
@@ -256,11 +256,11 @@ func (p *Primary) setLearners(learners []*wire.Member) {
 	p.learners = learners
 	p.updateMembers()
 	p.replica.scheduleMaintenance()
-	p.replica.report(wire.ReportType_REPORT_TYPE_STATUS, p.replica.promised)
+	p.replica.sendReport(wire.ReportType_REPORT_TYPE_STATUS, p.replica.promised)
 }
 
-// stop ends the term. The replica never serves under this number again.
-func (p *Primary) stop() {
+// stopServing ends the term. The replica never serves under this number again.
+func (p *Primary) stopServing() {
 	p.replica.primary, p.isStopped = nil, true
 	p.addUnappliedBytes(-p.unappliedBytes)
 	p.host.cachedBytes -= p.replica.log.evictThrough(p.replica.getApplied())
@@ -274,14 +274,14 @@ func (p *Primary) stop() {
 	}
 }
 
-func (p *Primary) flush() {
+func (p *Primary) flushMessages() {
 	for _, f := range p.followers {
 		p.sendEntries(f)
 	}
 	p.startRound()
 }
 
-func (p *Primary) tick() {
+func (p *Primary) handleTick() {
 	r, h := p.replica, p.host
 	isActive := p.writeWaitStart != 0 || p.finalIndex == 0
 	for _, f := range p.followers {
@@ -294,11 +294,11 @@ func (p *Primary) tick() {
 	}
 	if (p.areWritesStalled() || p.AreReadsStalled()) && h.now >= p.nextStallReport {
 		p.nextStallReport = h.now + stallReportInterval
-		r.report(wire.ReportType_REPORT_TYPE_STALLED, r.promised)
+		r.sendReport(wire.ReportType_REPORT_TYPE_STALLED, r.promised)
 	}
 	if p.isSettled() && h.now >= p.nextReadyReport && slices.ContainsFunc(p.followers, p.isRebuildingVoter) {
 		p.nextReadyReport = h.now + readyReportInterval
-		r.report(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+		r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
 	}
 	if isActive {
 		r.scheduleMaintenance()
@@ -347,10 +347,10 @@ func (p *Primary) handleSuperseded(f *follower) {
 	r := p.replica
 	f.isSuperseded = true
 	if !p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return !f.isSuperseded })) {
-		p.stop()
+		p.stopServing()
 	} else if p.host.now < p.nextStallReport {
 		return
 	}
 	p.nextStallReport = p.host.now + stallReportInterval
-	r.report(wire.ReportType_REPORT_TYPE_REFUSED, r.promised)
+	r.sendReport(wire.ReportType_REPORT_TYPE_REFUSED, r.promised)
 }

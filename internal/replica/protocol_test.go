@@ -16,23 +16,23 @@ var initialVoters = []int{0, 1, 2}
 func TestWriteWaitsForDurableQuorum(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[1].isSyncBlocked, c.nodes[2].isSyncBlocked = true, true
-	write := c.put(0, "a", "1")
-	c.advance(time.Second)
+	write := c.putValue(0, "a", "1")
+	c.advanceTime(time.Second)
 	c.requireOutcome(write, outcomePending)
-	c.requireOutcome(c.confirm(0), outcomeSucceeded)
+	c.requireOutcome(c.confirmRead(0), outcomeSucceeded)
 	if code, _ := c.nodes[0].getPrimary().CheckCapacity(); code != wire.Code_CODE_UNAVAILABLE {
 		t.Fatalf("a stalled primary admits writes with code %v", code)
 	}
 	c.nodes[2].isSyncBlocked = false
-	c.settle()
+	c.runUntilIdle()
 	c.requireOutcome(write, outcomeSucceeded)
 }
 
 func TestIdleHostHasNoDeadline(t *testing.T) {
 	c := newTestCluster(t)
-	c.put(0, "a", "1")
-	c.confirm(0)
-	c.advance(time.Second)
+	c.putValue(0, "a", "1")
+	c.confirmRead(0)
+	c.advanceTime(time.Second)
 	for index, node := range c.nodes {
 		if node.host.GetDeadline() != 0 || node.host.cachedBytes != 0 {
 			t.Errorf("idle node %d has deadline %v and %d cached bytes", index, node.host.GetDeadline(), node.host.cachedBytes)
@@ -44,13 +44,13 @@ func TestIdleHostHasNoDeadline(t *testing.T) {
 func TestSealIsReportedOnlyWhenDurable(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[1].isSyncBlocked = true
-	c.seal([]int{1})
+	c.sealReplicas([]int{1})
 	if c.nodes[1].findReport(wire.ReportType_REPORT_TYPE_SEALED, c.number) != nil {
 		t.Fatal("the seal was reported before the sync")
 	}
 	c.nodes[1].isSyncBlocked = false
-	c.settle()
-	c.nodes[1].restart()
+	c.runUntilIdle()
+	c.nodes[1].restartHost()
 	if report := c.nodes[1].host.ListReplicas()[0]; id.Number(report.Promised) != c.number {
 		t.Fatalf("promised %v after a restart, expected %v", id.Number(report.Promised), c.number)
 	}
@@ -59,20 +59,20 @@ func TestSealIsReportedOnlyWhenDurable(t *testing.T) {
 func TestNewPrimaryFetchesAcknowledgedWrite(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[2].isCutOff = true
-	c.requireOutcome(c.put(0, "a", "1"), outcomeSucceeded)
+	c.requireOutcome(c.putValue(0, "a", "1"), outcomeSucceeded)
 	c.nodes[0].isCutOff, c.nodes[2].isCutOff = true, false
-	c.reconfigure(2, 1, initialVoters, initialVoters)
+	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
 	c.requireValue(2, "a", "1")
 }
 
 func TestSupersededPrimaryAnswersNothing(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[0].isCutOff = true
-	write, read := c.put(0, "a", "stale"), c.confirm(0)
-	c.reconfigure(1, 1, initialVoters, initialVoters)
-	c.put(1, "b", "2")
+	write, read := c.putValue(0, "a", "stale"), c.confirmRead(0)
+	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+	c.putValue(1, "b", "2")
 	c.nodes[0].isCutOff = false
-	c.advance(2 * time.Second)
+	c.advanceTime(2 * time.Second)
 	c.requireOutcome(write, outcomeFailed)
 	c.requireOutcome(read, outcomeFailed)
 	c.requireValue(0, "a", "")
@@ -81,17 +81,17 @@ func TestSupersededPrimaryAnswersNothing(t *testing.T) {
 
 func TestPrimarySurvivesSealOfOneSecondary(t *testing.T) {
 	c := newTestCluster(t)
-	c.seal([]int{1})
-	c.requireOutcome(c.put(0, "a", "1"), outcomeSucceeded)
-	c.requireOutcome(c.confirm(0), outcomeSucceeded)
+	c.sealReplicas([]int{1})
+	c.requireOutcome(c.putValue(0, "a", "1"), outcomeSucceeded)
+	c.requireOutcome(c.confirmRead(0), outcomeSucceeded)
 }
 
 func TestPromoteIsRefusedAfterRestart(t *testing.T) {
 	c := newTestCluster(t)
-	c.reconfigure(1, 1, initialVoters, initialVoters)
-	c.nodes[1].restart()
+	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
+	c.nodes[1].restartHost()
 	c.sendOrder(1, &wire.Order{Type: wire.OrderType_ORDER_TYPE_SEAL})
-	c.promote(1, 1, initialVoters, initialVoters)
+	c.promoteReplica(1, 1, initialVoters, initialVoters)
 	if c.nodes[1].getPrimary() != nil || c.nodes[1].findReport(wire.ReportType_REPORT_TYPE_REFUSED, c.number) == nil {
 		t.Fatal("a restarted replica accepted a second promotion for one number")
 	}
@@ -101,15 +101,15 @@ func TestReadHedgesToOtherSecondary(t *testing.T) {
 	c := newTestCluster(t)
 	for _, silent := range []int{1, 2, 1} {
 		c.nodes[1].isCutOff, c.nodes[2].isCutOff = silent == 1, silent == 2
-		read := c.confirm(0)
-		c.advance(4 * minHedgeDelay)
+		read := c.confirmRead(0)
+		c.advanceTime(4 * minHedgeDelay)
 		c.requireOutcome(read, outcomeSucceeded)
 	}
 }
 
 func addLevelLearner(c *testCluster) {
 	c.sendOrder(0, &wire.Order{Type: wire.OrderType_ORDER_TYPE_SET_LEARNERS, Learners: c.listMembers([]int{3})})
-	c.advance(2 * time.Second)
+	c.advanceTime(2 * time.Second)
 }
 
 func TestMembershipChangeNeedsBothQuorums(t *testing.T) {
@@ -117,14 +117,14 @@ func TestMembershipChangeNeedsBothQuorums(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
 			addLevelLearner(c)
-			c.reconfigure(0, 0, initialVoters, []int{0, 1, 3})
+			c.reconfigurePartition(0, 0, initialVoters, []int{0, 1, 3})
 			c.nodes[cutOff[0]].isCutOff, c.nodes[cutOff[1]].isCutOff = true, true
-			write, read := c.put(0, "a", "1"), c.confirm(0)
-			c.advance(time.Second)
+			write, read := c.putValue(0, "a", "1"), c.confirmRead(0)
+			c.advanceTime(time.Second)
 			c.requireOutcome(write, outcomePending)
 			c.requireOutcome(read, outcomePending)
 			c.nodes[1].isCutOff = false
-			c.advance(2 * time.Second)
+			c.advanceTime(2 * time.Second)
 			c.requireOutcome(write, outcomeSucceeded)
 			c.requireOutcome(read, outcomeSucceeded)
 		})
@@ -133,15 +133,15 @@ func TestMembershipChangeNeedsBothQuorums(t *testing.T) {
 
 func TestTombstoneCountsInNoQuorum(t *testing.T) {
 	c := newTestCluster(t)
-	c.put(0, "a", "1")
+	c.putValue(0, "a", "1")
 	addLevelLearner(c)
-	c.reconfigure(0, 0, initialVoters, []int{0, 1, 3})
-	c.finalize(0)
+	c.reconfigurePartition(0, 0, initialVoters, []int{0, 1, 3})
+	c.finalizeConfiguration(0)
 	final := c.nodes[0].findReport(wire.ReportType_REPORT_TYPE_STATUS, c.number).Configuration
 	c.sendOrder(2, &wire.Order{Type: wire.OrderType_ORDER_TYPE_DELETE, Configuration: final})
-	c.nodes[2].restart()
+	c.nodes[2].restartHost()
 	c.requireValue(2, "a", "")
-	c.seal([]int{2})
+	c.sealReplicas([]int{2})
 	if !c.nodes[2].findReport(wire.ReportType_REPORT_TYPE_ABSENT, c.number).GetTombstone() {
 		t.Fatalf("a deleted replica answered a Seal with %v", c.nodes[2].reports)
 	}
@@ -151,16 +151,16 @@ func TestCopyResumesUnderWritesAfterRestartAndSourceFailure(t *testing.T) {
 	c := newTestCluster(t)
 	const keyCount = 200
 	for index := range keyCount {
-		c.put(0, strconv.Itoa(index), "initial")
+		c.putValue(0, strconv.Itoa(index), "initial")
 	}
 	c.sendOrder(0, &wire.Order{Type: wire.OrderType_ORDER_TYPE_SET_LEARNERS, Learners: c.listMembers([]int{3})})
 	for step := range 2 * keyCount {
-		c.put(0, strconv.Itoa(step*7%keyCount), []string{"", "updated"}[step%2])
-		c.advance(10 * time.Millisecond)
+		c.putValue(0, strconv.Itoa(step*7%keyCount), []string{"", "updated"}[step%2])
+		c.advanceTime(10 * time.Millisecond)
 		switch step {
 		case 20:
 			c.nodes[3].runCheckpoint(false)
-			c.nodes[3].restart()
+			c.nodes[3].restartHost()
 			if c.nodes[3].host.ListReplicas()[0].Consistent || c.nodes[3].store.progress.GetCopiedBytes() == 0 {
 				t.Fatal("the restart is not in the middle of the copy")
 			}
@@ -168,7 +168,7 @@ func TestCopyResumesUnderWritesAfterRestartAndSourceFailure(t *testing.T) {
 			c.nodes[1].isCutOff = true
 		}
 	}
-	c.advance(2 * time.Second)
+	c.advanceTime(2 * time.Second)
 	c.requireSameData(0, 3)
 	if status := c.nodes[0].host.ListReplicas()[0].Followers[2]; !status.Level || c.nodes[3].host.GetStatistics().CopiesStarted != 0 {
 		t.Fatalf("learner status %v, statistics %+v", status, c.nodes[3].host.GetStatistics())
@@ -178,14 +178,14 @@ func TestCopyResumesUnderWritesAfterRestartAndSourceFailure(t *testing.T) {
 func TestLaggingVoterIsRebuiltOnlyAfterRetentionLimit(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
 		c := newTestCluster(t)
-		c.put(0, "deleted", "1")
-		c.advance(time.Second)
+		c.putValue(0, "deleted", "1")
+		c.advanceTime(time.Second)
 		c.nodes[2].isCutOff = true
-		c.put(0, "deleted", "")
-		c.put(0, "added", "2")
+		c.putValue(0, "deleted", "")
+		c.putValue(0, "added", "2")
 		c.nodes[0].runCheckpoint(isForced)
 		c.nodes[2].isCutOff = false
-		c.advance(3 * time.Second)
+		c.advanceTime(3 * time.Second)
 		c.requireSameData(0, 2)
 		if wasCopied := c.nodes[2].host.GetStatistics().CopiesStarted > 0; wasCopied != isForced {
 			t.Fatalf("copied = %v with a forced truncation = %v", wasCopied, isForced)
@@ -198,16 +198,16 @@ func TestCrashDuringTailRewriteLosesNoEntry(t *testing.T) {
 		c := newTestCluster(t)
 		c.nodes[2].isCutOff = true
 		for index := range 5 {
-			c.put(0, strconv.Itoa(index), "1")
+			c.putValue(0, strconv.Itoa(index), "1")
 		}
 		node := c.nodes[1]
 		expected := node.host.ListReplicas()[0].LastIndex
 		node.runCheckpoint(false)
 		node.writeCheckpoint(false)
 		node.syncCount = min(len(node.records), node.syncCount+syncedCount)
-		node.restart()
+		node.restartHost()
 		node.runCheckpoint(false)
-		node.restart()
+		node.restartHost()
 		if actual := node.host.ListReplicas()[0].LastIndex; actual != expected {
 			t.Fatalf("last index %d after %d rewritten records, expected %d", actual, syncedCount, expected)
 		}
@@ -217,11 +217,11 @@ func TestCrashDuringTailRewriteLosesNoEntry(t *testing.T) {
 func TestScrubFindsDivergedReplica(t *testing.T) {
 	for damaged := range 3 {
 		c := newTestCluster(t)
-		c.put(0, "a", "1")
-		c.advance(time.Second)
+		c.putValue(0, "a", "1")
+		c.advanceTime(time.Second)
 		c.nodes[damaged].store.rows[string(makeKey("a"))] = []byte("2")
 		c.nodes[0].host.StartScrub()
-		c.advance(time.Second)
+		c.advanceTime(time.Second)
 		for index, node := range c.nodes {
 			if node.hasDiverged != (index == damaged) {
 				t.Errorf("node %d diverged = %v with damage on node %d", index, node.hasDiverged, damaged)
@@ -233,14 +233,14 @@ func TestScrubFindsDivergedReplica(t *testing.T) {
 func TestPartitionTimeFollowsOnlyQuorumOfClocks(t *testing.T) {
 	c := newTestCluster(t)
 	const hour = id.Time(time.Hour / time.Microsecond)
-	start := c.nodes[0].getPrimary().Now()
+	start := c.nodes[0].getPrimary().GetTime()
 	measureJump := func(clockErrors ...id.Time) id.Time {
 		for index, clockError := range clockErrors {
 			c.nodes[index].clockError = clockError
 		}
-		c.advance(2 * clockSampleLifetime)
-		c.put(0, "a", "1")
-		return (c.nodes[0].getPrimary().Now() - start) / hour
+		c.advanceTime(2 * clockSampleLifetime)
+		c.putValue(0, "a", "1")
+		return (c.nodes[0].getPrimary().GetTime() - start) / hour
 	}
 	jumps := []id.Time{measureJump(hour, 0, 0), measureJump(0, 0, hour), measureJump(0, hour, 0), measureJump(0, hour, hour), measureJump(-hour, -hour, -hour)}
 	if expected := []id.Time{0, 0, 0, 1, 1}; !slices.Equal(jumps, expected) {
@@ -251,13 +251,13 @@ func TestPartitionTimeFollowsOnlyQuorumOfClocks(t *testing.T) {
 func TestPrimaryReadsUncommittedEntries(t *testing.T) {
 	c := newTestCluster(t)
 	for _, name := range []string{"a", "c", "e"} {
-		c.put(0, name, "old")
+		c.putValue(0, name, "old")
 	}
 	c.nodes[0].isCutOff = true
-	c.put(0, "b", "new")
-	c.put(0, "c", "")
-	c.put(0, "e", "new")
-	c.put(0, "f", "new")
+	c.putValue(0, "b", "new")
+	c.putValue(0, "c", "")
+	c.putValue(0, "e", "new")
+	c.putValue(0, "f", "new")
 	primary := c.nodes[0].getPrimary()
 	listRows := func(reader partition.Reader, reverse bool, limit int) (rows []string) {
 		reader.Scan(makeKey(""), makeKey("z"), reverse, func(key, value []byte) bool {
@@ -269,7 +269,7 @@ func TestPrimaryReadsUncommittedEntries(t *testing.T) {
 	for _, test := range []struct{ actual, expected []string }{
 		{listRows(primary, false, 9), []string{"a=old", "b=new", "e=new", "f=new"}},
 		{listRows(primary, true, 3), []string{"f=new", "e=new", "b=new"}},
-		{listRows(primary.Committed(), false, 9), []string{"a=old", "c=old", "e=old"}},
+		{listRows(primary.GetCommitted(), false, 9), []string{"a=old", "c=old", "e=old"}},
 	} {
 		if !slices.Equal(test.actual, test.expected) {
 			t.Errorf("rows %v, expected %v", test.actual, test.expected)
@@ -284,10 +284,10 @@ func TestLaggingVoterSlowsWritesOnlyWhileItMakesProgress(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[0].host.config.MaxLagBytes, c.nodes[2].isSyncBlocked = 5, true
 	for range 10 {
-		c.put(0, "a", "1")
+		c.putValue(0, "a", "1")
 	}
 	codeWhileLagging, _ := c.nodes[0].getPrimary().CheckCapacity()
-	c.advance(2 * stallTimeout)
+	c.advanceTime(2 * stallTimeout)
 	codeWhileStalled, _ := c.nodes[0].getPrimary().CheckCapacity()
 	if codeWhileLagging != wire.Code_CODE_OVERLOADED || codeWhileStalled != wire.Code_CODE_OK {
 		t.Fatalf("code %v with a lagging voter and %v with a stalled one", codeWhileLagging, codeWhileStalled)

@@ -46,7 +46,7 @@ func (r *replica) replayState(position id.Position, record *wire.LogRecord) {
 func (r *replica) replayEntry(position id.Position, entry *wire.Entry) {
 	index, number := id.Index(entry.Index), id.Number(entry.Number)
 	switch base := r.checkpoint.replayedBase; {
-	case index > r.log.getBaseIndex() && r.log.contains(number, index):
+	case index > r.log.getBaseIndex() && r.log.containsEntry(number, index):
 		// A checkpoint rewrote this entry. Its successors must survive a crash in the middle of the rewrite.
 		return
 	case index > r.log.getBaseIndex() && index <= r.log.getLastIndex():
@@ -58,7 +58,7 @@ func (r *replica) replayEntry(position id.Position, entry *wire.Entry) {
 		// The predecessor was in a released segment. A later state record replaces this placeholder.
 		r.log = makeEntryLog(&wire.LogBase{Index: entry.Index - 1})
 	}
-	r.log.add(entry, position)
+	r.log.addEntry(entry, position)
 }
 
 // Recover joins the replayed WAL, which ends at walEnd and is durable, with the store. It writes nothing to the WAL.
@@ -66,14 +66,14 @@ func (r *replica) replayEntry(position id.Position, entry *wire.Entry) {
 func (h *Host) Recover(walEnd id.Position) error {
 	h.durable = walEnd
 	for _, r := range h.listReplicas() {
-		if err := r.recover(); err != nil {
+		if err := r.recoverState(); err != nil {
 			return fmt.Errorf("%w: partition %v: %w", ErrInconsistent, r.partition, err)
 		}
 	}
 	return nil
 }
 
-func (r *replica) recover() error {
+func (r *replica) recoverState() error {
 	base, store := r.checkpoint.replayedBase, r.host.config.Store
 	if base == nil {
 		return errors.New("the WAL has entries but no state record")

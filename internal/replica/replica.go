@@ -94,8 +94,8 @@ func (r *replica) markDirty() {
 	}
 }
 
-// schedule requests a tick no later than deadline.
-func (r *replica) schedule(deadline time.Duration) {
+// scheduleTick requests a tick no later than deadline.
+func (r *replica) scheduleTick(deadline time.Duration) {
 	h := r.host
 	if r.deadline == 0 {
 		h.scheduled = append(h.scheduled, r)
@@ -110,17 +110,17 @@ func (r *replica) schedule(deadline time.Duration) {
 
 // scheduleMaintenance aligns the tick with those of all other replicas, so that they share a wake-up and packets.
 func (r *replica) scheduleMaintenance() {
-	r.schedule(r.host.now.Truncate(maintenanceInterval) + maintenanceInterval)
+	r.scheduleTick(r.host.now.Truncate(maintenanceInterval) + maintenanceInterval)
 }
 
-func (r *replica) tick() {
+func (r *replica) handleTick() {
 	switch {
 	case r.primary != nil:
-		r.primary.tick()
+		r.primary.handleTick()
 	case r.fetch != nil:
 		r.sendFetch()
 	case r.copy != nil:
-		r.copy.tick()
+		r.copy.handleTick()
 	}
 }
 
@@ -133,7 +133,7 @@ func (r *replica) makeMessage(messageType wire.PeerMessageType, to address, numb
 	return &r.host.message
 }
 
-func (r *replica) send(to address, message *wire.PeerMessage) {
+func (r *replica) sendMessage(to address, message *wire.PeerMessage) {
 	r.host.environment.Send(to.Node, wire.Lane_LANE_DEFAULT, message)
 }
 
@@ -169,7 +169,7 @@ func (r *replica) raisePromise(number id.Number) {
 // leaveTerm discards the volatile state that belongs to the promised number.
 func (r *replica) leaveTerm() {
 	if r.primary != nil {
-		r.primary.stop()
+		r.primary.stopServing()
 	}
 	r.fetch, r.promotable, r.pendingReport = nil, 0, nil
 	r.leader, r.matched, r.acknowledged, r.isProbed = address{}, 0, 0, false
@@ -195,7 +195,7 @@ func (r *replica) updateKeyRange() {
 }
 
 func (r *replica) appendEntry(entry *wire.Entry) {
-	r.log.add(entry, r.writeRecord(entry, nil, false))
+	r.log.addEntry(entry, r.writeRecord(entry, nil, false))
 	r.log.cached = append(r.log.cached, entry)
 	r.clockOffset = max(r.clockOffset, id.Time(entry.Time)-toPartitionTime(r.host.now))
 	r.host.cachedBytes += len(entry.Payload)
@@ -205,7 +205,7 @@ func (r *replica) appendEntry(entry *wire.Entry) {
 func (r *replica) mergeEntries(entries []*wire.Entry) {
 	for _, entry := range entries {
 		index := id.Index(entry.Index)
-		if index <= r.log.getBaseIndex() || r.log.contains(id.Number(entry.Number), index) {
+		if index <= r.log.getBaseIndex() || r.log.containsEntry(id.Number(entry.Number), index) {
 			continue
 		}
 		if index <= r.commit {
@@ -300,7 +300,7 @@ func (r *replica) applyCommitted() {
 		case wire.EntryKind_ENTRY_KIND_WRITE:
 			batch = entry.Payload
 		case wire.EntryKind_ENTRY_KIND_SCRUB:
-			r.scrub(entry)
+			r.scrubRange(entry)
 		case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
 		}
 		r.progress.AppliedIndex++

@@ -55,8 +55,8 @@ func (h *Host) StartScrub() {
 	}
 }
 
-// scrub executes a scrub entry. Every consistent replica has the same data when it applies that entry.
-func (r *replica) scrub(entry *wire.Entry) {
+// scrubRange executes a scrub entry. Every consistent replica has the same data when it applies that entry.
+func (r *replica) scrubRange(entry *wire.Entry) {
 	if r.copy != nil {
 		return
 	}
@@ -80,7 +80,7 @@ func (r *replica) scrub(entry *wire.Entry) {
 	} else if r.leader.replica != 0 {
 		message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIGEST, r.leader, r.promised)
 		message.Index, message.Digest = entry.Index, xxh3.Hash(hashes)
-		r.send(r.leader, message)
+		r.sendMessage(r.leader, message)
 	}
 }
 
@@ -107,7 +107,7 @@ func (p *Primary) countDigest(voter address, index id.Index, digest uint64) {
 		case ballot.voter.replica == r.id:
 			p.host.environment.HandleDivergence(r.partition)
 		default:
-			r.send(ballot.voter, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED, ballot.voter, r.promised))
+			r.sendMessage(ballot.voter, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED, ballot.voter, r.promised))
 		}
 	}
 }

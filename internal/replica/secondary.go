@@ -18,7 +18,7 @@ func (r *replica) followPrimary(from address, number id.Number) {
 
 func (r *replica) handleAppend(message *wire.PeerMessage) {
 	previous := id.Index(message.Index)
-	if previous >= r.log.getBaseIndex() && !r.log.contains(id.Number(message.IndexNumber), previous) {
+	if previous >= r.log.getBaseIndex() && !r.log.containsEntry(id.Number(message.IndexNumber), previous) {
 		r.rejectAppend(previous)
 		return
 	}
@@ -44,7 +44,7 @@ func (r *replica) rejectAppend(previous id.Index) {
 	}
 	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED, r.leader, r.promised)
 	response.Index, response.HintIndex = uint64(previous), uint64(hint)
-	r.send(r.leader, response)
+	r.sendMessage(r.leader, response)
 }
 
 // sendAcknowledgement reports the entries that match the primary's log and are durable.
@@ -58,13 +58,13 @@ func (r *replica) sendAcknowledgement() {
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.leader, r.promised)
 	message.Index, message.DurablePosition, message.WallTime = uint64(index), uint64(h.durable), int64(h.wallTime)
 	message.Copying, message.DiskFull = r.copy != nil, h.environment.GetDiskState() == DiskFull
-	r.send(r.leader, message)
+	r.sendMessage(r.leader, message)
 }
 
 // handleReset restarts the log at the committed entry base and starts a copy, unless the log holds that entry.
 func (r *replica) handleReset(base *wire.LogBase) {
 	index := id.Index(base.Index)
-	if index > r.commit && !r.log.contains(id.Number(base.Number), index) {
+	if index > r.commit && !r.log.containsEntry(id.Number(base.Number), index) {
 		r.restartAt(base)
 	}
 	r.matched, r.isProbed = max(r.matched, index), true

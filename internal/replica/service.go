@@ -22,26 +22,26 @@ const (
 
 var _ partition.Primary = (*Primary)(nil)
 
-// ID implements partition.Primary.
-func (p *Primary) ID() id.Partition { return p.replica.partition }
+// GetID implements partition.Primary.
+func (p *Primary) GetID() id.Partition { return p.replica.partition }
 
-// Table implements partition.Primary.
-func (p *Primary) Table() *wire.Table { return p.configuration.Table }
+// GetTable implements partition.Primary.
+func (p *Primary) GetTable() *wire.Table { return p.configuration.Table }
 
-// Range implements partition.Primary.
-func (p *Primary) Range() keys.Range { return p.replica.keyRange }
+// GetRange implements partition.Primary.
+func (p *Primary) GetRange() keys.Range { return p.replica.keyRange }
 
-// Number implements partition.Primary.
-func (p *Primary) Number() id.Number { return id.Number(p.configuration.Number) }
+// GetNumber implements partition.Primary.
+func (p *Primary) GetNumber() id.Number { return id.Number(p.configuration.Number) }
 
-// Configuration returns the term's ConfigChange entry.
-func (p *Primary) Configuration() *wire.Configuration { return p.configuration }
+// GetConfiguration returns the term's ConfigChange entry.
+func (p *Primary) GetConfiguration() *wire.Configuration { return p.configuration }
 
-// Committed implements partition.Primary.
-func (p *Primary) Committed() partition.Reader { return p.host.config.Store }
+// GetCommitted implements partition.Primary.
+func (p *Primary) GetCommitted() partition.Reader { return p.host.config.Store }
 
-// NextVersion implements partition.Primary.
-func (p *Primary) NextVersion() uint64 {
+// GetNextVersion implements partition.Primary.
+func (p *Primary) GetNextVersion() uint64 {
 	return uint64(p.configuration.RecoveryCount)<<partition.VersionIndexBits | uint64(p.replica.log.getLastIndex()+1)
 }
 
@@ -53,8 +53,8 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 	}
 }
 
-// Barrier implements partition.Primary.
-func (p *Primary) Barrier(done partition.Completion) {
+// AddBarrier implements partition.Primary.
+func (p *Primary) AddBarrier(done partition.Completion) {
 	index := p.replica.log.getLastIndex()
 	p.Confirm(func(succeeded bool) {
 		if !succeeded || p.replica.getApplied() >= index {
@@ -95,7 +95,7 @@ func (p *Primary) CheckCapacity() (wire.Code, string) {
 func (p *Primary) isBehind() bool {
 	r := p.replica
 	return p.host.unappliedBytes > minShedBytes && p.writeWaitStart != 0 &&
-		p.Now()-id.Time(r.readEntry(r.getApplied()+1).Time) > toPartitionTime(maxReplicationDelay)
+		p.GetTime()-id.Time(r.readEntry(r.getApplied()+1).Time) > toPartitionTime(maxReplicationDelay)
 }
 
 // CheckReadCapacity is CheckCapacity for a read.

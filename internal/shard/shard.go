@@ -55,7 +55,7 @@ func FindIndex(partitionID id.Partition, shardCount int) int {
 
 // StartPrimary implements partition.Observer.
 func (s *Shard) StartPrimary(primary partition.Primary) {
-	started, _ := s.FindPrimary(primary.ID())
+	started, _ := s.FindPrimary(primary.GetID())
 	s.config.OnPrimaryStart(started)
 	s.Workflows.StartPrimary(primary)
 }
@@ -92,7 +92,7 @@ func (s *Shard) HandleRequest(request *wire.Request, respond partition.Responder
 	primary, hint := s.FindPrimary(id.Partition(request.Partition))
 	if request.Locate {
 		if primary != nil {
-			hint = &wire.PrimaryHint{Number: uint64(primary.Number()), NodeId: uint64(s.config.Host.Node)}
+			hint = &wire.PrimaryHint{Number: uint64(primary.GetNumber()), NodeId: uint64(s.config.Host.Node)}
 		}
 		respond(&wire.Response{Primary: hint})
 		return
@@ -141,10 +141,10 @@ func validateRequest(primary partition.Primary, request *wire.Request) error {
 	default:
 		return fmt.Errorf("request %d has no operation", request.Id)
 	}
-	table := primary.Table()
+	table := primary.GetTable()
 	if err == nil && (routing.ResolveTableName(tableName) != table.Name ||
-		keys.FindPartitionIndex(partitionKey, table.PartitionCount) != primary.ID().GetIndex()) {
-		return fmt.Errorf("key %.64q of table %.64q is not in partition %v of table %q", partitionKey, tableName, primary.ID(), table.Name)
+		keys.FindPartitionIndex(partitionKey, table.PartitionCount) != primary.GetID().GetIndex()) {
+		return fmt.Errorf("key %.64q of table %.64q is not in partition %v of table %q", partitionKey, tableName, primary.GetID(), table.Name)
 	}
 	return err
 }

@@ -20,13 +20,13 @@ func (n *node) receiveControl(message *wire.ControlMessage) {
 
 func (h agentHost) SendToNode(to id.Node, message *wire.ControlMessage) {
 	if receiver := h.world.nodesByID[to]; receiver != nil {
-		sendMessage(h.machine, receiver.machine, deliverAnyhow, message, receiver.receiveControl)
+		sendMessage(h.machine, receiver.machine, deliverUnreliably, message, receiver.receiveControl)
 	}
 }
 
 func (h agentHost) SendToManager(address string, message *wire.ControlMessage) {
 	receiver := h.world.managersByAddress[address]
-	sendMessage(h.machine, receiver.machine, deliverAnyhow, message, func(message *wire.ControlMessage) {
+	sendMessage(h.machine, receiver.machine, deliverUnreliably, message, func(message *wire.ControlMessage) {
 		receiver.member.HandleControl(receiver.process.getTime(), message)
 	})
 }
@@ -37,7 +37,7 @@ func (h agentHost) SetNodeAddress(id.Node, string) {}
 func (h agentHost) GetHealth() agent.Health {
 	device := &h.device
 	return agent.Health{
-		DurablePosition: device.log.Durable(), Full: device.isFull(),
+		DurablePosition: device.log.GetDurable(), Full: device.isFull(),
 		Stalled: device.syncStart != 0 && h.world.now-device.syncStart > diskStallTimeout,
 	}
 }
@@ -58,7 +58,7 @@ func (h agentHost) Stop(err error) {
 		h.eraseDisk()
 		h.process.exitAndRestart()
 	default:
-		h.world.failf("%s stopped: %v", h.name, err)
+		h.world.reportViolation("%s stopped: %v", h.name, err)
 	}
 }
 

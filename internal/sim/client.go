@@ -42,11 +42,11 @@ func (c *client) runLoad() {
 	if len(w.oracle.partitions) > 0 && c.callCount < maxCallsInProgress {
 		w.workload.startOperation(c)
 	}
-	c.process.runAfter(w.drawDelay(choose(w.random, w.thinkTime, w.thinkTime, w.networkDelay)), c.runLoad)
+	c.process.runAfter(w.drawDelay(chooseValue(w.random, w.thinkTime, w.thinkTime, w.networkDelay)), c.runLoad)
 }
 
 func (c *client) refreshRouting() {
-	source, table := choose(c.world.random, c.world.nodes...), c.router.GetTable()
+	source, table := chooseValue(c.world.random, c.world.nodes...), c.router.GetTable()
 	request := &wire.RoutingRequest{Generation: table.GetGeneration(), Version: table.GetVersion()}
 	sendMessage(c.machine, source.machine, deliverAtMostOnce, request, func(request *wire.RoutingRequest) {
 		if update := source.agent.GetRouting().MakeUpdate(request.Generation, request.Version); update != nil {
@@ -82,7 +82,7 @@ func (c *client) startCall(request *wire.Request, timeout time.Duration, finish 
 	started.sendAttempt(false)
 }
 
-func (c *call) complete(response *wire.Response, isUncertain bool) {
+func (c *call) completeCall(response *wire.Response, isUncertain bool) {
 	c.client.callCount--
 	c.client.clockOffset = c.operation.GetClockOffset()
 	c.finish(response, isUncertain)
@@ -92,13 +92,13 @@ func (c *call) complete(response *wire.Response, isUncertain bool) {
 func (c *call) sendAttempt(hasPrimaryFailed bool) {
 	w, sender, partitionID := c.client.world, c.client, id.Partition(c.request.Partition)
 	if w.now >= c.deadline {
-		c.complete(nil, c.operation.IsUncertain())
+		c.completeCall(nil, c.operation.IsUncertain())
 		return
 	}
 	_, target := sender.router.FindPrimary(partitionID)
 	if replicas := sender.router.ListReplicas(partitionID); target == 0 || hasPrimaryFailed {
 		sender.refreshRouting()
-		target = choose(w.random, append(replicas, choose(w.random, w.nodes...).id)...)
+		target = chooseValue(w.random, append(replicas, chooseValue(w.random, w.nodes...).id)...)
 	}
 	c.operation.PrepareAttempt(c.request, sender.getWallTime())
 	attempt := c.attemptCount
@@ -121,7 +121,7 @@ func (c *call) handleResponse(response *wire.Response) {
 	sender := c.client
 	switch action := c.operation.HandleResponse(response, sender.getWallTime()); {
 	case action == retry.Finish || action == retry.FinishUnknown:
-		c.complete(response, action == retry.FinishUnknown)
+		c.completeCall(response, action == retry.FinishUnknown)
 	case action == retry.RetryNow || action == retry.Relocate && sender.router.ApplyHint(id.Partition(c.request.Partition), response.Primary):
 		c.sendAttempt(false)
 	default:

@@ -46,7 +46,7 @@ func (d *logDevice) openLog(visit func(start id.Position, record []byte) error) 
 // exitOnError ends the process after an I/O error.
 func (d *logDevice) exitOnError(err error) {
 	if err != nil {
-		d.machine.world.tracef("%s exits: %v", d.machine.name, err)
+		d.machine.world.writeTrace("%s exits: %v", d.machine.name, err)
 		d.machine.world.counters["path: exit after an I/O error"]++
 		d.machine.process.exitAndRestart()
 	}
@@ -75,7 +75,7 @@ func (d *logDevice) requestSync() {
 }
 
 func (d *logDevice) finishSync() {
-	w, owner, previous := d.machine.world, d.machine.process, d.log.Durable()
+	w, owner, previous := d.machine.world, d.machine.process, d.log.GetDurable()
 	// A full disk usually has its reserve left, so only some allocations fail.
 	d.files.Full = d.isFull() && w.drawChance(0.5)
 	durable, err := d.log.Sync()
@@ -121,7 +121,7 @@ func (d *logDevice) corruptSyncedBatch() bool {
 	for _, path := range d.files.ListPaths() {
 		var start id.Position
 		_, err := fmt.Sscanf(filepath.Base(path), "%016x", &start)
-		if err == nil && start >= d.log.First() && start < d.lastBatchStart && w.drawChance(0.5) {
+		if err == nil && start >= d.log.GetFirst() && start < d.lastBatchStart && w.drawChance(0.5) {
 			const damagedPrefixLength = 30
 			d.files.GetContent(path)[w.random.IntN(damagedPrefixLength)] ^= 1 << w.random.IntN(8)
 			return true

@@ -25,8 +25,8 @@ func (w *world) listDevices() (devices []*logDevice) {
 }
 
 func (n *nemesis) chooseDevice() *logDevice {
-	device := choose(n.world.random, n.world.listDevices()...)
-	n.world.tracef("the disk of %s has a fault", device.machine.name)
+	device := chooseValue(n.world.random, n.world.listDevices()...)
+	n.world.writeTrace("the disk of %s has a fault", device.machine.name)
 	return device
 }
 
@@ -56,9 +56,9 @@ func (w *world) countNewNodes() (count int) {
 	return count
 }
 
-// chooseExpendableNode returns a node whose store the cluster can lose, or nil.
-func (n *nemesis) chooseExpendableNode() *node {
-	victim := choose(n.world.random, n.world.nodes...)
+// chooseRedundantNode returns a node whose store the cluster can lose, or nil.
+func (n *nemesis) chooseRedundantNode() *node {
+	victim := chooseValue(n.world.random, n.world.nodes...)
 	if !n.world.oracle.canLoseStore(victim.storeID) || n.world.countNewNodes()+1 >= n.world.replicaCount {
 		return nil
 	}
@@ -66,7 +66,7 @@ func (n *nemesis) chooseExpendableNode() *node {
 }
 
 func (n *nemesis) eraseNodeDisk() bool {
-	victim := n.chooseExpendableNode()
+	victim := n.chooseRedundantNode()
 	if victim == nil {
 		return false
 	}
@@ -76,12 +76,12 @@ func (n *nemesis) eraseNodeDisk() bool {
 }
 
 func (n *nemesis) corruptNodeDisk() bool {
-	victim := n.chooseExpendableNode()
+	victim := n.chooseRedundantNode()
 	// The node may notice the damage much later, when its partitions have fewer voters.
 	if victim == nil || n.world.oracle.hasDamagedVoter() || !victim.device.corruptSyncedBatch() {
 		return false
 	}
-	n.world.tracef("the WAL of %s is corrupt", victim.name)
+	n.world.writeTrace("the WAL of %s is corrupt", victim.name)
 	n.world.oracle.getStore(victim.storeID).isDamaged = true
 	if n.world.drawChance(0.7) {
 		n.killProcess(victim.machine)
@@ -98,13 +98,13 @@ type nodeImage struct {
 
 // rollBackNodeDisk takes a snapshot of a disk and restores it a little later.
 func (n *nemesis) rollBackNodeDisk() bool {
-	w, victim := n.world, n.chooseExpendableNode()
+	w, victim := n.world, n.chooseRedundantNode()
 	if victim == nil || !victim.isActive {
 		return false
 	}
-	image := &nodeImage{nodeDisk: victim.nodeDisk, files: victim.device.files.Clone(), end: victim.device.log.Durable()}
-	image.data, image.retiredStores = victim.data.clone(), slices.Clone(victim.retiredStores)
-	w.runAfter(w.drawDelay(choose(w.random, 50*time.Millisecond, time.Second)), func() { n.restoreNodeImage(victim, image) })
+	image := &nodeImage{nodeDisk: victim.nodeDisk, files: victim.device.files.Clone(), end: victim.device.log.GetDurable()}
+	image.data, image.retiredStores = victim.data.cloneStore(), slices.Clone(victim.retiredStores)
+	w.runAfter(w.drawDelay(chooseValue(w.random, 50*time.Millisecond, time.Second)), func() { n.restoreNodeImage(victim, image) })
 	return true
 }
 
@@ -114,9 +114,9 @@ func (n *nemesis) restoreNodeImage(victim *node, image *nodeImage) {
 		w.oracle.findWitness(victim, image.end) == nil {
 		return
 	}
-	w.tracef("FAULT the disk of %s is rolled back to position %d", victim.name, image.end)
+	w.writeTrace("FAULT the disk of %s is rolled back to position %d", victim.name, image.end)
 	w.counters["path: node disk rolled back"]++
-	victim.stop(true)
+	victim.stopProcess(true)
 	victim.nodeDisk, victim.device.files = image.nodeDisk, image.files
 	victim.data.loseUnflushedCalls(w.random)
 	store.isDamaged = true
@@ -135,7 +135,7 @@ func (n *nemesis) suspendFaults(isDone func() bool) {
 			n.suspensionCount--
 			w.network.isUnreliable = n.isActive()
 		case w.now > deadline:
-			w.failf("an old disk was neither accepted nor retired within %v", rollbackCheckTimeout)
+			w.reportViolation("an old disk was neither accepted nor retired within %v", rollbackCheckTimeout)
 		default:
 			w.runAfter(20*time.Millisecond, poll)
 		}
@@ -145,7 +145,7 @@ func (n *nemesis) suspendFaults(isDone func() bool) {
 
 // damageManagerDisk erases, corrupts or rolls back the log of one member, while the others are intact.
 func (n *nemesis) damageManagerDisk() bool {
-	w, victim := n.world, choose(n.world.random, n.world.managers...)
+	w, victim := n.world, chooseValue(n.world.random, n.world.managers...)
 	if len(w.managers) == 1 || !w.areManagersIntact() {
 		return false
 	}
@@ -163,7 +163,7 @@ func (n *nemesis) damageManagerDisk() bool {
 		image, memberID := victim.device.files.Clone(), victim.memberID
 		w.runAfter(w.drawDelay(time.Second), func() { n.restoreManagerImage(victim, image, memberID) })
 	}
-	w.tracef("the disk of %s is the victim", victim.name)
+	w.writeTrace("the disk of %s is the victim", victim.name)
 	return true
 }
 
@@ -172,9 +172,9 @@ func (n *nemesis) restoreManagerImage(victim *managerMachine, image *memdisk.Dis
 	if !n.canSuspendFaults() || victim.memberID != memberID || !w.areManagersIntact() {
 		return
 	}
-	w.tracef("FAULT the disk of %s is rolled back", victim.name)
+	w.writeTrace("FAULT the disk of %s is rolled back", victim.name)
 	w.counters["path: manager disk rolled back"]++
-	victim.stop(true)
+	victim.stopProcess(true)
 	victim.device.files, victim.isDamaged = image, true
 	n.suspendFaults(func() bool { return victim.member != nil && victim.member.GetConsensus().CheckReady() == nil })
 }

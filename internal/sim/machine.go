@@ -53,21 +53,21 @@ func (m *machine) getWallTime() id.Time {
 // isRunning reports whether the machine has a process that handles events.
 func (m *machine) isRunning() bool { return m.process != nil && !m.process.isPaused }
 
-// start starts a process unless there is one.
-func (m *machine) start() {
+// startMachine starts a process unless there is one.
+func (m *machine) startMachine() {
 	if m.process != nil || m.isHeldDown {
 		return
 	}
-	m.world.tracef("%s starts", m.name)
+	m.world.writeTrace("%s starts", m.name)
 	started := &process{machine: m, origin: m.world.now - time.Second - m.world.drawDelay(time.Hour)}
 	m.process = started
-	started.run(func() { m.program.startProcess(started) })
+	started.runAction(func() { m.program.startProcess(started) })
 }
 
-// stop ends the process, if there is one. Without a power loss its peers see their connections reset.
-func (m *machine) stop(losesPower bool) {
+// stopProcess ends the process, if there is one. Without a power loss its peers see their connections reset.
+func (m *machine) stopProcess(losesPower bool) {
 	w := m.world
-	w.tracef("%s stops, power loss: %v", m.name, losesPower)
+	w.writeTrace("%s stops, power loss: %v", m.name, losesPower)
 	wasUp := m.process != nil
 	m.process, m.isSilent = nil, losesPower
 	m.program.handleStop(losesPower)
@@ -80,8 +80,8 @@ func (m *machine) stop(losesPower bool) {
 
 // restartAfter stops the machine now and starts it after delay.
 func (m *machine) restartAfter(delay time.Duration, losesPower bool) {
-	m.stop(losesPower)
-	m.world.runAfter(delay, m.start)
+	m.stopProcess(losesPower)
+	m.world.runAfter(delay, m.startMachine)
 }
 
 // process is one lifetime of a machine's program.
@@ -105,8 +105,8 @@ func (p *process) runAfter(delay time.Duration, action func()) {
 	p.machine.world.addEvent(p.machine.world.now+delay, p, action)
 }
 
-// run handles one event, now or after a pause.
-func (p *process) run(action func()) {
+// runAction handles one event, now or after a pause.
+func (p *process) runAction(action func()) {
 	m := p.machine
 	if m.process != p {
 		return
@@ -145,11 +145,11 @@ func (p *process) exitAndRestart() {
 	panic(processExit{})
 }
 
-// resume ends a pause and handles the events that became due during it.
-func (p *process) resume() {
+// resumeActions ends a pause and handles the events that became due during it.
+func (p *process) resumeActions() {
 	backlog := p.backlog
 	p.isPaused, p.backlog = false, nil
 	for _, action := range backlog {
-		p.run(action)
+		p.runAction(action)
 	}
 }

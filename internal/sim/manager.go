@@ -31,7 +31,7 @@ func newManagerMachine(w *world, index int) *managerMachine {
 	m := &managerMachine{address: fmt.Sprintf("manager-%d:1", index)}
 	m.machine = w.addMachine(fmt.Sprint("manager-", index), m)
 	m.device = logDevice{machine: m.machine, files: memdisk.New(), onSynced: func(id.Position) {
-		m.member.HandleSynced(m.process.getTime(), m.device.log.Durable())
+		m.member.HandleSynced(m.process.getTime(), m.device.log.GetDurable())
 	}}
 	w.managersByAddress[m.address] = m
 	return m
@@ -94,7 +94,7 @@ func (m *managerMachine) startProcess(started *process) {
 			ReplaceDelay: w.replaceDelay, BalanceDelay: w.balanceDelay,
 		},
 		Disk: managerDisk{m}, Network: managerNetwork{m}, Random: w.random, Logger: m.newLogger(),
-	}, &recovery, m.device.log.End())
+	}, &recovery, m.device.log.GetEnd())
 	m.handleError(err, false)
 }
 
@@ -111,9 +111,9 @@ func (m *managerMachine) handleError(err error, isCorrupt bool) {
 	// A rebuild discards the logs that remain.
 	isInvalid := (isCorrupt || errors.Is(err, consensus.ErrDiskInvalid)) && (m.isDamaged || w.nemesis.hasLostManager)
 	if isRemoved := w.operator.removalTime != 0 && !isCorrupt; !isInvalid && !isRemoved {
-		w.failf("%s stopped although no fault has damaged its log: %v", m.name, err)
+		w.reportViolation("%s stopped although no fault has damaged its log: %v", m.name, err)
 	}
-	w.tracef("%s discards its log: %v", m.name, err)
+	w.writeTrace("%s discards its log: %v", m.name, err)
 	w.counters["path: manager log discarded"]++
 	m.eraseDisk()
 	m.process.exitAndRestart()
@@ -158,7 +158,7 @@ type managerNetwork struct{ *managerMachine }
 func (n managerNetwork) SendConsensus(address string, message *wire.ConsensusMessage) bool {
 	receiver := n.world.managersByAddress[address]
 	n.memberID = message.MemberId
-	sendMessage(n.machine, receiver.machine, deliverAnyhow, message, func(message *wire.ConsensusMessage) {
+	sendMessage(n.machine, receiver.machine, deliverUnreliably, message, func(message *wire.ConsensusMessage) {
 		receiver.member.HandleConsensus(receiver.process.getTime(), message)
 	})
 	return true
@@ -171,5 +171,5 @@ func (n managerNetwork) SendToNode(to id.Node, _ string, message *wire.ControlMe
 		w.oracle.observeOrder(order)
 		w.nemesis.observeOrder(n.managerMachine, receiver, order)
 	}
-	sendMessage(n.machine, receiver.machine, deliverAnyhow, message, receiver.receiveControl)
+	sendMessage(n.machine, receiver.machine, deliverUnreliably, message, receiver.receiveControl)
 }

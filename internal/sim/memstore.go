@@ -50,7 +50,7 @@ func newMemoryStore() *memoryStore {
 	return &memoryStore{partitions: map[id.Partition]storedPartition{}}
 }
 
-func (s *memoryStore) clone() *memoryStore {
+func (s *memoryStore) cloneStore() *memoryStore {
 	return &memoryStore{
 		rows: slices.Clone(s.rows), partitions: maps.Clone(s.partitions), unflushed: slices.Clone(s.unflushed), lastSequence: s.lastSequence,
 	}
@@ -128,7 +128,7 @@ func (s *memoryStore) writeBatches(partitionID id.Partition, progress *wire.Prog
 		call.previousRows = append(call.previousRows, previous)
 	}
 	for _, batch := range batches {
-		for mutation := range batch.All() {
+		for mutation := range batch.IterateMutations() {
 			switch mutation.Operation {
 			case partition.OperationPut:
 				writeRow(storedRow{mutation.Key, mutation.Value})
@@ -202,7 +202,7 @@ func (s *memoryStore) loseUnflushedCalls(random *rand.Rand) {
 	firstLost := map[id.Partition]int{}
 	for index, call := range slices.Backward(s.unflushed) {
 		if _, found := firstLost[call.partition]; !found {
-			firstLost[call.partition] = choose(random, 0, random.IntN(index+2))
+			firstLost[call.partition] = chooseValue(random, 0, random.IntN(index+2))
 		}
 		if index >= firstLost[call.partition] {
 			s.partitions[call.partition] = call.previous

@@ -72,16 +72,16 @@ func listFaults() []fault {
 		{"manager member removed", 1, func(n *nemesis) bool { return n.world.operator.removeManager() }},
 		{"table created and dropped", 1, func(n *nemesis) bool { return n.world.operator.createExtraTable() }},
 		{"leadership transferred", 1, (*nemesis).transferLeadership},
-		{"scrub", 1, runOnNode(func(n *node) { n.setTime(choose(n.world.random, n.shards...)).StartScrub() })},
+		{"scrub", 1, runOnNode(func(n *node) { n.setTime(chooseValue(n.world.random, n.shards...)).StartScrub() })},
 		{"worker drained", 1, runOnNode((*node).drainWorker)},
 	}
 }
 
-// start enables a random subset of the faults.
-func (n *nemesis) start() {
+// startFaults enables a random subset of the faults.
+func (n *nemesis) startFaults() {
 	w := n.world
 	for len(n.faults) == 0 {
-		share := choose(w.random, 0.3, 0.6, 1)
+		share := chooseValue(w.random, 0.3, 0.6, 1)
 		for _, candidate := range listFaults() {
 			if w.drawChance(share) {
 				n.faults = append(n.faults, slices.Repeat([]fault{candidate}, candidate.weight)...)
@@ -105,14 +105,14 @@ func (n *nemesis) injectFaults() {
 		return
 	}
 	w.runAfter(w.drawDelay(w.faultInterval), n.injectFaults)
-	if chosen := choose(w.random, n.faults...); n.isActive() && chosen.inject(n) {
-		w.tracef("FAULT %s", chosen.name)
+	if chosen := chooseValue(w.random, n.faults...); n.isActive() && chosen.inject(n) {
+		w.writeTrace("FAULT %s", chosen.name)
 		w.counters["fault: "+chosen.name]++
 	}
 }
 
 func (n *nemesis) drawDuration() time.Duration {
-	return choose(n.world.random, n.world.drawTailDelay(maxFaultDuration), n.world.drawDelay(maxFaultDuration/3))
+	return chooseValue(n.world.random, n.world.drawTailDelay(maxFaultDuration), n.world.drawDelay(maxFaultDuration/3))
 }
 
 // chooseVictim returns any machine but a client, with a preference for the manager leader.
@@ -122,9 +122,9 @@ func (n *nemesis) chooseVictim() *machine {
 		return leader.machine
 	}
 	if w.drawChance(0.5) {
-		return choose(w.random, w.nodes...).machine
+		return chooseValue(w.random, w.nodes...).machine
 	}
-	return choose(w.random, w.machines[:len(w.machines)-len(w.clients)]...)
+	return chooseValue(w.random, w.machines[:len(w.machines)-len(w.clients)]...)
 }
 
 func (n *nemesis) killProcess(victim *machine) { victim.restartAfter(n.drawDuration(), false) }
@@ -133,17 +133,17 @@ func (n *nemesis) cutPower(victim *machine) { victim.restartAfter(n.drawDuration
 
 func (n *nemesis) pauseProcess(victim *machine) {
 	if paused := victim.process; paused != nil {
-		n.world.tracef("%s pauses", victim.name)
+		n.world.writeTrace("%s pauses", victim.name)
 		paused.isPaused = true
-		n.world.runAfter(n.drawDuration(), paused.resume)
+		n.world.runAfter(n.drawDuration(), paused.resumeActions)
 	}
 }
 
 // isolateMachine leaves the victim reachable for some clients, which then talk to a stale primary.
 func (n *nemesis) isolateMachine(victim *machine) {
 	w := n.world
-	w.tracef("%s is isolated", victim.name)
-	companion := choose(w.random, w.clients...).machine
+	w.writeTrace("%s is isolated", victim.name)
+	companion := chooseValue(w.random, w.clients...).machine
 	w.cutLinks(n.drawDuration(), func(from, to *machine) bool {
 		return (from == victim || to == victim) && from != companion && to != companion
 	})
@@ -151,14 +151,14 @@ func (n *nemesis) isolateMachine(victim *machine) {
 
 func (n *nemesis) isolateOneWay(victim *machine) {
 	isOutbound := n.world.drawChance(0.5)
-	n.world.tracef("%s is isolated, outbound: %v", victim.name, isOutbound)
+	n.world.writeTrace("%s is isolated, outbound: %v", victim.name, isOutbound)
 	n.world.cutLinks(n.drawDuration(), func(from, to *machine) bool { return isOutbound && from == victim || !isOutbound && to == victim })
 }
 
 // isolateFromNodes leaves the victim's links to the manager and the clients intact.
 func (n *nemesis) isolateFromNodes(victim *machine) {
-	n.world.tracef("%s is cut off from most nodes", victim.name)
-	companion := choose(n.world.random, n.world.nodes...).machine
+	n.world.writeTrace("%s is cut off from most nodes", victim.name)
+	companion := chooseValue(n.world.random, n.world.nodes...).machine
 	n.world.cutLinks(n.drawDuration(), func(from, to *machine) bool {
 		_, isToNode := to.program.(*node)
 		return from == victim && isToNode && to != companion
@@ -171,7 +171,7 @@ func splitNetwork(w *world) {
 }
 
 func cutRandomLinks(w *world) {
-	share := choose(w.random, 0.1, 0.3)
+	share := chooseValue(w.random, 0.1, 0.3)
 	w.cutLinks(w.nemesis.drawDuration(), func(_, _ *machine) bool { return w.drawChance(share) })
 }
 
@@ -182,21 +182,21 @@ func cutAllPower(w *world) {
 }
 
 func stepClock(w *world) {
-	victim := choose(w.random, w.machines...)
-	step := choose(w.random, 10*time.Millisecond, time.Second, time.Minute, time.Hour)
-	step = choose(w.random, step, -step)
+	victim := chooseValue(w.random, w.machines...)
+	step := chooseValue(w.random, 10*time.Millisecond, time.Second, time.Minute, time.Hour)
+	step = chooseValue(w.random, step, -step)
 	victim.wallOffset = id.Time(step / time.Microsecond)
-	w.tracef("the clock of %s is off by %v", victim.name, step)
+	w.writeTrace("the clock of %s is off by %v", victim.name, step)
 }
 
 // runOnNode returns a fault that runs action on an active node.
 func runOnNode(action func(*node)) func(*nemesis) bool {
 	return func(n *nemesis) bool {
-		target := choose(n.world.random, n.world.nodes...)
+		target := chooseValue(n.world.random, n.world.nodes...)
 		if !target.isRunning() || !target.isActive {
 			return false
 		}
-		target.process.run(func() { action(target) })
+		target.process.runAction(func() { action(target) })
 		return true
 	}
 }
@@ -220,7 +220,7 @@ func (n *nemesis) restartGracefully() bool {
 func (n *nemesis) transferLeadership() bool {
 	leader := n.world.findLeader()
 	if leader != nil {
-		leader.process.run(func() { leader.member.GetConsensus().Resign(leader.process.getTime()) })
+		leader.process.runAction(func() { leader.member.GetConsensus().Resign(leader.process.getTime()) })
 		// A member that has resigned never campaigns again, so it must exit.
 		n.resigned = leader.process
 		leader.process.runAfter(n.world.drawDelay(50*time.Millisecond), leader.process.exitAndRestart)
@@ -231,7 +231,7 @@ func (n *nemesis) transferLeadership() bool {
 // observeOrder and observeReport aim faults at the steps of a reconfiguration, which last only milliseconds.
 func (n *nemesis) observeOrder(leader *managerMachine, receiver *node, order *wire.Order) {
 	if order.Type == wire.OrderType_ORDER_TYPE_PROMOTE || order.Type == wire.OrderType_ORDER_TYPE_FINALIZE {
-		n.triggerFault(choose(n.world.random, leader.machine, receiver.machine, receiver.machine))
+		n.triggerFault(chooseValue(n.world.random, leader.machine, receiver.machine, receiver.machine))
 	}
 }
 
@@ -249,16 +249,16 @@ func (n *nemesis) triggerFault(victim *machine) {
 	n.nextTriggerTime = w.now + w.drawTailDelay(time.Second)
 	w.runAfter(w.drawDelay(2*(w.networkDelay+w.syncDelay)), func() {
 		if n.isActive() {
-			w.tracef("FAULT during a reconfiguration")
+			w.writeTrace("FAULT during a reconfiguration")
 			w.counters["fault: aimed at a reconfiguration step"]++
-			choose(w.random, n.killProcess, n.cutPower, n.pauseProcess, n.isolateMachine, n.isolateOneWay, n.isolateFromNodes)(victim)
+			chooseValue(w.random, n.killProcess, n.cutPower, n.pauseProcess, n.isolateMachine, n.isolateOneWay, n.isolateFromNodes)(victim)
 		}
 	})
 }
 
 // healAll ends every fault except clock offsets and the damage to disks, and starts every machine that is not held down.
 func (w *world) healAll() {
-	w.tracef("HEAL")
+	w.writeTrace("HEAL")
 	w.healNetwork()
 	for _, device := range w.listDevices() {
 		device.stalledUntil, device.fullUntil = 0, 0
@@ -266,8 +266,8 @@ func (w *world) healAll() {
 	}
 	for _, healed := range w.machines {
 		if healed.process != nil {
-			healed.process.resume()
+			healed.process.resumeActions()
 		}
-		healed.start()
+		healed.startMachine()
 	}
 }

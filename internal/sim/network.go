@@ -42,8 +42,8 @@ type wireMessage[T any] interface {
 type deliveryMode int
 
 const (
-	// deliverAnyhow allows delay, reordering and duplication.
-	deliverAnyhow deliveryMode = iota
+	// deliverUnreliably allows delay, reordering and duplication.
+	deliverUnreliably deliveryMode = iota
 	// deliverAtMostOnce allows delay and reordering, like requests on different connections.
 	deliverAtMostOnce
 	// deliverInOrder allows neither, like one connection.
@@ -60,7 +60,7 @@ func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, 
 	w, network := from.world, &from.world.network
 	data, err := message.MarshalVT()
 	if err != nil {
-		w.failf("%s cannot serialize %T: %v", from.name, message, err)
+		w.reportViolation("%s cannot serialize %T: %v", from.name, message, err)
 	}
 	w.digest = (w.digest^xxh3.Hash(data))*0x9e3779b97f4a7c15 + uint64(w.now)
 	isLost := !w.isLinkUp(from, to) || network.isUnreliable && mode != deliverInOrder && w.drawChance(w.lossRate) ||
@@ -81,9 +81,9 @@ func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, 
 		}
 		received := M(new(T))
 		if err := received.UnmarshalVT(data); err != nil {
-			w.failf("%s cannot parse %T: %v", to.name, message, err)
+			w.reportViolation("%s cannot parse %T: %v", to.name, message, err)
 		}
-		to.process.run(func() { receive(received) })
+		to.process.runAction(func() { receive(received) })
 	}
 	if network.isUnreliable && mode != deliverInOrder && w.drawChance(w.delayRate) {
 		w.counters["fault: message delayed"]++
@@ -93,7 +93,7 @@ func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, 
 		path.lastArrival = max(path.lastArrival, w.now+w.networkDelay/2+w.drawDelay(w.networkDelay/2))
 		w.addEvent(path.lastArrival, nil, deliver)
 	}
-	if network.isUnreliable && mode == deliverAnyhow && w.drawChance(w.duplicationRate) {
+	if network.isUnreliable && mode == deliverUnreliably && w.drawChance(w.duplicationRate) {
 		w.counters["fault: message duplicated"]++
 		w.runAfter(w.drawTailDelay(maxMessageDelay), deliver)
 	}
@@ -123,7 +123,7 @@ func (w *world) cutLinks(duration time.Duration, isCut func(from, to *machine) b
 		if epoch != w.network.epoch {
 			return
 		}
-		w.tracef("%d links heal", len(cut))
+		w.writeTrace("%d links heal", len(cut))
 		for _, healed := range cut {
 			healed.cutCount--
 		}

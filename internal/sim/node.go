@@ -76,7 +76,7 @@ func (n *node) createStore() {
 	n.world.storeCount++
 	n.storeID, n.data, n.device.files = id.Store(n.world.random.IntN(1<<12)<<12|n.world.storeCount), newMemoryStore(), memdisk.New()
 	n.device.log = nil
-	n.world.tracef("%s has the new store %d", n.name, n.storeID)
+	n.world.writeTrace("%s has the new store %d", n.name, n.storeID)
 }
 
 func (n *node) eraseDisk() {
@@ -87,7 +87,7 @@ func (n *node) eraseDisk() {
 
 // retireStore continues with an empty store in a new process. It does not return.
 func (n *node) retireStore(path string, cause error) {
-	n.world.tracef("%s retires store %d: %v", n.name, n.storeID, cause)
+	n.world.writeTrace("%s retires store %d: %v", n.name, n.storeID, cause)
 	n.world.counters["path: store retired "+path]++
 	n.world.oracle.checkRetirement(n, cause)
 	n.world.oracle.getStore(n.storeID).isDamaged = true
@@ -127,16 +127,16 @@ func (n *node) startProcess(started *process) {
 		n.retireStore("for a corrupt WAL", err)
 	}
 	log := n.device.log
-	n.checkpointPosition, n.announcedPosition = log.First(), log.End()
+	n.checkpointPosition, n.announcedPosition = log.GetFirst(), log.GetEnd()
 	w.oracle.observeDurable(n)
 	for _, recovered := range n.shards {
-		if err := n.setTime(recovered).Recover(log.End()); err != nil {
+		if err := n.setTime(recovered).Recover(log.GetEnd()); err != nil {
 			n.retireStore("for a store that contradicts the WAL", err)
 		}
 	}
 	n.agent = agent.New(started.getTime(), agent.Identity{
 		Name: n.name, Rack: n.rack, Address: n.name + ":1", HTTPAddress: n.name + ":2", ManagerAddresses: w.listManagerAddresses(),
-		ClusterID: n.clusterID, Generation: n.generation, Store: n.storeID, RecoveredPosition: log.End(), RetiredStores: n.retiredStores,
+		ClusterID: n.clusterID, Generation: n.generation, Store: n.storeID, RecoveredPosition: log.GetEnd(), RetiredStores: n.retiredStores,
 	}, agentHost{n}, w.random, n.newLogger())
 }
 
@@ -155,7 +155,7 @@ func (n *node) flushProcess() time.Duration {
 	if !n.isActive {
 		return deadline
 	}
-	needsCheckpoint := n.device.log.End()-n.checkpointPosition >= n.world.checkpointBytes
+	needsCheckpoint := n.device.log.GetEnd()-n.checkpointPosition >= n.world.checkpointBytes
 	for _, flushed := range n.shards {
 		if due := n.setTime(flushed).GetDeadline(); due != 0 && due <= now {
 			flushed.Tick()
@@ -193,9 +193,9 @@ func (n *node) handleDisconnect(peer *machine) {
 func (n *node) handleSynced(id.Position) {
 	n.world.oracle.observeDurable(n)
 	for _, synced := range n.shards {
-		n.setTime(synced).HandleDurable(n.device.log.Durable())
+		n.setTime(synced).HandleDurable(n.device.log.GetDurable())
 	}
-	n.announcedPosition = n.device.log.Durable()
+	n.announcedPosition = n.device.log.GetDurable()
 	if n.finishCheckpoint != nil {
 		n.finishCheckpoint()
 	}
@@ -204,7 +204,7 @@ func (n *node) handleSynced(id.Position) {
 // beginCheckpoint follows the steps of the production checkpoint, with other events between them.
 func (n *node) beginCheckpoint() {
 	w, log := n.world, n.device.log
-	start, sequence := log.End(), n.data.lastSequence
+	start, sequence := log.GetEnd(), n.data.lastSequence
 	n.isCheckpointing, n.checkpointPosition = true, start
 	for _, target := range n.shards {
 		target.BeginCheckpoint()
@@ -215,11 +215,11 @@ func (n *node) beginCheckpoint() {
 		for _, target := range n.shards {
 			needed = min(needed, n.setTime(target).FinishCheckpoint(start-min(start, w.checkpointBytes/8), start-min(start, w.retentionBytes)))
 		}
-		end := log.End()
+		end := log.GetEnd()
 		n.checkpointPosition = end
 		n.finishCheckpoint = func() {
-			if log.Durable() >= end {
-				w.tracef("%s ends a checkpoint and releases the WAL before %d", n.name, needed)
+			if log.GetDurable() >= end {
+				w.writeTrace("%s ends a checkpoint and releases the WAL before %d", n.name, needed)
 				w.counters["path: checkpoint"]++
 				n.finishCheckpoint, n.isCheckpointing = nil, false
 				n.device.exitOnError(log.Release(needed))
@@ -236,7 +236,7 @@ func (n *node) sendRequest(from *machine, request *wire.Request, receive func(*w
 		responseCount := 0
 		n.findShard(request.Partition).HandleRequest(request, func(response *wire.Response) {
 			if responseCount++; responseCount > 1 {
-				n.world.failf("%s answered a request twice: %v", n.name, request)
+				n.world.reportViolation("%s answered a request twice: %v", n.name, request)
 			}
 			n.world.counters[responseCounterNames[int32(response.Code)]]++
 			sendMessage(n.machine, from, deliverAtMostOnce, response, func(response *wire.Response) {
@@ -254,7 +254,7 @@ type replicaEnvironment struct{ *node }
 func (e replicaEnvironment) Send(to id.Node, _ wire.Lane, message *wire.PeerMessage) bool {
 	w, receiver, sender := e.world, e.world.nodesByID[to], replica.Peer{Node: e.id, Store: e.storeID}
 	if !e.isActive {
-		w.failf("%s sent a peer message before its activation: %v", e.name, message)
+		w.reportViolation("%s sent a peer message before its activation: %v", e.name, message)
 	}
 	if w.network.isUnreliable && w.drawChance(w.lossRate/4) {
 		w.counters["fault: send queue full"]++
@@ -262,7 +262,7 @@ func (e replicaEnvironment) Send(to id.Node, _ wire.Lane, message *wire.PeerMess
 	}
 	w.counters[messageCounterNames[int32(message.Type)]]++
 	position := e.announcedPosition
-	sendMessage(e.machine, receiver.machine, deliverAnyhow, message, func(message *wire.PeerMessage) {
+	sendMessage(e.machine, receiver.machine, deliverUnreliably, message, func(message *wire.PeerMessage) {
 		if receiver.isActive {
 			if id.Store(message.ToStore) == receiver.storeID && (message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND ||
 				message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED) {
@@ -283,7 +283,7 @@ func (e replicaEnvironment) Report(report *wire.Report) {
 
 func (e replicaEnvironment) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
 	if !e.isActive {
-		e.world.failf("%s appended a record before its activation: %v", e.name, record)
+		e.world.reportViolation("%s appended a record before its activation: %v", e.name, record)
 	}
 	start, end = e.device.log.Append(record)
 	e.world.oracle.observeRecord(e.node, record, end)
@@ -306,7 +306,7 @@ func (e replicaEnvironment) ReadRecord(start id.Position) *wire.LogRecord {
 func (e replicaEnvironment) GetDiskState() replica.DiskState {
 	const maxBacklogBytes = 16 << 10
 	switch log := e.device.log; {
-	case log.End()-log.Durable() > maxBacklogBytes:
+	case log.GetEnd()-log.GetDurable() > maxBacklogBytes:
 		return replica.DiskBacklogged
 	case e.device.isFull():
 		return replica.DiskFull
@@ -316,7 +316,7 @@ func (e replicaEnvironment) GetDiskState() replica.DiskState {
 }
 
 func (e replicaEnvironment) ReserveCopyBandwidth(int) time.Duration {
-	return choose(e.world.random, 0, 0, e.world.drawDelay(5*time.Millisecond))
+	return chooseValue(e.world.random, 0, 0, e.world.drawDelay(5*time.Millisecond))
 }
 
 func (e replicaEnvironment) RaisePeerMark(store id.Store, position id.Position) {
@@ -324,7 +324,7 @@ func (e replicaEnvironment) RaisePeerMark(store id.Store, position id.Position) 
 }
 
 func (e replicaEnvironment) HandleDivergence(partitionID id.Partition) {
-	e.world.failf("a scrub found that partition %v on %s has diverged", partitionID, e.name)
+	e.world.reportViolation("a scrub found that partition %v on %s has diverged", partitionID, e.name)
 }
 
 // noDeadline is a duration that no run reaches.

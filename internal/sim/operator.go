@@ -24,15 +24,15 @@ type operator struct {
 // callAdmin makes one attempt, and passes the body of a successful response to receive if that is not nil.
 func (o *operator) callAdmin(method string, request interface{ MarshalVT() ([]byte, error) }, receive func(body []byte)) {
 	w := o.world
-	entry := choose(w.random, w.nodes...)
+	entry := chooseValue(w.random, w.nodes...)
 	if !entry.isRunning() || entry.clusterID == 0 {
 		return
 	}
 	invocation := &wire.Request{Admin: &wire.Invocation{Method: method, Body: mustMarshal(request)}, TimeoutMs: 3000}
-	entry.process.run(func() {
+	entry.process.runAction(func() {
 		entry.agent.ForwardAdmin(entry.process.getTime(), invocation, func(response *wire.Response) {
 			if response.Code != wire.Code_CODE_OK {
-				w.tracef("%s through %s failed: %v %s", method, entry.name, response.Code, response.Message)
+				w.writeTrace("%s through %s failed: %v %s", method, entry.name, response.Code, response.Message)
 				return
 			}
 			w.counters["admin: "+method]++
@@ -49,7 +49,7 @@ func (o *operator) pollStatus() {
 	o.callAdmin("GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) {
 		o.status, o.statusTime = &keelsonv1.GetStatusResponse{}, requestTime
 		mustSucceed(o.status.UnmarshalVT(body))
-		w.tracef("status: %v", o.status)
+		w.writeTrace("status: %v", o.status)
 		if o.status.TableCount > 1 {
 			o.dropExtraTables()
 		}
@@ -65,7 +65,7 @@ func (o *operator) pollStatus() {
 func (o *operator) movePrimary() {
 	w := o.world
 	o.callAdmin("MovePrimary", &keelsonv1.MovePrimaryRequest{
-		Partition: uint32(w.random.IntN(w.partitionCount)), Node: choose(w.random, w.nodes...).name,
+		Partition: uint32(w.random.IntN(w.partitionCount)), Node: chooseValue(w.random, w.nodes...).name,
 	}, nil)
 }
 
@@ -76,7 +76,7 @@ func (o *operator) changeReplicaCount() {
 
 func (o *operator) drainNode() {
 	w := o.world
-	drained := choose(w.random, w.nodes...)
+	drained := chooseValue(w.random, w.nodes...)
 	o.startDrain(drained, w.drawChance(0.2))
 	w.runAfter(w.drawDelay(time.Second), func() { o.undrainNode(drained) })
 }
@@ -113,7 +113,7 @@ func (o *operator) dropExtraTables() {
 // replaceNode removes a node whose disk has died. The machine later joins with an empty one.
 func (o *operator) replaceNode() bool {
 	w := o.world
-	victim := w.nemesis.chooseExpendableNode()
+	victim := w.nemesis.chooseRedundantNode()
 	if victim == nil {
 		return false
 	}
@@ -131,7 +131,7 @@ func (o *operator) removeManager() bool {
 		return false
 	}
 	o.removalTime = w.now
-	o.callAdmin("RemoveManager", &keelsonv1.RemoveManagerRequest{Address: choose(w.random, w.managers...).address}, nil)
+	o.callAdmin("RemoveManager", &keelsonv1.RemoveManagerRequest{Address: chooseValue(w.random, w.managers...).address}, nil)
 	return true
 }
 

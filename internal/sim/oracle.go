@@ -109,7 +109,7 @@ func (s *storeRecord) getReplica(partitionID id.Partition) *replicaRecord {
 
 func (o *oracle) observeDurable(n *node) {
 	store := o.getStore(n.storeID)
-	store.durable = max(store.durable, n.device.log.Durable())
+	store.durable = max(store.durable, n.device.log.GetDurable())
 }
 
 func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position) {
@@ -129,9 +129,9 @@ func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position)
 // checkActivation requires that an old disk is not activated if a witness can tell. It then forgets the records that
 // the last crash has lost, because their positions will be reused.
 func (o *oracle) checkActivation(n *node) {
-	store, end := o.getStore(n.storeID), n.device.log.End()
+	store, end := o.getStore(n.storeID), n.device.log.GetEnd()
 	if witness := o.findWitness(n, end); witness != nil {
-		o.world.failf("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, witness.name, witness.witnessedPositions[n.storeID])
+		o.world.reportViolation("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, witness.name, witness.witnessedPositions[n.storeID])
 	}
 	store.durable = end
 	isLost := func(written writtenValue) bool { return written.end > end }
@@ -163,7 +163,7 @@ func (o *oracle) findWitness(n *node, end id.Position) *node {
 // checkRetirement requires that only a damaged store is retired.
 func (o *oracle) checkRetirement(n *node, cause error) {
 	if !o.getStore(n.storeID).isDamaged && !n.mayBeRemoved {
-		o.world.failf("%s retired an undamaged store: %v", n.name, cause)
+		o.world.reportViolation("%s retired an undamaged store: %v", n.name, cause)
 	}
 }
 
@@ -173,14 +173,14 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 	entry, isKnown := record.entries[index]
 	if isEntry {
 		store := o.getStore(n.storeID)
-		number := id.Number(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.Durable()))
+		number := id.Number(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
 		switch hash := xxh3.Hash(batch); {
 		case !isKnown:
 			entry, isKnown = committedEntry{number: number, batchHash: hash}, true
 			record.entries[index], record.lastIndex = entry, max(record.lastIndex, index)
 			o.checkQuorum(record, index)
 		case entry.batchHash != hash || entry.number != number && !store.isDamaged:
-			o.world.failf("committed entry lost: %s applied entry (%v, %d) of partition %v, but (%v, %d) was applied before",
+			o.world.reportViolation("committed entry lost: %s applied entry (%v, %d) of partition %v, but (%v, %d) was applied before",
 				n.name, number, index, partitionID, entry.number, index)
 		}
 	}
@@ -188,7 +188,7 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 		return
 	}
 	if entry.hasDigest && entry.digest != stored.digest {
-		o.world.failf("replicas diverged: the data of partition %v at index %d on %s differs from another replica's", partitionID, index, n.name)
+		o.world.reportViolation("replicas diverged: the data of partition %v at index %d on %s differs from another replica's", partitionID, index, n.name)
 	}
 	entry.digest, entry.hasDigest = stored.digest, true
 	record.entries[index] = entry
@@ -203,7 +203,7 @@ func (o *oracle) checkQuorum(record *partitionRecord, index id.Index) {
 		return id.Index(findDurableValue(written.bases, store.durable)) >= index ||
 			id.Number(findDurableValue(written.entries[index], store.durable)) == number
 	}) {
-		o.world.failf("no write quorum: committed entry (%v, %d) of partition %v is not on a majority of the disks of configuration %v",
+		o.world.reportViolation("no write quorum: committed entry (%v, %d) of partition %v is not on a majority of the disks of configuration %v",
 			number, index, record.id, id.Number(record.current.Number))
 	}
 }
@@ -247,7 +247,7 @@ func (o *oracle) observeOrder(order *wire.Order) {
 func (o *oracle) checkPromotion(record *partitionRecord, order *wire.Order) {
 	committed := uint64(record.entries[record.lastIndex].number)
 	if order.Number > committed && (order.LastNumber < committed || id.Index(order.LastIndex) < record.lastIndex) {
-		o.world.failf("committed entry lost: %v of partition %v starts from entry (%v, %d), but (%v, %d) is committed",
+		o.world.reportViolation("committed entry lost: %v of partition %v starts from entry (%v, %d), but (%v, %d) is committed",
 			id.Number(order.Number), record.id, id.Number(order.LastNumber), order.LastIndex, id.Number(committed), record.lastIndex)
 	}
 }
@@ -263,7 +263,7 @@ func (o *oracle) observeReport(n *node, report *wire.Report) {
 	store := o.getStore(n.storeID)
 	if promised := findDurableValue(store.getReplica(record.id).promises, store.durable); report.Type == wire.ReportType_REPORT_TYPE_SEALED &&
 		promised < report.Number {
-		o.world.failf("promise not durable: %s reported Seal(%v) of partition %v with %v on disk",
+		o.world.reportViolation("promise not durable: %s reported Seal(%v) of partition %v with %v on disk",
 			n.name, id.Number(report.Number), record.id, id.Number(promised))
 	}
 	if !report.Settled {
@@ -279,15 +279,15 @@ func (o *oracle) observeReport(n *node, report *wire.Report) {
 }
 
 func (o *oracle) observePrimary(n *node, primary *replica.Primary) {
-	record := o.getPartition(primary.ID())
-	o.world.tracef("%s is the primary of partition %v under %v (%[3]d)", n.name, primary.ID(), primary.Number())
+	record := o.getPartition(primary.GetID())
+	o.world.writeTrace("%s is the primary of partition %v under %v (%[3]d)", n.name, primary.GetID(), primary.GetNumber())
 	o.world.counters["path: primary started"]++
-	if record.primaries[primary.Number()] {
-		o.world.failf("two primaries: number %v of partition %v was started again by %s", primary.Number(), primary.ID(), n.name)
+	if record.primaries[primary.GetNumber()] {
+		o.world.reportViolation("two primaries: number %v of partition %v was started again by %s", primary.GetNumber(), primary.GetID(), n.name)
 	}
-	record.primaries[primary.Number()] = true
-	observed := checker.Primary{Partition: primary.ID(), Number: primary.Number(), Node: n.id, Started: true}
-	for _, voter := range primary.Configuration().NewVoters {
+	record.primaries[primary.GetNumber()] = true
+	observed := checker.Primary{Partition: primary.GetID(), Number: primary.GetNumber(), Node: n.id, Started: true}
+	for _, voter := range primary.GetConfiguration().NewVoters {
 		observed.Voters = append(observed.Voters, fmt.Sprint(voter.NodeId))
 	}
 	slices.Sort(observed.Voters)

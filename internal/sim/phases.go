@@ -24,7 +24,7 @@ func (w *world) runPhases() {
 	if w.drawChance(0.8) {
 		w.waitForTable()
 	}
-	w.nemesis.start()
+	w.nemesis.startFaults()
 	w.runFor(w.faultDuration)
 	w.nemesis.isEnabled, w.workload.isStopped = false, true
 	w.runUntil(noDeadline, func() bool { return w.nemesis.suspensionCount == 0 })
@@ -36,7 +36,7 @@ func (w *world) runPhases() {
 
 func (w *world) waitForTable() {
 	if !w.runUntil(primaryTimeout, w.oracle.isTableSettled) {
-		w.failf("liveness: the table has no primaries after %v without faults", primaryTimeout)
+		w.reportViolation("liveness: the table has no primaries after %v without faults", primaryTimeout)
 	}
 }
 
@@ -62,16 +62,16 @@ func (w *world) chooseMajority() []*machine {
 // checkLivenessWithMajority heals only a majority. Each partition with a quorum in it must then accept a write.
 func (w *world) checkLivenessWithMajority() {
 	majority := w.chooseMajority()
-	w.tracef("PHASE liveness")
+	w.writeTrace("PHASE liveness")
 	var minority []*machine
 	for _, excluded := range w.machines[:len(w.managers)+len(w.nodes)] {
 		if slices.Contains(majority, excluded) {
 			continue
 		}
-		w.tracef("%s is outside the majority", excluded.name)
+		w.writeTrace("%s is outside the majority", excluded.name)
 		if minority = append(minority, excluded); w.drawChance(0.5) {
 			excluded.isHeldDown = true
-			excluded.stop(true)
+			excluded.stopProcess(true)
 		}
 	}
 	w.healAll()
@@ -90,7 +90,7 @@ func (w *world) checkLivenessWithMajority() {
 		return slices.IndexFunc(waiting, func(record *partitionRecord) bool { return w.hasQuorumIn(record, majority) })
 	}
 	if !w.runUntil(primaryTimeout, func() bool { return findOverdue() < 0 }) {
-		w.failf("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v", waiting[findOverdue()].id, primaryTimeout)
+		w.reportViolation("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v", waiting[findOverdue()].id, primaryTimeout)
 	}
 	isOver = true
 }
@@ -156,7 +156,7 @@ func (w *world) findCurrentVoters(partitionID id.Partition) (voters []*wire.Memb
 
 // checkFinalState heals everything, requires full redundancy, reads all data, and checks the history.
 func (w *world) checkFinalState() {
-	w.tracef("PHASE final")
+	w.writeTrace("PHASE final")
 	w.workload.isStopped = true
 	for _, healed := range w.machines {
 		healed.isHeldDown = false
@@ -164,7 +164,7 @@ func (w *world) checkFinalState() {
 	w.healAll()
 	w.waitForRepair()
 	if !w.runUntil(2*operationTimeout, w.areClientsIdle) {
-		w.failf("a client call outlived its timeout")
+		w.reportViolation("a client call outlived its timeout")
 	}
 	w.readFinalState(w.workload.items, func(key *keyState, done func(bool)) {
 		w.workload.startScan(w.clients[0], key, &checker.Operation{Final: true, Scan: &checker.Scan{Limit: finalScanLimit}}, done)
@@ -177,7 +177,7 @@ func (w *world) checkFinalState() {
 		w.runFor(delay)
 	}
 	if err := checker.Check(&w.history, checker.Options{}).Err(); err != nil {
-		w.failf("history: %v", err)
+		w.reportViolation("history: %v", err)
 	}
 }
 
@@ -198,7 +198,7 @@ func (w *world) waitForRepair() {
 		return operator.statusTime > start && int(status.PartitionCount) == w.partitionCount && !status.RebuildRequired &&
 			status.NodesDown+status.PartitionsWithoutPrimary+status.PartitionsUnderReplicated+status.PartitionsRebuilding == 0
 	}) {
-		w.failf("liveness: the healed cluster is not fully replicated after %v; its status at %v was {%v}", repairTimeout, operator.statusTime, operator.status)
+		w.reportViolation("liveness: the healed cluster is not fully replicated after %v; its status at %v was {%v}", repairTimeout, operator.statusTime, operator.status)
 	}
 }
 
@@ -217,7 +217,7 @@ func (w *world) readFinalState(states []*keyState, read func(key *keyState, done
 		read(key, done)
 	}
 	if !w.runUntil(settleTimeout, func() bool { return remainingCount == 0 }) {
-		w.failf("liveness: %d keys of the healed cluster cannot be read within %v", remainingCount, settleTimeout)
+		w.reportViolation("liveness: %d keys of the healed cluster cannot be read within %v", remainingCount, settleTimeout)
 	}
 }
 

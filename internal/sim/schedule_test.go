@@ -14,7 +14,7 @@ import (
 func TestRestartedPrimaryRefusesRepeatedPromotion(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		var promotion capturedMessage
-		s.dropMessages(promotion.capture(matchOrder(wire.OrderType_ORDER_TYPE_PROMOTE), false))
+		s.dropMessages(promotion.captureMatch(matchOrder(wire.OrderType_ORDER_TYPE_PROMOTE), false))
 		s.stopNodes(s.primary)
 		s.commitWrite()
 
@@ -43,7 +43,7 @@ func TestEarlierEntryDoesNotCommitBeforeConfigChange(t *testing.T) {
 		s.runFor(10 * time.Millisecond)
 
 		var change capturedMessage
-		dropChanges := change.capture(matchEntry(wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE), true)
+		dropChanges := change.captureMatch(matchEntry(wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE), true)
 		s.dropMessages(dropChanges)
 		s.stopNodes(s.primary)
 		s.waitUntil("a second primary writes its ConfigChange", change.isCaptured)
@@ -68,7 +68,7 @@ func TestSupersededChangeIsNeverFinalized(t *testing.T) {
 	runScript(t, 4, func(s *script) {
 		leaving, joining := s.secondaries[0], s.spares[0]
 		var ready capturedMessage
-		dropReady := ready.capture(matchReport(wire.ReportType_REPORT_TYPE_READY), true)
+		dropReady := ready.captureMatch(matchReport(wire.ReportType_REPORT_TYPE_READY), true)
 		s.dropMessages(dropReady)
 		s.drainUntil(leaving, "the change is ready", ready.isCaptured)
 		count := len(s.history.Primaries)

@@ -14,7 +14,7 @@ type event struct {
 	action  func()
 }
 
-func (e *event) precedes(other *event) bool {
+func (e *event) isBefore(other *event) bool {
 	return e.time < other.time || e.time == other.time && e.sequence < other.sequence
 }
 
@@ -36,7 +36,7 @@ func (s *scheduler) addEvent(at time.Duration, owner *process, action func()) {
 	added := event{max(at, s.now), s.lastSequence, owner, action}
 	s.events = append(s.events, added)
 	index := len(s.events) - 1
-	for ; index > 0 && added.precedes(&s.events[(index-1)/2]); index = (index - 1) / 2 {
+	for ; index > 0 && added.isBefore(&s.events[(index-1)/2]); index = (index - 1) / 2 {
 		s.events[index] = s.events[(index-1)/2]
 	}
 	s.events[index] = added
@@ -47,10 +47,10 @@ func (s *scheduler) takeFirstEvent() event {
 	first, last := s.events[0], s.events[count]
 	index := 0
 	for child := 1; child < count; index, child = child, 2*child+1 {
-		if child+1 < count && s.events[child+1].precedes(&s.events[child]) {
+		if child+1 < count && s.events[child+1].isBefore(&s.events[child]) {
 			child++
 		}
-		if last.precedes(&s.events[child]) {
+		if last.isBefore(&s.events[child]) {
 			break
 		}
 		s.events[index] = s.events[child]
@@ -68,10 +68,10 @@ func (w *world) runFor(duration time.Duration) {
 		next := w.takeFirstEvent()
 		w.now = next.time
 		if w.eventCount++; w.eventCount > maxEventCount {
-			w.failf("livelock: more than %d events", maxEventCount)
+			w.reportViolation("livelock: more than %d events", maxEventCount)
 		}
 		if next.process != nil {
-			next.process.run(next.action)
+			next.process.runAction(next.action)
 		} else {
 			next.action()
 		}

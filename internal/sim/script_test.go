@@ -57,7 +57,7 @@ func runScript(t *testing.T, nodeCount int, steps func(s *script)) {
 
 func (s *script) waitUntil(description string, condition func() bool) {
 	if !s.runUntil(primaryTimeout, condition) {
-		s.failf("script step timed out: %s", description)
+		s.reportViolation("script step timed out: %s", description)
 	}
 }
 
@@ -75,13 +75,13 @@ func (s *script) commitWrite() {
 
 func (s *script) stopNodes(nodes ...*node) {
 	for _, stopped := range nodes {
-		stopped.stop(false)
+		stopped.stopProcess(false)
 	}
 }
 
 func (s *script) startNodes(nodes ...*node) {
 	for _, started := range nodes {
-		started.start()
+		started.startMachine()
 	}
 }
 
@@ -128,8 +128,8 @@ type capturedMessage struct {
 	message  any
 }
 
-// capture returns a predicate that records the first match of matches, and selects the matches if isDropped is set.
-func (c *capturedMessage) capture(matches messagePredicate, isDropped bool) messagePredicate {
+// captureMatch returns a predicate that records the first match of matches, and selects the matches if isDropped is set.
+func (c *capturedMessage) captureMatch(matches messagePredicate, isDropped bool) messagePredicate {
 	return func(from, to *machine, message any) bool {
 		isMatch := matches(from, to, message)
 		if isMatch && c.message == nil {
@@ -144,7 +144,7 @@ func (c *capturedMessage) isCaptured() bool { return c.message != nil }
 // deliverControl delivers a captured control message late.
 func (c *capturedMessage) deliverControl() {
 	message := c.message.(*wire.ControlMessage)
-	c.to.process.run(func() {
+	c.to.process.runAction(func() {
 		switch receiver := c.to.program.(type) {
 		case *node:
 			receiver.receiveControl(message)
@@ -174,16 +174,16 @@ func (s *script) replaceVoter(leaving *node) {
 func (s *script) rebuildManagerWith(nodes ...*node) {
 	manager := s.managers[0]
 	s.nemesis.hasLostManager = true
-	manager.stop(false)
+	manager.stopProcess(false)
 	manager.eraseDisk()
 	for _, other := range s.nodes {
 		if !slices.Contains(nodes, other) {
-			other.stop(false)
+			other.stopProcess(false)
 		}
 	}
 	s.runFor(10 * time.Millisecond)
 	s.startNodes(nodes...)
-	manager.start()
+	manager.startMachine()
 	s.waitUntil("the manager is rebuilt", func() bool { return s.findLeader() != nil })
 	s.runFor(3 * time.Second)
 }
@@ -193,6 +193,6 @@ func (s *script) requireNoNewPrimary(steps func()) {
 	count := len(s.history.Primaries)
 	steps()
 	if len(s.history.Primaries) != count {
-		s.failf("primary without a quorum: %s started under %v", s.findLatestPrimary().name, id.Number(s.oracle.partitions[0].current.Number))
+		s.reportViolation("primary without a quorum: %s started under %v", s.findLatestPrimary().name, id.Number(s.oracle.partitions[0].current.Number))
 	}
 }

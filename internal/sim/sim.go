@@ -51,33 +51,33 @@ type parameters struct {
 	largeValueRate float64
 }
 
-func choose[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+func chooseValue[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
 
 func drawParameters(random *rand.Rand) parameters {
 	const millisecond, second = time.Millisecond, time.Second
 	p := parameters{
-		nodeCount: 3 + random.IntN(5), managerCount: choose(random, 1, 3, 3, 3, 3, 5),
-		clientCount: 2 + random.IntN(3), workerCount: choose(random, 0, 0, 1, 2),
+		nodeCount: 3 + random.IntN(5), managerCount: chooseValue(random, 1, 3, 3, 3, 3, 5),
+		clientCount: 2 + random.IntN(3), workerCount: chooseValue(random, 0, 0, 1, 2),
 		partitionCount: 1 + random.IntN(4), shardCount: 1 + random.IntN(2),
-		chunkBytes:             choose(random, 256, 1024, 8192),
-		managerCheckpointBytes: choose(random, 16<<10, 256<<10, 0),
-		checkpointBytes:        choose[id.Position](random, 32<<10, 64<<10, 256<<10),
-		replaceDelay:           choose(random, 200*millisecond, second, 5*time.Minute),
-		balanceDelay:           choose(random, 100*millisecond, second, 5*second),
-		networkDelay:           choose(random, 100*time.Microsecond, millisecond, 5*millisecond),
-		syncDelay:              choose(random, 200*time.Microsecond, 2*millisecond, 10*millisecond),
-		thinkTime:              choose(random, 40*millisecond, 80*millisecond, 200*millisecond),
-		faultDuration:          choose(random, 4*second, 8*second, 12*second),
-		faultInterval:          choose(random, 100*millisecond, 300*millisecond, 800*millisecond),
-		lossRate:               choose(random, 0, 0, 0.002, 0.02, 0.1),
-		duplicationRate:        choose(random, 0, 0.01, 0.1),
-		delayRate:              choose(random, 0, 0.005, 0.05),
-		triggerRate:            choose(random, 0, 0.03, 0.15, 0.5),
-		largeValueRate:         choose(random, 0, 0, 0, 0, 0, 0.03),
+		chunkBytes:             chooseValue(random, 256, 1024, 8192),
+		managerCheckpointBytes: chooseValue(random, 16<<10, 256<<10, 0),
+		checkpointBytes:        chooseValue[id.Position](random, 32<<10, 64<<10, 256<<10),
+		replaceDelay:           chooseValue(random, 200*millisecond, second, 5*time.Minute),
+		balanceDelay:           chooseValue(random, 100*millisecond, second, 5*second),
+		networkDelay:           chooseValue(random, 100*time.Microsecond, millisecond, 5*millisecond),
+		syncDelay:              chooseValue(random, 200*time.Microsecond, 2*millisecond, 10*millisecond),
+		thinkTime:              chooseValue(random, 40*millisecond, 80*millisecond, 200*millisecond),
+		faultDuration:          chooseValue(random, 4*second, 8*second, 12*second),
+		faultInterval:          chooseValue(random, 100*millisecond, 300*millisecond, 800*millisecond),
+		lossRate:               chooseValue(random, 0, 0, 0.002, 0.02, 0.1),
+		duplicationRate:        chooseValue(random, 0, 0.01, 0.1),
+		delayRate:              chooseValue(random, 0, 0.005, 0.05),
+		triggerRate:            chooseValue(random, 0, 0.03, 0.15, 0.5),
+		largeValueRate:         chooseValue(random, 0, 0, 0, 0, 0, 0.03),
 	}
-	p.replicaCount = min(choose(random, 3, 3, 3, 4, 5), p.nodeCount)
-	p.rackCount = choose(random, 3, 4, p.nodeCount)
-	p.retentionBytes = p.checkpointBytes * choose[id.Position](random, 1, 2, 64)
+	p.replicaCount = min(chooseValue(random, 3, 3, 3, 4, 5), p.nodeCount)
+	p.rackCount = chooseValue(random, 3, 4, p.nodeCount)
+	p.retentionBytes = p.checkpointBytes * chooseValue[id.Position](random, 1, 2, 64)
 	return p
 }
 
@@ -119,7 +119,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 
 // startCluster creates and starts every machine.
 func (w *world) startCluster() {
-	w.tracef("parameters %+v", w.parameters)
+	w.writeTrace("parameters %+v", w.parameters)
 	w.oracle = newOracle(w)
 	w.nemesis.world, w.operator.world, w.workload.world = w, w, w
 	for index := range w.managerCount {
@@ -135,7 +135,7 @@ func (w *world) startCluster() {
 		w.clients = append(w.clients, newClient(w, index))
 	}
 	for _, started := range w.machines {
-		w.runAfter(w.drawDelay(20*time.Millisecond), started.start)
+		w.runAfter(w.drawDelay(20*time.Millisecond), started.startMachine)
 	}
 	w.operator.pollStatus()
 }
@@ -143,7 +143,7 @@ func (w *world) startCluster() {
 // violation is the panic value that ends a run at a broken guarantee.
 type violation struct{ error }
 
-func (w *world) failf(format string, arguments ...any) {
+func (w *world) reportViolation(format string, arguments ...any) {
 	panic(violation{fmt.Errorf(format, arguments...)})
 }
 

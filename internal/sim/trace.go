@@ -12,7 +12,7 @@ import (
 // maxTracedMessageLength truncates the text of a message.
 const maxTracedMessageLength = 1500
 
-func (w *world) tracef(format string, arguments ...any) {
+func (w *world) writeTrace(format string, arguments ...any) {
 	if w.trace != nil {
 		fmt.Fprintf(w.trace, "%10.6f %s\n", w.now.Seconds(), fmt.Sprintf(format, arguments...))
 	}
@@ -30,7 +30,7 @@ func (w *world) traceMessage(from, to *machine, message any, isLost bool) {
 	if isLost {
 		arrow = "-x"
 	}
-	w.tracef("%s %s %s %T %.*s", from.name, arrow, to.name, message, maxTracedMessageLength, text)
+	w.writeTrace("%s %s %s %T %.*s", from.name, arrow, to.name, message, maxTracedMessageLength, text)
 }
 
 // logHandler counts the log records of the production logic as paths, and copies them to the trace.
@@ -54,7 +54,7 @@ func (h logHandler) Handle(_ context.Context, record slog.Record) error {
 			text += " " + attribute.String()
 			return true
 		})
-		w.tracef("%s log: %s", h.machine.name, text)
+		w.writeTrace("%s log: %s", h.machine.name, text)
 	}
 	return nil
 }

@@ -59,8 +59,8 @@ func (l *workload) startOperation(c *client) {
 	key := l.chooseKey(&l.items, "key-")
 	switch percentile := w.random.IntN(100); {
 	case percentile < 30:
-		sortKey := choose(w.random, "a", "a", "b", "counter")
-		l.execute(c, key, &checker.Operation{Kind: checker.KindGet, SortKey: sortKey},
+		sortKey := chooseValue(w.random, "a", "a", "b", "counter")
+		l.executeRequest(c, key, &checker.Operation{Kind: checker.KindGet, SortKey: sortKey},
 			&wire.Request{Get: &keelsonv1.GetRequest{PartitionKey: key.name, SortKey: sortKey}}, nil)
 	case percentile < 45:
 		l.startScan(c, key, &checker.Operation{Scan: &checker.Scan{Reverse: w.drawChance(0.5), Limit: 1 + w.random.IntN(4)}}, nil)
@@ -72,11 +72,11 @@ func (l *workload) startOperation(c *client) {
 func (l *workload) startScan(c *client, key *keyState, operation *checker.Operation, done func(succeeded bool)) {
 	operation.Kind = checker.KindScan
 	scan := &keelsonv1.ScanRequest{PartitionKey: key.name, Reverse: operation.Scan.Reverse, Limit: uint32(operation.Scan.Limit)}
-	l.execute(c, key, operation, &wire.Request{Scan: scan}, done)
+	l.executeRequest(c, key, operation, &wire.Request{Scan: scan}, done)
 }
 
 func (l *workload) drawRequestID() string {
-	return choose(l.world.random, "", "", "", fmt.Sprint("request-", l.sequence))
+	return chooseValue(l.world.random, "", "", "", fmt.Sprint("request-", l.sequence))
 }
 
 func (l *workload) startWrite(c *client, key *keyState, done func(succeeded bool)) {
@@ -94,7 +94,7 @@ func (l *workload) startWrite(c *client, key *keyState, done func(succeeded bool
 		write.Conditions = []*keelsonv1.Condition{{SortKey: "a", Version: key.version}}
 		operation.Mutations = []checker.Mutation{{Action: checker.ActionPut, SortKey: "a", Value: value}, marker}
 	default:
-		operation.Mutations = []checker.Mutation{{Action: checker.ActionDelete, SortKey: choose(l.world.random, "a", "b")}, marker}
+		operation.Mutations = []checker.Mutation{{Action: checker.ActionDelete, SortKey: chooseValue(l.world.random, "a", "b")}, marker}
 	}
 	for _, mutation := range operation.Mutations {
 		write.Mutations = append(write.Mutations, convertMutation(mutation))
@@ -103,7 +103,7 @@ func (l *workload) startWrite(c *client, key *keyState, done func(succeeded bool
 		put.Value = append(put.Value, make([]byte, largeValueBytes)...)
 		operation.Mutations[0].Value = checker.SummarizeValue(put.Value)
 	}
-	l.execute(c, key, operation, &wire.Request{Write: write}, done)
+	l.executeRequest(c, key, operation, &wire.Request{Write: write}, done)
 }
 
 func convertMutation(mutation checker.Mutation) *keelsonv1.Mutation {
@@ -131,25 +131,25 @@ func (l *workload) startWorkflowOperation(c *client, key *keyState) {
 	case percentile < 65:
 		operation.Kind = checker.KindCall
 		call := &keelsonv1.CallRequest{Type: shipmentType, Id: key.name, Method: methodCharge, Input: input, RequestId: send.RequestId}
-		l.execute(c, key, operation, &wire.Request{Call: call}, nil)
+		l.executeRequest(c, key, operation, &wire.Request{Call: call}, nil)
 		return
 	case percentile < 75:
 		send.Delay = durationpb.New(w.drawTailDelay(time.Second))
 	case percentile < 90:
 		// To the checker, a charge that takes a timer and a message between workflows is a send.
 		send.Type, send.Id, send.Input = relayType, fmt.Sprint("relay-", w.random.IntN(activeKeyCount)), append(input, key.name...)
-		send.Method = choose(w.random, methodSetTimer, methodForward)
+		send.Method = chooseValue(w.random, methodSetTimer, methodForward)
 	}
-	l.execute(c, key, operation, &wire.Request{Send: send}, nil)
+	l.executeRequest(c, key, operation, &wire.Request{Send: send}, nil)
 }
 
 func (l *workload) startWorkflowRead(c *client, key *keyState, isFinal bool, done func(succeeded bool)) {
 	operation := &checker.Operation{Kind: checker.KindCall, Final: isFinal, Step: &checker.Step{ReadOnly: true}}
-	l.execute(c, key, operation, &wire.Request{Call: &keelsonv1.CallRequest{Type: shipmentType, Id: key.name, Method: methodGet}}, done)
+	l.executeRequest(c, key, operation, &wire.Request{Call: &keelsonv1.CallRequest{Type: shipmentType, Id: key.name, Method: methodGet}}, done)
 }
 
-// execute runs request, records it as operation, and then calls done if it is not nil.
-func (l *workload) execute(c *client, key *keyState, operation *checker.Operation, request *wire.Request, done func(succeeded bool)) {
+// executeRequest runs request, records it as operation, and then calls done if it is not nil.
+func (l *workload) executeRequest(c *client, key *keyState, operation *checker.Operation, request *wire.Request, done func(succeeded bool)) {
 	w := l.world
 	operation.Client, operation.Start, operation.Key, operation.Partition = c.index, w.now, key.name, w.findPartition(key.name)
 	if request.Partition = uint64(operation.Partition); request.Send != nil {
@@ -168,7 +168,7 @@ func (l *workload) execute(c *client, key *keyState, operation *checker.Operatio
 		case response == nil || response.Code == wire.Code_CODE_RESOURCE_EXHAUSTED || response.Code == wire.Code_CODE_HANDLER_FAILED:
 			operation.Outcome = checker.OutcomeNotApplied
 		default:
-			w.failf("request %v has the unexpected response %v", request, response)
+			w.reportViolation("request %v has the unexpected response %v", request, response)
 		}
 		w.counters["operation: "+string(operation.Outcome)]++
 		w.history.Operations = append(w.history.Operations, *operation)

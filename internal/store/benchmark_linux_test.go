@@ -106,7 +106,7 @@ func BenchmarkApply(b *testing.B) {
 
 func commitDirectly(b *testing.B, db *pebble.DB, partitionID id.Partition, mutations partition.Batch) {
 	batch := db.NewBatch()
-	for mutation := range mutations.All() {
+	for mutation := range mutations.IterateMutations() {
 		_ = batch.Set(mutation.Key, mutation.Value, nil) // Only an indexed batch can fail.
 	}
 	_ = batch.Set(makeProgressKey(partitionID), []byte("progress"), nil)

@@ -45,7 +45,7 @@ func (w *batchWriter) getBucket(bucketKey []byte) *partition.Batch {
 }
 
 func (w *batchWriter) addMutations(mutations partition.Batch) {
-	for mutation := range mutations.All() {
+	for mutation := range mutations.IterateMutations() {
 		if mutation.Operation == partition.OperationDeleteRange {
 			w.deleteRange(mutation.Key, mutation.Value)
 		} else {
@@ -96,7 +96,7 @@ func (w *batchWriter) mergeBuckets() {
 // unpackBucket returns copies of the bucket's records in keyRange, in key order.
 func unpackBucket(bucketKey []byte, bucket partition.Batch, keyRange keys.Range) []partition.Mutation {
 	values, key := map[string][]byte{}, slices.Clone(bucketKey)
-	for mutation := range bucket.All() {
+	for mutation := range bucket.IterateMutations() {
 		key = append(key[:len(bucketKey)], mutation.Key...)
 		switch {
 		case mutation.Operation == partition.OperationDeleteRange:

@@ -149,7 +149,7 @@ func (m *scanMerge) stepIterator() bool {
 	return m.iterator.Next()
 }
 
-func (m *scanMerge) advance() {
+func (m *scanMerge) advanceCursor() {
 	if len(m.records) > 1 {
 		m.records = m.records[1:]
 		m.key = m.records[0].Key
@@ -170,7 +170,7 @@ func (m *scanMerge) readValue() []byte {
 
 func (m *scanMerge) visitStored() {
 	if m.stopped = !m.visit(m.key, m.readValue()); !m.stopped {
-		m.advance()
+		m.advanceCursor()
 	}
 }
 
@@ -179,7 +179,7 @@ func (m *scanMerge) visitThrough(cached *row) bool {
 	for m.key != nil && !m.stopped {
 		order := bytes.Compare(m.key, cached.getKey())
 		if order == 0 {
-			m.advance()
+			m.advanceCursor()
 		}
 		if order == 0 || (order > 0) != m.reverse {
 			break

@@ -78,7 +78,7 @@ func newShard(db *DB) *Shard {
 // Apply implements partition.Store.
 func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress *wire.Progress) {
 	state := s.beginWrite(partitionID)
-	for mutation := range batch.All() {
+	for mutation := range batch.IterateMutations() {
 		if mutation.Operation == partition.OperationDeleteRange {
 			s.deleteRange(state, keys.Range{Start: mutation.Key, End: mutation.Value})
 		} else {

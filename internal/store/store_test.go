@@ -81,7 +81,7 @@ func (m *partitionModel) getState() map[string]string { return m.states[len(m.st
 
 func (m *partitionModel) recordBatch(batch partition.Batch) *wire.Progress {
 	state := maps.Clone(m.getState())
-	for mutation := range batch.All() {
+	for mutation := range batch.IterateMutations() {
 		switch mutation.Operation {
 		case partition.OperationPut:
 			state[string(mutation.Key)] = string(mutation.Value)

@@ -63,7 +63,7 @@ func benchmarkLog(b *testing.B, groupSize int, getPayload func(int) []byte) {
 		}
 		durable, err := log.Sync()
 		testutil.RequireNoError(b, err)
-		if durable-log.First() > benchmarkRetention {
+		if durable-log.GetFirst() > benchmarkRetention {
 			testutil.RequireNoError(b, log.Release(durable-id.Position(benchmarkRetention/2)))
 		}
 	}

@@ -77,8 +77,8 @@ type batch struct {
 
 func (b *batch) getEnd() id.Position { return b.start + id.Position(len(b.data)) }
 
-// extend appends size uninitialized bytes and returns them.
-func (b *batch) extend(size int) []byte {
+// extendBuffer appends size uninitialized bytes and returns them.
+func (b *batch) extendBuffer(size int) []byte {
 	length := len(b.data)
 	if length+size > cap(b.data) {
 		grown := allocateAligned(alignUp(max(length+size, 2*length)))
@@ -88,11 +88,11 @@ func (b *batch) extend(size int) []byte {
 	return b.data[length:]
 }
 
-// seal writes the header and pads the batch to a page boundary.
-func (b *batch) seal(identity identity) {
+// writeHeader writes the header and pads the batch to a page boundary.
+func (b *batch) writeHeader(identity identity) {
 	binary.LittleEndian.PutUint32(b.data[checksumSize:], uint32(len(b.data)))
 	binary.LittleEndian.PutUint64(b.data, identity.computeBatchChecksum(b.data, b.start))
-	clear(b.extend(alignUp(len(b.data)) - len(b.data)))
+	clear(b.extendBuffer(alignUp(len(b.data)) - len(b.data)))
 	b.sealed = true
 }
 

@@ -27,7 +27,7 @@ func Open(directory string, options Options, visit func(start id.Position, recor
 	}
 	end, err := segments.recoverLog(visit)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open WAL %s: %w", directory, err), segments.close())
+		return nil, errors.Join(fmt.Errorf("open WAL %s: %w", directory, err), segments.closeSegments())
 	}
 	log := &Log{identity: segments.identity, segments: segments, batchLimit: int(min(maxBatchSize, segments.sizeLimit)), end: end}
 	log.durable.Store(uint64(end))

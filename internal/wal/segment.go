@@ -154,7 +154,7 @@ func (s *segmentSet) addSpare(name string) {
 	s.spares = append(s.spares, name)
 }
 
-func (s *segmentSet) release(before id.Position) error {
+func (s *segmentSet) releaseSegments(before id.Position) error {
 	s.releaseMutex.Lock()
 	defer s.releaseMutex.Unlock()
 	for {
@@ -239,7 +239,7 @@ func (s *segment) readAt(buffer []byte, position id.Position) ([]byte, error) {
 	return buffer[:count], nil
 }
 
-func (s *segmentSet) close() error {
+func (s *segmentSet) closeSegments() error {
 	s.releaseMutex.Lock()
 	defer s.releaseMutex.Unlock()
 	s.mutex.Lock()

@@ -93,7 +93,7 @@ func (l *Log) Append(record Record) (start, end id.Position) {
 	defer l.mutex.Unlock()
 	open := l.getOpenBatchLocked(recordHeaderSize + size)
 	start = open.getEnd()
-	frame := open.extend(recordHeaderSize + size)
+	frame := open.extendBuffer(recordHeaderSize + size)
 	if _, err := record.MarshalToSizedBufferVT(frame[recordHeaderSize:]); err != nil {
 		panic(fmt.Sprintf("wal: marshal a record of %d bytes: %v", size, err))
 	}
@@ -115,14 +115,14 @@ func (l *Log) getOpenBatchLocked(frameSize int) *batch {
 	if count := len(l.freeBuffers); count > 0 {
 		next.data, l.freeBuffers = l.freeBuffers[count-1], l.freeBuffers[:count-1]
 	}
-	next.extend(batchHeaderSize)
+	next.extendBuffer(batchHeaderSize)
 	l.batches = append(l.batches, next)
 	return &l.batches[len(l.batches)-1]
 }
 
 func (l *Log) sealLocked(target *batch) {
 	if !target.sealed {
-		target.seal(l.identity)
+		target.writeHeader(l.identity)
 		l.end = target.getEnd()
 	}
 }
@@ -132,7 +132,7 @@ func (l *Log) sealLocked(target *batch) {
 func (l *Log) Sync() (id.Position, error) {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	for target := l.End(); l.failure == nil && l.Durable() < target; {
+	for target := l.GetEnd(); l.failure == nil && l.GetDurable() < target; {
 		l.mutex.Lock()
 		l.sealLocked(&l.batches[0])
 		oldest := l.batches[0]
@@ -140,7 +140,7 @@ func (l *Log) Sync() (id.Position, error) {
 
 		err := l.segments.writeBatch(oldest.start, oldest.data)
 		if errors.Is(err, ErrDiskFull) {
-			return l.Durable(), err
+			return l.GetDurable(), err
 		}
 		if err != nil {
 			l.failure = fmt.Errorf("sync WAL at position %d: %w", oldest.start, err)
@@ -155,12 +155,12 @@ func (l *Log) Sync() (id.Position, error) {
 		}
 		l.mutex.Unlock()
 	}
-	return l.Durable(), l.failure
+	return l.GetDurable(), l.failure
 }
 
 // Read returns a copy of the record at start, which is a position from Append or Open. The record need not be durable.
 func (l *Log) Read(start id.Position) ([]byte, error) {
-	if start >= l.Durable() {
+	if start >= l.GetDurable() {
 		if record, buffered, err := l.readBuffered(start); buffered {
 			return record, err
 		}
@@ -171,7 +171,7 @@ func (l *Log) Read(start id.Position) ([]byte, error) {
 func (l *Log) readBuffered(start id.Position) (record []byte, buffered bool, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if start < l.Durable() {
+	if start < l.GetDurable() {
 		return nil, false, nil
 	}
 	for _, candidate := range l.batches {
@@ -186,27 +186,27 @@ func (l *Log) readBuffered(start id.Position) (record []byte, buffered bool, err
 	return nil, true, fmt.Errorf("%w: position %d, end %d", ErrOutOfRange, start, l.end)
 }
 
-// First returns the position from which Open would replay.
-func (l *Log) First() id.Position { return id.Position(l.segments.first.Load()) }
+// GetFirst returns the position from which Open would replay.
+func (l *Log) GetFirst() id.Position { return id.Position(l.segments.first.Load()) }
 
-// End returns a position after every appended record. Sync can advance it by padding.
-func (l *Log) End() id.Position {
+// GetEnd returns a position after every appended record. Sync can advance it by padding.
+func (l *Log) GetEnd() id.Position {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.end
 }
 
-// Durable returns the position before which every record is durable.
-func (l *Log) Durable() id.Position { return id.Position(l.durable.Load()) }
+// GetDurable returns the position before which every record is durable.
+func (l *Log) GetDurable() id.Position { return id.Position(l.durable.Load()) }
 
 // Release recycles the segments that end at or below before, except the newest one. It waits for I/O, but it blocks
 // neither Append nor Sync.
-func (l *Log) Release(before id.Position) error { return l.segments.release(before) }
+func (l *Log) Release(before id.Position) error { return l.segments.releaseSegments(before) }
 
 // Close closes the files and discards buffered records.
 func (l *Log) Close() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.failure = errors.New("WAL is closed")
-	return l.segments.close()
+	return l.segments.closeSegments()
 }

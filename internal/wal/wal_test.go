@@ -63,12 +63,12 @@ type crashModel struct {
 // checkReplay requires that replayed is a contiguous part of the records that includes every durable, unreleased one.
 func (m *crashModel) checkReplay(t *testing.T, log *wal.Log, replayed []loggedRecord) {
 	t.Helper()
-	if log.End() < m.durable || log.End() != log.Durable() || log.First() > m.released {
-		t.Fatalf("recovered [%d, %d), expected at least [%d, %d)", log.First(), log.End(), m.released, m.durable)
+	if log.GetEnd() < m.durable || log.GetEnd() != log.GetDurable() || log.GetFirst() > m.released {
+		t.Fatalf("recovered [%d, %d), expected at least [%d, %d)", log.GetFirst(), log.GetEnd(), m.released, m.durable)
 	}
 	var expected []loggedRecord
 	for _, record := range m.records {
-		if record.start >= log.First() && record.end <= log.End() {
+		if record.start >= log.GetFirst() && record.end <= log.GetEnd() {
 			expected = append(expected, record)
 		}
 	}
@@ -80,7 +80,7 @@ func (m *crashModel) checkReplay(t *testing.T, log *wal.Log, replayed []loggedRe
 			t.Fatalf("replayed record at position %d differs from the appended one at %d", replayed[index].start, record.start)
 		}
 	}
-	m.records, m.durable = expected, log.End()
+	m.records, m.durable = expected, log.GetEnd()
 }
 
 // runUntilFailure performs random operations until the disk fails.
@@ -106,7 +106,7 @@ func (m *crashModel) runUntilFailure(t *testing.T, log *wal.Log, disk *memdisk.D
 		case len(m.records) > 0:
 			record := m.records[random.IntN(len(m.records))]
 			payload, err := log.Read(record.start)
-			if record.start < log.First() && errors.Is(err, wal.ErrOutOfRange) {
+			if record.start < log.GetFirst() && errors.Is(err, wal.ErrOutOfRange) {
 				continue
 			}
 			if err != nil || !bytes.Equal(payload, record.payload) {
@@ -181,7 +181,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 
 func TestFailedSyncIsPermanent(t *testing.T) {
 	disk, log, _ := writeSyncedRecords(t, 1)
-	expected := log.Durable()
+	expected := log.GetDurable()
 	disk.FailOperation(2)
 	for range 3 {
 		log.Append(wal.Bytes("unsynced"))
@@ -225,12 +225,12 @@ func TestConcurrentUseOnSystemFS(t *testing.T) {
 		})
 	}
 	group.Wait()
-	first, end := log.First(), log.End()
+	first, end := log.GetFirst(), log.GetEnd()
 	testutil.RequireNoError(t, log.Close())
 	log, replayed, err := openLog(directory, options)
 	testutil.RequireNoError(t, err)
-	if first == 0 || log.First() != first || log.End() != end || len(replayed) == 0 {
-		t.Fatalf("reopened [%d, %d) with %d records, expected [%d, %d)", log.First(), log.End(), len(replayed), first, end)
+	if first == 0 || log.GetFirst() != first || log.GetEnd() != end || len(replayed) == 0 {
+		t.Fatalf("reopened [%d, %d) with %d records, expected [%d, %d)", log.GetFirst(), log.GetEnd(), len(replayed), first, end)
 	}
 	testutil.RequireNoError(t, log.Close())
 }

@@ -225,7 +225,7 @@ func (h *Harness) Retry(workflowType, workflowID string) {
 // GetItem returns an item. An absent one has version 0.
 func (h *Harness) GetItem(partitionKey, sortKey string) client.Item {
 	var item *keelsonv1.Item
-	h.runAction(func() { item = h.items.ReadItem(h.primary, h.primary.ID().GetTable(), partitionKey, sortKey) })
+	h.runAction(func() { item = h.items.ReadItem(h.primary, h.primary.GetID().GetTable(), partitionKey, sortKey) })
 	return client.Item{SortKey: sortKey, Value: item.GetValue(), Version: item.GetVersion()}
 }
 

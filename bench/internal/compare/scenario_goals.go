@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/wait"
 )
 
 // maxP99 is the latency bound of the throughput goals, in milliseconds. It applies to each class on its own.
@@ -129,7 +130,7 @@ func (s *session) measureStall(ctx context.Context, signal syscall.Signal, figur
 		return nil // No scenario follows on this cluster.
 	}
 	err = victim.Signal(syscall.SIGCONT)
-	sleepUntil(ctx, time.Now().Add(recoveryTime))
+	wait.Sleep(ctx, recoveryTime)
 	return err
 }
 
@@ -143,9 +144,9 @@ func (s *session) measureIdleCost(ctx context.Context) error {
 	if err := s.preloadOnce(ctx, newLoad("kv", "--keys", 100)); err != nil {
 		return err
 	}
-	sleepUntil(ctx, time.Now().Add(settleTime))
+	wait.Sleep(ctx, settleTime)
 	before := sumCPUTime(s.nodes)
-	sleepUntil(ctx, time.Now().Add(duration))
+	wait.Sleep(ctx, duration)
 	s.recordFigure(figureIdleCPU, (sumCPUTime(s.nodes)-before).Seconds()/duration.Seconds()/float64(len(s.nodes)))
 	memory, _, err := s.measureNodeMemory()
 	s.recordFigure(figureIdleMemory, memory)

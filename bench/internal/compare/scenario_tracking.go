@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
+	"github.com/dilworth-freight/keelson/internal/wait"
 )
 
 func (s *session) newTrackingLoad() load {
@@ -77,7 +78,7 @@ func (s *session) waitUntilIdle(ctx context.Context) {
 	const interval, maxWait = time.Second, time.Minute
 	for start := time.Now(); time.Since(start) < maxWait && ctx.Err() == nil; {
 		before := sumCPUTime(s.servers)
-		if sleepUntil(ctx, time.Now().Add(interval)); sumCPUTime(s.servers)-before < interval/2 {
+		if wait.Sleep(ctx, interval); sumCPUTime(s.servers)-before < interval/2 {
 			return
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
 	"github.com/dilworth-freight/keelson/internal/devcluster"
 	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/wait"
 )
 
 // generatorStartTime is the time that a generator gets to start and connect before its warmup.
@@ -137,12 +138,12 @@ func (s *session) measureLoadAt(ctx context.Context, l load, start time.Time, du
 	defer cancel()
 	cpuTimes := make(chan time.Duration, 1)
 	go func() {
-		sleepUntil(ctx, start)
+		wait.SleepUntil(ctx, start)
 		before := sumCPUTime(s.servers)
 		if s.options.Profile && s.keelsonBinary != "" {
 			go s.saveProfile(ctx, l, duration)
 		}
-		sleepUntil(ctx, start.Add(duration))
+		wait.SleepUntil(ctx, start.Add(duration))
 		cpuTimes <- sumCPUTime(s.servers) - before
 	}()
 	arguments := l.addFlags("--start-at", start.Format(time.RFC3339Nano), "--epoch", s.epoch.Format(time.RFC3339Nano),
@@ -232,11 +233,4 @@ func (s *session) runKeelson(ctx context.Context, arguments ...string) ([]byte, 
 
 func (s *session) recordFigure(figure Figure, value float64) {
 	s.results.addValue(figure, s.systemName, value)
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
 }

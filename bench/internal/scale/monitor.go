@@ -18,6 +18,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/loadgen"
 	"github.com/dilworth-freight/keelson/internal/verify"
+	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -77,7 +78,7 @@ func (m *monitor) runSamplers(ctx context.Context) {
 }
 
 func (m *monitor) repeatSample(ctx context.Context, interval time.Duration, sample func()) {
-	for next := m.start; !next.After(m.end) && sleepUntil(ctx, next); {
+	for next := m.start; !next.After(m.end) && wait.SleepUntil(ctx, next); {
 		sample()
 		next = m.start.Add(time.Since(m.start).Truncate(interval) + interval)
 	}

@@ -71,13 +71,3 @@ func resolveVictims(ctx context.Context, c *client.Client, faults []Fault) ([][]
 func hasVictims(faults []Fault) bool {
 	return slices.ContainsFunc(faults, func(fault Fault) bool { return len(fault.Victims) > 0 })
 }
-
-// sleepUntil returns false if ctx ends before deadline.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Until(deadline)):
-		return true
-	}
-}

@@ -27,7 +27,7 @@ func main() {
 		if flag.NArg() > 0 && !slices.Contains(flag.Args(), candidate.name) {
 			continue
 		}
-		result, err := candidate.detect(*seedCount)
+		result, err := candidate.findDetection(*seedCount)
 		if err != nil {
 			result, exitCode = "**missed** | "+err.Error(), 1
 		}
@@ -85,8 +85,8 @@ func runGo(arguments ...string) ([]string, error) {
 	return match, nil
 }
 
-// detect returns the last two columns of the mutant's row. The run that fails with the mutant must pass without it.
-func (m mutant) detect(seedCount int) (string, error) {
+// findDetection returns the last two columns of the mutant's row. The run that fails with the mutant must pass without it.
+func (m mutant) findDetection(seedCount int) (string, error) {
 	directory, err := os.MkdirTemp("", "keelson-mutant-")
 	if err != nil {
 		return "", err

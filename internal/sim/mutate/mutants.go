@@ -16,7 +16,7 @@ var mutants = []mutant{
 		"manager/promotion.go", "cmp.Compare(a.LastNumber, b.LastNumber), ", "",
 	}}},
 	{name: "seal-not-durable", edits: []edit{{
-		"replica/orders.go", "r.reportWhenDurable(wire.ReportType_REPORT_TYPE_SEALED", "r.report(wire.ReportType_REPORT_TYPE_SEALED",
+		"replica/orders.go", "r.reportWhenDurable(wire.ReportType_REPORT_TYPE_SEALED", "r.sendReport(wire.ReportType_REPORT_TYPE_SEALED",
 	}}},
 	{name: "skip-old-quorum", edits: []edit{{
 		"replica/primary.go", "p.quorum.Old = addMembers(", "addMembers(",
