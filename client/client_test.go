@@ -397,3 +397,36 @@ func TestNewRefusesInvalidArguments(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkLoaderSeesNoErrorsFromSheddingNodes(t *testing.T) {
+	// The nodes accept acceptedPerPeriod requests in each period, and shed the others.
+	const callerCount, writesPerCaller, acceptedPerPeriod, period = 3000, 3, 100, 20 * time.Millisecond
+	var mutex sync.Mutex
+	var periodStart time.Time
+	var acceptedCount int
+	_, c := startCluster(t, func(int, *wire.Request) *wire.Response {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(periodStart) > period {
+			periodStart, acceptedCount = time.Now(), 0
+		}
+		if acceptedCount++; acceptedCount > acceptedPerPeriod {
+			return &wire.Response{Code: wire.Code_CODE_OVERLOADED}
+		}
+		return makeWriteResponse()
+	}, client.WithDefaultTimeout(2*time.Minute))
+	var errorCount atomic.Int64
+	var callers sync.WaitGroup
+	for caller := range callerCount {
+		callers.Go(func() {
+			for range writesPerCaller {
+				if _, err := c.Put(t.Context(), fmt.Sprint(caller), "", nil); err != nil && errorCount.Add(1) == 1 {
+					t.Errorf("first error: %v", err)
+				}
+			}
+		})
+	}
+	if callers.Wait(); errorCount.Load() != 0 {
+		t.Fatalf("%d of %d writes failed", errorCount.Load(), callerCount*writesPerCaller)
+	}
+}

@@ -168,7 +168,14 @@ func (o *operation) waitForBudget() bool {
 	if o.throttleTime.IsZero() {
 		o.throttleTime = time.Now()
 	}
+	successCount := o.cluster.successCount.Load()
 	for c := o.cluster; wait.Sleep(o.getBoundedContext(), o.retry.DrawBackoff(random)); {
+		// While the cluster makes progress, callLimiter bounds the retries. The budget would serve a shed burst at only
+		// a few operations a second.
+		if o.isLimited() && c.successCount.Load() != successCount {
+			o.throttleTime = time.Time{}
+			return true
+		}
 		c.mutex.Lock()
 		allowed := c.budget.Withdraw(time.Since(c.startTime), c.successCount.Load())
 		c.mutex.Unlock()

@@ -12,7 +12,7 @@ const (
 	MaxThrottleTime = time.Second
 )
 
-// Budget is a token bucket for all of a client's retries after CODE_OVERLOADED. Backoff alone does not prevent a retry
+// Budget is a token bucket for a client's retries after CODE_OVERLOADED. Backoff alone does not prevent a retry
 // storm, because the number of waiting operations grows for as long as the overload lasts. The zero value is full.
 type Budget struct {
 	spentTokens  float64
