@@ -6,7 +6,7 @@ documents alone, and use neither `internal/checker` nor `internal/verify`. Only 
 
 ## The promises
 
-"Record" names a check of the recorded history. "Contract" is `TestContractHoldsWithoutFaults`. Both use the Go client and
+"Record" names a check of the recorded history. "Contract" is `TestFixedSchedules/ContractHoldsWithoutFaults`. Both use the Go client and
 plain HTTP.
 
 | Promise | Checked by |
@@ -26,7 +26,7 @@ plain HTTP.
 | A bad counter or an overflow fails the whole write | Contract |
 | A side without a quorum answers nothing | Record: minority refuses |
 | A connected quorum has a primary within 30 s, also while the fault lasts | Record: availability |
-| An old or empty disk never votes | Record: durability, in the rollback and wipe scenarios; `TestSecondaryWitnessesRollbackOfPrimary` |
+| An old or empty disk never votes | Record: durability, in the rollback and wipe scenarios; `TestFixedSchedules/SecondaryWitnessesRollbackOfPrimary` |
 | One activation commits; steps have no gap or repeat; activation numbers only rise | Record: single activation |
 | A call commits at most once, and once if it succeeds; a stored message and a resident's acknowledged step commit once | Record: step commits once |
 | A failed handler changes nothing | Record: not applied |
@@ -35,8 +35,8 @@ plain HTTP.
 | A step runs again if an item that it read has changed | Record: item reads of a step |
 | The partition time never decreases | Record: partition time |
 | A timer fires once, unless a step moves or cancels it | Record: timer fires once |
-| A timer or a delayed message is never early, even with one wrong clock | Record: timer is not early; `TestSlowClockFiresNoTimerEarly` |
-| Messages between workflows arrive once and in order, in the same table | Record: messages between workflows; `TestMessageOfDroppedTableMissesItsSuccessor` |
+| A timer or a delayed message is never early, even with one wrong clock | Record: timer is not early; `TestFixedSchedules/SlowClockFiresNoTimerEarly` |
+| Messages between workflows arrive once and in order, in the same table | Record: messages between workflows; `TestFixedSchedules/MessageOfDroppedTableMissesItsSuccessor` |
 | Effects of committed steps are delivered, first deliveries in order, and nothing of a fenced step | Record: effect delivery |
 | An effect has one idempotency key of at most 40 characters, which no other effect has | Record: idempotency key |
 
@@ -49,7 +49,7 @@ restart time of a Run function, the limits of inboxes, timers and connections, b
 Each write also increments a counter and stores an item that names the operation. Each step stores an item with a random
 nonce of its execution, and emits that nonce. The final scan therefore gives the exact set of applied operations, and their
 versions give the order. With the order of changes known, linearizability needs no search: each read takes the earliest
-matching state that real time allows. Porcupine was not used, because 9% of the attempts have an unknown outcome by design,
+matching state that real time allows. Porcupine was not used, because about a tenth of the attempts have an unknown outcome by design,
 and each one would stay concurrent with the rest of the history. The cost of this method is that the load has no
 write that is only a put.
 
@@ -77,6 +77,19 @@ builds of the product, each without one rule (`go build -overlay`, then `HARNESS
 
 The last two passed because the power loss restarted every node, so the primary's own disk restored what no quorum had. The
 scenario now slows the other disks first and recovers without that primary.
+
+## Runs
+
+Both ran on 4 cores of a heavily loaded machine, with 5 to 7 nodes, 3 manager members and 2 workers.
+
+| | Before the fixes | After the fixes |
+|---|---|---|
+| Duration, fault scenarios | 332 s, 96 of 15 kinds | 642 s, 96 of 18 kinds (seed 2556545383018194818) |
+| Operations, committed steps | 277,651, 102,640 | 362,236, 127,785 |
+| Attempts with an unknown outcome | 26,703 | 43,368 |
+| Attempts refused as `resource_exhausted` | 0, so the full-disk scenario was added | 3,192 |
+| Longest time from a quorum to a commit on every key | 4.8 s | 8.8 s |
+| Violations | 0 | 0 |
 
 ## Findings
 

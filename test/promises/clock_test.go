@@ -12,9 +12,8 @@ import (
 
 // After a failover only two wall clocks are left, and they disagree. If the partition time omitted the idle time
 // before the failover, it would step forward when the clocks agree again, and fire the timers that were set meanwhile.
-func TestSlowClockFiresNoTimerEarly(t *testing.T) {
+func checkSlowClockFiresNoTimerEarly(t *testing.T) {
 	const idleTime, timerDelay = 4 * time.Second, 3 * time.Second
-	t.Parallel()
 	f := startFixture(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 1}}, 1)
 	_, err := applyToAccount.Call(t.Context(), f.client, "account", command{})
 	f.requireNoError(err)

@@ -21,9 +21,8 @@ type contractClient struct {
 	key string
 }
 
-// TestContractHoldsWithoutFaults checks the promises that the random load does not reach.
-func TestContractHoldsWithoutFaults(t *testing.T) {
-	t.Parallel()
+// checkContractHoldsWithoutFaults checks the promises that the random load does not reach.
+func checkContractHoldsWithoutFaults(t *testing.T) {
 	f := startFixture(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 2}}, 1)
 	for _, via := range []transport{newNativeTransport("native", f.client), f.newHTTPTransport(f.ListNodes()[0])} {
 		for name, check := range map[string]func(contractClient){

@@ -95,6 +95,15 @@ func (f *fixture) newHTTPTransport(node *harness.Process) transport {
 	return newHTTPTransport(node.Name, node.HTTPAddress, &http.Client{Transport: pool})
 }
 
+// TestFixedSchedules runs its short subtests in sequence, so that on two cores they do not delay the start of the long test.
+func TestFixedSchedules(t *testing.T) {
+	t.Parallel()
+	t.Run("ContractHoldsWithoutFaults", checkContractHoldsWithoutFaults)
+	t.Run("SecondaryWitnessesRollbackOfPrimary", checkSecondaryWitnessesRollbackOfPrimary)
+	t.Run("SlowClockFiresNoTimerEarly", checkSlowClockFiresNoTimerEarly)
+	t.Run("MessageOfDroppedTableMissesItsSuccessor", checkMessageOfDroppedTableMissesItsSuccessor)
+}
+
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	runSeed := cmp.Or(*seed, rand.Uint64())

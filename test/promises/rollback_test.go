@@ -10,8 +10,7 @@ import (
 )
 
 // The only witness of the primary's lost suffix is a secondary, which has never received an acknowledgement from it.
-func TestSecondaryWitnessesRollbackOfPrimary(t *testing.T) {
-	t.Parallel()
+func checkSecondaryWitnessesRollbackOfPrimary(t *testing.T) {
 	f := startFixture(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 1}, DiskFaults: true}, 0)
 	_, err := f.client.Put(t.Context(), "key", "", []byte("old"))
 	f.requireNoError(err)

@@ -14,10 +14,9 @@ import (
 
 // A receiver discards messages up to the sender's highest sequence number. One message from a dropped table would
 // make it discard the first messages of the sender with the same ID in the new table.
-func TestMessageOfDroppedTableMissesItsSuccessor(t *testing.T) {
+func checkMessageOfDroppedTableMissesItsSuccessor(t *testing.T) {
 	// transferTime exceeds the time for which a node keeps trying to transfer a message.
 	const tableName, transferTime = "recreated", 5 * time.Second
-	t.Parallel()
 	f := startFixture(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 1}}, 1)
 	creation := &keelsonv1.CreateTableRequest{Name: tableName, PartitionCount: 3, ReplicaCount: 1}
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable, creation)
