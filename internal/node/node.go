@@ -42,8 +42,9 @@ const (
 	handoverTimeout = 30 * time.Second
 	// garbageCollectionPercent trades memory for CPU while the heap is far below the budget.
 	garbageCollectionPercent = 200
-	// minProcessorCount applies even on one core: a sync holds its processor until the runtime takes it back.
-	minProcessorCount = 2
+	// minProcessorCount applies even on one core. A sync, a compaction and the garbage collector each keep a processor
+	// for up to 10 ms, and the kernel switches between threads much sooner.
+	minProcessorCount = 4
 )
 
 var errDiverged = errors.New("a quorum of replicas holds other data")

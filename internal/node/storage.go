@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +16,7 @@ import (
 )
 
 const (
-	maxShardCount = 16
+	minShardCount, maxShardCount = 4, 16
 	// diskStallTimeout is the duration of one sync, or of one event of a shard, after which the disk counts as stalled.
 	diskStallTimeout   = time.Second
 	diskFullRetryDelay = 100 * time.Millisecond
@@ -55,18 +54,19 @@ func (n *node) openStorage() error {
 		return err
 	}
 	n.disk.retentionBytes = id.Position(min(uint64(n.config.LogRetentionBytes), space.TotalBytes/4))
-	n.disk.checkpointBytes = n.disk.retentionBytes / 8
+	// The interval differs between nodes, so that the replicas of a partition do not flush at the same time.
+	n.disk.checkpointBytes = n.disk.retentionBytes / 8 * id.Position(40+n.id%25) / 64
 	n.database, err = store.Open(n.directory.GetPebblePath(), store.Options{
 		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundPause: n.pacer.getBackgroundPause, Logger: n.logger,
 	})
 	if err != nil {
 		return err
 	}
-	shardCount := min(2*runtime.GOMAXPROCS(0), maxShardCount)
+	shardCount := min(max(2*n.pacer.coreCount, minShardCount), maxShardCount)
 	for index := range shardCount {
 		n.shards = append(n.shards, n.newShardRunner(index, shardCount))
 	}
-	options := wal.Options{SegmentSize: min(wal.DefaultSegmentSize, int64(n.disk.checkpointBytes))}
+	options := wal.Options{SegmentSize: min(wal.DefaultSegmentSize, int64(n.disk.retentionBytes/8))}
 	n.log, err = wal.Open(n.directory.GetWALPath(), options, func(start id.Position, data []byte) error {
 		record := &wire.LogRecord{}
 		if err := record.UnmarshalVT(data); err != nil {
