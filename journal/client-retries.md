@@ -37,6 +37,8 @@ silent node dead. A connection reset still starts the search at once.
 
 ## Overload
 
+The token bucket alone did not preserve goodput; [overload.md](overload.md) has the limit that was added to it.
+
 | Option | Result |
 |---|---|
 | Exponential backoff alone | On paper: in an open loop the waiting operations accumulate until their deadline, so retries grow with the duration of the overload. |

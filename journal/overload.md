@@ -1,0 +1,76 @@
+# Goodput at three times the peak load
+
+All figures but the first are from a 32-core VM that other jobs kept busy (load average 55 to 105, up to 25% steal time).
+Its capacity changed by a factor of three within seconds, so they separate a collapse from none and prove no percentage.
+
+## Problem
+
+On a quiet machine, 3 nodes with one core each had a closed-loop peak of 385,000 ops/s. With 1,156,000 ops/s offered,
+goodput was about 0 and did not recover. No node was declared dead, and memory stayed in its limit.
+
+The collapse also occurs at a peak of 52,000 ops/s, so the generator's highest rate is not its cause. The client sent
+every new operation to a node that was already shedding, and kept each shed one for 1 s. The generator then held a
+goroutine for each operation of the last second, and 42% of its CPU profile was the garbage collector's stack scan.
+Operations missed their deadlines, whether the node had shed them or not.
+
+## Design
+
+`client/limiter.go` limits the calls in flight on a connection, from its first shed call until 0.9 s after its last.
+Without overload it costs two atomic loads for each call.
+
+- The limit starts at the number of calls that the node had accepted. A shed call subtracts 1, and an accepted one adds 1/16.
+- A node sheds by the age of its oldest request, so it continues until its queue is empty, and the limit falls to its
+  minimum of 16. Slow start returns it to half of its previous value.
+- Operations over the limit wait in FIFO order. A new one fails at once, not applied, if the oldest has waited for an
+  eighth of the new one's remaining time. A caller with a short deadline thus fails fast, and a bulk loader waits.
+- At most 8,192 operations wait for one node, and at most 8,192 are in backoff after being shed.
+- 200 ms of silence remove the limit, so that waiting operations take part in a failover.
+- Workflow calls and admin calls are exempt. They would hold slots while they wait for a worker or the manager.
+
+## Attempts
+
+`keelson bench -w kv --keys 50000 --timeout 1s` on 3 nodes with 3 cores and tmpfs: half the peak for 1 s, three times the
+peak for 4 s, then half again. The peak is a closed loop of 1 s just before. One run for each row.
+
+| Client | Peak, ops/s | Goodput, ops/s | Errors end, after the overload |
+|---|---|---|---|
+| No limit | 52,000 | 12,000, and 0 after 2 s | 2 s |
+| No limit | 40,000 | 15,000 | 2 s |
+| Limit; increment 1/8, no slow start | 32,000 | 24,000 | 0.5 s |
+| Increment 1/16, slow start | 45,000 | 41,000 | 0.5 s |
+| The same | 35,000 | 37,000 | 1.5 s |
+| The same, with 400,000 ops/s offered (ten times the peak) | 39,000 | 19,000 | 1.5 s |
+| Retries outside the budget (chosen) | 97,000 | 62,000 | 1.5 s |
+| The same | 53,000 | 124,000 (the machine became idle) | 0.5 s |
+
+`compare -s overload` with the limit, on 12 to 18 cores and a shared disk:
+
+| Client | Peak, ops/s | Goodput | Reconfigurations | p99 before | Recovery |
+|---|---|---|---|---|---|
+| Increment 1/8, no slow start | 73,000 | 52% | 9 | 163 ms | never |
+| Chosen | 48,000 | 247% (the machine became idle) | 0 | 92 ms | 0.25 s |
+| Chosen | 133,000 | 43% | 0 | infinite: half the peak already failed | undefined |
+
+## Wrong guess: the limit alone protects a bulk loader
+
+`TestBulkLoaderSeesNoErrorsFromSheddingNodes` has 3,000 callers, and nodes that accept 5,000 writes a second.
+
+| Rule for a shed call | Failed writes of 9,000 | Duration |
+|---|---|---|
+| Wait for the retry budget for 1 s | 4,426 | 3.9 s |
+| Wait for the budget for as long as the client has successes | 0 | 25 to 28 s |
+| Resend after the backoff if the client had a success during it (chosen) | 0 | 2.1 to 2.3 s |
+
+The limit already bounds those retries. The budget remains for a cluster that accepts nothing, and for exempt calls.
+
+## Not changed
+
+The node still decodes a request before it sheds it. With the limit, all of `handleFrames` was under 10% of an overloaded
+node's profile, accepted requests included.
+
+## The benchmark
+
+- The scenario divides the open loop among several processes, and reports the load that it offered.
+- The generator no longer takes a process-wide mutex for each error or each new deadline context.
+- The recovery time was 0 if operations had failed before the overload, because any p99 is within twice an infinite one.
+  It is now infinite then, and an interval without a success is not normal.
