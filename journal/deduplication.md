@@ -26,3 +26,10 @@ whose clock is more than 30 s off is told the partition time on a first attempt,
 A first attempt needs no lookup. It is delivered at most once, so only one of its own retries can have overtaken it. The
 partition stores the highest stamp of any logged retry, and a first attempt above that bound skips the read. In steady
 state a blind write therefore reads nothing, and its record is a sequential insertion.
+
+## A wrong guess: sequential keys are not cheap
+
+The records were expected to cost little because they are appended in order. Pebble's cost is per key, and each record passes
+through a memtable, a flush and several compactions on three replicas. In `kv-write`, where the row cache absorbs most item writes,
+that was over a third of the CPU time. The store now merges the records of 65 ms of issue time into one Pebble key and unpacks them
+on a read, so the logical keys, and with them copies and scrubs, are unchanged. A write's CPU time fell from 38 to 28 µs.
