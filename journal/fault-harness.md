@@ -65,6 +65,11 @@ Each rule was removed in a separate build with `go build -overlay`.
   like noise, but the manager's log repeated one cycle: the source read a thousand small entries from the WAL under its shard's
   lock, reported its own disk as stalled, and the attempt was abandoned. A read delay of 1 ms reproduced it at once. One message
   now takes at most 32 entries from the WAL, and the same failover with 2,500 missing entries takes about 5 s.
+  That test then failed once on two busy cores, for two more reasons. The promoted replica resent its FETCH every 100 ms even
+  while it made progress, so duplicates used up a source that needed about that long for each. And each new attempt fetched from
+  the commit index again, so a suffix that took longer than the promotion timeout never arrived. The timeout of a FETCH now
+  doubles, and the source skips what the requester already holds. With reads of 2 ms the test failed 3 of 3 runs before and passed
+  3 of 3 after, in 12 to 13 s in all. The two changes were not timed apart.
 - **Slow copies.** With a round trip of a few milliseconds, one small chunk in flight reached 25 MB/s of the 64 MiB/s limit.
   Loopback hid this. Chunks now grow while the copy is below its limit.
 - **Lost redundancy under overload.** While 20 GB were loaded at saturation, 1 of 3 and 2 of 5 voters fell behind the

@@ -87,6 +87,8 @@ type testNode struct {
 	hasDiverged              bool
 	clockError               id.Time
 	reports                  []*wire.Report
+	// onSend, if not nil, observes each message that the node sends.
+	onSend func(*wire.PeerMessage)
 }
 
 type testMessage struct {
@@ -120,6 +122,9 @@ func newTestCluster(t *testing.T) *testCluster {
 }
 
 func (n *testNode) Send(to id.Node, _ wire.Lane, message *wire.PeerMessage) bool {
+	if n.onSend != nil {
+		n.onSend(message)
+	}
 	n.cluster.queue = append(n.cluster.queue, testMessage{n, n.cluster.nodes[to-1], proto.CloneOf(message)})
 	return true
 }

@@ -3,11 +3,13 @@ package replica
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/partition"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -63,6 +65,37 @@ func TestNewPrimaryFetchesAcknowledgedWrite(t *testing.T) {
 	c.nodes[0].isCutOff, c.nodes[2].isCutOff = true, false
 	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
 	c.requireValue(2, "a", "1")
+}
+
+func TestFetchBacksOffAndResumesInNextAttempt(t *testing.T) {
+	c := newTestCluster(t)
+	source, candidate := c.nodes[1], c.nodes[2]
+	candidate.isCutOff = true
+	value := strings.Repeat("v", maxAppendBytes)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		c.putValue(0, name, value)
+	}
+	c.nodes[0].isCutOff, candidate.isCutOff = true, false
+	requestCount, responseCount := 0, 0
+	candidate.onSend = func(message *wire.PeerMessage) {
+		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH {
+			requestCount++
+		}
+	}
+	source.onSend = func(message *wire.PeerMessage) {
+		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED {
+			responseCount++
+			source.isCutOff = responseCount == 3
+		}
+	}
+	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
+	c.advanceTime(time.Second)
+	testutil.RequireValue(t, "the count of 3 requests and their resends after 100, 300 and 700 ms", requestCount, 3+3)
+
+	source.isCutOff = false
+	c.reconfigurePartition(2, 1, initialVoters, initialVoters)
+	testutil.RequireValue(t, "the count of responses for 4 entries, of which 1 was lost", responseCount, 4+1)
+	c.requireValue(2, "d", value)
 }
 
 func TestSupersededPrimaryAnswersNothing(t *testing.T) {

@@ -118,7 +118,7 @@ func (r *replica) handleTick() {
 	case r.primary != nil:
 		r.primary.handleTick()
 	case r.fetch != nil:
-		r.sendFetch()
+		r.tickFetch()
 	case r.copy != nil:
 		r.copy.handleTick()
 	}

@@ -776,7 +776,7 @@ type PeerMessage struct {
 	// APPEND, FETCHED: the index before entries. APPEND_ACCEPTED: the durable matching index. APPEND_REJECTED: the
 	// rejected index. FETCH: the index after which to send. CHUNK_REQUEST, CHUNK: the sender's applied index.
 	Index uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	// The number of the entry at index.
+	// The number of the entry at index. FETCH: of the entry at hint_index.
 	IndexNumber uint64   `protobuf:"fixed64,8,opt,name=index_number,json=indexNumber,proto3" json:"index_number,omitempty"`
 	Entries     []*Entry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	CommitIndex uint64   `protobuf:"varint,10,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
@@ -792,7 +792,7 @@ type PeerMessage struct {
 	WallTime int64 `protobuf:"fixed64,15,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// APPEND_ACCEPTED: the sender's copy is incomplete.
 	Copying bool `protobuf:"varint,16,opt,name=copying,proto3" json:"copying,omitempty"`
-	// APPEND_REJECTED: the highest index that may match.
+	// APPEND_REJECTED: the highest index that may match. FETCH: the sender's last index.
 	HintIndex uint64 `protobuf:"varint,17,opt,name=hint_index,json=hintIndex,proto3" json:"hint_index,omitempty"`
 	// RESET
 	Base *LogBase `protobuf:"bytes,18,opt,name=base,proto3" json:"base,omitempty"`
