@@ -42,6 +42,15 @@ peak for 4 s, then half again. The peak is a closed loop of 1 s just before. One
 | The same, with 400,000 ops/s offered (ten times the peak) | 39,000 | 19,000 | 1.5 s |
 | Retries outside the budget (chosen) | 97,000 | 62,000 | 1.5 s |
 | The same | 53,000 | 124,000 (the machine became idle) | 0.5 s |
+| The same | 159,000 | 108,000 | 2 s |
+| The same | 124,000 | 106,000 | 2 s |
+| The same | 108,000 | 118,000 | 1.5 s |
+| The same; all nodes on 1 core, generator on 15 | 52,000 | 47,000 | 0.5 s |
+| The same; all nodes on 1 core, generator on 15 | 36,000 | 49,000 | 0.5 s |
+
+With 9 or 10 generator cores and over 290,000 ops/s offered, goodput fell after 2 to 3 s. The probable cause is a saturated
+generator, which starts operations shortly before their deadlines: it used about 30 µs of CPU for each one, with a flat
+profile, and the decline did not occur with more generator cores and a lower rate.
 
 `compare -s overload` with the limit, on 12 to 18 cores and a shared disk:
 
