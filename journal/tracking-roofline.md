@@ -27,8 +27,8 @@ the data, 166,000 ops/s, p99 17 and 26 ms). With the full data, 70,000 ops/s cos
 - **Wake-ups.** Below saturation most messages wake an idle core, at 25 to 50 µs for the sender on this machine. That alone
   is 50 to 100 µs an operation. It shrinks as the load rises, but the p99 limit stops the load first.
 - **The tail, not the mean, sets the rate.** The median was at most 6 ms at every rate up to 128,000 ops/s with the small data set. With
-  the full data a garbage collection marks for 240 to 400 ms of CPU time (measured on a busy machine), mostly one object for each
-  cached row. A one-core node then has half its capacity, and each node holds a replica for a fifth of all operations.
+  the full data, flushes, compactions and garbage collections take half of a one-core node for a while. A collection of 600,000
+  cached rows alone takes 100 ms, and its mark phase lasted 500 to 800 ms in a loaded node on a busy machine. Each node holds a replica for a fifth of all operations.
 - **One disk.** All 15 nodes sync to one virtual disk with one queue.
 
 ## Wrong guesses
@@ -47,7 +47,7 @@ request-dispatch.md has the changes in the node.
 
 ## Not tried
 
-- Row data in a few large arrays, which would take the rows out of the garbage collector's work. This is the first thing to try.
+- Row data in a few large arrays, which would take the rows out of the garbage collector's work.
 - Ingesting write-backs as tables, and value separation.
 - One `epoll` loop and asynchronous WAL writes, which would remove the wake-ups inside a node.
 - Choosing the confirming secondary per node instead of per partition, so that fewer peers share more reads.
