@@ -55,6 +55,17 @@ starts 2,000 at once, each with two writes of 48 KiB to one partition:
 | Load average about 100 | 4.8 / 2.7 s | 12,914 / 4,018 | 0 / 0 | 81 / 123 ms |
 | Load average about 500 | 6.2 / 4.1 / 7.8 s | 52,569 / 28,772 / 58,470 | 0 / 3 / 3 | 296 / 105 / 164 ms |
 
+With the test and its cluster on two cores, it did not finish in 30 s. Dials timed out in the overloaded client process, each
+had started up to five connections, and their retries sustained the overload.
+
+| Two cores of a busy machine | Result | Dials |
+|---|---|---|
+| No bound, 3 runs | failed | 88,000 to 195,000 |
+| No further attempt while the dial's timer fires late, 2 runs | failed | 156,000 and 170,000 |
+| At most 32 concurrent dials to one address in a process (chosen), 1 run | 18 s | 4,874 |
+
+The bound helps only where one process holds many clients, such as a load generator.
+
 An earlier form of that test added 200 ms to each sync, on a FUSE disk served by the saturated test process. Goodput
 collapsed: 2 and 16 successes in 4,000 calls, with 18 and 13 reconfigurations and no violation. The node admitted writes by
 bytes, so its queue took longer than the stall timeout and healthy primaries were replaced. That is a property of the

@@ -22,7 +22,9 @@ const (
 // is permanent.
 func Dial(ctx context.Context, address string, config Config) (*Conn, error) {
 	complete := config.applyDefaults()
-	return dialWithHello(ctx, address, complete, makeLocalHello(complete))
+	return runWithDialSlot(ctx, address, func() (*Conn, error) {
+		return dialWithHello(ctx, address, complete, makeLocalHello(complete))
+	})
 }
 
 func dialWithHello(ctx context.Context, address string, config *Config, local *wire.Hello) (*Conn, error) {

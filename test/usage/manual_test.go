@@ -68,6 +68,8 @@ func checkReadmeCommands(t *testing.T, clone string) {
 	// The test command is what runs this test.
 	blocks = slices.DeleteFunc(blocks, func(block string) bool { return strings.HasPrefix(block, "go test") })
 
+	// This fills the build cache, so that the wait for the cluster does not include the compilation.
+	runProgram(t, clone, nil, "go", "build", "-o", t.TempDir(), "./cmd/keelson").requireSuccess(t)
 	dev := startScript(t, clone, blocks[0])
 	cluster := waitForDevCluster(t, dev, filepath.Join(prefix, "keelson"), filepath.Join(clone, "keelson-data"))
 	t.Log(readFile(t, dev.logPath))
