@@ -33,3 +33,9 @@ them.
 After 3,300 workflows a node were created, an idle node had 55 MiB resident: 25 MiB of the executable, which processes
 share, and 30 MiB of its own, of which 12 MiB were live. Returning the garbage when the node stops allocating brought that
 to 47 MiB (60 nodes, median).
+
+## Scrubbing on an idle node
+
+With 1 or 2 million idle workflows, a node used 0.024 cores, the same for both counts. A profile of an idle node after a load showed
+the scrub: its interval was capped at 10 s however small the store, and a range with session records forces the partition's write-back.
+The cap is now 5 minutes; a large store still gets the rate that a 14-day pass needs.

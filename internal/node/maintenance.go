@@ -15,6 +15,8 @@ const (
 	scrubPeriod = 14 * 24 * time.Hour
 	// minScrubInterval limits the rate of scrub entries on a very large store.
 	minScrubInterval = 20 * time.Millisecond
+	// maxScrubInterval applies to a small store. A scrub can force a write-back, so it is not free on an idle node.
+	maxScrubInterval = 5 * time.Minute
 )
 
 // runMaintenance runs checkpoints and paces scrubbing.
@@ -49,7 +51,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 // getScrubInterval assumes that the node is the primary of a third of its data.
 func (n *node) getScrubInterval() time.Duration {
 	entryCount := n.disk.usedBytes.Load()/3/replica.ScrubBytes + 1
-	return min(max(scrubPeriod/time.Duration(entryCount), minScrubInterval), maintenanceInterval)
+	return min(max(scrubPeriod/time.Duration(entryCount), minScrubInterval), maxScrubInterval)
 }
 
 // runCheckpoint flushes the store and recycles the WAL segments that no replica needs afterwards.
