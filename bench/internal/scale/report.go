@@ -78,6 +78,7 @@ func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victi
 		}
 		delay := loadgen.Milliseconds((sample.ResponseTime - fault.After).Seconds() * 1000)
 		if sample.ResponseTime < end {
+			downBefore = min(downBefore, sample.NodesDown)
 			report.ExtraNodesDown = max(report.ExtraNodesDown, sample.NodesDown-downBefore-victimCount)
 			report.MaxWithoutPrimary = max(report.MaxWithoutPrimary, sample.WithoutPrimary)
 			report.MaxWithoutQuorum = max(report.MaxWithoutQuorum, sample.WithoutQuorum)

@@ -85,3 +85,10 @@ func TestMergedHistoriesRevealTwoPrimaries(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnalyzeFaultAllowsForRemovedNodes(t *testing.T) {
+	statuses := []StatusSample{newSample(900, 3, 0, 9), newSample(1100, 0, 0, 9), newSample(1500, 1, 5, 9), newSample(2000, 1, 0, 9)}
+	if report := analyzeFault(statuses, Fault{After: time.Second}, math.MaxInt64, 1); report.PrimaryDelay != 1000 {
+		t.Errorf("got primaries after %v, expected 1 s", report.PrimaryDelay)
+	}
+}

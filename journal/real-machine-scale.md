@@ -1,0 +1,85 @@
+# Scale on real machines
+
+docs/scale.md has the results. This is how they were reached: 50 one-core machines, then 30 with three cores, 600 with
+three, 1,000 with one, and 50 with three. Every figure is one run.
+
+## Packets, not Keelson's CPU, limit a small machine
+
+The plan was one core a machine, from an assumed 20,000 packets/s. Fifty such machines saturated at 300 ops/s each, a
+quarter of the 1,133 that the target needs.
+
+| ops/s a machine | 1 core: p50, read p99 | 3 cores: p50, read p99 |
+|---|---|---|
+| 100 | 5.3 ms, 17 ms | |
+| 200 | 5.9 ms, 40 ms | |
+| 300 | 24 ms, 112 ms | 5.5 ms, 15 ms |
+| 600 | 97 ms, 427 ms | 6.0 ms, 21 ms |
+| 900 (850 on 3 cores) | errors | 6.7 ms, 25 ms |
+| 1,150 | errors | 8.1 ms, 30 ms |
+| 1,500 | errors | 11 ms, 42 ms |
+
+At saturation the node used 15% of the core and the generator 4%; tunnels and the kernel used the rest. Interface counters
+gave 8.7 packets an operation, where the protocol needs about 5.4 for this mix of 3 to 5 replicas. With about 64 peers and one
+client connection for each machine, messages rarely share a packet. Two causes were in the replica code:
+
+- The fixed 4 ms hedge delay of a read was near the round trip, so load caused hedges and hedges caused load. It now
+  follows the measured round time.
+- An idle partition sent its commit index to each follower 100 ms after a write. The delay is now longer.
+
+After both, and other changes of the same quarter of an hour, p50 at 1,143 ops/s on 3 cores went from 8.4 to 6.2 ms and read
+p99 from 30 to 23 ms. They were not measured separately, and the packets were not counted again.
+
+## A checkpoint stalled healthy nodes while a rack was down
+
+On 30 machines the failover itself took 0.6 s. Two to six seconds later, healthy nodes reported a stalled disk, up to 206
+partitions had no primary, and up to 5,976 calls timed out. A rolling restart showed nothing like it.
+
+The first guess was a slow disk, but the sync histograms had no sync above 100 ms. The second was a write that blocked on the
+stopped peer's full socket, but the transport never blocks. Goroutine dumps every 250 ms showed the cause: 29 of 39 stacks
+in `readEntries` came from `FinishCheckpoint`. With a voter down, every replica retains entries for it, and the checkpoint
+read them all back from the WAL, one disk read each, under the shard's lock. Short local tests never reach a checkpoint
+with a voter down and hundreds of loaded replicas.
+
+A checkpoint now reads at most 32 entries a shard for rewrites that are not forced. A skipped log pins its segments until
+the retention limit, and its lagging member then needs a copy. Three rack losses on 600 machines afterwards had no
+error and no stalled healthy node. The other 10 stacks were catch-up reads in `sendEntries`, which still hold the lock,
+and a forced rewrite is still unbounded.
+
+## A rack's failover takes 1.0 to 1.5 s, not 1 s
+
+In the slowest run, all 40 nodes were down after at most 0.85 s, and the 2,680 failovers ended at 1.52 s. Meanwhile a
+status request waited up to 0.5 s, although the leader averaged 0.24 cores over those 2 s. One untested explanation is
+packets again: the verdicts arrive apart, and each gives some 64 nodes their own messages for five phases. Collecting them
+for about 25 ms would send each node one message a phase. It was not tried.
+
+## The run under load on 1,000 one-core machines failed
+
+The core limit and the budget allowed only one core a machine. Every generator talks to every node, which is a million
+tunnels; the preload alone saturated them, and up to 12 machines reported missing links. The script then made it worse: it
+started the load at a fixed time without checking that the preloads had ended. Of 200,000 ops/s offered, 25,000 to 51,000
+succeeded. Timeouts made the manager replace primaries, over 9,000 were missing at one time, and it answered no status
+request from 4 s into the run until the end. Whether the cluster recovers by itself from that state was not observed,
+because all processes were killed about two minutes later.
+
+The run's checks failed in two ways.
+
+- The checker reported 8 keys of 4 generators without a final read, so their durability is unknown. It found no other
+  violation in 68,560 operations and 133,570 configuration numbers.
+- The generators counted 3,322 wrong answers, of which 10 messages were kept. All 10 say that a preloaded item is absent.
+  Six are keys of one generator whose log shows that its preload had failed at a lower key. Two belong to a machine with
+  missing links, and two are near the end of their generators' shares. That fits keys that were never written, but only
+  the six are proven, and the data is gone.
+
+The same machines then gave the cold-start and rack-loss times, without load. A repeat should use 2 cores a machine, wait
+for every preload, and raise the load in steps.
+
+## Method
+
+- A rack fails by SIGSTOP at an agreed time, because a network partition reaches hundreds of machines over many seconds.
+  The stopped machines' kernels still acknowledge packets until their buffers fill. Dropped packets were tested only in
+  the split of 50 machines.
+- Results go to one collector over HTTP, because a thousand time series and histories are too large to copy back.
+- The collector first printed an infinite delay for the second failure of the repair: it expected the nodes that were down
+  just before, and those were being removed. The 1.93 s is read from that run's samples, and the analysis is corrected.
+- Restarting a killed node failed with "address already in use": a process's main thread is a zombie before its other
+  threads have closed its sockets.
