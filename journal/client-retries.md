@@ -62,9 +62,10 @@ had started up to five connections, and their retries sustained the overload.
 |---|---|---|
 | No bound, 3 runs | failed | 88,000 to 195,000 |
 | No further attempt while the dial's timer fires late, 2 runs | failed | 156,000 and 170,000 |
-| At most 32 concurrent dials to one address in a process (chosen), 1 run | 18 s | 4,874 |
+| At most 32 concurrent dials to one address in a process (chosen), 4 runs | 17, 18 and 20 s; failed once, beside another test package | 4,700 to 6,900 |
 
-The bound helps only where one process holds many clients, such as a load generator.
+The bound helps only where one process holds many clients, such as a load generator. The test remains close to its limit
+on two cores: while clients wait for a dial, their searches and routing requests take a third of the process's CPU time.
 
 An earlier form of that test added 200 ms to each sync, on a FUSE disk served by the saturated test process. Goodput
 collapsed: 2 and 16 successes in 4,000 calls, with 18 and 13 reconfigurations and no violation. The node admitted writes by

@@ -7,11 +7,17 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // FetchPage returns the body of path on the HTTP port of the process. A status other than 200 is an error.
 func (p *Process) FetchPage(path string) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), adminAttemptTimeout)
+	return p.FetchPageWithin(adminAttemptTimeout, path)
+}
+
+// FetchPageWithin is FetchPage with another timeout.
+func (p *Process) FetchPageWithin(timeout time.Duration, path string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.HTTPAddress+path, nil)
 	if err != nil {

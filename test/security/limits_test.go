@@ -92,7 +92,7 @@ func TestIncompleteFramesAndBodiesStayWithinTheMemoryCap(t *testing.T) {
 	node, c := cluster.ListNodes()[0], cluster.NewClient()
 	readHeapBytes := func() float64 {
 		// This profile runs a collection first, so that the metric shows live memory.
-		_, err := node.FetchPage("/debug/pprof/heap?gc=1")
+		_, err := node.FetchPageWithin(harness.RecoveryTimeout, "/debug/pprof/heap?gc=1")
 		testutil.RequireNoError(t, err)
 		heapBytes, err := node.ReadMetric("go_memstats_heap_alloc_bytes")
 		testutil.RequireNoError(t, err)
