@@ -37,8 +37,7 @@ partitions had no primary, and up to 5,976 calls timed out. A rolling restart sh
 The first guess was a slow disk, but the sync histograms had no sync above 100 ms. The second was a write that blocked on the
 stopped peer's full socket, but the transport never blocks. Goroutine dumps every 250 ms showed the cause: 29 of 39 stacks
 in `readEntries` came from `FinishCheckpoint`. With a voter down, every replica retains entries for it, and the checkpoint
-read them all back from the WAL, one disk read each, under the shard's lock. Short local tests never reach a checkpoint
-with a voter down and hundreds of loaded replicas.
+read them all back from the WAL, one disk read each, under the shard's lock.
 
 A checkpoint now reads at most 32 entries a shard for rewrites that are not forced. A skipped log pins its segments until
 the retention limit, and its lagging member then needs a copy. Three rack losses on 600 machines afterwards had no
