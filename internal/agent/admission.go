@@ -82,7 +82,9 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wi
 		a.stopNode(fmt.Errorf("%w: the manager refused store %016x: %s", ErrStoreRetired, uint64(a.identity.Store), response.Error))
 	case wire.Admission_ADMISSION_ADMITTED:
 		// The manager can be lost and rebuilt while the node waits for its table.
-		if a.admission.phase == phaseRegistering || a.admission.phase == phaseLoadingRouting && a.admission.registeredNodes == nil {
+		// A longer node list can name a witness that has registered since.
+		isListLonger := len(assignment.GetNodes()) > len(a.admission.registeredNodes)
+		if a.admission.phase == phaseRegistering || a.admission.phase == phaseLoadingRouting && (a.admission.registeredNodes == nil || isListLonger) {
 			a.beginPeerCheck(response, assignment)
 		}
 	}

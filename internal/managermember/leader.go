@@ -22,8 +22,9 @@ const (
 	maxFlushInterval        = 50 * time.Millisecond
 	// announceInterval applies to dead nodes. One whose configured members are all gone learns the leader from it.
 	announceInterval = 2 * time.Second
-	// registrationDelay is the time in which every reachable node registers with a rebuilt manager.
-	registrationDelay = 700 * time.Millisecond
+	// registrationDelay is the time in which every reachable node registers with a rebuilt manager. It exceeds the time
+	// for which a node waits for a silent leader, plus one search.
+	registrationDelay = 2 * time.Second
 )
 
 // leadership is the state of one term as the leader.
