@@ -81,3 +81,11 @@ Each rule was removed in a separate build with `go build -overlay`.
   range held session records at the expiry horizon, and that the node had replayed a range deletion after an in-place change
   between two development builds with different record layouts. The scrub was right. Eight fault tests with a scrub every
   3 ms found no divergence within one build, and every test now fails on a scrub mismatch.
+
+## The hour of random faults
+
+`test/soak` ran for an hour at `b4db683` on 4 shared cores: 3,419,469 operations, no violation, and all 7,424 keys intact at the end. It
+injected 3,154 faults: 278 kills, 258 pauses, 278 power losses of one machine and 71 of all, 791 network faults, 806 slow, stalled or
+full disks, 57 empty and 25 old disks, 47 bit flips, 44 failed syncs, 251 clock steps, and 248 restarts, drains, moves and changes of
+the replica count. That commit precedes the fixes to the partition time, to transfers into a re-created table, to FETCH and to the
+witnesses of a manager rebuild.

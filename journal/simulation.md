@@ -60,3 +60,10 @@ These combinations failed the liveness checks, and the simulator now avoids them
 Wrong guesses in the simulator itself: a refusal for every message to a dead process made hedged reads multiply without
 bound, where the transport backs off. The oracle took a FINALIZE order as the only sign of a new configuration, but the
 manager can start the next one without sending it. Store IDs of 24 bits collided once.
+
+## A second run of 100,000 seeds
+
+Seeds depend on the commit, so a run on later code is a new sample. At `5054246`, seed 27440 admitted an old disk during a manager
+rebuild. The leader gave a starting node its list of registered nodes 700 ms into the term, the witness registered 20 ms later, and
+the node ignored the longer list in the next answer. The node now takes a longer list, which alone makes that seed pass, and the leader
+waits 2 s, which is longer than a node waits for a silent leader. The run was stopped at that finding and repeated.
