@@ -91,6 +91,9 @@ Both ran on 4 cores of a heavily loaded machine, with 5 to 7 nodes, 3 manager me
 | Longest time from a quorum to a commit on every key | 4.8 s | 8.8 s |
 | Violations | 0 | 0 |
 
+The check was repeated on the release's code, commit `4ad2c44`: 605 s, 112 fault scenarios, 464,000 operations and 167,505 steps, a
+longest recovery of 6.0 s, and no violation.
+
 ## Findings
 
 The random runs found no violation. All four findings came from reading the code, and each has a test that failed before

@@ -67,3 +67,6 @@ Seeds depend on the commit, so a run on later code is a new sample. At `5054246`
 rebuild. The leader gave a starting node its list of registered nodes 700 ms into the term, the witness registered 20 ms later, and
 the node ignored the longer list in the next answer. The node now takes a longer list, which alone makes that seed pass, and the leader
 waits 2 s, which is longer than a node waits for a silent leader. The run was stopped at that finding and repeated.
+
+The longer wait made one scripted schedule vacuous: it watched a rebuild for 3 s, which now ended before its nodes were active, and the
+mutant `tombstone-votes` passed. It now watches for 6 s. Run the mutants after any change of a timeout.

@@ -185,7 +185,8 @@ func (s *script) rebuildManagerWith(nodes ...*node) {
 	s.startNodes(nodes...)
 	manager.startMachine()
 	s.waitUntil("the manager is rebuilt", func() bool { return s.findLeader() != nil })
-	s.runFor(3 * time.Second)
+	// A restarted node becomes active up to 3.5 s into the term.
+	s.runFor(6 * time.Second)
 }
 
 // requireNoNewPrimary runs steps, during which the partition lacks a quorum.
