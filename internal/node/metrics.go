@@ -9,7 +9,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// latencySampleInterval is the number of requests of a shard per latency sample.
+// latencySampleInterval is the mean number of requests per latency sample.
 const latencySampleInterval = 16
 
 type metrics struct {

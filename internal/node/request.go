@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -115,7 +116,8 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 // executeOnShard runs under the lock of the request's shard.
 func (r *clientRequest) executeOnShard() {
 	runner := r.runner
-	if runner.requestCount++; runner.requestCount%latencySampleInterval == 1 {
+	// A counter would sample only one operation type of a client that alternates between two.
+	if rand.N(latencySampleInterval) == 0 {
 		r.latency = r.node.metrics.findLatencyHistogram(r.request)
 	}
 	if err := r.authorizeCaller(); err != nil {

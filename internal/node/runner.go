@@ -36,8 +36,6 @@ type shardRunner struct {
 	timer  *time.Timer
 	// timerDeadline is the monotonic time for which timer is set, or 0.
 	timerDeadline time.Duration
-	// requestCount selects the requests whose latency is measured.
-	requestCount uint64
 }
 
 func (n *node) newShardRunner(index, shardCount int) *shardRunner {
