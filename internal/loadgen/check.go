@@ -11,8 +11,15 @@ import (
 // ErrWrongAnswer marks a response that a linearizable, exactly-once system cannot give.
 var ErrWrongAnswer = errors.New("wrong answer")
 
+// wrongAnswerError is one failed check. format identifies the check.
+type wrongAnswerError struct{ format, message string }
+
+func (e *wrongAnswerError) Error() string { return ErrWrongAnswer.Error() + ": " + e.message }
+
+func (e *wrongAnswerError) Unwrap() error { return ErrWrongAnswer }
+
 func newWrongAnswer(format string, arguments ...any) error {
-	return fmt.Errorf("%w: %s", ErrWrongAnswer, fmt.Sprintf(format, arguments...))
+	return &wrongAnswerError{format: format, message: fmt.Sprintf(format, arguments...)}
 }
 
 // itemHistory is the newest state of one item that this generator has observed. An operation that starts later must
@@ -32,8 +39,11 @@ func (h *itemHistory) getVersion() uint64 {
 // checkRead checks the result of a read that started when the observed version was minVersion.
 func (h *itemHistory) checkRead(key string, sortKey string, item *keelsonv1.Item, minVersion uint64, mustExist bool) error {
 	if item == nil {
-		if mustExist || minVersion > 0 {
-			return newWrongAnswer("item (%q, %q) is absent after it was written", key, sortKey)
+		if minVersion > 0 {
+			return newWrongAnswer("item (%q, %q) is absent after version %d", key, sortKey, minVersion)
+		}
+		if mustExist {
+			return newWrongAnswer("item (%q, %q) is absent, although the preload writes it", key, sortKey)
 		}
 		return nil
 	}

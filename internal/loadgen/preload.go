@@ -53,6 +53,35 @@ func Verify(ctx context.Context, workload Workload, targets []Target, options Ke
 	return nil
 }
 
+// VerifyWrites reads back the status and the newest event of every shipment to which workload has an acknowledged write,
+// and returns their number. Only the tracking workloads have shipments.
+func VerifyWrites(ctx context.Context, workload Workload, targets []Target, concurrency int) (keyCount int64, _ error) {
+	tracking, found := workload.(*trackingWorkload)
+	if !found {
+		return 0, fmt.Errorf("workload %q does not record its writes", workload.GetParameters().Name)
+	}
+	parameters := tracking.Parameters
+	parameters.KeyCount = uint64(len(tracking.shipments))
+	var verifiedCount atomic.Int64
+	err := visitKeys(ctx, parameters, targets, KeyPassOptions{Concurrency: concurrency}, func(ctx context.Context, w *worker, index uint64) error {
+		if tracking.shipments[index].newestEvent.Load() == 0 {
+			return nil
+		}
+		if err := tracking.getStatus(ctx, w, index); err != nil {
+			return err
+		}
+		if err := tracking.scanEvents(ctx, w, index); err != nil {
+			return err
+		}
+		verifiedCount.Add(1)
+		return nil
+	})
+	if err != nil {
+		err = fmt.Errorf("verify the writes: %w", err)
+	}
+	return verifiedCount.Load(), err
+}
+
 func visitKeys(
 	ctx context.Context, parameters Parameters, targets []Target, options KeyPassOptions,
 	visit func(context.Context, *worker, uint64) error,

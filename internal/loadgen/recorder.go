@@ -48,7 +48,7 @@ func (r *recorder) getBuffer(index int) *sampleBuffer {
 }
 
 func (r *recorder) recordError(err error) {
-	isWrongAnswer := errors.Is(err, ErrWrongAnswer)
+	wrongAnswer, isWrongAnswer := errors.AsType[*wrongAnswerError](err)
 	if isWrongAnswer {
 		r.errorMutex.Lock()
 	} else if !r.errorMutex.TryLock() {
@@ -57,6 +57,7 @@ func (r *recorder) recordError(err error) {
 	defer r.errorMutex.Unlock()
 	if isWrongAnswer {
 		r.result.WrongAnswerCount++
+		r.result.countFailedCheck(wrongAnswer.format, 1)
 		r.result.WrongAnswers = appendExamples(r.result.WrongAnswers, err.Error())
 	} else if len(r.result.Errors) < maxExampleCount {
 		r.result.Errors = appendExamples(r.result.Errors, err.Error())

@@ -26,6 +26,8 @@ type Result struct {
 	WrongAnswerCount int64    `json:"wrong_answer_count"`
 	WrongAnswers     []string `json:"wrong_answers,omitempty"`
 	Errors           []string `json:"errors,omitempty"`
+	// WrongAnswersByCheck divides WrongAnswerCount by the format string of the failed check.
+	WrongAnswersByCheck map[string]int64 `json:"wrong_answers_by_check,omitempty"`
 	// Series holds, for each class that occurred, one element for each Interval after Start.
 	Series map[Class][]IntervalStatistics `json:"series"`
 }
@@ -115,8 +117,15 @@ func (r *Result) CheckAnswers() error {
 	if r.WrongAnswerCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w in %d operations (seed %d), among them:\n%s",
-		ErrWrongAnswer, r.WrongAnswerCount, r.Seed, strings.Join(r.WrongAnswers, "\n"))
+	return fmt.Errorf("%w in %d operations (seed %d), by check %v, among them:\n%s",
+		ErrWrongAnswer, r.WrongAnswerCount, r.Seed, r.WrongAnswersByCheck, strings.Join(r.WrongAnswers, "\n"))
+}
+
+func (r *Result) countFailedCheck(check string, count int64) {
+	if r.WrongAnswersByCheck == nil {
+		r.WrongAnswersByCheck = map[string]int64{}
+	}
+	r.WrongAnswersByCheck[check] += count
 }
 
 // MergeResult adds the operations of other, which must have the same Start, Duration and Interval.
@@ -130,6 +139,9 @@ func (r *Result) MergeResult(other *Result) error {
 	r.Rate += other.Rate
 	r.Concurrency += other.Concurrency
 	r.WrongAnswerCount += other.WrongAnswerCount
+	for check, count := range other.WrongAnswersByCheck {
+		r.countFailedCheck(check, count)
+	}
 	r.WrongAnswers = appendExamples(r.WrongAnswers, other.WrongAnswers...)
 	r.Errors = appendExamples(r.Errors, other.Errors...)
 	for class, series := range other.Series {

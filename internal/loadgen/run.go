@@ -44,6 +44,8 @@ type Options struct {
 	Seed uint64
 	// ReportProgress, if set, is called about once a second with the totals since Start.
 	ReportProgress func(elapsed time.Duration, successCount, errorCount int64)
+	// ReportWrongAnswer, if set, is called for every wrong answer, on any goroutine.
+	ReportWrongAnswer func(err error)
 }
 
 // RateChange sets the rate of an open loop from a time after Options.Start.
@@ -155,6 +157,9 @@ func (r *run) measureOperation(ctx context.Context, w *worker, buffer *sampleBuf
 	latency := time.Since(intendedTime)
 	if err != nil {
 		r.recorder.recordError(err)
+		if r.ReportWrongAnswer != nil && errors.Is(err, ErrWrongAnswer) {
+			r.ReportWrongAnswer(err)
+		}
 	}
 	buffer.addSample(sample{class: class, start: intendedTime.Sub(r.Start), latency: latency, failed: err != nil})
 	return intendedTime.Add(latency), err

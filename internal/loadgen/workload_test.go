@@ -8,8 +8,10 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -192,5 +194,37 @@ func TestNewWorkloadRefusesInvalidParameters(t *testing.T) {
 		if _, err := NewWorkload(parameters); err == nil {
 			t.Errorf("parameters %+v were accepted", parameters)
 		}
+	}
+}
+
+func TestVerifyWritesDetectsLostWrites(t *testing.T) {
+	target := newMemoryTarget()
+	workload := preloadWorkload(t, "tracking", target)
+	if err := executeAndVerify(t.Context(), workload, target, 500); err != nil {
+		t.Fatal(err)
+	}
+	if keyCount, err := VerifyWrites(t.Context(), workload, []Target{target}, 4); err != nil || keyCount == 0 {
+		t.Fatalf("verified %d keys with error %v, expected some and no error", keyCount, err)
+	}
+	clear(target.items)
+	if _, err := VerifyWrites(t.Context(), workload, []Target{target}, 4); !errors.Is(err, ErrWrongAnswer) {
+		t.Fatalf("got error %v, expected a wrong answer", err)
+	}
+}
+
+func TestWrongAnswersAreCountedByCheck(t *testing.T) {
+	workload, err := NewWorkload(Parameters{Name: "kv", KeyCount: 1 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var reportedCount atomic.Int64
+	options := Options{Concurrency: 1, Duration: 50 * time.Millisecond, ReportWrongAnswer: func(error) { reportedCount.Add(1) }}
+	result, err := Run(t.Context(), workload, []Target{newMemoryTarget()}, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	absentCount := result.WrongAnswersByCheck["item (%q, %q) is absent, although the preload writes it"]
+	if absentCount == 0 || absentCount != result.WrongAnswerCount || absentCount != reportedCount.Load() {
+		t.Errorf("without a preload: %d wrong answers, %d reported, by check %v", result.WrongAnswerCount, reportedCount.Load(), result.WrongAnswersByCheck)
 	}
 }

@@ -80,7 +80,7 @@ func (s *scenario) pauseRack(ctx context.Context, load *verify.Load, rackIndex i
 	if err != nil {
 		return err
 	}
-	recovery := measureSince(start)
+	recovery := measureSince(start.Add(time.Duration(after.SecondsSinceFailover * float64(time.Second))))
 	time.Sleep(time.Second)
 	printResult("%s (%d nodes, leader: %v): all down after %v, all primaries after %v, %d reconfigurations, %d nodes down; load: %v", rack, nodeCount,
 		includeLeader, detection, recovery, after.ReconfigurationsTotal-before.ReconfigurationsTotal, mostDown, verify.Summarize(load.ListOperations(loadStart)))

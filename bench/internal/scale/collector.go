@@ -31,7 +31,7 @@ type collector struct {
 // NewCommand returns the root command of the scenario runner.
 func NewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "scale", Short: "Run a scenario on a cluster of many machines", SilenceUsage: true}
-	command.AddCommand(newLoadCommand(), newCollectCommand())
+	command.AddCommand(newPreloadCommand(), newLoadCommand(), newCollectCommand())
 	return command
 }
 
@@ -97,7 +97,7 @@ func (c *collector) collectRun(ctx context.Context, output io.Writer) error {
 	defer merger.mutex.Unlock()
 	merger.history.Primaries = append(merger.history.Primaries, m.primaries...)
 	report := &Report{
-		Title: c.title, Duration: c.duration, Statuses: m.statuses, ManagerCPU: m.cpu, Result: merger.result,
+		Title: c.title, Duration: c.duration, Statuses: m.statuses, ManagerCPU: m.cpu, Result: merger.result, VerifiedKeyCount: merger.verifiedKeyCount,
 		FailedGeneratorCount: merger.failureCount + max(c.generatorCount-merger.recordCount, 0), GeneratorFailures: merger.failures,
 		Check: checker.Check(&merger.history, checker.Options{SkipLedger: true, PictureDirectory: c.outputDirectory}),
 	}

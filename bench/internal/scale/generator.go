@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,14 +18,16 @@ import (
 	"github.com/dilworth-freight/keelson/internal/verify"
 )
 
+const verifyConcurrency = 32
+
 // generator is one machine's share of the load.
 type generator struct {
-	plan             loadgen.Plan
-	cluster          loadgen.Cluster
+	dataSet
 	faultTexts       []string
 	collectorAddress string
 	stepRate         float64
-	workflowCount    uint64
+	historyKeyCount  int
+	verifiesWrites   bool
 	historyRate      int
 	finalTimeout     time.Duration
 	logPatterns      []string
@@ -34,17 +37,16 @@ func newLoadCommand() *cobra.Command {
 	var g generator
 	command := &cobra.Command{
 		Use: "load", Short: "Run one generator and upload its results to the collector", Args: cobra.NoArgs,
-		Long: "Runs one generator and uploads its results to the collector. Preload the data first, with `keelson bench --phases preload`.",
+		Long: "Runs one generator and uploads its results to the collector. It refuses to start until every `scale preload` has succeeded.",
 		RunE: func(command *cobra.Command, _ []string) error { return g.runAndUpload(command.Context()) },
 	}
+	g.bindFlags(command)
 	flags := command.Flags()
-	g.plan.BindFlags(flags)
-	g.cluster.BindFlags(flags)
 	bindFaultFlag(flags, &g.faultTexts)
-	flags.Lookup("phases").Hidden = true
 	flags.StringVar(&g.collectorAddress, "collector", "", "HOST:PORT of the collector")
 	flags.Float64Var(&g.stepRate, "step-rate", 0, "steps/s of the workflow workload beside the main one")
-	flags.Uint64Var(&g.workflowCount, "workflows", 0, "number of preloaded workflows (default: the workload's)")
+	flags.BoolVar(&g.verifiesWrites, "verify-writes", false, "after the run, read back every shipment with an acknowledged write")
+	flags.IntVar(&g.historyKeyCount, "history-keys", 2, "keys of the recorded load")
 	flags.IntVar(&g.historyRate, "history-rate", 10, "operations/s of the recorded load of `keelson verify`; 0 records no history")
 	flags.DurationVar(&g.finalTimeout, "final-timeout", 30*time.Second, "time for the history's final reads")
 	flags.StringSliceVar(&g.logPatterns, "node-logs", nil, "patterns of this machine's node logs, as for `keelson verify`")
@@ -55,9 +57,13 @@ func (g *generator) runAndUpload(ctx context.Context) error {
 	if g.collectorAddress == "" || g.plan.Start.IsZero() {
 		return errors.New("--collector and --start-at are required")
 	}
+	if g.stepRate > 0 && g.workflowCount == 0 {
+		return errors.New("--step-rate requires --workflows")
+	}
 	if err := g.plan.ResolveFlags(); err != nil {
 		return err
 	}
+	g.plan.ReportWrongAnswer = func(err error) { slog.Error("check failed", "error", err) }
 	record := &Record{}
 	err := g.runLoad(ctx, record)
 	if err != nil {
@@ -73,6 +79,9 @@ func (g *generator) runLoad(ctx context.Context, record *Record) error {
 		return err
 	}
 	defer native.Close()
+	if err := g.checkPreload(ctx, native); err != nil {
+		return err
+	}
 	// The first target shares the history's client, so that a machine has one connection to each node.
 	targets, err := loadgen.OpenTargets(g.plan.ClientCount, func(index int) (loadgen.Target, error) {
 		if index == 0 && g.cluster.Protocol == loadgen.ProtocolNative {
@@ -95,15 +104,22 @@ func (g *generator) runLoad(ctx context.Context, record *Record) error {
 			return err
 		}
 		history = verify.StartLoad([]verify.Client{verify.NewNativeClient(native)}, table,
-			verify.Options{KeyCount: 2, Rate: g.historyRate, ValueBytes: 24, Seed: rand.Uint64()})
+			verify.Options{KeyCount: g.historyKeyCount, Rate: g.historyRate, ValueBytes: 24, Seed: rand.Uint64()})
 		defer history.Stop()
 	}
-	if record.Result, err = g.runWorkloads(ctx, observed); err != nil {
+	workload, err := loadgen.NewWorkload(g.plan.Parameters)
+	if err != nil {
+		return err
+	}
+	if record.Result, err = g.runWorkloads(ctx, workload, observed); err != nil {
 		return err
 	}
 	record.Affected = recorder.calls
 	if history != nil {
 		record.History, err = g.finishHistory(ctx, history)
+	}
+	if err == nil && g.verifiesWrites {
+		record.VerifiedKeyCount, err = loadgen.VerifyWrites(ctx, workload, targets, verifyConcurrency)
 	}
 	return err
 }
@@ -147,23 +163,23 @@ func areAllVoters(layout client.Layout, names []string) bool {
 }
 
 // runWorkloads runs the main workload and the workflow steps at the same time, and merges their results.
-func (g *generator) runWorkloads(ctx context.Context, targets []loadgen.Target) (*loadgen.Result, error) {
+func (g *generator) runWorkloads(ctx context.Context, workload loadgen.Workload, targets []loadgen.Target) (*loadgen.Result, error) {
 	var result, steps *loadgen.Result
 	group, ctx := errgroup.WithContext(ctx)
-	startWorkload := func(output **loadgen.Result, parameters loadgen.Parameters, options loadgen.Options) {
-		group.Go(func() error {
-			workload, err := loadgen.NewWorkload(parameters)
-			if err == nil {
-				*output, err = loadgen.Run(ctx, workload, targets, options)
-			}
-			return err
-		})
-	}
-	startWorkload(&result, g.plan.Parameters, g.plan.Options)
+	group.Go(func() (err error) {
+		result, err = loadgen.Run(ctx, workload, targets, g.plan.Options)
+		return err
+	})
 	if g.stepRate > 0 {
 		options := g.plan.Options
 		options.Rate, options.RateChanges, options.Seed = g.stepRate, nil, 0
-		startWorkload(&steps, loadgen.Parameters{Name: "workflow", Table: g.plan.Table, KeyCount: g.workflowCount, Shared: true}, options)
+		group.Go(func() error {
+			workflows, err := loadgen.NewWorkload(g.getWorkflowParameters())
+			if err == nil {
+				steps, err = loadgen.Run(ctx, workflows, targets, options)
+			}
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil || steps == nil {
 		return result, err

@@ -29,7 +29,9 @@ type Record struct {
 	// Affected has one element for each fault.
 	Affected []AffectedCalls  `json:"affected"`
 	History  *checker.History `json:"history"`
-	Failure  string           `json:"failure"`
+	// VerifiedKeyCount is the number of keys whose acknowledged writes were read back after the run.
+	VerifiedKeyCount int64  `json:"verified_key_count"`
+	Failure          string `json:"failure"`
 }
 
 // uploadRecord makes one attempt, because the collector would count a repeated record twice.
@@ -64,13 +66,14 @@ type recordMerger struct {
 	// complete is closed when expectedCount records have arrived.
 	complete chan struct{}
 
-	mutex        sync.Mutex
-	result       *loadgen.Result
-	affected     []AffectedCalls
-	history      checker.History
-	recordCount  int
-	failureCount int
-	failures     []string
+	mutex            sync.Mutex
+	result           *loadgen.Result
+	affected         []AffectedCalls
+	history          checker.History
+	verifiedKeyCount int64
+	recordCount      int
+	failureCount     int
+	failures         []string
 }
 
 func newRecordMerger(expectedCount, faultCount int) *recordMerger {
@@ -117,6 +120,7 @@ func (m *recordMerger) mergeRecord(body []byte) error {
 		m.affected[index].ErrorCount += calls.ErrorCount
 		m.affected[index].Latency.MergeHistogram(calls.Latency)
 	}
+	m.verifiedKeyCount += record.VerifiedKeyCount
 	if record.History != nil {
 		m.history.Merge(record.History)
 	}

@@ -29,6 +29,7 @@ type Report struct {
 	Check                *checker.Report        `json:"check"`
 	Statuses             []StatusSample         `json:"statuses"`
 	ManagerCPU           map[string][]CPUSample `json:"manager_cpu"`
+	VerifiedKeyCount     int64                  `json:"verified_key_count"`
 	// Result is nil if no generator ran.
 	Result *loadgen.Result `json:"result"`
 }
@@ -38,7 +39,8 @@ type Report struct {
 type FaultReport struct {
 	Fault
 	NodeCount int `json:"node_count"`
-	// PrimaryDelay ends when the manager first reports the victims as down and a primary for every partition with a quorum.
+	// PrimaryDelay ends with the last failover before the manager first reports the victims as down and a primary for
+	// every partition with a quorum. It includes the time that this report took to arrive.
 	PrimaryDelay loadgen.Milliseconds `json:"primary_delay_ms"`
 	// RedundancyDelay ends when it first reports no under-replicated partition after that. It may end after the next fault.
 	RedundancyDelay loadgen.Milliseconds `json:"redundancy_delay_ms"`
@@ -76,7 +78,7 @@ func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victi
 		if sample.RequestTime < fault.After {
 			continue
 		}
-		delay := loadgen.Milliseconds((sample.ResponseTime - fault.After).Seconds() * 1000)
+		delay := convertToMilliseconds(sample.ResponseTime - fault.After)
 		if sample.ResponseTime < end {
 			downBefore = min(downBefore, sample.NodesDown)
 			report.ExtraNodesDown = max(report.ExtraNodesDown, sample.NodesDown-downBefore-victimCount)
@@ -84,7 +86,7 @@ func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victi
 			report.MaxWithoutQuorum = max(report.MaxWithoutQuorum, sample.WithoutQuorum)
 			report.MaxUnderReplicated = max(report.MaxUnderReplicated, sample.UnderReplicated)
 			if sample.NodesDown >= downBefore+victimCount && sample.WithoutPrimary <= sample.WithoutQuorum {
-				report.PrimaryDelay = min(report.PrimaryDelay, delay)
+				report.PrimaryDelay = min(report.PrimaryDelay, sample.getPrimaryDelay(fault))
 			}
 		}
 		if report.PrimaryDelay <= delay && sample.UnderReplicated == 0 {
@@ -92,6 +94,27 @@ func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victi
 		}
 	}
 	return report
+}
+
+// getPrimaryDelay returns the time from fault to the last failover, or to the response if no failover has followed fault.
+func (s StatusSample) getPrimaryDelay(fault Fault) loadgen.Milliseconds {
+	if delay := s.ResponseTime - s.FailoverAge - fault.After; delay > 0 {
+		return convertToMilliseconds(delay)
+	}
+	return convertToMilliseconds(s.ResponseTime - fault.After)
+}
+
+func convertToMilliseconds(duration time.Duration) loadgen.Milliseconds {
+	return loadgen.Milliseconds(duration.Seconds() * 1000)
+}
+
+// findLongestStatusGap returns the longest time of the run without an answer of the manager.
+func (r *Report) findLongestStatusGap() time.Duration {
+	var longest, previous time.Duration
+	for _, sample := range r.Statuses {
+		longest, previous = max(longest, sample.ResponseTime-previous), sample.ResponseTime
+	}
+	return max(longest, r.Duration-previous)
 }
 
 // checkRun fails for a wrong answer, a violation or a generator without a complete result.
@@ -120,6 +143,7 @@ func (r *Report) writeText(output io.Writer, window time.Duration) error {
 			fmt.Fprintf(table, "error: %q\n", message)
 		}
 	}
+	fmt.Fprintf(table, "%d written keys read back; at most %v between two status answers\n", r.VerifiedKeyCount, r.findLongestStatusGap().Round(time.Millisecond))
 	for _, fault := range r.Faults {
 		fmt.Fprintf(table, "fault at %v %q, %d nodes: primaries after %v, full redundancy after %v\n",
 			fault.After, fault.Victims, fault.NodeCount, fault.PrimaryDelay, fault.RedundancyDelay)

@@ -92,3 +92,13 @@ func TestAnalyzeFaultAllowsForRemovedNodes(t *testing.T) {
 		t.Errorf("got primaries after %v, expected 1 s", report.PrimaryDelay)
 	}
 }
+
+func TestPrimaryDelayEndsAtTheLastFailover(t *testing.T) {
+	for age, expected := range map[time.Duration]float64{150 * time.Millisecond: 450, time.Minute: 600} {
+		sample := newSample(1600, 4, 0, 90)
+		sample.FailoverAge = age
+		if report := analyzeFault([]StatusSample{sample}, Fault{After: time.Second}, math.MaxInt64, 4); math.Round(float64(report.PrimaryDelay)) != expected {
+			t.Errorf("with a failover age of %v: got primaries after %v, expected %v ms", age, report.PrimaryDelay, expected)
+		}
+	}
+}
