@@ -39,6 +39,7 @@ const (
 	CauseMessageReceived   Cause = "message_received"
 	CauseConnectionRefused Cause = "connection_refused"
 	CauseProbeTimeout      Cause = "probe_timeout"
+	CauseRackTimeout       Cause = "rack_probe_timeout"
 )
 
 // DetectorOutput receives a Detector's messages and verdicts.
@@ -53,8 +54,12 @@ type Detector struct {
 	leading bool
 	nodes   []*nodeState // sorted by ID
 	probing []*nodeState
-	lag     LagMeter
-	sweepAt time.Duration
+	// racksByName is nil on a follower.
+	racksByName  map[string]*rackState
+	probingRacks []*rackState
+	congestion   congestionMeter
+	lag          LagMeter
+	sweepAt      time.Duration
 	// contactTime is the time of the last message from any node.
 	contactTime time.Duration
 }
@@ -66,9 +71,13 @@ type nodeState struct {
 	suspectUntil time.Duration
 	reportedLag  time.Duration
 	probe        *probe
+	// rack is nil until SetRacks names the node.
+	rack *rackState
 
 	// silent is true while the node is dead because of a probe timeout and has sent nothing since.
-	silent    bool
+	silent bool
+	// probeTime is the start of the node's latest probe.
+	probeTime time.Duration
 	flapCount int
 	flapTime  time.Duration
 	deadUntil time.Duration
@@ -77,6 +86,8 @@ type nodeState struct {
 type probe struct {
 	start, timeout time.Duration
 	repeated       bool
+	// isSuspected is true if a watcher has reported the node.
+	isSuspected bool
 	// redialed is true if the probe was sent after a disconnect, and therefore needs a new connection.
 	redialed bool
 }
@@ -89,15 +100,14 @@ func NewDetector(output DetectorOutput) *Detector {
 // StartLeading makes the Detector give verdicts, starting from the committed ones that nodes yields.
 func (d *Detector) StartLeading(now time.Duration, nodes func(yield func(node id.Node, alive bool) bool)) {
 	suspects := d.nodes
-	*d = Detector{output: d.output, leading: true, sweepAt: now + sweepInterval, contactTime: now}
+	*d = Detector{output: d.output, leading: true, sweepAt: now + sweepInterval, contactTime: now, racksByName: map[string]*rackState{}}
 	for node, alive := range nodes {
 		state := d.ensureNode(node)
 		state.alive, state.contactTime = alive, now
 	}
 	for _, suspect := range suspects {
 		if state := d.getNode(suspect.id); state != nil && now < suspect.suspectUntil {
-			state.reportedLag = suspect.reportedLag
-			d.startProbe(now, state, probeTimeout)
+			d.probeSuspect(now, state, suspect.reportedLag)
 		}
 	}
 }
@@ -126,6 +136,12 @@ func (d *Detector) HandleContact(now time.Duration, node id.Node) {
 	}
 	d.contactTime = now
 	state := d.ensureNode(node)
+	if state.silent || state.probe != nil {
+		d.congestion.observeAnswer(now, state, now-state.probeTime)
+	}
+	if state.rack != nil {
+		state.rack.isProbing = false
+	}
 	state.contactTime, state.suspectUntil, state.probe = now, 0, nil
 	if !d.leading || state.alive {
 		return
@@ -148,8 +164,15 @@ func (d *Detector) HandleSuspicion(now time.Duration, suspicion *wire.Suspicion)
 		state := d.ensureNode(node)
 		state.suspectUntil, state.reportedLag = now+suspicionLifetime, decodeLag(suspicion.LagMs)
 	} else if state := d.getNode(node); state != nil {
-		state.reportedLag = decodeLag(suspicion.LagMs)
-		d.startProbe(now, state, probeTimeout)
+		d.probeSuspect(now, state, decodeLag(suspicion.LagMs))
+		d.maybeProbeRack(now, state.rack)
+	}
+}
+
+func (d *Detector) probeSuspect(now time.Duration, state *nodeState, reportedLag time.Duration) {
+	state.reportedLag = reportedLag
+	if d.startProbe(now, state, probeTimeout); state.probe != nil {
+		state.probe.isSuspected = true
 	}
 }
 
@@ -185,6 +208,11 @@ func (d *Detector) GetDeadline(now time.Duration) time.Duration {
 			deadline = min(deadline, d.getProbeDeadline(now, state))
 		}
 	}
+	for _, rack := range d.probingRacks {
+		if rack.isProbing {
+			deadline = min(deadline, d.getRackDeadline(now, rack))
+		}
+	}
 	return deadline
 }
 
@@ -199,6 +227,7 @@ func (d *Detector) Tick(now time.Duration) {
 		d.sweepAt = now + sweepInterval
 		d.sweepHeartbeats(now, delay)
 	}
+	d.expireRackProbes(now, delay)
 	for _, state := range d.probing {
 		switch {
 		case state.probe == nil:
@@ -236,7 +265,7 @@ func (d *Detector) startProbe(now time.Duration, state *nodeState, timeout time.
 		state.probe.timeout = min(state.probe.timeout, now-state.probe.start+timeout)
 		return
 	}
-	state.probe = &probe{start: now, timeout: timeout}
+	state.probe, state.probeTime = &probe{start: now, timeout: timeout}, now
 	if !slices.Contains(d.probing, state) {
 		d.probing = append(d.probing, state)
 	}
@@ -245,15 +274,24 @@ func (d *Detector) startProbe(now time.Duration, state *nodeState, timeout time.
 
 // getProbeDeadline returns the time of the probe's repetition, which is half of its timeout, or of its expiry.
 func (d *Detector) getProbeDeadline(now time.Duration, state *nodeState) time.Duration {
-	timeout := state.probe.timeout + lagMultiplier*state.reportedLag + d.lag.GetLag(now) + state.getPenalty(now)
-	if !state.probe.repeated {
-		timeout /= 2
+	timeout := state.probe.timeout + lagMultiplier*state.reportedLag + d.getCommonExtension(now) + state.getPenalty(now)
+	switch {
+	case !state.probe.repeated:
+		return state.probe.start + timeout/2
+	case state.isRackProbing():
+		return max(state.probe.start+timeout, d.getRackDeadline(now, state.rack))
+	default:
+		return state.probe.start + timeout
 	}
-	return state.probe.start + timeout
+}
+
+// getCommonExtension returns the time that is added to the timeout of every probe.
+func (d *Detector) getCommonExtension(now time.Duration) time.Duration {
+	return d.lag.GetLag(now) + d.congestion.getExtension(now)
 }
 
 func (d *Detector) declareDead(state *nodeState, cause Cause) {
-	state.alive, state.probe, state.silent = false, nil, cause == CauseProbeTimeout
+	state.alive, state.probe, state.silent = false, nil, cause != CauseConnectionRefused
 	d.output.SetAlive(state.id, false, cause)
 }
 

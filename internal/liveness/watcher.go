@@ -22,10 +22,11 @@ const (
 	pauseThreshold = 50 * time.Millisecond
 )
 
-// Candidate is a live node that can be a watcher.
+// Candidate is a registered node.
 type Candidate struct {
-	ID   id.Node
-	Rack string
+	ID     id.Node
+	Rack   string
+	IsDead bool
 }
 
 // WatcherOutput receives a Watcher's messages.
@@ -58,7 +59,7 @@ func NewWatcher(now time.Duration, self Candidate, output WatcherOutput) *Watche
 	return &Watcher{self: self, output: output, beaconAt: now + BeaconInterval}
 }
 
-// SetCandidates chooses the node's watchers. It sorts candidates.
+// SetCandidates chooses the node's watchers. It reorders candidates.
 func (w *Watcher) SetCandidates(now time.Duration, candidates []Candidate) {
 	previous := w.watchers
 	w.watchers = chooseWatchers(w.self, candidates)
@@ -74,10 +75,41 @@ func (w *Watcher) SetCandidates(now time.Duration, candidates []Candidate) {
 	}
 }
 
-// chooseWatchers returns the successors of self on the ring of node IDs, from distinct other racks where possible.
-// A change of the node list therefore changes the watchers of few nodes.
+// orderRing returns the candidates in the order of a ring that starts after self. The ring spaces the nodes of each rack
+// evenly, so that with racks of equal size every node watches watcherCount others: each subject costs an idle watcher
+// ten wake-ups a second.
+func orderRing(self Candidate, candidates []Candidate) []Candidate {
+	type entry struct {
+		Candidate
+		fraction float64
+	}
+	slices.SortFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.ID, b.ID) })
+	sizes, ranks := map[string]int{}, map[string]int{}
+	for _, candidate := range candidates {
+		sizes[candidate.Rack]++
+	}
+	entries := make([]entry, len(candidates))
+	for index, candidate := range candidates {
+		entries[index] = entry{candidate, (float64(ranks[candidate.Rack]) + 0.5) / float64(sizes[candidate.Rack])}
+		ranks[candidate.Rack]++
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		if a.fraction != b.fraction {
+			return cmp.Compare(a.fraction, b.fraction)
+		}
+		return cmp.Compare(a.Rack, b.Rack)
+	})
+	start := slices.IndexFunc(entries, func(e entry) bool { return e.ID == self.ID }) + 1
+	for index := range candidates {
+		candidates[index] = entries[(start+index)%len(entries)].Candidate
+	}
+	return candidates
+}
+
+// chooseWatchers returns the live successors of self on the ring, from distinct other racks where possible. Dead nodes
+// keep their positions, so a failure changes only the watchers of their subjects.
 func chooseWatchers(self Candidate, candidates []Candidate) []id.Node {
-	slices.SortFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.ID-self.ID, b.ID-self.ID) })
+	candidates = orderRing(self, candidates)
 	var watchers []id.Node
 	racks := []string{self.Rack}
 	for _, requireNewRack := range []bool{true, false} {
@@ -85,7 +117,7 @@ func chooseWatchers(self Candidate, candidates []Candidate) []id.Node {
 			if len(watchers) == watcherCount {
 				return watchers
 			}
-			if candidate.ID == self.ID || slices.Contains(watchers, candidate.ID) ||
+			if candidate.IsDead || candidate.ID == self.ID || slices.Contains(watchers, candidate.ID) ||
 				requireNewRack && slices.Contains(racks, candidate.Rack) {
 				continue
 			}

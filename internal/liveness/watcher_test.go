@@ -53,7 +53,7 @@ func TestWatchersAreInDistinctOtherRacks(t *testing.T) {
 			t.Fatalf("node in %s has watchers %x", self.Rack, watchers)
 		}
 		for _, watcher := range watchers {
-			if subjectCounts[watcher]++; subjectCounts[watcher] > 6 {
+			if subjectCounts[watcher]++; subjectCounts[watcher] > watcherCount {
 				t.Fatalf("node %x watches %d nodes", watcher, subjectCounts[watcher])
 			}
 		}
@@ -62,8 +62,8 @@ func TestWatchersAreInDistinctOtherRacks(t *testing.T) {
 
 func TestReplacedWatcherGetsLastBeacon(t *testing.T) {
 	rig := newWatcherRig()
-	rig.SetCandidates(0, []Candidate{{1, "a"}, {2, "a"}, {3, "b"}})
-	rig.SetCandidates(0, []Candidate{{1, "a"}, {2, "a"}, {3, "b"}, {4, "c"}})
+	rig.SetCandidates(0, []Candidate{{ID: 1, Rack: "a"}, {ID: 2, Rack: "a"}, {ID: 3, Rack: "b"}})
+	rig.SetCandidates(0, []Candidate{{ID: 1, Rack: "a"}, {ID: 2, Rack: "a"}, {ID: 3, Rack: "b"}, {ID: 4, Rack: "c"}})
 	if !rig.beacons[2].GetLast() || rig.beacons[3].Last || rig.beacons[4].Last || rig.beacons[1] != nil {
 		t.Fatalf("beacons: %v", rig.beacons)
 	}
@@ -102,7 +102,7 @@ func TestDisconnectIsReportedUnlessTheLastBeaconCame(t *testing.T) {
 func TestDelayedWatcherSuspectsNoNodeAndReportsItsLag(t *testing.T) {
 	for delay, expectedLag := range map[time.Duration]time.Duration{400 * time.Millisecond: 400*time.Millisecond - toleratedLag, time.Minute: 0} {
 		rig := newWatcherRig()
-		rig.SetCandidates(0, []Candidate{{2, "b"}})
+		rig.SetCandidates(0, []Candidate{{ID: 2, Rack: "b"}})
 		rig.HandleBeacon(0, subjectID, &wire.Beacon{})
 		rig.Tick(BeaconInterval + delay)
 		if lag := decodeLag(rig.beacons[2].LagMs); len(rig.suspicionTimes) != 0 || lag != expectedLag {

@@ -39,6 +39,8 @@ type leadership struct {
 	publishedVersion uint64
 	publishTime      time.Duration
 	announceAt       time.Duration
+	// rackVersion is the version of the node list from which the detector has its racks.
+	rackVersion uint64
 	// relays maps each rack to its relay. lostRelayRacks lists the racks that must be told of a new one.
 	relays         map[string]id.Node
 	lostRelayRacks []string
@@ -56,9 +58,22 @@ func (m *Member) startLeading(number uint64) {
 			}
 		}
 	})
+	m.assignRacks()
 	for _, node := range nodes {
 		m.announceLeader(node)
 	}
+}
+
+func (m *Member) assignRacks() {
+	nodes := m.getNodes()
+	m.term.rackVersion = nodes.version
+	m.detector.SetRacks(m.now, func(yield func(id.Node, string) bool) {
+		for _, node := range nodes.sorted {
+			if !yield(id.Node(node.Id), node.Rack) {
+				return
+			}
+		}
+	})
 }
 
 func (m *Member) stopLeading() {
@@ -84,6 +99,9 @@ func (m *Member) flushLeader() time.Duration {
 	deadline := term.leader.Flush(m.now)
 	if deadline > m.now {
 		term.flushAt = m.now + min(time.Duration(term.leader.CountAttempts())*flushIntervalPerAttempt, maxFlushInterval)
+	}
+	if term.rackVersion != m.state.GetNodeVersion() {
+		m.assignRacks()
 	}
 	m.replaceLostRelays(term)
 	if m.now >= term.announceAt {
