@@ -81,6 +81,7 @@ type Agent struct {
 	watcher   *liveness.Watcher
 	routing   routingState
 	admin     adminState
+	stalls    stallBatch
 	// memberMarks makes the node a witness of the manager members' disks.
 	memberMarks marks.Set
 }
@@ -114,6 +115,7 @@ func (a *Agent) Tick(now time.Duration) {
 	a.now = now
 	a.watcher.Tick(now)
 	a.maybeSendHeartbeat()
+	a.flushStallReports()
 	a.retryRouting()
 	a.advancePeerCheck()
 	a.expireAdminCalls()
@@ -190,14 +192,6 @@ func (a *Agent) HandleNodeDisconnect(now time.Duration, node id.Node) {
 		a.routing.subscribed = false
 	}
 	a.handlePeerUnreachable(node)
-}
-
-// SendReports sends reports to the leader. inventoryID is that of the Orders that they answer in full, or 0.
-func (a *Agent) SendReports(reports []*wire.Report, inventoryID uint64) {
-	a.sendToLeader(&wire.ControlMessage{Reports: &wire.Reports{
-		NodeId: uint64(a.node), StoreId: uint64(a.identity.Store), Reports: reports, InventoryId: inventoryID,
-		DurablePosition: uint64(a.host.GetHealth().DurablePosition),
-	}})
 }
 
 func newMarkResponse(request *wire.MarkRequest, position id.Position) *wire.MarkResponse {

@@ -208,7 +208,7 @@ func TestDeposedLeaderIsIgnored(t *testing.T) {
 	h := startActiveHost()
 	h.receiveFromLeader("m3", generation, 2, &wire.ControlMessage{})
 	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{Orders: &wire.Orders{Generation: generation, StoreId: storeID}})
-	h.SendReports(nil, 0)
+	h.SendReports(h.now, nil, 0)
 	if len(h.calls) != 0 || len(h.sent["m1"]) != 0 || len(h.sent["m3"]) != 1 {
 		t.Fatalf("calls %v, messages %v", h.calls, h.sent)
 	}
@@ -270,5 +270,31 @@ func TestAdminCallCodes(t *testing.T) {
 	forwardCall()
 	if expected := []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_INTERRUPTED, wire.Code_CODE_UNAVAILABLE}; !slices.Equal(codes, expected) {
 		t.Fatalf("codes %v, expected %v", codes, expected)
+	}
+}
+
+func TestStallReportsAreBatched(t *testing.T) {
+	h := startActiveHost()
+	stalled, sealed := &wire.Report{Type: wire.ReportType_REPORT_TYPE_STALLED}, &wire.Report{Type: wire.ReportType_REPORT_TYPE_SEALED}
+	countReports := func() (messageCount, reportCount int) {
+		for _, message := range h.sent["m1"] {
+			if message.Reports != nil {
+				messageCount, reportCount = messageCount+1, reportCount+len(message.Reports.Reports)
+			}
+		}
+		return messageCount, reportCount
+	}
+	h.SendReports(h.now, []*wire.Report{stalled}, 0)
+	h.SendReports(h.now, []*wire.Report{stalled, sealed}, 0)
+	if _, reportCount := countReports(); reportCount != 2 {
+		t.Fatalf("%d reports were sent at once, expected the first STALLED and the SEALED", reportCount)
+	}
+	for range 2000 {
+		h.SendReports(h.now, []*wire.Report{stalled}, 0)
+		h.runFor(5 * time.Millisecond)
+	}
+	h.runFor(maxStallInterval + liveness.BeaconInterval)
+	if messageCount, reportCount := countReports(); messageCount > 40 || reportCount != 2003 {
+		t.Errorf("%d messages carried %d reports in 10 s, expected at most 40 with 2003", messageCount, reportCount)
 	}
 }

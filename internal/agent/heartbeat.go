@@ -14,6 +14,8 @@ const (
 	urgentHeartbeatInterval = 100 * time.Millisecond
 	// searchInterval applies without a leader, when every member gets the heartbeats.
 	searchInterval = 200 * time.Millisecond
+	// searchIntervalPerNode lengthens it in a large cluster, whose leader may be silent because it is overloaded.
+	searchIntervalPerNode = time.Millisecond
 	// leaderTimeout without a message from the leader starts the search.
 	leaderTimeout = liveness.HeartbeatInterval + 600*time.Millisecond
 	// Every broadcastPeriod-th heartbeat goes to all members, so that a new leader needs no handshakes.
@@ -156,7 +158,7 @@ func (a *Agent) sendHeartbeat() {
 	if a.isHeartbeatUrgent() {
 		interval = urgentHeartbeatInterval
 	} else if !a.HasLeader() {
-		interval = searchInterval - liveness.BeaconInterval/2
+		interval = min(interval, max(searchInterval, time.Duration(a.routing.table.CountNodes())*searchIntervalPerNode)-liveness.BeaconInterval/2)
 	}
 	a.heartbeat.health, a.heartbeat.sendAt = health, a.now+interval
 	a.heartbeat.count++

@@ -48,6 +48,8 @@ type Leader struct {
 	loadTime  time.Duration
 	nextTick  time.Duration
 	nextMarks time.Duration
+	// failoverTime is the last time at which an unavailable partition became available.
+	failoverTime time.Duration
 
 	isBootstrapped bool
 	// highestGeneration is the highest generation that a node has reported.
@@ -70,6 +72,7 @@ type Leader struct {
 	active []*partitionState
 	timers timerHeap
 	window attemptWindow
+	stalls stallLimiter
 	// addressed lists the nodes that have orders to send.
 	addressed []*node
 	stopping  []*node
@@ -168,6 +171,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 	} else if l.isLoaded {
 		l.fireTimers()
 		l.advanceWindow()
+		l.advanceStalls()
 		l.reconcileDirty()
 		l.scheduleRepairs()
 		if now >= l.nextTick {

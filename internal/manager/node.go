@@ -54,7 +54,10 @@ type node struct {
 	flaps, stalls damper
 	// readyTime is the time of the node's latest READY or SEALED report.
 	readyTime time.Duration
-	inventory inventory
+	// stallTime is the time of its latest STALLED report. hasStalledPrimary is true while stallLimiter lists it.
+	stallTime         time.Duration
+	hasStalledPrimary bool
+	inventory         inventory
 }
 
 // condition holds every property of a node on which the reconciliation of a partition depends.

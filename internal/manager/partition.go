@@ -25,8 +25,8 @@ type partitionState struct {
 	countedPrimary *node
 	health         health
 	isDirty        bool
-	// isWaiting is true while the partition is in attemptWindow.waiting.
-	isWaiting bool
+	// These are true while the partition is in attemptWindow.waiting and in stallLimiter.waiting.
+	isWaiting, isStallWaiting bool
 	// repairPriority is the partition's list in the repairQueue, or 0.
 	repairPriority uint8
 }
@@ -268,6 +268,9 @@ func (l *Leader) updateHealth(p *partitionState) {
 		next.state = keelsonv1.PartitionHealth_PARTITION_HEALTH_MOVING
 	default:
 		next.state = keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY
+	}
+	if p.health.isUnavailable() && !next.isUnavailable() {
+		l.failoverTime = l.now
 	}
 	p.setHealth(next)
 	p.setCountedPrimary(l.nodesByID[intended])

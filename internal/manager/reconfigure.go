@@ -27,10 +27,6 @@ const (
 	immediateRetryCount = 2
 	minRetryDelay       = 25 * time.Millisecond
 	maxRetryDelay       = 2 * time.Second
-	// stallValidity is the time for which a STALLED report holds. The primary repeats it twice as often.
-	stallValidity = time.Second
-	// maxStallDelay bounds the time between two replacements of a stalled primary.
-	maxStallDelay = 8 * time.Second
 	// failureMemory is the time after which a partition's failures are forgotten.
 	failureMemory = 30 * time.Second
 )
@@ -146,24 +142,6 @@ func (l *Leader) retryAttempt(p *partitionState, why reason) {
 		a.preferred = p.primary
 	}
 	l.proposeRecord(p, next, a)
-}
-
-// isStalled reports whether the primary makes no progress although a quorum has been reachable for a while.
-func (l *Leader) isStalled(p *partitionState) bool {
-	t := p.task
-	isEstablished := func(m member) bool {
-		return l.isReachable(m) && l.getNode(m.node).reachableSince+stallValidity <= t.stallTime
-	}
-	return l.now < t.stallTime+stallValidity && hasMajority(p.voters, isEstablished) &&
-		(t.failureCount == 0 || l.now >= t.failureTime+retry.DoubleDelay(stallValidity/2, t.failureCount, maxStallDelay))
-}
-
-func (l *Leader) replaceStalledPrimary(p *partitionState) {
-	if l.waitForSlot(p) {
-		return
-	}
-	l.recordFailure(p, p.primary)
-	l.proposeRecord(p, p.record, &attempt{reason: reasonStall})
 }
 
 // recordFailure delays the partition's next attempts. If failedNode is not 0, they avoid that node as the primary.

@@ -298,3 +298,42 @@ func TestDrainingSourceIsPromotedWhenOtherCandidateRefuses(t *testing.T) {
 	testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[1])
 	c.requireWrite(0)
 }
+
+func TestWidespreadStallsReplaceFewPrimariesAtATime(t *testing.T) {
+	const partitionCount = 600
+	c := startCluster(t, 30, 10, partitionCount, Options{})
+	for _, n := range c.nodes {
+		n.isCutOff = true
+	}
+	for range 40 {
+		for index := range partitionCount {
+			c.writeEntry(c.getPartition(index).id)
+		}
+		c.runFor(500 * time.Millisecond)
+		if status := c.getStatus(); status.PartitionsWithoutPrimary > 2*maxWidespreadStallCount || len(status.Warnings) != 1 {
+			t.Fatalf("expected at most %d partitions without a primary, and a warning; status is {%v}", 2*maxWidespreadStallCount, status)
+		}
+	}
+	for _, n := range c.nodes {
+		n.isCutOff = false
+	}
+	c.runUntilAvailable()
+	for index := range partitionCount {
+		c.requireWrite(index)
+	}
+}
+
+func TestWidespreadStallsEndIfReplacementsHelp(t *testing.T) {
+	const partitionCount = 2000
+	c := startCluster(t, 40, 4, partitionCount, Options{})
+	for _, n := range c.nodes {
+		n.isCutOff = n.heartbeat.Rack == "rack-0"
+	}
+	for index := range partitionCount {
+		c.writeEntry(c.getPartition(index).id)
+	}
+	c.runFor(stallValidity / 2)
+	for index := range partitionCount {
+		c.requireWrite(index)
+	}
+}

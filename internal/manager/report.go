@@ -101,7 +101,7 @@ func (l *Leader) handlePrimaryReport(p *partitionState, report *wire.Report) {
 	case wire.ReportType_REPORT_TYPE_REFUSED:
 		t.isDeposed = true
 	case wire.ReportType_REPORT_TYPE_STALLED:
-		t.stallTime = l.now
+		l.recordStall(p)
 	case wire.ReportType_REPORT_TYPE_STATUS:
 		if report.Primary && report.Settled {
 			t.status = report

@@ -29,7 +29,7 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 		ClusterId: fmt.Sprintf("%016x", l.state.identity.ClusterID), Generation: fmt.Sprintf("%x", uint64(l.getGeneration())),
 		TableCount: uint32(len(l.tables)), ReconfigurationsTotal: l.state.reconfigurationCount, CopiesTotal: l.state.copyCount,
 		CopiesQueued: uint32(l.repairs.countQueued()), PartitionsRebuilding: uint32(l.countRebuilding()),
-		RebuildRequired: l.isOutdated || l.highestGeneration > l.getGeneration(),
+		RebuildRequired: l.isOutdated || l.highestGeneration > l.getGeneration(), SecondsSinceFailover: (now - max(l.failoverTime, l.loadTime)).Seconds(),
 	}
 	for _, n := range l.nodes {
 		if n.record.Removed || !n.isRegistered() && len(n.partitions) == 0 {
@@ -92,6 +92,10 @@ func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
 	} else if !l.isBootstrapped && l.options.BootstrapPartitionCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("The default table is created once %d nodes are up; %d are.",
 			max(l.options.BootstrapNodeCount, l.options.BootstrapReplicaCount), l.countEligibleNodes()))
+	}
+	if l.areStallsWidespread() {
+		warnings = append(warnings, fmt.Sprintf("Primaries on %d nodes are stalled, so the cluster or its network is probably overloaded. "+
+			"At most %d are replaced at a time.", len(l.stalls.stalledNodes), maxWidespreadStallCount))
 	}
 	warnAboutNodes := func(problem string, matches func(*node) bool) {
 		var names []string

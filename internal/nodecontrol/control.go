@@ -157,7 +157,7 @@ func (c *Control) SendReports(reports []*wire.Report) { c.sendReports(reports, 0
 func (c *Control) sendReports(reports []*wire.Report, inventoryID uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.agent.SendReports(reports, inventoryID)
+	c.agent.SendReports(c.getTime(), reports, inventoryID)
 }
 
 // LookupAddress returns the address of a node, or "" if it is unknown.

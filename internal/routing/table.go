@@ -106,6 +106,9 @@ func (t *Table) ListTables() []*wire.Table {
 // GetNode returns the node with the given ID, or nil.
 func (t *Table) GetNode(node id.Node) *wire.NodeRoute { return t.nodes[node] }
 
+// CountNodes returns the number of nodes.
+func (t *Table) CountNodes() int { return len(t.nodes) }
+
 // ListNodes returns all nodes in ID order.
 func (t *Table) ListNodes() []*wire.NodeRoute {
 	return slices.SortedFunc(maps.Values(t.nodes), func(a, b *wire.NodeRoute) int { return cmp.Compare(a.Id, b.Id) })

@@ -96,6 +96,6 @@ func (h agentHost) HandleOrders(orders *wire.Orders) {
 		for _, listed := range h.shards {
 			reports = append(reports, h.setTime(listed).ListReplicas()...)
 		}
-		h.agent.SendReports(reports, orders.InventoryId)
+		h.agent.SendReports(h.process.getTime(), reports, orders.InventoryId)
 	})
 }

@@ -167,7 +167,7 @@ func (n *node) flushProcess() time.Duration {
 		needsCheckpoint = needsCheckpoint || flushed.NeedsCheckpoint()
 	}
 	if len(n.reports) > 0 {
-		n.agent.SendReports(n.reports, 0)
+		n.agent.SendReports(now, n.reports, 0)
 		n.reports = nil
 	}
 	if needsCheckpoint && !n.isCheckpointing {
