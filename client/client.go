@@ -103,6 +103,7 @@ type cluster struct {
 	mutex    sync.Mutex
 	router   *retry.Router
 	budget   retry.Budget
+	streak   retry.ShedStreak
 	peers    map[string]*peer
 	searches map[id.Partition]*search
 	refresh  refreshState

@@ -20,6 +20,8 @@ const (
 	maxRefreshPause = 400 * time.Millisecond
 	// backgroundRefreshInterval bounds the rate of refreshes for which no operation waits.
 	backgroundRefreshInterval = 100 * time.Millisecond
+	// maxSearchRefreshInterval bounds the interval of a search's refreshes, which grows with the age of the search.
+	maxSearchRefreshInterval = time.Second
 	// firstHedgeDelay is the time before a refresh also asks a second node. It doubles for each further node.
 	firstHedgeDelay = retry.SilenceTimeout
 	refreshTimeout  = 10 * time.Second

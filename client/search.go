@@ -64,9 +64,7 @@ func (c *cluster) runSearch(ctx context.Context, active *search) {
 	for {
 		select {
 		case slots <- struct{}{}:
-			c.askReplicas(ctx, active)
-			for wait.Sleep(ctx, retry.ComputeLocateInterval(time.Since(active.startTime))) {
-				c.askReplicas(ctx, active)
+			for wait.Sleep(ctx, c.runRound(ctx, active)) {
 			}
 			<-slots
 			return
@@ -78,16 +76,36 @@ func (c *cluster) runSearch(ctx context.Context, active *search) {
 	}
 }
 
-// askReplicas sends locate to each replica that has answered the previous one.
-func (c *cluster) askReplicas(ctx context.Context, active *search) {
+// runRound asks the replicas and waits for the first result. It returns the delay before the next round.
+func (c *cluster) runRound(ctx context.Context, active *search) time.Duration {
+	startTime := time.Now()
+	select {
+	case <-c.askReplicas(ctx, active):
+	case <-time.After(retry.MaxLocateInterval):
+	case <-ctx.Done():
+	}
+	return retry.ComputeLocateDelay(startTime.Sub(active.startTime), time.Since(startTime))
+}
+
+// askReplicas sends locate to each replica that has answered the previous one. The channel receives a value when the
+// first of these requests has ended.
+func (c *cluster) askReplicas(ctx context.Context, active *search) <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.suggestRefreshLocked()
+	// The replicas' hints find a new primary. Routing is needed only if the replicas have changed too.
+	if time.Since(c.refresh.startTime) > min(time.Since(active.startTime)/2, maxSearchRefreshInterval) {
+		c.suggestRefreshLocked()
+	}
+	finished := wait.NewSignal()
 	for _, replica := range c.listReplicasLocked(active.partition) {
 		if replica != active.suspect && !active.asked[replica] && ctx.Err() == nil {
-			active.asked[replica] = c.startGoroutineLocked(func() { c.askReplica(ctx, active, replica) })
+			active.asked[replica] = c.startGoroutineLocked(func() {
+				defer finished.Notify()
+				c.askReplica(ctx, active, replica)
+			})
 		}
 	}
+	return finished
 }
 
 // askReplica ignores errors: the next round asks again, and the operations report their own failures.

@@ -168,8 +168,12 @@ func (o *operation) waitForBudget() bool {
 	if o.throttleTime.IsZero() {
 		o.throttleTime = time.Now()
 	}
-	successCount := o.cluster.successCount.Load()
-	for c := o.cluster; wait.Sleep(o.getBoundedContext(), o.retry.DrawBackoff(random)); {
+	c := o.cluster
+	c.mutex.Lock()
+	successCount := c.successCount.Load()
+	minBackoff := c.streak.RecordShed(time.Since(c.startTime), successCount, random)
+	c.mutex.Unlock()
+	for wait.Sleep(o.getBoundedContext(), max(o.retry.DrawBackoff(random), minBackoff)) {
 		// While the cluster makes progress, callLimiter bounds the retries. The budget would serve a shed burst at only
 		// a few operations a second.
 		if o.isLimited() && c.successCount.Load() != successCount {

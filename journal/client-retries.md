@@ -64,10 +64,17 @@ had started up to five connections, and their retries sustained the overload.
 | No further attempt while the dial's timer fires late, 2 runs | failed | 156,000 and 170,000 |
 | At most 32 concurrent dials to one address in a process (chosen), 4 runs | 17, 18 and 20 s; failed once, beside another test package | 4,700 to 6,900 |
 
-The bound helps only where one process holds many clients, such as a load generator. The test remains close to its limit
-on two cores: while clients wait for a dial, their searches and routing requests take a third of the process's CPU time.
+The bound helps only where one process holds many clients, such as a load generator, and it left the cause in place. In a
+profile the writes were 5% of the process's CPU time. Most of the rest was searches: a call that waited for 200 ms polled
+the replicas 20 times and fetched the routing 18 times before its deadline, which made the other calls wait. A search now
+waits for the first answer of a round, and adds eight times the part of its latency above 10 ms to the next delay. It
+fetches routing at intervals of half its age. A failover on idle processors has latencies below 10 ms, and polls as before.
 
-An earlier form of that test added 200 ms to each sync, on a FUSE disk served by the saturated test process. Goodput
-collapsed: 2 and 16 successes in 4,000 calls, with 18 and 13 reconfigurations and no violation. The node admitted writes by
-bytes, so its queue took longer than the stall timeout and healthy primaries were replaced. That is a property of the
-node's admission, which no client rule can repair.
+| Two quiet cores, tmpfs | Finished after, s | Failed calls |
+|---|---|---|
+| Before, 8 runs | 8.7 to 11.9 | 3,296 to 5,079 |
+| Searches back off (16 times the part above 5 ms), 1 run | 6.3 | 2,192 |
+| And the changes for slow disks | 5.8 / 4.0 | 1,116 / 1,272 |
+| The same, 8 times the part above 10 ms (chosen) | 7.5 / 2.9 | 1,970 / 848 |
+
+The same storm on disks with 200 ms syncs is in [overload.md](overload.md).

@@ -122,3 +122,15 @@ func TestRouterPrefersTheHighestNumber(t *testing.T) {
 		t.Fatalf("obsolete hints remain: %v", router.hints)
 	}
 }
+
+func TestLocateDelayGrowsWithLatency(t *testing.T) {
+	const elapsed = 200 * time.Millisecond
+	for latency, expected := range map[time.Duration]time.Duration{
+		time.Millisecond: 24 * time.Millisecond, 10 * time.Millisecond: 15 * time.Millisecond,
+		60 * time.Millisecond: 400 * time.Millisecond, time.Minute: time.Second,
+	} {
+		if delay := ComputeLocateDelay(elapsed, latency); delay != expected {
+			t.Errorf("ComputeLocateDelay(%v, %v) = %v, expected %v", elapsed, latency, delay, expected)
+		}
+	}
+}

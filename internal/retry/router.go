@@ -20,19 +20,25 @@ const (
 )
 
 const (
-	// MaxPollingSearches bounds the partitions of one failed node that a client asks about at ComputeLocateInterval.
+	// MaxPollingSearches bounds the partitions of one failed node that a client asks about after ComputeLocateDelay.
 	// It asks about the others at MaxLocateInterval.
 	MaxPollingSearches = 4
 	MaxLocateInterval  = 250 * time.Millisecond
 	minLocateInterval  = 2 * time.Millisecond
 	// locateIntervalDivisor makes polling add at most an eighth to the duration of a failover.
 	locateIntervalDivisor = 8
+	// A locate request that takes longer than normalLocateLatency has waited for a saturated process, and polling adds
+	// to that load. The excess times congestionFactor, up to maxCongestionDelay, delays the next round.
+	normalLocateLatency = 10 * time.Millisecond
+	congestionFactor    = 8
+	maxCongestionDelay  = time.Second
 )
 
-// ComputeLocateInterval returns the time between two locate requests to one replica, when the primary has failed to
-// answer for elapsed.
-func ComputeLocateInterval(elapsed time.Duration) time.Duration {
-	return min(max(minLocateInterval, elapsed/locateIntervalDivisor), MaxLocateInterval)
+// ComputeLocateDelay returns the time from the first answer of a round of locate requests to the next round. The round
+// began when the primary had failed to answer for elapsed, and that answer took latency.
+func ComputeLocateDelay(elapsed, latency time.Duration) time.Duration {
+	interval := min(max(minLocateInterval, elapsed/locateIntervalDivisor), MaxLocateInterval)
+	return max(interval-latency, min((latency-normalLocateLatency)*congestionFactor, maxCongestionDelay), 0)
 }
 
 type primaryHint struct {
