@@ -72,6 +72,34 @@ profile, and the decline did not occur with more generator cores and a lower rat
 
 The limit already bounds those retries. The budget remains for a cluster that accepts nothing, and for exempt calls.
 
+## Slow disks
+
+`TestClientStartStormOnSlowDisks` adds 200 ms to each sync, on FUSE disks that the saturated test process serves. 2,000
+clients must each complete two writes of 48 KiB in 30 s, with a timeout of 2 s for each call. An early form collapsed, with 2
+and 16 successes in 4,000 calls, and was dropped for the test on ordinary disks. The guess was that admission by queue age
+had since repaired that. It had not, and the collapse also occurred with 500 clients, so CPU time was not its cause.
+
+A WAL sync wrote every waiting batch of 4 MiB, each with its own `fdatasync`, and announced them only at the end. A burst
+of 16 MiB thus showed no progress for 800 ms. Every primary of the node reported a stall, and their replacements added load.
+
+Each row adds to the previous one. Two quiet cores; one figure for each run.
+
+| Change | 500 clients, s | 2,000 clients, s | Reconfigurations |
+|---|---|---|---|
+| None | | failed | 54 |
+| Searches back off | 30.4 | failed | 68 |
+| Announce each batch; admit only one batch, or 200 ms of syncs, behind the running sync | 8.2 | failed | 25 |
+| Secondaries ignore that bound; the stall timeout and the queue age allow for three syncs | 4.8 | 24.4 | 5 |
+| Batches of 8 MiB | | 20.5 / 22.2 | 0 / 0 |
+| A busy disk sheds a write whose timeout is below two syncs | | failed / 29.0; with 4 MiB batches 17.0 | 20 / 14; 0 |
+| A client without successes keeps its backoff across operations, up to 1 s; 4 MiB batches | | 22.0 / 16.9 | 0 / 0 |
+| Batches of 8 MiB | | 17.1 / 17.2 / 16.1 / 16.4 | 0 / 0 / 2 / 0 |
+| Searches back off only above 10 ms (chosen) | | 13.9 / 15.3 | 0 / 0 |
+
+Before writes were shed by their timeout, a third of the WAL held writes whose callers had given up. The two bad runs of that
+row may have shared their cores with another job; that was not recorded. Keeping the backoff lowered the shed attempts
+from 74,000 to between 28,000 and 42,000, each of which carries 48 KiB.
+
 ## Not changed
 
 The node still decodes a request before it sheds it. With the limit, all of `handleFrames` was under 10% of an overloaded

@@ -22,6 +22,8 @@ const (
 	requestOverheadBytes = 768
 	// maxReusedPayloadBytes is the size of the largest request that is decoded into reused memory.
 	maxReusedPayloadBytes = 8 << 10
+	// busyBacklogBytes is the size of the unsynced WAL above which the disk counts as busy.
+	busyBacklogBytes = 256 << 10
 )
 
 // Field numbers of wire.Request.
@@ -122,9 +124,19 @@ func (r *clientRequest) executeOnShard() {
 	}
 	if err := r.authorizeCaller(); err != nil {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
+	} else if r.request.Write != nil && r.wouldMissDeadline() {
+		r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "the disk cannot sync the write before its deadline"))
 	} else {
 		runner.shard.HandleRequest(r.request, r.respond)
 	}
+}
+
+// wouldMissDeadline reports whether a busy disk needs longer than the caller waits, for the running sync and the next.
+// The caller would repeat such a write, so it would only take bandwidth from those that can succeed.
+func (r *clientRequest) wouldMissDeadline() bool {
+	timeout := time.Duration(r.request.TimeoutMs) * time.Millisecond
+	return timeout != 0 && timeout < 2*r.runner.GetSyncDuration() &&
+		r.runner.writtenEnd.Load() > r.node.disk.durable.Load()+busyBacklogBytes
 }
 
 // authorizeCaller checks the request against the table of its partition. Without a primary the request is only redirected.

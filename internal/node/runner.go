@@ -208,9 +208,16 @@ func (r *shardRunner) GetDiskState() replica.DiskState {
 		return replica.DiskFull
 	case r.store.IsOverloaded():
 		return replica.DiskBacklogged
+	case r.writtenEnd.Load() > disk.admissionEnd.Load():
+		return replica.DiskCongested
 	default:
 		return replica.DiskReady
 	}
+}
+
+// GetSyncDuration implements replica.Environment.
+func (r *shardRunner) GetSyncDuration() time.Duration {
+	return time.Duration(r.node.disk.syncDuration.Load())
 }
 
 // ReserveCopyBandwidth implements replica.Environment.

@@ -21,13 +21,21 @@ const (
 	diskStallTimeout   = time.Second
 	diskFullRetryDelay = 100 * time.Millisecond
 	spaceCheckInterval = time.Second
+	// maxBacklogDelay bounds the expected duration of the syncs that wait behind the running one.
+	maxBacklogDelay = 200 * time.Millisecond
+	// admittedBatchBytes leaves room in a batch for the last admitted write and for the records of other shards.
+	admittedBatchBytes = wal.MaxBatchSize * 7 / 8
 )
 
 // diskStatus is what the node's goroutines know about its disk and its peers' disks.
 type diskStatus struct {
 	durable atomic.Uint64
+	// admissionEnd is the WAL position above which a shard sheds writes.
+	admissionEnd atomic.Uint64
 	// syncStart is the monotonic time at which the running sync began, or 0.
 	syncStart atomic.Int64
+	// syncDuration is that of the last completed sync.
+	syncDuration atomic.Int64
 	// sizes are set before any goroutine starts.
 	checkpointBytes, retentionBytes id.Position
 	// checkpointPosition is the end of the WAL at the start of the last checkpoint.
@@ -79,6 +87,7 @@ func (n *node) openStorage() error {
 		return err
 	}
 	n.disk.durable.Store(uint64(n.log.GetDurable()))
+	n.setAdmissionEnd(n.log.GetDurable())
 	n.disk.checkpointPosition.Store(uint64(n.log.GetFirst()))
 	errs := make([]error, len(n.shards))
 	var group sync.WaitGroup
@@ -97,22 +106,28 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 			return nil
 		case <-n.syncSignal:
 		}
-		start := n.getMonotonicTime()
+		start, end := n.getMonotonicTime(), n.log.GetEnd()
+		n.setAdmissionEnd(end)
 		n.disk.syncStart.Store(int64(start))
-		durable, err := n.log.Sync()
+		durable, err := n.log.SyncBatch()
 		n.disk.syncStart.Store(0)
 		if errors.Is(err, wal.ErrDiskFull) {
 			n.disk.isFull.Store(true)
 			time.AfterFunc(diskFullRetryDelay, n.syncSignal.Notify)
 		} else if err != nil {
 			return fmt.Errorf("sync the WAL: %w", err)
+		} else if durable < end {
+			n.syncSignal.Notify()
 		}
 		syncedBytes := uint64(durable) - n.disk.durable.Load()
 		if syncedBytes == 0 {
 			continue
 		}
 		n.disk.durable.Store(uint64(durable))
-		n.metrics.syncDuration.Observe((n.getMonotonicTime() - start).Seconds())
+		syncDuration := n.getMonotonicTime() - start
+		n.disk.syncDuration.Store(int64(syncDuration))
+		n.setAdmissionEnd(durable)
+		n.metrics.syncDuration.Observe(syncDuration.Seconds())
 		n.announceDurable(durable)
 		if durable-id.Position(n.disk.checkpointPosition.Load()) >= n.disk.checkpointBytes {
 			n.maintenanceSignal.Notify()
@@ -126,6 +141,13 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 			time.Sleep(n.pacer.getDelay(now) - (now - start))
 		}
 	}
+}
+
+// setAdmissionEnd bounds the WAL's backlog in time. end is the position through which the next sync is asked to write.
+// All partitions share the WAL, so one partition's burst on a slow disk would otherwise make the others look stalled.
+func (n *node) setAdmissionEnd(end id.Position) {
+	batchCount := max(int64(maxBacklogDelay)/max(n.disk.syncDuration.Load(), 1), 1)
+	n.disk.admissionEnd.Store(min(uint64(end), n.disk.durable.Load()+wal.MaxBatchSize) + uint64(batchCount*admittedBatchBytes))
 }
 
 func (n *node) announceDurable(durable id.Position) {

@@ -144,6 +144,7 @@ func (n *testNode) ReadRecord(start id.Position) *wire.LogRecord {
 }
 
 func (n *testNode) GetDiskState() DiskState                { return DiskReady }
+func (n *testNode) GetSyncDuration() time.Duration         { return 0 }
 func (n *testNode) ReserveCopyBandwidth(int) time.Duration { return 10 * time.Millisecond }
 func (n *testNode) RaisePeerMark(id.Store, id.Position)    {}
 func (n *testNode) HandleDivergence(id.Partition)          { n.hasDiverged = true }

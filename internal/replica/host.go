@@ -19,6 +19,8 @@ type DiskState int
 // The states of a disk.
 const (
 	DiskReady DiskState = iota
+	// DiskCongested means that a new entry would wait for too many syncs. Primaries shed writes; secondaries continue.
+	DiskCongested
 	// DiskBacklogged means that too many bytes wait for a sync.
 	DiskBacklogged
 	// DiskFull means that only the reserve for reconfigurations is left.
@@ -37,6 +39,8 @@ type Environment interface {
 	// ReadRecord returns the WAL record at start. A failed read stops the process.
 	ReadRecord(start id.Position) *wire.LogRecord
 	GetDiskState() DiskState
+	// GetSyncDuration returns the duration of a recent sync, for the timeouts that must allow for a slow disk.
+	GetSyncDuration() time.Duration
 	// ReserveCopyBandwidth accounts for a received chunk and returns the delay before the next request.
 	ReserveCopyBandwidth(byteCount int) time.Duration
 	// RaisePeerMark records that a peer's WAL was durable up to position, before its acknowledgement counts.

@@ -309,7 +309,9 @@ func (p *Primary) isRebuildingVoter(f *follower) bool {
 	return f.match != 0 && !f.isConsistent() && !p.isLearner(f)
 }
 
-func (p *Primary) areWritesStalled() bool { return p.hasExceededStallTimeout(p.writeWaitStart) }
+func (p *Primary) areWritesStalled() bool {
+	return p.hasExceededStallTimeout(p.writeWaitStart) && p.hasExceededStallTimeout(p.writeWaitStart+p.host.getSyncAllowance())
+}
 
 func (p *Primary) hasExceededStallTimeout(waitStart time.Duration) bool {
 	return waitStart != 0 && p.host.now-waitStart > stallTimeout

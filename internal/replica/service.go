@@ -18,6 +18,8 @@ const (
 	// Above minShedBytes of unapplied entries, a partition sheds writes while its oldest one exceeds maxReplicationDelay.
 	minShedBytes        = 256 << 10
 	maxReplicationDelay = 200 * time.Millisecond
+	// maxAllowedSyncDuration bounds how much a slow disk extends maxReplicationDelay and the stall timeout of writes.
+	maxAllowedSyncDuration = 400 * time.Millisecond
 )
 
 var _ partition.Primary = (*Primary)(nil)
@@ -82,7 +84,7 @@ func (p *Primary) CheckCapacity() (wire.Code, string) {
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
 	case p.areWritesStalled():
 		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
-	case diskState == DiskBacklogged || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
+	case diskState != DiskReady || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
 		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
 	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.credit == 0 && p.isLagging(f) }):
 		return wire.Code_CODE_OVERLOADED, "a replica cannot keep up with the writes"
@@ -95,7 +97,13 @@ func (p *Primary) CheckCapacity() (wire.Code, string) {
 func (p *Primary) isBehind() bool {
 	r := p.replica
 	return p.host.unappliedBytes > minShedBytes && p.writeWaitStart != 0 &&
-		p.GetTime()-id.Time(r.readEntry(r.getApplied()+1).Time) > toPartitionTime(maxReplicationDelay)
+		p.GetTime()-id.Time(r.readEntry(r.getApplied()+1).Time) > toPartitionTime(maxReplicationDelay+p.host.getSyncAllowance())
+}
+
+// getSyncAllowance returns the time that an admitted entry can wait for a slow disk that makes progress: the running
+// sync, its own, and that of the directory after a new segment.
+func (h *Host) getSyncAllowance() time.Duration {
+	return 3 * min(h.environment.GetSyncDuration(), maxAllowedSyncDuration)
 }
 
 // CheckReadCapacity is CheckCapacity for a read.

@@ -303,6 +303,8 @@ func (e replicaEnvironment) ReadRecord(start id.Position) *wire.LogRecord {
 	return record
 }
 
+func (replicaEnvironment) GetSyncDuration() time.Duration { return 0 }
+
 func (e replicaEnvironment) GetDiskState() replica.DiskState {
 	const maxBacklogBytes = 16 << 10
 	switch log := e.device.log; {

@@ -29,7 +29,7 @@ func Open(directory string, options Options, visit func(start id.Position, recor
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open WAL %s: %w", directory, err), segments.closeSegments())
 	}
-	log := &Log{identity: segments.identity, segments: segments, batchLimit: int(min(maxBatchSize, segments.sizeLimit)), end: end}
+	log := &Log{identity: segments.identity, segments: segments, batchLimit: int(min(MaxBatchSize, segments.sizeLimit)), end: end}
 	log.durable.Store(uint64(end))
 	return log, nil
 }

@@ -23,9 +23,9 @@ const (
 	MaxRecordSize = 16 << 20
 	// DefaultSegmentSize is the default of Options.SegmentSize.
 	DefaultSegmentSize = 32 << 20
+	// MaxBatchSize limits a batch, unless it consists of one larger record.
+	MaxBatchSize = 8 << 20
 
-	// maxBatchSize limits a batch, unless it consists of one larger record.
-	maxBatchSize = 4 << 20
 	// maxFreeBuffers limits the batch buffers that are kept for reuse.
 	maxFreeBuffers = 2
 )
@@ -129,10 +129,15 @@ func (l *Log) sealLocked(target *batch) {
 
 // Sync makes every record appended before the call durable, and returns the durable position. Every error except
 // ErrDiskFull is permanent: after a failed write or sync the content of the file is unknown.
-func (l *Log) Sync() (id.Position, error) {
+func (l *Log) Sync() (id.Position, error) { return l.syncThrough(l.GetEnd()) }
+
+// SyncBatch is Sync for the oldest batch only, so that a caller with a backlog can report progress after each one.
+func (l *Log) SyncBatch() (id.Position, error) { return l.syncThrough(min(l.GetEnd(), l.GetDurable()+1)) }
+
+func (l *Log) syncThrough(target id.Position) (id.Position, error) {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	for target := l.GetEnd(); l.failure == nil && l.GetDurable() < target; {
+	for l.failure == nil && l.GetDurable() < target {
 		l.mutex.Lock()
 		l.sealLocked(&l.batches[0])
 		oldest := l.batches[0]
@@ -150,7 +155,7 @@ func (l *Log) Sync() (id.Position, error) {
 		l.mutex.Lock()
 		l.durable.Store(uint64(oldest.getEnd()))
 		l.batches = slices.Delete(l.batches, 0, 1)
-		if len(l.freeBuffers) < maxFreeBuffers && cap(oldest.data) <= 2*maxBatchSize {
+		if len(l.freeBuffers) < maxFreeBuffers && cap(oldest.data) <= 2*MaxBatchSize {
 			l.freeBuffers = append(l.freeBuffers, oldest.data[:0])
 		}
 		l.mutex.Unlock()

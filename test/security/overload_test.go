@@ -17,14 +17,26 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-var stormClientCount = flag.Int("storm-clients", 2000, "number of clients in TestClientStartStorm")
+var stormClientCount = flag.Int("storm-clients", 2000, "number of clients in the start storm tests")
 
-// TestClientStartStorm starts many clients at once, without routing. Each repeats every failed call at once until two
-// writes have succeeded. Together they offer one partition several times its queue limit. The test is not parallel,
-// because it saturates the machine.
+// TestClientStartStorm is not parallel, because it saturates the machine.
 func TestClientStartStorm(t *testing.T) {
+	runStartStorm(t, harness.Start(t, harness.Options{Shape: smallShape}))
+}
+
+// TestClientStartStormOnSlowDisks adds 200 ms to each sync of every node. The saturated test process serves the disks.
+func TestClientStartStormOnSlowDisks(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Shape: smallShape, DiskFaults: true})
+	for _, node := range cluster.ListNodes() {
+		node.Disk.SetSyncDelay(200 * time.Millisecond)
+	}
+	runStartStorm(t, cluster)
+}
+
+// runStartStorm starts many clients at once, without routing. Each repeats every failed call at once until two writes
+// have succeeded. Together they offer one partition several times its queue limit.
+func runStartStorm(t *testing.T, cluster *harness.Cluster) {
 	const writesPerClient, valueBytes, callTimeout = 2, 48 << 10, 2 * time.Second
-	cluster := harness.Start(t, harness.Options{Shape: smallShape})
 	manager := cluster.ListManagers()[0]
 	load := cluster.StartLoad(verify.Options{})
 	before := cluster.GetStatus()
