@@ -100,6 +100,11 @@ Before writes were shed by their timeout, a third of the WAL held writes whose c
 row may have shared their cores with another job; that was not recorded. Keeping the backoff lowered the shed attempts
 from 74,000 to between 28,000 and 42,000, each of which carries 48 KiB.
 
+The test needs its two cores. On one core, or beside another package's cluster, it fails: the clients starve the FUSE server
+in their process, syncs take over 1 s, and the nodes report stalled disks. Extending that timeout by twice the last sync's
+duration lowered the reconfigurations on one core from 33 to 11 (one run each; the first on a saturated machine), but 1,849
+clients still did not finish. The test therefore takes all cluster slots of the harness.
+
 ## Not changed
 
 The node still decodes a request before it sheds it. With the limit, all of `handleFrames` was under 10% of an overloaded

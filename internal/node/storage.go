@@ -161,7 +161,9 @@ func (n *node) announceDurable(durable id.Position) {
 }
 
 func (n *node) isDiskStalled() bool {
-	if start := time.Duration(n.disk.syncStart.Load()); start != 0 && n.getMonotonicTime()-start > diskStallTimeout {
+	// After a slow sync, a somewhat slower one is no stall, and a failover would only add load.
+	timeout := diskStallTimeout + min(2*time.Duration(n.disk.syncDuration.Load()), diskStallTimeout)
+	if start := time.Duration(n.disk.syncStart.Load()); start != 0 && n.getMonotonicTime()-start > timeout {
 		return true
 	}
 	for _, runner := range n.shards {

@@ -37,6 +37,8 @@ type Options struct {
 	NetworkFaults bool
 	// DiskFaults puts each data directory on a faultfs.Disk, which is slower than the real disk.
 	DiskFaults bool
+	// Exclusive keeps the clusters of other tests, also of other packages, from running at the same time.
+	Exclusive bool
 	// NodeFlags and ManagerFlags are appended to the command lines.
 	NodeFlags, ManagerFlags []string
 	// Configure, if not nil, changes each Spec after the harness has.
@@ -75,7 +77,11 @@ func Start(t testing.TB, options Options) *Cluster {
 		RequireFeature(t, "user, mount and network namespaces with nftables", errNoSandbox)
 	}
 	registerSources()
-	acquireSlot(t)
+	if options.Exclusive {
+		acquireAllSlots(t)
+	} else {
+		acquireSlot(t)
+	}
 	if options.PartitionCount == 0 {
 		options.PartitionCount = defaultPartitionCount
 	}

@@ -120,24 +120,40 @@ var registerSources = sync.OnceFunc(func() {
 	}
 })
 
-// acquireSlot limits the clusters of all test processes of this user to one for two cores, and at least two.
-func acquireSlot(t testing.TB) {
-	const pollInterval = 50 * time.Millisecond
+// listSlots returns the locks that limit the clusters of all test processes of this user to one for two cores, and at
+// least two.
+func listSlots(t testing.TB) []*flock.Flock {
 	directory := filepath.Join(os.TempDir(), "keelson-harness-"+os.Getenv("USER"))
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		t.Fatal(err)
 	}
-	for ; ; time.Sleep(pollInterval) {
-		for slot := range max(2, runtime.NumCPU()/2) {
-			lock := flock.New(filepath.Join(directory, fmt.Sprintf("slot-%d", slot)))
-			isLocked, err := lock.TryLock()
-			if err != nil {
+	slots := make([]*flock.Flock, max(2, runtime.NumCPU()/2))
+	for index := range slots {
+		slots[index] = flock.New(filepath.Join(directory, fmt.Sprintf("slot-%d", index)))
+		t.Cleanup(func() { _ = slots[index].Close() })
+	}
+	return slots
+}
+
+// acquireSlot holds one slot until the test ends.
+func acquireSlot(t testing.TB) {
+	const pollInterval = 50 * time.Millisecond
+	for slots := listSlots(t); ; time.Sleep(pollInterval) {
+		for _, slot := range slots {
+			if isLocked, err := slot.TryLock(); err != nil {
 				t.Fatalf("acquire a cluster slot: %v", err)
-			}
-			if isLocked {
-				t.Cleanup(func() { _ = lock.Close() })
+			} else if isLocked {
 				return
 			}
+		}
+	}
+}
+
+// acquireAllSlots holds every slot until the test ends. It takes them in order, so two callers cannot deadlock.
+func acquireAllSlots(t testing.TB) {
+	for _, slot := range listSlots(t) {
+		if err := slot.Lock(); err != nil {
+			t.Fatalf("acquire a cluster slot: %v", err)
 		}
 	}
 }

@@ -24,9 +24,10 @@ func TestClientStartStorm(t *testing.T) {
 	runStartStorm(t, harness.Start(t, harness.Options{Shape: smallShape}))
 }
 
-// TestClientStartStormOnSlowDisks adds 200 ms to each sync of every node. The saturated test process serves the disks.
+// TestClientStartStormOnSlowDisks adds 200 ms to each sync of every node. The saturated test process serves the disks,
+// so with less than two cores a sync takes seconds.
 func TestClientStartStormOnSlowDisks(t *testing.T) {
-	cluster := harness.Start(t, harness.Options{Shape: smallShape, DiskFaults: true})
+	cluster := harness.Start(t, harness.Options{Shape: smallShape, DiskFaults: true, Exclusive: true})
 	for _, node := range cluster.ListNodes() {
 		node.Disk.SetSyncDelay(200 * time.Millisecond)
 	}
