@@ -89,6 +89,19 @@ func MeasurePrefix(key []byte) int {
 	return min(length, len(key))
 }
 
+// FindItemPrefix returns the prefix that key shares with all items of its partition key, or nil if it has none.
+func FindItemPrefix(key []byte) []byte {
+	const partitionKeyOffset = rangePrefixLength + 3
+	if len(key) <= partitionKeyOffset || key[rangePrefixLength] != partitionKeyScope {
+		return nil
+	}
+	kindOffset := partitionKeyOffset + int(binary.BigEndian.Uint16(key[rangePrefixLength+1:]))
+	if kindOffset >= len(key) || key[kindOffset] != byte(KindItem) {
+		return nil
+	}
+	return key[:kindOffset+1]
+}
+
 // MakePrefixEnd returns the lowest key above all keys that start with prefix, which must have a byte below 0xff.
 func MakePrefixEnd(prefix []byte) []byte {
 	for prefix[len(prefix)-1] == 0xff {

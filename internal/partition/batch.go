@@ -53,15 +53,21 @@ func (b *Batch) appendMutation(operation Operation, key []byte, valueParts ...[]
 // IterateMutations iterates over the mutations in order. Keys and values alias the batch, which must be well formed.
 func (b Batch) IterateMutations() iter.Seq[Mutation] {
 	return func(yield func(Mutation) bool) {
-		for rest := []byte(b); len(rest) > 0; {
-			mutation := Mutation{Operation: Operation(rest[0])}
-			mutation.Key, rest = splitField(rest[1:])
-			mutation.Value, rest = splitField(rest)
-			if !yield(mutation) {
+		for rest := b; len(rest) > 0; {
+			var mutation Mutation
+			if mutation, rest = rest.SplitFirst(); !yield(mutation) {
 				return
 			}
 		}
 	}
+}
+
+// SplitFirst returns the first mutation of a batch that is not empty, and the others.
+func (b Batch) SplitFirst() (first Mutation, rest Batch) {
+	first.Operation = Operation(b[0])
+	first.Key, rest = splitField(b[1:])
+	first.Value, rest = splitField(rest)
+	return first, rest
 }
 
 func splitField(data []byte) (field, rest []byte) {

@@ -19,7 +19,9 @@ type Reader interface {
 // Store holds the applied data of replicas. Each call is atomic. A crash may lose a suffix of each partition's calls
 // since the last checkpoint. Batches are immutable, so a Store may retain them; it must not retain progress.
 type Store interface {
-	Reader
+	// GetReader returns the Reader of a partition's keys. A call on the Store or on another of its Readers also ends the
+	// validity of a result.
+	GetReader(partition id.Partition) Reader
 	// Apply executes batch, which may be empty, and saves progress.
 	Apply(partition id.Partition, batch Batch, progress *wire.Progress)
 	// ReplaceRange replaces the content of keyRange with the puts in batch, which are in key order, and saves progress.

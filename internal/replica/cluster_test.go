@@ -26,6 +26,8 @@ type mapStore struct {
 	progress *wire.Progress
 }
 
+func (s *mapStore) GetReader(id.Partition) partition.Reader { return s }
+
 func (s *mapStore) Get(key []byte) ([]byte, bool) {
 	value, found := s.rows[string(key)]
 	return value, found

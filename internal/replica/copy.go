@@ -205,7 +205,7 @@ func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
 // visitChunk visits the keys from startKey on until their size reaches maxBytes, and returns the end of that range.
 func (r *replica) visitChunk(startKey []byte, maxBytes int, visit func(key, value []byte)) (endKey []byte) {
 	endKey, byteCount := r.keyRange.End, 0
-	r.host.config.Store.Scan(startKey, endKey, false, func(key, value []byte) bool {
+	r.host.config.Store.GetReader(r.partition).Scan(startKey, endKey, false, func(key, value []byte) bool {
 		if byteCount >= maxBytes {
 			endKey = bytes.Clone(key)
 			return false

@@ -62,7 +62,7 @@ func (p *Primary) Get(key []byte) ([]byte, bool) {
 	if row, found := p.overlay.rows[string(key)]; found {
 		return row.Value, row.Operation == partition.OperationPut
 	}
-	return p.host.config.Store.Get(key)
+	return p.committed.Get(key)
 }
 
 // Scan implements partition.Reader over applied and unapplied entries. Its cost grows with the unapplied keys.
@@ -86,7 +86,7 @@ func (p *Primary) Scan(start, end []byte, reverse bool, visit func(key, value []
 		}
 		rows = rows[1:]
 	}
-	p.host.config.Store.Scan(start, end, reverse, func(key, value []byte) bool {
+	p.committed.Scan(start, end, reverse, func(key, value []byte) bool {
 		for isActive && len(rows) > 0 && compare(rows[0].Key, key) < 0 {
 			visitNextRow()
 		}

@@ -24,8 +24,9 @@ const (
 
 // Primary is a replica's term as the primary of one configuration number. It implements partition.Primary.
 type Primary struct {
-	replica *replica
-	host    *Host
+	replica   *replica
+	host      *Host
+	committed partition.Reader
 	// configuration is the term's ConfigChange entry.
 	configuration *wire.Configuration
 	// The indexes of the term's ConfigChange and ConfigFinal entries. finalIndex is 0 until the manager finalizes.
@@ -60,7 +61,8 @@ type indexedCompletion struct {
 func (r *replica) startPrimary(order *wire.Configuration) {
 	h := r.host
 	p := &Primary{
-		replica: r, host: h, changeIndex: r.log.getLastIndex() + 1, clockOffset: max(r.clockOffset, r.log.time-toPartitionTime(h.now)),
+		replica: r, host: h, committed: h.config.Store.GetReader(r.partition),
+		changeIndex: r.log.getLastIndex() + 1, clockOffset: max(r.clockOffset, r.log.time-toPartitionTime(h.now)),
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: order.OldVoters, NewVoters: order.NewVoters, PrimaryNodeId: uint64(h.config.Node),
 			Table: order.Table, RecoveryCount: order.RecoveryCount,

@@ -40,7 +40,7 @@ func (p *Primary) GetNumber() id.Number { return id.Number(p.configuration.Numbe
 func (p *Primary) GetConfiguration() *wire.Configuration { return p.configuration }
 
 // GetCommitted implements partition.Primary.
-func (p *Primary) GetCommitted() partition.Reader { return p.host.config.Store }
+func (p *Primary) GetCommitted() partition.Reader { return p.committed }
 
 // GetNextVersion implements partition.Primary.
 func (p *Primary) GetNextVersion() uint64 {

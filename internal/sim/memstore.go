@@ -73,6 +73,8 @@ func (s *memoryStore) copyToReadBuffer(row storedRow) (key, value []byte) {
 	return s.readBuffer[:len(row.key):len(row.key)], slices.Clip(s.readBuffer[len(row.key):])
 }
 
+func (s *memoryStore) GetReader(id.Partition) partition.Reader { return s }
+
 func (s *memoryStore) Get(key []byte) (value []byte, found bool) {
 	index, found := s.findRow(key)
 	if !found {

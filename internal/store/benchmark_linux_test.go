@@ -126,10 +126,13 @@ func BenchmarkGet(b *testing.B) {
 	}
 	shard.WriteBack()
 	testutil.RequireNoError(b, shard.db.Flush())
-	for variant, get := range []func([]byte) ([]byte, bool){shard.Get, shard.readUncached} {
+	for variant, get := range []func(*benchmarkKey) ([]byte, bool){
+		func(key *benchmarkKey) ([]byte, bool) { return shard.GetReader(key.partition).Get(key.item) },
+		func(key *benchmarkKey) ([]byte, bool) { return shard.readUncached(key.item) },
+	} {
 		b.Run([]string{"cached", "plain"}[variant], func(b *testing.B) {
 			for index := 0; b.Loop(); index++ {
-				if _, found := get(sequence[index%len(sequence)].item); !found {
+				if _, found := get(sequence[index%len(sequence)]); !found {
 					b.Fatal("an item is missing")
 				}
 			}

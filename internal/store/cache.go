@@ -2,189 +2,130 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 
-	"github.com/google/btree"
 	"github.com/zeebo/xxh3"
 
-	"github.com/dilworth-freight/keelson/internal/keys"
+	"github.com/dilworth-freight/keelson/internal/fifo"
 )
 
 const (
-	rowsPerSlab = 256
-	// rowOverhead is the memory of a row apart from its data: the slab slot and the entries in both indexes.
-	rowOverhead = 128
-	treeDegree  = 16
-	// maxEvictionSteps limits the rows that one call examines, and so its latency.
-	maxEvictionSteps = 256
+	addressBits, offsetBits = 40, 15
+	maxSegmentSize          = recordAlignment << offsetBits
+	// minSegmentCount is the number of segments into which a small budget is divided.
+	minSegmentCount = 32
 )
 
-// rowIndex is the slot of a row in the slabs. Indexes instead of pointers keep the garbage collector out of the hash
-// table and the tree.
-type rowIndex uint32
+// address locates a record: the index of its segment, above its offset in units of recordAlignment.
+type address uint64
 
-// The first two slots hold the bounds of a range query, so they never identify a row.
-const (
-	noRow         rowIndex = 0
-	startBoundRow rowIndex = 0
-	endBoundRow   rowIndex = 1
-	firstRow      rowIndex = 2
-)
+// No record is in segment 0, so its addresses are free for other uses.
+const noAddress address = 0
 
-// row is the latest state of one key.
-type row struct {
-	// data is the key followed by the value. It is nil in a free slot.
+type segment struct {
 	data []byte
-	// jobSequence identifies the last commitJob that included the row. Until that job is complete, data is shared
-	// with it and Pebble may have an older value.
-	jobSequence uint64
-	keyLength   uint32
-	// next links the rows with the same hash, or the free slots.
-	next                      rowIndex
-	absent, dirty, referenced bool
+	// pinCount is the number of references to rows whose state may not be in Pebble. They prevent eviction.
+	pinCount int
 }
 
-func (r *row) getKey() []byte   { return r.data[:r.keyLength:r.keyLength] }
-func (r *row) getValue() []byte { return r.data[r.keyLength:len(r.data):len(r.data)] }
-func (r *row) getSize() int64   { return int64(cap(r.data)) + rowOverhead }
-
-// treeItem orders a row. Its first 16 key bytes, the table and the hash, decide most comparisons.
-type treeItem struct {
-	high, low uint64
-	index     rowIndex
+// recordCache appends records to a queue of segments and evicts the oldest segment as a whole. A record that was read
+// meanwhile is appended again. The garbage collector sees only the segments, and a full cache allocates nothing.
+type recordCache struct {
+	segments []segment
+	// queue holds the indexes of the segments in use, oldest first. Records are appended to openIndex, unless it is 0.
+	queue, freeIndexes []int
+	openIndex          int
+	segmentSize        int
+	// spare is the memory of the last evicted segment.
+	spare []byte
+	index hashIndex
+	size  int64
+	// appendedBytes is the total size of all segments ever opened. The age of a record is a difference of two values.
+	appendedBytes int64
 }
 
-func makeTreeItem(key []byte, index rowIndex) treeItem {
-	var prefix [16]byte
-	copy(prefix[:], key)
-	return treeItem{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), index}
+func (c *recordCache) setBudget(budget int64) {
+	c.segmentSize = int(min(budget/minSegmentCount, maxSegmentSize))
 }
 
-// rowCache indexes rows by hash and by order, and evicts with the CLOCK algorithm.
-type rowCache struct {
-	slabs     []*[rowsPerSlab]row
-	slotCount rowIndex
-	freeList  rowIndex
-	clockHand rowIndex
-	byHash    map[uint64]rowIndex
-	byOrder   *btree.BTreeG[treeItem]
-	size      int64
-	// completedSequence is the sequence of the latest job that is known to be in Pebble.
-	completedSequence uint64
+func (c *recordCache) getSegment(at address) *segment { return &c.segments[at>>offsetBits] }
+
+func (c *recordCache) getRecord(at address) record {
+	return makeRecord(c.getSegment(at).data[at&(1<<offsetBits-1)*recordAlignment:])
 }
 
-func newRowCache() *rowCache {
-	cache := &rowCache{slabs: []*[rowsPerSlab]row{{}}, slotCount: firstRow, clockHand: firstRow, byHash: map[uint64]rowIndex{}}
-	cache.byOrder = btree.NewG(treeDegree, func(a, b treeItem) bool {
-		if a.high != b.high {
-			return a.high < b.high
-		}
-		if a.low != b.low {
-			return a.low < b.low
-		}
-		return a.index != b.index && bytes.Compare(cache.getRow(a.index).getKey(), cache.getRow(b.index).getKey()) < 0
+// findRecord returns noAddress if key has no row or, with isRange, no range record.
+func (c *recordCache) findRecord(key []byte, isRange bool) address {
+	return c.index.findAddress(xxh3.Hash(key), func(at address) bool {
+		candidate := c.getRecord(at)
+		return candidate.hasFlag(flagRange) == isRange && bytes.Equal(candidate.getKey(), key)
 	})
-	return cache
 }
 
-func (c *rowCache) getRow(index rowIndex) *row { return &c.slabs[index/rowsPerSlab][index%rowsPerSlab] }
-
-// findRow returns noRow if key is not cached.
-func (c *rowCache) findRow(key []byte) rowIndex {
-	index := c.byHash[xxh3.Hash(key)]
-	for index != noRow && !bytes.Equal(c.getRow(index).getKey(), key) {
-		index = c.getRow(index).next
+// appendRecord adds a record with an empty value, for a key that has none. It moves no other record.
+func (c *recordCache) appendRecord(key []byte, valueCapacity int, epoch uint32, flags recordFlags) (address, record) {
+	size := (recordHeaderSize + len(key) + valueCapacity + recordAlignment - 1) &^ (recordAlignment - 1)
+	index := c.openIndex
+	switch {
+	case size > c.segmentSize/4:
+		index = c.addSegment(size)
+	case index == 0 || len(c.segments[index].data)+size > cap(c.segments[index].data):
+		index = c.addSegment(c.segmentSize)
+		c.openIndex = index
 	}
-	return index
+	target := &c.segments[index]
+	offset := len(target.data)
+	target.data = target.data[:offset+size]
+	at := address(index<<offsetBits | offset/recordAlignment)
+	c.index.insertAddress(xxh3.Hash(key), at)
+	c.size += indexBytesPerRecord
+	return at, initializeRecord(target.data[offset:offset+size:offset+size], key, epoch, flags)
 }
 
-// joinRowData returns a copy of key and value whose capacity is that of its allocation.
-func joinRowData(key, value []byte) []byte {
-	data := append([]byte{}, make([]byte, len(key)+len(value))...)
-	copy(data[copy(data, key):], value)
-	return data
-}
-
-// insertRow adds a key that is not cached.
-func (c *rowCache) insertRow(key, value []byte, absent bool) rowIndex {
-	index := c.freeList
-	if index != noRow {
-		c.freeList = c.getRow(index).next
+func (c *recordCache) addSegment(size int) (index int) {
+	if last := len(c.freeIndexes) - 1; last >= 0 {
+		index, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
 	} else {
-		index = c.slotCount
-		if c.slotCount++; index%rowsPerSlab == 0 {
-			c.slabs = append(c.slabs, new([rowsPerSlab]row))
-		}
+		index = max(len(c.segments), 1)
+		c.segments = append(c.segments, make([]segment, index+1-len(c.segments))...)
 	}
-	hash := xxh3.Hash(key)
-	inserted := c.getRow(index)
-	*inserted = row{data: joinRowData(key, value), keyLength: uint32(len(key)), next: c.byHash[hash], absent: absent}
-	c.byHash[hash] = index
-	c.byOrder.ReplaceOrInsert(makeTreeItem(key, index))
-	c.size += inserted.getSize()
+	if cap(c.spare) != size {
+		c.spare = make([]byte, 0, size)
+	}
+	c.segments[index].data, c.spare = c.spare, nil
+	c.queue = append(c.queue, index)
+	c.size, c.appendedBytes = c.size+int64(size), c.appendedBytes+int64(size)
 	return index
 }
 
-// updateRow replaces the value, in place if the allocation fits and no job reads it.
-func (c *rowCache) updateRow(target *row, value []byte, absent bool) {
-	target.absent, target.referenced = absent, true
-	length := int(target.keyLength) + len(value)
-	if target.jobSequence <= c.completedSequence && length <= cap(target.data) && length >= cap(target.data)/2 {
-		target.data = append(target.data[:target.keyLength], value...)
-		return
-	}
-	c.size -= target.getSize()
-	target.data, target.jobSequence = joinRowData(target.getKey(), value), 0
-	c.size += target.getSize()
-}
-
-func (c *rowCache) removeRow(index rowIndex) {
-	removed := c.getRow(index)
-	c.byOrder.Delete(makeTreeItem(removed.getKey(), index))
-	hash := xxh3.Hash(removed.getKey())
-	switch previous := c.byHash[hash]; {
-	case previous != index:
-		for c.getRow(previous).next != index {
-			previous = c.getRow(previous).next
-		}
-		c.getRow(previous).next = removed.next
-	case removed.next != noRow:
-		c.byHash[hash] = removed.next
-	default:
-		delete(c.byHash, hash)
-	}
-	c.size -= removed.getSize()
-	*removed = row{next: c.freeList}
-	c.freeList = index
-}
-
-// evictRows removes rows whose state is in Pebble until the cache fits in budget.
-func (c *rowCache) evictRows(budget int64) {
-	for steps := 0; c.size > budget && steps < maxEvictionSteps; {
-		if c.clockHand++; c.clockHand >= c.slotCount {
-			c.clockHand = firstRow
-		}
-		candidate := c.getRow(c.clockHand)
-		if candidate.data == nil || candidate.dirty || candidate.referenced || candidate.jobSequence > c.completedSequence {
-			candidate.referenced = false
-			steps++
-			continue
-		}
-		c.removeRow(c.clockHand)
+// removeRecord makes a record unreachable. Its bytes remain until its segment is evicted.
+func (c *recordCache) removeRecord(at address) {
+	if removed := c.getRecord(at); !removed.hasFlag(flagRemoved) {
+		removed.setFlag(flagRemoved, true)
+		c.index.removeAddress(xxh3.Hash(removed.getKey()), at)
+		c.size -= indexBytesPerRecord
 	}
 }
 
-// visitRange visits the rows in keyRange until visit returns false. visit must not add or remove rows.
-func (c *rowCache) visitRange(keyRange keys.Range, reverse bool, visit func(rowIndex) bool) {
-	*c.getRow(startBoundRow) = row{data: keyRange.Start, keyLength: uint32(len(keyRange.Start))}
-	*c.getRow(endBoundRow) = row{data: keyRange.End, keyLength: uint32(len(keyRange.End))}
-	start, end := makeTreeItem(keyRange.Start, startBoundRow), makeTreeItem(keyRange.End, endBoundRow)
-	if !reverse {
-		c.byOrder.AscendRange(start, end, func(item treeItem) bool { return visit(item.index) })
-		return
+func (c *recordCache) isOldestPinned() bool { return c.segments[c.queue[0]].pinCount > 0 }
+
+// evictOldest frees the oldest segment, which must not be pinned.
+func (c *recordCache) evictOldest(keepsReferenced bool) {
+	index := c.queue[0]
+	if c.queue = fifo.DropPrefix(c.queue, 1); index == c.openIndex {
+		c.openIndex = 0
 	}
-	c.byOrder.DescendLessOrEqual(end, func(item treeItem) bool {
-		key := c.getRow(item.index).getKey()
-		return bytes.Equal(key, keyRange.End) || bytes.Compare(key, keyRange.Start) >= 0 && visit(item.index)
-	})
+	data := c.segments[index].data
+	for offset := 0; offset < len(data); {
+		evicted := makeRecord(data[offset:])
+		isKept := keepsReferenced && evicted.hasFlag(flagReferenced) && !evicted.hasFlag(flagRemoved)
+		c.removeRecord(address(index<<offsetBits | offset/recordAlignment))
+		if isKept {
+			flags := recordFlags(evicted[flagsOffset]) & (flagAbsent | flagRange)
+			_, kept := c.appendRecord(evicted.getKey(), evicted.getValueCapacity(), evicted.getEpoch(), flags)
+			kept.setValue(evicted.getValue())
+		}
+		offset += len(evicted)
+	}
+	c.segments[index].data, c.spare, c.freeIndexes = nil, data[:0], append(c.freeIndexes, index)
+	c.size -= int64(cap(data))
 }

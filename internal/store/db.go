@@ -23,8 +23,7 @@ const (
 	// DefaultMemoryBytes is the default of Options.MemoryBytes.
 	DefaultMemoryBytes = 512 << 20
 	// rowCachePercent is the part of the memory for the row caches. Pebble's block cache and memtables get the rest.
-	// Each cached row is an object that every garbage collection visits.
-	rowCachePercent = 35
+	rowCachePercent = 50
 )
 
 // ErrCorrupt means that stored data is damaged or missing. The store must be retired.
@@ -133,6 +132,3 @@ func (db *DB) failOnError(operation string, err error) {
 	db.options.OnFailure(err)
 	panic(err)
 }
-
-// GetDiskUsage returns the size of the store's files in bytes.
-func (db *DB) GetDiskUsage() uint64 { return db.pebble.Metrics().DiskSpaceUsage() }

@@ -16,30 +16,32 @@ import (
 )
 
 // Get implements partition.Reader.
-func (s *Shard) Get(key []byte) (value []byte, found bool) {
-	if index := s.cache.findRow(key); index != noRow {
-		cached := s.cache.getRow(index)
-		cached.referenced = true
-		if cached.absent {
+func (p *partitionStore) Get(key []byte) (value []byte, found bool) {
+	if _, row := p.findRecord(key, false); row != nil {
+		row.setFlag(flagReferenced, true)
+		if row.hasFlag(flagAbsent) {
 			return nil, false
 		}
-		return cached.getValue(), true
+		return row.getValue(), true
 	}
+	s := p.shard
 	s.collectCompletedJobs()
-	if isSession := isSessionKey(key); isSession || len(s.bypassedRanges) > 0 {
+	if isSession := isSessionKey(key); isSession || len(p.bypassedRanges) > 0 {
 		keyRange := keys.Range{Start: key, End: append(key[:len(key):len(key)], 0)}
-		s.waitForBypassedRanges(keyRange)
+		p.waitForBypassedRanges(keyRange)
 		if isSession {
-			s.commitSessions(keyRange, true)
+			p.commitSessions(true)
 			return s.readSession(keyRange)
 		}
 	}
-	s.cache.evictRows(s.getCacheBudget())
+	s.enforceBudget()
 	found = s.readPebble(key, func(stored []byte) {
-		value = s.cache.getRow(s.cache.insertRow(key, stored, false)).getValue()
+		_, row := s.cache.appendRecord(key, len(stored), p.epoch, 0)
+		row.setValue(stored)
+		value = row.getValue()
 	})
 	if !found {
-		s.cache.insertRow(key, nil, true)
+		s.cache.appendRecord(key, 0, p.epoch, flagAbsent)
 	}
 	return value, found
 }
@@ -76,40 +78,50 @@ func haveOverlap(a, b keys.Range) bool {
 	return bytes.Compare(a.Start, b.End) < 0 && bytes.Compare(b.Start, a.End) < 0
 }
 
-func (s *Shard) waitForBypassedRanges(keyRange keys.Range) {
+func (p *partitionStore) waitForBypassedRanges(keyRange keys.Range) {
 	var sequence uint64
-	for _, bypassed := range s.bypassedRanges {
+	for _, bypassed := range p.bypassedRanges {
 		if haveOverlap(bypassed.Range, keyRange) {
 			sequence = bypassed.jobSequence
 		}
 	}
-	s.waitForJob(sequence)
+	p.shard.waitForJob(sequence)
 }
 
-// Scan implements partition.Reader. It merges the cached rows over Pebble's, and caches nothing.
-func (s *Shard) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
+// Scan implements partition.Reader.
+func (p *partitionStore) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
 	if bytes.Compare(start, end) >= 0 {
 		return
 	}
 	keyRange := keys.Range{Start: start, End: end}
-	s.waitForBypassedRanges(keyRange)
-	if canContainSessions(keyRange) {
-		s.commitSessions(keyRange, false)
+	if prefix := findItemPrefix(keyRange); prefix != nil {
+		p.scanItems(prefix, keyRange, reverse, visit)
+	} else {
+		p.scanUncached(keyRange, reverse, visit)
 	}
-	lowerBound, _ := splitKey(start)
-	iterator, err := s.db.pebble.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: end})
-	s.db.failOnError("scan", err)
-	merge := scanMerge{db: s.db, iterator: iterator, keyRange: keyRange, reverse: reverse, visit: visit}
+}
+
+// scanUncached merges the pinned rows over Pebble's. It evicts nothing.
+func (p *partitionStore) scanUncached(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) {
+	p.waitForBypassedRanges(keyRange)
+	if canContainSessions(keyRange) {
+		p.commitSessions(false)
+	}
+	db := p.shard.db
+	lowerBound, _ := splitKey(keyRange.Start)
+	iterator, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: keyRange.End})
+	db.failOnError("scan", err)
+	merge := scanMerge{db: db, iterator: iterator, keyRange: keyRange, reverse: reverse, visit: visit}
 	if reverse {
 		merge.loadPosition(iterator.Last())
 	} else {
 		merge.loadPosition(iterator.First())
 	}
-	s.cache.visitRange(keyRange, reverse, func(index rowIndex) bool { return merge.visitThrough(s.cache.getRow(index)) })
+	p.pinned.visitRange(keyRange, reverse, merge.visitThrough)
 	for merge.key != nil && !merge.stopped {
 		merge.visitStored()
 	}
-	s.db.failOnError("scan", iterator.Close())
+	db.failOnError("scan", iterator.Close())
 }
 
 // scanMerge is the position of a scan in Pebble.
@@ -175,7 +187,7 @@ func (m *scanMerge) visitStored() {
 }
 
 // visitThrough visits Pebble's keys that precede cached, and then cached.
-func (m *scanMerge) visitThrough(cached *row) bool {
+func (m *scanMerge) visitThrough(cached record) bool {
 	for m.key != nil && !m.stopped {
 		order := bytes.Compare(m.key, cached.getKey())
 		if order == 0 {
@@ -186,7 +198,7 @@ func (m *scanMerge) visitThrough(cached *row) bool {
 		}
 		m.visitStored()
 	}
-	if !m.stopped && !cached.absent {
+	if !m.stopped && !cached.hasFlag(flagAbsent) {
 		m.stopped = !m.visit(cached.getKey(), cached.getValue())
 	}
 	return !m.stopped
@@ -201,8 +213,8 @@ func makeProgressKey(partitionID id.Partition) []byte {
 func (s *Shard) LoadProgress(partitionID id.Partition) *wire.Progress {
 	var encoded []byte
 	var found bool
-	if state := s.partitions[partitionID]; state != nil {
-		encoded, found = state.progress, !state.dropped
+	if p := s.partitions[partitionID]; p != nil && p.isWritten {
+		encoded, found = p.progress, !p.dropped
 	} else {
 		encoded, found = s.readUncached(makeProgressKey(partitionID))
 	}

@@ -34,23 +34,14 @@ func canContainSessions(keyRange keys.Range) bool {
 	return start[scopeOffset] == 0 && start[kindOffset] <= byte(keys.KindSession) && end[kindOffset] >= byte(keys.KindSession)
 }
 
-func (p *partitionState) coverSessionKey(key []byte) {
-	if p.sessionRange.Start == nil {
-		prefix := bytes.Clone(key[:partitionPrefixLength])
-		p.sessionRange = keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}
+// commitSessions waits until Pebble has the session mutations that bypassed the cache.
+func (p *partitionStore) commitSessions(cacheSessions bool) {
+	if !p.hasBypassedSessions {
+		return
 	}
-}
-
-// commitSessions waits until Pebble has the session mutations in keyRange that bypassed the cache.
-func (s *Shard) commitSessions(keyRange keys.Range, cacheSessions bool) {
-	for _, state := range s.partitions {
-		if !haveOverlap(state.sessionRange, keyRange) {
-			continue
-		}
-		if len(state.log) > 0 {
-			s.writeBackPartition(state)
-		}
-		state.sessionRange, state.cacheSessions = keys.Range{}, state.cacheSessions || cacheSessions
-		s.waitForJob(state.jobSequence)
+	if len(p.log) > 0 {
+		p.shard.writeBackPartition(p)
 	}
+	p.hasBypassedSessions, p.cacheSessions = false, p.cacheSessions || cacheSessions
+	p.shard.waitForJob(p.jobSequence)
 }

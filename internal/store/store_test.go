@@ -133,7 +133,7 @@ func (m *partitionModel) checkScan(t *testing.T, shard *Shard, keyRange keys.Ran
 		slices.Reverse(expected)
 	}
 	var actual []string
-	shard.Scan(keyRange.Start, keyRange.End, reverse, func(key, value []byte) bool {
+	shard.GetReader(m.id).Scan(keyRange.Start, keyRange.End, reverse, func(key, value []byte) bool {
 		if string(value) != m.getState()[string(key)] {
 			t.Fatalf("Scan returned a wrong value for key %x", key)
 		}
@@ -164,7 +164,7 @@ func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, ra
 	case operation < 260:
 		key := model.drawKey(random)
 		expected, exists := model.getState()[string(key)]
-		if value, found := shard.Get(key); found != exists || string(value) != expected {
+		if value, found := shard.GetReader(model.id).Get(key); found != exists || string(value) != expected {
 			t.Fatalf("Get(%x) returned %x and %v, expected %x and %v", key, value, found, expected, exists)
 		}
 	case operation < 290:
@@ -183,6 +183,29 @@ func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, ra
 		for _, flushed := range models {
 			flushed.flushedIndex = len(flushed.states) - 1
 		}
+	}
+}
+
+// TestRepeatedReadsMatchModel writes rarely, so that most reads find a row or a range record that has survived writes
+// and evictions.
+func TestRepeatedReadsMatchModel(t *testing.T) {
+	for seed, memoryBytes := range []int64{128 << 10, 512 << 10, 2 << 20, 64 << 20} {
+		t.Run(fmt.Sprint("memory=", memoryBytes), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 1))
+			db, err := Open("store", Options{MemoryBytes: memoryBytes, FS: vfs.NewMem()})
+			testutil.RequireNoError(t, err)
+			shard, models := db.NewShard(), []*partitionModel{newPartitionModel(0), newPartitionModel(2)}
+			for range 6000 {
+				runRandomOperation(t, shard, models, random)
+				model := models[random.IntN(len(models))]
+				prefix := model.prefixes[2+random.IntN(2)]
+				// The first prefix is mostly scanned backwards and the second forwards.
+				reverse := bytes.Equal(prefix, model.prefixes[2]) == (random.IntN(20) > 0)
+				model.checkScan(t, shard, keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}, reverse, 1+random.IntN(1+random.IntN(40)))
+			}
+			testutil.RequireNoError(t, db.Close())
+		})
 	}
 }
 
@@ -233,7 +256,7 @@ func TestDropRemovesDataAndProgress(t *testing.T) {
 	shard.Drop(model.id, model.keyRange)
 	for range 2 {
 		progress := shard.LoadProgress(model.id)
-		if _, found := shard.Get(key); found || progress != nil {
+		if _, found := shard.GetReader(model.id).Get(key); found || progress != nil {
 			t.Errorf("after Drop: item found %v, progress %v", found, progress)
 		}
 	}
@@ -259,7 +282,7 @@ func TestDamagedTableIsReportedAsCorruption(t *testing.T) {
 	db, err = Open(directory, options)
 	testutil.RequireNoError(t, err)
 	go func() {
-		value, _ := db.NewShard().Get(key)
+		value, _ := db.NewShard().GetReader(newPartitionModel(0).id).Get(key)
 		failures <- fmt.Errorf("Get returned %q", value)
 	}()
 	if err := <-failures; !errors.Is(err, ErrCorrupt) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/partition"
 )
 
@@ -17,23 +16,28 @@ const (
 	maxJobsInFlight        = 1024
 	// Parts of a shard's budget. Dirty data beyond its part is written back. A write waits while the jobs in flight
 	// exceed theirs.
-	dirtyPercent    = 60
-	inFlightPercent = 75
+	dirtyPercent    = 35
+	inFlightPercent = 60
 	// overloadPercent is the part of the budget for jobs in flight above which the shard reports overload.
-	overloadPercent = 60
+	overloadPercent = 45
+	// maxDirtyAgePercent is the age at which a partition is written back, so that eviction does not have to wait for it.
+	maxDirtyAgePercent = 70
+	// maxRetainingEvictions limits the segments whose referenced records one call appends again, and so its latency.
+	maxRetainingEvictions = 8
 )
 
 // commitJob is one write-back of a partition. A job without a sequence is a barrier.
 type commitJob struct {
 	sequence   uint64
-	partition  id.Partition
+	partition  *partitionStore
 	log, chunk partition.Batch
-	rows       []row
-	progress   []byte
-	dropped    bool
-	size       int64
-	// deletedRows leave the cache when the job is complete, so that scans do not have to skip them.
-	deletedRows []rowIndex
+	// rows refers to the cache, where pinnedCount rows, sessionRows among them, stay until the job is complete.
+	rows        []partition.Mutation
+	pinnedCount int
+	sessionRows []address
+	progress    []byte
+	dropped     bool
+	size        int64
 	done        chan struct{}
 }
 
@@ -65,48 +69,48 @@ func (s *Shard) IsOverloaded() bool {
 	return s.bytesInFlight > s.db.shardBudget.Load()*overloadPercent/100
 }
 
-// getCacheBudget leaves room for the data that jobs hold outside the cache.
-func (s *Shard) getCacheBudget() int64 { return s.db.shardBudget.Load() * 7 / 8 }
-
+// enforceBudget invalidates all values that a reader has returned.
 func (s *Shard) enforceBudget() {
 	budget := s.db.shardBudget.Load()
 	for s.dirtyBytes > budget*dirtyPercent/100 {
 		s.writeBackPartition(s.dirtyQueue[0])
 	}
-	for s.bytesInFlight > budget*inFlightPercent/100 || s.bytesInFlight+s.dirtyBytes > budget {
+	if len(s.dirtyQueue) > 0 && s.cache.appendedBytes-s.dirtyQueue[0].dirtySince > budget*maxDirtyAgePercent/100 {
+		s.writeBackPartition(s.dirtyQueue[0])
+	}
+	for s.bytesInFlight > budget*inFlightPercent/100 {
 		s.waitForJob(s.jobsInFlight[0].sequence)
 	}
-	s.cache.evictRows(s.getCacheBudget())
+	// The rest of the budget is for the data that jobs hold outside the cache.
+	for evictionCount := 0; s.cache.size > budget*15/16; evictionCount++ {
+		for s.cache.isOldestPinned() {
+			if len(s.jobsInFlight) == 0 {
+				s.writeBackPartition(s.dirtyQueue[0])
+			}
+			s.waitForJob(s.jobsInFlight[0].sequence)
+		}
+		s.cache.evictOldest(evictionCount < maxRetainingEvictions)
+	}
 }
 
-func (s *Shard) writeBackPartition(state *partitionState) {
+func (s *Shard) writeBackPartition(p *partitionStore) {
 	s.lastSequence++
+	dirtyRows := p.pinned.addresses[p.pinned.inFlightCount:]
 	job := &commitJob{
-		sequence:  s.lastSequence,
-		partition: state.id,
-		log:       state.log,
-		chunk:     state.chunk,
-		rows:      make([]row, len(state.dirtyRows)),
-		progress:  bytes.Clone(state.progress),
-		dropped:   state.dropped,
-		size:      state.dirtyBytes,
-		done:      make(chan struct{}),
+		sequence: s.lastSequence, partition: p, log: p.log, chunk: p.chunk,
+		rows: make([]partition.Mutation, 0, len(dirtyRows)), pinnedCount: len(dirtyRows),
+		progress: bytes.Clone(p.progress), dropped: p.dropped, size: p.dirtyBytes, done: make(chan struct{}),
 	}
-	for position, index := range state.dirtyRows {
-		written := s.cache.getRow(index)
-		written.dirty, written.jobSequence = false, job.sequence
-		job.rows[position] = *written
-		if written.absent {
-			job.deletedRows = append(job.deletedRows, index)
-		}
+	for _, at := range dirtyRows {
+		job.addRow(at, s.cache.getRecord(at))
 	}
-	for _, deleted := range state.deletedRanges {
-		s.bypassedRanges = append(s.bypassedRanges, bypassedRange{deleted, job.sequence})
+	for _, deleted := range p.deletedRanges {
+		p.bypassedRanges = append(p.bypassedRanges, bypassedRange{deleted, job.sequence})
 	}
-	s.addDirtyBytes(state, -job.size)
-	state.log, state.chunk, state.dirtyRows, state.deletedRanges = nil, nil, state.dirtyRows[:0], nil
-	state.dirty, state.jobSequence = false, job.sequence
-	position := slices.Index(s.dirtyQueue, state)
+	p.addDirtyBytes(-int(job.size))
+	p.log, p.chunk, p.deletedRanges, p.pinned.inFlightCount = nil, nil, nil, len(p.pinned.addresses)
+	p.dirty, p.jobSequence = false, job.sequence
+	position := slices.Index(s.dirtyQueue, p)
 	s.dirtyQueue = slices.Delete(s.dirtyQueue, position, position+1)
 
 	s.jobsInFlight = append(s.jobsInFlight, job)
@@ -114,9 +118,23 @@ func (s *Shard) writeBackPartition(state *partitionState) {
 	s.jobs <- job
 }
 
+func (j *commitJob) addRow(at address, row record) {
+	row.setFlag(flagDirty, false)
+	if isSessionKey(row.getKey()) {
+		j.sessionRows = append(j.sessionRows, at)
+	}
+	switch {
+	case row.hasFlag(flagRemoved):
+	case row.hasFlag(flagAbsent):
+		j.rows = append(j.rows, partition.Mutation{Operation: partition.OperationDelete, Key: row.getKey()})
+	default:
+		j.rows = append(j.rows, partition.Mutation{Operation: partition.OperationPut, Key: row.getKey(), Value: row.getValue()})
+	}
+}
+
 // waitForJob returns when the job with the given sequence and all earlier ones are in Pebble.
 func (s *Shard) waitForJob(sequence uint64) {
-	for s.cache.completedSequence < sequence {
+	for s.completedSequence < sequence {
 		<-s.jobsInFlight[0].done
 		s.collectCompletedJobs()
 	}
@@ -132,18 +150,12 @@ func (s *Shard) collectCompletedJobs() {
 		}
 		s.jobsInFlight[0], s.jobsInFlight = nil, s.jobsInFlight[1:]
 		s.bytesInFlight -= job.size
-		s.cache.completedSequence = job.sequence
-		for len(s.bypassedRanges) > 0 && s.bypassedRanges[0].jobSequence <= job.sequence {
-			s.bypassedRanges = s.bypassedRanges[1:]
+		s.completedSequence = job.sequence
+		p := job.partition
+		for len(p.bypassedRanges) > 0 && p.bypassedRanges[0].jobSequence <= job.sequence {
+			p.bypassedRanges = p.bypassedRanges[1:]
 		}
-		for _, index := range job.deletedRows {
-			if deleted := s.cache.getRow(index); deleted.jobSequence == job.sequence && !deleted.dirty {
-				s.cache.removeRow(index)
-			}
-		}
-		if state := s.partitions[job.partition]; state.jobSequence == job.sequence && !state.dirty && !state.cacheSessions {
-			delete(s.partitions, job.partition)
-		}
+		p.pinned.unpinRows(job.pinnedCount, job.sessionRows)
 	}
 }
 
@@ -164,12 +176,12 @@ func (j *commitJob) commitBatch(db *pebble.DB) error {
 	writer.addMutations(j.log)
 	writer.addMutations(j.chunk)
 	// Insertion into the memtable is faster in key order.
-	slices.SortFunc(j.rows, func(a, b row) int { return bytes.Compare(a.getKey(), b.getKey()) })
-	for index := range j.rows {
-		writer.addKey(j.rows[index].getKey(), j.rows[index].getValue(), j.rows[index].absent)
+	slices.SortFunc(j.rows, func(a, b partition.Mutation) int { return bytes.Compare(a.Key, b.Key) })
+	for _, row := range j.rows {
+		writer.addKey(row.Key, row.Value, row.Operation == partition.OperationDelete)
 	}
 	writer.mergeBuckets()
-	if writer.addKey(makeProgressKey(j.partition), j.progress, j.dropped); writer.err != nil {
+	if writer.addKey(makeProgressKey(j.partition.id), j.progress, j.dropped); writer.err != nil {
 		return writer.err
 	}
 	return errors.Join(writer.batch.Commit(pebble.NoSync), writer.batch.Close())
