@@ -48,9 +48,6 @@ type dispatcher struct {
 	activeCount, turnCount int
 	// busySince is the time from which some executor has been in a turn without a pause or a new executor.
 	busySince time.Duration
-	// batchTime is when the last run of turns began, and submittedCount the number of requests since then.
-	batchTime      time.Duration
-	submittedCount int64
 }
 
 // submitRequests queues requests, and returns those that it sheds in the same slice.
@@ -71,20 +68,38 @@ func (d *dispatcher) submitRequests(requests []*clientRequest) (shed []*clientRe
 		}
 	}
 	admittedCount := int64(len(requests) - len(shed))
-	d.submittedCount += admittedCount
-	isIdle := d.unansweredCount.Add(admittedCount) == 1 && d.activeCount == 0 && n.pacer.delay.Load() == 0
-	startsExecutor := d.reserveExecutor(now)
+	isIdle := d.unansweredCount.Add(admittedCount) == 1 && d.activeCount == 0
+	startsExecutor := !n.batchLoop.isRunning.Load() && d.reserveExecutor(now)
 	d.mutex.Unlock()
+	n.batchLoop.startIfUseful(now)
 	switch {
 	case startsExecutor && isIdle:
 		// Nothing can be batched with this request, so it saves the wake-up.
-		if d.executeRequests(nil) {
-			d.wakeups <- struct{}{}
-		}
+		d.runReserved(1)
 	case startsExecutor:
-		d.wakeups <- struct{}{}
+		d.runReserved(0)
 	}
 	return shed
+}
+
+// runQueued is runReserved if the queued requests need another executor.
+func (d *dispatcher) runQueued(inlineRunCount int) {
+	d.mutex.Lock()
+	isReserved := d.reserveExecutor(d.node.getMonotonicTime())
+	d.mutex.Unlock()
+	if isReserved {
+		d.runReserved(inlineRunCount)
+	}
+}
+
+// runReserved acts as the reserved executor for up to inlineRunCount runs, and wakes one if requests remain.
+func (d *dispatcher) runReserved(inlineRunCount int) {
+	for range inlineRunCount {
+		if !d.executeRequests() {
+			return
+		}
+	}
+	d.wakeups <- struct{}{}
 }
 
 // reserveExecutor reports whether the caller must wake an executor. The caller holds the mutex.
@@ -101,7 +116,6 @@ func (d *dispatcher) reserveExecutor(now time.Duration) bool {
 func (d *dispatcher) runExecutor(ctx context.Context) error {
 	var yielder networkYielder
 	defer yielder.closeDescriptors()
-	buffer := make([]*clientRequest, 0, maxRequestsPerTurn)
 	for {
 		select {
 		case <-ctx.Done():
@@ -110,8 +124,7 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 		}
 		// The other connections that are ready submit their requests first.
 		runtime.Gosched()
-		d.waitForBatch()
-		for d.executeRequests(buffer) {
+		for d.executeRequests() {
 			if err := yielder.yieldToNetwork(); err != nil {
 				return err
 			}
@@ -119,27 +132,9 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 	}
 }
 
-// waitForBatch sleeps for the rest of the pacer's interval, unless requests arrive fast enough without that.
-func (d *dispatcher) waitForBatch() {
-	now := d.node.getMonotonicTime()
-	delay := d.node.pacer.getDelay(now)
-	if delay == 0 {
-		return
-	}
-	d.mutex.Lock()
-	elapsed, count := now-d.batchTime, d.submittedCount
-	// At the present arrival rate, this is when the batch is full.
-	remaining := min(delay, elapsed*fullRequestBatch/time.Duration(max(count, 1))) - elapsed
-	if remaining < paceStep || d.activeCount > 1 {
-		remaining = 0
-	}
-	d.mutex.Unlock()
-	time.Sleep(remaining)
-}
-
 // executeRequests runs turns for up to yieldInterval. It returns false if it has found no work and is no longer active.
-func (d *dispatcher) executeRequests(buffer []*clientRequest) (isActive bool) {
-	n := d.node
+func (d *dispatcher) executeRequests() (isActive bool) {
+	n, buffer := d.node, make([]*clientRequest, 0, maxRequestsPerTurn)
 	out := acquireOutput(n)
 	defer out.flushAndRelease()
 	start := n.getMonotonicTime()
@@ -150,7 +145,7 @@ func (d *dispatcher) executeRequests(buffer []*clientRequest) (isActive bool) {
 		if runner != nil {
 			d.endTurn(runner)
 		} else if d.turnCount == 0 {
-			d.busySince, d.batchTime, d.submittedCount = now, now, 0
+			d.busySince = now
 		}
 		if isActive = len(d.ready) > 0; !isActive {
 			d.activeCount--

@@ -96,12 +96,10 @@ func (n *node) beginCheckpoint(runner *shardRunner) {
 		dirtyCount = runner.store.CountDirtyPartitions()
 	})
 	for range dirtyCount {
-		var done <-chan struct{}
-		start := time.Now()
-		if runner.runAction(func() { done = runner.store.WriteBackOldest() }); done == nil {
+		var waitForWriteBack func()
+		if runner.runAction(func() { waitForWriteBack = runner.store.WriteBackOldest() }); waitForWriteBack == nil {
 			return
 		}
-		<-done
-		time.Sleep(n.pacer.getBackgroundPause(time.Since(start)))
+		waitForWriteBack()
 	}
 }

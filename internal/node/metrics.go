@@ -16,6 +16,7 @@ type metrics struct {
 	get, scan, write, call, send prometheus.Observer
 	syncDuration                 prometheus.Observer
 	shedRequests, checkpoints    prometheus.Counter
+	batchCycles, blockedCycles   prometheus.Counter
 }
 
 func newMetrics(n *node) *metrics {
@@ -49,9 +50,11 @@ func newMetrics(n *node) *metrics {
 	return &metrics{
 		get: latency.WithLabelValues("get"), scan: latency.WithLabelValues("scan"), write: latency.WithLabelValues("write"),
 		call: latency.WithLabelValues("call"), send: latency.WithLabelValues("send"),
-		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{Name: "keelson_wal_sync_duration_seconds", Help: "Duration of a group commit.", Buckets: buckets}),
-		shedRequests: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_requests_shed_total", Help: "Requests refused because of overload."}),
-		checkpoints:  factory.NewCounter(prometheus.CounterOpts{Name: "keelson_checkpoints_total", Help: "Store flushes followed by WAL recycling."}),
+		syncDuration:  factory.NewHistogram(prometheus.HistogramOpts{Name: "keelson_wal_sync_duration_seconds", Help: "Duration of a group commit.", Buckets: buckets}),
+		shedRequests:  factory.NewCounter(prometheus.CounterOpts{Name: "keelson_requests_shed_total", Help: "Requests refused because of overload."}),
+		checkpoints:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_checkpoints_total", Help: "Store flushes followed by WAL recycling."}),
+		batchCycles:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_batch_cycles_total", Help: "Cycles in which a busy node served all connections together."}),
+		blockedCycles: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_blocked_cycles_total", Help: "Batch cycles that took so long that the node stopped batching."}),
 	}
 }
 

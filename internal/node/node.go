@@ -40,8 +40,6 @@ import (
 const (
 	// handoverTimeout bounds the wait for the manager to move the primaries at shutdown.
 	handoverTimeout = 30 * time.Second
-	// garbageCollectionPercent trades memory for CPU while the heap is far below the budget.
-	garbageCollectionPercent = 200
 	// minProcessorCount applies even on one core. A sync, a compaction and the garbage collector each keep a processor
 	// for up to 10 ms, and the kernel switches between threads much sooner.
 	minProcessorCount = 4
@@ -69,6 +67,7 @@ type node struct {
 	shards     []*shardRunner
 	dispatcher dispatcher
 	pacer      pacer
+	batchLoop  batchLoop
 	mesh       *transport.Mesh
 	control    *nodecontrol.Control
 	hub        *workerhub.Hub
@@ -93,7 +92,7 @@ func Run(ctx context.Context, config Config) error {
 	heapBytes := config.MemoryBytes*7/8 - config.getStoreBytes()*store.ManualMemoryPercent/100
 	adviseHugePages(heapBytes * 6 / 7)
 	debug.SetMemoryLimit(heapBytes)
-	debug.SetGCPercent(garbageCollectionPercent)
+	debug.SetGCPercent(maxGarbagePercent)
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	if os.Getenv("GOMAXPROCS") == "" && coreCount < minProcessorCount {
 		runtime.GOMAXPROCS(minProcessorCount)
@@ -104,6 +103,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n := newNode(config, directory)
 	n.pacer.coreCount, n.pacer.startTime = coreCount, n.startTime
+	n.pacer.backgroundShare.Store(maxBackgroundShare)
+	if err := n.batchLoop.initialize(n); err != nil {
+		return err
+	}
 	// A failed disk read blocks its goroutine forever, so this goroutine only waits for the result.
 	go func() { n.reportResult(n.servePorts(ctx)) }()
 	if err = <-n.failure; requiresNewStore(err) {
@@ -190,6 +193,7 @@ func (n *node) servePorts(ctx context.Context) error {
 	for range n.shards {
 		go runTask(n.dispatcher.runExecutor)
 	}
+	go runTask(n.batchLoop.runSupervisor)
 	go runTask(n.runMaintenance)
 	go runTask(n.runDiskMonitor)
 	go runTask(n.control.Run)
@@ -242,7 +246,7 @@ func (n *node) connectControlPlane() (transport.Config, error) {
 				Role: wire.Role_ROLE_NODE, ClusterId: n.clusterID.Load(), NodeId: uint64(n.id), StoreId: uint64(n.storeID), Address: n.config.Address,
 			}
 		},
-		Security: n.config.Security, Logger: n.logger, Registerer: n.registry,
+		Security: n.config.Security, Poller: n.batchLoop.poller, Logger: n.logger, Registerer: n.registry,
 		Limits: transport.Limits{ClientMemoryBytes: max(n.config.MemoryBytes/16, 2*transport.MaxClientFrameBytes)},
 	}
 	n.mesh = transport.NewMesh(transport.MeshConfig{

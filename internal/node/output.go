@@ -4,10 +4,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/dilworth-freight/keelson/internal/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// flusher is a connection or a link with queued frames.
+// flusher is a connection of a client or a worker with queued frames.
 type flusher interface{ Flush() }
 
 // output collects the system calls and wake-ups that one goroutine causes under shard locks, so that it makes each
@@ -15,6 +16,7 @@ type flusher interface{ Flush() }
 type output struct {
 	node          *node
 	flushers      []flusher
+	links         []*transport.Link
 	reports       []*wire.Report
 	responseCount int64
 	wakesSyncLoop bool
@@ -28,14 +30,17 @@ func acquireOutput(n *node) *output {
 	return out
 }
 
-// maxDuplicateSearch bounds the search of addFlusher. A repeated Flush costs only a mutex.
+// maxDuplicateSearch bounds the search of appendUnique. A repeated Flush costs only a mutex.
 const maxDuplicateSearch = 16
 
-func (o *output) addFlusher(target flusher) {
-	if !slices.Contains(o.flushers[max(0, len(o.flushers)-maxDuplicateSearch):], target) {
-		o.flushers = append(o.flushers, target)
+func appendUnique[T comparable](targets []T, target T) []T {
+	if slices.Contains(targets[max(0, len(targets)-maxDuplicateSearch):], target) {
+		return targets
 	}
+	return append(targets, target)
 }
+
+func (o *output) addFlusher(target flusher) { o.flushers = appendUnique(o.flushers, target) }
 
 func (o *output) flushAndRelease() {
 	o.flushMessages()
@@ -47,8 +52,8 @@ func (o *output) flushMessages() {
 	if o.responseCount > 0 {
 		n.dispatcher.unansweredCount.Add(-o.responseCount)
 	}
-	if o.wakesSyncLoop {
-		n.syncSignal.Notify()
+	if (o.wakesSyncLoop || len(o.links) > 0) && !n.batchLoop.deferOutput(o.links, o.wakesSyncLoop) {
+		n.flushPeerOutput(o.links, o.wakesSyncLoop)
 	}
 	for _, target := range o.flushers {
 		target.Flush()
@@ -57,5 +62,14 @@ func (o *output) flushMessages() {
 		n.control.SendReports(o.reports)
 	}
 	clear(o.flushers)
-	*o = output{node: n, flushers: o.flushers[:0]}
+	*o = output{node: n, flushers: o.flushers[:0], links: o.links[:0]}
+}
+
+func (n *node) flushPeerOutput(links []*transport.Link, wakesSyncLoop bool) {
+	if wakesSyncLoop {
+		n.syncSignal.Notify()
+	}
+	for _, link := range links {
+		link.Flush()
+	}
 }

@@ -9,30 +9,31 @@ import (
 
 const (
 	paceSampleInterval = 50 * time.Millisecond
-	// The delay grows by paceStep above highUtilization and shrinks below lowUtilization.
-	highUtilization, lowUtilization = 0.75, 0.6
+	// The delay grows by two paceSteps above highUtilization and shrinks by one below lowUtilization.
+	highUtilization, lowUtilization = 0.7, 0.55
 	paceStep, maxPaceDelay          = 250 * time.Microsecond, 2 * time.Millisecond
-	maxBackgroundPause              = 30 * time.Millisecond
-	// Batches of these sizes gain too little from a delay.
-	fullRequestBatch = 48
-	fullSyncBytes    = 64 << 10
+	// The share of background work, in thousandths of a core, shrinks with each cycle that exceeds maxCycleTime.
+	minBackgroundShare, maxBackgroundShare = 50, 400
+	maxCycleTime                           = 2500 * time.Microsecond
 )
 
-// pacer delays small batches of requests and small syncs while the node is short of CPU time. With many clients and
-// partitions most of that time goes to packets, wake-ups and syncs, which a larger batch shares. Below
-// lowUtilization there is no delay. journal/request-dispatch.md has the measurements.
+// pacer sets the interval of the batch loops and the share of background work while the node is short of CPU time. With
+// many clients and partitions most of that time goes to packets, wake-ups and syncs, which a larger batch shares. Below
+// half of lowUtilization there is no delay and no limit. journal/batch-loop.md has the measurements.
 type pacer struct {
 	coreCount int
 	// startTime is the origin of the monotonic time.
 	startTime time.Time
 	delay     atomic.Int64
+	// backgroundShare is in thousandths of a core.
+	backgroundShare atomic.Int64
 
 	mutex sync.Mutex
 	// The monotonic time and the process's CPU time at the last sample.
 	sampleTime, cpuTime time.Duration
 }
 
-// getDelay returns the interval between two small batches. It samples on demand, so an idle node has no timer for it.
+// getDelay returns the interval of the batch loops. It samples on demand, so an idle node has no timer for it.
 func (p *pacer) getDelay(now time.Duration) time.Duration {
 	if p.mutex.TryLock() {
 		if now-p.sampleTime >= paceSampleInterval {
@@ -43,12 +44,21 @@ func (p *pacer) getDelay(now time.Duration) time.Duration {
 	return time.Duration(p.delay.Load())
 }
 
-// getBackgroundPause limits a background task to a third of a core while the node is short of CPU time.
-func (p *pacer) getBackgroundPause(busyTime time.Duration) time.Duration {
+// getBackgroundCores limits the store's background work while the node is short of CPU time.
+func (p *pacer) getBackgroundCores() float64 {
 	if p.getDelay(time.Since(p.startTime)) == 0 {
 		return 0
 	}
-	return min(2*busyTime, maxBackgroundPause)
+	return float64(p.backgroundShare.Load()) / 1000 * float64(p.coreCount)
+}
+
+// recordCycle gives background work the time that the batch loops do not need.
+func (p *pacer) recordCycle(duration time.Duration) {
+	change := int64(2)
+	if duration > maxCycleTime {
+		change = -int64(duration / (maxCycleTime / 10))
+	}
+	p.backgroundShare.Store(min(max(p.backgroundShare.Load()+change, minBackgroundShare), maxBackgroundShare))
 }
 
 func (p *pacer) adjustDelay(now time.Duration) {
@@ -58,10 +68,10 @@ func (p *pacer) adjustDelay(now time.Duration) {
 	delay := time.Duration(p.delay.Load())
 	switch utilization := float64(cpuTime-p.cpuTime) / float64(elapsed) / float64(p.coreCount); {
 	case utilization > highUtilization:
-		delay += paceStep
+		delay += 2 * paceStep
 	case utilization < lowUtilization/2:
 		delay = 0
-	case utilization < lowUtilization:
+	case utilization < lowUtilization && delay > paceStep:
 		delay -= paceStep
 	}
 	p.delay.Store(int64(min(max(delay, 0), maxPaceDelay)))

@@ -166,7 +166,7 @@ func (r *shardRunner) Send(to id.Node, lane wire.Lane, message *wire.PeerMessage
 		// The source reads the next chunk while this shard stores the previous one.
 		return link.Send(wire.FrameType_FRAME_TYPE_PEER, message)
 	}
-	r.output.addFlusher(link)
+	r.output.links = appendUnique(r.output.links, link)
 	return link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, message)
 }
 

@@ -65,7 +65,7 @@ func (n *node) openStorage() error {
 	// The interval differs between nodes, so that the replicas of a partition do not flush at the same time.
 	n.disk.checkpointBytes = n.disk.retentionBytes / 8 * id.Position(40+n.id%25) / 64
 	n.database, err = store.Open(n.directory.GetPebblePath(), store.Options{
-		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundPause: n.pacer.getBackgroundPause, Logger: n.logger,
+		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.pacer.getBackgroundCores, Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -119,8 +119,7 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 		} else if durable < end {
 			n.syncSignal.Notify()
 		}
-		syncedBytes := uint64(durable) - n.disk.durable.Load()
-		if syncedBytes == 0 {
+		if uint64(durable) == n.disk.durable.Load() {
 			continue
 		}
 		n.disk.durable.Store(uint64(durable))
@@ -136,9 +135,6 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 			if _, err := n.checkSpace(); err != nil {
 				return err
 			}
-		}
-		if now := n.getMonotonicTime(); syncedBytes < fullSyncBytes {
-			time.Sleep(n.pacer.getDelay(now) - (now - start))
 		}
 	}
 }
@@ -193,12 +189,14 @@ func (n *node) runDiskMonitor(ctx context.Context) error {
 	ticker := time.NewTicker(spaceCheckInterval)
 	defer ticker.Stop()
 	var memory idleMemoryReleaser
+	garbage := garbageLimiter{limitBytes: uint64(n.config.MemoryBytes / 6), percent: maxGarbagePercent}
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 			memory.releaseIfIdle()
+			garbage.adjustPercent()
 			if _, err := n.checkSpace(); err != nil {
 				return err
 			}

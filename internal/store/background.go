@@ -7,37 +7,55 @@ import (
 
 const (
 	// Background work runs for minBusyTime between two pauses.
-	minBusyTime = time.Millisecond
-	// Above these levels Pebble is behind, and its work is not paused.
-	maxPausedSublevels, maxPausedMemTables = 8, 2
-	backlogCheckInterval                   = 250 * time.Millisecond
+	minBusyTime = 500 * time.Microsecond
+	// maxChargedTime limits what one interval of work is charged, because a long one has waited for the disk.
+	maxChargedTime = 20 * time.Millisecond
+	// Between these numbers of level 0 sublevels, the background share rises from its minimum to unlimited.
+	minBehindSublevels, maxBehindSublevels = 8, 20
+	// With more memtables than maxPausedMemTables, writes are about to stall.
+	maxPausedMemTables   = 3
+	backlogCheckInterval = 250 * time.Millisecond
 )
 
-// backlogMonitor caches whether Pebble is behind, because reading its metrics takes its mutex.
-type backlogMonitor struct {
-	mutex     sync.Mutex
+// backgroundPacer divides one share of the CPU among all write-backs, flushes and compactions. Each paced alone, they
+// would together take the whole of a core after a checkpoint.
+type backgroundPacer struct {
+	mutex sync.Mutex
+	// resumeTime is the end of the time that all earlier work has reserved.
+	resumeTime time.Time
+	// slack falls from 1 to 0 as Pebble falls behind. It is cached, because reading the metrics takes Pebble's mutex.
+	slack     float64
 	checkTime time.Time
-	isBehind  bool
 }
 
-// pauseBackground leaves the CPU to requests after background work that has run since start.
-func (db *DB) pauseBackground(start time.Time) {
-	if db.options.GetBackgroundPause == nil {
-		return
+// chargeBackground accounts for background work that has run since start, and returns the time until which further work
+// should leave the CPU to requests.
+func (db *DB) chargeBackground(start time.Time) (resumeTime time.Time) {
+	if db.options.GetBackgroundCores == nil || !db.isOpen.Load() {
+		return start
 	}
-	if pause := db.options.GetBackgroundPause(time.Since(start)); pause > 0 && db.isOpen.Load() && !db.isBehind() {
-		time.Sleep(pause)
+	cores := db.options.GetBackgroundCores()
+	if cores == 0 {
+		return start
 	}
+	pacer, now := &db.background, time.Now()
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	if now.Sub(pacer.checkTime) > backlogCheckInterval {
+		pacer.checkTime, pacer.slack = now, db.measureSlack()
+	}
+	busyTime := min(now.Sub(start), maxChargedTime)
+	if earliest := now.Add(-busyTime); pacer.resumeTime.Before(earliest) {
+		pacer.resumeTime = earliest
+	}
+	pacer.resumeTime = pacer.resumeTime.Add(time.Duration(float64(busyTime) * pacer.slack / cores))
+	return pacer.resumeTime
 }
 
-func (db *DB) isBehind() bool {
-	monitor := &db.backlog
-	monitor.mutex.Lock()
-	defer monitor.mutex.Unlock()
-	if time.Since(monitor.checkTime) > backlogCheckInterval {
-		metrics := db.pebble.Metrics()
-		monitor.checkTime = time.Now()
-		monitor.isBehind = metrics.Levels[0].Sublevels > maxPausedSublevels || metrics.MemTable.Count > maxPausedMemTables
+func (db *DB) measureSlack() float64 {
+	metrics := db.pebble.Metrics()
+	if metrics.MemTable.Count > maxPausedMemTables {
+		return 0
 	}
-	return monitor.isBehind
+	return min(max(float64(maxBehindSublevels-metrics.Levels[0].Sublevels)/(maxBehindSublevels-minBehindSublevels), 0), 1)
 }

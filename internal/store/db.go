@@ -13,7 +13,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,9 +35,9 @@ type Options struct {
 	// OnFailure receives an error after which the store must not be used; errors.Is(err, ErrCorrupt) identifies
 	// corruption. It can run on any goroutine and must not return or call the store. The default panics.
 	OnFailure func(error)
-	// GetBackgroundPause, which may be nil, returns how long a flush or a compaction sleeps after it has run for
-	// busyTime. The store ignores it while Pebble is behind.
-	GetBackgroundPause func(busyTime time.Duration) time.Duration
+	// GetBackgroundCores, which may be nil, returns the number of cores that write-backs, flushes and compactions may
+	// use together, or 0 for no limit. The store exceeds it while Pebble is behind.
+	GetBackgroundCores func() float64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// FS defaults to the operating system's file system.
@@ -51,7 +50,7 @@ type DB struct {
 	options Options
 	// shardBudget is the row cache size of each shard, in bytes.
 	shardBudget atomic.Int64
-	backlog     backlogMonitor
+	background  backgroundPacer
 	isOpen      atomic.Bool
 	closing     atomic.Bool
 	committers  sync.WaitGroup

@@ -43,9 +43,9 @@ func (db *DB) makePebbleOptions(directory string) *pebble.Options {
 		CacheSize:                   cacheSize,
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: maxMemTableCount,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       32,
-		LBaseMaxBytes:               max(4*memTableSize, 64<<20),
+		LBaseMaxBytes:               max(8*memTableSize, 64<<20),
 		MaxOpenFiles:                maxOpenFiles,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
 		EventListener: &pebble.EventListener{

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,6 +23,8 @@ const (
 	overloadPercent = 45
 	// maxDirtyAgePercent is the age at which a partition is written back, so that eviction does not have to wait for it.
 	maxDirtyAgePercent = 70
+	// writeBackPauseFactor leaves flushes and compactions the time to keep up with the write-backs of a checkpoint.
+	writeBackPauseFactor = 3
 	// maxRetainingEvictions limits the segments whose referenced records one call appends again, and so its latency.
 	maxRetainingEvictions = 8
 )
@@ -39,6 +42,8 @@ type commitJob struct {
 	dropped     bool
 	size        int64
 	done        chan struct{}
+	// resumeTime, which is set when done closes, is the earliest time for background work that can wait.
+	resumeTime time.Time
 }
 
 // WriteBack hands every earlier write to the shard's committer, so that the next DB.Flush makes it durable.
@@ -50,16 +55,21 @@ func (s *Shard) WriteBack() {
 // CountDirtyPartitions returns the number of WriteBackOldest calls that together have the effect of a WriteBack now.
 func (s *Shard) CountDirtyPartitions() int { return len(s.dirtyQueue) }
 
-// WriteBackOldest is WriteBack for the partition that has been dirty for the longest time. It returns a channel that is
-// closed when Pebble has the data, or nil if nothing is dirty.
-func (s *Shard) WriteBackOldest() <-chan struct{} {
+// WriteBackOldest is WriteBack for the partition that has been dirty for the longest time. It returns nil if nothing is
+// dirty. Otherwise it returns a function, to be called without the shard's lock, that waits until Pebble has the data and
+// the share of background work allows the next call.
+func (s *Shard) WriteBackOldest() (wait func()) {
 	s.collectCompletedJobs()
 	if len(s.dirtyQueue) == 0 {
 		return nil
 	}
 	s.dirtyQueue[0].cacheSessions = false
 	s.writeBackPartition(s.dirtyQueue[0])
-	return s.jobsInFlight[len(s.jobsInFlight)-1].done
+	job := s.jobsInFlight[len(s.jobsInFlight)-1]
+	return func() {
+		<-job.done
+		time.Sleep(writeBackPauseFactor * time.Until(job.resumeTime))
+	}
 }
 
 // IsOverloaded reports whether Pebble is so far behind that further writes could block. The caller should then
@@ -162,11 +172,13 @@ func (s *Shard) collectCompletedJobs() {
 // runCommitter commits the shard's jobs in order, outside the caller's lock, until the store closes.
 func (s *Shard) runCommitter() {
 	for job := range s.jobs {
+		start := time.Now()
 		if job.sequence != 0 {
 			s.db.failOnError("commit", job.commitBatch(s.db.pebble))
 		}
 		// An idle shard collects the job late, so it must not keep the data.
 		job.log, job.chunk, job.rows = nil, nil, nil
+		job.resumeTime = s.db.chargeBackground(start)
 		close(job.done)
 	}
 }

@@ -47,6 +47,8 @@ type Config struct {
 	MakeClientTLS func() *tls.Config
 	// DialContext, if set, replaces net.Dialer.DialContext. It must return a *net.TCPConn.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// Poller, if set, reads the connections while it is started.
+	Poller *Poller
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Registerer receives the metrics of Serve. It may be nil.

@@ -28,6 +28,7 @@ type Conn struct {
 	identity *security.Identity
 	version  uint32
 	limits   *Limits
+	poller   *Poller
 	// inputPolicy and outputPolicy restrict the frames of the remote and the local end.
 	inputPolicy, outputPolicy framePolicy
 	// inputBudget is shared by all partial frames of a role. nil means unlimited.
@@ -46,10 +47,10 @@ type Conn struct {
 	batch    []chunk
 }
 
-func newConn(s *socket, local, remote *wire.Hello, limits *Limits) *Conn {
+func newConn(s *socket, local, remote *wire.Hello, config *Config) *Conn {
 	lifetime, cancel := context.WithCancelCause(context.Background())
 	return &Conn{
-		socket: s, remote: remote, version: min(local.MaxVersion, remote.MaxVersion), limits: limits,
+		socket: s, remote: remote, version: min(local.MaxVersion, remote.MaxVersion), limits: &config.Limits, poller: config.Poller,
 		inputPolicy: selectPolicy(remote.Role), outputPolicy: selectPolicy(local.Role), lifetime: lifetime, cancel: cancel,
 	}
 }
@@ -83,7 +84,7 @@ func (c *Conn) CloseWithError(reason error) {
 	c.closed = true
 	c.queue.chunks = c.queue.releaseChunks(c.queue.chunks)
 	c.mutex.Unlock()
-	_ = c.socket.tcp.Close() // The only possible error is a repeated close.
+	_ = c.socket.direct.Close() // The only possible error is a repeated close.
 }
 
 // Enqueue serializes message into the send queue, without a system call. It returns false if the connection is closed,
@@ -146,7 +147,7 @@ func (c *Conn) Flush() {
 func (c *Conn) tryWriteBatch() bool {
 	for index, next := range c.batch {
 		data, owner := c.encryptChunk(next)
-		if data = c.socket.tryWrite(data); len(data) != 0 {
+		if data = c.socket.direct.tryWrite(data); len(data) != 0 {
 			go c.drainQueue(data, owner, index+1)
 			return false
 		}
@@ -178,7 +179,7 @@ func (c *Conn) encryptChunk(next chunk) ([]byte, *buffer) {
 
 func (c *Conn) writeBlocking(data []byte, owner *buffer) {
 	if len(data) != 0 {
-		if _, err := c.socket.tcp.Write(data); err != nil {
+		if _, err := c.socket.direct.Write(data); err != nil {
 			c.CloseWithError(err)
 		}
 	}

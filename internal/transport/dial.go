@@ -111,7 +111,7 @@ func performDialHandshake(ctx context.Context, connection net.Conn, address stri
 	if err := checkCompatibility(local, remote); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}
-	return newConn(s, local, remote, &config.Limits), s.finishHandshake()
+	return newConn(s, local, remote, config), s.finishHandshake()
 }
 
 // classifyTLSError marks certificate errors, TLS alerts and answers in another protocol with ErrRefused.

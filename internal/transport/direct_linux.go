@@ -4,42 +4,84 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-// maxDirectBytes bounds the time for which a system call keeps the scheduler from using its thread's processor.
-const maxDirectBytes = 256 << 10
+const (
+	// maxDirectBytes bounds the time for which a system call keeps the scheduler from using its thread's processor.
+	maxDirectBytes = 256 << 10
+	noDescriptor   = -1
+)
 
-// directConn reads without telling the Go scheduler of the system call, which cannot block. An ordinary call wakes the
-// runtime's monitor thread, and that was half of an idle node's CPU time (journal/idle-cost.md).
-type directConn struct {
-	*net.TCPConn
-	raw syscall.RawConn
-
-	// The argument and results of readOnce. Fields and a bound method avoid a closure allocation for each read.
-	buffer   []byte
-	count    int
-	errno    syscall.Errno
-	readOnce func(descriptor uintptr) bool
+// waitableSocket is a descriptor that the runtime's network poller watches.
+type waitableSocket interface {
+	io.ReadCloser
+	syscall.Conn
+	SetReadDeadline(deadline time.Time) error
 }
 
-func newDirectConn(tcp *net.TCPConn, raw syscall.RawConn) net.Conn {
-	c := &directConn{TCPConn: tcp, raw: raw}
+// directConn reads and writes without telling the Go scheduler of the system call, which cannot block. An ordinary call
+// wakes the runtime's monitor thread, and that was half of an idle node's CPU time (journal/idle-cost.md).
+//
+// The reading goroutine can detach the socket from the runtime's poller, so that a packet wakes no thread. Only closing
+// a descriptor does that, so from the first detachment on the connection uses duplicates of the original one.
+type directConn struct {
+	*net.TCPConn
+	originalRaw syscall.RawConn
+
+	// mutex guards descriptor against its closing. The reading goroutine changes the fields, and Close ends that.
+	mutex sync.RWMutex
+	// descriptor is a duplicate that the runtime does not watch, or noDescriptor before the first detachment.
+	descriptor int
+	// waitable and its waitableRaw are nil while the socket is detached.
+	waitable    waitableSocket
+	waitableRaw syscall.RawConn
+	isClosed    bool
+
+	// The arguments and results of readOnce and writeOnce. Fields and bound methods avoid closure allocations.
+	buffer, unwritten   []byte
+	count               int
+	errno               syscall.Errno
+	readOnce, writeOnce func(descriptor uintptr) bool
+}
+
+func newDirectConn(tcp *net.TCPConn, raw syscall.RawConn) *directConn {
+	c := &directConn{TCPConn: tcp, originalRaw: raw, descriptor: noDescriptor, waitable: tcp, waitableRaw: raw}
 	c.readOnce = func(descriptor uintptr) bool {
-		c.count, c.errno = callDirect(syscall.SYS_READ, descriptor, c.buffer)
+		c.count, c.errno = callDirect(syscall.SYS_RECVFROM, descriptor, c.buffer, 0)
 		return c.errno != syscall.EAGAIN
+	}
+	c.writeOnce = func(descriptor uintptr) bool {
+		// The blocking write that follows a short one reports any error.
+		if count, errno := callDirect(syscall.SYS_SENDTO, descriptor, c.unwritten, syscall.MSG_NOSIGNAL); errno == 0 {
+			c.unwritten = c.unwritten[count:]
+		}
+		return true
 	}
 	return c
 }
 
-// Read must not be called concurrently.
-func (c *directConn) Read(buffer []byte) (int, error) {
-	if len(buffer) == 0 || len(buffer) > maxDirectBytes {
-		return c.TCPConn.Read(buffer)
+// Read must not be called concurrently. While the socket is detached, it returns syscall.EAGAIN instead of waiting.
+func (c *directConn) Read(buffer []byte) (count int, err error) {
+	if len(buffer) == 0 {
+		return 0, nil
 	}
-	c.buffer = buffer
-	err := c.raw.Read(c.readOnce)
+	if c.buffer = buffer; c.waitable != nil {
+		err = c.waitableRaw.Read(c.readOnce)
+	} else {
+		c.mutex.RLock()
+		if c.isClosed {
+			err = net.ErrClosed
+		} else if !c.readOnce(uintptr(c.descriptor)) {
+			err = syscall.EAGAIN
+		}
+		c.mutex.RUnlock()
+	}
 	c.buffer = nil
 	switch {
 	case err != nil:
@@ -52,21 +94,114 @@ func (c *directConn) Read(buffer []byte) (int, error) {
 	return c.count, nil
 }
 
-// writeDirect is the write that corresponds to directConn.Read.
-func writeDirect(descriptor uintptr, data []byte) (int, error) {
-	if len(data) > maxDirectBytes {
-		return syscall.Write(int(descriptor), data)
-	}
-	count, errno := callDirect(syscall.SYS_WRITE, descriptor, data)
-	if errno != 0 {
-		return 0, errno
-	}
-	return count, nil
+// SetReadDeadline must not be called while the socket is detached.
+func (c *directConn) SetReadDeadline(deadline time.Time) error {
+	return c.waitable.SetReadDeadline(deadline)
 }
 
-func callDirect(number, descriptor uintptr, data []byte) (int, syscall.Errno) {
+// tryWrite writes as much of data as the kernel accepts without blocking, and returns the rest.
+func (c *directConn) tryWrite(data []byte) []byte {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if c.unwritten = data; c.descriptor != noDescriptor {
+		c.writeOnce(uintptr(c.descriptor))
+	} else {
+		_ = c.originalRaw.Write(c.writeOnce) // On a closed socket nothing is written, and the blocking write reports the error.
+	}
+	data, c.unwritten = c.unwritten, nil
+	return data
+}
+
+// Write blocks until the kernel has accepted data.
+func (c *directConn) Write(data []byte) (int, error) {
+	c.mutex.RLock()
+	if c.descriptor == noDescriptor {
+		defer c.mutex.RUnlock()
+		return c.TCPConn.Write(data)
+	}
+	file, err := c.openWaitable()
+	if c.mutex.RUnlock(); err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.Write(data)
+}
+
+func (c *directConn) openWaitable() (*os.File, error) {
+	duplicate, err := unix.FcntlInt(uintptr(c.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	return os.NewFile(uintptr(duplicate), c.RemoteAddr().String()), nil
+}
+
+// Close interrupts all calls. Its only possible error is a repeated close, which it ignores.
+func (c *directConn) Close() error {
+	_ = c.TCPConn.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed = true; c.descriptor != noDescriptor {
+		if c.waitable != nil {
+			_ = c.waitable.Close()
+		}
+		// The shutdown ends a blocking write, which has a descriptor of its own.
+		_, _ = unix.Shutdown(c.descriptor, unix.SHUT_RDWR), unix.Close(c.descriptor)
+		c.descriptor = noDescriptor
+	}
+	return nil
+}
+
+// detachSocket moves the socket from the runtime's poller to set. It does nothing and returns false during a write, or
+// if the process is out of descriptors.
+func (c *directConn) detachSocket(set *socketSet, key int32) bool {
+	if !c.mutex.TryLock() {
+		return false
+	}
+	defer c.mutex.Unlock()
+	descriptor, isFirst := c.descriptor, c.descriptor == noDescriptor
+	var err error
+	if isFirst && (c.originalRaw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil) {
+		return false
+	}
+	if set.addSocket(descriptor, key) != nil {
+		if isFirst {
+			_ = unix.Close(descriptor)
+		}
+		return false
+	}
+	_ = c.waitable.Close() // The socket stays open through descriptor.
+	c.descriptor, c.waitable, c.waitableRaw = descriptor, nil, nil
+	return true
+}
+
+// attachSocket reverses detachSocket.
+func (c *directConn) attachSocket(set *socketSet) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		return net.ErrClosed
+	}
+	if err := set.removeSocket(c.descriptor); err != nil {
+		return err
+	}
+	file, err := c.openWaitable()
+	if err == nil {
+		c.waitable = file
+		c.waitableRaw, err = file.SyscallConn()
+	}
+	return err
+}
+
+// callDirect calls recvfrom or sendto, which skip the checks that read and write make for files.
+func callDirect(number, descriptor uintptr, data []byte, flags uintptr) (int, syscall.Errno) {
 	for {
-		count, _, errno := syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))
+		var count uintptr
+		var errno syscall.Errno
+		if len(data) <= maxDirectBytes {
+			count, _, errno = syscall.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags, 0, 0)
+		} else {
+			count, _, errno = syscall.Syscall6(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags, 0, 0)
+		}
 		if errno != syscall.EINTR {
 			return int(count), errno
 		}

@@ -15,13 +15,22 @@ import (
 const maxIdleBatchCapacity = 64
 
 // ReadFrames passes the complete frames of each read to handle, until the connection closes. It returns the reason.
-// Only one goroutine may call it. handle must not retain the slice or the payloads.
+// Only one goroutine may call it. handle must not retain the slice or the payloads. Its calls never overlap,
+// but a Poller makes them on its own goroutine.
 func (c *Conn) ReadFrames(handle func(frames []Frame)) error {
 	r := reader{conn: c, handle: handle, small: make([]byte, 0, smallBufferBytes)}
 	r.data = r.small
+	if c.poller != nil {
+		c.poller.connectionCount.Add(1)
+		defer c.poller.connectionCount.Add(-1)
+	}
 	err := r.extendIdleDeadline()
 	for err == nil {
-		err = r.readBatch()
+		if r.largeFrameLength != 0 {
+			err = r.readLargeFrame()
+		} else if err = r.readBatch(); err == nil && r.isDrained && c.poller != nil {
+			err = c.poller.lendReader(&r)
+		}
 	}
 	r.releaseLargeBuffer()
 	c.CloseWithError(err)
@@ -38,12 +47,18 @@ type reader struct {
 	// data is the start of an incomplete frame, at the start of small or large.
 	data []byte
 	// active is true if a frame has arrived since the idle deadline was set.
-	active bool
+	active       bool
+	idleDeadline time.Time
+	// isDrained is true if the last read had room for more input and needs no large frame.
+	isDrained bool
+	// largeFrameLength is 0, or the length of a frame that starts with data and needs a buffer of its own.
+	largeFrameLength int
+	pollKey          int32
 }
 
 func (r *reader) readBatch() error {
 	count, err := r.conn.socket.readData(r.data[len(r.data):cap(r.data)])
-	if count == 0 && err != nil {
+	if r.isDrained = count > 0 && len(r.data)+count < cap(r.data); count == 0 && err != nil {
 		return r.handleReadError(err)
 	}
 	r.data = r.data[:len(r.data)+count]
@@ -66,8 +81,8 @@ func (r *reader) readBatch() error {
 			remaining = append([]byte(nil), remaining...)
 			r.releaseLargeBuffer()
 		}
-		r.data = r.small
-		return r.readLargeFrame(remaining, nextLength)
+		r.data, r.largeFrameLength, r.isDrained = remaining, nextLength, false
+		return nil
 	}
 	r.data = append(r.small, remaining...)
 	r.releaseLargeBuffer()
@@ -96,11 +111,10 @@ func (r *reader) handleReadError(err error) error {
 
 // extendIdleDeadline runs once per idle timeout, not once per read, to keep timer updates off the request path.
 func (r *reader) extendIdleDeadline() error {
-	var deadline time.Time
 	if r.conn.idleTimeout != 0 {
-		deadline = time.Now().Add(r.conn.idleTimeout)
+		r.idleDeadline = time.Now().Add(r.conn.idleTimeout)
 	}
-	return r.conn.socket.tcp.SetReadDeadline(deadline)
+	return r.conn.socket.direct.SetReadDeadline(r.idleDeadline)
 }
 
 func (r *reader) acquireLargeBuffer() bool {
@@ -124,8 +138,10 @@ func (r *reader) releaseLargeBuffer() {
 	}
 }
 
-// readLargeFrame reads the rest of the frame that begins with prefix into a buffer of its own, and delivers it.
-func (r *reader) readLargeFrame(prefix []byte, length int) error {
+// readLargeFrame reads the rest of the frame that begins with data into a buffer of its own, and delivers it.
+func (r *reader) readLargeFrame() error {
+	prefix, length := r.data, r.largeFrameLength
+	r.data, r.largeFrameLength = r.small, 0
 	timeout := r.conn.limits.FrameTimeout * time.Duration(1+length/MaxClientFrameBytes)
 	deadline := time.Now().Add(timeout)
 	if budget := r.conn.inputBudget; budget != nil {
@@ -140,7 +156,7 @@ func (r *reader) readLargeFrame(prefix []byte, length int) error {
 	frame := acquireBuffer(length)
 	defer frame.releaseToPool()
 	data := frame.data[:length]
-	if err := r.conn.socket.tcp.SetReadDeadline(deadline); err != nil {
+	if err := r.conn.socket.direct.SetReadDeadline(deadline); err != nil {
 		return err
 	}
 	if _, err := io.ReadFull(r.conn.socket.stream, data[copy(data, prefix):]); err != nil {

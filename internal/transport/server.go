@@ -207,7 +207,7 @@ func (s *server) admitConnection(sock *socket, local, remote *wire.Hello, tlsSta
 	if !isPeer && !s.clientSlots.TryAcquire(1) {
 		return nil, fmt.Errorf("%w: %d", errConnectionLimit, s.config.Limits.MaxClientConnections)
 	}
-	conn := newConn(sock, local, remote, &s.config.Limits)
+	conn := newConn(sock, local, remote, s.config)
 	conn.identity, conn.inputBudget = identity, s.peerInput
 	if !isPeer {
 		conn.inputBudget, conn.queue.budget = s.clientInput, s.clientOutput

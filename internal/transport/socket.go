@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -15,16 +14,13 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 15 * time.Second, Interv
 
 // socket is a TCP connection with optional TLS and a non-blocking write.
 type socket struct {
-	tcp *net.TCPConn
-	raw syscall.RawConn
-	// stream is tcp, or the TLS connection on top of it.
+	// tcp serves the handshake. After it, only direct may be used for I/O.
+	tcp    *net.TCPConn
+	direct *directConn
+	// stream is direct, or the TLS connection on top of it.
 	stream net.Conn
 	// recorder is nil without TLS.
 	recorder *ciphertextRecorder
-
-	// The argument and result of writeOnce. Fields and a bound method avoid a closure allocation for each write.
-	unwritten []byte
-	writeOnce func(descriptor uintptr) bool
 }
 
 func newSocket(connection net.Conn, acknowledgeTimeout time.Duration) (*socket, error) {
@@ -42,15 +38,8 @@ func newSocket(connection net.Conn, acknowledgeTimeout time.Duration) (*socket, 
 	if err := setAcknowledgeTimeout(raw, acknowledgeTimeout); err != nil {
 		return nil, err
 	}
-	s := &socket{tcp: tcp, raw: raw, stream: newDirectConn(tcp, raw)}
-	s.writeOnce = func(descriptor uintptr) bool {
-		// The blocking write that follows a short one reports any error.
-		if count, err := writeDirect(descriptor, s.unwritten); err == nil {
-			s.unwritten = s.unwritten[count:]
-		}
-		return true
-	}
-	return s, nil
+	direct := newDirectConn(tcp, raw)
+	return &socket{tcp: tcp, direct: direct, stream: direct}, nil
 }
 
 // startTLS wraps the socket with tls.Client or tls.Server.
@@ -99,14 +88,6 @@ func (s *socket) readData(buffer []byte) (int, error) {
 	}
 	s.recorder.readsSuspended = false
 	return count, nil
-}
-
-// tryWrite writes as much of data as the kernel accepts without blocking, and returns the rest.
-func (s *socket) tryWrite(data []byte) []byte {
-	s.unwritten = data
-	_ = s.raw.Write(s.writeOnce) // On a closed socket nothing is written, and the blocking write reports the error.
-	data, s.unwritten = s.unwritten, nil
-	return data
 }
 
 // A TLS 1.3 record adds 22 bytes to at most 16 KiB.

@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -11,8 +12,33 @@ import (
 // setAcknowledgeTimeout does nothing, because TCP_USER_TIMEOUT is specific to Linux.
 func setAcknowledgeTimeout(syscall.RawConn, time.Duration) error { return nil }
 
-func newDirectConn(tcp *net.TCPConn, _ syscall.RawConn) net.Conn { return tcp }
-
-func writeDirect(descriptor uintptr, data []byte) (int, error) {
-	return syscall.Write(int(descriptor), data)
+// directConn is a TCP connection with a non-blocking write.
+type directConn struct {
+	*net.TCPConn
+	raw syscall.RawConn
 }
+
+func newDirectConn(tcp *net.TCPConn, raw syscall.RawConn) *directConn { return &directConn{tcp, raw} }
+
+func (c *directConn) tryWrite(data []byte) []byte {
+	// The blocking write that follows a short one reports any error.
+	_ = c.raw.Write(func(descriptor uintptr) bool {
+		if count, err := syscall.Write(int(descriptor), data); err == nil {
+			data = data[count:]
+		}
+		return true
+	})
+	return data
+}
+
+// socketSet needs epoll, so NewPoller fails and nothing calls the functions below.
+type socketSet struct{}
+
+func newSocketSet() (*socketSet, error)                 { return nil, errors.ErrUnsupported }
+func (*socketSet) visitReady(func(key int32))           {}
+func (*socketSet) closeSet()                            {}
+func (*directConn) detachSocket(*socketSet, int32) bool { return false }
+func (*directConn) attachSocket(*socketSet) error       { return errors.ErrUnsupported }
+
+// SleepBriefly is time.Sleep.
+func SleepBriefly(duration time.Duration) { time.Sleep(duration) }
