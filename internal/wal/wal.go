@@ -132,7 +132,9 @@ func (l *Log) sealLocked(target *batch) {
 func (l *Log) Sync() (id.Position, error) { return l.syncThrough(l.GetEnd()) }
 
 // SyncBatch is Sync for the oldest batch only, so that a caller with a backlog can report progress after each one.
-func (l *Log) SyncBatch() (id.Position, error) { return l.syncThrough(min(l.GetEnd(), l.GetDurable()+1)) }
+func (l *Log) SyncBatch() (id.Position, error) {
+	return l.syncThrough(min(l.GetEnd(), l.GetDurable()+1))
+}
 
 func (l *Log) syncThrough(target id.Position) (id.Position, error) {
 	l.syncMutex.Lock()
