@@ -10,7 +10,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/placement"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
@@ -18,8 +17,6 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// maxDeferredCount bounds the inputs that wait for the Leader's first command.
 	maxDeferredCount = 16384
-	// maxOrderCount bounds the orders in one message.
-	maxOrderCount = 2048
 	// maxReconcileCount and maxLoadCount bound the partitions that one Flush handles, so that its caller can send
 	// the heartbeats of the consensus protocol in between.
 	maxReconcileCount = 2048
@@ -69,13 +66,12 @@ type Leader struct {
 
 	dirty []*partitionState
 	// active lists the partitions that have a task.
-	active []*partitionState
-	timers timerHeap
-	window attemptWindow
-	stalls stallLimiter
-	// addressed lists the nodes that have orders to send.
-	addressed []*node
-	stopping  []*node
+	active   []*partitionState
+	timers   timerHeap
+	window   attemptWindow
+	stalls   stallLimiter
+	orders   orderQueue
+	stopping []*node
 	// leavingCount is the highest leavingRank of any node.
 	leavingCount int
 
@@ -231,31 +227,6 @@ func (l *Leader) reconcileDirty() {
 	}
 	clear(l.dirty[:count])
 	l.dirty = l.dirty[count:]
-}
-
-// sendOrder addresses order to the replica m of p. An order for a retired store is dropped.
-func (l *Leader) sendOrder(p *partitionState, m member, order *wire.Order) {
-	order.Partition, order.ReplicaId = uint64(p.id), uint64(m.replica)
-	if n := l.getNode(m.node); n.holdsStore(m.store) {
-		l.queueOrder(n, order)
-	}
-}
-
-func (l *Leader) queueOrder(n *node, order *wire.Order) {
-	if len(n.orders) == 0 {
-		l.addressed = append(l.addressed, n)
-	}
-	n.orders = append(n.orders, order)
-}
-
-func (l *Leader) sendOrders() {
-	for _, n := range l.addressed {
-		for orders := range slices.Chunk(n.orders, maxOrderCount) {
-			l.output.SendOrders(n.ID, &wire.Orders{Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, Orders: orders})
-		}
-		n.orders = nil
-	}
-	l.addressed = l.addressed[:0]
 }
 
 func (l *Leader) getGeneration() id.Generation { return l.state.identity.Generation }

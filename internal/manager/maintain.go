@@ -97,7 +97,12 @@ func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 	}
 	t.pollTime = l.now
 	l.wakeAt(p, l.now+interval)
-	l.sendOrder(p, p.getPrimaryMember(), &wire.Order{Type: wire.OrderType_ORDER_TYPE_FINALIZE, Number: uint64(p.number)})
+	order := &wire.Order{Type: wire.OrderType_ORDER_TYPE_FINALIZE, Number: uint64(p.number)}
+	if interval == pollInterval {
+		l.sendLazyOrder(p, p.getPrimaryMember(), order)
+	} else {
+		l.sendOrder(p, p.getPrimaryMember(), order)
+	}
 	if p.hasLearner() && l.isReachable(p.learner) {
 		l.inspectReplica(p, p.learner)
 	}

@@ -32,7 +32,9 @@ type node struct {
 	partitions []*partitionState
 	// sourceCount is the number of its partitions that have a learner.
 	sourceCount int
-	orders      []*wire.Order
+	// orders are for the store in record. hasUrgentOrder is true while orderQueue.urgent lists the node.
+	orders         []*wire.Order
+	hasUrgentOrder bool
 
 	// The fields of the latest heartbeat. Before the first one, a registered node is assumed to be active.
 	hasHeartbeat                            bool

@@ -9,11 +9,11 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// The change log holds at most max(minChangeLogLength, partition count / changeLogDivisor) records. A delta costs
-// about six times the bytes of a packed route, so a longer one would exceed the full update.
+// The change log holds at most max(minChangeLogLength, partition count / changeLogDivisor) records. A route in a delta
+// costs its receiver about twenty times the CPU time of a packed one, so a longer delta would cost more than the full update.
 const (
 	minChangeLogLength = 4096
-	changeLogDivisor   = 4
+	changeLogDivisor   = 16
 )
 
 type changeKind uint8
