@@ -12,11 +12,13 @@ import (
 
 const (
 	// A round is sent to every voter instead of a bare quorum after hedgeFactor times the Host's mean time of a round,
-	// within [minHedgeDelay, hedgeInterval]. A fixed delay would double the messages exactly when the node is busy.
+	// and at least minHedgeDelay. A fixed delay would double the messages exactly when the node is busy.
 	minHedgeDelay = 4 * time.Millisecond
 	hedgeFactor   = 4
-	// hedgeInterval is the time between two retransmissions of a round.
-	hedgeInterval = 50 * time.Millisecond
+	// The time between two retransmissions of a round doubles from hedgeInterval to maxHedgeInterval. At a fixed
+	// interval, they alone keep a congested network congested (journal/overload-collapse.md).
+	hedgeInterval    = 50 * time.Millisecond
+	maxHedgeInterval = 500 * time.Millisecond
 )
 
 // confirmation holds the reads that wait for a quorum to confirm that it has promised no higher number. Round IDs
@@ -63,7 +65,7 @@ func (p *Primary) startRound() {
 
 func (p *Primary) restartRoundTimers() {
 	c, now := &p.confirmation, p.host.now
-	c.waitStart, c.hedgeDeadline = now, now+min(max(hedgeFactor*p.host.meanRoundTime, minHedgeDelay), hedgeInterval)
+	c.waitStart, c.hedgeDeadline = now, now+max(hedgeFactor*p.host.meanRoundTime, minHedgeDelay)
 	c.hedgeDeadline = c.hedgeDeadline.Truncate(minHedgeDelay) + minHedgeDelay // The replicas share a wake-up.
 	p.replica.scheduleTick(c.hedgeDeadline)
 }
@@ -87,7 +89,7 @@ func (p *Primary) hedgeRound() {
 		return
 	}
 	if now >= c.hedgeDeadline {
-		c.targets, c.hedgeDeadline = p.quorum.Old|p.quorum.New, now+hedgeInterval
+		c.targets, c.hedgeDeadline = p.quorum.Old|p.quorum.New, now+min(max(now-c.waitStart, hedgeInterval), maxHedgeInterval)
 		p.sendRound()
 	}
 	p.replica.scheduleTick(c.hedgeDeadline)

@@ -140,6 +140,25 @@ func TestReadHedgesToOtherSecondary(t *testing.T) {
 	}
 }
 
+func TestUnansweredReadRoundBacksOff(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[1].isCutOff, c.nodes[2].isCutOff = true, true
+	messageCount := 0
+	c.nodes[0].onSend = func(message *wire.PeerMessage) {
+		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM {
+			messageCount++
+		}
+	}
+	read := c.confirmRead(0)
+	c.advanceTime(10 * time.Second)
+	if messageCount < 2*10 || messageCount > 2*30 {
+		t.Errorf("the primary sent %d CONFIRM messages to 2 secondaries in 10 s, expected 20 to 60", messageCount)
+	}
+	c.nodes[1].isCutOff = false
+	c.advanceTime(maxHedgeInterval + maintenanceInterval)
+	c.requireOutcome(read, outcomeSucceeded)
+}
+
 func addLevelLearner(c *testCluster) {
 	c.sendOrder(0, &wire.Order{Type: wire.OrderType_ORDER_TYPE_SET_LEARNERS, Learners: c.listMembers([]int{3})})
 	c.advanceTime(2 * time.Second)
