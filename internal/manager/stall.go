@@ -15,6 +15,8 @@ const (
 	// Stalls are widespread if minStalledNodeCount nodes, and one in stalledNodeDivisor, have a stalled primary.
 	minStalledNodeCount = 8
 	stalledNodeDivisor  = 10
+	// They count as widespread for widespreadDuration afterwards, in which the backlog of an overload drains.
+	widespreadDuration = 5 * time.Second
 	// maxWidespreadStallCount bounds the replacements in flight while stalls are widespread.
 	maxWidespreadStallCount = 32
 )
@@ -23,7 +25,8 @@ const (
 // not cure (journal/overload-collapse.md). If replacements do help, they end quickly and the limit hardly delays them.
 type stallLimiter struct {
 	// stalledNodes lists the nodes with a valid STALLED report.
-	stalledNodes []*node
+	stalledNodes    []*node
+	widespreadUntil time.Duration
 	// replacing lists the partitions whose replacement has begun and that have no primary yet.
 	replacing []replacement
 	// waiting lists the partitions that the limit has held back, oldest first.
@@ -41,6 +44,9 @@ func (l *Leader) recordStall(p *partitionState) {
 		n.hasStalledPrimary, l.stalls.stalledNodes = true, append(l.stalls.stalledNodes, n)
 	}
 	l.getTask(p).stallTime, n.stallTime = l.now, l.now
+	if len(l.stalls.stalledNodes) >= max(minStalledNodeCount, len(l.nodes)/stalledNodeDivisor) {
+		l.stalls.widespreadUntil = l.now + widespreadDuration
+	}
 }
 
 // isStalled reports whether the primary makes no progress although a quorum has been reachable for a while.
@@ -53,9 +59,7 @@ func (l *Leader) isStalled(p *partitionState) bool {
 		(t.failureCount == 0 || l.now >= t.failureTime+retry.DoubleDelay(stallValidity/2, t.failureCount, maxStallDelay))
 }
 
-func (l *Leader) areStallsWidespread() bool {
-	return len(l.stalls.stalledNodes) >= max(minStalledNodeCount, len(l.nodes)/stalledNodeDivisor)
-}
+func (l *Leader) areStallsWidespread() bool { return l.now < l.stalls.widespreadUntil }
 
 func (l *Leader) replaceStalledPrimary(p *partitionState) {
 	s := &l.stalls

@@ -94,8 +94,8 @@ func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
 			max(l.options.BootstrapNodeCount, l.options.BootstrapReplicaCount), l.countEligibleNodes()))
 	}
 	if l.areStallsWidespread() {
-		warnings = append(warnings, fmt.Sprintf("Primaries on %d nodes are stalled, so the cluster or its network is probably overloaded. "+
-			"At most %d are replaced at a time.", len(l.stalls.stalledNodes), maxWidespreadStallCount))
+		warnings = append(warnings, fmt.Sprintf("Primaries have stalled on many nodes, so the cluster or its network is probably overloaded. "+
+			"At most %d are replaced at a time.", maxWidespreadStallCount))
 	}
 	warnAboutNodes := func(problem string, matches func(*node) bool) {
 		var names []string
