@@ -37,7 +37,7 @@ func newLoadCommand() *cobra.Command {
 	var g generator
 	command := &cobra.Command{
 		Use: "load", Short: "Run one generator and upload its results to the collector", Args: cobra.NoArgs,
-		Long: "Runs one generator and uploads its results to the collector. It refuses to start until every `scale preload` has succeeded.",
+		Long: "Runs one generator and uploads its results to the collector. It fails unless every `scale preload` has succeeded before the warmup.",
 		RunE: func(command *cobra.Command, _ []string) error { return g.runAndUpload(command.Context()) },
 	}
 	g.bindFlags(command)
@@ -79,7 +79,7 @@ func (g *generator) runLoad(ctx context.Context, record *Record) error {
 		return err
 	}
 	defer native.Close()
-	if err := g.checkPreload(ctx, native); err != nil {
+	if err := g.waitForPreload(ctx, native); err != nil {
 		return err
 	}
 	// The first target shares the history's client, so that a machine has one connection to each node.

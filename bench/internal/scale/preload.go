@@ -10,11 +10,13 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/wait"
 )
 
 const (
-	workflowWorkload = "workflow"
-	markerTimeout    = time.Minute
+	workflowWorkload   = "workflow"
+	markerTimeout      = time.Minute
+	markerPollInterval = time.Second
 )
 
 // dataSet describes the preloaded data of all generators. Each generator that has preloaded its share stores a marker
@@ -88,6 +90,16 @@ func (d *dataSet) preloadShare(ctx context.Context, output io.Writer) error {
 		return fmt.Errorf("mark the preload as complete: %w", err)
 	}
 	return nil
+}
+
+// waitForPreload repeats checkPreload until the warmup begins.
+func (d *dataSet) waitForPreload(ctx context.Context, native *client.Client) error {
+	for {
+		err := d.checkPreload(ctx, native)
+		if err == nil || time.Until(d.plan.Start) < d.plan.Warmup+markerPollInterval || !wait.Sleep(ctx, markerPollInterval) {
+			return err
+		}
+	}
 }
 
 // checkPreload fails unless every generator has marked its share as complete.
