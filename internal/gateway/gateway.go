@@ -84,7 +84,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		}, []string{"code"}),
 	}
 	server := &http.Server{
-		Handler:           g.guardOrigin(g.makeRouter()),
+		Handler:           coalesceHTTP2(g.guardOrigin(g.makeRouter())),
+		ConnContext:       storeConnection,
 		Protocols:         &http.Protocols{},
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
@@ -103,9 +104,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	server.Protocols.SetUnencryptedHTTP2(config.Security == nil)
 	listener = netutil.LimitListener(listener, maxConnections)
 	if config.Security != nil {
-		listener = tls.NewListener(listener, config.Security.MakeServerTLS("h2", "http/1.1"))
+		listener = tls.NewListener(coalescingListener{listener}, config.Security.MakeServerTLS("h2", "http/1.1"))
 	} else {
-		listener = bufferedListener{listener}
+		listener = coalescingListener{bufferedListener{listener}}
 	}
 
 	served := make(chan error, 1)

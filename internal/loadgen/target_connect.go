@@ -3,10 +3,13 @@ package loadgen
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/dilworth-freight/keelson/internal/coalesce"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 )
@@ -25,9 +28,25 @@ func NewHTTPTransport(useHTTP2 bool, tlsConfig *tls.Config) *http.Transport {
 	protocols.SetHTTP1(!useHTTP2)
 	protocols.SetHTTP2(useHTTP2)
 	protocols.SetUnencryptedHTTP2(useHTTP2)
-	return &http.Transport{
+	transport := &http.Transport{
 		Protocols: &protocols, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: DefaultMaxInFlight, DisableCompression: true,
 	}
+	if useHTTP2 {
+		transport.DialContext = dialCoalescing
+	}
+	return transport
+}
+
+// dialCoalescing makes concurrent calls share system calls, as the official gRPC libraries do.
+func dialCoalescing(ctx context.Context, network, address string) (net.Conn, error) {
+	const writeTimeout = 30 * time.Second
+	connection, err := (&net.Dialer{}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	coalescing := coalesce.NewConn(connection, writeTimeout)
+	coalescing.Enable()
+	return coalescing, nil
 }
 
 func newConnectTarget(address string, protocol Protocol, tlsConfig *tls.Config, options ...connect.ClientOption) *connectTarget {
