@@ -104,7 +104,7 @@ func (s *State) applyNodes(command *wire.ManagerCommand, update *wire.RoutingUpd
 	for _, node := range command.Nodes {
 		route := &wire.NodeRoute{
 			Id: node.Id, Name: node.Name, Rack: node.Rack, Address: node.Address, HttpAddress: node.HttpAddress,
-			Alive: !node.Down, Draining: node.Drain != wire.DrainMode_DRAIN_MODE_NONE,
+			Alive: !node.Down,
 		}
 		switch {
 		case s.nodes[id.Node(node.Id)] != node:

@@ -335,7 +335,6 @@ type NodeRoute struct {
 	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	HttpAddress   string                 `protobuf:"bytes,5,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Alive         bool                   `protobuf:"varint,6,opt,name=alive,proto3" json:"alive,omitempty"`
-	Draining      bool                   `protobuf:"varint,7,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,13 +407,6 @@ func (x *NodeRoute) GetHttpAddress() string {
 func (x *NodeRoute) GetAlive() bool {
 	if x != nil {
 		return x.Alive
-	}
-	return false
-}
-
-func (x *NodeRoute) GetDraining() bool {
-	if x != nil {
-		return x.Draining
 	}
 	return false
 }
@@ -522,15 +514,14 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	" \x03(\x06R\vpackedNodes\"<\n" +
 	"\fPackedRoutes\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
-	"\x06routes\x18\x02 \x01(\fR\x06routes\"\xb2\x01\n" +
+	"\x06routes\x18\x02 \x01(\fR\x06routes\"\xa6\x01\n" +
 	"\tNodeRoute\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x14\n" +
-	"\x05alive\x18\x06 \x01(\bR\x05alive\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"x\n" +
+	"\x05alive\x18\x06 \x01(\bR\x05aliveJ\x04\b\a\x10\bR\bdraining\"x\n" +
 	"\x0ePartitionRoute\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x18\n" +
