@@ -23,6 +23,8 @@ be able to send a peer's message.
 - Connections last for days, so checking a credential only in the handshake would make expiry and revocation ineffective.
   Open connections are checked again every 5 s.
 - Files are checked when they are used, not by a watcher, so an idle process does nothing for them.
+- A change was first detected by size and modification time. A test then failed once: it replaced a key with one of the same
+  size, written in the same tick of the kernel's clock. The check now compares digests of the content.
 - With `tls.Config.Certificates`, Go omits a certificate that the server's CA did not issue, and the error would say that
   none was given. `GetClientCertificate` sends it, and the error names the unknown authority.
 - Connect's JSON codec discards unknown fields, so a misspelled `conditions` would have been an unconditional write. The

@@ -8,6 +8,7 @@ package security
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -55,7 +56,9 @@ type credentials struct {
 	tokens       tokenSet
 }
 
-type fileStamp struct{ size, modificationTime int64 }
+// fileStamp is the digest of a file's content. Size and modification time would miss a replaced key: keys have one
+// size, and a time can be coarse or preserved.
+type fileStamp [sha256.Size]byte
 
 // Load reads the files of a client. It returns nil if no file is named. logger, which may be nil, reports reloads.
 func Load(files Files, logger *slog.Logger) (*Config, error) {
@@ -145,8 +148,8 @@ func (c *credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUs
 
 func (f Files) readStamps() (stamps [4]fileStamp) {
 	for index, path := range []string{f.CAFile, f.CertFile, f.KeyFile, f.TokensFile} {
-		if info, err := os.Stat(path); err == nil {
-			stamps[index] = fileStamp{info.Size(), info.ModTime().UnixNano()}
+		if content, err := os.ReadFile(path); err == nil {
+			stamps[index] = sha256.Sum256(content)
 		}
 	}
 	return stamps

@@ -199,6 +199,10 @@ func TestCertificatesReloadAndSurviveInvalidFiles(t *testing.T) {
 		server := requireValue(LoadServer(files, false, nil))
 		client := requireValue(Load(issueFiles(directory, "app", time.Hour, "writer:a", "reader"), nil))
 		replacement := issueFiles(directory, "replacement", time.Hour, "node")
+		// Both keys then have the same size and modification time.
+		if err := os.Chtimes(replacement.KeyFile, time.Time{}, requireValue(os.Stat(files.KeyFile)).ModTime()); err != nil {
+			t.Fatal(err)
+		}
 		checkServerName := func(expected string) {
 			t.Helper()
 			time.Sleep(reloadInterval)
