@@ -36,8 +36,48 @@ In runs that alternated with the 12,213 µs above, an operation took 10,130 / 7,
 
 The profile is flat: a third is system calls, and most of the rest is `net/http` and the scheduler. Each call has its own
 read and write, and takes a second hop to the primary. Without TLS, Go's HTTP/2 server reads each frame header separately. A
-read buffer lowered the reads per gRPC call from 6.1 / 6.5 / 6.9 to 3.1 / 2.8 / 2.2; the CPU gain was below the noise. Small
-calls still cost five to six times the native protocol. Closing that gap would take another HTTP server.
+read buffer lowered the reads per gRPC call from 6.1 / 6.5 / 6.9 to 3.1 / 2.8 / 2.2; the CPU gain was below the noise.
+
+## Small gRPC calls
+
+`kv` over gRPC reached 28% of the Go client. In the server's profile, a fifth was the writes of the HTTP/2 connection, two or
+three for each call, and the generator's had 14%. The rest of both was flat: `net/http`'s goroutine for each stream and each
+flush, its channels and header maps, and Connect. The store's own work was about an eighth. Compression was already off, the
+codec was vtprotobuf, the collector took 1.5% and stack growth 4 to 5%.
+
+All runs are `keelson bench -w kv --keys 5000 --protocol grpc` on 3 nodes and tmpfs, in alternating rounds. Other jobs
+loaded the rest of the VM, and the CPU time of one build varied by a factor of 1.5. Differences below 10% mean nothing.
+
+| `-c 128`; 3 server and 3 generator cores | ops/s | Server, µs/op | Generator, µs/op |
+|---|---|---|---|
+| Before | 21,809 / 18,381 / 17,089 | 136 / 158 / 170 | 100 / 121 / 124 |
+| The server coalesces its writes (chosen) | 25,970 / 20,101 / 20,609 | 112 / 143 / 140 | 83 / 104 / 105 |
+| The generator does too (chosen) | 21,997 / 22,160 / 23,234 | 133 / 130 / 123 | 90 / 90 / 87 |
+| The server coalesces; the generator uses grpc-go | 23,982 / 22,531 / 18,126 | 123 / 128 / 160 | 68 / 69 / 84 |
+| Native protocol | 92,234 / 96,512 / 82,661 | 31 / 29 / 34 | 21 / 19 / 21 |
+
+The servers are the bottleneck here, and the medians rise from 20% to 24% of the native protocol. On 2 and 2 cores, the
+first and the third row had 10,815 / 9,949 / 8,376 against 12,007 / 14,157 / 6,528, and in a later series 12,831 / 13,898 /
+12,589 / 10,804 against 19,583 / 15,931 / 8,780 / 11,977. One node with 32 callers on two connections gained nothing: 17,332 /
+17,990 / 20,134 against 18,422 / 17,752 / 14,218. A single caller pays for the goroutine that flushes: its read p50 went from
+0.78 / 0.76 / 0.80 / 0.74 to 0.84 / 0.76 / 0.84 / 0.88 ms.
+
+| Rejected; `-c 512`, 2 and 2 cores, grpc-go generator | Server, µs/op | Coalescing alone, same rounds |
+|---|---|---|
+| No flush before the trailers, and one buffered read of the body | 106 / 142 / 93 / 72 | 105 / 95 / 92 / 72 |
+| And the handler's stack grown in one step | 101 / 95 / 76 / 111 | the same |
+| And no `Date` header | 108 / 94 / 73 / 98 | the same |
+| All three, in an earlier series | 160 / 98 / 84 / 81 / 99 / 86 | 125 / 111 / 106 / 102 / 99 / 102 |
+| grpc-go's server: a prototype with two methods, and no authorization or limits | 37 / 46 / 40 | 104 / 65 / 104 |
+
+The gain of the earlier series did not recur. grpc-go's server is the only large gain, 42,500 to 52,100 ops/s against 19,100 to
+30,500, and it has three costs:
+
+- It serves whole connections and only gRPC. On the shared port, a proxy that sends gRPC and JSON over one HTTP/2 connection
+  would break, so it needs a port of its own.
+- It reads a whole message before any handler runs, so the gateway's memory budget could not bound the bodies.
+- Linking it takes the executable from 37 to 47 MB and adds 4 MiB to an idle node's resident size. That also ruled it out
+  for the generator, which is in the same executable.
 
 ## TLS on the native protocol
 
