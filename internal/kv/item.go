@@ -68,7 +68,7 @@ func (p *pageBuffer) fill(reader partition.Reader, table id.Table, request *keel
 	prefix := keys.AppendKeyPrefix(nil, table, request.PartitionKey, keys.KindItem)
 	p.response, p.items = keelsonv1.ScanResponse{Items: p.response.Items[:0]}, p.items[:0]
 	p.sortKeys, p.values, p.ends = p.sortKeys[:0], p.values[:0], p.ends[:0]
-	bounds, err := makeScanRange(prefix, request)
+	bounds, err := MakeScanRange(prefix, request)
 	if err != nil || bytes.Compare(bounds.Start, bounds.End) >= 0 {
 		return err
 	}
@@ -93,8 +93,8 @@ func (p *pageBuffer) fill(reader partition.Reader, table id.Table, request *keel
 	return nil
 }
 
-// makeScanRange intersects the request's bounds with its page token, which names the first sort key of the page.
-func makeScanRange(prefix []byte, request *keelsonv1.ScanRequest) (keys.Range, error) {
+// MakeScanRange intersects the request's bounds with its page token, which names the first sort key of the page.
+func MakeScanRange(prefix []byte, request *keelsonv1.ScanRequest) (keys.Range, error) {
 	startKey, endKey := request.StartKey, request.EndKey
 	if request.PageToken != "" {
 		token, err := base64.RawURLEncoding.DecodeString(request.PageToken)

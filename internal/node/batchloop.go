@@ -51,7 +51,7 @@ func (b *batchLoop) initialize(n *node) (err error) {
 
 func (b *batchLoop) isUseful(now time.Duration) bool {
 	pacer := &b.node.pacer
-	return b.poller != nil && b.poller.CountConnections() >= minBatchedConnections*pacer.coreCount && pacer.getDelay(now) > 0
+	return pacer.getDelay(now) > 0 && b.poller != nil && b.poller.CountConnections() >= minBatchedConnections*pacer.coreCount
 }
 
 // startIfUseful is called for each batch of client requests, so an idle node needs no timer.

@@ -21,6 +21,9 @@ const (
 	minLogRetentionBytes = 1 << 20
 )
 
+// baseMemoryBytes is the memory of the runtime, the replicas and the connections, which a small budget must leave free.
+const baseMemoryBytes = 32 << 20
+
 // Config configures a node.
 type Config struct {
 	// Name identifies the node across restarts and disk replacements.
@@ -65,4 +68,4 @@ func (c *Config) validateFields() error {
 }
 
 // getStoreBytes returns the store's part of the memory. The rest is for queues, logs, workflows and garbage.
-func (c *Config) getStoreBytes() int64 { return c.MemoryBytes / 2 }
+func (c *Config) getStoreBytes() int64 { return (c.MemoryBytes - baseMemoryBytes) / 2 }

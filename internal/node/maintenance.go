@@ -35,7 +35,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 			scrubCount++
 			scrubTimer.Reset(n.getScrubInterval())
 		case <-ticker.C:
-			n.disk.usedBytes.Store(n.database.MeasureDiskBytes() + uint64(n.log.GetEnd()-n.log.GetFirst()))
+			n.disk.usedBytes.Store(n.database.RebalanceMemory() + uint64(n.log.GetEnd()-n.log.GetFirst()))
 			isDue = n.disk.isFull.Load() && n.log.GetEnd()-n.log.GetFirst() > n.disk.checkpointBytes
 		case <-n.maintenanceSignal:
 		}

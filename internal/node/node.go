@@ -68,6 +68,7 @@ type node struct {
 	dispatcher dispatcher
 	pacer      pacer
 	batchLoop  batchLoop
+	prefetches chan prefetch
 	mesh       *transport.Mesh
 	control    *nodecontrol.Control
 	hub        *workerhub.Hub
@@ -121,7 +122,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 		config: config, id: id.HashNodeName(config.Name), storeID: identity.StoreID, logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
 		syncSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(),
-		copyLimiter: rate.NewLimiter(rate.Inf, 0),
+		copyLimiter: rate.NewLimiter(rate.Inf, 0), prefetches: make(chan prefetch, maxQueuedPrefetches),
 	}
 	if config.CopyBytesPerSecond > 0 {
 		n.copyLimiter = rate.NewLimiter(rate.Limit(config.CopyBytesPerSecond), 2*replica.MaxChunkGrowth*n.getChunkBytes())
@@ -192,6 +193,9 @@ func (n *node) servePorts(ctx context.Context) error {
 	go runTask(n.runSyncLoop)
 	for range n.shards {
 		go runTask(n.dispatcher.runExecutor)
+	}
+	for range prefetchersPerCore * n.pacer.coreCount {
+		go runTask(n.runPrefetcher)
 	}
 	go runTask(n.batchLoop.runSupervisor)
 	go runTask(n.runMaintenance)

@@ -15,6 +15,8 @@ const (
 	// The share of background work, in thousandths of a core, shrinks with each cycle that exceeds maxCycleTime.
 	minBackgroundShare, maxBackgroundShare = 50, 400
 	maxCycleTime                           = 2500 * time.Microsecond
+	// A node that reads more than minDiskBlockRate blocks of 512 bytes a second counts as reading its disk for diskReadPeriod.
+	minDiskBlockRate, diskReadPeriod = 2000, time.Second
 )
 
 // pacer sets the interval of the batch loops and the share of background work while the node is short of CPU time. With
@@ -28,21 +30,27 @@ type pacer struct {
 	// backgroundShare is in thousandths of a core.
 	backgroundShare atomic.Int64
 
+	// diskReadEnd is the monotonic time until which the node counts as reading its disk.
+	diskReadEnd atomic.Int64
+
 	mutex sync.Mutex
-	// The monotonic time and the process's CPU time at the last sample.
+	// The monotonic time, the process's CPU time and its blocks read at the last sample.
 	sampleTime, cpuTime time.Duration
+	blockCount          float64
 }
 
 // getDelay returns the interval of the batch loops. It samples on demand, so an idle node has no timer for it.
 func (p *pacer) getDelay(now time.Duration) time.Duration {
 	if p.mutex.TryLock() {
 		if now-p.sampleTime >= paceSampleInterval {
-			p.adjustDelay(now)
+			p.takeSample(now)
 		}
 		p.mutex.Unlock()
 	}
 	return time.Duration(p.delay.Load())
 }
+
+func (p *pacer) isReadingDisk(now time.Duration) bool { return int64(now) < p.diskReadEnd.Load() }
 
 // getBackgroundCores limits the store's background work while the node is short of CPU time.
 func (p *pacer) getBackgroundCores() float64 {
@@ -61,7 +69,7 @@ func (p *pacer) recordCycle(duration time.Duration) {
 	p.backgroundShare.Store(min(max(p.backgroundShare.Load()+change, minBackgroundShare), maxBackgroundShare))
 }
 
-func (p *pacer) adjustDelay(now time.Duration) {
+func (p *pacer) takeSample(now time.Duration) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	cpuTime, elapsed := time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), now-p.sampleTime
@@ -75,5 +83,8 @@ func (p *pacer) adjustDelay(now time.Duration) {
 		delay -= paceStep
 	}
 	p.delay.Store(int64(min(max(delay, 0), maxPaceDelay)))
-	p.sampleTime, p.cpuTime = now, cpuTime
+	if float64(usage.Inblock)-p.blockCount > minDiskBlockRate*elapsed.Seconds() {
+		p.diskReadEnd.Store(int64(now + diskReadPeriod))
+	}
+	p.sampleTime, p.cpuTime, p.blockCount = now, cpuTime, float64(usage.Inblock)
 }

@@ -36,12 +36,13 @@ const (
 // clientRequest is a request from its arrival to its response. It is pooled with the messages of a get or a write,
 // which the item service does not retain beyond the response.
 type clientRequest struct {
-	node        *node
-	conn        *transport.Conn
-	runner      *shardRunner
-	request     *wire.Request
-	byteCount   int64
-	arrivalTime time.Duration
+	node         *node
+	conn         *transport.Conn
+	runner       *shardRunner
+	request      *wire.Request
+	byteCount    int64
+	arrivalTime  time.Duration
+	isPrefetched bool
 	// latency is set if the request is a sample.
 	latency prometheus.Observer
 	// respond is the method sendResponse.
@@ -119,14 +120,14 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 func (r *clientRequest) executeOnShard() {
 	runner := r.runner
 	// A counter would sample only one operation type of a client that alternates between two.
-	if rand.N(latencySampleInterval) == 0 {
+	if !r.isPrefetched && rand.N(latencySampleInterval) == 0 {
 		r.latency = r.node.metrics.findLatencyHistogram(r.request)
 	}
 	if err := r.authorizeCaller(); err != nil {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
 	} else if r.request.Write != nil && r.wouldMissDeadline() {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "the disk cannot sync the write before its deadline"))
-	} else {
+	} else if !r.startPrefetch() {
 		runner.shard.HandleRequest(r.request, r.respond)
 	}
 }

@@ -21,8 +21,10 @@ import (
 const (
 	// DefaultMemoryBytes is the default of Options.MemoryBytes.
 	DefaultMemoryBytes = 512 << 20
-	// rowCachePercent is the part of the memory for the row caches. Pebble's block cache and memtables get the rest.
-	rowCachePercent = 50
+	// The row caches get between these parts of the memory. Pebble's block cache and memtables get the rest.
+	minRowCachePercent, maxRowCachePercent = 20, 50
+	// The indexes and filters of the tables are about this fraction of their size.
+	metadataDivisor = 100
 )
 
 // ErrCorrupt means that stored data is damaged or missing. The store must be retired.
@@ -46,8 +48,9 @@ type Options struct {
 
 // DB is the store of a node. Its methods are safe for concurrent use.
 type DB struct {
-	pebble  *pebble.DB
-	options Options
+	pebble     *pebble.DB
+	blockCache *pebble.Cache
+	options    Options
 	// shardBudget is the row cache size of each shard, in bytes.
 	shardBudget atomic.Int64
 	background  backgroundPacer
@@ -57,6 +60,9 @@ type DB struct {
 
 	mutex  sync.Mutex
 	shards []*Shard
+	// rowCacheBytes is the memory of all row caches. releaseReservation returns their part of blockCache.
+	rowCacheBytes      int64
+	releaseReservation func()
 }
 
 // Open opens or creates the store in directory. It returns ErrCorrupt if the store is damaged.
@@ -67,7 +73,8 @@ func Open(directory string, options Options) (*DB, error) {
 	if options.OnFailure == nil {
 		options.OnFailure = func(err error) { panic(err) }
 	}
-	db := &DB{options: options}
+	db := &DB{options: options, blockCache: pebble.NewCache(options.MemoryBytes * (100 - minRowCachePercent) / 100), releaseReservation: func() {}}
+	defer db.blockCache.Unref() // Pebble has its own reference until it closes.
 	var err error
 	if db.pebble, err = pebble.Open(directory, db.makePebbleOptions(directory)); err != nil {
 		// Pebble does not mark every failure to parse its metadata as corruption.
@@ -77,6 +84,7 @@ func Open(directory string, options Options) (*DB, error) {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
 	db.isOpen.Store(true)
+	db.RebalanceMemory()
 	return db, nil
 }
 
@@ -86,7 +94,7 @@ func (db *DB) NewShard() *Shard {
 	defer db.mutex.Unlock()
 	shard := newShard(db)
 	db.shards = append(db.shards, shard)
-	db.shardBudget.Store(db.options.MemoryBytes * rowCachePercent / 100 / int64(len(db.shards)))
+	db.shardBudget.Store(db.rowCacheBytes / int64(len(db.shards)))
 	db.committers.Go(shard.runCommitter)
 	return shard
 }
@@ -113,11 +121,24 @@ func (db *DB) Close() error {
 		close(shard.jobs)
 	}
 	db.committers.Wait()
+	db.releaseReservation()
 	return db.pebble.Close()
 }
 
-// MeasureDiskBytes returns the size of Pebble's files. It takes Pebble's mutex, so it is not for a hot path.
-func (db *DB) MeasureDiskBytes() uint64 { return db.pebble.Metrics().DiskSpaceUsage() }
+// RebalanceMemory moves memory from the row caches to the block cache as the tables grow, because a read that also
+// misses an index costs twice as much. It returns the size of Pebble's files. It takes Pebble's mutex, so it is not for a
+// hot path.
+func (db *DB) RebalanceMemory() (diskBytes uint64) {
+	diskBytes = db.pebble.Metrics().DiskSpaceUsage()
+	minBytes, maxBytes := db.options.MemoryBytes*minRowCachePercent/100, db.options.MemoryBytes*maxRowCachePercent/100
+	db.mutex.Lock()
+	defer db.mutex.Unlock()
+	db.rowCacheBytes = max(maxBytes-int64(diskBytes/metadataDivisor), minBytes)
+	db.shardBudget.Store(db.rowCacheBytes / int64(max(len(db.shards), 1)))
+	db.releaseReservation()
+	db.releaseReservation = db.blockCache.Reserve(int(db.rowCacheBytes - minBytes))
+	return diskBytes
+}
 
 // failOnError passes a non-nil err to OnFailure, and does not return in that case.
 func (db *DB) failOnError(operation string, err error) {

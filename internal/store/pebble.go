@@ -19,7 +19,7 @@ const (
 	maxMemTableSize    = 64 << 20
 	maxMemTableCount   = 4
 	blockSize          = 8 << 10
-	indexBlockSize     = 32 << 10
+	indexBlockSize     = 4 << 10
 	bloomBitsPerKey    = 10
 	minTableSize       = 8 << 20
 	maxTableSize       = 64 << 20
@@ -33,14 +33,14 @@ const (
 
 func (db *DB) makePebbleOptions(directory string) *pebble.Options {
 	// Pebble charges its memtables to the block cache.
-	cacheSize := db.options.MemoryBytes * (100 - rowCachePercent) / 100
+	cacheSize := db.options.MemoryBytes * (100 - maxRowCachePercent) / 100
 	memTableSize := min(max(cacheSize/(2*maxMemTableCount), minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		FS:                          db.makeDiskFullFS(directory),
 		Logger:                      pebbleLogger{db},
-		CacheSize:                   cacheSize,
+		Cache:                       db.blockCache,
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       8,

@@ -35,7 +35,7 @@ func (p *partitionStore) Get(key []byte) (value []byte, found bool) {
 		}
 	}
 	s.enforceBudget()
-	found = s.readPebble(key, func(stored []byte) {
+	found = s.db.readPebble(key, func(stored []byte) {
 		_, row := s.cache.appendRecord(key, len(stored), p.epoch, 0)
 		row.setValue(stored)
 		value = row.getValue()
@@ -47,26 +47,26 @@ func (p *partitionStore) Get(key []byte) (value []byte, found bool) {
 }
 
 // readPebble passes the value of key to visit, if Pebble has one.
-func (s *Shard) readPebble(key []byte, visit func(value []byte)) (found bool) {
-	value, closer, err := s.db.pebble.Get(key)
+func (db *DB) readPebble(key []byte, visit func(value []byte)) (found bool) {
+	value, closer, err := db.pebble.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false
 	}
-	s.db.failOnError("get", err)
+	db.failOnError("get", err)
 	visit(value)
-	s.db.failOnError("get", closer.Close())
+	db.failOnError("get", closer.Close())
 	return true
 }
 
 func (s *Shard) readUncached(key []byte) (value []byte, found bool) {
-	found = s.readPebble(key, func(stored []byte) { value = bytes.Clone(stored) })
+	found = s.db.readPebble(key, func(stored []byte) { value = bytes.Clone(stored) })
 	return value, found
 }
 
 // readSession reads the only key in keyRange from its bucket.
 func (s *Shard) readSession(keyRange keys.Range) (value []byte, found bool) {
 	bucketKey, _ := splitKey(keyRange.Start)
-	s.readPebble(bucketKey, func(bucket []byte) {
+	s.db.readPebble(bucketKey, func(bucket []byte) {
 		if records := unpackBucket(bucketKey, bucket, keyRange); len(records) > 0 {
 			value, found = records[0].Value, true
 		}

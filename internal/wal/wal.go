@@ -28,6 +28,8 @@ const (
 
 	// maxFreeBuffers limits the batch buffers that are kept for reuse.
 	maxFreeBuffers = 2
+	// A buffer above minFreedBufferSize is freed when it is far larger than the last few hundred batches.
+	minFreedBufferSize, recentBatchCount = 256 << 10, 64
 )
 
 var (
@@ -80,6 +82,8 @@ type Log struct {
 	end         id.Position
 	batches     []batch // not durable yet, oldest first; only the last one can be unsealed
 	freeBuffers [][]byte
+	// recentBatchSize is a maximum that decays with each sync.
+	recentBatchSize int
 }
 
 // Append buffers record and returns its position and the position after it. The record is durable once Durable is
@@ -157,7 +161,8 @@ func (l *Log) syncThrough(target id.Position) (id.Position, error) {
 		l.mutex.Lock()
 		l.durable.Store(uint64(oldest.getEnd()))
 		l.batches = slices.Delete(l.batches, 0, 1)
-		if len(l.freeBuffers) < maxFreeBuffers && cap(oldest.data) <= 2*MaxBatchSize {
+		l.recentBatchSize = max(len(oldest.data), l.recentBatchSize-l.recentBatchSize/recentBatchCount)
+		if len(l.freeBuffers) < maxFreeBuffers && cap(oldest.data) <= min(4*l.recentBatchSize+minFreedBufferSize, 2*MaxBatchSize) {
 			l.freeBuffers = append(l.freeBuffers, oldest.data[:0])
 		}
 		l.mutex.Unlock()
