@@ -22,7 +22,7 @@ const (
 )
 
 // baseMemoryBytes is the memory of the runtime, the replicas and the connections, which a small budget must leave free.
-const baseMemoryBytes = 32 << 20
+const baseMemoryBytes = 48 << 20
 
 // Config configures a node.
 type Config struct {

@@ -14,8 +14,7 @@ import (
 const (
 	// prefetchersPerCore bounds the concurrent disk reads for gets and scans. More would take the processors from
 	// replication when the reads are limited by the CPU.
-	prefetchersPerCore = 3
-	// Beyond maxQueuedPrefetches, a request reads under its shard's lock, and the dispatcher sheds what waits behind it.
+	prefetchersPerCore  = 3
 	maxQueuedPrefetches = 1024
 )
 
@@ -26,7 +25,7 @@ type prefetch struct {
 	keyRange keys.Range
 }
 
-// startPrefetch reports whether a prefetcher has taken the request. It does that only while the node reads from its disk,
+// startPrefetch reports whether it has queued or shed the request. It does that only while the node reads from its disk,
 // where a read under the shard's lock would hold up other requests and replication. A prefetch only warms a cache, so
 // it cannot affect the response. It runs under the lock of the request's shard.
 func (r *clientRequest) startPrefetch() bool {
@@ -57,10 +56,14 @@ func (r *clientRequest) startPrefetch() bool {
 	r.isPrefetched = true
 	select {
 	case r.node.prefetches <- prefetch{r, keyRange}:
-		return true
 	default:
-		return false
+		r.shedPrefetch()
 	}
+	return true
+}
+
+func (r *clientRequest) shedPrefetch() {
+	r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "too many requests wait for the disk"))
 }
 
 func (n *node) runPrefetcher(ctx context.Context) error {
@@ -78,7 +81,7 @@ func (p prefetch) loadAndExecute() {
 	r, n := p.request, p.request.node
 	switch scan := r.request.Scan; {
 	case n.getMonotonicTime()-r.arrivalTime > maxQueueDelay:
-		r.runner.runAction(func() { r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "too many requests wait for the disk")) })
+		r.runner.runAction(r.shedPrefetch)
 		return
 	case p.keyRange.End == nil:
 		n.database.PrefetchKey(p.keyRange.Start)

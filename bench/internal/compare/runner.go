@@ -103,8 +103,8 @@ func (r *runner) runSession(ctx context.Context, s system, l layout, round int) 
 		syscall.Sync() // The next system must not pay for this one's write-back.
 	}()
 	if l.name == rigCold {
-		// Half of the limit is left to the managers and the page cache.
-		l.nodeMemoryBytes = r.options.ColdMemoryMiB << 20 / 2 / trackingNodeCount
+		// A third of the limit is left to the managers and the page cache.
+		l.nodeMemoryBytes = r.options.ColdMemoryMiB << 20 * 2 / 3 / trackingNodeCount
 		if l.memoryGroup, err = rig.NewMemoryGroup(); err != nil {
 			return err
 		}

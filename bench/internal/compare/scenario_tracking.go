@@ -129,7 +129,7 @@ func (s *session) measureSustainedLoad(ctx context.Context) error {
 // measureColdTracking limits the servers' memory, page cache included, after the preload.
 func (s *session) measureColdTracking(ctx context.Context) error {
 	// A preloaded shipment occupies about this many bytes of sorted tables on three replicas.
-	const bytesPerShipment, dataToMemoryRatio = 20_000, 10
+	const bytesPerShipment, dataToMemoryRatio = 14_000, 10
 	limitBytes := s.options.ColdMemoryMiB << 20
 	l := newLoad("tracking-cold", "--keys", s.options.scaleCount(int(dataToMemoryRatio*limitBytes/bytesPerShipment)))
 	if err := s.preloadOnce(ctx, l); err != nil {
