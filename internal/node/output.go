@@ -66,10 +66,11 @@ func (o *output) flushMessages() {
 }
 
 func (n *node) flushPeerOutput(links []*transport.Link, wakesSyncLoop bool) {
-	if wakesSyncLoop {
-		n.syncSignal.Notify()
-	}
+	// A follower's sync ends later than this node's, so its entries leave first.
 	for _, link := range links {
 		link.Flush()
+	}
+	if wakesSyncLoop {
+		n.syncSignal.Notify()
 	}
 }
