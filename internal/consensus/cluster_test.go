@@ -58,7 +58,8 @@ type testProcess struct {
 	paused, isolated, stalled bool
 	removed                   bool
 	discardCount              int
-	syncAt                    time.Duration
+	syncAt, checkpointAt      time.Duration
+	checkpoint                *Checkpoint
 
 	group    *wire.Group
 	commands []string
@@ -166,7 +167,24 @@ func (p *testProcess) Restore(group *wire.Group, snapshot []byte) error {
 	return nil
 }
 
-func (p *testProcess) Snapshot() []byte { return []byte(strings.Join(p.commands, " ")) }
+func (p *testProcess) CaptureState() func() []byte {
+	state := strings.Join(p.commands, " ")
+	return func() []byte { return []byte(state) }
+}
+
+// advanceCheckpoint finishes a checkpoint up to 100 ms after its start.
+func (p *testProcess) advanceCheckpoint() {
+	c := p.cluster
+	if p.checkpoint != nil && c.now >= p.checkpointAt {
+		p.checkpoint.Encode()
+		p.member.FinishCheckpoint(c.now, p.checkpoint)
+		p.checkpoint = nil
+	} else if p.checkpoint == nil {
+		if p.checkpoint = p.member.StartCheckpoint(); p.checkpoint != nil {
+			p.checkpointAt = c.now + time.Duration(len(p.disk.records)%100)*time.Millisecond
+		}
+	}
+}
 
 func (p *testProcess) Apply(command []byte) error {
 	c, position := p.cluster, len(p.commands)
@@ -227,6 +245,7 @@ func (p *testProcess) runStep() {
 	}
 	p.member.Tick(c.now)
 	p.member.Flush(c.now)
+	p.advanceCheckpoint()
 	switch err := p.member.GetError(); {
 	case errors.Is(err, ErrDiskInvalid):
 		p.discardCount++

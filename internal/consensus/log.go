@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,8 +11,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/marks"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
-
-const defaultCheckpointBytes = 16 << 20
 
 // raftLog is the Raft log in memory together with the state of its writes to disk. It may be ahead of the disk: Raft
 // acts on a write only when the write's responses are delivered.
@@ -30,6 +27,8 @@ type raftLog struct {
 	checkpointEnd   id.Position
 	checkpointBytes int
 	checkpointIndex uint64
+	// started is the checkpoint that the owner is encoding, or nil.
+	started *Checkpoint
 }
 
 type pendingWrite struct {
@@ -131,7 +130,7 @@ func (m *Member) installSnapshot(snapshot *raftpb.Snapshot) error {
 }
 
 func (m *Member) buildSnapshot() *raftpb.Snapshot {
-	content := &wire.ConsensusSnapshot{Group: m.group, Membership: m.membership, State: m.config.Application.Snapshot()}
+	content := &wire.ConsensusSnapshot{Group: m.group, Membership: m.membership, State: m.config.Application.CaptureState()()}
 	return encodeSnapshot(content, m.applied, mustGet(m.log.Term(m.applied)))
 }
 
@@ -163,7 +162,7 @@ func (m *Member) writeToLog(message *raftpb.Message) {
 	if message.Snapshot != nil {
 		m.writeCheckpoint(message.Snapshot)
 	} else if mustSync {
-		m.appendRecord(&wire.ConsensusRecord{}, message.Entries)
+		m.appendRecord(nil, message.Entries)
 	}
 	if count := len(m.log.writes); count > 0 {
 		m.log.writes[count-1].responses = append(m.log.writes[count-1].responses, message.Responses...)
@@ -174,53 +173,22 @@ func (m *Member) writeToLog(message *raftpb.Message) {
 	}
 }
 
-func (m *Member) appendRecord(record *wire.ConsensusRecord, entries []*raftpb.Entry) {
-	record.HardState, record.Marks = mustGet(proto.Marshal(m.log.hardState)), m.marks.List()
+// appendRecord writes a checkpoint if checkpointPrefix is not nil. Protobuf merges concatenated messages.
+func (m *Member) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry) {
+	record := &wire.ConsensusRecord{HardState: mustGet(proto.Marshal(m.log.hardState)), Marks: m.marks.List()}
 	for _, entry := range entries {
 		record.Entries = append(record.Entries, mustGet(proto.Marshal(entry)))
 	}
 	write := pendingWrite{startTick: m.election.tickCount}
-	for index, fragment := range splitIntoFragments(mustGet(record.MarshalVT())) {
+	for index, fragment := range splitIntoFragments(append(checkpointPrefix, mustGet(record.MarshalVT())...)) {
 		var start id.Position
 		start, write.end = m.config.Disk.Append(fragment)
-		if index == 0 && record.MemberId != 0 {
+		if index == 0 && checkpointPrefix != nil {
 			write.releaseBefore = start
 		}
 	}
 	m.log.end, m.log.writes = write.end, append(m.log.writes, write)
 	m.config.Disk.RequestSync()
-}
-
-// writeCheckpoint writes a record that replaces all earlier ones. snapshot is nil for a member without a group.
-func (m *Member) writeCheckpoint(snapshot *raftpb.Snapshot) {
-	record := &wire.ConsensusRecord{MemberId: m.id}
-	var entries []*raftpb.Entry
-	if snapshot != nil {
-		record.Snapshot = mustGet(proto.Marshal(snapshot))
-		if last := mustGet(m.log.LastIndex()); last > m.applied {
-			entries = mustGet(m.log.Entries(m.applied+1, last+1, math.MaxUint64))
-		}
-	}
-	m.appendRecord(record, entries)
-	m.log.checkpointEnd, m.log.checkpointBytes = m.log.end, len(record.Snapshot)
-}
-
-// maybeWriteCheckpoint bounds the log to a multiple of the state's size. Memory keeps the entries since the previous
-// checkpoint, so that a briefly absent member needs no snapshot.
-func (m *Member) maybeWriteCheckpoint() {
-	threshold := m.config.CheckpointBytes
-	if threshold == 0 {
-		threshold = defaultCheckpointBytes
-	}
-	if m.check != nil || m.applied == m.log.checkpointIndex ||
-		m.log.end-m.log.checkpointEnd < id.Position(max(threshold, 2*m.log.checkpointBytes)) {
-		return
-	}
-	m.writeCheckpoint(m.buildSnapshot())
-	if m.log.checkpointIndex >= mustGet(m.log.FirstIndex()) {
-		mustSucceed(m.log.Compact(m.log.checkpointIndex))
-	}
-	m.log.checkpointIndex = m.applied
 }
 
 func (m *Member) completeWrites() {

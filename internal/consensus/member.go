@@ -57,7 +57,8 @@ type Network interface {
 type Application interface {
 	// Restore replaces the state. An empty snapshot is the initial state of group.
 	Restore(group *wire.Group, snapshot []byte) error
-	Snapshot() []byte
+	// CaptureState returns a function that serializes the present state, later and on any goroutine.
+	CaptureState() func() []byte
 	// Apply fails only for a command that this release cannot read, which stops the member.
 	Apply(command []byte) error
 	// StartLeading is called once every entry of the earlier terms has been applied.
@@ -181,9 +182,6 @@ func (m *Member) Flush(now time.Duration) {
 		for _, message := range ready.Messages {
 			m.dispatchRaftMessage(message)
 		}
-	}
-	if m.err == nil {
-		m.maybeWriteCheckpoint()
 	}
 }
 

@@ -141,7 +141,7 @@ func (m *Member) applyMembershipChange(entry *raftpb.Entry) {
 	m.proposedChangeTime = m.now - changeRetryInterval
 	if m.check == nil {
 		// Without the commit index, a restart would go back to the previous quorum.
-		m.appendRecord(&wire.ConsensusRecord{}, nil)
+		m.appendRecord(nil, nil)
 	}
 	if m.leaderTerm != 0 {
 		m.config.Logger.Info("manager membership changed", "change", change.GetType().String(),

@@ -128,7 +128,8 @@ func BenchmarkScale(b *testing.B) {
 			}
 			c.runBenchmark(b, "takeover", c.startLeader)
 			var snapshot []byte
-			c.runBenchmark(b, "snapshot", func() { c.measureWork(func() { snapshot, _ = c.state.Snapshot() }) })
+			c.runBenchmark(b, "capture", func() { c.measureWork(func() { c.state.Capture() }) })
+			c.runBenchmark(b, "snapshot", func() { c.measureWork(func() { snapshot, _ = c.state.Capture().Encode() }) })
 			c.runBenchmark(b, "restore", func() {
 				c.measureWork(func() { testutil.RequireNoError(c.b, NewState(c.state.identity).Restore(snapshot)) })
 			})

@@ -187,7 +187,7 @@ func (c *fakeCluster) runUntilIdle() {
 
 // replaceLeader starts a new term on a State that is restored from a snapshot. Unapplied commands are lost.
 func (c *fakeCluster) replaceLeader() {
-	snapshot, err := c.state.Snapshot()
+	snapshot, err := c.state.Capture().Encode()
 	c.state = NewState(c.state.identity)
 	if err != nil || c.state.Restore(snapshot) != nil {
 		c.t.Fatalf("the snapshot cannot be restored (error: %v)", err)

@@ -163,7 +163,7 @@ func TestRebuildRecoversTablesDropsAndReplicaCounts(t *testing.T) {
 
 func TestRolledBackManagerStopsAndAsksForRebuild(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
-	snapshot, _ := c.state.Snapshot()
+	snapshot, _ := c.state.Capture().Encode()
 	for _, n := range c.nodes {
 		c.invokeMethod("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: n.heartbeat.Name}, &keelsonv1.MovePrimaryResponse{})
 	}
@@ -175,4 +175,21 @@ func TestRolledBackManagerStopsAndAsksForRebuild(t *testing.T) {
 	c.rebuildManager(1)
 	c.runUntilAvailable()
 	c.requireWrite(0)
+}
+
+func TestCapturedStateIgnoresLaterCommands(t *testing.T) {
+	c := startCluster(t, 5, 5, 20, Options{})
+	captured := c.state.Capture()
+	expected, err := captured.Encode()
+	testutil.RequireNoError(t, err)
+	c.nodes[1].heartbeat.DurablePosition += 100
+	c.killNodes(c.nodes[0])
+	c.runFor(5 * time.Second)
+	actual, err := captured.Encode()
+	testutil.RequireNoError(t, err)
+	later, err := c.state.Capture().Encode()
+	testutil.RequireNoError(t, err)
+	if !slices.Equal(actual, expected) || slices.Equal(later, expected) {
+		t.Errorf("the capture is unchanged: %v, expected true; the state is unchanged: %v, expected false", slices.Equal(actual, expected), slices.Equal(later, expected))
+	}
 }

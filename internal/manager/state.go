@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/routing"
@@ -140,22 +141,35 @@ func (s *State) applyTables(command *wire.ManagerCommand, update *wire.RoutingUp
 	}
 }
 
-// Snapshot serializes the state.
-func (s *State) Snapshot() ([]byte, error) {
+// Snapshot is a copy of a State that later commands do not change.
+type Snapshot struct {
+	// command lacks the partitions. records[i] holds those of command.Tables[i].
+	command *wire.ManagerCommand
+	records [][]record
+}
+
+// Capture copies the state without serializing it.
+func (s *State) Capture() Snapshot {
 	command := &wire.ManagerCommand{
 		LeaderId: s.leaderID, Sequence: s.sequence, Bootstrapped: s.isBootstrapped, RoutingVersion: s.routing.GetVersion(),
 		ReconfigurationCount: s.reconfigurationCount, CopyCount: s.copyCount,
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.nodes)) {
-		command.Nodes = append(command.Nodes, s.nodes[node])
+		command.Nodes = append(command.Nodes, proto.CloneOf(s.nodes[node]))
 	}
 	for _, table := range slices.Sorted(maps.Keys(s.droppedTables)) {
 		command.DroppedTables = append(command.DroppedTables, uint64(table))
 	}
-	tables := slices.Sorted(maps.Keys(s.tables))
-	for _, table := range tables {
-		command.Tables = append(command.Tables, s.tables[table].TableRecord)
+	var records [][]record
+	for _, table := range slices.Sorted(maps.Keys(s.tables)) {
+		command.Tables, records = append(command.Tables, s.tables[table].TableRecord), append(records, slices.Clone(s.tables[table].records))
 	}
+	return Snapshot{command, records}
+}
+
+// Encode returns the argument of State.Restore.
+func (s Snapshot) Encode() ([]byte, error) {
+	command := s.command
 	snapshot, err := command.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode manager snapshot: %w", err)
@@ -163,11 +177,11 @@ func (s *State) Snapshot() ([]byte, error) {
 	// The partitions are appended one at a time, so that they never all exist as messages.
 	field := command.ProtoReflect().Descriptor().Fields().ByName("partitions").Number()
 	encoded := &wire.PartitionRecord{}
-	for _, table := range tables {
-		info := s.tables[table].Table
+	for tableIndex, table := range command.Tables {
+		info := table.Table
 		snapshot = slices.Grow(snapshot, int(info.PartitionCount)*(recordBytes+memberBytes*int(info.ReplicaCount)))
-		for index, r := range s.tables[table].records {
-			size := r.encodeRecord(id.MakePartition(table, uint32(index)), encoded).SizeVT()
+		for index, r := range s.records[tableIndex] {
+			size := r.encodeRecord(id.MakePartition(id.Table(info.Id), uint32(index)), encoded).SizeVT()
 			snapshot = protowire.AppendVarint(protowire.AppendTag(snapshot, field, protowire.BytesType), uint64(size))
 			snapshot = slices.Grow(snapshot, size)[:len(snapshot)+size]
 			if _, err := encoded.MarshalToSizedBufferVT(snapshot); err != nil {

@@ -22,12 +22,15 @@ func (a application) Restore(group *wire.Group, snapshot []byte) error {
 	return a.state.Restore(snapshot)
 }
 
-func (a application) Snapshot() []byte {
-	snapshot, err := a.state.Snapshot()
-	if err != nil {
-		panic(fmt.Sprintf("serialize the manager's state: %v", err))
+func (a application) CaptureState() func() []byte {
+	captured := a.state.Capture()
+	return func() []byte {
+		snapshot, err := captured.Encode()
+		if err != nil {
+			panic(fmt.Sprintf("serialize the manager's state: %v", err))
+		}
+		return snapshot
 	}
-	return snapshot
 }
 
 func (a application) Apply(command []byte) error {

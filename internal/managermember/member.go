@@ -84,7 +84,7 @@ func countInitialNodes(options manager.Options) int {
 	return cmp.Or(options.BootstrapNodeCount, options.BootstrapReplicaCount)
 }
 
-// GetConsensus returns the Raft member, for its queries and for Resign.
+// GetConsensus returns the Raft member, for its queries, its checkpoints and Resign.
 func (m *Member) GetConsensus() *consensus.Member { return m.consensus }
 
 // GetError returns the reason why the member has stopped, or nil.

@@ -88,6 +88,7 @@ func (l *eventLoop) runStep(next event) time.Duration {
 	l.member.HandleSynced(l.getTime(), l.disk.log.GetDurable())
 	deadline := l.member.Flush(l.getTime())
 	l.network.flushLinks()
+	l.startCheckpoint()
 	l.clusterID.Store(l.member.GetConsensus().GetGroup().GetClusterId())
 	l.keepalive.refreshContent(start, l.member)
 	if start >= l.readinessAt {
@@ -95,6 +96,20 @@ func (l *eventLoop) runStep(next event) time.Duration {
 		l.checkReadiness()
 	}
 	return deadline
+}
+
+// startCheckpoint encodes a due checkpoint beside the event loop. A later member ignores the result.
+func (l *eventLoop) startCheckpoint() {
+	checkpoint := l.member.GetConsensus().StartCheckpoint()
+	if checkpoint == nil {
+		return
+	}
+	go func() {
+		checkpoint.Encode()
+		l.postEvent(l.events, func(now time.Duration, member *managermember.Member) {
+			member.GetConsensus().FinishCheckpoint(now, checkpoint)
+		})
+	}()
 }
 
 func takeEvent(queue <-chan event) event {

@@ -127,7 +127,19 @@ func (m *managerMachine) handleStop(losesPower bool) {
 func (m *managerMachine) flushProcess() time.Duration {
 	deadline := m.member.Flush(m.process.getTime())
 	m.handleError(m.member.GetError(), false)
+	m.startCheckpoint()
 	return min(deadline, noDeadline)
+}
+
+// startCheckpoint encodes a due checkpoint late, so that commands, elections and crashes fall between its two steps.
+func (m *managerMachine) startCheckpoint() {
+	const encodingDuration = 300 * time.Millisecond
+	if checkpoint := m.member.GetConsensus().StartCheckpoint(); checkpoint != nil {
+		m.process.runAfter(encodingDuration, func() {
+			checkpoint.Encode()
+			m.member.GetConsensus().FinishCheckpoint(m.process.getTime(), checkpoint)
+		})
+	}
 }
 
 func (m *managerMachine) handleDisconnect(peer *machine) {
