@@ -246,6 +246,18 @@ func TestSilentEndpointsAreBypassed(t *testing.T) {
 	}
 }
 
+func TestSlowDownloadOfRoutingIsNotRepeated(t *testing.T) {
+	cluster, c := startCluster(t, func(int, *wire.Request) *wire.Response { return &wire.Response{} })
+	cluster.RoutingDelay.Store(int64(time.Second))
+	if _, err := c.GetLayout(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	// The other nodes may be asked for a delta once the table has arrived.
+	if count := cluster.DownloadCount.Load(); count != 1 {
+		t.Errorf("the client requested the whole table %d times, expected once", count)
+	}
+}
+
 func TestConnectDialsEveryPrimary(t *testing.T) {
 	var dialled sync.Map
 	cluster, c := startCluster(t, nil, client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -24,7 +24,14 @@ const (
 	maxSearchRefreshInterval = time.Second
 	// firstHedgeDelay is the time before a refresh also asks a second node. It doubles for each further node.
 	firstHedgeDelay = retry.SilenceTimeout
-	refreshTimeout  = 10 * time.Second
+	// downloadHedgeDelay separates two requests for the whole table, which has 1 MB at 100,000 partitions. When many
+	// clients start together, the downloads are slow because of each other. Only the dials are hedged sooner.
+	downloadHedgeDelay = 3 * time.Second
+	// refreshDelayPerPartition raises backgroundRefreshInterval and firstHedgeDelay in a large cluster, where an
+	// update can be as large as the whole table.
+	refreshDelayPerPartition = 10 * time.Microsecond
+	maxRefreshDelay          = 2 * time.Second
+	refreshTimeout           = 10 * time.Second
 	// maxRefreshSources bounds the nodes that one refresh asks.
 	maxRefreshSources = 16
 )
@@ -57,8 +64,12 @@ func (c *cluster) requestRefreshLocked() *refreshRound {
 	return round
 }
 
+func (c *cluster) scaleDelayLocked(minDelay time.Duration) time.Duration {
+	return min(max(minDelay, time.Duration(c.router.GetTable().CountPartitions())*refreshDelayPerPartition), maxRefreshDelay)
+}
+
 func (c *cluster) suggestRefreshLocked() {
-	if time.Since(c.refresh.startTime) >= backgroundRefreshInterval {
+	if time.Since(c.refresh.startTime) >= c.scaleDelayLocked(backgroundRefreshInterval) {
 		c.requestRefreshLocked()
 	}
 }
@@ -108,13 +119,16 @@ func (c *cluster) fetchRouting() error {
 	defer cancel()
 	sources := c.listServers()
 	sources = sources[:min(len(sources), maxRefreshSources)]
-	results := make(chan error, len(sources))
+	results, downloadSlot := make(chan error, len(sources)), make(chan struct{}, 1)
 	var lastError, refusal error
-	for startedCount, finishedCount, hedgeDelay := 0, 0, firstHedgeDelay; finishedCount < len(sources); {
+	c.mutex.Lock()
+	hedgeDelay := c.scaleDelayLocked(firstHedgeDelay)
+	c.mutex.Unlock()
+	for startedCount, finishedCount := 0, 0; finishedCount < len(sources); {
 		var hedge <-chan time.Time
 		if startedCount < len(sources) {
 			source := sources[startedCount]
-			requests.Go(func() { results <- c.fetchRoutingFrom(ctx, source) })
+			requests.Go(func() { results <- c.fetchRoutingFrom(ctx, source, downloadSlot) })
 			startedCount++
 			hedge = time.After(hedgeDelay)
 		}
@@ -139,14 +153,23 @@ func (c *cluster) fetchRouting() error {
 	return lastError
 }
 
-func (c *cluster) fetchRoutingFrom(ctx context.Context, source *peer) error {
+// fetchRoutingFrom holds downloadSlot during a request for the whole table, until it ends or downloadHedgeDelay ends.
+func (c *cluster) fetchRoutingFrom(ctx context.Context, source *peer, downloadSlot chan struct{}) error {
 	connected, err := c.connectPeer(ctx, source)
 	if err != nil {
 		return err
 	}
-	c.mutex.Lock()
-	request := &wire.RoutingRequest{Generation: c.router.GetTable().GetGeneration(), Version: c.router.GetTable().GetVersion()}
-	c.mutex.Unlock()
+	if c.makeRoutingRequest().Version == 0 {
+		select {
+		case downloadSlot <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		releaseSlot := sync.OnceFunc(func() { <-downloadSlot })
+		defer releaseSlot()
+		defer time.AfterFunc(downloadHedgeDelay, releaseSlot).Stop()
+	}
+	request := c.makeRoutingRequest()
 	response, err := connected.exchangeRequest(ctx, &wire.Request{Routing: request})
 	switch {
 	case err != nil:
@@ -157,6 +180,12 @@ func (c *cluster) fetchRoutingFrom(ctx context.Context, source *peer) error {
 		return fmt.Errorf("node %s has not received routing from the manager", source.address)
 	}
 	return c.applyRouting(response.Routing)
+}
+
+func (c *cluster) makeRoutingRequest() *wire.RoutingRequest {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &wire.RoutingRequest{Generation: c.router.GetTable().GetGeneration(), Version: c.router.GetTable().GetVersion()}
 }
 
 // describeResponse returns the error text of a response that is not final.

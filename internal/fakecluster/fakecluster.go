@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/routing"
@@ -41,6 +42,10 @@ type Cluster struct {
 	// Hint is the answer to locate requests.
 	Hint                      atomic.Pointer[wire.PrimaryHint]
 	LocateCount, RoutingCount atomic.Int64
+	// DownloadCount is the part of RoutingCount that asks for the whole table.
+	DownloadCount atomic.Int64
+	// RoutingDelay is the time.Duration before the answer to a routing request.
+	RoutingDelay atomic.Int64
 
 	handle Handler
 	mutex  sync.Mutex
@@ -137,6 +142,10 @@ func (c *Cluster) answerRequest(node int, request *wire.Request) *wire.Response 
 		return &wire.Response{Primary: c.Hint.Load()}
 	case request.Routing != nil:
 		c.RoutingCount.Add(1)
+		if request.Routing.Version == 0 {
+			c.DownloadCount.Add(1)
+		}
+		time.Sleep(time.Duration(c.RoutingDelay.Load()))
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		return &wire.Response{Routing: c.table.MakeUpdate(request.Routing.Generation, request.Routing.Version)}

@@ -109,6 +109,9 @@ func (t *Table) GetNode(node id.Node) *wire.NodeRoute { return t.nodes[node] }
 // CountNodes returns the number of nodes.
 func (t *Table) CountNodes() int { return len(t.nodes) }
 
+// CountPartitions returns the number of partitions in all tables.
+func (t *Table) CountPartitions() int { return t.partitionCount }
+
 // ListNodes returns all nodes in ID order.
 func (t *Table) ListNodes() []*wire.NodeRoute {
 	return slices.SortedFunc(maps.Values(t.nodes), func(a, b *wire.NodeRoute) int { return cmp.Compare(a.Id, b.Id) })
