@@ -155,13 +155,14 @@ func (d *dispatcher) executeRequests() (isActive bool) {
 			return isActive
 		}
 		var isLocked bool
-		runner, isLocked = d.beginTurn(out)
+		runner, isLocked = d.beginTurn()
 		buffer = d.takeRequests(runner, buffer[:0])
 		d.mutex.Unlock()
 
 		if !isLocked {
-			runner.lockShard(out)
+			runner.mutex.Lock()
 		}
+		runner.enterShard(out)
 		for _, queued := range buffer {
 			queued.executeOnShard()
 		}
@@ -175,8 +176,8 @@ func (d *dispatcher) executeRequests() (isActive bool) {
 }
 
 // beginTurn prefers a shard whose lock is free, because waiting for one parks the thread.
-func (d *dispatcher) beginTurn(out *output) (runner *shardRunner, isLocked bool) {
-	index := slices.IndexFunc(d.ready, func(runner *shardRunner) bool { return runner.tryLock(out) })
+func (d *dispatcher) beginTurn() (runner *shardRunner, isLocked bool) {
+	index := slices.IndexFunc(d.ready, func(runner *shardRunner) bool { return runner.mutex.TryLock() })
 	isLocked, index = index >= 0, max(index, 0)
 	runner = d.ready[index]
 	d.ready, d.turnCount = slices.Delete(d.ready, index, index+1), d.turnCount+1

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -18,6 +19,9 @@ type peerMark struct{ atomic.Uint64 }
 type peerBatch struct {
 	byShard [maxShardCount][]*wire.PeerMessage
 	unused  []*wire.PeerMessage
+	peer    replica.Peer
+	// referenceCount counts the reader and the shards that have yet to handle their messages.
+	referenceCount atomic.Int32
 }
 
 var peerBatchPool = sync.Pool{New: func() any { return &peerBatch{} }}
@@ -31,7 +35,17 @@ func (b *peerBatch) takeMessage() *wire.PeerMessage {
 	return message
 }
 
-func (b *peerBatch) releaseToPool() {
+func (b *peerBatch) deliverToShard(runner *shardRunner) {
+	for _, message := range b.byShard[runner.index] {
+		runner.shard.HandleMessage(b.peer, message)
+	}
+	b.releaseReference()
+}
+
+func (b *peerBatch) releaseReference() {
+	if b.referenceCount.Add(-1) > 0 {
+		return
+	}
 	for index, messages := range b.byShard {
 		for _, message := range messages {
 			clear(message.Entries)
@@ -45,7 +59,8 @@ func (b *peerBatch) releaseToPool() {
 // handlePeerFrames handles the frames of one read from a node or a manager member.
 func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) {
 	batch := peerBatchPool.Get().(*peerBatch)
-	defer batch.releaseToPool()
+	batch.referenceCount.Store(1)
+	defer batch.releaseReference()
 	var shards shardSet
 	for _, frame := range frames {
 		var err error
@@ -67,12 +82,9 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 			return
 		}
 	}
-	peer := replica.Peer{Node: id.Node(conn.GetRemoteHello().NodeId), Store: id.Store(conn.GetRemoteHello().StoreId)}
-	n.runOnShards(shards, func(runner *shardRunner) {
-		for _, message := range batch.byShard[runner.index] {
-			runner.shard.HandleMessage(peer, message)
-		}
-	})
+	batch.peer = replica.Peer{Node: id.Node(conn.GetRemoteHello().NodeId), Store: id.Store(conn.GetRemoteHello().StoreId)}
+	batch.referenceCount.Add(int32(bits.OnesCount64(uint64(shards))))
+	n.postToShards(shards, batch.deliverToShard)
 }
 
 // RaisePeerMark implements replica.Environment.

@@ -23,6 +23,7 @@ type shardRunner struct {
 	// lockTime is the monotonic time at which the present holder took mutex, or 0.
 	lockTime atomic.Int64
 	queue    requestQueue
+	inbox    shardInbox
 	// writtenEnd and handledDurable tell the sync loop whether the shard waits for a sync.
 	writtenEnd     atomic.Uint64
 	handledDurable id.Position
@@ -126,9 +127,24 @@ func (r *shardRunner) enterShard(out *output) {
 	r.lockTime.Store(int64(monotonic))
 	r.output = out
 	r.shard.SetTime(monotonic, id.Time(now.UnixMicro()))
+	r.runPosted()
 }
 
 func (r *shardRunner) flushAndUnlock() {
+	out := r.output
+	r.leaveShard()
+	for roundCount := 0; r.inbox.hasActions.Load(); roundCount++ {
+		if roundCount > 0 {
+			out.flushMessages()
+		}
+		if !r.tryLock(out) {
+			return
+		}
+		r.leaveShard()
+	}
+}
+
+func (r *shardRunner) leaveShard() {
 	r.shard.Flush()
 	if deadline := r.shard.GetDeadline(); deadline != 0 && (r.timerDeadline == 0 || deadline < r.timerDeadline) && r.node.isActive.Load() {
 		r.timerDeadline = deadline

@@ -153,7 +153,7 @@ func (n *node) announceDurable(durable id.Position) {
 			runner.handledDurable, shards = durable, shards|1<<index
 		}
 	}
-	n.runOnShards(shards, func(runner *shardRunner) { runner.shard.HandleDurable(durable) })
+	n.postToShards(shards, func(runner *shardRunner) { runner.shard.HandleDurable(durable) })
 }
 
 func (n *node) isDiskStalled() bool {

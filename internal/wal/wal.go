@@ -28,6 +28,8 @@ const (
 
 	// maxFreeBuffers limits the batch buffers that are kept for reuse.
 	maxFreeBuffers = 2
+	// maxSpinCount attempts to lock take a few microseconds.
+	maxSpinCount = 10_000
 	// A buffer above minFreedBufferSize is freed when it is far larger than the last few hundred batches.
 	minFreedBufferSize, recentBatchCount = 256 << 10, 64
 )
@@ -93,7 +95,7 @@ func (l *Log) Append(record Record) (start, end id.Position) {
 	if size > MaxRecordSize {
 		panic(fmt.Sprintf("wal: record of %d bytes exceeds the limit of %d bytes", size, MaxRecordSize))
 	}
-	l.mutex.Lock()
+	l.lockAfterSpinning()
 	defer l.mutex.Unlock()
 	open := l.getOpenBatchLocked(recordHeaderSize + size)
 	start = open.getEnd()
@@ -104,6 +106,17 @@ func (l *Log) Append(record Record) (start, end id.Position) {
 	l.identity.encodeRecordHeader(frame, start)
 	l.end = open.getEnd()
 	return start, l.end
+}
+
+// lockAfterSpinning avoids parking for a lock that is held for a fraction of a microsecond. sync.Mutex does not spin if
+// another goroutine is runnable, and a parked caller keeps its shard locked until it is scheduled again.
+func (l *Log) lockAfterSpinning() {
+	for range maxSpinCount {
+		if l.mutex.TryLock() {
+			return
+		}
+	}
+	l.mutex.Lock()
 }
 
 // getOpenBatchLocked returns an unsealed batch that can take frameSize more bytes.
