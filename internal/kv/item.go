@@ -29,17 +29,18 @@ func (s *Service) makeItemKey(table id.Table, partitionKey, sortKey string) []by
 // ReadItem returns a copy of an item, or nil if it is absent.
 func (s *Service) ReadItem(reader partition.Reader, table id.Table, partitionKey, sortKey string) *keelsonv1.Item {
 	if item := (&keelsonv1.Item{}); s.readItemInto(item, reader, table, partitionKey, sortKey) {
+		item.Value = bytes.Clone(item.Value)
 		return item
 	}
 	return nil
 }
 
-// readItemInto reuses the array of item.Value.
+// readItemInto leaves item.Value valid until the next call on reader.
 func (s *Service) readItemInto(item *keelsonv1.Item, reader partition.Reader, table id.Table, partitionKey, sortKey string) bool {
 	stored, found := reader.Get(s.makeItemKey(table, partitionKey, sortKey))
 	if found {
 		value, version := decodeItem(stored)
-		item.SortKey, item.Value, item.Version = sortKey, append(item.Value[:0], value...), version
+		item.SortKey, item.Value, item.Version = sortKey, value, version
 	}
 	return found
 }

@@ -8,13 +8,12 @@ import (
 
 // Bounds of the replies that a Service keeps for reuse.
 const (
-	maxFreeReplies      = 512
-	maxReusedValueBytes = 4 << 10
-	maxFreePages        = 32
-	maxReusedPageBytes  = 64 << 10
+	maxFreeReplies     = 512
+	maxFreePages       = 32
+	maxReusedPageBytes = 64 << 10
 )
 
-// reply is a response that waits for a quorum. It is reused, so that a get allocates nothing.
+// reply is a response that waits for a quorum. It is reused, so that it needs no allocation.
 type reply struct {
 	service *Service
 	respond partition.Responder
@@ -24,8 +23,6 @@ type reply struct {
 	done partition.Completion
 
 	response wire.Response
-	get      keelsonv1.GetResponse
-	item     keelsonv1.Item
 	write    keelsonv1.WriteResponse
 	page     *pageBuffer
 }
@@ -58,8 +55,34 @@ func (r *reply) completeRequest(succeeded bool) {
 	if r.page != nil && len(s.freePages) < maxFreePages && cap(r.page.values)+cap(r.page.sortKeys) <= maxReusedPageBytes && cap(r.page.items) <= DefaultScanItems {
 		s.freePages = append(s.freePages, r.page)
 	}
-	if len(s.freeReplies) < maxFreeReplies && cap(r.item.Value) <= maxReusedValueBytes {
-		*r = reply{service: s, done: r.done, item: keelsonv1.Item{Value: r.item.Value[:0]}}
+	if len(s.freeReplies) < maxFreeReplies {
+		*r = reply{service: s, done: r.done}
 		s.freeReplies = append(s.freeReplies, r)
+	}
+}
+
+// waitingGet reads its item only after the confirmation, when the value can go from the cache straight to the connection.
+// That is linearizable: the applied state then is committed, and includes everything that the state at the arrival did.
+type waitingGet struct {
+	service *Service
+	primary partition.Primary
+	request *keelsonv1.GetRequest
+	respond partition.Responder
+	// done is the method readAndRespond.
+	done partition.Completion
+}
+
+func (g *waitingGet) readAndRespond(isConfirmed bool) {
+	s := g.service
+	s.response, s.getResponse.Item = wire.Response{Code: wire.Code_CODE_NOT_PRIMARY}, nil
+	if isConfirmed {
+		s.response.Code, s.response.Get = wire.Code_CODE_OK, &s.getResponse
+		if s.readItemInto(&s.item, g.primary.GetCommitted(), g.primary.GetID().GetTable(), g.request.PartitionKey, g.request.SortKey) {
+			s.getResponse.Item = &s.item
+		}
+	}
+	g.respond(&s.response)
+	if g.primary, g.request, g.respond = nil, nil, nil; len(s.freeGets) < maxFreeReplies {
+		s.freeGets = append(s.freeGets, g)
 	}
 }

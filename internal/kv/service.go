@@ -16,9 +16,13 @@ type Service struct {
 	states      map[id.Partition]*deduplicationState
 	freeReplies []*reply
 	freePages   []*pageBuffer
+	freeGets    []*waitingGet
 	// Scratch space that is reused between requests.
 	keyBuffer, valueBuffer []byte
 	batchBuffer            partition.Batch
+	response               wire.Response
+	getResponse            keelsonv1.GetResponse
+	item                   keelsonv1.Item
 }
 
 // NewService returns a Service without primaries.
@@ -45,14 +49,14 @@ func RespondAfter(result *wire.Response, respond partition.Responder) partition.
 	}
 }
 
-// HandleGet reads one item. The response refers to request.
+// HandleGet reads one item. It retains request until the response.
 func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetRequest, respond partition.Responder) {
-	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
-	r.response.Get = &r.get
-	if s.readItemInto(&r.item, primary.GetCommitted(), primary.GetID().GetTable(), request.PartitionKey, request.SortKey) {
-		r.get.Item = &r.item
+	get := takeOrCreate(&s.freeGets)
+	if get.done == nil {
+		get.service, get.done = s, get.readAndRespond
 	}
-	primary.Confirm(r.done)
+	get.primary, get.request, get.respond = primary, request, respond
+	primary.Confirm(get.done)
 }
 
 // HandleScan reads one page of items.

@@ -45,7 +45,7 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 			c.handleControlRequest(r.request)
 			r.releaseToPool()
 		} else {
-			r.node, r.conn, r.runner, r.arrivalTime = n, c.conn, n.findShard(r.request.Partition), now
+			r.conn, r.runner, r.arrivalTime = c.conn, n.findShard(r.request.Partition), now
 			requests = append(requests, r)
 		}
 	}

@@ -30,7 +30,7 @@ type prefetch struct {
 // it cannot affect the response. It runs under the lock of the request's shard.
 func (r *clientRequest) startPrefetch() bool {
 	get, scan, runner := r.request.Get, r.request.Scan, r.runner
-	if (get == nil && scan == nil) || r.isPrefetched || !r.node.pacer.isReadingDisk(r.arrivalTime) {
+	if (get == nil && scan == nil) || r.isPrefetched || !runner.node.pacer.isReadingDisk(r.arrivalTime) {
 		return false
 	}
 	partitionID := id.Partition(r.request.Partition)
@@ -55,7 +55,7 @@ func (r *clientRequest) startPrefetch() bool {
 	}
 	r.isPrefetched = true
 	select {
-	case r.node.prefetches <- prefetch{r, keyRange}:
+	case runner.node.prefetches <- prefetch{r, keyRange}:
 	default:
 		r.shedPrefetch()
 	}
@@ -78,7 +78,7 @@ func (n *node) runPrefetcher(ctx context.Context) error {
 }
 
 func (p prefetch) loadAndExecute() {
-	r, n := p.request, p.request.node
+	r, n := p.request, p.request.runner.node
 	switch scan := r.request.Scan; {
 	case n.getMonotonicTime()-r.arrivalTime > maxQueueDelay:
 		r.runner.runAction(r.shedPrefetch)

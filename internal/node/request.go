@@ -36,22 +36,23 @@ const (
 // clientRequest is a request from its arrival to its response. It is pooled with the messages of a get or a write,
 // which the item service does not retain beyond the response.
 type clientRequest struct {
-	node         *node
-	conn         *transport.Conn
-	runner       *shardRunner
-	request      *wire.Request
-	byteCount    int64
-	arrivalTime  time.Duration
-	isPrefetched bool
+	// The first fields share a cache line, because they are the ones that the response needs.
+	conn    *transport.Conn
+	runner  *shardRunner
+	request *wire.Request
 	// latency is set if the request is a sample.
 	latency prometheus.Observer
+	id      uint64
 	// respond is the method sendResponse.
-	respond partition.Responder
+	respond      partition.Responder
+	arrivalTime  time.Duration
+	byteCount    int64
+	isPrefetched bool
 
 	payload  []byte
+	get      keelsonv1.GetRequest
 	envelope wire.Request
 	session  wire.Session
-	get      keelsonv1.GetRequest
 	write    keelsonv1.WriteRequest
 }
 
@@ -66,9 +67,9 @@ func acquireRequest() *clientRequest {
 	return r
 }
 
+// releaseToPool leaves the messages to be cleared by the next user, whose processor has to fetch their memory anyway.
 func (r *clientRequest) releaseToPool() {
-	clear(r.write.Mutations)
-	*r = clientRequest{respond: r.respond, payload: r.payload[:0], write: keelsonv1.WriteRequest{Mutations: r.write.Mutations[:0]}}
+	r.conn, r.request, r.latency = nil, nil, nil
 	requestPool.Put(r)
 }
 
@@ -81,7 +82,7 @@ func (r *clientRequest) decodeFrame(frame transport.Frame) error {
 	}
 	var err error
 	if len(frame.Payload) <= maxReusedPayloadBytes && r.presetMessages(frame.Payload) {
-		r.request, r.payload = &r.envelope, append(r.payload, frame.Payload...)
+		r.request, r.payload = &r.envelope, append(r.payload[:0], frame.Payload...)
 		err = r.request.UnmarshalVTUnsafe(r.payload)
 	} else {
 		r.request = &wire.Request{}
@@ -90,24 +91,26 @@ func (r *clientRequest) decodeFrame(frame transport.Frame) error {
 	if err != nil {
 		return fmt.Errorf("%w: malformed request of %d bytes: %w", transport.ErrProtocol, len(frame.Payload), err)
 	}
-	r.byteCount = int64(len(frame.Payload) + requestOverheadBytes)
+	r.id, r.isPrefetched, r.byteCount = r.request.Id, false, int64(len(frame.Payload)+requestOverheadBytes)
 	return nil
 }
 
 // presetMessages reports whether the only body of the encoded request is a get or a write. It sets the fields that
 // the decoder then fills instead of allocating.
 func (r *clientRequest) presetMessages(encoded []byte) bool {
+	r.envelope = wire.Request{}
 	for len(encoded) > 0 {
 		field, _, length := protowire.ConsumeField(encoded)
 		switch {
 		case length < 0:
 			return false
 		case field == sessionField:
-			r.envelope.Session = &r.session
+			r.envelope.Session, r.session = &r.session, wire.Session{}
 		case field == getField:
-			r.envelope.Get = &r.get
+			r.envelope.Get, r.get = &r.get, keelsonv1.GetRequest{}
 		case field == writeField:
-			r.envelope.Write = &r.write
+			clear(r.write.Mutations)
+			r.envelope.Write, r.write = &r.write, keelsonv1.WriteRequest{Mutations: r.write.Mutations[:0]}
 		case field > getField:
 			return false
 		}
@@ -121,7 +124,7 @@ func (r *clientRequest) executeOnShard() {
 	runner := r.runner
 	// A counter would sample only one operation type of a client that alternates between two.
 	if !r.isPrefetched && rand.N(latencySampleInterval) == 0 {
-		r.latency = r.node.metrics.findLatencyHistogram(r.request)
+		r.latency = r.runner.node.metrics.findLatencyHistogram(r.request)
 	}
 	if err := r.authorizeCaller(); err != nil {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
@@ -137,7 +140,7 @@ func (r *clientRequest) executeOnShard() {
 func (r *clientRequest) wouldMissDeadline() bool {
 	timeout := time.Duration(r.request.TimeoutMs) * time.Millisecond
 	return timeout != 0 && timeout < 2*r.runner.GetSyncDuration() &&
-		r.runner.writtenEnd.Load() > r.node.disk.durable.Load()+busyBacklogBytes
+		r.runner.writtenEnd.Load() > r.runner.node.disk.durable.Load()+busyBacklogBytes
 }
 
 // authorizeCaller checks the request against the table of its partition. Without a primary the request is only redirected.
@@ -154,14 +157,14 @@ func (r *clientRequest) authorizeCaller() error {
 
 // sendResponse runs under the lock of the request's shard.
 func (r *clientRequest) sendResponse(response *wire.Response) {
-	n := r.node
+	n := r.runner.node
 	if response.Code == wire.Code_CODE_OVERLOADED {
 		n.metrics.shedRequests.Inc()
 	}
 	if r.latency != nil {
 		r.latency.Observe((n.getMonotonicTime() - r.arrivalTime).Seconds())
 	}
-	response.Id = r.request.Id
+	response.Id = r.id
 	r.conn.Respond(response)
 	out := r.runner.output
 	out.addFlusher(r.conn)

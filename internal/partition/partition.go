@@ -44,7 +44,8 @@ type Completion func(succeeded bool)
 // that depends on such a read may leave the process before a later Propose or Barrier has succeeded.
 type Primary interface {
 	Reader
-	// GetCommitted reads applied state only. A result is linearizable once a later Confirm has succeeded.
+	// GetCommitted reads applied state only. A result is linearizable once a later Confirm has succeeded, and so is
+	// one that is read in the completion of a Confirm.
 	GetCommitted() Reader
 	GetID() id.Partition
 	GetTable() *wire.Table
