@@ -55,7 +55,7 @@ func (o *Options) bindFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.SustainedRate, "sustained-rate", 0, "ops/s of the sustained run (default: 70% of the highest tracking rate)")
 	flags.Float64Var(&o.DataScale, "data-scale", 1, "factor on all key counts; figures with a value other than 1 are not comparable with the goals")
 	flags.Int64Var(&o.ColdMemoryMiB, "cold-memory-mib", 3072, "memory limit of all servers in tracking-cold; the data is 10 times larger")
-	flags.IntVar(&o.GeneratorCount, "generators", 7, "load generator processes of tracking, each on one core, and of overload")
+	flags.IntVar(&o.GeneratorCount, "generators", 10, "load generator processes of tracking, each on one core, and of overload")
 	flags.BoolVar(&o.ShareTrackingCores, "share-tracking-cores", false, "let each of the 15 tracking nodes run on all server cores, not on one")
 	flags.BoolVar(&o.Profile, "profile", false, "save a CPU profile of Keelson's first node for each measurement")
 	flags.StringVarP(&o.OutputDirectory, "output-dir", "o", "results", "directory for tables, plots and binaries")
