@@ -4,4 +4,4 @@ package store
 
 // ManualMemoryPercent is the part of Options.MemoryBytes outside the Go heap. With cgo, Pebble allocates its block cache
 // and memtables with malloc.
-const ManualMemoryPercent = 100 - rowCachePercent
+const ManualMemoryPercent = 100 - maxRowCachePercent
