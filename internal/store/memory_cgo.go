@@ -2,6 +2,6 @@
 
 package store
 
-// ManualMemoryPercent is the part of Options.MemoryBytes outside the Go heap. With cgo, Pebble allocates its block cache
-// and memtables with malloc.
-const ManualMemoryPercent = 100 - maxRowCachePercent
+// ManualMemoryPercent is the largest part of Options.MemoryBytes outside the Go heap. With cgo, Pebble allocates its
+// block cache and memtables with malloc.
+const ManualMemoryPercent = 100 - minRowCachePercent

@@ -111,6 +111,7 @@ func (s *session) measureSustainedLoad(ctx context.Context) error {
 	if err := s.preloadOnce(ctx, s.newTrackingLoad()); err != nil {
 		return err
 	}
+	s.waitUntilIdle(ctx)
 	duration := s.options.SustainedDuration
 	m, err := s.measureLoadAt(ctx, s.newTrackingLoad().addFlags("--rate", int(rate)), s.planStart(), duration)
 	if err != nil {
