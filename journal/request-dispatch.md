@@ -46,7 +46,7 @@ every write added a Pebble key. Merging 65 ms of records into one key made that 
 shards takes the unlocked ones first. Measured together: `kv` 445, 641, 616 before and 501, 650, 708 thousand ops/s after;
 `kv-write` did not change. That is within the noise for the peak; the rate with p99 ≤ 20 ms rose in two pairs and was 0 in the third.
 
-**6. Pacing** (kept). With more than one processor, a second thread wakes for every packet, so batches never form by
+**6. Pacing** (replaced by batch-loop.md). With more than one processor, a second thread wakes for every packet, so batches never form by
 themselves. Single runs of `tracking` with a tenth of the data, highest ops/s a core with p99 ≤ 20 ms:
 
 | Processors of a one-core node | No delay | Fixed delay of 1 to 2 ms for requests and syncs |
@@ -67,6 +67,14 @@ p99 338 ms, with errors. With 2: 30 and 38 ms. With 4: 14 ms for reads, and 165 
 shared disk together. The minimum is 4, and each node now has its own checkpoint interval. Letting the 15 nodes share the 16
 cores was worse than pinning them (45 and 73 ms).
 
+**9. An inbox for each shard, and reading after the confirmation** (kept). An execution trace of `kv` showed that the two goroutines
+that read the peers waited for the network only 9% of the time. They spent about 40% runnable after a shard's lock had been released,
+behind the goroutine that released it. They now leave their messages with a locked shard. Alone that gained nothing (722, 770, 713
+and 842 thousand ops/s against 780, 750, 733 and 783). Neither did reading a get's value after its confirmation, which saves a copy
+and a reply object (762 and 762 against 767 and 772). Together they gave 852 and 740. In three alternating pairs on a separate
+machine with 4,096 in flight, the quiet pair gave 815 against 630, and the two pairs that its host disturbed gave 464 against 492 and 523
+against 474. That is weak evidence for a gain. Five or six processors on four cores gained nothing either.
+
 ## Rejected without building
 
 - Busy-polling the sockets. It would make the one-client figures look good and burn a core on every node.
@@ -74,7 +82,15 @@ cores was worse than pinning them (45 and 73 ms).
 
 ## What remains
 
-A profile of `kv` at saturation has about 30% in system calls (socket copies and wake-ups), 15% in cache misses of the row
-cache, and no other item above 5%. The three nodes use 9 to 10 of their 12 cores, probably because the hottest keys load one
-node more than the others. A lone write needs four wake-ups, a hand-off to the sync goroutine, and a write and a flush on a
-disk queue that all three replicas share. tracking-roofline.md covers the main workload.
+**`kv`.** The nodes use 9.5 of their 12 cores, equally. More processors, more generator processes and less waiting for locks did not
+change that. The likely cause is the closed loop: every operation needs two of the three nodes, so whichever is
+briefly slow collects all operations in flight. Of the busy time, 31% is system calls, 6% the row cache's lookups and 6% copies;
+much of the rest is cache misses on request objects, which one core decodes, a second executes and a third answers. At
+12 µs an operation, 12 full cores would give a million ops/s.
+
+**The lone write.** It is a read's four messages, 0.30 ms, plus a sync. A C program that does nothing else needs 0.18 to 0.22 ms for a direct
+write and `fdatasync` here. When three do so at once on the one virtual disk, as the replicas do, the second finishes after 0.26 to
+0.30 ms. `O_DSYNC` gave 0.22 to 0.31. So the roofline on this rig is 0.56 to 0.60 ms, which is the goal itself. The other 0.15 ms are
+probably the hand-offs to and from the sync goroutines. Sending the entries before waking the primary's own sync was within the noise.
+
+tracking-roofline.md covers the main workload.

@@ -24,7 +24,7 @@ Apply meets its target. Get misses it in two of three runs. The row cache column
 - **The unit of write-back is a partition.** Its dirty rows and its progress go into one batch, so a crash loses a suffix
   of its entries. Writing back single cold rows would put data ahead of the saved progress, and a scrub or a chunk
   after the restart would then see a state that no index describes.
-- **Write-back is as late as possible:** at a checkpoint, or when dirty rows fill half of the cache. Coalescing under a
+- **Write-back is as late as possible:** at a checkpoint, or when dirty rows fill a third of the cache. Coalescing under a
   Zipf distribution grows only slowly with the window, so a timer of milliseconds would gain little.
 - **A goroutine per shard commits.** Under the shard's lock a write-back copies only row headers. Sorting, the memtable and
   Pebble's write stalls are outside it. Rows stay in the cache until their batch is in Pebble, and are copied on write.
@@ -35,6 +35,26 @@ Apply meets its target. Get misses it in two of three runs. The row cache column
   shipment, and Pebble cannot use one for the reverse scan of the newest events. This was not measured.
 - **Small range deletions become point deletions,** because each new range tombstone makes Pebble fragment the memtable's
   tombstones again on the next read.
+
+## Segments instead of objects
+
+The first cache, which the measurements and the index above describe, had one allocation for each row, a Go map and a B-tree
+of all rows. In `tracking` most rows are written once on a secondary and never read. There the map cost 2.3% of all CPU
+time and the tree 3%, a collection of 600,000 rows took 100 ms, and each scan spent 57 µs in Pebble.
+
+- **Rows are appended to segments of 256 KiB,** and the oldest segment is evicted and reused as a whole. A row that was read is
+  appended again. A clean row that becomes dirty moves to the head, so eviction rarely meets an unwritten one.
+- **Only unwritten rows are ordered, and only when a scan needs them.** A clean row equals Pebble's, so a scan can ignore it. A range
+  tombstone then cannot find the clean rows that it covers, and raises the partition's epoch instead. Session records expire by
+  range once a minute, so they leave the cache when they are written back.
+- **The last scan of a partition key is one record,** which writes update in place. Flags for continuity between rows would have
+  needed the tree of all rows again.
+- **An own hash table** holds tags and addresses in 8 bytes, because a lookup in a Go map of that size cost several cache misses.
+
+These were built and measured together. At 100,000 `tracking` ops/s on 15 nodes, one run each, p99 went from 152 and 243 ms to 36 and
+52 ms, and user time from 6.1 to 5.2 cores. Applying entries went from 8.6% of the samples to 4.9%; scans only from 7.2% to 6.1%, because the run
+was too short to fill the cache. With the changes of batch-loop.md, whose loop does not run on that rig, the worse of two alternating
+`kv-write` runs went from 264,000 to 408,000 ops/s and from 1,305 to 843 MiB a node; `kv` did not change.
 
 ## Copies
 

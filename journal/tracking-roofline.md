@@ -21,15 +21,29 @@ that wakes nobody. 70% of this roofline is 19,500 ops/s a core.
 
 ## What was measured
 
-docs/performance.md has the present figure. It is a fraction of the goal. The lowest cost seen was 78 µs an operation (a tenth of
-the data, 166,000 ops/s, p99 17 and 26 ms). With the full data, 70,000 ops/s cost 180 µs an operation.
+docs/performance.md has the present figure. Before the changes of batch-loop.md and row-cache.md it was 2,620 ops/s a core, at 130 to
+180 µs an operation. This is a system-wide profile after them, of 10 nodes at 13,000 ops/s each over 60 s, converted to time:
 
-- **Wake-ups.** Below saturation most messages wake an idle core, at 25 to 50 µs for the sender on this machine. That alone
-  is 50 to 100 µs an operation. It shrinks as the load rises, but the p99 limit stops the load first.
-- **The tail, not the mean, sets the rate.** The median was at most 6 ms at every rate up to 128,000 ops/s with the small data set. With
-  the full data, flushes, compactions and garbage collections take half of a one-core node for a while. A collection of 600,000
-  cached rows alone takes 100 ms, and its mark phase lasted 500 to 800 ms in a loaded node on a busy machine. Each node holds a replica for a fifth of all operations.
-- **One disk.** All 15 nodes sync to one virtual disk with one queue.
+| Work | Measured | Roofline |
+|---|---|---|
+| Packets to clients and peers, and their receipt | 17 µs | 17 µs |
+| Waking the generators' cores, which a real network would not charge to the server | 7 µs | 0 |
+| Scans, most of it for misses | 6 µs | 4 µs |
+| Gets, and applying rows | 6 µs | 2 µs, and part of the next row |
+| Write-backs, flushes and compactions | 7 µs | 11 µs |
+| Syncs | 3 µs | 2 µs |
+| Protocol, encoding, scheduler, collector and page faults | 15 µs | not counted |
+| **Sum** | **61 µs** | **36 µs** |
+
+At 61 µs, a core that is never idle serves 16,000 ops/s. The rate with p99 ≤ 20 ms is about half of that, for three reasons.
+
+- The 15 nodes are pinned, so the 16th core serves only the managers.
+- Cycles of 2 ms put the median at 5 to 8 ms, which leaves 12 ms for every other delay. An operation depends on two or three
+  nodes, and on a one-core node a collection (15 ms of marking, 8 of sweeping) or a write-back competes with the loop.
+- The busiest node decides. While the mean was 30% idle, some node was 13% idle in nearly every second, because it was compacting.
+
+The roofline left out the last row of the table, and 70% of it assumed that a core can run near saturation with that p99. Both were
+too optimistic: the same table gives 70% of 16,000, or 11,500 ops/s a core, for the present code.
 
 ## Wrong guesses
 
@@ -40,14 +54,13 @@ the node:
    detection takes 250 ms anyway, so 200 ms costs nothing.
 2. Each connection had a 10 ms timer, which fired for nearly every call.
 3. One generator process held 3,840 sockets. Once saturated it read 128 of them every 10 ms, and the 11,000 to 13,000 ops/s
-   of the collapsed runs is that rate. The benchmark now uses 7 processes. This changes the rig, so part of the gain over the
+   of the collapsed runs is that rate. The benchmark then used 7 processes, and now 10. This changes the rig, so part of the gain over the
    first figure is not the product's.
 
-request-dispatch.md has the changes in the node.
+batch-loop.md and request-dispatch.md have the changes in the node.
 
 ## Not tried
 
-- Row data in a few large arrays, which would take the rows out of the garbage collector's work.
-- Ingesting write-backs as tables, and value separation.
-- One `epoll` loop and asynchronous WAL writes, which would remove the wake-ups inside a node.
+- Ingesting write-backs as tables, which would save the memtable and the flush, and value separation.
+- Submitting WAL writes asynchronously from the loop, which would save a thread switch for each sync.
 - Choosing the confirming secondary per node instead of per partition, so that fewer peers share more reads.
