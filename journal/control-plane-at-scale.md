@@ -50,3 +50,36 @@ With 600 WALs on one disk, up to 600 threads waited for I/O at once. What remain
 is about 5% of the profile, and the rest is system calls, page faults and context switches for messages that carry one
 partition each. In the slower rack losses, one or two nodes were declared dead up to a second after the others. The likely
 cause is the extension of the timeouts for a node that has recently been starved.
+
+## Second pass
+
+One run had taken 14.1 s for the tables, on cores that other jobs shared. The creation is bound by the nodes' CPU time. A
+profile of 400 nodes on 6 cores showed 35% in system calls and 20% in routing, half of that in decoding deltas, whose routes
+are one message each. Two changes followed, which were not timed apart:
+
+- A delta now ends at a sixteenth of the partitions, not a quarter. The packed full table is cheaper to decode beyond that.
+- FINALIZE rides on the next message to its node ([scale on real machines](real-machine-scale.md)).
+
+| 600 nodes, 40,000 partitions, tmpfs | Before | After |
+|---|---|---|
+| Tables ready | 9.1, 10.1, 14.1 s | 4.9 s |
+| Nodes' CPU time for that | 126, 142 s | 80 s |
+| Cold start | 10.7, 15.9, 26.8 s | 8.5 s |
+
+The later run had nearly all 32 cores, which explains much of its wall times. The CPU time is the better comparison.
+
+## A checkpoint of a million partitions
+
+The member encoded its state, wrapped it three times and appended it to its WAL in one step of the event loop. Now the step
+only copies the records, which commands replace and never modify. A goroutine encodes them, and a later step appends the
+result with the entries since. Protobuf merges concatenated messages, so that step needs no further copy, and the record
+is still one atomic value in the old format. A separate record for those entries would lose them in a crash between the two.
+
+| 1,000,000 partitions, 140 MB | In the event loop before | Now |
+|---|---|---|
+| Copy the records | | 67 ms; the worst of five took 175 ms, with the collector on the same core |
+| Encode | 377 ms | |
+| Wrap | 70 ms or more | |
+| Append | 49 to 104 ms | 49 to 104 ms |
+
+The parts were timed separately, in benchmarks. A snapshot for a follower that has lost its log is still encoded in the loop.

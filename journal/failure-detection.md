@@ -53,3 +53,26 @@ manager has no table for some seconds, so a rolled-back node asked nobody. Waiti
 failed in 1.3% of seeds, when the relay had restarted too. The leader now sends its list of registered nodes. That left 2
 of 30,000 seeds, in which the witness had not reached the new manager, so the node also fetches the lost generation's table
 from up to five nodes.
+
+## One verdict for a silent rack
+
+On 600 machines the 40 verdicts of a rack were spread over up to 0.85 s. Each node's reported lag counts six times, at its
+watcher and at the leader, so the worst of 40 decided, and each verdict started its own small batch of failovers.
+
+| Option | Verdict |
+|---|---|
+| A lower `lagMultiplier` | Rejected on paper: it protects single overloaded nodes. |
+| Collect verdicts for 25 ms | Rejected on paper: the verdicts are up to 0.5 s apart. |
+| When a quarter of a rack is suspected, probe all of it, with the lowest lag of the suspects | Chosen. |
+
+Any message from the rack ends that probe, and its nodes then get their own timeouts. A wrong verdict therefore needs a
+whole rack of at least 8 nodes that is silent for about 275 ms. With dropped packets, all verdicts came in one step, 0.23 to
+0.28 s after the failure of 20 nodes (six runs) and 0.29 s after that of 40.
+
+## Two subjects for every watcher
+
+On the ring of IDs a node watched up to six others, and each costs ten wake-ups a second. The ring now orders nodes by their
+rank within their rack, so racks of equal size give every node exactly two. A registration shifts the watchers of more nodes
+than before, but a failure does not, because dead nodes keep their positions. The worst of 600 idle nodes went from 1.36% of
+a core to 0.66%, and the median from 0.93% to 0.40%. The earlier run shared its cores with other jobs, so only the ratio of
+worst to median is comparable, and it did not improve (1.5, then 1.65); with 120 nodes it is 1.2.

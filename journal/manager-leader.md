@@ -56,6 +56,7 @@ at most about 4,096 creations are in flight. The longest call while creating a m
 
 **Still too long at a million.** A snapshot is one call of 0.4 to 0.6 s, and a new leader's longest call is 0.2 to 0.4 s.
 Both exceed the follower timeout, so expect a leader change on a snapshot at that size. At 100,000 the longest is 45 ms.
+The checkpoint has since left the event loop: see [the control plane at scale](control-plane-at-scale.md).
 
 **Ranking by preference before failure.** Candidates for primary were ordered first by "not draining". The simulator
 found a candidate that could never fetch the source's log, while the source was on a draining node: the same candidate
