@@ -55,7 +55,18 @@ func checkAddressFree(address string) error {
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	return closeListener(listener.(*net.TCPListener))
+}
+
+// closeListener frees the port on Linux even if another process has a copy of the descriptor. The first process start
+// of a Go program probes the kernel with a clone that ignores syscall.ForkLock.
+func closeListener(listener *net.TCPListener) error {
+	raw, err := listener.SyscallConn()
+	if err == nil {
+		// Other kernels refuse to shut down a listener.
+		err = raw.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
+	}
+	return errors.Join(err, listener.Close())
 }
 
 func joinHostPort(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
