@@ -39,3 +39,22 @@ to 47 MiB (60 nodes, median).
 With 1 or 2 million idle workflows, a node used 0.024 cores, the same for both counts. A profile of an idle node after a load showed
 the scrub: its interval was capped at 10 s however small the store, and a range with session records forces the partition's write-back.
 The cap is now 5 minutes; a large store still gets the rate that a 14-day pass needs.
+
+## The full timer test on two cores
+
+`go test ./test/workflows -run TestTimersFireOnce -full` allows 0.03 cores for 3 nodes with 2 million idle workflows. It had
+failed with 0.042 on a busy machine. Four runs on two cores of a shared VM:
+
+| Row cache | Empty cluster, cores | 1 million | 2 million | Heap for each further workflow; the limit is 16 B |
+|---|---|---|---|---|
+| Objects | 0.027 | 0.021 | 0.601 | -52 B |
+| Objects | 0.023 | 0.025 | 0.022 | -30 B |
+| Segments | 0.025 | 0.023 | 0.027 | 295 B |
+| Segments | 0.035 | 0.029 | 0.027 | 305 B |
+
+The CPU time does not depend on the workflows, but it is close to the limit even without any. The cause of the 0.601 is not
+identified. Other jobs saturated the machine during that load, so compactions may have lagged, and the measurement also
+included the scrub at 310 s.
+
+The heap check assumes that the first million fills every cache, which no longer holds. Between the two measurements, one
+node's block cache grew by 50 MiB, and the trees that order rows before their write-back by 24 MiB. Both are bounded.
