@@ -54,7 +54,7 @@ cause is the extension of the timeouts for a node that has recently been starved
 ## Second pass
 
 One run had taken 14.1 s for the tables, on cores that other jobs shared. The creation is bound by the nodes' CPU time. A
-profile of 400 nodes on 6 cores showed 35% in system calls and 20% in routing, half of that in decoding deltas, whose routes
+profile of 400 nodes on 6 cores showed 35% in system calls and 20% in routing, two fifths of that in decoding deltas, whose routes
 are one message each. Two changes followed, which were not timed apart:
 
 - A delta now ends at a sixteenth of the partitions, not a quarter. The packed full table is cheaper to decode beyond that.

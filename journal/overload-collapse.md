@@ -46,8 +46,8 @@ partition has a primary, and includes about 5 s of calls that are still queued. 
 | manager limits | broken | 16,000 to 18,900 | 1,400 | 697 | 7.9 s |
 | all changes | broken | 20,400 to 20,500 | 1,700 | 423 | 8.2 s |
 
-The overload has two states. In four runs goodput fell to a tenth of the peak, and stayed low for 10 s after the offered load
-had dropped. The original code escaped that state in two runs of four, so one run proves little, and the last set therefore
+The overload has two states. In four runs goodput fell to a tenth of the peak, and the congestion outlasted the overload by more
+than 10 s. The original code escaped that state in two runs of four, so one run proves little, and the last set therefore
 alternates the builds on fresh data. With the read backoff it did not occur in three runs. "Original" in that set also lacks
 unrelated changes to the node's hot path.
 
@@ -64,7 +64,7 @@ of its request queue, so it hardly noticed.
 2. **Every stalled primary sent its own message twice a second.** At 100,000 partitions that is 200,000 packets/s for a
    machine that receives about 20,000, and heartbeats and status requests share the path. A node without a leader then sent
    seven heartbeats a second to every member. This is the likely cause of the 15 s without a status. It is calculated, not
-   reproduced: at 200 nodes no gap exceeded 0.85 s. Stall reports now form batches, about three a second for each node, and
+   reproduced: in these runs no gap exceeded 0.85 s. Stall reports now form batches, about three a second for each node, and
    the search for a leader slows with the cluster's size.
 3. **Wrong verdicts.** A node's own timers are punctual when the delay is in the network, so its reported lag extends nothing.
    The leader now adds 1 s to its probes while nodes of several racks answer late. Up to 13 nodes were down at once before,
@@ -77,7 +77,7 @@ The first three are "manager limits" in the table, and were not measured apart.
 ## Wrong guess
 
 The client's searches for a new primary looked guilty, because every slow call starts one. A bound of 16 polling searches
-for each client, with the interval of the others growing with their number, changed nothing in two overloads and three rack
+for each client, with the interval of the others growing with their number, changed nothing in two overloads and four rack
 losses, and was not kept. Per-socket segment counters then showed three packets between nodes for each one from a client,
 which led to the read rounds.
 
