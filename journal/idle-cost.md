@@ -57,4 +57,6 @@ identified. Other jobs saturated the machine during that load, so compactions ma
 included the scrub at 310 s.
 
 The heap check assumes that the first million fills every cache, which no longer holds. Between the two measurements, one
-node's block cache grew by 50 MiB, and the trees that order rows before their write-back by 24 MiB. Both are bounded.
+node's block cache grew by 50 MiB, and the trees that order rows before their write-back by 24 MiB. The guess was that
+`--memory 512MiB` would fill both in the first half. It did not: one such run grew from 470 to 643 MiB, or 181 B for each
+workflow, and used 0.047 cores. That run has no profile, so the growth is not yet shown to be bounded.
