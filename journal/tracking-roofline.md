@@ -26,13 +26,13 @@ docs/performance.md has the present figure. Before the changes of batch-loop.md 
 
 | Work | Measured | Roofline |
 |---|---|---|
-| Packets to clients and peers, and their receipt | 17 µs | 17 µs |
+| Packets to clients and peers, and their receipt | 16 µs | 17 µs |
 | Waking the generators' cores, which a real network would not charge to the server | 7 µs | 0 |
 | Scans, most of it for misses | 6 µs | 4 µs |
 | Gets, and applying rows | 6 µs | 2 µs, and part of the next row |
 | Write-backs, flushes and compactions | 7 µs | 11 µs |
 | Syncs | 3 µs | 2 µs |
-| Protocol, encoding, scheduler, collector and page faults | 15 µs | not counted |
+| Protocol, encoding, scheduler, collector and page faults | 16 µs | not counted |
 | **Sum** | **61 µs** | **36 µs** |
 
 At 61 µs, a core that is never idle serves 16,000 ops/s. The rate with p99 ≤ 20 ms is about half of that, for three reasons.
