@@ -19,7 +19,7 @@ const (
 	spareProcessorCount = 2
 	// maxInlineRuns bounds the runs of the dispatcher in one cycle. An executor takes the remaining requests.
 	maxInlineRuns = 3
-	// A cycle that has not ended after one to two cycleTimeouts blocks in a handler. The connections then return to their
+	// A loop that makes no progress for one to two cycleTimeouts blocks in a handler. The connections then return to their
 	// goroutines, so that liveness messages pass.
 	cycleTimeout = 40 * time.Millisecond
 )
@@ -115,7 +115,7 @@ func (b *batchLoop) runCycles(groupIndex int, hasProgressed *atomic.Bool) {
 	var buffer []*transport.Link
 	for b.isRunning.Load() {
 		start := n.getMonotonicTime()
-		b.poller.ReadReady(groupIndex)
+		b.poller.ReadReady(groupIndex, hasProgressed)
 		n.dispatcher.runQueued(maxInlineRuns)
 		buffer = b.flushOutput(buffer[:0])
 		hasProgressed.Store(true)

@@ -54,7 +54,7 @@ func newMetrics(n *node) *metrics {
 		shedRequests:  factory.NewCounter(prometheus.CounterOpts{Name: "keelson_requests_shed_total", Help: "Requests refused because of overload."}),
 		checkpoints:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_checkpoints_total", Help: "Store flushes followed by WAL recycling."}),
 		batchCycles:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_batch_cycles_total", Help: "Cycles in which a busy node served all connections together."}),
-		blockedCycles: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_blocked_cycles_total", Help: "Batch cycles that took so long that the node stopped batching."}),
+		blockedCycles: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_blocked_cycles_total", Help: "Batch cycles that blocked, so that the node stopped batching."}),
 	}
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
 	"github.com/dilworth-freight/keelson/internal/keys"
@@ -24,6 +25,8 @@ type Shard struct {
 	bytesInFlight int64
 	// completedSequence is the sequence of the latest job that is known to be in Pebble.
 	lastSequence, completedSequence uint64
+	// resumeTime is that of the latest completed job.
+	resumeTime time.Time
 
 	// Scratch space of the range records.
 	mutations                  []partition.Mutation

@@ -15,14 +15,15 @@ const (
 	// maxPartitionDirtyBytes limits the size of one Pebble batch.
 	maxPartitionDirtyBytes = 8 << 20
 	maxJobsInFlight        = 1024
-	// Parts of a shard's budget. Dirty data beyond its part is written back. A write waits while the jobs in flight
-	// exceed theirs.
-	dirtyPercent    = 35
+	// Parts of a shard's budget. Write-backs start, within the share of background work, when the size or the age of the
+	// dirty data exceeds its paced part, and are forced when it exceeds its maximum. The age limit keeps eviction from
+	// waiting for a write-back.
+	pacedDirtyPercent, maxDirtyPercent = 35, 50
+	pacedAgePercent, maxAgePercent     = 45, 85
+	// A write waits while the jobs in flight exceed inFlightPercent.
 	inFlightPercent = 60
 	// overloadPercent is the part of the budget for jobs in flight above which the shard reports overload.
 	overloadPercent = 45
-	// maxDirtyAgePercent is the age at which a partition is written back, so that eviction does not have to wait for it.
-	maxDirtyAgePercent = 70
 	// writeBackPauseFactor leaves flushes and compactions the time to keep up with the write-backs of a checkpoint.
 	writeBackPauseFactor = 3
 	// maxRetainingEvictions limits the segments whose referenced records one call appends again, and so its latency.
@@ -82,10 +83,10 @@ func (s *Shard) IsOverloaded() bool {
 // enforceBudget invalidates all values that a reader has returned.
 func (s *Shard) enforceBudget() {
 	budget := s.db.shardBudget.Load()
-	for s.dirtyBytes > budget*dirtyPercent/100 {
+	for s.dirtyBytes > budget*maxDirtyPercent/100 {
 		s.writeBackPartition(s.dirtyQueue[0])
 	}
-	if len(s.dirtyQueue) > 0 && s.cache.appendedBytes-s.dirtyQueue[0].dirtySince > budget*maxDirtyAgePercent/100 {
+	if s.isWriteBackDue(budget) {
 		s.writeBackPartition(s.dirtyQueue[0])
 	}
 	for s.bytesInFlight > budget*inFlightPercent/100 {
@@ -101,6 +102,16 @@ func (s *Shard) enforceBudget() {
 		}
 		s.cache.evictOldest(evictionCount < maxRetainingEvictions)
 	}
+}
+
+// isWriteBackDue spreads the write-backs of partitions that became dirty together, as all do after a checkpoint.
+func (s *Shard) isWriteBackDue(budget int64) bool {
+	if len(s.dirtyQueue) == 0 {
+		return false
+	}
+	age := s.cache.appendedBytes - s.dirtyQueue[0].dirtySince
+	isAbovePacedLimit := s.dirtyBytes > budget*pacedDirtyPercent/100 || age > budget*pacedAgePercent/100
+	return age > budget*maxAgePercent/100 || isAbovePacedLimit && len(s.jobsInFlight) == 0 && time.Now().After(s.resumeTime)
 }
 
 func (s *Shard) writeBackPartition(p *partitionStore) {
@@ -160,7 +171,7 @@ func (s *Shard) collectCompletedJobs() {
 		}
 		s.jobsInFlight[0], s.jobsInFlight = nil, s.jobsInFlight[1:]
 		s.bytesInFlight -= job.size
-		s.completedSequence = job.sequence
+		s.completedSequence, s.resumeTime = job.sequence, job.resumeTime
 		p := job.partition
 		for len(p.bypassedRanges) > 0 && p.bypassedRanges[0].jobSequence <= job.sequence {
 			p.bypassedRanges = p.bypassedRanges[1:]

@@ -74,8 +74,9 @@ func (p *Poller) Stop() {
 	}
 }
 
-// ReadReady runs the handlers of a group's connections that have input. Calls for one group must not be concurrent.
-func (p *Poller) ReadReady(groupIndex int) {
+// ReadReady runs the handlers of a group's connections that have input, and sets hasProgressed after each. Calls for
+// one group must not be concurrent.
+func (p *Poller) ReadReady(groupIndex int, hasProgressed *atomic.Bool) {
 	group := p.groups[groupIndex]
 	group.sockets.visitReady(func(key int32) {
 		group.mutex.Lock()
@@ -83,6 +84,7 @@ func (p *Poller) ReadReady(groupIndex int) {
 		group.mutex.Unlock()
 		if member != nil {
 			member.readInput()
+			hasProgressed.Store(true)
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func runPoller(t *testing.T, poller *Poller, afterCycle func(cycle int)) {
 	t.Cleanup(loop.Wait)
 	loop.Go(func() {
 		for cycle := 0; t.Context().Err() == nil; cycle++ {
-			poller.ReadReady(0)
+			poller.ReadReady(0, new(atomic.Bool))
 			afterCycle(cycle)
 			time.Sleep(100 * time.Microsecond)
 		}
@@ -112,7 +113,7 @@ func TestJoinedConnectionIsReadByReadReadyOrAfterStop(t *testing.T) {
 	payloads := receivePayloads(t, conn)
 	joinPoller(t, config.Poller, conn)
 	receiveValue(t, payloads)
-	for _, read := range []func(){func() { config.Poller.ReadReady(0) }, config.Poller.Stop} {
+	for _, read := range []func(){func() { config.Poller.ReadReady(0, new(atomic.Bool)) }, config.Poller.Stop} {
 		conn.Send(requestType, RawMessage("request"))
 		select {
 		case <-payloads:
