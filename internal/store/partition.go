@@ -96,7 +96,7 @@ func (p *partitionStore) writeKey(key, value []byte, absent bool) {
 		}
 		at, row = p.shard.cache.appendRecord(key, capacity, p.epoch, flagDirty)
 		p.pinned.pinRow(at, isSessionKey(key))
-		p.addDirtyBytes(len(row))
+		p.addDirtyBytes(len(row) + pinnedRowBytes)
 	}
 	row.setFlag(flagAbsent, absent)
 	row.setValue(value)

@@ -10,7 +10,11 @@ import (
 	"github.com/dilworth-freight/keelson/internal/keys"
 )
 
-const treeDegree = 16
+const (
+	treeDegree = 16
+	// pinnedRowBytes is the memory of a row in the slice and in a half-full tree.
+	pinnedRowBytes = 64
+)
 
 // These addresses stand for the bounds of a range query.
 const startBound, endBound address = 1, 2
@@ -67,6 +71,7 @@ func (p *pinnedRows) pinRow(at address, isSession bool) {
 		p.sessionCount++
 	}
 	p.cache.getSegment(at).pinCount++
+	p.cache.size += pinnedRowBytes
 	p.addresses = append(p.addresses, at)
 }
 
@@ -77,6 +82,7 @@ func (p *pinnedRows) unpinRows(count int, sessionRows []address) {
 		p.cache.removeRecord(at)
 	}
 	p.sessionCount -= len(sessionRows)
+	p.cache.size -= int64(count) * pinnedRowBytes
 	for _, at := range p.addresses[:count] {
 		p.cache.getSegment(at).pinCount--
 	}
