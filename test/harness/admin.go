@@ -62,7 +62,7 @@ func (c *Cluster) logClusterState() {
 
 // NewAdminClient returns a client of the admin API that calls node.
 func NewAdminClient(node *Process) keelsonv1connect.AdminServiceClient {
-	return keelsonv1connect.NewAdminServiceClient(httpClient, "http://"+node.HTTPAddress)
+	return keelsonv1connect.NewAdminServiceClient(node.credentials.httpClient, node.GetURL())
 }
 
 // AdminMethod is a method expression such as keelsonv1connect.AdminServiceClient.GetStatus.
@@ -199,8 +199,12 @@ func (c *Cluster) FindManagerLeader() *Process {
 // RunCommand runs the keelson executable with KEELSON_ENDPOINTS set to the nodes, and returns its standard output.
 // The error includes its standard error.
 func (c *Cluster) RunCommand(ctx context.Context, arguments ...string) (string, error) {
+	return runCommand(ctx, c.ListEndpoints(), arguments)
+}
+
+func runCommand(ctx context.Context, endpoints, arguments []string) (string, error) {
 	command := exec.CommandContext(ctx, GetBinary(), arguments...)
-	command.Env = append(command.Environ(), "KEELSON_ENDPOINTS="+strings.Join(c.ListEndpoints(), ","))
+	command.Env = append(command.Environ(), "KEELSON_ENDPOINTS="+strings.Join(endpoints, ","))
 	var standardError bytes.Buffer
 	command.Stderr = &standardError
 	output, err := command.Output()

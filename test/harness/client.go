@@ -2,6 +2,7 @@ package harness
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/verify"
@@ -11,7 +12,7 @@ import (
 // NewClient returns a Go client that knows every node. The end of the test closes it.
 func (c *Cluster) NewClient(options ...client.Option) *client.Client {
 	c.t.Helper()
-	created, err := client.New(c.ListEndpoints(), options...)
+	created, err := client.New(c.ListEndpoints(), slices.Concat(c.credentials.clientOptions, options)...)
 	c.requireNoError(err)
 	c.t.Cleanup(func() { _ = created.Close() })
 	return created
@@ -29,7 +30,5 @@ func (c *Cluster) NewLoadClient(host *sandbox.Host) verify.Client {
 // NewGatewayClient returns a client for a load that calls the HTTP gateway of node.
 func (c *Cluster) NewGatewayClient(node *Process) verify.Client {
 	const maxIdleConnections = 64
-	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections}
-	c.t.Cleanup(transport.CloseIdleConnections)
-	return verify.NewGatewayClient(&http.Client{Transport: transport}, "http://"+node.HTTPAddress)
+	return verify.NewGatewayClient(&http.Client{Transport: c.NewHTTPTransport(maxIdleConnections)}, node.GetURL())
 }

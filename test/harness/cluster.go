@@ -37,6 +37,8 @@ type Options struct {
 	NetworkFaults bool
 	// DiskFaults puts each data directory on a faultfs.Disk, which is slower than the real disk.
 	DiskFaults bool
+	// TLS secures every port. RunCommand then has no credential.
+	TLS bool
 	// Exclusive keeps the clusters of other tests, also of other packages, from running at the same time.
 	Exclusive bool
 	// NodeFlags and ManagerFlags are appended to the command lines.
@@ -54,9 +56,10 @@ type Cluster struct {
 	// Random makes the random choices of faults. Tests may use it too.
 	Random *rand.Rand
 
-	t       testing.TB
-	options Options
-	dev     *devcluster.Cluster
+	t           testing.TB
+	options     Options
+	dev         *devcluster.Cluster
+	credentials credentials
 
 	mutex        sync.Mutex
 	processes    []*Process
@@ -95,8 +98,10 @@ func Start(t testing.TB, options Options) *Cluster {
 	c.Directory, err = os.MkdirTemp("", "keelson-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	c.requireNoError(err)
 	t.Cleanup(c.removeDirectory)
+	c.credentials = c.createCredentials()
 	c.dev, err = devcluster.New(devcluster.Options{
 		Shape: options.Shape, Binary: GetBinary(), Directory: c.Directory, Configure: c.configureProcess, OnExit: c.handleExit,
+		ClientOptions: c.credentials.clientOptions,
 	})
 	c.requireNoError(err)
 	t.Cleanup(c.stopProcesses)
@@ -122,7 +127,7 @@ func (c *Cluster) Logf(format string, arguments ...any) {
 }
 
 func (c *Cluster) configureProcess(spec *devcluster.Spec) {
-	process := &Process{name: spec.Name, BackingDirectory: spec.DataDirectory}
+	process := &Process{name: spec.Name, BackingDirectory: spec.DataDirectory, credentials: c.credentials}
 	isServer := spec.Role != devcluster.RoleWorker
 	if isServer {
 		spec.Flags = append(spec.Flags, "--json", "--log-level", "debug")
@@ -134,6 +139,9 @@ func (c *Cluster) configureProcess(spec *devcluster.Spec) {
 			spec.Host = process.host.Address.String()
 			spec.Flags = append(spec.Flags, "--insecure")
 		}
+	}
+	if c.options.TLS {
+		c.configureTLS(spec)
 	}
 	if c.options.DiskFaults && isServer {
 		spec.DataDirectory += ".mount"

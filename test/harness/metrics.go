@@ -19,11 +19,11 @@ func (p *Process) FetchPage(path string) (string, error) {
 func (p *Process) FetchPageWithin(timeout time.Duration, path string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+p.HTTPAddress+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.GetURL()+path, nil)
 	if err != nil {
 		return "", err
 	}
-	response, err := httpClient.Do(request)
+	response, err := p.credentials.httpClient.Do(request)
 	if err != nil {
 		return "", err
 	}

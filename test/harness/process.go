@@ -23,6 +23,7 @@ type Process struct {
 
 	name          string
 	host          *sandbox.Host
+	credentials   credentials
 	isExitAllowed atomic.Bool
 	isPaused      atomic.Bool
 }

@@ -52,7 +52,9 @@ func checkRecord(recorded *record) (found violations, maxRecoveryTime time.Durat
 			found.checkAttempts(key, current, recorded.Isolations)
 		}
 		found.checkItems(key)
-		maxRecoveryTime = max(maxRecoveryTime, found.checkAvailability(key, recorded.QuorumTimes))
+		if !key.IsBulk {
+			maxRecoveryTime = max(maxRecoveryTime, found.checkAvailability(key, recorded.QuorumTimes))
+		}
 	}
 	found.checkWorkflows(recorded)
 	return found, maxRecoveryTime

@@ -36,14 +36,17 @@ type load struct {
 	versions map[[2]string]uint64
 }
 
-// startClients runs goroutinesPerKey closed loops on each key.
+// startClients runs goroutinesPerKey closed loops on each key but the bulk keys.
 func (l *load) startClients(seed uint64, goroutinesPerKey int, meanPause time.Duration) {
 	for keyIndex, key := range l.record.Keys {
+		if key.IsBulk {
+			continue
+		}
 		for index := range goroutinesPerKey {
 			random := rand.New(rand.NewPCG(seed, uint64(keyIndex*goroutinesPerKey+index)))
 			l.goroutines.Go(func() {
 				for !l.isStopping.Load() {
-					l.runOperation(random, key, l.makeOperation(random, key))
+					l.runOperation(random, key, l.makeOperation(random, key), l.transports)
 					time.Sleep(time.Duration(random.ExpFloat64() * float64(meanPause)))
 				}
 			})
@@ -127,15 +130,16 @@ func (l *load) makeWorkflowOperation(random *rand.Rand, key *keyHistory) *operat
 }
 
 // runOperation repeats an operation with a request ID after an unknown outcome, and sometimes concurrently or later.
-func (l *load) runOperation(random *rand.Rand, key *keyHistory, current *operation) {
+// It prefers the first two transports.
+func (l *load) runOperation(random *rand.Rand, key *keyHistory, current *operation, transports []transport) {
 	const maxRepeatCount = 3
 	l.addOperation(key, current)
 	chooseAttempt := func() func() result {
 		// The shortest timeout abandons operations in progress even without a fault.
 		timeout := time.Duration([]int{2, 100, 500, 500, 1000, 1000, 1000, 5000}[random.IntN(8)]) * time.Millisecond
-		via := l.transports[random.IntN(2)]
+		via := transports[random.IntN(2)]
 		if random.IntN(3) == 0 {
-			via = l.transports[random.IntN(len(l.transports))]
+			via = transports[random.IntN(len(transports))]
 		}
 		return func() result { return l.runAttempt(key, current, via, timeout) }
 	}
@@ -190,7 +194,7 @@ func (l *load) recordQuorum() error {
 	start := readMonotonicClock()
 	l.record.QuorumTimes = append(l.record.QuorumTimes, start)
 	for _, key := range l.record.Keys {
-		for l.getProgressTime(key) < start {
+		for !key.IsBulk && l.getProgressTime(key) < start {
 			if readMonotonicClock() > start+recoveryLimit {
 				return fmt.Errorf("key %s of table %s committed nothing for %v", key.Key, key.Table, recoveryLimit)
 			}

@@ -63,6 +63,8 @@ type fixture struct {
 	clientHost *sandbox.Host
 	eventPath  string
 	load       *load
+	// bulkTransports, if there are any, add a saturating load on bulkKeyCount more keys.
+	bulkTransports []transport
 }
 
 func startFixture(t *testing.T, options harness.Options, workerCount int) *fixture {
@@ -70,7 +72,11 @@ func startFixture(t *testing.T, options harness.Options, workerCount int) *fixtu
 	executable, err := os.Executable()
 	f.requireNoError(err)
 	var endpoints string
+	configure := options.Configure
 	options.Configure = func(spec *devcluster.Spec) {
+		if configure != nil {
+			configure(spec)
+		}
 		if spec.Role == devcluster.RoleWorker {
 			spec.Command = []string{executable, workerArgument, spec.Name, endpoints, f.eventPath}
 		}
@@ -90,9 +96,7 @@ func (f *fixture) requireNoError(err error) {
 
 func (f *fixture) newHTTPTransport(node *harness.Process) transport {
 	const maxIdleConnections = 32
-	pool := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections}
-	f.t.Cleanup(pool.CloseIdleConnections)
-	return newHTTPTransport(node.Name, node.HTTPAddress, &http.Client{Transport: pool})
+	return newHTTPTransport(node.Name, node.GetURL(), &http.Client{Transport: f.NewHTTPTransport(maxIdleConnections)})
 }
 
 // TestFixedSchedules runs its short subtests in sequence, so that on two cores they do not delay the start of the long test.
@@ -112,6 +116,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		Shape: devcluster.Shape{RackCount: maxNodeCount, PartitionCount: partitionCount}, NetworkFaults: true, DiskFaults: true, Seed: runSeed,
 		NodeFlags: []string{"--log-retention", "16MiB", "--memory", "512MiB"},
 	}, 2)
+	f.runRounds(basicScenarios, allScenarios, *duration)
+}
+
+// runRounds runs firstScenarios, and then permutations of laterScenarios until minDuration has passed.
+func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDuration time.Duration) {
 	f.clientHost = f.NewHost()
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable,
 		&keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 2, ReplicaCount: 4})
@@ -123,11 +132,11 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		transports = append(transports, f.newHTTPTransport(node))
 	}
 	var earlierKeys []*keyHistory
-	pending := slices.Clone(basicScenarios)
-	for round, start := 0, time.Now(); round == 0 || time.Since(start) < *duration; round++ {
+	pending := slices.Clone(firstScenarios)
+	for round, start := 0, time.Now(); round == 0 || time.Since(start) < minDuration; round++ {
 		if len(pending) < scenariosPerRound {
-			for _, index := range f.Random.Perm(len(allScenarios)) {
-				pending = append(pending, allScenarios[index])
+			for _, index := range f.Random.Perm(len(laterScenarios)) {
+				pending = append(pending, laterScenarios[index])
 			}
 		}
 		f.startLoad(fmt.Sprintf("r%d-", round), transports)
@@ -167,6 +176,12 @@ func (f *fixture) startLoad(prefix string, transports []transport) {
 				}
 			}
 		}
+	}
+	if len(f.bulkTransports) > 0 {
+		for index := range bulkKeyCount {
+			started.record.Keys = append(started.record.Keys, &keyHistory{Table: "default", Key: fmt.Sprint(prefix, "bulk-", index), IsBulk: true})
+		}
+		started.startBulkClients(f.Random.Uint64(), f.bulkTransports)
 	}
 	started.record.Keys = append(started.record.Keys, &keyHistory{Table: "default", Key: prefix + residentType, WorkflowType: residentType})
 	started.startClients(f.Random.Uint64(), goroutinesPerKey, *meanPause)

@@ -128,8 +128,10 @@ type keyHistory struct {
 	Table, Key string
 	// WorkflowType is empty if the key is not a workflow ID.
 	WorkflowType string
-	Operations   []*operation
-	FinalItems   []item
+	// IsBulk marks a key that is used too rarely for a check of its availability.
+	IsBulk     bool
+	Operations []*operation
+	FinalItems []item
 }
 
 // workerEvent is a delivery to the sink or, without an idempotency key, a commit acknowledged to a Run function.

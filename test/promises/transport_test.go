@@ -90,13 +90,13 @@ func convertWrite(body request) client.Write {
 }
 
 // newHTTPTransport uses only net/http and encoding/json, and interprets errors as docs/api.md prescribes.
-func newHTTPTransport(name, address string, httpClient *http.Client) transport {
+func newHTTPTransport(name, baseURL string, httpClient *http.Client) transport {
 	// responseMargin lets the node report its own deadline before the connection is abandoned.
 	const responseMargin = 200 * time.Millisecond
 	return transport{name, func(method string, body request, timeout time.Duration) result {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout+responseMargin)
 		defer cancel()
-		response, err := executeHTTP(ctx, httpClient, "http://"+address+"/keelson.v1."+method, body, timeout)
+		response, err := executeHTTP(ctx, httpClient, baseURL+"/keelson.v1."+method, body, timeout)
 		if err != nil {
 			return result{Code: codeNoResponse, Message: err.Error(), IsUnknown: true}
 		}

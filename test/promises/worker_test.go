@@ -151,7 +151,10 @@ func runWorker(name, endpoints, eventPath string) error {
 	residents.SetRun(func(_ context.Context, resident *workflow.Resident[accountState]) error {
 		return runResident(resident, appendEvent)
 	})
-	worker := workflow.NewWorker(workflow.Config{Endpoints: strings.Split(endpoints, ","), Name: name})
+	worker := workflow.NewWorker(workflow.Config{
+		Endpoints: strings.Split(endpoints, ","), Name: name,
+		CAFile: os.Getenv("KEELSON_TLS_CA"), CertFile: os.Getenv("KEELSON_TLS_CERT"), KeyFile: os.Getenv("KEELSON_TLS_KEY"),
+	})
 	worker.Register(newAccountType(accountType), residents)
 	worker.RegisterSink(sinkName, func(_ context.Context, effect workflow.Effect) error {
 		return appendEvent(workerEvent{WorkflowID: effect.WorkflowID, Nonce: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
