@@ -41,22 +41,40 @@ var busyScenarios = []scenario{
 	{"rollback", (*fixture).rollBackVoter},
 }
 
+var busyDiskScenarios = []scenario{
+	{"stalled disk", (*fixture).stallPrimaryDisk},
+	{"power loss", (*fixture).cutAllPower},
+	{"full disks", (*fixture).fillDisks},
+	{"overlapping faults", (*fixture).overlapFaults},
+}
+
+// stallPrimaryDisk blocks a batch loop in a read, so that its connections must return to their own goroutines.
+func (f *fixture) stallPrimaryDisk() {
+	node := f.chooseVoters()[0]
+	f.Logf("stall the disk of %v", node)
+	node.Disk.SetStalled(true)
+	f.holdFault()
+	node.Disk.SetStalled(false)
+}
+
 // TestPromisesHoldOnBusyNodes reaches the code that runs only while a node is short of CPU time and memory: the batch
 // loop, the eviction of rows and range records, and prefetching. It needs 6 cores, and TMPDIR on a real disk.
 func TestPromisesHoldOnBusyNodes(t *testing.T) {
 	if *busyDuration == 0 {
 		t.Skip("this test requires -promises.busy")
 	}
-	t.Run("Plaintext", func(t *testing.T) { checkBusyNodes(t, false) })
-	t.Run("TLS", func(t *testing.T) { checkBusyNodes(t, true) })
+	t.Run("Plaintext", func(t *testing.T) { checkBusyNodes(t, harness.Options{}, busyScenarios) })
+	t.Run("TLS", func(t *testing.T) { checkBusyNodes(t, harness.Options{TLS: true}, busyScenarios) })
+	t.Run("DiskFaults", func(t *testing.T) { checkBusyNodes(t, harness.Options{DiskFaults: true}, busyDiskScenarios) })
 }
 
-func checkBusyNodes(t *testing.T, usesTLS bool) {
+func checkBusyNodes(t *testing.T, variant harness.Options, faults []scenario) {
 	runSeed := cmp.Or(*seed, rand.Uint64())
 	t.Logf("seed %d", runSeed)
 	cores := listAllowedCores(t)
 	f := startFixture(t, harness.Options{
-		Shape: devcluster.Shape{NodeCount: busyNodeCount, PartitionCount: partitionCount}, NetworkFaults: true, TLS: usesTLS, Exclusive: true,
+		Shape: devcluster.Shape{NodeCount: busyNodeCount, PartitionCount: partitionCount}, Exclusive: true,
+		NetworkFaults: true, DiskFaults: variant.DiskFaults, TLS: variant.TLS,
 		Seed: runSeed, NodeFlags: []string{"--log-retention", "64MiB", "--memory", "64MiB"},
 		Configure: func(spec *devcluster.Spec) {
 			if spec.Role == devcluster.RoleNode {
@@ -78,7 +96,7 @@ func checkBusyNodes(t *testing.T, usesTLS bool) {
 		}
 	})
 	var scenarios []scenario
-	for _, current := range busyScenarios {
+	for _, current := range faults {
 		scenarios = append(scenarios, scenario{current.name, func(f *fixture) {
 			// The caches of restarted nodes fill, and their batch loops start.
 			time.Sleep(time.Second)
@@ -88,7 +106,7 @@ func checkBusyNodes(t *testing.T, usesTLS bool) {
 	}
 	f.runRounds(scenarios, scenarios, *busyDuration)
 	t.Logf("%.0f batch cycles, %.0f bytes read from disk", batchCycles.sumValues(), diskReadBytes.sumValues())
-	if batchCycles.sumValues() == 0 || diskReadBytes.sumValues() == 0 {
+	if batchCycles.sumValues() == 0 || diskReadBytes.sumValues() == 0 && !variant.DiskFaults {
 		t.Error("expected batch cycles, which need idle cores, and disk reads, which need TMPDIR on a real disk")
 	}
 }

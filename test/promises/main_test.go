@@ -134,7 +134,7 @@ func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDurati
 	var earlierKeys []*keyHistory
 	pending := slices.Clone(firstScenarios)
 	for round, start := 0, time.Now(); round == 0 || time.Since(start) < minDuration; round++ {
-		if len(pending) < scenariosPerRound {
+		for len(pending) < scenariosPerRound {
 			for _, index := range f.Random.Perm(len(laterScenarios)) {
 				pending = append(pending, laterScenarios[index])
 			}
