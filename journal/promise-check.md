@@ -42,7 +42,7 @@ plain HTTP.
 
 Not checked here, and so resting on the authors' tests: the 24-hour and 2-minute retentions, bit flips and failed syncs,
 forced recovery, service without a manager, the absence of errors during planned changes, parking and cancellation, the
-restart time of a Run function, the limits of inboxes, timers and connections, binary gRPC, the TypeScript SDK and security.
+restart time of a Run function, the limits of inboxes, timers and connections, binary gRPC, the TypeScript SDK and authorization.
 
 ## Method
 
@@ -93,6 +93,32 @@ Both ran on 4 cores of a heavily loaded machine, with 5 to 7 nodes, 3 manager me
 
 The check was repeated on the release's code, commit `4ad2c44`: 605 s, 112 fault scenarios, 464,000 operations and 167,505 steps, a
 longest recovery of 6.0 s, and no violation.
+
+## Busy nodes
+
+The batch loop, the segmented cache and prefetching came later, and a second model that wrote none of the product reviewed
+them. The check above does not reach most of that code: its nodes are mostly idle, have few connections and hold 13 hot keys in
+512 MiB. `TestPromisesHoldOnBusyNodes` pins 4 nodes with 64 MiB to one core each, and adds 48 clients that run 144 closed loops on
+5,000 skewed keys, with an occasional value of 300 KiB. All of these operations are recorded and checked too, except for the
+availability of each key. The table files leave the page cache every 100 ms. Reads through FUSE do not count as disk reads, so
+the variant with disk faults does not prefetch. The test needs idle cores, and so runs only with `-promises.busy`.
+
+It fails without batch cycles or disk reads. A build with `-cover` showed that the other paths run too. Only a node that exits
+gracefully writes its counters, so these are lower bounds: 2,886 evicted segments, 5,072 records kept at an eviction,
+9,816 writes into range records (901 deletes), 7,216 prefetched gets and 5,327 prefetched scans, 2,191 actions posted to a locked shard, and 10
+blocked cycles. Three builds with one defect each ran both tests:
+
+| Defect | Default test | Busy nodes |
+|---|---|---|
+| A delete leaves the range record unchanged | linearizability, atomic write | the same |
+| A row that survives an eviction loses its flag for an absent key | passed | two nodes panic |
+| A prefetched get reads another sort key | passed | linearizability |
+
+Read without a finding: the cache's pins, epochs, range records and session rows; every caller that holds a value from a
+`Reader`, since recycled segments turn a late use into wrong data; the poller with TLS and with a concurrent close; the
+hand-over of output and requests when a batch loop stops; the shard inbox; gets that read after their confirmation; the rack
+probe, the stall limiter, batched orders and the manager's background checkpoint. The rack probe and the stall limiter need 8
+nodes or more, so no run here reaches them.
 
 ## Findings
 
