@@ -75,6 +75,11 @@ and a reply object (762 and 762 against 767 and 772). Together they gave 852 and
 machine with 4,096 in flight, the quiet pair gave 815 against 630, and the two pairs that its host disturbed gave 464 against 492 and 523
 against 474. That is weak evidence for a gain. Five or six processors on four cores gained nothing either.
 
+The inbox brought a bug, which the full timer test found as one timer that fired 99 µs early after a failover. A shard read the
+clock and then took its posted messages, so an entry could be newer than the shard's time. A secondary keeps the highest
+lead of an entry's time over its own clock, and starts from it as a primary. The shard now takes the messages first. The cause was found by
+reading the code; the race was not reproduced.
+
 ## Rejected without building
 
 - Busy-polling the sockets. It would make the one-client figures look good and burn a core on every node.

@@ -31,20 +31,16 @@ func (b *shardInbox) tryPost(action func(*shardRunner)) bool {
 	return true
 }
 
-// runPosted runs under the shard's lock.
-func (r *shardRunner) runPosted() {
-	b := &r.inbox
+// takeActions runs under the shard's lock. Its result is valid until the next call.
+func (b *shardInbox) takeActions() []func(*shardRunner) {
 	if !b.hasActions.Load() {
-		return
+		return nil
 	}
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	b.running, b.actions = b.actions, b.running[:0]
 	b.hasActions.Store(false)
-	b.mutex.Unlock()
-	for _, action := range b.running {
-		action(r)
-	}
-	clear(b.running)
+	return b.running
 }
 
 // postToShards is runOnShards, except that action may run on another goroutine after the call has returned. The actions

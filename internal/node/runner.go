@@ -122,12 +122,18 @@ func (r *shardRunner) tryLock(out *output) bool {
 }
 
 func (r *shardRunner) enterShard(out *output) {
+	// The time must be later than the arrival of every message. A replica would otherwise take an entry's time for a
+	// lead of the partition's clock, and fire timers early as a primary.
+	posted := r.inbox.takeActions()
 	now := time.Now()
 	monotonic := now.Sub(r.node.startTime)
 	r.lockTime.Store(int64(monotonic))
 	r.output = out
 	r.shard.SetTime(monotonic, id.Time(now.UnixMicro()))
-	r.runPosted()
+	for _, action := range posted {
+		action(r)
+	}
+	clear(posted)
 }
 
 func (r *shardRunner) flushAndUnlock() {
