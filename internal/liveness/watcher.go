@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -76,7 +77,7 @@ func (w *Watcher) SetCandidates(now time.Duration, candidates []Candidate) {
 }
 
 // orderRing returns the candidates in the order of a ring that starts after self. The ring spaces the nodes of each rack
-// evenly, so that with racks of equal size every node watches watcherCount others: each subject costs an idle watcher
+// evenly, so that with racks of equal size nearly every node watches watcherCount others: each subject costs an idle watcher
 // ten wake-ups a second.
 func orderRing(self Candidate, candidates []Candidate) []Candidate {
 	type entry struct {
@@ -97,7 +98,8 @@ func orderRing(self Candidate, candidates []Candidate) []Candidate {
 		if a.fraction != b.fraction {
 			return cmp.Compare(a.fraction, b.fraction)
 		}
-		return cmp.Compare(a.Rack, b.Rack)
+		// The order of the racks differs for each rank, so that a split leaves most nodes of each rack a watcher.
+		return cmp.Compare(bits.Reverse64(uint64(a.ID)), bits.Reverse64(uint64(b.ID)))
 	})
 	start := slices.IndexFunc(entries, func(e entry) bool { return e.ID == self.ID }) + 1
 	for index := range candidates {

@@ -46,14 +46,18 @@ func TestWatchersAreInDistinctOtherRacks(t *testing.T) {
 		candidate := Candidate{ID: id.HashNodeName(fmt.Sprint("node-", index)), Rack: fmt.Sprint("rack-", index%15)}
 		candidates, racks[candidate.ID] = append(candidates, candidate), candidate.Rack
 	}
-	subjectCounts := map[id.Node]int{}
+	subjectCounts, rackPairs := map[id.Node]int{}, map[[2]string]int{}
 	for _, self := range slices.Clone(candidates) {
 		watchers := chooseWatchers(self, candidates)
 		if len(watchers) != 2 || racks[watchers[0]] == racks[watchers[1]] || racks[watchers[0]] == self.Rack || racks[watchers[1]] == self.Rack {
 			t.Fatalf("node in %s has watchers %x", self.Rack, watchers)
 		}
 		for _, watcher := range watchers {
-			if subjectCounts[watcher]++; subjectCounts[watcher] > watcherCount {
+			pair := [2]string{self.Rack, racks[watcher]}
+			if rackPairs[pair]++; rackPairs[pair] > 20 {
+				t.Fatalf("%s watches more than half of %s", racks[watcher], self.Rack)
+			}
+			if subjectCounts[watcher]++; subjectCounts[watcher] > watcherCount+1 {
 				t.Fatalf("node %x watches %d nodes", watcher, subjectCounts[watcher])
 			}
 		}

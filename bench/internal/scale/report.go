@@ -176,7 +176,8 @@ func (r *Report) writeWindow(table io.Writer, begin, end time.Duration) {
 		if sample.ResponseTime >= begin && sample.ResponseTime < end {
 			highest.NodesDown, highest.WithoutPrimary = max(highest.NodesDown, sample.NodesDown), max(highest.WithoutPrimary, sample.WithoutPrimary)
 			highest.UnderReplicated = max(highest.UnderReplicated, sample.UnderReplicated)
-			highest.Reconfigurations = max(highest.Reconfigurations, sample.Reconfigurations-r.Statuses[0].Reconfigurations)
+			// Answers can overtake each other, so a later sample can have a lower total than the first.
+			highest.Reconfigurations = max(highest.Reconfigurations, sample.Reconfigurations-min(sample.Reconfigurations, r.Statuses[0].Reconfigurations))
 		}
 	}
 	var highestCores float64
