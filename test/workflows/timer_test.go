@@ -87,7 +87,8 @@ func (f *fixture) checkIdleCost(count int) {
 }
 
 func TestTimersFireOnceAndNeverEarly(t *testing.T) {
-	f := startFixture(t, harness.Options{})
+	// With this budget, the first half of the idle workflows fills the caches several times over.
+	f := startFixture(t, harness.Options{NodeFlags: []string{"--memory", "256MiB"}})
 	f.addWorker()
 	f.addWorker()
 	if *isFull {
