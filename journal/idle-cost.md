@@ -59,4 +59,9 @@ included the scrub at 310 s.
 The heap check assumes that the first million fills every cache, which no longer holds. Between the two measurements, one
 node's block cache grew by 50 MiB, and the trees that order rows before their write-back by 24 MiB. The guess was that
 `--memory 512MiB` would fill both in the first half. It did not: one such run grew from 470 to 643 MiB, or 181 B for each
-workflow, and used 0.047 cores. That run has no profile, so the growth is not yet shown to be bounded.
+workflow, and used 0.047 cores. That run has no profile, so it did not show that the growth is bounded.
+
+The trees were indeed missing from the cache's budget, and now count. With `--memory 256MiB`, which the test now sets, the second million
+changed the heap by -19 B a workflow; with the default 2 GiB, whose caches were half full, by 127 B. The CPU limit still fails: 0.042 and
+0.043 cores on 24 shared cores, and 0.049 with no workflow at all. A profile of three idle nodes (0.022 cores) had only wake-ups for
+liveness beacons, at about 85 µs for each context switch.
