@@ -24,6 +24,8 @@ type checkpointState struct {
 	hasAllData bool
 	// replayedBase is the base of the latest state record. It is used only between Replay and Recover.
 	replayedBase *wire.LogBase
+	// replayedRewrite is the incomplete rewrite that the latest records belong to, or nil.
+	replayedRewrite *entryLog
 }
 
 // NeedsCheckpoint reports whether a finished copy waits for a checkpoint to become consistent.
@@ -82,7 +84,7 @@ func (r *replica) compactLog(oldPosition, limitPosition id.Position, readBudget 
 		r.writeState(false)
 	}
 	for offset, entry := range tail {
-		l.positions[offset] = r.writeRecord(entry, nil, false)
+		l.positions[offset] = r.writeRecord(entry, nil, false, l.getLastIndex())
 	}
 }
 

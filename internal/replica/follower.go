@@ -177,7 +177,8 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		f.consistentMatch = max(f.consistentMatch, index)
 	}
 	// A probe proves that the follower is alive, not that its disk makes progress.
-	if index >= f.match && (f.isProbing || f.next <= f.match) {
+	// While it has not synced through the base, ending the probe would only start the next one at once.
+	if index >= f.match && (f.isProbing && f.match >= r.log.getBaseIndex() || f.next <= f.match) {
 		f.isProbing, f.probeInterval, f.next = false, 0, f.match+1
 	}
 	count := 0

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -263,6 +264,58 @@ func TestCrashDuringTailRewriteLosesNoEntry(t *testing.T) {
 		if actual := node.host.ListReplicas()[0].LastIndex; actual != expected {
 			t.Fatalf("last index %d after %d rewritten records, expected %d", actual, syncedCount, expected)
 		}
+	}
+}
+
+func TestInterruptedRewriteLosesNoEntryAfterItsOriginalsAreReleased(t *testing.T) {
+	for syncedCount := range 9 {
+		c := newTestCluster(t)
+		c.nodes[2].isCutOff = true
+		for index := range 5 {
+			c.putValue(0, strconv.Itoa(index), "1")
+		}
+		node := c.nodes[1]
+		releasedEnd := id.Position(len(node.records) - 2)
+		node.writeCheckpoint(false)
+		node.syncCount = min(len(node.records), node.syncCount+syncedCount)
+		node.restartHost()
+		c.putValue(0, "last", "1")
+		c.advanceTime(time.Second)
+		expected := node.host.ListReplicas()[0].LastIndex
+		// This checkpoint drops the first entries and leaves the others where they are.
+		node.host.BeginCheckpoint()
+		node.flushedStore = mapStore{maps.Clone(node.store.rows), node.store.progress}
+		node.releasedCount = int(node.host.FinishCheckpoint(releasedEnd, releasedEnd))
+		node.syncCount = len(node.records)
+		node.restartHost()
+		if actual := node.host.ListReplicas()[0].LastIndex; actual != expected {
+			t.Fatalf("last index %d after %d rewritten records, expected %d", actual, syncedCount, expected)
+		}
+	}
+}
+
+func TestStalledVoterBehindLogBaseIsProbedOnlyByTimer(t *testing.T) {
+	c := newTestCluster(t)
+	c.nodes[2].isSyncBlocked = true
+	for index := range 5 {
+		c.putValue(0, strconv.Itoa(index), "1")
+	}
+	c.nodes[0].runCheckpoint(true)
+	probeCount := 0
+	c.nodes[0].onSend = func(message *wire.PeerMessage) {
+		if message.Probe {
+			if probeCount++; probeCount > 100 {
+				t.Fatal("more than 100 probes in 3 s")
+			}
+		}
+	}
+	c.advanceTime(3 * time.Second)
+	c.nodes[2].isSyncBlocked = false
+	c.putValue(0, "last", "1")
+	c.advanceTime(3 * time.Second)
+	c.requireSameData(0, 2)
+	if count := c.nodes[2].host.GetStatistics().CopiesStarted; count != 0 {
+		t.Fatalf("%d copies for a voter that holds every entry", count)
 	}
 }
 

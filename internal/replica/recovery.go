@@ -20,9 +20,14 @@ func (h *Host) Replay(position id.Position, record *wire.LogRecord) {
 	if r == nil {
 		r = h.addReplica(id.Partition(record.Partition))
 	}
-	if record.State != nil {
+	rewrite := r.checkpoint.replayedRewrite
+	r.checkpoint.replayedRewrite = nil
+	switch {
+	case record.State != nil:
 		r.replayState(position, record)
-	} else {
+	case record.RewriteLastIndex != 0:
+		r.replayRewrite(position, record, rewrite)
+	default:
 		r.replayEntry(position, record.Entry)
 	}
 	r.commit = max(r.commit, id.Index(record.CommitIndex))
@@ -43,11 +48,27 @@ func (r *replica) replayState(position id.Position, record *wire.LogRecord) {
 	}
 }
 
+// replayRewrite replaces the log only with a complete rewrite. After a crash in the middle of one, the replica goes on with
+// the original entries, and the WAL can later lose the first of those while it still has the incomplete copy.
+func (r *replica) replayRewrite(position id.Position, record *wire.LogRecord, rewrite *entryLog) {
+	if base := r.checkpoint.replayedBase; rewrite == nil {
+		if record.Entry.Index != base.GetIndex()+1 {
+			base = &wire.LogBase{Index: record.Entry.Index - 1} // The start was in a released segment.
+		}
+		rewrite = new(makeEntryLog(base))
+	}
+	if rewrite.addEntry(record.Entry, position); record.Entry.Index == record.RewriteLastIndex {
+		r.log = *rewrite
+	} else {
+		r.checkpoint.replayedRewrite = rewrite
+	}
+}
+
 func (r *replica) replayEntry(position id.Position, entry *wire.Entry) {
 	index, number := id.Index(entry.Index), id.Number(entry.Number)
 	switch base := r.checkpoint.replayedBase; {
 	case index > r.log.getBaseIndex() && r.log.containsEntry(number, index):
-		// A checkpoint rewrote this entry. Its successors must survive a crash in the middle of the rewrite.
+		// This is a rewrite without RewriteLastIndex, which format 1 allows. The entry's successors must survive.
 		return
 	case index > r.log.getBaseIndex() && index <= r.log.getLastIndex():
 		r.log.removeFrom(index)

@@ -137,11 +137,11 @@ func (r *replica) sendMessage(to address, message *wire.PeerMessage) {
 	r.host.environment.Send(to.Node, wire.Lane_LANE_DEFAULT, message)
 }
 
-func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clearLog bool) id.Position {
+func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clearLog bool, rewriteLastIndex id.Index) id.Position {
 	h := r.host
 	record := &h.record
 	record.Partition, record.CommitIndex = uint64(r.partition), uint64(r.commit)
-	record.Entry, record.State, record.ClearLog = entry, state, clearLog
+	record.Entry, record.State, record.ClearLog, record.RewriteLastIndex = entry, state, clearLog, uint64(rewriteLastIndex)
 	start, end := h.environment.AppendRecord(record)
 	r.writtenEnd = end
 	if !r.isUnsynced {
@@ -155,7 +155,7 @@ func (r *replica) writeState(clearLog bool) {
 	r.statePosition = r.writeRecord(nil, &wire.ReplicaState{
 		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.base, CopyEpoch: r.copyEpoch,
 		Tombstone: r.isTombstone, TableDropped: r.isTableDropped,
-	}, clearLog)
+	}, clearLog, 0)
 }
 
 // raisePromise rejects every lower number from now on. Nothing is acknowledged until the promise is durable.
@@ -195,7 +195,7 @@ func (r *replica) updateKeyRange() {
 }
 
 func (r *replica) appendEntry(entry *wire.Entry) {
-	r.log.addEntry(entry, r.writeRecord(entry, nil, false))
+	r.log.addEntry(entry, r.writeRecord(entry, nil, false, 0))
 	r.log.cached = append(r.log.cached, entry)
 	r.clockOffset = max(r.clockOffset, id.Time(entry.Time)-toPartitionTime(r.host.now))
 	r.host.cachedBytes += len(entry.Payload)

@@ -519,9 +519,12 @@ type LogRecord struct {
 	CommitIndex uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	State       *ReplicaState          `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// Discards every earlier entry of the partition.
-	ClearLog      bool `protobuf:"varint,5,opt,name=clear_log,json=clearLog,proto3" json:"clear_log,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClearLog bool `protobuf:"varint,5,opt,name=clear_log,json=clearLog,proto3" json:"clear_log,omitempty"`
+	// Set in each entry of a checkpoint's copy of a whole log, to the index of its last entry. The copy takes effect only
+	// with that entry.
+	RewriteLastIndex uint64 `protobuf:"varint,6,opt,name=rewrite_last_index,json=rewriteLastIndex,proto3" json:"rewrite_last_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -587,6 +590,13 @@ func (x *LogRecord) GetClearLog() bool {
 		return x.ClearLog
 	}
 	return false
+}
+
+func (x *LogRecord) GetRewriteLastIndex() uint64 {
+	if x != nil {
+		return x.RewriteLastIndex
+	}
+	return 0
 }
 
 // ReplicaState is the durable state of a replica apart from its entries and its applied data.
@@ -1111,13 +1121,14 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12D\n" +
-	"\rconfiguration\x18\x04 \x01(\v2\x1e.keelson.wire.v1.ConfigurationR\rconfiguration\"\xcc\x01\n" +
+	"\rconfiguration\x18\x04 \x01(\v2\x1e.keelson.wire.v1.ConfigurationR\rconfiguration\"\xfa\x01\n" +
 	"\tLogRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12,\n" +
 	"\x05entry\x18\x02 \x01(\v2\x16.keelson.wire.v1.EntryR\x05entry\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x123\n" +
 	"\x05state\x18\x04 \x01(\v2\x1d.keelson.wire.v1.ReplicaStateR\x05state\x12\x1b\n" +
-	"\tclear_log\x18\x05 \x01(\bR\bclearLog\"\xd9\x01\n" +
+	"\tclear_log\x18\x05 \x01(\bR\bclearLog\x12,\n" +
+	"\x12rewrite_last_index\x18\x06 \x01(\x04R\x10rewriteLastIndex\"\xd9\x01\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +

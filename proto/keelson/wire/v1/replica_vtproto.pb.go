@@ -344,6 +344,11 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RewriteLastIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewriteLastIndex))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ClearLog {
 		i--
 		if m.ClearLog {
@@ -944,6 +949,9 @@ func (m *LogRecord) SizeVT() (n int) {
 	}
 	if m.ClearLog {
 		n += 2
+	}
+	if m.RewriteLastIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RewriteLastIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1917,6 +1925,25 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClearLog = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewriteLastIndex", wireType)
+			}
+			m.RewriteLastIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewriteLastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3778,6 +3805,25 @@ func (m *LogRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ClearLog = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RewriteLastIndex", wireType)
+			}
+			m.RewriteLastIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RewriteLastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
