@@ -72,7 +72,7 @@ whole rack of at least 8 nodes that is silent for about 275 ms. With dropped pac
 ## Two subjects for every watcher
 
 On the ring of IDs a node watched up to six others, and each costs ten wake-ups a second. The ring now orders nodes by their
-rank within their rack, so racks of equal size give every node exactly two. A registration shifts the watchers of more nodes
+rank within their rack, so racks of equal size give nearly every node two. A registration shifts the watchers of more nodes
 than before, but a failure does not, because dead nodes keep their positions. The worst of 600 idle nodes went from 1.36% of
-a core to 0.66%, and the median from 0.93% to 0.40%. The earlier run shared its cores with other jobs, so only the ratio of
-worst to median is comparable, and it did not improve (1.5, then 1.65); with 120 nodes it is 1.2.
+a core to 0.66%, and the median from 0.93% to 0.40%. The earlier run shared its cores with other jobs, so the gain of
+the ring itself is unproven: the ratio of worst to median did not improve (1.5, then 1.65), although with 120 nodes it is 1.2.

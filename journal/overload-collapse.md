@@ -84,3 +84,10 @@ which led to the read rounds.
 ## Still open
 
 Calls that succeed during the overload take 4 to 5 s, because nothing sheds load for a delay in the network.
+
+## At full size
+
+With all changes, 1,000 nodes on 100 machines with 5 million workflows were offered 800,000 ops/s for 16 s, three times their
+peak. Goodput stayed between 125,000 and 256,000. The longest time without a status was 0.41 s. At the onset 9 nodes were
+declared dead and 2,394 partitions had no primary; later it was at most 1 and 266. All partitions had a primary 10.8 s after
+the end. There was no wrong answer among 5.8 million calls and 1.26 million shipments read back, and no violation.

@@ -1,7 +1,7 @@
 # Scale on real machines
 
 docs/scale.md has the results. This is how they were reached: 50 one-core machines, then 30 with three cores, 600 with
-three, 1,000 with one, and 50 with three. Every figure is one run.
+three, 1,000 with one, and 50 with three. The last sections put many nodes on each machine. Every figure is one run.
 
 ## Packets, not Keelson's CPU, limit a small machine
 
@@ -49,7 +49,7 @@ and a forced rewrite is still unbounded.
 In the slowest run, all 40 nodes were down after at most 0.85 s, and the 2,680 failovers ended at 1.52 s. Meanwhile a
 status request waited up to 0.5 s, although the leader averaged 0.24 cores over those 2 s. One untested explanation is
 packets again: the verdicts arrive apart, and each gives some 64 nodes their own messages for five phases. Collecting them
-for about 25 ms would send each node one message a phase. It was not tried.
+for about 25 ms would send each node one message a phase. "A rack's failover under a second" follows that up.
 
 ## The run under load on 1,000 one-core machines failed
 
@@ -70,13 +70,71 @@ The run's checks failed in two ways.
   the six are proven, and the data is gone.
 
 The same machines then gave the cold-start and rack-loss times, without load. A repeat should use 2 cores a machine, wait
-for every preload, and raise the load in steps.
+for every preload, and raise the load in steps. [The overload collapse](overload-collapse.md) has the follow-up.
+
+## A rack's failover under a second
+
+The figure itself was too high by up to a polling interval plus the status request's delay. The status now gives the age of
+the last failover, and the collector subtracts it. Three changes then went in, of which only the first was timed apart.
+
+1. One verdict for the whole rack ([failure detection](failure-detection.md)). Detection takes 0.3 s, where it took up to 0.85 s.
+2. The leader reconciles 2,048 partitions a step, and a rack marks 14,400, so each node got up to seven messages with seals.
+   Orders now wait, for at most 50 ms, until no partition is left to reconcile.
+3. FINALIZE and its answer are two of about six packets that a failover costs the leader's machine, and no client waits for
+   them. While 64 attempts are in flight, FINALIZE waits for up to 400 ms or for another message to its node.
+
+| Nodes, machines × cores | Load, ops/s | Primaries after | With the leader |
+|---|---|---|---|
+| 200, 20 × 2, a rack of 10%; original code | 10,000 | 2.4 s, over 4 s | |
+| the same, change 1 | 10,000 | 1.7 s, over 4 s | 4.0 s |
+| the same, change 1 | 6,000 | 1.6 to 3.1 s (six runs) | |
+| 1,000, 50 × 4 | 20,000 | 0.70 s | 1.05 s |
+| 1,000, 100 × 4 | 100,000 | 0.78, 0.84 s | |
+| the same | 150,000 | 0.95 s | 1.54 s |
+| the same | 200,000 | over 4 s | |
+
+The small cluster misled at first. Its machines had 110 failovers each on 2 cores that were already 60% busy, and a failover
+costs about 55 segments, so it measured their saturation. Its 2,000 failovers also exceeded the window of 1,600. The 600
+separate machines were not measured again.
+
+The extension of probes during congestion has a price. At 200,000 ops/s it delayed the rack's verdict to 1.3 s. During the
+repair of a rack, 8 wrong verdicts switched it on, and a second failure was then detected after 1.5 s and missed its 2 s.
+On 600 machines with seven times the cores for each node, and without the extension, that took 1.93 s. Pacing the start of a
+repair, which begins thousands of copies at once, is the untried remedy.
+
+## A split found watchers that fail together
+
+The first balanced ring ordered the racks by name, so a rack's watchers were all in the next two racks. In the split of 1,000
+nodes, 160 were declared dead within a second and the other 240 only by the heartbeat timeout, 2 to 3 s later. Each rank now
+has its own order of racks, at the cost of a third subject for some nodes. That change came after the runs on many machines.
+
+## Ten thousand clients
+
+With 100,000 partitions the routing table has 1 MB. The first run, with 200 clients on each machine and during rebalancing,
+failed three calls in four. A client asked a further node after 200 ms, then 400 ms, so slow downloads multiplied.
+
+| 300 nodes, 100,000 partitions, 10 machines; alternating | Slowest call |
+|---|---|
+| 100 clients a machine, hedged downloads | 3.6, 2.3 s |
+| 100 clients a machine, one download at a time | 1.5, 1.2 s |
+| 200 clients during rebalancing, one download at a time | 10% time out |
+| 200 clients, and refreshes spaced by 10 µs a partition | 4.9, 2.3 s |
+
+The last row had far less rebalancing, so it does not isolate that change. At full size, 0.4 to 0.5% of the first calls still
+time out. Some errors were timeouts of a name lookup in a local file, which points to starved generators. It was not profiled.
+
+## Rolling restart
+
+The script restarted a batch every 5 s without waiting. Under load some nodes took longer to return, so batches overlapped,
+broke quorums and failed 46 calls. A second run waited for each batch: the manager's log shows at most 41 nodes down. Its
+machines had to be returned before the collector finished its check, so its calls' results are lost. The run on one machine
+in docs/scale.md uses `keelson node upgrade` itself.
 
 ## Method
 
 - A rack fails by SIGSTOP at an agreed time, because a network partition reaches hundreds of machines over many seconds.
-  The stopped machines' kernels still acknowledge packets until their buffers fill. Dropped packets were tested only in
-  the split of 50 machines.
+  The stopped machines' kernels still acknowledge packets until their buffers fill. The runs with many nodes a machine add
+  a routing rule that drops every packet of the nodes' sockets.
 - Results go to one collector over HTTP, because a thousand time series and histories are too large to copy back.
 - The collector first printed an infinite delay for the second failure of the repair: it expected the nodes that were down
   just before, and those were being removed. The 1.93 s is read from that run's samples, and the analysis is corrected.
