@@ -62,11 +62,11 @@ are one message each. Two changes followed, which were not timed apart:
 
 | 600 nodes, 40,000 partitions, tmpfs | Before | After |
 |---|---|---|
-| Tables ready | 9.1, 10.1, 14.1 s | 4.9 s |
-| Nodes' CPU time for that | 126, 142 s | 80 s |
-| Cold start | 10.7, 15.9, 26.8 s | 8.5 s |
+| Tables ready | 9.1, 10.1, 14.1 s | 4.9, 7.1 s |
+| Nodes' CPU time for that | 126, 142 s | 80, 96 s |
+| Cold start | 10.7, 15.9, 26.8 s | 8.5, 12.9 s |
 
-The later run had nearly all 32 cores, which explains much of its wall times. The CPU time is the better comparison.
+The first of the later runs had nearly all 32 cores, and the second shared them with a heavy job. The CPU time is the better comparison.
 
 ## A checkpoint of a million partitions
 
