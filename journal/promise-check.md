@@ -118,7 +118,17 @@ Read without a finding: the cache's pins, epochs, range records and session rows
 `Reader`, since recycled segments turn a late use into wrong data; the poller with TLS and with a concurrent close; the
 hand-over of output and requests when a batch loop stops; the shard inbox; gets that read after their confirmation; the rack
 probe, the stall limiter, batched orders and the manager's background checkpoint. The rack probe and the stall limiter need 8
-nodes or more, so no run here reaches them.
+nodes or more, so no run here reaches them. The review missed that the inbox let a shard read its clock before a message's
+arrival, which fired a timer 99 µs early ([request-dispatch.md](request-dispatch.md)); this check's tolerance is 100 ms.
+
+**With a `-race` build of the servers** the detector reported nothing. The default scenarios (40 in 183 s) and the busy variants
+without and with TLS passed. The busy variant with disk faults **failed in all three runs** (seed 6640073295126072603; two of them
+with extra sampling): for 30 s, no call on one workflow succeeded. Every partition had a primary where the status was read, and the
+workflow kept committing steps, but only 3 to 8 a second: its node was at 100% CPU and shed about 1,000 requests a second. A
+workflow on a less loaded node ran 50 steps a second and sent it messages faster than that. Its inbox reached 30 to 60 messages, a
+call waits for all earlier messages, and the load's longest timeout is 5 s. No promise covers the latency of an overloaded
+workflow, so the test's measure of progress is stricter than promise 5 there. The test is unchanged. Those runs ended before
+their records were checked.
 
 ## Findings
 
