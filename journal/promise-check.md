@@ -123,16 +123,31 @@ arrival, which fired a timer 99 µs early ([request-dispatch.md](request-dispatc
 
 **With a `-race` build of the servers** the detector reported nothing. The default scenarios (40 in 183 s) and the busy variants
 without and with TLS passed. The busy variant with disk faults **failed in all three runs** (seed 6640073295126072603; two of them
-with extra sampling): for 30 s, no call on one workflow succeeded. Every partition had a primary where the status was read, and the
+with extra sampling): for 30 s, no call on one workflow succeeded. Every partition had a primary, and the
 workflow kept committing steps, but only 3 to 8 a second: its node was at 100% CPU and shed about 1,000 requests a second. A
 workflow on a less loaded node ran 50 steps a second and sent it messages faster than that. Its inbox reached 30 to 60 messages, a
 call waits for all earlier messages, and the load's longest timeout is 5 s. No promise covers the latency of an overloaded
 workflow, so the test's measure of progress is stricter than promise 5 there. The test is unchanged. Those runs ended before
 their records were checked.
 
+## The check of commit `0df3c80`
+
+These runs followed the last fix, on 6 cores and with new seeds. None had a violation. That fix, the replay of an interrupted
+rewrite of a log, came from the simulator; no run of this check had shown the bug. It was read without a finding.
+
+| | All scenarios | Busy nodes: plaintext, TLS, disk faults |
+|---|---|---|
+| Seeds | 16040970290974703636 | 2500023014014840731, 14034239351985647960, 17518109492908418306 |
+| Duration, fault scenarios | 619 s, 160 of 18 kinds | 563 s, 72 of 12 kinds |
+| Operations, committed steps | 635,595, 238,814 | 1,216,597, 62,398 |
+| Attempts with an unknown outcome | 40,101 | 109,003 |
+| Attempts refused as `resource_exhausted` | 6,072 | 15,330 |
+| Longest time from a quorum to a commit on every hot key | 3.2 s | 3.3 s |
+| Batch cycles, bytes read from disk | not measured | 7.6 million, 20.5 GB |
+
 ## Findings
 
-The random runs found no violation. All four findings came from reading the code, and each has a test that failed before
+The first review had four findings. Its random runs found no violation: all four came from reading the code, and each has a test that failed before
 its fix.
 
 1. **Acknowledged writes were lost after a rollback of the primary's disk, although a live secondary held them.** Marks
