@@ -54,6 +54,16 @@ The rows differ in load for each node, and the cost of an operation falls with l
   expensive mode exactly when it was short of CPU. It is now 40 ms without a delay.
 - The target is 55 to 70% CPU. A lower one lengthens the cycles sooner, but would hold a closed loop with many clients at that utilization.
 
+Write-backs that the cache's limits started were still not paced. All partitions become dirty together after a checkpoint, so they also reached
+the age limit together. Starting them earlier, one at a time and within the background share, took the p99 of 75 s at 100,000 ops/s on 10 nodes
+from 107 / 115 ms to 33 / 33 ms (one run each, together with a watchdog that counts each connection read as progress).
+
+On the full rig with 10 generators and measurements of 5 s, three runs each in separate series, the code before these changes and the
+segmented cache holds 4,430 ops/s a core at 157 to 162 µs an operation, and the code after them 7,490, 9,120 and 10,400 at 70 to 80 µs. So the gain is about
+a factor of 2; the rest of the distance from 2,620 is due to the rig and the machine. It does not last as the data grows: at 90,000 ops/s the
+p99 of writes went from 20 to 32 ms within 5 minutes, and at 64,000 from 8 to 20 ms within 20. After two minutes on the smaller rig,
+compactions already cost about 18 µs an operation.
+
 ## No gain
 
 | Attempt, 10 nodes at 110,000 ops/s | p99 of writes | Unchanged, in the same series |

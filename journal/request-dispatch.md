@@ -73,7 +73,8 @@ behind the goroutine that released it. They now leave their messages with a lock
 and 842 thousand ops/s against 780, 750, 733 and 783). Neither did reading a get's value after its confirmation, which saves a copy
 and a reply object (762 and 762 against 767 and 772). Together they gave 852 and 740. In three alternating pairs on a separate
 machine with 4,096 in flight, the quiet pair gave 815 against 630, and the two pairs that its host disturbed gave 464 against 492 and 523
-against 474. That is weak evidence for a gain. Five or six processors on four cores gained nothing either.
+against 474. That is weak evidence for a gain. With all other changes since `b05536f`, three quiet alternating pairs gave 771, 907 and 872
+against 630, 745 and 809. Five or six processors on four cores gained nothing either.
 
 The inbox brought a bug, which the full timer test found as one timer that fired 99 µs early after a failover. A shard read the
 clock and then took its posted messages, so an entry could be newer than the shard's time. A secondary keeps the highest

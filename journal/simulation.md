@@ -70,3 +70,18 @@ waits 2 s, which is longer than a node waits for a silent leader. The run was st
 
 The longer wait made one scripted schedule vacuous: it watched a rebuild for 3 s, which now ended before its nodes were active, and the
 mutant `tombstone-votes` passed. It now watches for 6 s. Run the mutants after any change of a timeout.
+
+## A third run
+
+At `491557a`, 100,000 seeds found two bugs that earlier runs had missed. Each now has a protocol test that fails without its fix.
+
+- **Seed 3436: an interrupted rewrite could drop acknowledged entries.** A crash left a checkpoint's copy of entries 23 to 25 after the
+  originals 23 to 61. A later checkpoint moved the base to 26 and released the WAL up to entry 27. The next replay took the copy for a
+  new start of the log and forgot 27 to 61. Here a later entry exposed the gap and the node retired its store; without one, the replica
+  could have gone on with a shorter log. Ignoring entries below the final base was rejected, because such an entry can also be the
+  truncation of a stale suffix. A copy is now marked, and takes effect only with its last entry.
+- **Seed 42112: a probe loop.** A voter with a stalled disk held the primary's base but had not synced it. Each answer ended the probe,
+  and the next send started another. Duplicated messages made that exponential.
+
+The repeat at `b2deeb5` had no violation, and all 19 mutants were caught. Two of the earlier samples each found something new, so
+one clean sample does not show that nothing is left.
