@@ -2,7 +2,8 @@
 // and the gateway.
 //
 // A node has a few shards, each under a mutex. The goroutine that receives a peer's message or completes a sync runs
-// the shard inline. Only client requests are queued, so that they yield to both and can be shed.
+// the shard inline, or leaves that to the holder of the mutex. Only client requests are queued, so that they yield to
+// both and can be shed. While the node is short of CPU time, a batch loop reads the connections.
 package node
 
 import (
