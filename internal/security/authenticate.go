@@ -1,7 +1,6 @@
 package security
 
 import (
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -25,7 +24,7 @@ func (c *Config) Authenticate(state *tls.ConnectionState, token string) (*Identi
 	case len(state.VerifiedChains) != 0:
 		return c.getCredentials().authenticateCertificate(state.VerifiedChains[0])
 	case token != "":
-		return c.getCredentials().tokens.authenticateDigest(sha256.Sum256([]byte(token)))
+		return c.getCredentials().tokens.authenticateDigest(hashToken(token))
 	}
 	return nil, fmt.Errorf("%w: a client certificate or a token is required", ErrUnauthenticated)
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,6 +27,8 @@ import (
 // does no work for them.
 const reloadInterval = time.Second
 
+const byteOrderMark = "\uFEFF"
+
 // Files names the credential files of a process.
 type Files struct {
 	// CAFile holds the PEM certificates of the trusted authorities.
@@ -40,6 +43,8 @@ type Files struct {
 type Config struct {
 	files  Files
 	logger *slog.Logger
+	// isServer means that a reloaded certificate requires RoleNode.
+	isServer bool
 
 	mutex     sync.Mutex
 	current   *credentials
@@ -104,6 +109,7 @@ func LoadServer(files Files, insecure bool, logger *slog.Logger, listenAddresses
 	if err := config.current.checkServerCertificate(); err != nil {
 		return nil, fmt.Errorf("certificate file %s: %w", files.CertFile, err)
 	}
+	config.isServer = true
 	return config, nil
 }
 
@@ -155,10 +161,30 @@ func (f Files) readStamps() (stamps [4]fileStamp) {
 	return stamps
 }
 
-// readTextFile removes the byte order mark that some editors write.
+// readTextFile removes the byte order marks that some editors write. A concatenation of files has one for each part.
 func readTextFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
-	return bytes.TrimPrefix(content, []byte("\uFEFF")), err
+	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), err
+}
+
+// readAuthorities refuses a malformed PEM block, which crypto/x509 would skip without an error.
+func readAuthorities(path string) (*x509.CertPool, error) {
+	content, err := readTextFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read CA file: %w", err)
+	}
+	malformedCount := bytes.Count(content, []byte("-----BEGIN "))
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		malformedCount--
+	}
+	if malformedCount > 0 {
+		return nil, fmt.Errorf("CA file %s has a malformed PEM block; each BEGIN and END marker requires its own line", path)
+	}
+	authorities := x509.NewCertPool()
+	if !authorities.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("CA file %s holds no PEM certificate in ASCII or UTF-8", path)
+	}
+	return authorities, nil
 }
 
 func (f Files) readKeyPair() (tls.Certificate, error) {
@@ -171,14 +197,11 @@ func (f Files) readKeyPair() (tls.Certificate, error) {
 }
 
 func (f Files) readCredentials() (*credentials, error) {
-	authorities, err := readTextFile(f.CAFile)
+	authorities, err := readAuthorities(f.CAFile)
 	if err != nil {
-		return nil, fmt.Errorf("read CA file: %w", err)
+		return nil, err
 	}
-	loaded := &credentials{authorities: x509.NewCertPool()}
-	if !loaded.authorities.AppendCertsFromPEM(authorities) {
-		return nil, fmt.Errorf("CA file %s holds no PEM certificate", f.CAFile)
-	}
+	loaded := &credentials{authorities: authorities}
 	if f.CertFile != "" {
 		certificate, err := f.readKeyPair()
 		if err != nil {
@@ -190,6 +213,19 @@ func (f Files) readCredentials() (*credentials, error) {
 		if loaded.tokens, err = readTokens(f.TokensFile); err != nil {
 			return nil, err
 		}
+	}
+	return loaded, nil
+}
+
+// reloadCredentials does not verify a server's chain: the result depends on the time, and a refusal lasts until a file
+// changes again. It must also be possible to stop trusting an authority before its certificates are replaced.
+func (c *Config) reloadCredentials() (*credentials, error) {
+	loaded, err := c.files.readCredentials()
+	if err != nil || !c.isServer {
+		return loaded, err
+	}
+	if err := checkNodeRole(loaded.certificates[0].Leaf); err != nil {
+		return nil, err
 	}
 	return loaded, nil
 }
@@ -210,7 +246,7 @@ func (c *Config) getCredentials() *credentials {
 	stamps := c.files.readStamps()
 	if stamps != previousStamps {
 		var err error
-		if loaded, err = c.files.readCredentials(); err != nil {
+		if loaded, err = c.reloadCredentials(); err != nil {
 			c.logger.Error("credential reload failed; the previous credentials stay in use", "error", err)
 		} else {
 			c.logger.Info("credentials reloaded", "certificate_file", c.files.CertFile)

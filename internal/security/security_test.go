@@ -186,10 +186,42 @@ func TestFilesFromWindowsEditorsLoad(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	identity, _, err := connectPeers(requireValue(LoadServer(files, false, nil)), requireValue(Load(Files{CAFile: files.CAFile}, nil)), token)
-	if err != nil || identity.Name != "app" {
-		t.Fatalf("connect = %+v, %v", identity, err)
+	server := requireValue(LoadServer(files, false, nil))
+	bundle := concatenateFiles(t, "\n", filepath.Join(createAuthority(t), "ca.crt"), files.CAFile)
+	for _, authorities := range []string{files.CAFile, bundle} {
+		for _, saved := range []string{token, token + "\n", "\uFEFF" + token + "\r\n", " " + token + " "} {
+			identity, _, err := connectPeers(server, requireValue(Load(Files{CAFile: authorities}, nil)), saved)
+			if err != nil || identity.Name != "app" {
+				t.Errorf("connect with CA file %s and token %q = %+v, %v", authorities, saved, identity, err)
+			}
+		}
 	}
+}
+
+// concatenateFiles returns the path of a new file in which separator replaces the last line ending of each part.
+func concatenateFiles(t *testing.T, separator string, paths ...string) string {
+	var content []byte
+	for _, path := range paths {
+		content = append(append(content, bytes.TrimSpace(requireValue(os.ReadFile(path)))...), separator...)
+	}
+	path := filepath.Join(t.TempDir(), "concatenated")
+	if err := os.WriteFile(path, content, secretFileMode); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestConcatenationWithoutLineEndingIsRefused(t *testing.T) {
+	directory, reader := createAuthority(t), []Grant{{Role: RoleReader}}
+	authority, tokens := filepath.Join(directory, "ca.crt"), filepath.Join(directory, "tokens")
+	_, err := Load(Files{CAFile: concatenateFiles(t, "\n", authority, concatenateFiles(t, "", authority, authority))}, nil)
+	checkErrorText(t, err, "malformed PEM block")
+	requireValue(CreateToken(tokens, "app", reader, 0))
+	tokens = concatenateFiles(t, "", tokens, tokens)
+	_, err = Load(Files{CAFile: authority, TokensFile: tokens}, nil)
+	checkErrorText(t, err, `line 1: text follows the record of token "app"`)
+	_, err = CreateToken(tokens, "other", reader, 0)
+	checkErrorText(t, err, "line 1: text follows")
 }
 
 func TestCertificatesReloadAndSurviveInvalidFiles(t *testing.T) {
@@ -218,6 +250,8 @@ func TestCertificatesReloadAndSurviveInvalidFiles(t *testing.T) {
 		if err := os.Rename(replacement.KeyFile, files.KeyFile); err != nil {
 			t.Fatal(err)
 		}
+		checkServerName("replacement")
+		issueFiles(directory, "first", time.Hour, "admin")
 		checkServerName("replacement")
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -26,6 +27,11 @@ type tokenRecord struct {
 // tokenSet maps a token's digest to its record. A lookup's timing depends only on the digest, which discloses nothing.
 type tokenSet map[[sha256.Size]byte]tokenRecord
 
+// hashToken ignores what a text file adds around a token: a byte order mark, spaces and line endings.
+func hashToken(token string) [sha256.Size]byte {
+	return sha256.Sum256([]byte(strings.Trim(token, byteOrderMark+" \t\r\n")))
+}
+
 func (r *tokenRecord) validateGrants() error {
 	if r.Name == "" || len(r.Grants) == 0 {
 		return errors.New("a token requires a name and at least one grant")
@@ -41,6 +47,10 @@ func readTokens(path string) (tokenSet, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read tokens file: %w", err)
 	}
+	return parseTokens(path, content)
+}
+
+func parseTokens(path string, content []byte) (tokenSet, error) {
 	tokens := tokenSet{}
 	for index, line := range bytes.Split(content, []byte("\n")) {
 		if len(bytes.TrimSpace(line)) == 0 {
@@ -59,6 +69,9 @@ func (s tokenSet) addRecord(line []byte) error {
 	decoder.DisallowUnknownFields() // A misspelled "expires" must not produce a token that never expires.
 	if err := decoder.Decode(&record); err != nil {
 		return err
+	}
+	if decoder.More() {
+		return fmt.Errorf("text follows the record of token %q; each record requires its own line", record.Name)
 	}
 	digest, err := hex.DecodeString(record.SHA256)
 	if err != nil || len(digest) != sha256.Size {
@@ -83,7 +96,7 @@ func (s tokenSet) authenticateDigest(digest [sha256.Size]byte) (*Identity, error
 // necessary. A validity of 0 never expires.
 func CreateToken(path, name string, grants []Grant, validity time.Duration) (string, error) {
 	token := tokenPrefix + rand.Text()
-	digest := sha256.Sum256([]byte(token))
+	digest := hashToken(token)
 	record := tokenRecord{Name: name, SHA256: hex.EncodeToString(digest[:]), Grants: grants}
 	if validity != 0 {
 		record.Expires = time.Now().Add(validity).UTC().Truncate(time.Second)
@@ -98,6 +111,10 @@ func CreateToken(path, name string, grants []Grant, validity time.Duration) (str
 	content, err := readTextFile(path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return "", fmt.Errorf("read tokens file: %w", err)
+	}
+	// A server would refuse the whole file, and the new token with it.
+	if _, err := parseTokens(path, content); err != nil {
+		return "", err
 	}
 	if len(content) != 0 && !bytes.HasSuffix(content, []byte("\n")) {
 		line = append([]byte("\n"), line...)
