@@ -33,14 +33,28 @@ func addGrantFlag(command *cobra.Command) func() ([]security.Grant, error) {
 	}
 }
 
+// addValidityFlag adds --days to a command that creates a certificate, and returns a function that parses it.
+func addValidityFlag(command *cobra.Command, defaultDayCount uint16) func() (time.Duration, error) {
+	dayCount := command.Flags().Uint16("days", defaultDayCount, "validity in days")
+	return func() (time.Duration, error) {
+		if *dayCount == 0 {
+			return 0, newUsageError("--days 0 would create an expired certificate; only a token can have no expiry")
+		}
+		return time.Duration(*dayCount) * day, nil
+	}
+}
+
 func newCertAuthorityCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "ca", Short: "Create the certificate authority: ca.crt and ca.key", Example: "  keelson cert ca --cert-dir certs", Args: requireArguments,
 	}
-	directory := addCertDirectoryFlag(command)
-	dayCount := command.Flags().Uint16("days", 3650, "validity in days")
+	directory, parseValidity := addCertDirectoryFlag(command), addValidityFlag(command, 3650)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		files, err := security.CreateAuthority(*directory, time.Duration(*dayCount)*day)
+		validity, err := parseValidity()
+		if err != nil {
+			return err
+		}
+		files, err := security.CreateAuthority(*directory, validity)
 		if err != nil {
 			return err
 		}
@@ -59,12 +73,14 @@ func newCertIssueCommand(connection *connectionFlags) *cobra.Command {
 		Args: requireArguments,
 	}
 	var request security.CertificateRequest
-	directory, parseGrants := addCertDirectoryFlag(command), addGrantFlag(command)
-	dayCount := command.Flags().Uint16("days", 365, "validity in days")
+	directory, parseGrants, parseValidity := addCertDirectoryFlag(command), addGrantFlag(command), addValidityFlag(command, 365)
 	command.Flags().StringSliceVar(&request.Hosts, "host", nil, "DNS name or IP address at which a node or manager member is dialled (repeatable)")
 	command.Flags().BoolVar(&request.Overwrite, "overwrite", false, "replace existing files of that name, for renewal")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		request.Name, request.Validity = arguments[0], time.Duration(*dayCount)*day
+		request.Name = arguments[0]
+		if request.Validity, err = parseValidity(); err != nil {
+			return err
+		}
 		if request.Grants, err = parseGrants(); err != nil {
 			return err
 		}

@@ -57,6 +57,8 @@ func TestInvalidCommandLinesAreUsageErrors(t *testing.T) {
 		node + "--listen :0 --insecure":            "set --advertise",
 		"dev --nodes 2 --data-dir " + directory:    "node count 2 is below the replica count 3",
 		"dev --replicas 2 --data-dir " + directory: "replica count 2",
+		"cert issue name --grant admin --days 0":   "expired certificate",
+		"cert ca --days 0 --cert-dir " + directory: "expired certificate",
 		"cert issue name --grant owner":            `"owner"`,
 	} {
 		// Port 0 cannot be dialled, so a command that wrongly proceeds reaches no server.
