@@ -3,6 +3,7 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -110,7 +111,8 @@ func (d *Directory) loadIdentity(role Role, name string) error {
 	}
 	var saved identityFile
 	// A newer format may have other field types. The decoder still sets FormatVersion in that case.
-	err = json.Unmarshal(data, &saved)
+	// The byte order mark of an editor is not damage, and must not retire the store.
+	err = json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &saved)
 	switch {
 	case saved.FormatVersion > FormatVersion:
 		return fmt.Errorf("%w: %s has format version %d, and this release reads version %d",

@@ -42,6 +42,17 @@ func TestIdentitySurvivesReopening(t *testing.T) {
 	}
 }
 
+func TestIdentityFromWindowsEditorKeepsTheStore(t *testing.T) {
+	path := t.TempDir()
+	directory := openNodeDirectory(t, path)
+	testutil.RequireNoError(t, directory.Close())
+	content, err := os.ReadFile(filepath.Join(path, identityName))
+	testutil.RequireNoError(t, err)
+	saved := "\uFEFF" + strings.ReplaceAll(string(content), "\n", "\r\n")
+	testutil.RequireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), []byte(saved)))
+	testutil.RequireEqual(t, openNodeDirectory(t, path).GetIdentity(), directory.GetIdentity())
+}
+
 func TestOtherOwnersAreRefused(t *testing.T) {
 	path := t.TempDir()
 	directory := openNodeDirectory(t, path)

@@ -114,6 +114,7 @@ func TestHTTPRequests(t *testing.T) {
 	}{
 		"get":                {getPath, `{"partitionKey":"k","sortKey":"abc"}`, nil, 200, `"YWJj"`},
 		"charset":            {getPath, `{"partitionKey":"k"}`, headers{"Content-Type": "application/json; charset=utf-8"}, 200, `"3"`},
+		"byte order mark":    {getPath, "\uFEFF" + `{"partitionKey":"k","sortKey":"abc"}` + "\r\n", nil, 200, `"YWJj"`},
 		"admin":              {keelsonv1connect.AdminServiceGetStatusProcedure, `{}`, nil, 200, `"GetStatus"`},
 		"failed condition":   {writePath, `{"partitionKey":"CODE_FAILED_PRECONDITION"}`, nil, 400, `not-applied {"code":"failed_precondition"`},
 		"handler error":      {writePath, `{"partitionKey":"CODE_HANDLER_FAILED"}`, nil, 409, `not-applied {"code":"aborted"`},

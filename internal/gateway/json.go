@@ -83,6 +83,7 @@ func appendPage(buffer []byte, page *keelsonv1.ScanResponse) []byte {
 }
 
 func (jsonCodec) Unmarshal(data []byte, message any) error {
+	data = bytes.TrimPrefix(data, []byte("\uFEFF")) // Some editors start a file with a byte order mark.
 	if write, isWrite := message.(*keelsonv1.WriteRequest); isWrite && len(data) > minExtractedBytes {
 		return unmarshalLargeWrite(data, write)
 	}
