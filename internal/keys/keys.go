@@ -79,27 +79,28 @@ func AppendKeyPrefix(key []byte, table id.Table, partitionKey string, kind Kind)
 	return append(append(key, partitionKey...), byte(kind))
 }
 
-// MeasurePrefix returns the length of the prefix of key up to and including its kind, or len(key) if key is
-// shorter. No prefix is a proper prefix of another.
+// MeasurePrefix returns the length of the prefix of key up to and including its kind, or 0 if key is shorter. No prefix
+// is a proper prefix of another.
 func MeasurePrefix(key []byte) int {
 	length := rangePrefixLength + 2
-	if len(key) > length && key[rangePrefixLength] == partitionKeyScope {
-		length += 2 + int(binary.BigEndian.Uint16(key[rangePrefixLength+1:]))
+	if len(key) >= length && key[rangePrefixLength] == partitionKeyScope {
+		if length += 2; len(key) >= length {
+			length += int(binary.BigEndian.Uint16(key[rangePrefixLength+1:]))
+		}
 	}
-	return min(length, len(key))
+	if len(key) < length {
+		return 0
+	}
+	return length
 }
 
 // FindItemPrefix returns the prefix that key shares with all items of its partition key, or nil if it has none.
 func FindItemPrefix(key []byte) []byte {
-	const partitionKeyOffset = rangePrefixLength + 3
-	if len(key) <= partitionKeyOffset || key[rangePrefixLength] != partitionKeyScope {
+	length := MeasurePrefix(key)
+	if length == 0 || key[rangePrefixLength] != partitionKeyScope || key[length-1] != byte(KindItem) {
 		return nil
 	}
-	kindOffset := partitionKeyOffset + int(binary.BigEndian.Uint16(key[rangePrefixLength+1:]))
-	if kindOffset >= len(key) || key[kindOffset] != byte(KindItem) {
-		return nil
-	}
-	return key[:kindOffset+1]
+	return key[:length]
 }
 
 // MakePrefixEnd returns the lowest key above all keys that start with prefix, which must have a byte below 0xff.

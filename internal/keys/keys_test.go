@@ -49,3 +49,25 @@ func TestPrefixRangeHoldsOnlyItsPartitionKeyInSortKeyOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyCompleteItemKeysHaveAnItemPrefix(t *testing.T) {
+	for _, partitionKey := range []string{"", "I", "III", "shipment"} {
+		prefix := AppendKeyPrefix(nil, 1, partitionKey, KindItem)
+		key := append(bytes.Clone(prefix), "II"...)
+		for length := range len(key) + 1 {
+			var expected []byte
+			if length >= len(prefix) {
+				expected = prefix
+			}
+			if actual := FindItemPrefix(key[:length]); !bytes.Equal(actual, expected) {
+				t.Errorf("item prefix of %x = %x, expected %x", key[:length], actual, expected)
+			}
+		}
+	}
+	partitionRange := MakePartitionRange(id.MakePartition(1, 0), 1)
+	for _, key := range [][]byte{AppendKeyPrefix(nil, 1, "I", KindSession), AppendPartitionPrefix(nil, partitionRange, KindItem)} {
+		if actual := FindItemPrefix(key); actual != nil {
+			t.Errorf("item prefix of %x = %x, expected nil", key, actual)
+		}
+	}
+}
