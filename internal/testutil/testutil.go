@@ -1,4 +1,4 @@
-// Package testutil holds the assertions that the tests of several packages share.
+// Package testutil holds the assertions and values that the tests of several packages share.
 package testutil
 
 import (

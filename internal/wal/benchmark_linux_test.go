@@ -59,7 +59,7 @@ func benchmarkLog(b *testing.B, groupSize int, getPayload func(int) []byte) {
 	for sequence := 0; b.Loop(); {
 		for range groupSize {
 			sequence++
-			log.Append(Bytes(getPayload(sequence)))
+			log.Append(testutil.RawMessage(getPayload(sequence)))
 		}
 		durable, err := log.Sync()
 		testutil.RequireNoError(b, err)

@@ -51,15 +51,6 @@ type Record interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
-// Bytes is a Record that is already encoded.
-type Bytes []byte
-
-// SizeVT implements Record.
-func (b Bytes) SizeVT() int { return len(b) }
-
-// MarshalToSizedBufferVT implements Record.
-func (b Bytes) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, b), nil }
-
 // Options configures a Log. The zero value is valid.
 type Options struct {
 	// FS defaults to the operating system's file system.

@@ -36,7 +36,7 @@ func openLog(directory string, options wal.Options) (*wal.Log, []loggedRecord, e
 }
 
 func appendPayload(log *wal.Log, payload []byte) loggedRecord {
-	start, end := log.Append(wal.Bytes(payload))
+	start, end := log.Append(testutil.RawMessage(payload))
 	return loggedRecord{start, end, payload}
 }
 
@@ -184,7 +184,7 @@ func TestFailedSyncIsPermanent(t *testing.T) {
 	expected := log.GetDurable()
 	disk.FailOperation(2)
 	for range 3 {
-		log.Append(wal.Bytes("unsynced"))
+		log.Append(testutil.RawMessage("unsynced"))
 		if durable, err := log.Sync(); err == nil || errors.Is(err, wal.ErrDiskFull) || durable != expected {
 			t.Fatalf("Sync returned %d and %v, expected %d and a permanent error", durable, err, expected)
 		}

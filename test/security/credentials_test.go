@@ -134,7 +134,7 @@ func checkPeerMessages(t *testing.T, c *securedCluster, admin credential) {
 			for _, frameType := range []wire.FrameType{wire.FrameType_FRAME_TYPE_PEER, wire.FrameType_FRAME_TYPE_CONTROL, wire.FrameType_FRAME_TYPE_CONSENSUS} {
 				conn, err := presented.dialNative(t, process, role)
 				testutil.RequireNoError(t, err)
-				conn.Send(frameType, transport.RawMessage(nil))
+				conn.Send(frameType, testutil.RawMessage(nil))
 				// The timeout is below the idle timeout, so only the frame can make the server close the connection.
 				timer := time.AfterFunc(harness.RecoveryTimeout, func() { conn.CloseWithError(context.DeadlineExceeded) })
 				if err := conn.ReadFrames(func([]transport.Frame) {}); errors.Is(err, context.DeadlineExceeded) {

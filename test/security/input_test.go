@@ -111,7 +111,7 @@ func checkMalformedFrames(t *testing.T, node *harness.Process) {
 	for expected, payload := range map[string][]byte{"malformed request": {0xff, 0xff}, "is malformed or has 1048578 fields": manyFields} {
 		conn, err := credential{}.dialNative(t, node.Process, wire.Role_ROLE_CLIENT)
 		testutil.RequireNoError(t, err)
-		conn.Send(wire.FrameType_FRAME_TYPE_REQUEST, transport.RawMessage(payload))
+		conn.Send(wire.FrameType_FRAME_TYPE_REQUEST, testutil.RawMessage(payload))
 		response := &wire.Response{}
 		_ = conn.ReadFrames(func(frames []transport.Frame) { conn.CloseWithError(response.UnmarshalVT(frames[0].Payload)) })
 		checkText(t, "native request", response.String(), expected)
