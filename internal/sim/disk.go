@@ -27,6 +27,8 @@ type logDevice struct {
 	onSynced func(durable id.Position)
 	// syncStart is the simulated time at which the running sync was requested, or 0.
 	syncStart time.Duration
+	// syncDuration is that of the last completed sync, with any stall.
+	syncDuration time.Duration
 	// Faults last until these simulated times.
 	stalledUntil, fullUntil time.Duration
 	// lastBatchStart is the position of the latest durable batch or a lower one.
@@ -35,7 +37,7 @@ type logDevice struct {
 
 // openLog returns an error that wraps wal.ErrCorrupt, or ends the process if the disk fails.
 func (d *logDevice) openLog(visit func(start id.Position, record []byte) error) (err error) {
-	d.syncStart, d.lastBatchStart = 0, 0
+	d.syncStart, d.syncDuration, d.lastBatchStart = 0, 0, 0
 	d.log, err = wal.Open(walDirectory, wal.Options{FS: d.files, SegmentSize: segmentSize}, visit)
 	if err != nil && !errors.Is(err, wal.ErrCorrupt) {
 		d.exitOnError(err)
@@ -79,6 +81,7 @@ func (d *logDevice) finishSync() {
 	// A full disk usually has its reserve left, so only some allocations fail.
 	d.files.Full = d.isFull() && w.drawChance(0.5)
 	durable, err := d.log.Sync()
+	d.syncDuration = max(w.now-d.syncStart, 0)
 	d.syncStart, d.files.Full = 0, false
 	if errors.Is(err, wal.ErrDiskFull) {
 		w.counters["path: sync retried on a full disk"]++

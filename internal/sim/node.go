@@ -303,7 +303,7 @@ func (e replicaEnvironment) ReadRecord(start id.Position) *wire.LogRecord {
 	return record
 }
 
-func (replicaEnvironment) GetSyncDuration() time.Duration { return 0 }
+func (e replicaEnvironment) GetSyncDuration() time.Duration { return e.device.syncDuration }
 
 func (e replicaEnvironment) GetDiskState() replica.DiskState {
 	const maxBacklogBytes = 16 << 10
