@@ -106,15 +106,15 @@ func TestCheckpointsBoundTheLog(t *testing.T) {
 func TestMemberWithOldOrEmptyDiskRejoinsUnderNewID(t *testing.T) {
 	for _, isEmpty := range []bool{false, true} {
 		c := startCluster(t, 3)
-		victim := c.findLeader()
-		oldID, disk := victim.member.id, victim.copyDisk()
+		faultTarget := c.findLeader()
+		oldID, disk := faultTarget.member.id, faultTarget.copyDisk()
 		if isEmpty {
 			disk = testDisk{}
 		}
 		c.commitCommand("second")
-		victim.restartWithDisk(disk)
+		faultTarget.restartWithDisk(disk)
 		c.waitUntilConverged()
-		if retired := victim.member.membership.RetiredIds; !slices.Equal(retired, []uint64{oldID}) {
+		if retired := faultTarget.member.membership.RetiredIds; !slices.Equal(retired, []uint64{oldID}) {
 			t.Fatalf("retired IDs are %x, expected %x", retired, oldID)
 		}
 	}

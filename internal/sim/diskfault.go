@@ -24,24 +24,24 @@ func (w *world) listDevices() (devices []*logDevice) {
 	return devices
 }
 
-func (n *nemesis) chooseDevice() *logDevice {
-	device := chooseValue(n.world.random, n.world.listDevices()...)
-	n.world.writeTrace("the disk of %s has a fault", device.machine.name)
+func (i *injector) chooseDevice() *logDevice {
+	device := chooseValue(i.world.random, i.world.listDevices()...)
+	i.world.writeTrace("the disk of %s has a fault", device.machine.name)
 	return device
 }
 
-func (n *nemesis) stallDisk() bool {
-	n.chooseDevice().stalledUntil = n.world.now + n.drawDuration()
+func (i *injector) stallDisk() bool {
+	i.chooseDevice().stalledUntil = i.world.now + i.drawDuration()
 	return true
 }
 
-func (n *nemesis) fillDisk() bool {
-	n.chooseDevice().fullUntil = n.world.now + n.drawDuration()
+func (i *injector) fillDisk() bool {
+	i.chooseDevice().fullUntil = i.world.now + i.drawDuration()
 	return true
 }
 
-func (n *nemesis) failDiskOperation() bool {
-	n.chooseDevice().files.FailOperation(1 + n.world.random.IntN(8))
+func (i *injector) failDiskOperation() bool {
+	i.chooseDevice().files.FailOperation(1 + i.world.random.IntN(8))
 	return true
 }
 
@@ -57,34 +57,34 @@ func (w *world) countNewNodes() (count int) {
 }
 
 // chooseRedundantNode returns a node whose store the cluster can lose, or nil.
-func (n *nemesis) chooseRedundantNode() *node {
-	victim := chooseValue(n.world.random, n.world.nodes...)
-	if !n.world.oracle.canLoseStore(victim.storeID) || n.world.countNewNodes()+1 >= n.world.replicaCount {
+func (i *injector) chooseRedundantNode() *node {
+	faultTarget := chooseValue(i.world.random, i.world.nodes...)
+	if !i.world.oracle.canLoseStore(faultTarget.storeID) || i.world.countNewNodes()+1 >= i.world.replicaCount {
 		return nil
 	}
-	return victim
+	return faultTarget
 }
 
-func (n *nemesis) eraseNodeDisk() bool {
-	victim := n.chooseRedundantNode()
-	if victim == nil {
+func (i *injector) eraseNodeDisk() bool {
+	faultTarget := i.chooseRedundantNode()
+	if faultTarget == nil {
 		return false
 	}
-	n.cutPower(victim.machine)
-	victim.eraseDisk()
+	i.cutPower(faultTarget.machine)
+	faultTarget.eraseDisk()
 	return true
 }
 
-func (n *nemesis) corruptNodeDisk() bool {
-	victim := n.chooseRedundantNode()
+func (i *injector) corruptNodeDisk() bool {
+	faultTarget := i.chooseRedundantNode()
 	// The node may notice the damage much later, when its partitions have fewer voters.
-	if victim == nil || n.world.oracle.hasDamagedVoter() || !victim.device.corruptSyncedBatch() {
+	if faultTarget == nil || i.world.oracle.hasDamagedVoter() || !faultTarget.device.corruptSyncedBatch() {
 		return false
 	}
-	n.world.writeTrace("the WAL of %s is corrupt", victim.name)
-	n.world.oracle.getStore(victim.storeID).isDamaged = true
-	if n.world.drawChance(0.7) {
-		n.killProcess(victim.machine)
+	i.world.writeTrace("the WAL of %s is corrupt", faultTarget.name)
+	i.world.oracle.getStore(faultTarget.storeID).isDamaged = true
+	if i.world.drawChance(0.7) {
+		i.killProcess(faultTarget.machine)
 	}
 	return true
 }
@@ -97,43 +97,43 @@ type nodeImage struct {
 }
 
 // rollBackNodeDisk takes a snapshot of a disk and restores it a little later.
-func (n *nemesis) rollBackNodeDisk() bool {
-	w, victim := n.world, n.chooseRedundantNode()
-	if victim == nil || !victim.isActive {
+func (i *injector) rollBackNodeDisk() bool {
+	w, faultTarget := i.world, i.chooseRedundantNode()
+	if faultTarget == nil || !faultTarget.isActive {
 		return false
 	}
-	image := &nodeImage{nodeDisk: victim.nodeDisk, files: victim.device.files.Clone(), end: victim.device.log.GetDurable()}
-	image.data, image.retiredStores = victim.data.cloneStore(), slices.Clone(victim.retiredStores)
-	w.runAfter(w.drawDelay(chooseValue(w.random, 50*time.Millisecond, time.Second)), func() { n.restoreNodeImage(victim, image) })
+	image := &nodeImage{nodeDisk: faultTarget.nodeDisk, files: faultTarget.device.files.Clone(), end: faultTarget.device.log.GetDurable()}
+	image.data, image.retiredStores = faultTarget.data.cloneStore(), slices.Clone(faultTarget.retiredStores)
+	w.runAfter(w.drawDelay(chooseValue(w.random, 50*time.Millisecond, time.Second)), func() { i.restoreNodeImage(faultTarget, image) })
 	return true
 }
 
-func (n *nemesis) restoreNodeImage(victim *node, image *nodeImage) {
-	w, store := n.world, n.world.oracle.getStore(image.storeID)
-	if !n.canSuspendFaults() || victim.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) ||
-		w.oracle.findWitness(victim, image.end) == nil {
+func (i *injector) restoreNodeImage(faultTarget *node, image *nodeImage) {
+	w, store := i.world, i.world.oracle.getStore(image.storeID)
+	if !i.canSuspendFaults() || faultTarget.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) ||
+		w.oracle.findWitness(faultTarget, image.end) == nil {
 		return
 	}
-	w.writeTrace("FAULT the disk of %s is rolled back to position %d", victim.name, image.end)
+	w.writeTrace("FAULT the disk of %s is rolled back to position %d", faultTarget.name, image.end)
 	w.counters["path: node disk rolled back"]++
-	victim.stopProcess(true)
-	victim.nodeDisk, victim.device.files = image.nodeDisk, image.files
-	victim.data.loseUnflushedCalls(w.random)
+	faultTarget.stopProcess(true)
+	faultTarget.nodeDisk, faultTarget.device.files = image.nodeDisk, image.files
+	faultTarget.data.loseUnflushedCalls(w.random)
 	store.isDamaged = true
-	n.suspendFaults(func() bool { return victim.storeID != image.storeID || victim.isActive })
+	i.suspendFaults(func() bool { return faultTarget.storeID != image.storeID || faultTarget.isActive })
 }
 
 // suspendFaults heals the cluster and injects nothing until isDone returns true.
-func (n *nemesis) suspendFaults(isDone func() bool) {
-	w, deadline := n.world, n.world.now+rollbackCheckTimeout
-	n.suspensionCount++
+func (i *injector) suspendFaults(isDone func() bool) {
+	w, deadline := i.world, i.world.now+rollbackCheckTimeout
+	i.suspensionCount++
 	w.healAll()
 	var poll func()
 	poll = func() {
 		switch {
 		case isDone():
-			n.suspensionCount--
-			w.network.isUnreliable = n.isActive()
+			i.suspensionCount--
+			w.network.isUnreliable = i.isActive()
 		case w.now > deadline:
 			w.reportViolation("an old disk was neither accepted nor retired within %v", rollbackCheckTimeout)
 		default:
@@ -144,52 +144,52 @@ func (n *nemesis) suspendFaults(isDone func() bool) {
 }
 
 // damageManagerDisk erases, corrupts or rolls back the log of one member, while the others are intact.
-func (n *nemesis) damageManagerDisk() bool {
-	w, victim := n.world, chooseValue(n.world.random, n.world.managers...)
+func (i *injector) damageManagerDisk() bool {
+	w, faultTarget := i.world, chooseValue(i.world.random, i.world.managers...)
 	if len(w.managers) == 1 || !w.areManagersIntact() {
 		return false
 	}
 	switch w.random.IntN(3) {
 	case 0:
-		n.cutPower(victim.machine)
-		victim.eraseDisk()
+		i.cutPower(faultTarget.machine)
+		faultTarget.eraseDisk()
 	case 1:
-		if !victim.device.corruptSyncedBatch() {
+		if !faultTarget.device.corruptSyncedBatch() {
 			return false
 		}
-		victim.isDamaged = true
-		n.killProcess(victim.machine)
+		faultTarget.isDamaged = true
+		i.killProcess(faultTarget.machine)
 	default:
-		image, memberID := victim.device.files.Clone(), victim.memberID
-		w.runAfter(w.drawDelay(time.Second), func() { n.restoreManagerImage(victim, image, memberID) })
+		image, memberID := faultTarget.device.files.Clone(), faultTarget.memberID
+		w.runAfter(w.drawDelay(time.Second), func() { i.restoreManagerImage(faultTarget, image, memberID) })
 	}
-	w.writeTrace("the disk of %s is the victim", victim.name)
+	w.writeTrace("the disk of %s is the fault target", faultTarget.name)
 	return true
 }
 
-func (n *nemesis) restoreManagerImage(victim *managerMachine, image *memdisk.Disk, memberID uint64) {
-	w := n.world
-	if !n.canSuspendFaults() || victim.memberID != memberID || !w.areManagersIntact() {
+func (i *injector) restoreManagerImage(faultTarget *managerMachine, image *memdisk.Disk, memberID uint64) {
+	w := i.world
+	if !i.canSuspendFaults() || faultTarget.memberID != memberID || !w.areManagersIntact() {
 		return
 	}
-	w.writeTrace("FAULT the disk of %s is rolled back", victim.name)
+	w.writeTrace("FAULT the disk of %s is rolled back", faultTarget.name)
 	w.counters["path: manager disk rolled back"]++
-	victim.stopProcess(true)
-	victim.device.files, victim.isDamaged = image, true
-	n.suspendFaults(func() bool { return victim.member != nil && victim.member.GetConsensus().CheckReady() == nil })
+	faultTarget.stopProcess(true)
+	faultTarget.device.files, faultTarget.isDamaged = image, true
+	i.suspendFaults(func() bool { return faultTarget.member != nil && faultTarget.member.GetConsensus().CheckReady() == nil })
 }
 
 // eraseManager loses the manager's state. The operator then rebuilds it.
-func (n *nemesis) eraseManager() bool {
-	w := n.world
+func (i *injector) eraseManager() bool {
+	w := i.world
 	// A rebuild needs a quorum of both voter sets of an interrupted change.
 	if !w.oracle.canLoseStore(0) || w.countNewNodes() >= w.replicaCount || !w.drawChance(0.5) {
 		return false
 	}
-	n.hasLostManager = true
-	for _, victim := range w.managers {
-		victim.restartAfter(w.drawTailDelay(time.Second), w.drawChance(0.5))
-		victim.eraseDisk()
+	i.hasLostManager = true
+	for _, faultTarget := range w.managers {
+		faultTarget.restartAfter(w.drawTailDelay(time.Second), w.drawChance(0.5))
+		faultTarget.eraseDisk()
 	}
 	return true
 }

@@ -109,7 +109,7 @@ func (m *managerMachine) handleError(err error, isCorrupt bool) {
 	}
 	w := m.world
 	// A rebuild discards the logs that remain.
-	isInvalid := (isCorrupt || errors.Is(err, consensus.ErrDiskInvalid)) && (m.isDamaged || w.nemesis.hasLostManager)
+	isInvalid := (isCorrupt || errors.Is(err, consensus.ErrDiskInvalid)) && (m.isDamaged || w.injector.hasLostManager)
 	if isRemoved := w.operator.removalTime != 0 && !isCorrupt; !isInvalid && !isRemoved {
 		w.reportViolation("%s stopped although no fault has damaged its log: %v", m.name, err)
 	}
@@ -181,7 +181,7 @@ func (n managerNetwork) SendToNode(to id.Node, _ string, message *wire.ControlMe
 	for _, order := range message.Orders.GetOrders() {
 		w.counters[orderCounterNames[int32(order.Type)]]++
 		w.oracle.observeOrder(order)
-		w.nemesis.observeOrder(n.managerMachine, receiver, order)
+		w.injector.observeOrder(n.managerMachine, receiver, order)
 	}
 	sendMessage(n.machine, receiver.machine, deliverUnreliably, message, receiver.receiveControl)
 }

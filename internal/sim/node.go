@@ -277,7 +277,7 @@ func (e replicaEnvironment) Send(to id.Node, _ wire.Lane, message *wire.PeerMess
 func (e replicaEnvironment) Report(report *wire.Report) {
 	e.world.counters[reportCounterNames[int32(report.Type)]]++
 	e.world.oracle.observeReport(e.node, report)
-	e.world.nemesis.observeReport(e.node, report)
+	e.world.injector.observeReport(e.node, report)
 	e.reports = append(e.reports, report)
 }
 

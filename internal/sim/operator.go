@@ -113,14 +113,14 @@ func (o *operator) dropExtraTables() {
 // replaceNode removes a node whose disk has died. The machine later joins with an empty one.
 func (o *operator) replaceNode() bool {
 	w := o.world
-	victim := w.nemesis.chooseRedundantNode()
-	if victim == nil {
+	faultTarget := w.injector.chooseRedundantNode()
+	if faultTarget == nil {
 		return false
 	}
-	victim.mayBeRemoved = true
-	victim.restartAfter(w.drawDelay(time.Second), false)
-	victim.eraseDisk()
-	w.runAfter(w.drawDelay(200*time.Millisecond), func() { o.callAdmin("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: victim.name}, nil) })
+	faultTarget.mayBeRemoved = true
+	faultTarget.restartAfter(w.drawDelay(time.Second), false)
+	faultTarget.eraseDisk()
+	w.runAfter(w.drawDelay(200*time.Millisecond), func() { o.callAdmin("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: faultTarget.name}, nil) })
 	return true
 }
 

@@ -24,10 +24,10 @@ func (w *world) runPhases() {
 	if w.drawChance(0.8) {
 		w.waitForTable()
 	}
-	w.nemesis.startFaults()
+	w.injector.startFaults()
 	w.runFor(w.faultDuration)
-	w.nemesis.isEnabled, w.workload.isStopped = false, true
-	w.runUntil(noDeadline, func() bool { return w.nemesis.suspensionCount == 0 })
+	w.injector.isEnabled, w.workload.isStopped = false, true
+	w.runUntil(noDeadline, func() bool { return w.injector.suspensionCount == 0 })
 	if w.oracle.isTableSettled() {
 		w.checkLivenessWithMajority()
 	}
@@ -44,7 +44,7 @@ func (w *world) waitForTable() {
 func (w *world) chooseMajority() []*machine {
 	managerCount := len(w.managers)/2 + 1
 	// Members that have lost their logs are not part of the manager's quorum, and a rebuild needs all members.
-	if w.nemesis.hasLostManager || w.operator.removalTime != 0 ||
+	if w.injector.hasLostManager || w.operator.removalTime != 0 ||
 		!w.areManagersIntact() && w.counters["fault: empty, old or corrupt manager disk"] > 0 {
 		managerCount = len(w.managers)
 	}
@@ -123,7 +123,7 @@ func listsStore(voters []*wire.Member, store id.Store) bool {
 // If that is not known, or after a rebuild of the manager, it requires a quorum of every candidate.
 func (w *world) hasQuorumIn(record *partitionRecord, machines []*machine) bool {
 	sets := record.listVoterSets()
-	if current := w.findCurrentVoters(record.id); current != nil && !w.nemesis.hasLostManager {
+	if current := w.findCurrentVoters(record.id); current != nil && !w.injector.hasLostManager {
 		sets = slices.DeleteFunc(sets, func(voters []*wire.Member) bool {
 			return len(voters) != len(current) || !haveSameNodes(voters, current)
 		})

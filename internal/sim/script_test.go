@@ -173,7 +173,7 @@ func (s *script) replaceVoter(leaving *node) {
 // rebuildManagerWith erases the manager, leaves only the given nodes up, and waits for the operator's rebuild.
 func (s *script) rebuildManagerWith(nodes ...*node) {
 	manager := s.managers[0]
-	s.nemesis.hasLostManager = true
+	s.injector.hasLostManager = true
 	manager.stopProcess(false)
 	manager.eraseDisk()
 	for _, other := range s.nodes {

@@ -99,7 +99,7 @@ type world struct {
 	managersByAddress map[string]*managerMachine
 
 	network    network
-	nemesis    nemesis
+	injector   injector
 	operator   operator
 	workload   workload
 	oracle     oracle
@@ -121,7 +121,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 func (w *world) startCluster() {
 	w.writeTrace("parameters %+v", w.parameters)
 	w.oracle = newOracle(w)
-	w.nemesis.world, w.operator.world, w.workload.world = w, w, w
+	w.injector.world, w.operator.world, w.workload.world = w, w, w
 	for index := range w.managerCount {
 		w.managers = append(w.managers, newManagerMachine(w, index))
 	}

@@ -112,7 +112,7 @@ func (s *workerSession) handleBatch(batch *keelsonv1.NodeBatch) {
 	w.counters["path: task fenced"] += len(batch.CancelledIds)
 	for _, task := range batch.Tasks {
 		duration := w.drawDelay(time.Millisecond)
-		if w.nemesis.isEnabled && w.drawChance(0.03) {
+		if w.injector.isEnabled && w.drawChance(0.03) {
 			duration = w.drawDelay(2 * handlerTimeout)
 		}
 		s.workerProcess.runAfter(duration, func() {
@@ -125,7 +125,7 @@ func (s *workerSession) handleBatch(batch *keelsonv1.NodeBatch) {
 			w.history.Deliveries = append(w.history.Deliveries, checker.Delivery{
 				IdempotencyKey: effect.IdempotencyKey, WorkflowID: delivery.WorkflowId, Cents: int64(binary.BigEndian.Uint64(effect.Payload)),
 			})
-			if w.nemesis.isEnabled && w.drawChance(0.03) {
+			if w.injector.isEnabled && w.drawChance(0.03) {
 				result.Error = "the sink failed after it had billed"
 				break
 			}

@@ -64,33 +64,33 @@ func TestMemberWithBadDiskNeverVotes(t *testing.T) {
 		t.Run(damage, func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{})
 			load, members := cluster.StartLoad(verify.Options{}), cluster.ListManagers()
-			victim, holder, lagging := members[0], members[1], members[2]
+			faultTarget, holder, lagging := members[0], members[1], members[2]
 			oldIDs := waitForVoters(cluster, members)
-			cluster.Kill(victim)
-			snapshot := cluster.SnapshotData(victim)
-			cluster.StartProcesses(victim)
+			cluster.Kill(faultTarget)
+			snapshot := cluster.SnapshotData(faultTarget)
+			cluster.StartProcesses(faultTarget)
 			waitForVoters(cluster, members)
 			cluster.Kill(lagging)
 			createTable(cluster, "late")
 			cluster.WaitUntilHealthy()
 
-			cluster.Kill(victim, holder)
+			cluster.Kill(faultTarget, holder)
 			switch damage {
 			case "old":
-				cluster.RollBackData(victim, snapshot)
+				cluster.RollBackData(faultTarget, snapshot)
 			case "empty":
-				cluster.WipeData(victim)
+				cluster.WipeData(faultTarget)
 			case "corrupt":
-				corruptSnapshot(t, cluster, victim)
+				corruptSnapshot(t, cluster, faultTarget)
 			}
-			cluster.StartProcesses(victim, lagging)
+			cluster.StartProcesses(faultTarget, lagging)
 			requireNoLeader(t, members)
 			load.WaitForProgress()
 
 			cluster.StartProcesses(holder)
 			newIDs := waitForVoters(cluster, members)
-			if newIDs[victim] == oldIDs[victim] || newIDs[holder] != oldIDs[holder] || newIDs[lagging] != oldIDs[lagging] {
-				t.Fatalf("member IDs changed from %v to %v; expected a new one only for %s", oldIDs, newIDs, victim)
+			if newIDs[faultTarget] == oldIDs[faultTarget] || newIDs[holder] != oldIDs[holder] || newIDs[lagging] != oldIDs[lagging] {
+				t.Fatalf("member IDs changed from %v to %v; expected a new one only for %s", oldIDs, newIDs, faultTarget)
 			}
 			cluster.Kill(holder)
 			requireTableCount(t, cluster, 2)
@@ -152,20 +152,20 @@ func TestManagerRecoversFromFullDisks(t *testing.T) {
 func TestPeersWitnessRollbackOfNode(t *testing.T) {
 	cluster := startCluster(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 1}})
 	load, voters := cluster.StartLoad(verify.Options{}), cluster.ListVoters(0)
-	victim, other := voters[1], voters[2]
+	faultTarget, other := voters[1], voters[2]
 	cluster.Kill(cluster.ListManagers()...)
-	cluster.Pause(victim)
+	cluster.Pause(faultTarget)
 	snapshot := t.TempDir()
-	testutil.RequireNoError(t, os.CopyFS(snapshot, os.DirFS(victim.BackingDirectory)))
-	cluster.Resume(victim)
-	// Each commit now needs the victim's acknowledgement.
+	testutil.RequireNoError(t, os.CopyFS(snapshot, os.DirFS(faultTarget.BackingDirectory)))
+	cluster.Resume(faultTarget)
+	// Each commit now needs the target's acknowledgement.
 	cluster.Kill(other)
 	load.WaitForProgress()
 
-	cluster.Kill(victim)
-	cluster.RollBackData(victim, snapshot)
-	cluster.StartProcesses(append(cluster.ListManagers(), victim, other)...)
-	waitForLogText(cluster, victim, "has seen position")
+	cluster.Kill(faultTarget)
+	cluster.RollBackData(faultTarget, snapshot)
+	cluster.StartProcesses(append(cluster.ListManagers(), faultTarget, other)...)
+	waitForLogText(cluster, faultTarget, "has seen position")
 	load.WaitForProgress()
 	cluster.WaitUntilHealthy()
 	load.Check()

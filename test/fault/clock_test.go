@@ -53,9 +53,9 @@ func TestWallClockStepsChangeNoAnswer(t *testing.T) {
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		start, before := load.GetTime(), cluster.GetStatus()
 		primary, leader := cluster.FindPrimary(0), cluster.FindManagerLeader()
-		victims := append(cluster.ListProcesses(devcluster.RoleWorker), primary, leader)
-		for _, victim := range victims {
-			cluster.SetClockOffset(victim, offset)
+		faultTargets := append(cluster.ListProcesses(devcluster.RoleWorker), primary, leader)
+		for _, faultTarget := range faultTargets {
+			cluster.SetClockOffset(faultTarget, offset)
 			load.WaitForProgress()
 		}
 		id := fmt.Sprint("near", offset)
@@ -82,8 +82,8 @@ func TestWallClockStepsChangeNoAnswer(t *testing.T) {
 		load.WaitForProgress()
 		requireNothingExpired()
 		cluster.Resume(primary)
-		for _, victim := range victims {
-			cluster.SetClockOffset(victim, 0)
+		for _, faultTarget := range faultTargets {
+			cluster.SetClockOffset(faultTarget, 0)
 		}
 		cluster.WaitUntilHealthy()
 		load.WaitForProgress()

@@ -41,13 +41,13 @@ func TestBitFlipInSyncedLogRebuildsNode(t *testing.T) {
 	data := dataset{"log", 4 << 20}
 	data.writeItems(t, cluster.NewClient())
 	load := cluster.StartLoad(verify.Options{})
-	storeIDs, victim := listStoreIDs(cluster), cluster.FindPrimary(0)
-	cluster.Kill(victim)
-	corruptItem(t, cluster, victim, data, "/wal/")
-	cluster.StartProcesses(victim)
-	waitForNewStore(cluster, victim, storeIDs)
+	storeIDs, faultTarget := listStoreIDs(cluster), cluster.FindPrimary(0)
+	cluster.Kill(faultTarget)
+	corruptItem(t, cluster, faultTarget, data, "/wal/")
+	cluster.StartProcesses(faultTarget)
+	waitForNewStore(cluster, faultTarget, storeIDs)
 	checkEveryVoter(t, cluster, load, data)
-	requireSameStores(t, cluster, storeIDs, victim)
+	requireSameStores(t, cluster, storeIDs, faultTarget)
 }
 
 func TestBitFlipInTableFileReachesNoClientOrLearner(t *testing.T) {
@@ -61,10 +61,10 @@ func TestBitFlipInTableFileReachesNoClientOrLearner(t *testing.T) {
 			data.writeItems(t, store)
 			load := cluster.StartLoad(verify.Options{})
 			storeIDs, voters := listStoreIDs(cluster), cluster.ListVoters(0)
-			victim := voters[1]
-			cluster.Kill(victim)
-			corruptItem(t, cluster, victim, data, "/pebble/")
-			cluster.StartProcesses(victim)
+			faultTarget := voters[1]
+			cluster.Kill(faultTarget)
+			corruptItem(t, cluster, faultTarget, data, "/pebble/")
+			cluster.StartProcesses(faultTarget)
 			cluster.WaitUntilHealthy()
 			if reader == "learner" {
 				harness.CallAdmin(cluster, keelsonv1connect.AdminServiceClient.SetReplicas, &keelsonv1.SetReplicasRequest{ReplicaCount: 4})
@@ -73,15 +73,15 @@ func TestBitFlipInTableFileReachesNoClientOrLearner(t *testing.T) {
 				})
 			}
 			cluster.WaitUntil(harness.RecoveryTimeout, "the damage is detected", func() error {
-				if listStoreIDs(cluster)[victim.Name] != storeIDs[victim.Name] {
+				if listStoreIDs(cluster)[faultTarget.Name] != storeIDs[faultTarget.Name] {
 					return nil
 				}
-				_, err := harness.TryAdmin(cluster, keelsonv1connect.AdminServiceClient.MovePrimary, &keelsonv1.MovePrimaryRequest{Node: victim.Name})
+				_, err := harness.TryAdmin(cluster, keelsonv1connect.AdminServiceClient.MovePrimary, &keelsonv1.MovePrimaryRequest{Node: faultTarget.Name})
 				data.requireItems(t, store)
-				return fmt.Errorf("%s still has its store after a primary move with the result %s", victim, fmt.Sprint(err))
+				return fmt.Errorf("%s still has its store after a primary move with the result %s", faultTarget, fmt.Sprint(err))
 			})
 			checkEveryVoter(t, cluster, load, data)
-			requireSameStores(t, cluster, storeIDs, victim)
+			requireSameStores(t, cluster, storeIDs, faultTarget)
 		})
 	}
 }

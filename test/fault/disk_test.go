@@ -19,15 +19,15 @@ func TestNothingIsAcknowledgedAfterFailedSync(t *testing.T) {
 	cluster := startCluster(t, harness.Options{Shape: singlePartition, DiskFaults: true})
 	load := cluster.StartLoad(verify.Options{})
 	for _, voterIndex := range []int{0, 1} {
-		// With the third voter dead, each commit needs the victim's disk.
+		// With the third voter dead, each commit needs the target's disk.
 		voters := cluster.ListVoters(0)
-		victim, failedCount := voters[voterIndex], voters[voterIndex].Disk.CountFailedSyncs()
+		faultTarget, failedCount := voters[voterIndex], voters[voterIndex].Disk.CountFailedSyncs()
 		cluster.Kill(voters[2])
 		load.WaitForProgress()
-		victim.AllowExit()
-		victim.Disk.FailNextSync("*")
+		faultTarget.AllowExit()
+		faultTarget.Disk.FailNextSync("*")
 		cluster.WaitUntil(harness.RecoveryTimeout, "a sync fails", func() error {
-			if victim.Disk.CountFailedSyncs() == failedCount {
+			if faultTarget.Disk.CountFailedSyncs() == failedCount {
 				return errors.New("no sync has failed")
 			}
 			return nil
@@ -37,10 +37,10 @@ func TestNothingIsAcknowledgedAfterFailedSync(t *testing.T) {
 		requireNoResult(t, load, start, load.GetTime(), checker.KindWrite)
 
 		// The restarted process reads pages that never reached the disk, and a later power loss removes them.
-		cluster.Restart(victim)
+		cluster.Restart(faultTarget)
 		load.WaitForProgress()
-		cluster.CutPower(faultfs.LossZero, victim)
-		cluster.StartProcesses(victim, voters[2])
+		cluster.CutPower(faultfs.LossZero, faultTarget)
+		cluster.StartProcesses(faultTarget, voters[2])
 		cluster.WaitUntilHealthy()
 	}
 	checkEveryVoter(t, cluster, load, dataset{})
@@ -148,30 +148,30 @@ func TestNodeWithOldOrEmptyDiskNeverVotes(t *testing.T) {
 			cluster := startCluster(t, harness.Options{Shape: singlePartition})
 			load := cluster.StartLoad(verify.Options{})
 			storeIDs, voters := listStoreIDs(cluster), cluster.ListVoters(0)
-			primary, victim, lagging := voters[0], voters[1], voters[2]
-			cluster.Kill(victim)
-			snapshot := cluster.SnapshotData(victim)
-			cluster.StartProcesses(victim)
+			primary, faultTarget, lagging := voters[0], voters[1], voters[2]
+			cluster.Kill(faultTarget)
+			snapshot := cluster.SnapshotData(faultTarget)
+			cluster.StartProcesses(faultTarget)
 			cluster.WaitUntilHealthy()
 			cluster.Kill(lagging)
-			// The manager commits the victim's high-water mark within about a second.
+			// The manager commits the target's high-water mark within about a second.
 			time.Sleep(3 * time.Second)
 			load.WaitForProgress()
 
-			cluster.Kill(primary, victim)
+			cluster.Kill(primary, faultTarget)
 			start := load.GetTime()
-			if cluster.WipeData(victim); disk == "old" {
-				cluster.RollBackData(victim, snapshot)
+			if cluster.WipeData(faultTarget); disk == "old" {
+				cluster.RollBackData(faultTarget, snapshot)
 			}
-			cluster.StartProcesses(victim, lagging)
-			waitForNewStore(cluster, victim, storeIDs)
+			cluster.StartProcesses(faultTarget, lagging)
+			waitForNewStore(cluster, faultTarget, storeIDs)
 			requireRefusal(t, cluster.NewClient())
 			requireNoResult(t, load, start, load.GetTime())
 
 			cluster.StartProcesses(primary)
 			load.WaitForProgress()
 			checkEveryVoter(t, cluster, load, dataset{})
-			requireSameStores(t, cluster, storeIDs, victim)
+			requireSameStores(t, cluster, storeIDs, faultTarget)
 		})
 	}
 }

@@ -37,13 +37,13 @@ const (
 func TestRebuildResumesAfterMemberDies(t *testing.T) {
 	t.Parallel()
 	for _, replicaCount := range []int{3, 5} {
-		for _, victimRole := range []string{"source", "primary"} {
-			t.Run(fmt.Sprintf("%d replicas/%s", replicaCount, victimRole), func(t *testing.T) { runRebuild(t, replicaCount, victimRole) })
+		for _, faultTargetRole := range []string{"source", "primary"} {
+			t.Run(fmt.Sprintf("%d replicas/%s", replicaCount, faultTargetRole), func(t *testing.T) { runRebuild(t, replicaCount, faultTargetRole) })
 		}
 	}
 }
 
-func runRebuild(t *testing.T, replicaCount int, victimRole string) {
+func runRebuild(t *testing.T, replicaCount int, faultTargetRole string) {
 	cluster := startCluster(t, harness.Options{
 		Shape: devcluster.Shape{NodeCount: replicaCount + 1, RackCount: replicaCount + 1, PartitionCount: 1, ReplicaCount: replicaCount},
 		NodeFlags: []string{
@@ -68,14 +68,14 @@ func runRebuild(t *testing.T, replicaCount int, victimRole string) {
 	timeout := harness.RecoveryTimeout + time.Duration(*rebuildMiB)*time.Second
 	waitForCopyProgress(cluster, learner, 1, timeout)
 	start = load.GetTime()
-	victim := findCopySource(t, voters, func() { waitForCopyProgress(cluster, learner, data.bytes*4/10, timeout) })
+	faultTarget := findCopySource(t, voters, func() { waitForCopyProgress(cluster, learner, data.bytes*4/10, timeout) })
 	logCopyRate(cluster, learner, 0, load.GetTime()-start)
 	logWrites(cluster, load, "during the copy", start)
-	if victimRole == "primary" {
-		victim = voters[0]
+	if faultTargetRole == "primary" {
+		faultTarget = voters[0]
 	}
 	requireMemoryWithin(t, cluster, *rebuildMemoryMiB<<20)
-	cluster.Kill(victim)
+	cluster.Kill(faultTarget)
 	receivedBytes := readMetric(cluster, learner, "keelson_copy_received_bytes_total")
 	if receivedBytes >= float64(data.bytes) {
 		t.Fatal("the copy ended before the fault")
@@ -85,7 +85,7 @@ func runRebuild(t *testing.T, replicaCount int, victimRole string) {
 		requireRefusal(t, store)
 		requireNoResult(t, load, start, load.GetTime())
 		receivedBytes = readMetric(cluster, learner, "keelson_copy_received_bytes_total")
-		cluster.StartProcesses(victim)
+		cluster.StartProcesses(faultTarget)
 	}
 	start = load.GetTime()
 	load.WaitForProgress()

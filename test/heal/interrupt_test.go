@@ -97,12 +97,12 @@ func TestReconfigurationSurvivesDeathOfPrimary(t *testing.T) {
 
 func TestReconfigurationSurvivesDeathOfNewMajority(t *testing.T) {
 	runAtEachStep(t, func(t *testing.T, s *swap, stop step) {
-		victims := []*harness.Process{s.primary, s.added}
+		faultTargets := []*harness.Process{s.primary, s.added}
 		if stop == catchUpStep {
 			// The leader would finalize the change on its release, which is the next step's case.
-			victims = append(victims, s.leader)
+			faultTargets = append(faultTargets, s.leader)
 		}
-		s.cluster.Kill(victims...)
+		s.cluster.Kill(faultTargets...)
 		s.breakpoints.releaseBreakpoint()
 		expectedVoter := s.removed
 		if stop == finalizeStep {

@@ -27,9 +27,9 @@ type injector struct {
 	// clientHost holds a client that takes part in network splits.
 	clientHost *sandbox.Host
 	counts     map[string]int
-	// victims have a fault in this episode, and repairs end those faults.
-	victims []*harness.Process
-	repairs []func()
+	// faultTargets have a fault in this episode, and repairs end those faults.
+	faultTargets []*harness.Process
+	repairs      []func()
 	// snapshots holds an old disk of some processes.
 	snapshots map[*harness.Process]string
 }
@@ -40,12 +40,12 @@ type fault struct {
 }
 
 var temporaryFaults = []fault{
-	{"kill", func(i *injector) { i.stopProcesses(i.Kill, i.chooseVictim(i.ListProcesses())) }},
-	{"power loss", func(i *injector) { i.stopProcesses(i.cutPower, i.chooseVictim(i.listServers())) }},
+	{"kill", func(i *injector) { i.stopProcesses(i.Kill, i.chooseFaultTarget(i.ListProcesses())) }},
+	{"power loss", func(i *injector) { i.stopProcesses(i.cutPower, i.chooseFaultTarget(i.listServers())) }},
 	{"pause", func(i *injector) {
-		victim := i.chooseVictim(i.ListProcesses())
-		i.Pause(victim)
-		i.addRepair(func() { i.Resume(victim) })
+		faultTarget := i.chooseFaultTarget(i.ListProcesses())
+		i.Pause(faultTarget)
+		i.addRepair(func() { i.Resume(faultTarget) })
 	}},
 	{"disconnect", func(i *injector) {
 		i.Disconnect(i.chooseProcess(i.ListProcesses()))
@@ -57,9 +57,9 @@ var temporaryFaults = []fault{
 	{"full disk", func(i *injector) { i.toggleDiskFault("fill", (*faultfs.Disk).SetFull, i.ListNodes()) }},
 	{"slow disk", func(i *injector) { i.toggleDiskFault("slow down", setDiskSlow, i.listServers()) }},
 	{"clock step", func(i *injector) {
-		victim := i.chooseVictim(i.ListProcesses())
-		i.SetClockOffset(victim, time.Duration(i.Random.IntN(7200)-3600)*time.Second)
-		i.addRepair(func() { i.SetClockOffset(victim, 0) })
+		faultTarget := i.chooseFaultTarget(i.ListProcesses())
+		i.SetClockOffset(faultTarget, time.Duration(i.Random.IntN(7200)-3600)*time.Second)
+		i.addRepair(func() { i.SetClockOffset(faultTarget, 0) })
 	}},
 }
 
@@ -70,9 +70,9 @@ var initialFaults = []fault{
 		i.StartProcesses(i.ListProcesses()...)
 	}},
 	{"graceful restart", func(i *injector) {
-		victim := i.chooseProcess(i.ListProcesses())
-		i.Terminate(victim)
-		i.StartProcesses(victim)
+		faultTarget := i.chooseProcess(i.ListProcesses())
+		i.Terminate(faultTarget)
+		i.StartProcesses(faultTarget)
 	}},
 	{"empty disk", func(i *injector) { i.changeDisk(i.WipeData) }},
 	{"old disk", func(i *injector) { i.changeDisk(i.swapSnapshot) }},
@@ -120,7 +120,7 @@ func (i *injector) runEpisode(waitForProgress func()) {
 	for _, repair := range slices.Backward(i.repairs) {
 		repair()
 	}
-	i.victims, i.repairs = nil, nil
+	i.faultTargets, i.repairs = nil, nil
 	i.sleepRandomly()
 }
 
@@ -157,11 +157,11 @@ func (i *injector) chooseProcess(candidates []*harness.Process) *harness.Process
 	return candidates[i.Random.IntN(len(candidates))]
 }
 
-// chooseVictim returns a candidate that has no fault yet.
-func (i *injector) chooseVictim(candidates []*harness.Process) *harness.Process {
-	victim := i.chooseProcess(harness.Exclude(candidates, i.victims...))
-	i.victims = append(i.victims, victim)
-	return victim
+// chooseFaultTarget returns a candidate that has no fault yet.
+func (i *injector) chooseFaultTarget(candidates []*harness.Process) *harness.Process {
+	faultTarget := i.chooseProcess(harness.Exclude(candidates, i.faultTargets...))
+	i.faultTargets = append(i.faultTargets, faultTarget)
+	return faultTarget
 }
 
 func (i *injector) cutPower(processes ...*harness.Process) {
@@ -194,12 +194,12 @@ func (i *injector) dropRandomLinks() {
 }
 
 func (i *injector) toggleDiskFault(verb string, set func(*faultfs.Disk, bool), candidates []*harness.Process) {
-	victim := i.chooseVictim(candidates)
-	i.Logf("%s the disk of %v", verb, victim)
-	set(victim.Disk, true)
+	faultTarget := i.chooseFaultTarget(candidates)
+	i.Logf("%s the disk of %v", verb, faultTarget)
+	set(faultTarget.Disk, true)
 	i.addRepair(func() {
-		i.Logf("repair the disk of %v", victim)
-		set(victim.Disk, false)
+		i.Logf("repair the disk of %v", faultTarget)
+		set(faultTarget.Disk, false)
 	})
 }
 
@@ -213,10 +213,10 @@ func setDiskSlow(disk *faultfs.Disk, isSlow bool) {
 }
 
 func (i *injector) changeDisk(change func(*harness.Process)) {
-	victim := i.chooseVictim(i.listServers())
-	i.Kill(victim)
-	change(victim)
-	i.StartProcesses(victim)
+	faultTarget := i.chooseFaultTarget(i.listServers())
+	i.Kill(faultTarget)
+	change(faultTarget)
+	i.StartProcesses(faultTarget)
 }
 
 // swapSnapshot restores the old disk of process if there is one, and otherwise saves its disk for a later episode.
@@ -250,17 +250,17 @@ func (i *injector) corruptLog(process *harness.Process) {
 
 // failSync ends with a power loss, so that the pages of the failed sync are lost in this episode and not in a later one.
 func (i *injector) failSync() {
-	victim := i.chooseVictim(i.listServers())
-	i.Logf("fail a sync of %v", victim)
-	victim.AllowExit()
-	earlierCount := victim.Disk.CountFailedSyncs()
-	victim.Disk.FailNextSync("*")
+	faultTarget := i.chooseFaultTarget(i.listServers())
+	i.Logf("fail a sync of %v", faultTarget)
+	faultTarget.AllowExit()
+	earlierCount := faultTarget.Disk.CountFailedSyncs()
+	faultTarget.Disk.FailNextSync("*")
 	i.sleepRandomly()
-	if victim.Disk.FailNextSync(""); victim.Disk.CountFailedSyncs() == earlierCount {
+	if faultTarget.Disk.FailNextSync(""); faultTarget.Disk.CountFailedSyncs() == earlierCount {
 		i.counts["failed sync"]--
 	}
-	i.Restart(victim)
+	i.Restart(faultTarget)
 	i.sleepRandomly()
-	i.cutPower(victim)
-	i.StartProcesses(victim)
+	i.cutPower(faultTarget)
+	i.StartProcesses(faultTarget)
 }

@@ -37,12 +37,12 @@ func TestDevClusterLifecycle(t *testing.T) {
 	cluster.getOutput(t, "put", "shipment-1", "status", "loaded")
 	runProgram(t, "", nil, binary, "dev", "--data-dir", directory).requireFailure(t, 1, "in use by another cluster")
 
-	victim := cluster.processes[devcluster.RoleNode][0]
-	testutil.RequireEqual(t, syscall.Kill(victim.PID, syscall.SIGKILL), nil)
+	faultTarget := cluster.processes[devcluster.RoleNode][0]
+	testutil.RequireEqual(t, syscall.Kill(faultTarget.PID, syscall.SIGKILL), nil)
 	testutil.WaitUntil(t, waitTimeout, "keelson dev reports the exit", func() bool { return strings.Contains(readFile(t, cluster.logPath), "node-0 exited") })
 	testutil.RequireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status"), "loaded")
-	restarted := startProcess(t, t.TempDir(), victim.Argv...)
-	testutil.RequireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status", "--endpoints", victim.Address), "loaded")
+	restarted := startProcess(t, t.TempDir(), faultTarget.Argv...)
+	testutil.RequireEqual(t, cluster.getOutput(t, "get", "shipment-1", "status", "--endpoints", faultTarget.Address), "loaded")
 	testutil.RequireEqual(t, restarted.stopWithSignal(syscall.SIGTERM), 0)
 
 	testutil.RequireEqual(t, cluster.stopWithSignal(syscall.SIGINT), 0)

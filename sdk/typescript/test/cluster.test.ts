@@ -108,14 +108,14 @@ test("each step and effect counts once while a node dies silently", async () => 
     signal: shutdown.signal,
     onWarning: () => {},
   });
-  const [victim, ...others] = cluster.nodes;
-  assert.ok(victim);
-  // Half of the clients prefer the victim.
+  const [faultTarget, ...others] = cluster.nodes;
+  assert.ok(faultTarget);
+  // Half of the clients prefer the target.
   const clients = Array.from(
     { length: 20 },
     (_, index) =>
       new Client({
-        endpoints: [victim.http_address, others[index % others.length]?.http_address ?? ""],
+        endpoints: [faultTarget.http_address, others[index % others.length]?.http_address ?? ""],
         timeoutMs: 30_000,
       }),
   );
@@ -123,7 +123,7 @@ test("each step and effect counts once while a node dies silently", async () => 
     await Promise.all(
       clients.map(async (caller, index) => {
         for (let expected = 1; expected <= 20; expected++) {
-          if (index === 0 && expected === 5) process.kill(victim.pid, "SIGSTOP");
+          if (index === 0 && expected === 5) process.kill(faultTarget.pid, "SIGSTOP");
           assert.equal(await caller.call(counter, `counter-${index}`, "add", undefined), expected);
         }
       }),
@@ -131,7 +131,7 @@ test("each step and effect counts once while a node dies silently", async () => 
     await waitUntil("every effect is delivered", () => new Set(effects.values()).size === 400);
     assert.equal(effects.size, 400);
   } finally {
-    process.kill(victim.pid, "SIGCONT");
+    process.kill(faultTarget.pid, "SIGCONT");
     for (const caller of clients) caller.close();
     shutdown.abort();
     await worker;
