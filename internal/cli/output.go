@@ -5,10 +5,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"text/tabwriter"
-	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -80,25 +78,6 @@ func (o output) printJSON(value any) error {
 	encoder := json.NewEncoder(jsonEscaper{o.writer})
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
-}
-
-// jsonEscaper escapes DEL, C1 controls and bidirectional overrides in whole JSON values. Terminals interpret them, but
-// JSON encoders escape only C0 controls.
-type jsonEscaper struct{ writer io.Writer }
-
-func (e jsonEscaper) Write(encoded []byte) (int, error) {
-	escaped := make([]byte, 0, len(encoded))
-	for _, character := range string(encoded) {
-		if character >= 0x7f && character <= 0xffff && !strconv.IsGraphic(character) {
-			escaped = fmt.Appendf(escaped, `\u%04x`, character)
-		} else {
-			escaped = utf8.AppendRune(escaped, character)
-		}
-	}
-	if _, err := e.writer.Write(escaped); err != nil {
-		return 0, err
-	}
-	return len(encoded), nil
 }
 
 // convertMessage returns the JSON form of message. Unlike protojson, it keeps 64-bit counts as numbers and is stable

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+)
+
+const progressLogInterval = 5 * time.Second
+
+// progress shows the state of long work on standard error: a bar on a terminal, else an occasional line.
+type progress struct {
+	writer   io.Writer
+	bar      *progressbar.ProgressBar
+	lastLine time.Time
+}
+
+func newProgress(command *cobra.Command) *progress {
+	return &progress{writer: command.ErrOrStderr(), lastLine: time.Now()}
+}
+
+func (p *progress) showProgress(description string, doneCount, totalCount int) {
+	description = escapeText(description)
+	if !isTerminal(p.writer) {
+		if time.Since(p.lastLine) >= progressLogInterval {
+			p.lastLine = time.Now()
+			fmt.Fprintf(p.writer, "%s (%d/%d)\n", description, doneCount, totalCount)
+		}
+		return
+	}
+	if p.bar == nil {
+		p.bar = progressbar.NewOptions(max(totalCount, 1), progressbar.OptionSetWriter(p.writer), progressbar.OptionShowCount(),
+			progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
+	}
+	p.bar.ChangeMax(max(totalCount, 1))
+	p.bar.Describe(description)
+	// A failed write to the terminal does not affect the work.
+	_ = p.bar.Set(min(max(doneCount, 0), totalCount))
+}
+
+func (p *progress) finishDisplay() {
+	if p.bar != nil {
+		_ = p.bar.Finish()
+	}
+}
+
+// printNotice prints a line that stays above the bar.
+func (p *progress) printNotice(text string) {
+	if p.bar != nil {
+		_ = p.bar.Clear()
+	}
+	fmt.Fprintln(p.writer, escapeText(text))
+}
