@@ -36,9 +36,10 @@ func (h agentHost) SetNodeAddress(id.Node, string) {}
 
 func (h agentHost) GetHealth() agent.Health {
 	device := &h.device
+	stallTimeout := diskStallTimeout + min(2*device.syncDuration, diskStallTimeout)
 	return agent.Health{
 		DurablePosition: device.log.GetDurable(), Full: device.isFull(),
-		Stalled: device.syncStart != 0 && h.world.now-device.syncStart > diskStallTimeout,
+		Stalled: device.syncStart != 0 && h.world.now-device.syncStart > stallTimeout,
 	}
 }
 
