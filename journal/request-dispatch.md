@@ -79,7 +79,8 @@ against 630, 745 and 809. Five or six processors on four cores gained nothing ei
 The inbox brought a bug, which the full timer test found as one timer that fired 99 µs early after a failover. A shard read the
 clock and then took its posted messages, so an entry could be newer than the shard's time. A secondary keeps the highest
 lead of an entry's time over its own clock, and starts from it as a primary. The shard now takes the messages first. The cause was found by
-reading the code; the race was not reproduced.
+reading the code. `TestShardTimeIsNotBeforeArrivalOfPostedAction` forces the order by holding the inbox's mutex: it passes 200 runs
+of 200, and fails all 200 with the clock read first.
 
 ## Rejected without building
 
