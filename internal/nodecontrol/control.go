@@ -62,26 +62,30 @@ func (c *Control) getTime() time.Duration { return time.Since(c.startTime) }
 
 // Run returns nil when ctx is cancelled, or the reason why the node must stop. See ErrStoreRetired.
 func (c *Control) Run(ctx context.Context) error {
+	var timer sync.WaitGroup
+	defer timer.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go c.runTasks(ctx)
-	// No event brings the deadline forward by more than a beacon interval, so events need not reset the timer.
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case err := <-c.failure:
-			return err
-		case <-timer.C:
-			c.mutex.Lock()
-			c.agent.Tick(c.getTime())
-			deadline := c.agent.GetDeadline()
-			c.mutex.Unlock()
-			timer.Reset(deadline - c.getTime())
+	timer.Go(func() {
+		// No event brings the deadline forward by more than a beacon interval, so events need not reset the timer.
+		if err := transport.RunTimer(ctx, c.tickAgent); err != nil {
+			c.stopNode(err)
 		}
+	})
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-c.failure:
+		return err
 	}
+}
+
+func (c *Control) tickAgent() (delay time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.agent.Tick(c.getTime())
+	return c.agent.GetDeadline() - c.getTime()
 }
 
 func (c *Control) runTasks(ctx context.Context) {

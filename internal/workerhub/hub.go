@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/internal/activation"
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/transport"
 	"github.com/dilworth-freight/keelson/internal/wait"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -79,28 +81,51 @@ func New(config Config) *Hub {
 // Run checks liveness and recruits workers until ctx ends. It has no timer while the node has and needs no worker.
 func (h *Hub) Run(ctx context.Context) error {
 	defer h.stop()
-	var ticks <-chan time.Time
-	var topology *topology
-	for tickCount := 0; ; {
+	group, ctx := errgroup.WithContext(ctx)
+	tickSignal := wait.NewSignal()
+	group.Go(func() error {
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-tickSignal:
+			}
+			if err := h.runTicks(ctx); err != nil {
+				return err
+			}
+		}
+	})
+	for {
 		select {
 		case <-ctx.Done():
-			return nil
+			return group.Wait()
 		case <-h.wake:
-		case <-ticks:
-			ticks = nil
-			if tickCount++; tickCount%ticksPerSecond == 0 {
-				topology = h.refreshAssignments(topology)
-				h.refreshStuckHandlers()
-			}
-			h.forEachSession(func(s *session) { s.checkLiveness() })
+			h.recruitWorkers()
+			tickSignal.Notify()
 		}
+	}
+}
+
+// runTicks returns when the node has and needs no worker, or ctx ends.
+func (h *Hub) runTicks(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var topology *topology
+	tickCount := 0
+	return transport.RunTimer(ctx, func() (delay time.Duration) {
+		if tickCount++; tickCount%ticksPerSecond == 0 {
+			topology = h.refreshAssignments(topology)
+			h.refreshStuckHandlers()
+		}
+		h.forEachSession(func(s *session) { s.checkLiveness() })
 		h.recruitWorkers()
 		h.mutex.Lock()
-		if ticks == nil && (h.sessionCount > 0 || len(h.needs) > 0 || h.ListStuckHandlers() != nil) {
-			ticks = time.After(tickInterval)
+		defer h.mutex.Unlock()
+		if h.sessionCount == 0 && len(h.needs) == 0 && h.ListStuckHandlers() == nil {
+			cancel()
 		}
-		h.mutex.Unlock()
-	}
+		return tickInterval
+	})
 }
 
 func (h *Hub) wakeLoop() {

@@ -51,7 +51,7 @@ type session struct {
 	// isHandling is true while a batch waits for a shard, which is not the worker's fault.
 	isHandling, isDraining atomic.Bool
 
-	// These fields belong to Hub.Run. pingAge is 0 if no ping is unanswered.
+	// These fields belong to Hub.runTicks. pingAge is 0 if no ping is unanswered.
 	silentTicks, pingAge, ticksSincePing int
 	assignment                           *keelsonv1.Assignment
 	isAssignmentChecked                  bool
