@@ -16,6 +16,9 @@ const (
 	maxQueueDelay = 50 * time.Millisecond
 	// maxRequestsPerTurn bounds the requests that a shard executes before the next shard's turn.
 	maxRequestsPerTurn = 64
+	// maxTurnTime is the duration of a turn above which the shard's next turn has fewer requests. Work that was accepted
+	// earlier waits for the shard's lock during a turn, and a workflow does so for each step (journal/request-dispatch.md).
+	maxTurnTime = time.Millisecond
 	// flushInterval bounds the time for which an executor delays its messages to batch them.
 	flushInterval = 250 * time.Microsecond
 	// yieldInterval bounds the time for which an executor keeps replication and liveness from its processor.
@@ -27,6 +30,17 @@ type requestQueue struct {
 	requests []*clientRequest
 	// isScheduled is true while the shard is in dispatcher.ready or has its turn.
 	isScheduled bool
+	// turnLimit is the number of requests that fit into maxTurnTime, or 0 before the first turn.
+	turnLimit int
+}
+
+// recordTurn sets turnLimit from the last turn, so that a turn need not read the clock between its requests.
+func (q *requestQueue) recordTurn(requestCount int, duration time.Duration) {
+	if duration > maxTurnTime {
+		q.turnLimit = max(int(time.Duration(requestCount)*maxTurnTime/duration), 1)
+	} else if duration <= maxTurnTime/2 {
+		q.turnLimit = min(max(q.turnLimit, 2*requestCount), maxRequestsPerTurn)
+	}
 }
 
 // dispatcher queues client requests and executes them on as few goroutines as keep up.
@@ -139,10 +153,12 @@ func (d *dispatcher) executeRequests() (isActive bool) {
 	defer out.flushAndRelease()
 	start := n.getMonotonicTime()
 	var runner *shardRunner
+	var turnTime time.Duration
 	for flushTime := start; ; {
 		now := n.getMonotonicTime()
 		d.mutex.Lock()
 		if runner != nil {
+			runner.queue.recordTurn(len(buffer), turnTime)
 			d.endTurn(runner)
 		} else if d.turnCount == 0 {
 			d.busySince = now
@@ -163,9 +179,11 @@ func (d *dispatcher) executeRequests() (isActive bool) {
 			runner.mutex.Lock()
 		}
 		runner.enterShard(out)
+		turnStart := n.getMonotonicTime()
 		for _, queued := range buffer {
 			queued.executeOnShard()
 		}
+		turnTime = n.getMonotonicTime() - turnStart
 		runner.flushAndUnlock()
 		clear(buffer)
 		if now-flushTime > flushInterval {
@@ -186,7 +204,7 @@ func (d *dispatcher) beginTurn() (runner *shardRunner, isLocked bool) {
 
 func (d *dispatcher) takeRequests(runner *shardRunner, buffer []*clientRequest) []*clientRequest {
 	queue := &runner.queue
-	count := min(len(queue.requests), maxRequestsPerTurn)
+	count := min(len(queue.requests), max(queue.turnLimit, 1))
 	buffer = append(buffer, queue.requests[:count]...)
 	queue.requests = fifo.DropPrefix(queue.requests, count)
 	for _, queued := range buffer {
