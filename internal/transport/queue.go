@@ -8,8 +8,9 @@ import (
 
 const (
 	// Output that is queued in one chunk of smallBufferBytes is free; the rest is charged to the shared budget.
-	smallBufferBytes = 4 << 10
-	largeBufferBytes = 64 << 10
+	smallBufferBytes  = 4 << 10
+	mediumBufferBytes = 16 << 10
+	largeBufferBytes  = 64 << 10
 )
 
 // chunk is a buffer of whole frames.
@@ -47,29 +48,52 @@ func (q *sendQueue) appendFrame(frameType wire.FrameType, message Message, paylo
 	return true
 }
 
+// addChunk makes room for a frame. With a budget, a chunk starts small and grows: a busy node has output for all of its
+// clients at once, and a large chunk for each would be most of a small heap (journal/overload.md).
 func (q *sendQueue) addChunk(frameLength int) bool {
-	capacity := max(frameLength, largeBufferBytes)
 	switch {
 	case q.budget == nil:
-		q.chunks = append(q.chunks, chunk{buffer: acquireBuffer(capacity)})
-	case q.budget.TryAcquire(int64(capacity)):
-		q.chunks = append(q.chunks, chunk{acquireBuffer(capacity), int64(capacity)})
+		q.chunks = append(q.chunks, chunk{buffer: acquireBuffer(max(frameLength, largeBufferBytes))})
+		return true
 	case q.queuedBytes+frameLength <= smallBufferBytes:
 		q.chunks = append(q.chunks, chunk{buffer: acquireBuffer(smallBufferBytes)})
-	default:
+		return true
+	}
+	// The frames of the last chunk move to the new one if they fit, so that one system call writes both.
+	var movedData []byte
+	lastIndex := len(q.chunks) - 1
+	if lastIndex >= 0 && len(q.chunks[lastIndex].data)+frameLength <= largeBufferBytes {
+		movedData = q.chunks[lastIndex].data
+	}
+	capacity := max(frameLength, largeBufferBytes)
+	if len(movedData)+frameLength <= mediumBufferBytes {
+		capacity = mediumBufferBytes
+	}
+	if !q.budget.TryAcquire(int64(capacity)) {
 		return false
 	}
+	added := chunk{acquireBuffer(capacity), int64(capacity)}
+	if movedData != nil {
+		added.data = append(added.data, movedData...)
+		q.releaseMemory(q.chunks[lastIndex])
+		q.chunks = q.chunks[:lastIndex]
+	}
+	q.chunks = append(q.chunks, added)
 	return true
+}
+
+func (q *sendQueue) releaseMemory(released chunk) {
+	if released.chargedBytes != 0 {
+		q.budget.Release(released.chargedBytes)
+	}
+	released.releaseToPool()
 }
 
 // releaseChunks frees chunks that came from q, and returns their slice for reuse.
 func (q *sendQueue) releaseChunks(chunks []chunk) []chunk {
 	for _, released := range chunks {
 		q.queuedBytes -= len(released.data)
-		if released.chargedBytes != 0 {
-			q.budget.Release(released.chargedBytes)
-		}
-		released.releaseToPool()
+		q.releaseMemory(released)
 	}
 	clear(chunks)
 	return chunks[:0]
