@@ -26,6 +26,54 @@ type backgroundPacer struct {
 	// slack falls from 1 to 0 as Pebble falls behind. It is cached, because reading the metrics takes Pebble's mutex.
 	slack     float64
 	checkTime time.Time
+
+	// stall is separate, because Pebble reports a write stall under its mutex.
+	stall writeStall
+}
+
+// writeStall tracks whether Pebble blocks writes until a flush or a compaction ends. Requests then wait for background
+// work, so that work must not pause (journal/overload.md).
+type writeStall struct {
+	mutex    sync.Mutex
+	isActive bool
+	endTime  time.Time
+	// started is nil, or a channel that the next stall closes.
+	started chan struct{}
+}
+
+func (s *writeStall) setActive(isActive bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isActive, s.endTime = isActive, time.Now(); s.started != nil {
+		close(s.started)
+		s.started = nil
+	}
+}
+
+// watchStall returns a channel that the next stall closes. It returns nil during a stall, and for the
+// backlogCheckInterval after it in which background work catches up.
+func (s *writeStall) watchStall() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isActive || time.Since(s.endTime) < backlogCheckInterval {
+		return nil
+	}
+	if s.started == nil {
+		s.started = make(chan struct{})
+	}
+	return s.started
+}
+
+// pauseUntil sleeps until resumeTime or a write stall.
+func (p *backgroundPacer) pauseUntil(resumeTime time.Time) {
+	if duration := time.Until(resumeTime); duration > 0 {
+		if started := p.stall.watchStall(); started != nil {
+			select {
+			case <-started:
+			case <-time.After(duration):
+			}
+		}
+	}
 }
 
 // chargeBackground accounts for background work that has run since start, and returns the time until which further work
@@ -43,6 +91,11 @@ func (db *DB) chargeBackground(start time.Time) (resumeTime time.Time) {
 	defer pacer.mutex.Unlock()
 	if now.Sub(pacer.checkTime) > backlogCheckInterval {
 		pacer.checkTime, pacer.slack = now, db.measureSlack()
+	}
+	if pacer.slack == 0 || pacer.stall.watchStall() == nil {
+		// Forced write-backs reserve time without waiting for it, so resumeTime can be seconds ahead.
+		pacer.resumeTime = now
+		return now
 	}
 	busyTime := min(now.Sub(start), maxChargedTime)
 	if earliest := now.Add(-busyTime); pacer.resumeTime.Before(earliest) {

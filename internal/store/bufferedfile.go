@@ -26,7 +26,7 @@ func newBufferedFile(file vfs.File, db *DB) vfs.File {
 
 func (f *bufferedFile) Write(data []byte) (int, error) {
 	if time.Since(f.busySince) >= minBusyTime {
-		time.Sleep(time.Until(f.db.chargeBackground(f.busySince)))
+		f.db.background.pauseUntil(f.db.chargeBackground(f.busySince))
 		f.busySince = time.Now()
 	}
 	return f.writer.Write(data)

@@ -50,6 +50,8 @@ func (db *DB) makePebbleOptions(directory string) *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: db.handleBackgroundError,
+			WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.background.stall.setActive(true) },
+			WriteStallEnd:   func() { db.background.stall.setActive(false) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				db.failOnError("read "+info.Path, fmt.Errorf("%w: %w", ErrCorrupt, info.Details))
 			},
