@@ -92,7 +92,8 @@ func (p *Poller) ReadReady(groupIndex int, hasProgressed *atomic.Bool) {
 func (m *pollMember) readInput() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.reader == nil {
+	// The set is level-triggered, so it reports a paused connection again.
+	if m.reader == nil || m.reader.conn.pollPause() > 0 {
 		return
 	}
 	for range maxPolledReads {
