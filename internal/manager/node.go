@@ -162,7 +162,9 @@ func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
 		return
 	}
 	if n := l.nodesByID[nodeID]; n != nil && n.isRegistered() && n.record.Down == alive {
-		n.record.Down = !alive
+		if n.record.Down = !alive; n.record.Down {
+			l.commands.getOpen().message.NodeFailureCount++
+		}
 		l.writeNode(n)
 	}
 }

@@ -27,6 +27,7 @@ type State struct {
 	isBootstrapped       bool
 	reconfigurationCount uint64
 	copyCount            uint64
+	nodeFailureCount     uint64
 	nodes                map[id.Node]*wire.NodeRecord
 	tables               map[id.Table]*tableState
 	droppedTables        map[id.Table]bool
@@ -68,6 +69,7 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 	s.isBootstrapped = s.isBootstrapped || command.Bootstrapped
 	s.reconfigurationCount += command.ReconfigurationCount
 	s.copyCount += command.CopyCount
+	s.nodeFailureCount += command.NodeFailureCount
 	update := &wire.RoutingUpdate{
 		Generation: uint64(s.identity.Generation), BaseVersion: s.routing.GetVersion(), Version: s.routing.GetVersion() + 1,
 	}
@@ -152,7 +154,7 @@ type Snapshot struct {
 func (s *State) Capture() Snapshot {
 	command := &wire.ManagerCommand{
 		LeaderId: s.leaderID, Sequence: s.sequence, Bootstrapped: s.isBootstrapped, RoutingVersion: s.routing.GetVersion(),
-		ReconfigurationCount: s.reconfigurationCount, CopyCount: s.copyCount,
+		ReconfigurationCount: s.reconfigurationCount, CopyCount: s.copyCount, NodeFailureCount: s.nodeFailureCount,
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.nodes)) {
 		command.Nodes = append(command.Nodes, proto.CloneOf(s.nodes[node]))

@@ -37,6 +37,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("keelson_copies_queued", "Partitions that wait for a copy.", status.CopiesQueued)
 	emitMetric("keelson_reconfigurations_total", "Finalized reconfigurations in this manager generation.",
 		prometheus.CounterValue, float64(status.ReconfigurationsTotal))
+	emitMetric("keelson_node_failures_total", "Verdicts that a node is down in this manager generation.",
+		prometheus.CounterValue, float64(status.NodeFailuresTotal))
 }
 
 func getStatus(now time.Duration, member *managermember.Member) *keelsonv1.GetStatusResponse {

@@ -192,13 +192,7 @@ func runIsolatedCopy(ctx context.Context, options *Options, systems []string) er
 			return err
 		}
 	}
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	isolated := rig.NewIsolatedCommand(ctx, executable, append(os.Args[1:], "--isolated")...)
-	isolated.Stdout, isolated.Stderr = os.Stdout, os.Stderr
-	return isolated.Run()
+	return rig.RunIsolatedCopy(ctx)
 }
 
 func newMergeCommand() *cobra.Command {

@@ -11,10 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// NewIsolatedCommand returns a command that runs in a new network namespace. The program must call EnableLoopback.
-// Without root, the command also gets a user namespace, which grants it the right to do so.
-func NewIsolatedCommand(ctx context.Context, program string, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, program, arguments...)
+// RunIsolatedCopy runs this program again in a new network namespace, with the further argument --isolated. The copy
+// must call EnableLoopback. Without root, it also gets a user namespace, which grants it the right to do so.
+func RunIsolatedCopy(ctx context.Context) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	command := exec.CommandContext(ctx, executable, append(os.Args[1:], "--isolated")...)
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	if os.Geteuid() != 0 {
@@ -22,7 +27,7 @@ func NewIsolatedCommand(ctx context.Context, program string, arguments ...string
 		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
 		command.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	}
-	return command
+	return command.Run()
 }
 
 // EnableLoopback brings up the loopback interface. It fails if any other interface is up, so that success proves that

@@ -31,7 +31,7 @@ type collector struct {
 // NewCommand returns the root command of the scenario runner.
 func NewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "scale", Short: "Run a scenario on a cluster of many machines", SilenceUsage: true}
-	command.AddCommand(newPreloadCommand(), newLoadCommand(), newCollectCommand())
+	command.AddCommand(newPreloadCommand(), newLoadCommand(), newCollectCommand(), newLocalCommand())
 	return command
 }
 

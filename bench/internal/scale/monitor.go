@@ -40,6 +40,7 @@ type StatusSample struct {
 	WithoutQuorum    int    `json:"partitions_without_quorum"`
 	UnderReplicated  int    `json:"partitions_under_replicated"`
 	Reconfigurations uint64 `json:"reconfigurations_total"`
+	NodeFailures     uint64 `json:"node_failures_total"`
 	// FailoverAge is the time since the manager last gave a primary to a partition without one.
 	FailoverAge time.Duration `json:"failover_age_ns"`
 }
@@ -98,7 +99,7 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 	sample := StatusSample{
 		RequestTime: requestTime, NodesDown: int(status.GetNodesDown()), WithoutPrimary: int(status.GetPartitionsWithoutPrimary()),
 		UnderReplicated: int(status.GetPartitionsUnderReplicated()), Reconfigurations: status.GetReconfigurationsTotal(),
-		FailoverAge: time.Duration(status.GetSecondsSinceFailover() * float64(time.Second)),
+		NodeFailures: status.GetNodeFailuresTotal(), FailoverAge: time.Duration(status.GetSecondsSinceFailover() * float64(time.Second)),
 	}
 	if sample.WithoutPrimary > 0 && requestTime >= m.quorumSampleTime {
 		for _, table := range m.tables {

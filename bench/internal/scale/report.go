@@ -44,8 +44,8 @@ type FaultReport struct {
 	PrimaryDelay loadgen.Milliseconds `json:"primary_delay_ms"`
 	// RedundancyDelay ends when it first reports no under-replicated partition after that. It may end after the next fault.
 	RedundancyDelay loadgen.Milliseconds `json:"redundancy_delay_ms"`
-	// ExtraNodesDown is the highest number of nodes that were down at one time and were no victims.
-	ExtraNodesDown int `json:"extra_nodes_down"`
+	// ExtraFailureCount is the number of verdicts that a node is down, beyond one for each victim.
+	ExtraFailureCount int `json:"extra_failure_count"`
 	// The three maximums count partitions.
 	MaxWithoutQuorum   int           `json:"max_without_quorum"`
 	MaxWithoutPrimary  int           `json:"max_without_primary"`
@@ -69,23 +69,22 @@ func (r *Report) analyzeFaults(faults []Fault, victims [][]string, affected []Af
 func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victimCount int) FaultReport {
 	infinity := loadgen.Milliseconds(math.Inf(1))
 	report := FaultReport{Fault: fault, NodeCount: victimCount, PrimaryDelay: infinity, RedundancyDelay: infinity}
-	// Nodes that are down before the fault stay down until they are removed.
-	downBefore := 0
+	var failuresBefore uint64
 	for _, sample := range statuses {
-		if sample.ResponseTime <= fault.After && victimCount > 0 {
-			downBefore = sample.NodesDown
+		if sample.ResponseTime <= fault.After {
+			failuresBefore = max(failuresBefore, sample.NodeFailures)
 		}
 		if sample.RequestTime < fault.After {
 			continue
 		}
 		delay := convertToMilliseconds(sample.ResponseTime - fault.After)
 		if sample.ResponseTime < end {
-			downBefore = min(downBefore, sample.NodesDown)
-			report.ExtraNodesDown = max(report.ExtraNodesDown, sample.NodesDown-downBefore-victimCount)
+			extraCount := int(sample.NodeFailures) - int(failuresBefore) - victimCount
+			report.ExtraFailureCount = max(report.ExtraFailureCount, extraCount)
 			report.MaxWithoutPrimary = max(report.MaxWithoutPrimary, sample.WithoutPrimary)
 			report.MaxWithoutQuorum = max(report.MaxWithoutQuorum, sample.WithoutQuorum)
 			report.MaxUnderReplicated = max(report.MaxUnderReplicated, sample.UnderReplicated)
-			if sample.NodesDown >= downBefore+victimCount && sample.WithoutPrimary <= sample.WithoutQuorum {
+			if extraCount >= 0 && sample.NodesDown >= victimCount && sample.WithoutPrimary <= sample.WithoutQuorum {
 				report.PrimaryDelay = min(report.PrimaryDelay, sample.getPrimaryDelay(fault))
 			}
 		}
@@ -147,8 +146,8 @@ func (r *Report) writeText(output io.Writer, window time.Duration) error {
 	for _, fault := range r.Faults {
 		fmt.Fprintf(table, "fault at %v %q, %d nodes: primaries after %v, full redundancy after %v\n",
 			fault.After, fault.Victims, fault.NodeCount, fault.PrimaryDelay, fault.RedundancyDelay)
-		fmt.Fprintf(table, "  at most %d other nodes down, %d partitions under-replicated and %d without a quorum\n",
-			fault.ExtraNodesDown, fault.MaxUnderReplicated, fault.MaxWithoutQuorum)
+		fmt.Fprintf(table, "  %d other verdicts that a node is down; at most %d partitions under-replicated and %d without a quorum\n",
+			fault.ExtraFailureCount, fault.MaxUnderReplicated, fault.MaxWithoutQuorum)
 		latency, errorCount := &fault.Affected.Latency, fault.Affected.ErrorCount
 		if count := latency.GetCount() + errorCount; count > 0 {
 			fmt.Fprintf(table, "  %d affected calls: %.3f%% succeeded within %v; %d errors; p50 %v, p99.9 %v, max %v\n", count,

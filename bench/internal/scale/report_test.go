@@ -17,7 +17,7 @@ func newSample(milliseconds, nodesDown, withoutPrimary, underReplicated int) Sta
 	responseTime := time.Duration(milliseconds) * time.Millisecond
 	return StatusSample{
 		RequestTime: responseTime - 10*time.Millisecond, ResponseTime: responseTime,
-		NodesDown: nodesDown, WithoutPrimary: withoutPrimary, UnderReplicated: underReplicated,
+		NodesDown: nodesDown, NodeFailures: uint64(nodesDown), WithoutPrimary: withoutPrimary, UnderReplicated: underReplicated,
 	}
 }
 
@@ -27,7 +27,7 @@ func TestAnalyzeFaultWaitsForDetectionAndFailover(t *testing.T) {
 		newSample(1600, 4, 0, 90), newSample(2000, 5, 0, 95), newSample(9000, 0, 0, 0),
 	}
 	report := analyzeFault(statuses, Fault{After: time.Second}, math.MaxInt64, 4)
-	if math.Round(float64(report.PrimaryDelay)) != 600 || report.RedundancyDelay != 8000 || report.ExtraNodesDown != 1 || report.MaxWithoutPrimary != 20 {
+	if math.Round(float64(report.PrimaryDelay)) != 600 || report.RedundancyDelay != 8000 || report.ExtraFailureCount != 1 || report.MaxWithoutPrimary != 20 {
 		t.Errorf("got %+v, expected primaries after 600 ms, redundancy after 8 s, 1 extra node and 20 partitions", report)
 	}
 	if report := analyzeFault(statuses[:4], Fault{After: time.Second}, math.MaxInt64, 4); !math.IsInf(float64(report.PrimaryDelay), 1) {
@@ -88,8 +88,9 @@ func TestMergedHistoriesRevealTwoPrimaries(t *testing.T) {
 
 func TestAnalyzeFaultAllowsForRemovedNodes(t *testing.T) {
 	statuses := []StatusSample{newSample(900, 3, 0, 9), newSample(1100, 0, 0, 9), newSample(1500, 1, 5, 9), newSample(2000, 1, 0, 9)}
-	if report := analyzeFault(statuses, Fault{After: time.Second}, math.MaxInt64, 1); report.PrimaryDelay != 1000 {
-		t.Errorf("got primaries after %v, expected 1 s", report.PrimaryDelay)
+	statuses[1].NodeFailures, statuses[2].NodeFailures, statuses[3].NodeFailures = 3, 4, 6
+	if report := analyzeFault(statuses, Fault{After: time.Second}, math.MaxInt64, 1); report.PrimaryDelay != 1000 || report.ExtraFailureCount != 2 {
+		t.Errorf("got primaries after %v and %d other verdicts, expected 1 s and 2", report.PrimaryDelay, report.ExtraFailureCount)
 	}
 }
 

@@ -152,8 +152,10 @@ type GetStatusResponse struct {
 	CopiesTotal uint64 `protobuf:"varint,20,opt,name=copies_total,json=copiesTotal,proto3" json:"copies_total,omitempty"`
 	// The time since this manager leader last gave a primary to a partition without one, or else since it took over.
 	SecondsSinceFailover float64 `protobuf:"fixed64,21,opt,name=seconds_since_failover,json=secondsSinceFailover,proto3" json:"seconds_since_failover,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// How often a node was declared down in this generation.
+	NodeFailuresTotal uint64 `protobuf:"varint,22,opt,name=node_failures_total,json=nodeFailuresTotal,proto3" json:"node_failures_total,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -329,6 +331,13 @@ func (x *GetStatusResponse) GetCopiesTotal() uint64 {
 func (x *GetStatusResponse) GetSecondsSinceFailover() float64 {
 	if x != nil {
 		return x.SecondsSinceFailover
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetNodeFailuresTotal() uint64 {
+	if x != nil {
+		return x.NodeFailuresTotal
 	}
 	return 0
 }
@@ -2852,7 +2861,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\x87\a\n" +
+	"\x10GetStatusRequest\"\xb7\a\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -2881,7 +2890,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x10rebuild_required\x18\x12 \x01(\bR\x0frebuildRequired\x12\x1a\n" +
 	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x12!\n" +
 	"\fcopies_total\x18\x14 \x01(\x04R\vcopiesTotal\x124\n" +
-	"\x16seconds_since_failover\x18\x15 \x01(\x01R\x14secondsSinceFailover\".\n" +
+	"\x16seconds_since_failover\x18\x15 \x01(\x01R\x14secondsSinceFailover\x12.\n" +
+	"\x13node_failures_total\x18\x16 \x01(\x04R\x11nodeFailuresTotal\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +
 	"\x17GetPartitionMapResponse\x12\x16\n" +

@@ -88,6 +88,7 @@ type ManagerCommand struct {
 	// Increments of the totals in the status.
 	ReconfigurationCount uint64 `protobuf:"varint,9,opt,name=reconfiguration_count,json=reconfigurationCount,proto3" json:"reconfiguration_count,omitempty"`
 	CopyCount            uint64 `protobuf:"varint,10,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	NodeFailureCount     uint64 `protobuf:"varint,12,opt,name=node_failure_count,json=nodeFailureCount,proto3" json:"node_failure_count,omitempty"`
 	// In a snapshot only.
 	RoutingVersion uint64 `protobuf:"varint,11,opt,name=routing_version,json=routingVersion,proto3" json:"routing_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -190,6 +191,13 @@ func (x *ManagerCommand) GetReconfigurationCount() uint64 {
 func (x *ManagerCommand) GetCopyCount() uint64 {
 	if x != nil {
 		return x.CopyCount
+	}
+	return 0
+}
+
+func (x *ManagerCommand) GetNodeFailureCount() uint64 {
+	if x != nil {
+		return x.NodeFailureCount
 	}
 	return 0
 }
@@ -608,7 +616,7 @@ var File_keelson_wire_v1_manager_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xee\x03\n" +
+	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x9c\x04\n" +
 	"\x0eManagerCommand\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
@@ -623,7 +631,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x15reconfiguration_count\x18\t \x01(\x04R\x14reconfigurationCount\x12\x1d\n" +
 	"\n" +
 	"copy_count\x18\n" +
-	" \x01(\x04R\tcopyCount\x12'\n" +
+	" \x01(\x04R\tcopyCount\x12,\n" +
+	"\x12node_failure_count\x18\f \x01(\x04R\x10nodeFailureCount\x12'\n" +
 	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\"\x8c\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +

@@ -50,6 +50,11 @@ func (m *ManagerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NodeFailureCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeFailureCount))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.RoutingVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoutingVersion))
 		i--
@@ -574,6 +579,9 @@ func (m *ManagerCommand) SizeVT() (n int) {
 	if m.RoutingVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoutingVersion))
 	}
+	if m.NodeFailureCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeFailureCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1066,6 +1074,25 @@ func (m *ManagerCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoutingVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeFailureCount", wireType)
+			}
+			m.NodeFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeFailureCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2325,6 +2352,25 @@ func (m *ManagerCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RoutingVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeFailureCount", wireType)
+			}
+			m.NodeFailureCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeFailureCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
