@@ -23,7 +23,8 @@ type balancer struct {
 // balanceCluster starts moves of replicas and primaries towards even counts. It uses at most half of each node's copies,
 // which leaves the rest for repairs.
 func (l *Leader) balanceCluster() {
-	if l.now < l.balancer.nextTime || l.isRebuildStarting() {
+	// Repairs take each credit at once, so credit accumulates only while none waits for it.
+	if l.now < l.balancer.nextTime || l.isRebuildStarting() || l.pacer.credit < l.pacer.getBurstCredit()/2 {
 		return
 	}
 	l.updateRackCount()
@@ -34,8 +35,8 @@ func (l *Leader) balanceCluster() {
 			nodes, isCopying = append(nodes, &n.Node), isCopying || n.CopyCount > 0
 		}
 	}
-	moveCount := placement.BalanceReplicas(nodes, mover{l}, (l.options.CopiesPerNode+1)/2, l.random)
-	moveCount += placement.BalancePrimaries(nodes, mover{l}, l.random)
+	moveCount := placement.BalanceReplicas(nodes, mover{l}, (l.options.CopiesPerNode+1)/2, int(l.pacer.credit), l.random)
+	moveCount += placement.BalancePrimaries(nodes, mover{l}, int(l.pacer.credit*primaryMovesPerCredit), l.random)
 	if moveCount == 0 && !isCopying {
 		l.balancer.nextTime = l.now + idleBalanceInterval
 	}
@@ -83,6 +84,7 @@ func (m mover) MoveReplica(partition id.Partition, from, to *placement.Node) {
 }
 
 func (m mover) MovePrimary(partition id.Partition, to *placement.Node) {
+	m.leader.pacer.spendCredit(m.leader.now, 1.0/primaryMovesPerCredit)
 	m.leader.requestPrimaryMove(m.leader.findPartition(partition), to.ID)
 }
 

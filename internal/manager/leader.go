@@ -75,6 +75,7 @@ type Leader struct {
 	// leavingCount is the highest leavingRank of any node.
 	leavingCount int
 
+	pacer    changePacer
 	repairs  repairQueue
 	balancer balancer
 	calls    []*adminCall
@@ -168,6 +169,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		l.fireTimers()
 		l.advanceWindow()
 		l.advanceStalls()
+		l.pacer.refillCredit(now, len(l.nodes))
 		l.reconcileDirty()
 		l.scheduleRepairs()
 		if now >= l.nextTick {

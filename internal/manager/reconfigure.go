@@ -269,6 +269,9 @@ func (a *attempt) getRecoveryCount(p *partitionState) uint32 {
 // finalizeConfiguration makes the pending configuration current. The primary is told once that is applied.
 func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	l.logStep(p, "primary ready")
+	if a.reason.isPlanned() {
+		l.pacer.recordDuration(l.now - a.startTime)
+	}
 	t, next := p.task, p.record
 	next.number, next.voters, next.recoveryCount = p.pendingNumber, p.getNewVoters(), a.getRecoveryCount(p)
 	next.primary, next.incarnation = a.primary.node, a.incarnation

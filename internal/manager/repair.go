@@ -156,7 +156,7 @@ func (l *Leader) scheduleRepairs() {
 			if int(p.repairPriority) != priority || p.table.isDropped {
 				return true
 			}
-			if len(missed) >= maxRepairMissCount || !l.canStartCopy(p) {
+			if len(missed) >= maxRepairMissCount || !l.pacer.hasCredit() || !l.canStartCopy(p) {
 				return false
 			}
 			if !l.startRepair(p) {
@@ -167,7 +167,7 @@ func (l *Leader) scheduleRepairs() {
 		// The misses go last, so that every partition gets its turn.
 		q.lists[priority] = append(waiting, missed...)
 	}
-	q.isDue, q.passTime = false, l.now
+	q.isDue, q.passTime = !l.pacer.hasCredit(), l.now
 }
 
 // canStartCopy reports whether p is serving, has no change in progress, and has sources that are not too busy.
@@ -222,6 +222,7 @@ func (l *Leader) startRepair(p *partitionState) bool {
 }
 
 func (l *Leader) addLearner(p *partitionState, target id.Node, replaced id.Replica, isBalancing bool) {
+	l.pacer.spendCredit(l.now, 1)
 	next := p.record
 	learner := member{target, l.getNode(target).condition.store, id.Replica(l.takeNumber(&next))}
 	c := next.editChange()

@@ -50,21 +50,22 @@ type balancer struct {
 	mover     Mover
 	getLoad   func(*Node) int
 	scanCount int
+	moveLimit int
 }
 
-// BalanceReplicas starts moves that even out the replica counts of nodes, with at most copyLimit copies to each. No
-// move reduces a partition's rack spread. It returns the number of moves.
-func BalanceReplicas(nodes []*Node, mover Mover, copyLimit int, random *rand.Rand) int {
-	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).CountReplicas}
+// BalanceReplicas starts up to moveLimit moves that even out the replica counts of nodes, with at most copyLimit copies
+// to each. No move reduces a partition's rack spread. It returns the number of moves.
+func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, random *rand.Rand) int {
+	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).CountReplicas, moveLimit: moveLimit}
 	return b.runPasses(random, copyLimit, func(target *Node, limits bounds) bool {
 		return target.CopyCount < copyLimit && b.moveReplicaTo(target, limits)
 	})
 }
 
-// BalancePrimaries starts moves that even out the primary counts of nodes, and returns their number. A node that is
-// receiving replicas is not a target, because its share of primaries arrives with them.
-func BalancePrimaries(nodes []*Node, mover Mover, random *rand.Rand) int {
-	b := balancer{nodes: nodes, mover: mover, getLoad: func(n *Node) int { return n.PrimaryCount }}
+// BalancePrimaries starts up to moveLimit moves that even out the primary counts of nodes, and returns their number. A
+// node that is receiving replicas is not a target, because its share of primaries arrives with them.
+func BalancePrimaries(nodes []*Node, mover Mover, moveLimit int, random *rand.Rand) int {
+	b := balancer{nodes: nodes, mover: mover, getLoad: func(n *Node) int { return n.PrimaryCount }, moveLimit: moveLimit}
 	return b.runPasses(random, maxPrimaryMoveCount, func(target *Node, limits bounds) bool {
 		return target.CopyCount == 0 && b.movePrimaryTo(target, limits)
 	})
@@ -91,9 +92,12 @@ func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Nod
 		b.scanCount = 0
 		for range roundCount {
 			targets = slices.DeleteFunc(targets, func(n *Node) bool {
-				return b.scanCount > maxScanCount || !moveTo(n, limits)
+				if moveCount >= b.moveLimit || b.scanCount > maxScanCount || !moveTo(n, limits) {
+					return true
+				}
+				moveCount++
+				return false
 			})
-			moveCount += len(targets)
 		}
 		return moveCount
 	}

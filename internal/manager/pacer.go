@@ -1,0 +1,78 @@
+package manager
+
+import "time"
+
+const (
+	// The rate of copies stays above one a second for each nodesPerMinRate nodes, and above minChangeRate. It starts at
+	// twice that. A repair of large partitions is bound by Options.CopiesPerNode at any of these rates.
+	nodesPerMinRate = 8
+	minChangeRate   = 50
+	// The credit accumulates for burstDuration, or up to minBurstCredit.
+	burstDuration  = 100 * time.Millisecond
+	minBurstCredit = 32
+	// A copy costs one credit, and primaryMovesPerCredit moves of a primary do.
+	primaryMovesPerCredit = 4
+	// A planned reconfiguration is slow if it takes slowFactor times as long as the fastest, plus slowMargin.
+	slowFactor = 3
+	slowMargin = 30 * time.Millisecond
+	// The rate changes after each ratePeriod with minSampleCount reconfigurations: it falls if one in slowDivisor was
+	// slow, and otherwise rises if the credit was exhausted.
+	ratePeriod     = 250 * time.Millisecond
+	minSampleCount = 8
+	slowDivisor    = 8
+	rateDecrease   = 0.75
+	rateIncrease   = 1.08
+	// pacerResetDelay without a change restores the initial rate.
+	pacerResetDelay = 10 * time.Second
+)
+
+// changePacer limits the rate at which copies and moves of primaries start. Started all at once, the thousands of a
+// rack's repair delay calls, beacons and failovers (journal/repair-pacing.md). Its measure of spare capacity is the
+// duration of planned reconfigurations, each of which waits for the manager, the network and the disks of a quorum.
+type changePacer struct {
+	// rate is in credits a second.
+	rate, credit          float64
+	refillTime, spendTime time.Duration
+	fastestDuration       time.Duration
+
+	periodEnd              time.Duration
+	sampleCount, slowCount int
+	wasExhausted           bool
+}
+
+func (c *changePacer) refillCredit(now time.Duration, nodeCount int) {
+	minRate := float64(max(minChangeRate, nodeCount/nodesPerMinRate))
+	if c.rate == 0 || now >= c.spendTime+pacerResetDelay {
+		*c = changePacer{rate: 2 * minRate, credit: minBurstCredit, refillTime: now, spendTime: never}
+	}
+	if now >= c.periodEnd && c.sampleCount >= minSampleCount {
+		if c.slowCount*slowDivisor >= c.sampleCount {
+			c.rate = max(c.rate*rateDecrease, minRate)
+		} else if c.wasExhausted {
+			c.rate *= rateIncrease
+		}
+		c.periodEnd, c.sampleCount, c.slowCount, c.wasExhausted = now+ratePeriod, 0, 0, false
+	}
+	c.credit, c.refillTime = min(c.credit+c.rate*(now-c.refillTime).Seconds(), c.getBurstCredit()), now
+}
+
+func (c *changePacer) getBurstCredit() float64 {
+	return max(minBurstCredit, c.rate*burstDuration.Seconds())
+}
+
+func (c *changePacer) hasCredit() bool { return c.credit >= 1 }
+
+func (c *changePacer) spendCredit(now time.Duration, credit float64) {
+	c.credit, c.spendTime = c.credit-credit, now
+	c.wasExhausted = c.wasExhausted || !c.hasCredit()
+}
+
+// recordDuration records the duration of a planned reconfiguration.
+func (c *changePacer) recordDuration(duration time.Duration) {
+	if c.fastestDuration == 0 || duration < c.fastestDuration {
+		c.fastestDuration = duration
+	}
+	if c.sampleCount++; duration > slowFactor*c.fastestDuration+slowMargin {
+		c.slowCount++
+	}
+}
