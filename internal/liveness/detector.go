@@ -76,18 +76,17 @@ type nodeState struct {
 
 	// silent is true while the node is dead because of a probe timeout and has sent nothing since.
 	silent bool
-	// probeTime is the start of the node's latest probe.
-	probeTime time.Duration
-	flapCount int
-	flapTime  time.Duration
-	deadUntil time.Duration
+	// probeTime is the start of the node's latest probe. isSuspected is true if a watcher reported the node during it.
+	probeTime   time.Duration
+	isSuspected bool
+	flapCount   int
+	flapTime    time.Duration
+	deadUntil   time.Duration
 }
 
 type probe struct {
 	start, timeout time.Duration
 	repeated       bool
-	// isSuspected is true if a watcher has reported the node.
-	isSuspected bool
 	// redialed is true if the probe was sent after a disconnect, and therefore needs a new connection.
 	redialed bool
 }
@@ -137,7 +136,7 @@ func (d *Detector) HandleContact(now time.Duration, node id.Node) {
 	d.contactTime = now
 	state := d.ensureNode(node)
 	if state.silent || state.probe != nil {
-		d.congestion.observeAnswer(now, state, now-state.probeTime)
+		d.congestion.observeAnswer(now, state, now-state.probeTime, state.isSuspected)
 	}
 	if state.rack != nil {
 		state.rack.isProbing = false
@@ -172,7 +171,7 @@ func (d *Detector) HandleSuspicion(now time.Duration, suspicion *wire.Suspicion)
 func (d *Detector) probeSuspect(now time.Duration, state *nodeState, reportedLag time.Duration) {
 	state.reportedLag = reportedLag
 	if d.startProbe(now, state, probeTimeout); state.probe != nil {
-		state.probe.isSuspected = true
+		state.isSuspected = true
 	}
 }
 
@@ -265,7 +264,7 @@ func (d *Detector) startProbe(now time.Duration, state *nodeState, timeout time.
 		state.probe.timeout = min(state.probe.timeout, now-state.probe.start+timeout)
 		return
 	}
-	state.probe, state.probeTime = &probe{start: now, timeout: timeout}, now
+	state.probe, state.probeTime, state.isSuspected = &probe{start: now, timeout: timeout}, now, false
 	if !slices.Contains(d.probing, state) {
 		d.probing = append(d.probing, state)
 	}
@@ -274,7 +273,8 @@ func (d *Detector) startProbe(now time.Duration, state *nodeState, timeout time.
 
 // getProbeDeadline returns the time of the probe's repetition, which is half of its timeout, or of its expiry.
 func (d *Detector) getProbeDeadline(now time.Duration, state *nodeState) time.Duration {
-	timeout := state.probe.timeout + lagMultiplier*state.reportedLag + d.getCommonExtension(now) + state.getPenalty(now)
+	timeout := state.probe.timeout + lagMultiplier*state.reportedLag + d.lag.GetLag(now) + state.getPenalty(now) +
+		d.congestion.getExtension(now, state.probeTime)
 	switch {
 	case !state.probe.repeated:
 		return state.probe.start + timeout/2
@@ -283,11 +283,6 @@ func (d *Detector) getProbeDeadline(now time.Duration, state *nodeState) time.Du
 	default:
 		return state.probe.start + timeout
 	}
-}
-
-// getCommonExtension returns the time that is added to the timeout of every probe.
-func (d *Detector) getCommonExtension(now time.Duration) time.Duration {
-	return d.lag.GetLag(now) + d.congestion.getExtension(now)
 }
 
 func (d *Detector) declareDead(state *nodeState, cause Cause) {

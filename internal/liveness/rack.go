@@ -58,7 +58,7 @@ func (d *Detector) maybeProbeRack(now time.Duration, rack *rackState) {
 		if state.alive {
 			aliveCount++
 		}
-		if state.probe != nil && state.probe.isSuspected {
+		if state.probe != nil && state.isSuspected {
 			suspectCount, lowestLag = suspectCount+1, min(lowestLag, state.reportedLag)
 		}
 	}
@@ -73,7 +73,9 @@ func (d *Detector) maybeProbeRack(now time.Duration, rack *rackState) {
 }
 
 func (d *Detector) getRackDeadline(now time.Duration, rack *rackState) time.Duration {
-	return rack.probeTime + probeTimeout + lagMultiplier*rack.reportedLag + d.getCommonExtension(now)
+	// Congestion delays messages but does not stop their stream, so a live rack is not silent for many heartbeats.
+	extension := min(d.congestion.getExtension(now, rack.probeTime), minRackSize*HeartbeatInterval/time.Duration(max(len(rack.members), 1)))
+	return rack.probeTime + probeTimeout + lagMultiplier*rack.reportedLag + d.lag.GetLag(now) + extension
 }
 
 // expireRackProbes leaves a flapping node to its own probe. delay is that of the Tick.
@@ -86,7 +88,7 @@ func (d *Detector) expireRackProbes(now, delay time.Duration) {
 		case delay > pauseThreshold:
 			rack.probeTime = now
 		case now >= d.getRackDeadline(now, rack):
-			rack.isProbing = false
+			rack.isProbing, d.congestion.burstEnd = false, now+burstDuration
 			for _, state := range rack.members {
 				if state.probe != nil && state.getPenalty(now) == 0 {
 					d.declareDead(state, CauseRackTimeout)

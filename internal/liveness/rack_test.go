@@ -99,30 +99,71 @@ func TestOneAnswerEndsRackProbe(t *testing.T) {
 	rig.requireDeaths(t, suspectCount, probeTimeout)
 }
 
+// delayAnswers makes minLateNodeCount suspects, stride nodes apart, answer their probes after delay.
+func (r rackRig) delayAnswers(stride id.Node, delay time.Duration) {
+	for index := range id.Node(minLateNodeCount) {
+		r.silenceNodes(index*stride, 1)
+		r.suspectNode(index*stride, 0)
+	}
+	r.runFor(delay - time.Millisecond)
+	clear(r.silent)
+	r.runFor(time.Millisecond)
+}
+
+// measureVerdictDelay silences count nodes from first on, and returns the time until first is declared dead.
+func (r rackRig) measureVerdictDelay(t *testing.T, first, count id.Node) time.Duration {
+	t.Helper()
+	start := r.now
+	clear(r.deathTimes)
+	r.silenceNodes(first, count)
+	for node := first; node < first+count; node++ {
+		r.suspectNode(node, 0)
+	}
+	for len(r.deathTimes[first]) == 0 {
+		if r.runFor(time.Millisecond); r.now > start+2*time.Second {
+			t.Fatalf("node %d is alive 2 s after its suspicion", first)
+		}
+	}
+	return r.deathTimes[first][0] - start
+}
+
 func TestLateAnswersFromSeveralRacksExtendProbes(t *testing.T) {
-	const victim = testRackCount*testRackSize - 1
+	const victim, beaconDelay = testRackCount*testRackSize - 1, beaconTimeout - BeaconInterval
 	for name, test := range map[string]struct {
-		stride          id.Node
-		pause, expected time.Duration
+		stride                          id.Node
+		delay, pause, expectedExtension time.Duration
 	}{
-		"one rack":           {1, 0, probeTimeout},
-		"four racks":         {testRackSize / 2, 0, probeTimeout + congestionExtension},
-		"earlier congestion": {testRackSize / 2, congestionWindow, probeTimeout},
+		"one rack":           {1, 3 * probeTimeout, 0, 0},
+		"late beacons only":  {testRackSize / 2, time.Millisecond, 0, 2 * (time.Millisecond + beaconDelay)},
+		"late answers":       {testRackSize / 2, 2 * probeTimeout, 0, 2 * (2*probeTimeout + beaconDelay)},
+		"very late answers":  {testRackSize / 2, 2 * time.Second, 0, maxCongestionExtension},
+		"earlier congestion": {testRackSize / 2, 3 * probeTimeout, congestionWindow, 0},
 	} {
 		rig := newRackRig()
-		for index := range id.Node(minLateNodeCount) {
-			rig.silenceNodes(index*test.stride, 1)
-			rig.suspectNode(index*test.stride, 0)
+		rig.delayAnswers(test.stride, test.delay)
+		rig.runFor(test.pause)
+		if delay, expected := rig.measureVerdictDelay(t, victim, 1), probeTimeout+test.expectedExtension; delay != expected {
+			t.Errorf("%s: the verdict took %v, expected %v", name, delay, expected)
 		}
-		rig.runFor(3 * probeTimeout)
-		clear(rig.silent)
-		rig.runFor(time.Millisecond + test.pause)
-		start := rig.now
-		rig.silenceNodes(victim, 1)
-		rig.suspectNode(victim, 0)
-		rig.runFor(2 * time.Second)
-		if deaths := rig.deathTimes[victim]; len(deaths) != 1 || deaths[0]-start != test.expected {
-			t.Errorf("%s: deaths at %v, expected one %v after %v", name, deaths, test.expected, start)
+	}
+}
+
+func TestCongestionDelaysRackVerdictByFewHeartbeats(t *testing.T) {
+	rig := newRackRig()
+	rig.delayAnswers(testRackSize/2, 2*time.Second)
+	expected := probeTimeout + minRackSize*HeartbeatInterval/testRackSize
+	if delay := rig.measureVerdictDelay(t, testRackSize, testRackSize); (delay - expected).Abs() > time.Millisecond {
+		t.Errorf("the verdict took %v, expected %v", delay, expected)
+	}
+}
+
+func TestRackVerdictExtendsProbesDuringItsFailovers(t *testing.T) {
+	for pause, expected := range map[time.Duration]time.Duration{time.Millisecond: probeTimeout + burstExtension, burstDuration: probeTimeout} {
+		rig := newRackRig()
+		rig.measureVerdictDelay(t, 0, testRackSize)
+		rig.runFor(pause)
+		if delay := rig.measureVerdictDelay(t, testRackSize, 1); delay != expected {
+			t.Errorf("%v after the rack's verdict, a node's took %v, expected %v", pause, delay, expected)
 		}
 	}
 }
