@@ -37,8 +37,12 @@ func (t *Table) Apply(update *wire.RoutingUpdate) error {
 
 func (t *Table) applyFullUpdate(update *wire.RoutingUpdate) error {
 	replacement := New()
+	for _, node := range update.PackedNodes {
+		replacement.nodeReferences[id.Node(node)] = nodeReference(len(replacement.nodeIDs))
+		replacement.nodeIDs = append(replacement.nodeIDs, id.Node(node))
+	}
 	replacement.applyChanges(update)
-	if err := replacement.unpackRoutes(update); err != nil {
+	if err := replacement.adoptPackedRoutes(update); err != nil {
 		return err
 	}
 	replacement.changes.baseVersion = update.Version
@@ -71,33 +75,31 @@ func (t *Table) dropTable(table id.Table) {
 		return
 	}
 	delete(t.tables, table)
-	t.partitionCount -= len(entry.routes)
+	t.partitionCount -= int(entry.table.PartitionCount)
 	if t.tablesByName[entry.table.Name] == entry.table {
 		delete(t.tablesByName, entry.table.Name)
 	}
 }
 
 func (t *Table) putTable(table *wire.Table) {
-	var routes []storedRoute
-	if entry := t.tables[id.Table(table.Id)]; entry != nil {
-		routes = entry.routes
-	}
-	if len(routes) != int(table.PartitionCount) {
-		routes = make([]storedRoute, table.PartitionCount)
-	}
+	entry := t.tables[id.Table(table.Id)]
 	t.dropTable(id.Table(table.Id))
-	t.tables[id.Table(table.Id)] = &tableRoutes{table: table, routes: routes}
-	t.tablesByName[table.Name] = table
-	t.partitionCount += len(routes)
+	if entry == nil || entry.table.PartitionCount != table.PartitionCount {
+		entry = newTableRoutes(table)
+	}
+	entry.table, t.tables[id.Table(table.Id)], t.tablesByName[table.Name] = table, entry, table
+	t.partitionCount += int(table.PartitionCount)
 }
 
 func (t *Table) putRoute(route *wire.PartitionRoute) {
-	stored := t.findStoredRoute(id.Partition(route.Partition))
-	if stored == nil {
+	partition := id.Partition(route.Partition)
+	entry := t.findRoutes(partition)
+	if entry == nil {
 		return
 	}
-	*stored = storedRoute{number: id.Number(route.Number), primary: t.internNode(id.Node(route.Primary))}
+	stored := storedRoute{number: id.Number(route.Number), primary: t.internNode(id.Node(route.Primary))}
 	for index, voter := range route.Voters[:min(len(route.Voters), MaxVoters)] {
 		stored.voters[index] = t.internNode(id.Node(voter))
 	}
+	entry.writeRoute(int(partition.GetIndex()), len(t.nodeIDs), stored)
 }

@@ -42,11 +42,6 @@ type storedRoute struct {
 	voters  [MaxVoters]nodeReference
 }
 
-type tableRoutes struct {
-	table  *wire.Table
-	routes []storedRoute
-}
-
 // Table is the routing state of a cluster at one version. Apply and MakeUpdate need exclusive access; the other
 // methods only read. Messages passed in or returned are shared and must not be modified.
 type Table struct {
@@ -119,10 +114,11 @@ func (t *Table) ListNodes() []*wire.NodeRoute {
 
 // GetRoute returns the route of partition. found is false if no table has that partition.
 func (t *Table) GetRoute(partition id.Partition) (route Route, found bool) {
-	stored := t.findStoredRoute(partition)
-	if stored == nil {
+	entry := t.findRoutes(partition)
+	if entry == nil {
 		return Route{}, false
 	}
+	stored := entry.readRoute(int(partition.GetIndex()), len(t.nodeIDs))
 	route = Route{Number: stored.number, Primary: t.nodeIDs[stored.primary]}
 	for _, voter := range stored.listVoters() {
 		route.voters[route.voterCount] = t.nodeIDs[voter]
@@ -131,12 +127,13 @@ func (t *Table) GetRoute(partition id.Partition) (route Route, found bool) {
 	return route, true
 }
 
-func (t *Table) findStoredRoute(partition id.Partition) *storedRoute {
+// findRoutes returns nil if no table has partition.
+func (t *Table) findRoutes(partition id.Partition) *tableRoutes {
 	entry := t.tables[partition.GetTable()]
-	if entry == nil || int(partition.GetIndex()) >= len(entry.routes) {
+	if entry == nil || partition.GetIndex() >= entry.table.PartitionCount {
 		return nil
 	}
-	return &entry.routes[partition.GetIndex()]
+	return entry
 }
 
 func (r *storedRoute) listVoters() []nodeReference {

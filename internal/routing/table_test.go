@@ -159,6 +159,22 @@ func TestApplyRefusesGapsAndMalformedUpdates(t *testing.T) {
 	}
 }
 
+func TestMalformedBlockHasNoRoutes(t *testing.T) {
+	table := New()
+	update := &wire.RoutingUpdate{
+		Generation: 1, Version: 1, Tables: []*wire.Table{{Id: 1, Name: "a", PartitionCount: blockLength + 1}}, PackedNodes: []uint64{9},
+		PackedRoutes: []*wire.PackedRoutes{{Table: 1, Routes: []byte{2, 7, 0, 2, 1, 0}, BlockSizes: []uint32{3, 3}}},
+	}
+	if err := table.Apply(update); err != nil {
+		t.Fatal(err)
+	}
+	for index, expected := range map[uint32]Route{0: {}, 1: {}, blockLength: {Number: 1, Primary: 9}} {
+		if route, found := table.GetRoute(id.MakePartition(1, index)); !found || route != expected {
+			t.Errorf("partition %d has the route %v, expected %v", index, route, expected)
+		}
+	}
+}
+
 func TestHigherGenerationReplacesHigherVersion(t *testing.T) {
 	table := New()
 	for _, update := range []*wire.RoutingUpdate{{Generation: 1, Version: 9}, {Generation: 2, Version: 1}, {Generation: 1, Version: 10}} {

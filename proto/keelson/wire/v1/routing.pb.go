@@ -276,9 +276,11 @@ func (x *RoutingUpdate) GetPackedNodes() []uint64 {
 type PackedRoutes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`
-	// Varints. For each partition: the signed difference from the previous partition's number, the primary's
-	// reference, the voter count, and each voter's reference.
-	Routes        []byte `protobuf:"bytes,2,opt,name=routes,proto3" json:"routes,omitempty"`
+	// Blocks of 16 partitions, as varints. For each partition: the signed difference from the previous number in its
+	// block, the primary's reference, the voter count, and each voter's reference. In an empty block, all are 0.
+	Routes []byte `protobuf:"bytes,2,opt,name=routes,proto3" json:"routes,omitempty"`
+	// The bytes of each block.
+	BlockSizes    []uint32 `protobuf:"varint,3,rep,packed,name=block_sizes,json=blockSizes,proto3" json:"block_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +325,13 @@ func (x *PackedRoutes) GetTable() uint64 {
 func (x *PackedRoutes) GetRoutes() []byte {
 	if x != nil {
 		return x.Routes
+	}
+	return nil
+}
+
+func (x *PackedRoutes) GetBlockSizes() []uint32 {
+	if x != nil {
+		return x.BlockSizes
 	}
 	return nil
 }
@@ -511,10 +520,12 @@ const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"partitions\x12B\n" +
 	"\rpacked_routes\x18\t \x03(\v2\x1d.keelson.wire.v1.PackedRoutesR\fpackedRoutes\x12!\n" +
 	"\fpacked_nodes\x18\n" +
-	" \x03(\x06R\vpackedNodes\"<\n" +
+	" \x03(\x06R\vpackedNodes\"]\n" +
 	"\fPackedRoutes\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x04R\x05table\x12\x16\n" +
-	"\x06routes\x18\x02 \x01(\fR\x06routes\"\xa6\x01\n" +
+	"\x06routes\x18\x02 \x01(\fR\x06routes\x12\x1f\n" +
+	"\vblock_sizes\x18\x03 \x03(\rR\n" +
+	"blockSizes\"\xa6\x01\n" +
 	"\tNodeRoute\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
