@@ -30,7 +30,7 @@ const (
 	clientCoreCount  = 4
 	// localBasePort is free, because the cluster has its own network namespace.
 	localBasePort      = 10_000
-	preloadConcurrency = 512
+	preloadConcurrency = 2048
 	endpointCount      = 40
 	readyTimeout       = 5 * time.Minute
 	// settleDuration without a reconfiguration exceeds the delay of balancing.
@@ -69,7 +69,7 @@ func newLocalCommand() *cobra.Command {
 	flags.IntVar(&l.nodeCount, "nodes", 600, "node processes")
 	flags.IntVar(&l.rackCount, "racks", 15, "racks")
 	flags.IntVar(&l.partitionCount, "partitions", 40_000, "partitions: 60% with 3 replicas, 20% with 4, 20% with 5")
-	flags.IntVar(&l.generatorCount, "generators", 4, "generator processes, and as many workers")
+	flags.IntVar(&l.generatorCount, "generators", 4, "generator processes, and as many workers; client-storm needs about 10 files for each client")
 	flags.IntVar(&l.keyCount, "keys", 200_000, "preloaded shipments")
 	flags.IntVar(&l.workflowCount, "workflows", 200_000, "preloaded workflows")
 	flags.IntVar(&l.rate, "rate", 10_000, "operations/s of all generators; workflow steps add 1%")
@@ -188,7 +188,7 @@ func (l *localCluster) createData(ctx context.Context) error {
 	if err := l.cluster.WaitReady(ready); err != nil {
 		return err
 	}
-	return l.runGenerators(ctx, "preload", "--concurrency", strconv.Itoa(preloadConcurrency))
+	return l.runGenerators(ctx, "preload", "--concurrency", strconv.Itoa(max(preloadConcurrency/l.generatorCount, 1)))
 }
 
 // waitUntilSettled waits until no partition lacks a replica and none has been reconfigured for settleDuration.
