@@ -27,7 +27,6 @@ const (
 	// The managers and the clients have machines of their own in production. Among hundreds of nodes, each would get
 	// too small a share of the CPU.
 	managerCoreCount = 3
-	clientCoreCount  = 4
 	// localBasePort is free, because the cluster has its own network namespace.
 	localBasePort      = 10_000
 	preloadConcurrency = 2048
@@ -41,7 +40,7 @@ const (
 type localCluster struct {
 	binary, directory, outputDirectory                   string
 	nodeCount, rackCount, partitionCount, generatorCount int
-	keyCount, workflowCount, rate                        int
+	keyCount, workflowCount, rate, clientCoreCount       int
 	scenarioNames                                        []string
 	isIsolated                                           bool
 
@@ -56,7 +55,7 @@ func newLocalCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "local --keelson BINARY", Short: "Start a cluster on this machine and run scenarios under load", Args: cobra.NoArgs,
 		Long: "Starts a cluster in a network namespace and runs scenarios under load. The managers get 3 of the allowed cores, " +
-			"the generators and workers 4, and the nodes the others. The data is in TMPDIR.",
+			"the generators and workers --client-cores, and the nodes the others. The data is in TMPDIR.",
 		RunE: func(command *cobra.Command, _ []string) error {
 			l.output = command.OutOrStdout()
 			return l.runScenarios(command.Context())
@@ -70,6 +69,7 @@ func newLocalCommand() *cobra.Command {
 	flags.IntVar(&l.rackCount, "racks", 15, "racks")
 	flags.IntVar(&l.partitionCount, "partitions", 40_000, "partitions: 60% with 3 replicas, 20% with 4, 20% with 5")
 	flags.IntVar(&l.generatorCount, "generators", 4, "generator processes, and as many workers; client-storm needs about 10 files for each client")
+	flags.IntVar(&l.clientCoreCount, "client-cores", 4, "cores of the generators and workers")
 	flags.IntVar(&l.keyCount, "keys", 200_000, "preloaded shipments")
 	flags.IntVar(&l.workflowCount, "workflows", 200_000, "preloaded workflows")
 	flags.IntVar(&l.rate, "rate", 10_000, "operations/s of all generators; workflow steps add 1%")
@@ -92,13 +92,13 @@ func (l *localCluster) validateFlags() error {
 		return err
 	case l.binary == "":
 		return errors.New("--keelson is required")
-	case len(cores) <= managerCoreCount+clientCoreCount:
-		return fmt.Errorf("%d cores are allowed, and the managers and clients alone take %d", len(cores), managerCoreCount+clientCoreCount)
-	case l.rackCount < 6 || min(l.generatorCount, l.keyCount, l.workflowCount, l.rate, l.partitionCount/5) < 1:
-		return errors.New("--racks must be at least 6, --partitions at least 5, and --generators, --keys, --workflows and --rate positive")
+	case len(cores) <= managerCoreCount+l.clientCoreCount:
+		return fmt.Errorf("%d cores are allowed, and the managers and clients alone take %d", len(cores), managerCoreCount+l.clientCoreCount)
+	case l.rackCount < 6 || min(l.generatorCount, l.keyCount, l.workflowCount, l.rate, l.clientCoreCount, l.partitionCount/5) < 1:
+		return errors.New("--racks must be at least 6, --partitions at least 5, and the other counts positive")
 	}
 	l.managerCores, cores = cores[:managerCoreCount], cores[managerCoreCount:]
-	l.clientCores, l.nodeCores = cores[:clientCoreCount], cores[clientCoreCount:]
+	l.clientCores, l.nodeCores = cores[:l.clientCoreCount], cores[l.clientCoreCount:]
 	return nil
 }
 

@@ -57,6 +57,15 @@ var localScenarios = map[string]func(context.Context, *localCluster) (localScena
 		flags := []string{"--warmup", "0s", "--clients", strconv.Itoa(stormClientCount / l.generatorCount)}
 		return localScenario{duration: 16 * time.Second, window: 2 * time.Second, faults: []string{"0.2s"}, loadFlags: flags}, nil
 	},
+	"ramp": func(_ context.Context, l *localCluster) (localScenario, error) {
+		const stepCount, stepDuration = 8, 4 * time.Second
+		s := localScenario{duration: stepCount * stepDuration, window: stepDuration}
+		for step := 1; step < stepCount; step++ {
+			change := fmt.Sprintf("%v=%d", time.Duration(step)*stepDuration, l.rate*(2+step)/2/l.generatorCount)
+			s.loadFlags = append(s.loadFlags, "--rate-change", change)
+		}
+		return s, nil
+	},
 	"overload": func(_ context.Context, l *localCluster) (localScenario, error) {
 		rate := l.rate / l.generatorCount
 		flags := []string{"--rate-change", fmt.Sprintf("%v=%d,%v=%d", faultTime, overloadFactor*rate, faultTime+15*time.Second, rate)}
@@ -93,7 +102,7 @@ func planRepair(_ context.Context, l *localCluster) (localScenario, error) {
 
 // planRollingRestart runs "keelson node upgrade", and fails if that outlasts the load.
 func planRollingRestart(_ context.Context, l *localCluster) (localScenario, error) {
-	const duration = 150 * time.Second
+	const duration = 120 * time.Second
 	pidDirectory := l.cluster.GetDirectory()
 	for _, process := range l.cluster.ListProcesses(devcluster.RoleNode) {
 		if err := os.WriteFile(filepath.Join(pidDirectory, process.Name+".pid"), []byte(strconv.Itoa(process.GetPID())), 0o600); err != nil {
