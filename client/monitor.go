@@ -1,6 +1,7 @@
 package client
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -46,6 +47,8 @@ func (m *callMonitor) watchConnection(watched *connection) {
 }
 
 func (m *callMonitor) runTick() {
+	// Responses that have arrived are delivered first, so that a lack of CPU time does not look like a silent node.
+	runtime.Gosched()
 	m.mutex.Lock()
 	watched := append(m.watched, m.added...)
 	m.added = nil

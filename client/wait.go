@@ -200,6 +200,15 @@ func (o *operation) connectTarget(target *peer) (finished bool, _ error) {
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	var changed <-chan struct{}
+	if timeout > 0 {
+		select {
+		case <-started.done:
+			return o.handleDialResult(target, started.err)
+		case <-timer.C:
+			timer.Reset(wait.EstimateDialDelay())
+		case <-o.getBoundedContext().Done():
+		}
+	}
 	for moved := false; !moved; changed, moved = o.watchPrimary(target, max(timeout, 0)) {
 		select {
 		case <-started.done:

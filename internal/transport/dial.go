@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/wait"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -71,6 +72,11 @@ func connectTCP(ctx context.Context, address string, config *Config) (net.Conn, 
 		case first := <-results:
 			return first.connection, first.err
 		case <-ticker.C:
+		}
+		select {
+		case first := <-results:
+			return first.connection, first.err
+		case <-time.After(wait.EstimateDialDelay()):
 		}
 	}
 }
