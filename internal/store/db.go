@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -77,8 +78,9 @@ func Open(directory string, options Options) (*DB, error) {
 	defer db.blockCache.Unref() // Pebble has its own reference until it closes.
 	var err error
 	if db.pebble, err = pebble.Open(directory, db.makePebbleOptions(directory)); err != nil {
-		// Pebble does not mark every failure to parse its metadata as corruption.
-		if errno := syscall.Errno(0); !errors.As(err, &errno) || errno == syscall.ENOENT {
+		// Pebble does not mark every failure to parse its metadata as corruption, and has no error value for a newer format.
+		isNewer := strings.Contains(err.Error(), "unknown format major version")
+		if errno := syscall.Errno(0); !isNewer && (!errors.As(err, &errno) || errno == syscall.ENOENT) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 		return nil, fmt.Errorf("open store %s: %w", directory, err)

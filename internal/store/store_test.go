@@ -290,6 +290,17 @@ func TestDamagedTableIsReportedAsCorruption(t *testing.T) {
 	}
 }
 
+func TestNewerPebbleFormatIsRefusedButIsNoCorruption(t *testing.T) {
+	directory := t.TempDir()
+	db, err := Open(directory, Options{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, db.Close())
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "marker.format-version.999999.999"), nil, 0o600))
+	if _, err := Open(directory, Options{}); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 999") {
+		t.Fatalf("error %v, expected one that names version 999 and is not ErrCorrupt", err)
+	}
+}
+
 func TestFlushResumesAfterFullDisk(t *testing.T) {
 	var full atomic.Bool
 	var failureCount atomic.Int64
