@@ -73,8 +73,8 @@ type Limits struct {
 	HandshakeTimeout time.Duration
 	// FrameTimeout bounds the arrival of the remainder of a frame above 64 KiB, per started 8 MiB. Default 10 s.
 	FrameTimeout time.Duration
-	// IdleTimeout closes an accepted client connection that sent no complete frame for between one and two times
-	// this duration. Default 2 minutes.
+	// IdleTimeout closes an accepted client or worker connection that sent no complete frame for between one and two
+	// times this duration. Default 2 minutes.
 	IdleTimeout time.Duration
 	// AcknowledgeTimeout closes a connection whose sent data TCP has not acknowledged for this long. Without it, the
 	// exponential retransmission backoff would keep a connection silent long after a network split heals. Default 1 s.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/security"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -42,7 +43,7 @@ func TestFramesOfConcurrentSendersArriveIntactAndInOrder(t *testing.T) {
 			for sender := range byte(senderCount) {
 				senders.Go(func() {
 					for sequence := range byte(frameCount) {
-						if !conn.Send(requestType, RawMessage(makePayload(sender, sequence))) {
+						if !conn.Send(requestType, testutil.RawMessage(makePayload(sender, sequence))) {
 							t.Errorf("frame %d of sender %d was dropped: %v", sequence, sender, conn.Err())
 						}
 					}
@@ -143,12 +144,22 @@ func TestServerClosesMisbehavingClient(t *testing.T) {
 	}
 }
 
+func TestIdleWorkerConnectionIsClosed(t *testing.T) {
+	config := makeConfig(wire.Role_ROLE_NODE)
+	config.Limits.IdleTimeout = 50 * time.Millisecond
+	address, reasons := startEchoServer(t, config)
+	dialServer(t, address, makeConfig(wire.Role_ROLE_WORKER))
+	if err := receiveValue(t, reasons); !strings.Contains(err.Error(), "was idle") {
+		t.Errorf("close reason = %v, expected an idle timeout", err)
+	}
+}
+
 func TestSmallFramesPassWhileMemoryBudgetIsExhausted(t *testing.T) {
 	config := makeConfig(wire.Role_ROLE_NODE)
 	config.Limits.ClientMemoryBytes = 1
 	address, _ := startEchoServer(t, config)
 	conn := dialServer(t, address, makeConfig(wire.Role_ROLE_CLIENT))
-	conn.Send(requestType, RawMessage("small"))
+	conn.Send(requestType, testutil.RawMessage("small"))
 	var echo string
 	err := conn.ReadFrames(func(frames []Frame) {
 		echo = string(frames[0].Payload)

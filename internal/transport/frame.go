@@ -28,15 +28,6 @@ type Message interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
-// RawMessage is a payload that is already serialized.
-type RawMessage []byte
-
-// SizeVT implements Message.
-func (m RawMessage) SizeVT() int { return len(m) }
-
-// MarshalToSizedBufferVT implements Message.
-func (m RawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, m), nil }
-
 // encodeFrame fills frame, whose length is headerBytes plus the size of message.
 func encodeFrame(frame []byte, frameType wire.FrameType, message Message) error {
 	binary.BigEndian.PutUint32(frame, uint32(len(frame)-headerBytes))

@@ -10,6 +10,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/dilworth-freight/keelson/internal/security"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -58,7 +59,7 @@ func startEchoServer(t *testing.T, config Config) (string, <-chan error) {
 	startServer(t, listener, config, func(conn *Conn) {
 		reasons <- conn.ReadFrames(func(frames []Frame) {
 			for _, frame := range frames {
-				if !conn.Enqueue(wire.FrameType_FRAME_TYPE_RESPONSE, RawMessage(frame.Payload)) && conn.Err() == nil {
+				if !conn.Enqueue(wire.FrameType_FRAME_TYPE_RESPONSE, testutil.RawMessage(frame.Payload)) && conn.Err() == nil {
 					t.Errorf("echo of %d bytes was dropped", len(frame.Payload))
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/id"
+	"github.com/dilworth-freight/keelson/internal/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -52,7 +53,7 @@ func startMeshNode(t *testing.T, node id.Node, addresses *sync.Map) *meshNode {
 }
 
 func (n *meshNode) sendText(to id.Node, text string) bool {
-	return n.GetNodeLink(to, wire.Lane_LANE_DEFAULT).Send(peerType, RawMessage(text))
+	return n.GetNodeLink(to, wire.Lane_LANE_DEFAULT).Send(peerType, testutil.RawMessage(text))
 }
 
 func TestMeshQueuesWhileDiallingAndSharesTheConnection(t *testing.T) {

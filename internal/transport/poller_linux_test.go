@@ -61,7 +61,7 @@ func receivePayloads(t *testing.T, conn *Conn) <-chan []byte {
 // joinPoller sends a frame and waits until the server's end of conn has joined the Poller.
 func joinPoller(t *testing.T, poller *Poller, conn *Conn) {
 	t.Helper()
-	conn.Send(requestType, RawMessage("join"))
+	conn.Send(requestType, testutil.RawMessage("join"))
 	group := poller.groups[0]
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		group.mutex.Lock()
@@ -94,7 +94,7 @@ func TestFramesStayIntactWhilePollerStartsAndStops(t *testing.T) {
 			payloads := receivePayloads(t, conn)
 			for round := range byte(250) {
 				for sequence := range 1 + round%4 {
-					conn.Send(requestType, RawMessage(makePayload(round, sequence)))
+					conn.Send(requestType, testutil.RawMessage(makePayload(round, sequence)))
 				}
 				for sequence := range 1 + round%4 {
 					if !bytes.Equal(receiveValue(t, payloads), makePayload(round, sequence)) {
@@ -114,7 +114,7 @@ func TestJoinedConnectionIsReadByReadReadyOrAfterStop(t *testing.T) {
 	joinPoller(t, config.Poller, conn)
 	receiveValue(t, payloads)
 	for _, read := range []func(){func() { config.Poller.ReadReady(0, new(atomic.Bool)) }, config.Poller.Stop} {
-		conn.Send(requestType, RawMessage("request"))
+		conn.Send(requestType, testutil.RawMessage("request"))
 		select {
 		case <-payloads:
 			t.Fatal("the connection's own goroutine read a frame")
@@ -183,7 +183,7 @@ func TestPauseReadingDelaysNextRead(t *testing.T) {
 			conn := dialServer(t, listener.Addr().String(), makeConfig(wire.Role_ROLE_CLIENT))
 			var previousTime time.Time
 			for range 4 {
-				conn.Send(requestType, RawMessage("request"))
+				conn.Send(requestType, testutil.RawMessage("request"))
 				readTime := receiveValue(t, readTimes)
 				if interval := readTime.Sub(previousTime); interval < pause {
 					t.Fatalf("two reads were %v apart, expected at least %v", interval, pause)

@@ -13,7 +13,7 @@ func TestChunkOfClientGrowsWithItsOutput(t *testing.T) {
 	const budgetBytes, payloadBytes = 1 << 20, 1000
 	queue, reference := sendQueue{budget: semaphore.NewWeighted(budgetBytes)}, sendQueue{}
 	for index := range byte(largeBufferBytes / (headerBytes + payloadBytes)) {
-		payload := RawMessage(bytes.Repeat([]byte{index}, payloadBytes))
+		payload := testutil.RawMessage(bytes.Repeat([]byte{index}, payloadBytes))
 		if !queue.appendFrame(requestType, payload, payloadBytes, budgetBytes) || !reference.appendFrame(requestType, payload, payloadBytes, budgetBytes) {
 			t.Fatalf("frame %d was refused", index)
 		}

@@ -211,8 +211,6 @@ func (s *server) admitConnection(sock *socket, local, remote *wire.Hello, tlsSta
 	conn.identity, conn.inputBudget = identity, s.peerInput
 	if !isPeer {
 		conn.inputBudget, conn.queue.budget = s.clientInput, s.clientOutput
-	}
-	if remote.Role == wire.Role_ROLE_CLIENT {
 		conn.idleTimeout = s.config.Limits.IdleTimeout
 	}
 	return conn, nil
