@@ -1,16 +1,11 @@
 package node
 
 import (
-	"time"
-
 	"github.com/dilworth-freight/keelson/internal/kv"
 	"github.com/dilworth-freight/keelson/internal/security"
 	"github.com/dilworth-freight/keelson/internal/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
-
-// shedPausePerConnection is about ten times the CPU time of one read and one write.
-const shedPausePerConnection = 200 * time.Microsecond
 
 // clientConnection serves the requests of a client.
 type clientConnection struct {
@@ -66,19 +61,9 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 			r.releaseToPool()
 		}
 		c.conn.Flush()
-		n.pauseShedClient(c.conn, now)
 	}
 	clear(requests)
 	c.decoded = requests
-}
-
-// pauseShedClient bounds the CPU time that refusals take from accepted requests. A refusal costs a read and a write, and
-// clients repeat it, so many clients could otherwise keep a node busy with nothing else (journal/overload.md).
-func (n *node) pauseShedClient(conn *transport.Conn, now time.Duration) {
-	if n.batchLoop.isUseful(now) {
-		connectionsPerCore := n.batchLoop.poller.CountConnections() / n.pacer.coreCount
-		conn.PauseReading(min(time.Duration(connectionsPerCore)*shedPausePerConnection, maxQueueDelay))
-	}
 }
 
 func (c *clientConnection) handleControlRequest(request *wire.Request) {

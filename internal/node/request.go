@@ -160,7 +160,6 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 	n := r.runner.node
 	if response.Code == wire.Code_CODE_OVERLOADED {
 		n.metrics.shedRequests.Inc()
-		n.pauseShedClient(r.conn, n.getMonotonicTime())
 	}
 	if r.latency != nil {
 		r.latency.Observe((n.getMonotonicTime() - r.arrivalTime).Seconds())

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,8 +35,6 @@ type Conn struct {
 	inputBudget *semaphore.Weighted
 	// idleTimeout is 0 for a connection that may stay idle.
 	idleTimeout time.Duration
-	// resumeTime is nil, or the end of the last pause of PauseReading.
-	resumeTime atomic.Pointer[time.Time]
 
 	lifetime context.Context // It is the connection's own closed signal and cause.
 	cancel   context.CancelCauseFunc
@@ -76,27 +73,6 @@ func (c *Conn) Done() <-chan struct{} { return c.lifetime.Done() }
 
 // Err returns the reason why the connection closed, or nil.
 func (c *Conn) Err() error { return context.Cause(c.lifetime) }
-
-// PauseReading delays the connection's next read by duration, so that more frames share that read and their responses
-// one write. It does not extend a pause that no read has followed yet.
-func (c *Conn) PauseReading(duration time.Duration) {
-	if c.resumeTime.Load() == nil {
-		c.resumeTime.CompareAndSwap(nil, new(time.Now().Add(duration)))
-	}
-}
-
-// pollPause returns the remaining time of a pause, or 0. Only the reader calls it.
-func (c *Conn) pollPause() time.Duration {
-	resumeTime := c.resumeTime.Load()
-	if resumeTime == nil {
-		return 0
-	}
-	remaining := max(time.Until(*resumeTime), 0)
-	if remaining == 0 {
-		c.resumeTime.Store(nil)
-	}
-	return remaining
-}
 
 // Close closes the connection and discards queued output.
 func (c *Conn) Close() { c.CloseWithError(net.ErrClosed) }

@@ -92,8 +92,7 @@ func (p *Poller) ReadReady(groupIndex int, hasProgressed *atomic.Bool) {
 func (m *pollMember) readInput() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	// The set is level-triggered, so it reports a paused connection again.
-	if m.reader == nil || m.reader.conn.pollPause() > 0 {
+	if m.reader == nil {
 		return
 	}
 	for range maxPolledReads {

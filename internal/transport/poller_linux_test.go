@@ -165,31 +165,3 @@ func TestCloseInterruptsBlockedWriteOfJoinedConnection(t *testing.T) {
 		t.Error("a write that the remote never read succeeded")
 	}
 }
-
-func TestPauseReadingDelaysNextRead(t *testing.T) {
-	const pause = 30 * time.Millisecond
-	for _, isPolled := range []bool{false, true} {
-		t.Run(fmt.Sprint("polled=", isPolled), func(t *testing.T) {
-			config, listener, readTimes := makePolledConfig(t), openListener(t, "127.0.0.1:0"), make(chan time.Time, 1)
-			if runPoller(t, config.Poller, func(int) {}); !isPolled {
-				config.Poller.Stop()
-			}
-			startServer(t, listener, config, func(conn *Conn) {
-				_ = conn.ReadFrames(func([]Frame) {
-					readTimes <- time.Now()
-					conn.PauseReading(pause)
-				})
-			})
-			conn := dialServer(t, listener.Addr().String(), makeConfig(wire.Role_ROLE_CLIENT))
-			var previousTime time.Time
-			for range 4 {
-				conn.Send(requestType, testutil.RawMessage("request"))
-				readTime := receiveValue(t, readTimes)
-				if interval := readTime.Sub(previousTime); interval < pause {
-					t.Fatalf("two reads were %v apart, expected at least %v", interval, pause)
-				}
-				previousTime = readTime
-			}
-		})
-	}
-}

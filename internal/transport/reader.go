@@ -28,8 +28,6 @@ func (c *Conn) ReadFrames(handle func(frames []Frame)) error {
 	for err == nil {
 		if r.largeFrameLength != 0 {
 			err = r.readLargeFrame()
-		} else if pause := c.pollPause(); pause > 0 {
-			time.Sleep(pause)
 		} else if err = r.readBatch(); err == nil && r.isDrained && c.poller != nil {
 			err = c.poller.lendReader(&r)
 		}
