@@ -40,3 +40,4 @@ An operation needs about one disk read and 330 to 570 µs of CPU on all servers 
 Overload is handled badly at these sizes. At 50,000 ops/s, twice the capacity, with `--memory 102MiB`, queues and buffers brought the
 heap back to its limit and 1,200 ops/s succeeded. With a larger base and 136 MiB, 8,600 of 60,000 did, and the cluster was normal in the next
 run. In that run a full prefetch queue still fell back to a read under the lock; it now sheds, which was not measured again.
+Two causes of that collapse were found later ([overload.md](overload.md#a-small-memory)).

@@ -65,3 +65,34 @@ The trees were indeed missing from the cache's budget, and now count. With `--me
 changed the heap by -19 B a workflow; with the default 2 GiB, whose caches were half full, by 127 B. The CPU limit still fails: 0.042 and
 0.043 cores on 24 shared cores, and 0.049 with no workflow at all. A profile of three idle nodes (0.022 cores) had only wake-ups for
 liveness beacons, at about 85 µs for each context switch.
+
+## Counting the context switches
+
+`strace -f` of an idle node with two workers showed what each event costs:
+
+| Event | Each second | Context switches for each |
+|---|---|---|
+| A beacon arrives | 20 | 1: the poller's thread runs the connection's goroutine, which handles it inline |
+| The agent's Go timer, which sends two beacons | 10 | 4 or 5 |
+| The worker hub's Go timer | 10 | 4 or 5 |
+
+For a Go timer, the monitor thread wakes at the due time and once more after its own sleep. The poller wakes once or twice, because
+its timeout is in whole milliseconds. The goroutine that becomes ready then wakes a further thread, which finds no work. So the guess above was
+incomplete: receiving has nothing to remove, and half of the timers were the hub's. The first trial of a `timerfd` replaced only the agent's.
+
+`transport.RunTimer` waits for a `timerfd` through the poller, with raw system calls, which costs one switch. A busy process polls the network late,
+so above a tenth of a core it also sets a Go timer. Beacon intervals and timeouts are unchanged.
+
+`keelson dev` with 3 nodes, 48 partitions and 2 workers on 6 cores of a loaded VM; 5 s for each run, in alternation:
+
+| Timers | Switches a second for each node | Cores of 3 nodes |
+|---|---|---|
+| Go timers | 141, 135, 114, 126 | 0.041, 0.032, 0.023, 0.030 |
+| `timerfd` for the agent | 97, 102, 100, 110 | 0.025, 0.028, 0.024, 0.027 |
+| `timerfd` for the agent and the hub (kept) | 51, 51, 67, 64 | 0.022, 0.020, 0.024, 0.022 |
+
+The CPU time falls by less than the count, and in one round not at all: a switch costs 70 to 140 µs, depending on the host.
+The full timer test passed both of its runs, with 0.028 and 0.019 cores against its limit of 0.03, so a busy host can still fail it.
+
+The floor is 30 switches a second. Two sockets that become ready together still wake two more threads. The hub could skip 8 of its 10 ticks
+while no worker has a task. That was not built, because each task would then have to interrupt its timer.

@@ -105,6 +105,39 @@ in their process, syncs take over 1 s, and the nodes report stalled disks. Exten
 duration lowered the reconfigurations on one core from 33 to 11 (one run each; the first on a saturated machine), but 1,849
 clients still did not finish. The test therefore takes all cluster slots of the harness.
 
+## A small memory
+
+With `--memory 100MiB`, goodput under overload fell to a fraction of the capacity, and to 0 for whole seconds. The garbage collector was
+blamed (cold-reads.md). `perf` gave it 10 to 25% of an overloaded node. There were two causes.
+
+1. **Flushes slept through write stalls.** A busy node gives background work as little as 5% of a core, on one timeline. Forced write-backs
+   reserve time there without waiting for it, so a flush slept off their reservations. Memtables of 1.6 MiB fill faster than the
+   check of the backlog reacts, and that check did not end a sleep. Goroutine dumps showed the shards waiting for Pebble under their locks, in 9 of 40
+   samples, and in one gap of 1.3 s the node used 40% of its core. A write stall now ends all pauses at once, clears the timeline,
+   and suspends pacing for 250 ms.
+2. **Each client with output held a buffer of 64 KiB.** For 256 clients that was 19 MB of a live heap of 60 to 70, close to the runtime's limit. A buffer
+   now grows from 4 KiB through 16 to 64, and they hold 1.6 MB together.
+
+`keelson bench -w tracking --timeout 1s -d 8s` with 256 clients, and nodes with one core and 100 MiB, on a loaded VM. Goodput in thousands of ops/s.
+The builds of a column alternate.
+
+| Build, cumulative | 1 node, 30,000 keys, 30,000 ops/s offered | The same, second series | 3 nodes, 60,000 keys, 45,000 offered |
+|---|---|---|---|
+| Before | 4.6, 4.6, 4.7 | 5.9, 5.3, 7.3 | 6.0, 5.6, 4.8 |
+| Growing buffers, and turns bounded by time | 9.2, 9.2, 8.9 | | |
+| No pause in a write stall (kept) | | 9.6, 10.2, 10.7 | 12.6, 21.9, 16.1 |
+| Reading pauses after a refusal (removed) | 7.6, 7.9, 7.0, without the previous row | 8.5, 11.6, 8.1 | 17.4, 19.1, 18.3 |
+
+Near their capacity, one node served 9,300 of 11,000 ops/s and three nodes 21,300 of 22,000. The buffers and the turns were not measured apart.
+
+**Wrong guess: refusals starve the accepted requests.** One profile had 71% in reading and refusing, and 7% in execution. Commit `be30862` therefore
+stopped reading from a connection for up to 50 ms after a refusal. The share fell to between 12 and 17%, but goodput did not rise, and a later commit removes it. That
+profile had almost no sync and no compaction, so it had probably caught a write stall, in which a node has nothing to do but refuse.
+
+**Still open.** With three nodes the generator saturated its 3 cores, single seconds still fell below 1,000 ops/s, and nodes were briefly declared dead: 3, 0 and 2 times,
+against 2, 2 and 2 before. A batch cycle took up to 100 ms there, which is the timeout of a probe. Clients resend about 35,000 shed calls a second to one node,
+because 256 limiters with a minimum of 16 calls each hardly limit anything.
+
 ## Not changed
 
 The node still decodes a request before it sheds it. With the limit, all of `handleFrames` was under 10% of an overloaded

@@ -130,6 +130,17 @@ call waits for all earlier messages, and the load's longest timeout is 5 s. No p
 workflow, so the test's measure of progress is stricter than promise 5 there. The test is unchanged. Those runs ended before
 their records were checked.
 
+The cause was in the node: each step waited about 200 ms for the shard's lock, behind a turn of 64 slow client requests
+([request-dispatch.md](request-dispatch.md), attempt 10). With the same test and seed on 6 cores, one round of 8 scenarios for each run:
+
+| Servers, with `-race` | Result | Longest recovery |
+|---|---|---|
+| Turns of 64 requests | failed, passed, failed | over 30, 11.4, over 30 s |
+| Turns of 1 ms | passed | 5.9 s |
+| The same, with the changes for a small memory in [overload.md](overload.md) (commit `be30862`) | passed three times | 5.5, 4.0, 4.0 s |
+
+A workflow still runs one step for each round trip to its worker, so senders that exceed that rate still delay its calls.
+
 ## The check of commit `0df3c80`
 
 These runs followed the last fix, on 6 cores and with new seeds. None had a violation. That fix, the replay of an interrupted

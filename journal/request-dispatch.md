@@ -82,6 +82,25 @@ lead of an entry's time over its own clock, and starts from it as a primary. The
 reading the code. `TestShardTimeIsNotBeforeArrivalOfPostedAction` forces the order by holding the inbox's mutex: it passes 200 runs
 of 200, and fails all 200 with the clock read first.
 
+**10. Turns bounded by time** (kept). With a `-race` build, a workflow on a saturated node ran 3 to 8 steps a second (promise-check.md).
+The guesses were that results or commits were shed, or queued behind new requests. Neither is: a worker's batch goes straight to the shard's
+lock, and the next step starts without waiting for the commit. An execution trace showed that wait for the lock instead. A turn was 64 requests
+whatever they cost, and a read that misses the row cache cost about 1 ms, because Pebble records a stack for each iterator under `-race`. A step needs the
+lock once, or twice with an item read. Reads from a slow disk would have the same effect.
+
+A shard now sizes each turn from its previous one, to about 1 ms. That costs two clock reads a turn, and cheap requests still run 64 at a time.
+One trace of 2 s for each build, of a saturated node with one core:
+
+| Mean wait for a shard's lock | 64 requests | 1 ms |
+|---|---|---|
+| A worker's goroutine | 193 ms | 22 ms |
+| A peer's goroutine | 213 ms | 12 ms |
+| The batch loop | 141 ms | 9 ms |
+
+The rest is probably the kernel's time slices, since the holder shares its core with several threads. The peak of `kv` on three one-core nodes, with the
+changes of idle-cost.md and overload.md too, in six alternating pairs: 234, 237, 215, 259, 236 and 310 thousand ops/s against 213, 209, 240, 237, 243 and 299 before.
+Three earlier pairs, whose new build also had the pause that overload.md rejects, gave 211, 223 and 254 against 232, 249 and 247.
+
 ## Rejected without building
 
 - Busy-polling the sockets. It would make the one-client figures look good and burn a core on every node.
