@@ -138,6 +138,7 @@ The cause was in the node: each step waited about 200 ms for the shard's lock, b
 | Turns of 64 requests | failed, passed, failed | over 30, 11.4, over 30 s |
 | Turns of 1 ms | passed | 5.9 s |
 | The same, with the changes for a small memory in [overload.md](overload.md) (commit `be30862`) | passed three times | 5.5, 4.0, 4.0 s |
+| Commit `1c0bfaf`, without the pause in reading, and with a newer client | passed twice | 7.0, 3.9 s |
 
 A workflow still runs one step for each round trip to its worker, so senders that exceed that rate still delay its calls.
 
