@@ -78,23 +78,12 @@ func New(config Config) *Hub {
 	return h
 }
 
-// Run checks liveness and recruits workers until ctx ends. It has no timer while the node has and needs no worker.
+// Run checks liveness and recruits workers until ctx ends. It does not wake up while the node has and needs no worker.
 func (h *Hub) Run(ctx context.Context) error {
 	defer h.stop()
 	group, ctx := errgroup.WithContext(ctx)
 	tickSignal := wait.NewSignal()
-	group.Go(func() error {
-		for {
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-tickSignal:
-			}
-			if err := h.runTicks(ctx); err != nil {
-				return err
-			}
-		}
-	})
+	group.Go(func() error { return h.runTicks(ctx, tickSignal) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -106,10 +95,9 @@ func (h *Hub) Run(ctx context.Context) error {
 	}
 }
 
-// runTicks returns when the node has and needs no worker, or ctx ends.
-func (h *Hub) runTicks(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// runTicks waits for resumeSignal while the node has and needs no worker. It keeps its timer meanwhile, because a new
+// one needs a file descriptor, and none may be left.
+func (h *Hub) runTicks(ctx context.Context, resumeSignal wait.Signal) error {
 	var topology *topology
 	tickCount := 0
 	return transport.RunTimer(ctx, func() (delay time.Duration) {
@@ -120,9 +108,13 @@ func (h *Hub) runTicks(ctx context.Context) error {
 		h.forEachSession(func(s *session) { s.checkLiveness() })
 		h.recruitWorkers()
 		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		if h.sessionCount == 0 && len(h.needs) == 0 && h.ListStuckHandlers() == nil {
-			cancel()
+		isIdle := h.sessionCount == 0 && len(h.needs) == 0 && h.ListStuckHandlers() == nil
+		h.mutex.Unlock()
+		if isIdle {
+			select {
+			case <-ctx.Done():
+			case <-resumeSignal:
+			}
 		}
 		return tickInterval
 	})
