@@ -43,7 +43,8 @@ type changePacer struct {
 func (c *changePacer) refillCredit(now time.Duration, nodeCount int) {
 	minRate := float64(max(minChangeRate, nodeCount/nodesPerMinRate))
 	if c.rate == 0 || now >= c.spendTime+pacerResetDelay {
-		*c = changePacer{rate: 2 * minRate, credit: minBurstCredit, refillTime: now, spendTime: never}
+		*c = changePacer{rate: 2 * minRate, refillTime: now, spendTime: never}
+		c.credit = c.getBurstCredit()
 	}
 	if now >= c.periodEnd && c.sampleCount >= minSampleCount {
 		if c.slowCount*slowDivisor >= c.sampleCount {

@@ -39,6 +39,19 @@ func TestPacerFollowsDurationOfReconfigurations(t *testing.T) {
 	testutil.RequireValue(t, "the rate after a pause", pacer.rate, 2*minRate)
 }
 
+func TestAddedNodesReceiveReplicasInLargeCluster(t *testing.T) {
+	// At this size the pacer's burst is over twice minBurstCredit.
+	const nodeCount = 2600
+	c := startCluster(t, nodeCount, 10, 4*nodeCount, Options{})
+	c.addNodes(10, 10)
+	c.runFor(time.Minute)
+	for _, n := range c.nodes[nodeCount:] {
+		if n.countReplicas() == 0 {
+			t.Errorf("%s has no replica", n.heartbeat.Name)
+		}
+	}
+}
+
 func TestRepairOfRackStartsGradually(t *testing.T) {
 	const nodeCount, rackCount, partitionCount = 200, 10, 3000
 	c := startCluster(t, nodeCount, rackCount, partitionCount, Options{})

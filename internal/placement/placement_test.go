@@ -142,6 +142,21 @@ func TestPlacementOnEqualRacksIsSpreadAndEven(t *testing.T) {
 	}
 }
 
+func TestBalancingStopsAtMoveLimit(t *testing.T) {
+	const moveLimit = 3
+	l, chooseRack := newLayout(1), func(index int) int { return index % 5 }
+	l.addNodes(10, chooseRack)
+	l.placeTable(300, 3)
+	l.addNodes(10, chooseRack)
+	moveCount, movedCount := BalanceReplicas(l.nodes, l, 2, moveLimit, l.random), 0
+	for _, n := range l.nodes[10:] {
+		movedCount += n.CountReplicas()
+	}
+	if moveCount != moveLimit || movedCount != moveLimit {
+		t.Errorf("%d moves were reported and %d replicas moved, expected %d", moveCount, movedCount, moveLimit)
+	}
+}
+
 func TestBalancingOnUnequalRacksConvergesAndKeepsSpread(t *testing.T) {
 	for seed := range uint64(100) {
 		l := newLayout(seed)
