@@ -69,22 +69,27 @@ func (r *Report) analyzeFaults(faults []Fault, victims [][]string, affected []Af
 func analyzeFault(statuses []StatusSample, fault Fault, end time.Duration, victimCount int) FaultReport {
 	infinity := loadgen.Milliseconds(math.Inf(1))
 	report := FaultReport{Fault: fault, NodeCount: victimCount, PrimaryDelay: infinity, RedundancyDelay: infinity}
-	var failuresBefore uint64
+	// Nodes that are down before the fault stay down until they are removed.
+	downBefore, failuresBefore := 0, uint64(0)
 	for _, sample := range statuses {
 		if sample.ResponseTime <= fault.After {
 			failuresBefore = max(failuresBefore, sample.NodeFailures)
+			if victimCount > 0 {
+				downBefore = sample.NodesDown
+			}
 		}
 		if sample.RequestTime < fault.After {
 			continue
 		}
 		delay := convertToMilliseconds(sample.ResponseTime - fault.After)
 		if sample.ResponseTime < end {
+			downBefore = min(downBefore, sample.NodesDown)
 			extraCount := int(sample.NodeFailures) - int(failuresBefore) - victimCount
 			report.ExtraFailureCount = max(report.ExtraFailureCount, extraCount)
 			report.MaxWithoutPrimary = max(report.MaxWithoutPrimary, sample.WithoutPrimary)
 			report.MaxWithoutQuorum = max(report.MaxWithoutQuorum, sample.WithoutQuorum)
 			report.MaxUnderReplicated = max(report.MaxUnderReplicated, sample.UnderReplicated)
-			if extraCount >= 0 && sample.NodesDown >= victimCount && sample.WithoutPrimary <= sample.WithoutQuorum {
+			if extraCount >= 0 && sample.NodesDown >= downBefore+victimCount && sample.WithoutPrimary <= sample.WithoutQuorum {
 				report.PrimaryDelay = min(report.PrimaryDelay, sample.getPrimaryDelay(fault))
 			}
 		}

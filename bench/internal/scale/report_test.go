@@ -94,6 +94,14 @@ func TestAnalyzeFaultAllowsForRemovedNodes(t *testing.T) {
 	}
 }
 
+func TestWrongVerdictIsNoDetection(t *testing.T) {
+	statuses := []StatusSample{newSample(900, 3, 0, 9), newSample(1100, 3, 0, 9), newSample(1500, 4, 5, 9), newSample(2000, 4, 0, 9)}
+	statuses[1].NodeFailures, statuses[2].NodeFailures, statuses[3].NodeFailures = 4, 5, 5
+	if report := analyzeFault(statuses, Fault{After: time.Second}, math.MaxInt64, 1); report.PrimaryDelay != 1000 {
+		t.Errorf("got %v with %d extra, expected 1 s", report.PrimaryDelay, report.ExtraFailureCount)
+	}
+}
+
 func TestPrimaryDelayEndsAtTheLastFailover(t *testing.T) {
 	for age, expected := range map[time.Duration]float64{150 * time.Millisecond: 450, time.Minute: 600} {
 		sample := newSample(1600, 4, 0, 90)
