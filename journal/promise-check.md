@@ -157,6 +157,40 @@ rewrite of a log, came from the simulator; no run of this check had shown the bu
 | Longest time from a quorum to a commit on every hot key | 3.2 s | 3.3 s |
 | Batch cycles, bytes read from disk | not measured | 7.6 million, 20.5 GB |
 
+## The check of commit `5dcfbfa`
+
+A further model that wrote none of the product ran these, once each, on 6 cores of a loaded machine. None had a violation.
+The `-race` run repeats the seed that used to fail, and the detector reported nothing. The other seeds are new.
+
+| Run | Seed | Duration, scenarios | Operations, steps | Unknown outcomes | Longest recovery |
+|---|---|---|---|---|---|
+| All scenarios | 15407854856588692264 | 634 s, 160 of 18 kinds | 626,281, 233,550 | 48,452 | 3.2 s |
+| Busy, plaintext | 634520873841450721 | 213 s, 32 of 8 kinds | 486,154, 30,965 | 40,446 | 2.4 s |
+| Busy, TLS | 11570225731775050778 | 213 s, 32 of 8 kinds | 573,835, 32,255 | 48,166 | 2.6 s |
+| Busy, disk faults | 779368700564919789 | 240 s, 32 of 4 kinds | 479,481, 26,299 | 43,446 | 3.5 s |
+| The same with `-race` | 6640073295126072603 | 100 s, 8 of 4 kinds | 57,534, 5,022 | 8,107 | 5.3 s |
+| Commit `9eb0d97`, all scenarios | 1403361199835648931 | 124 s, 32 of 18 kinds | 130,745, 49,272 | 9,267 | 1.6 s |
+| Commit `9eb0d97`, busy, plaintext | 13038937805400503237 | 96 s, 16 of 8 kinds | 281,971, 15,133 | 22,458 | 1.4 s |
+
+The review of the changes since `9893c00` found nothing that loses data or gives a wrong answer. It had four findings, which
+no run showed. Commit `9eb0d97` has a fix and a test for each, and only the two short runs above.
+
+1. **Balancing never started with 2,568 nodes or more.** An idle pacer reset its credit to 32, and the balancer waits for half
+   of a burst, which grows with the node count. Ten added nodes received 110 replicas beside 2,500 nodes, and none beside 2,600.
+2. **A node without a free file descriptor stopped when it next needed a worker.** The idle hub closed its timerfd, and the
+   failure to create another ended `Hub.Run`.
+3. **The scale report could understate a failover.** With nodes down from an earlier fault, a short wrong verdict counted as
+   the detection of the victim: 100 ms instead of 1 s in a constructed case.
+4. No test of the placement or the manager failed without the balancer's `moveLimit`.
+
+The changed tests of the placement and the scale report keep their assertions. That of the probe extension still requires
+exact verdict times, in five cases instead of three; it now stops at the first verdict, so it would miss a second one. The simulator's stall
+timeout has the node's formula, and that commit changes no check.
+
+Read without a finding: probe extensions, routing blocks and the lifetime of their bytes, dial delays, the timerfd's wait, bounded
+turns, write stalls, the idle timeout of workers and credential parsing. The growing send queue also kept its bytes and its
+budget in 2,000 random sequences. These clusters are too small for the probe extensions, and no run checks the pacer's rates.
+
 ## Findings
 
 The first review had four findings. Its random runs found no violation: all four came from reading the code, and each has a test that failed before
