@@ -71,3 +71,16 @@ Dragonboat came out worse in two rows. Its idle memory was 1.6 GiB against 1.1 G
 Its stalls were 1.9 and 2.7 s against 1.4 s; the stall here is the slowest election among the victim's 16 shards.
 
 Throughput was still rising at 4,096 operations in flight for every system, so the default sweep ends at 8,192.
+
+## Four series of one comparison
+
+The same commands give ratios that differ more between days than between commits. Each cell is a ratio of medians of three alternating runs.
+
+| Commit; highest delay from other tenants | `kv` to dragonboat | to etcd | `kv-write` | Read p50 | Write p50 | Step p50 |
+|---|---|---|---|---|---|---|
+| `0df3c80`; 5% | 1.5 | 3.8 | 2.1 | 1.8 | 1.4 | 8.0 |
+| `0df3c80`; 4%, in one run | 3.3 | 8.9 | 2.6 | 2.3 | 1.8 | |
+| `5dcfbfa`; 2.3% | 3.3 | 8.2 | 2.3 | 2.1 | 1.6 | 6.7 |
+| `9eb0d97`; 0.9% | 2.8 | 7.6 | 2.6 | 2.2 | 1.6 | 6.6 |
+
+The step's ratio fell because Restate was faster (5.6 ms against 6.5). One `overload` run at `5dcfbfa` took 3.75 s to return to its p99, beyond the goal of 2 s.

@@ -78,3 +78,27 @@ fetches routing at intervals of half its age. A failover on idle processors has 
 | The same, 8 times the part above 10 ms (chosen) | 7.5 / 2.9 | 1,970 / 848 |
 
 The same storm on disks with 200 ms syncs is in [overload.md](overload.md).
+
+## Ten thousand clients on four cores
+
+`scale local -s client-storm --rate 3000` starts 10,000 clients against 600 nodes with 40,000 partitions. On four cores they never
+recovered, and the profile had two causes.
+
+1. Decoding the routing table was half of the CPU time, and a new client reads a few routes. The table now stays packed, in blocks of 16.
+   Receiving one of 100,000 partitions went from 9.6 to 1.2 ms. A fixed-width format needs no blocks, but doubles the bytes. A malformed block
+   now reads as no route, where the update used to be refused.
+2. A slow dial started a search, which dialled the other replicas, and a second connection attempt. Go runs a goroutine that a timer wakes
+   before those that the network has woken, so timers stay punctual while answers wait. That is why "the timer fires late" failed
+   above. These timeouts now yield once, and wait eight times as long as that took.
+
+| Client, one run each | Generator processes | Failed calls of 48,000 in 16 s |
+|---|---|---|
+| Before | 4 | 46,383 |
+| Dial delays only | 4 | 31,803 |
+| Packed table only | 4 | 39,139 |
+| Both | 4 | 0; normal after 8 s |
+| Before | 16 | 48,039 |
+| Both | 16 | 12,250; normal after about 15 s |
+
+With four processes, the limit of 20,000 open files may have added to the failures; it ended the final reads of the "Both" run. With 16 processes on
+4 cores, the wait is in the kernel's run queue, which a yield does not measure. With 12 cores no call fails.

@@ -76,3 +76,16 @@ rank within their rack, so racks of equal size give nearly every node two. A reg
 than before, but a failure does not, because dead nodes keep their positions. The worst of 600 idle nodes went from 1.36% of
 a core to 0.66%, and the median from 0.93% to 0.40%. The earlier run shared its cores with other jobs, so the gain of
 the ring itself is unproven: the ratio of worst to median did not improve (1.5, then 1.65), although with 120 nodes it is 1.2.
+
+## Extensions in proportion
+
+The leader used to add a flat second to every probe once 8 nodes had answered late. That started only after 8 wrong verdicts, and it then
+cost a real failure its 2 s, although the late answers had taken about 110 to 200 ms.
+
+- A suspect that answers in time now counts as late too, because its beacon was. That switches the extension on before the first wrong verdict.
+- The extension is twice the upper quartile of the delays.
+- A rack gets at most the time of 8 of its heartbeats. Congestion delays a stream of messages, but leaves no long gap in it.
+- One of five rack losses on one machine still had a wrong verdict, 0.6 s after the failure, in the burst of failovers. The leader causes
+  that burst, so it now extends the probes that start in it. No later rack loss had one.
+
+These were measured only together: [repair pacing](repair-pacing.md) has them with and without the pacing.

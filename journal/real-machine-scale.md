@@ -140,3 +140,9 @@ in docs/scale.md uses `keelson node upgrade` itself.
   just before, and those were being removed. The 1.93 s is read from that run's samples, and the analysis is corrected.
 - Restarting a killed node failed with "address already in use": a process's main thread is a zombie before its other
   threads have closed its sockets.
+
+## The repair again, on 15 machines
+
+The paced repair ran on 15 machines with 10 nodes each ([repair pacing](repair-pacing.md)). The first attempt is void: a broken `awk` expression made
+the script stop and resume its racks at once. The load of the second ended before the repair did. A status about 14 s later showed 248 of 3,600
+partitions left, and the machines were returned before it finished.

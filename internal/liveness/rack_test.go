@@ -127,6 +127,14 @@ func (r rackRig) measureVerdictDelay(t *testing.T, first, count id.Node) time.Du
 	return r.deathTimes[first][0] - start
 }
 
+// requireOneVerdict requires that node has been declared dead once, and is not again within 2 s.
+func (r rackRig) requireOneVerdict(t *testing.T, node id.Node) {
+	t.Helper()
+	if r.runFor(2 * time.Second); len(r.deathTimes[node]) != 1 {
+		t.Errorf("node %d was declared dead at %v, expected once", node, r.deathTimes[node])
+	}
+}
+
 func TestLateAnswersFromSeveralRacksExtendProbes(t *testing.T) {
 	const victim, beaconDelay = testRackCount*testRackSize - 1, beaconTimeout - BeaconInterval
 	for name, test := range map[string]struct {
@@ -145,6 +153,7 @@ func TestLateAnswersFromSeveralRacksExtendProbes(t *testing.T) {
 		if delay, expected := rig.measureVerdictDelay(t, victim, 1), probeTimeout+test.expectedExtension; delay != expected {
 			t.Errorf("%s: the verdict took %v, expected %v", name, delay, expected)
 		}
+		rig.requireOneVerdict(t, victim)
 	}
 }
 
