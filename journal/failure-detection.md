@@ -86,6 +86,6 @@ cost a real failure its 2 s, although the late answers had taken about 110 to 20
 - The extension is twice the upper quartile of the delays.
 - A rack gets at most the time of 8 of its heartbeats. Congestion delays a stream of messages, but leaves no long gap in it.
 - One of five rack losses on one machine still had a wrong verdict, 0.6 s after the failure, in the burst of failovers. The leader causes
-  that burst, so it now extends the probes that start in it. No later rack loss had one.
+  that burst, so it now extends the probes that start in it. No later rack loss with that extension had one.
 
 These were measured only together: [repair pacing](repair-pacing.md) has them with and without the pacing.
