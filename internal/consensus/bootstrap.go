@@ -170,6 +170,10 @@ func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, e
 		if other.group != nil && other.group.ClusterId != clusterID {
 			return 0, fmt.Errorf("member %s holds the state of cluster %016x, not of cluster %016x", other.address, other.group.ClusterId, clusterID)
 		}
+		if other.status.HasLeader && len(other.status.Membership.GetSlots()) == 0 {
+			// The peer waits for its leader's snapshot, which may be that of this rebuild.
+			return 0, ErrInProgress
+		}
 		if other.status.HasLeader || other.group != nil && hasVoterQuorum(other.status.Membership, peers) {
 			return 0, fmt.Errorf("member %s belongs to a quorum that still has the manager's state", other.address)
 		}

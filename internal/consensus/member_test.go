@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 func startCluster(t *testing.T, memberCount int) *testCluster {
@@ -207,6 +209,19 @@ func TestRebuildIsRefusedWhileStateMayExist(t *testing.T) {
 	}
 	c.processes[1].startMember()
 	c.waitUntilConverged()
+}
+
+func TestRebuildWaitsForMemberThatIsJoining(t *testing.T) {
+	c := startCluster(t, 3)
+	for _, process := range c.processes {
+		process.restartWithDisk(testDisk{})
+	}
+	c.runFor(3 * time.Second)
+	// The peer has heard from the leader of a new group, and has not received its snapshot.
+	joining := &peer{address: "joining:1", status: &wire.MemberStatus{HasLeader: true}}
+	if _, err := c.processes[0].member.checkRebuild(c.nodeGroup.ClusterId, []*peer{joining}); !errors.Is(err, ErrInProgress) {
+		t.Fatalf("checkRebuild returned %v, expected %v", err, ErrInProgress)
+	}
 }
 
 func TestMembershipChangesSurviveRestarts(t *testing.T) {
