@@ -66,3 +66,7 @@ for the nodes.
 
 A rebuild is a sequence of idempotent steps that any repeated call continues, because the member that coordinates it may
 have to discard its own log and restart on the way.
+
+A fault test once saw `keelson manager rebuild` fail although the rebuild had succeeded. The refusal named a member that, by my reading, had heard from
+the new leader and not yet received its snapshot, so it reported a leader without a membership. Such a member now means "in progress". The
+unit test for that state gave the same message before the fix.
