@@ -191,6 +191,21 @@ Read without a finding: probe extensions, routing blocks and the lifetime of the
 turns, write stalls, the idle timeout of workers and credential parsing. The growing send queue also kept its bytes and its
 budget in 2,000 random sequences. These clusters are too small for the probe extensions, and no run checks the pacer's rates.
 
+## The last runs
+
+The product's author ran the unchanged check again, with new seeds. None had a violation. Commit `4e800f1` differs from `9eb0d97` in one
+refusal of `manager rebuild` ([manager members](manager-members.md)). The exact count of verdicts is back in the test of the probe extension.
+
+| Commit, run | Seed | Scenarios | Operations, steps | Longest recovery |
+|---|---|---|---|---|
+| `9eb0d97`, all scenarios | 3973824733342194324 | 152 | 621,481, 230,779 | 3.2 s |
+| `9eb0d97`, busy, plaintext | 6877405286797339297 | 32 | 500,075, 30,065 | 1.8 s |
+| `9eb0d97`, busy, TLS | 7331608994799208635 | 32 | 546,203, 31,034 | 1.6 s |
+| `9eb0d97`, busy, disk faults | 897868649335988171 | 24 | 424,178, 21,479 | 3.0 s |
+| `4e800f1`, all scenarios | 7942108035456271732 | 120 | 449,049, 164,917 | 3.7 s |
+
+The one-hour soak at `9eb0d97` (seed 10625128752056062386, data on tmpfs) had 3,779,086 operations and no violation.
+
 ## Findings
 
 The first review had four findings. Its random runs found no violation: all four came from reading the code, and each has a test that failed before
