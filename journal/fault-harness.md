@@ -89,3 +89,8 @@ injected 3,154 faults: 278 kills, 258 pauses, 278 power losses of one machine an
 full disks, 57 empty and 25 old disks, 47 bit flips, 44 failed syncs, 251 clock steps, and 248 restarts, drains, moves and changes of
 the replica count. That commit precedes the fixes to the partition time, to transfers into a re-created table, to FETCH and to the
 witnesses of a manager rebuild.
+
+## A stored port that is still in use
+
+One restart of `keelson dev` right after SIGKILL found a stored port in use. The likely cause is that a killed process appears to have exited
+before its other threads have closed its sockets. The reservation of a stored port now waits for up to 2 s.

@@ -9,15 +9,17 @@ import (
 	"net"
 	"strconv"
 	"syscall"
+	"time"
 )
 
 // The range of reserved ports ends below Linux's ephemeral range, from which outgoing connections take their ports.
 const (
-	firstReservedPort   = 10000
-	reservedPortCount   = 22000
-	maxReserveAttempts  = 1000
-	loopbackHost        = "127.0.0.1"
-	firstNodePortOffset = 2 * maxManagerCount
+	firstReservedPort    = 10000
+	reservedPortCount    = 22000
+	maxReserveAttempts   = 1000
+	storedPortRetryDelay = 2 * time.Millisecond
+	loopbackHost         = "127.0.0.1"
+	firstNodePortOffset  = 2 * maxManagerCount
 )
 
 // reservePort returns a free TCP port: storedPort, or any if that is 0. It binds the UDP port of the same number as a
@@ -25,8 +27,12 @@ const (
 func reservePort(storedPort int) (port int, lock io.Closer, err error) {
 	for range maxReserveAttempts {
 		port = cmp.Or(storedPort, firstReservedPort+rand.IntN(reservedPortCount))
-		if lock, err = lockPort(port); err == nil || storedPort != 0 {
+		if lock, err = lockPort(port); err == nil {
 			break
+		}
+		if storedPort != 0 {
+			// The threads of a killed server close its sockets after the process already appears to have exited.
+			time.Sleep(storedPortRetryDelay)
 		}
 	}
 	if err != nil {
