@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dilworth-freight/keelson/internal/id"
-	"github.com/dilworth-freight/keelson/internal/routing"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 

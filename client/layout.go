@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/id"
-	"github.com/dilworth-freight/keelson/internal/keys"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 )
 
 // Layout is a node's view of where the partitions of a table are. It is a hint and may be out of date.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/retry"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 )
 
 // One timer for the process replaces a timer and a select for each call. Its period bounds how late a call notices that

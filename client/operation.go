@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/id"
-	"github.com/dilworth-freight/keelson/internal/keys"
-	"github.com/dilworth-freight/keelson/internal/kv"
-	"github.com/dilworth-freight/keelson/internal/retry"
-	"github.com/dilworth-freight/keelson/internal/transport"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

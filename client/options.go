@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/security"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 )
 
 // DefaultTimeout bounds an operation whose context has no deadline.

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/retry"
-	"github.com/dilworth-freight/keelson/internal/transport"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
 
 // After a failed dial, operations for that node fail locally for a delay that doubles between these bounds.

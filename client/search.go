@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/id"
-	"github.com/dilworth-freight/keelson/internal/retry"
-	"github.com/dilworth-freight/keelson/internal/wait"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 

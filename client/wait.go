@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/retry"
-	"github.com/dilworth-freight/keelson/internal/transport"
-	"github.com/dilworth-freight/keelson/internal/wait"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 

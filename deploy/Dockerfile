@@ -6,7 +6,7 @@ RUN go mod download
 COPY . .
 ARG VERSION=devel
 RUN mkdir /data && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o /keelson \
-    -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/version.release=${VERSION}" ./cmd/keelson
+    -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=${VERSION}" ./cmd/keelson
 
 FROM scratch
 COPY --from=build /keelson /usr/local/bin/keelson

@@ -19,7 +19,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 mkdir -p "$staging_directory/$name/deploy" "$output_directory"
 
 CGO_ENABLED=0 go -C "$repository" build -buildvcs=false -o "$staging_directory/$name/keelson" \
-  -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/version.release=$version" ./cmd/keelson
+  -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=$version" ./cmd/keelson
 cp -R "$repository"/{*.md,docs} "$staging_directory/$name/"
 cp -R "$repository"/deploy/{kubernetes,prometheus,systemd} "$staging_directory/$name/deploy/"
 

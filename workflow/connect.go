@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/security"
-	"github.com/dilworth-freight/keelson/internal/transport"
-	"github.com/dilworth-freight/keelson/internal/wait"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/transport"
-	"github.com/dilworth-freight/keelson/internal/wait"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 

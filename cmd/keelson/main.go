@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/dilworth-freight/keelson/internal/cli"
+	"github.com/dilworth-freight/keelson/internal/tools/cli"
 )
 
 func main() {

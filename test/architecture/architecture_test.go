@@ -25,8 +25,11 @@ const (
 
 // purePackages hold protocol logic. The servers and the simulator both drive them, and a seed must replay exactly.
 var purePackages = []string{
-	"activation", "agent", "consensus", "fifo", "id", "keys", "kv", "liveness", "manager", "managermember", "marks", "partition",
-	"placement", "quorum", "relay", "replica", "retry", "routing", "shard",
+	"base/fifo", "base/id", "base/keys", "base/quorum",
+	"cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
+	"dataplane/activation", "dataplane/kv", "dataplane/partition", "dataplane/replica", "dataplane/shard",
+	"manager/consensus", "manager/manager", "manager/managercore", "manager/placement",
+	"node/agent",
 }
 
 // impureImports are forbidden in pure packages, with their subpackages.
@@ -153,12 +156,12 @@ func TestPurePackagesAreDeterministic(t *testing.T) {
 
 func TestPurityCheckDetectsEachViolation(t *testing.T) {
 	for source, expected := range map[string]string{
-		`import "net/http"`:                          "imports net/http",
-		`import "` + modulePath + `/internal/wal"`:   "/internal/wal",
-		`func f() { go f() }`:                        "starts a goroutine",
-		`var c chan int`:                             "uses a channel",
-		`import clock "time"; var now = clock.Now()`: "uses the clock",
-		`import "math/rand/v2"; var n = rand.Int()`:  "uses the global random source",
+		`import "net/http"`: "imports net/http",
+		`import "` + modulePath + `/internal/storage/wal"`: "/internal/storage/wal",
+		`func f() { go f() }`:                              "starts a goroutine",
+		`var c chan int`:                                   "uses a channel",
+		`import clock "time"; var now = clock.Now()`:       "uses the clock",
+		`import "math/rand/v2"; var n = rand.Int()`:        "uses the global random source",
 	} {
 		findings := findImpurities(parseFile(t, "example.go", "package example; "+source))
 		if len(findings) != 1 || !strings.Contains(findings[0], expected) {

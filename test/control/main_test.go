@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/internal/testutil"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/testutil"
-	"github.com/dilworth-freight/keelson/internal/verify"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	"github.com/dilworth-freight/keelson/internal/tools/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/verify"
+	"github.com/dilworth-freight/keelson/internal/tools/verify"
 	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
 

@@ -33,7 +33,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
 

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/devcluster"
-	"github.com/dilworth-freight/keelson/internal/security"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 )
 
 // credentials are what the test presents to a cluster. They are empty without Options.TLS.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/verify"
+	"github.com/dilworth-freight/keelson/internal/tools/verify"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"

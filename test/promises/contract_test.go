@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 

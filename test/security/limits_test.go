@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/testutil"
-	"github.com/dilworth-freight/keelson/internal/transport"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/internal/testutil"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/internal/testutil"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
 // cloneWorkingTree commits the working tree to a new repository, and clones that from its file URL.

@@ -5,9 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/internal/devcluster"
-	"github.com/dilworth-freight/keelson/internal/testutil"
-	"github.com/dilworth-freight/keelson/internal/verify"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 

@@ -3,7 +3,7 @@ package chart
 import (
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 // BuildTimeline returns two panels with the throughput and the p99 of each class over time.

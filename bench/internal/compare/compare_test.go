@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 func TestSearchRateFindsTheCapacity(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"strings"
 
 	"github.com/dilworth-freight/keelson/bench/internal/chart"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 // Figure is a quantity that scenarios measure once a round.

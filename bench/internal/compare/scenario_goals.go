@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/loadgen"
-	"github.com/dilworth-freight/keelson/internal/wait"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 // maxP99 is the latency bound of the throughput goals, in milliseconds. It applies to each class on its own.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 // matrixCase is a workload whose sizeFlag takes a small value and one ten times larger.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/bench/internal/chart"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 // measureHotKey measures the peak of one key, and the p99 of kv traffic without and with that key's load. The kv

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
-	"github.com/dilworth-freight/keelson/internal/wait"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 )
 
 func (s *session) newTrackingLoad() load {

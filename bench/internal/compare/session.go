@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
-	"github.com/dilworth-freight/keelson/internal/devcluster"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
-	"github.com/dilworth-freight/keelson/internal/wait"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 // generatorStartTime is the time that a generator gets to start and connect before its warmup.

@@ -1,5 +1,5 @@
 // Package compare is the side-by-side benchmark. It starts each system as real processes on the same cores, loads it
-// with the workloads of internal/loadgen from a separate process, alternates between the systems, and reports each
+// with the workloads of internal/tools/loadgen from a separate process, alternates between the systems, and reports each
 // figure with its worst run and its ratio to the peers.
 package compare
 
@@ -8,7 +8,7 @@ import (
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
-	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 )
 
 // The names of the peers.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 )
 
 const workerProcessCount = 2

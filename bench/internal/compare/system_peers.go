@@ -13,7 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/bench/internal/peer"
 	"github.com/dilworth-freight/keelson/bench/internal/peer/etcd"
 	"github.com/dilworth-freight/keelson/bench/internal/peer/restate"
-	"github.com/dilworth-freight/keelson/internal/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 )
 
 // The peers use fixed ports, which are free in the benchmark's own network namespace.

@@ -14,11 +14,11 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/checker"
-	"github.com/dilworth-freight/keelson/internal/id"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
-	"github.com/dilworth-freight/keelson/internal/verify"
-	"github.com/dilworth-freight/keelson/internal/wait"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/verify"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/dilworth-freight/keelson/internal/fakecluster"
+	"github.com/dilworth-freight/keelson/internal/testing/fakecluster"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )

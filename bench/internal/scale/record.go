@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/checker"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/bench/internal/chart"
-	"github.com/dilworth-freight/keelson/internal/checker"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 // Report is the outcome of one run.

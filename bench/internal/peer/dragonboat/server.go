@@ -20,7 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dilworth-freight/keelson/bench/internal/peer"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/bench/internal/peer"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
 func findFreeAddress(t *testing.T) string {

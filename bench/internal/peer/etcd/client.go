@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/dilworth-freight/keelson/bench/internal/peer"
-	"github.com/dilworth-freight/keelson/internal/loadgen"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 

@@ -1,0 +1,199 @@
+package liveness
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// BeaconInterval is also the only periodic wake-up of an idle node.
+	BeaconInterval = 100 * time.Millisecond
+	beaconTimeout  = 250 * time.Millisecond
+	// watcherCount watchers in distinct racks survive the loss of the node's rack and of one other.
+	watcherCount = 2
+	// A suspicion is repeated, because it can be lost, until the manager's heartbeat timeout takes over.
+	suspicionInterval = 250 * time.Millisecond
+	maxSuspicionCount = 12
+	// pauseThreshold is the delay of a Tick above which the process may have unread messages.
+	pauseThreshold = 50 * time.Millisecond
+)
+
+// Candidate is a registered node.
+type Candidate struct {
+	ID     id.Node
+	Rack   string
+	IsDead bool
+}
+
+// WatcherOutput receives a Watcher's messages.
+type WatcherOutput interface {
+	SendBeacon(to id.Node, beacon *wire.Beacon)
+	// SendSuspicion sends suspicion to every manager member.
+	SendSuspicion(suspicion *wire.Suspicion)
+}
+
+// Watcher sends a node's beacons, and watches every node from which it receives beacons. The sender alone chooses its
+// watchers, so nodes need not agree on the node list.
+type Watcher struct {
+	self     Candidate
+	output   WatcherOutput
+	watchers []id.Node
+	subjects []subject
+	lag      LagMeter
+	beaconAt time.Duration
+}
+
+type subject struct {
+	node           id.Node
+	lag            time.Duration
+	deadline       time.Duration
+	suspicionCount int
+}
+
+// NewWatcher returns a Watcher for the node self.
+func NewWatcher(now time.Duration, self Candidate, output WatcherOutput) *Watcher {
+	return &Watcher{self: self, output: output, beaconAt: now + BeaconInterval}
+}
+
+// SetCandidates chooses the node's watchers. It reorders candidates.
+func (w *Watcher) SetCandidates(now time.Duration, candidates []Candidate) {
+	previous := w.watchers
+	w.watchers = chooseWatchers(w.self, candidates)
+	for _, node := range previous {
+		if !slices.Contains(w.watchers, node) {
+			w.output.SendBeacon(node, &wire.Beacon{Last: true})
+		}
+	}
+	for _, node := range w.watchers {
+		if !slices.Contains(previous, node) {
+			w.output.SendBeacon(node, w.newBeacon(now))
+		}
+	}
+}
+
+// orderRing returns the candidates in the order of a ring that starts after self. The ring spaces the nodes of each rack
+// evenly, so that with racks of equal size nearly every node watches watcherCount others: each subject costs an idle watcher
+// ten wake-ups a second.
+func orderRing(self Candidate, candidates []Candidate) []Candidate {
+	type entry struct {
+		Candidate
+		fraction float64
+	}
+	slices.SortFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.ID, b.ID) })
+	sizes, ranks := map[string]int{}, map[string]int{}
+	for _, candidate := range candidates {
+		sizes[candidate.Rack]++
+	}
+	entries := make([]entry, len(candidates))
+	for index, candidate := range candidates {
+		entries[index] = entry{candidate, (float64(ranks[candidate.Rack]) + 0.5) / float64(sizes[candidate.Rack])}
+		ranks[candidate.Rack]++
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		if a.fraction != b.fraction {
+			return cmp.Compare(a.fraction, b.fraction)
+		}
+		// The order of the racks differs for each rank, so that a split leaves most nodes of each rack a watcher.
+		return cmp.Compare(bits.Reverse64(uint64(a.ID)), bits.Reverse64(uint64(b.ID)))
+	})
+	start := slices.IndexFunc(entries, func(e entry) bool { return e.ID == self.ID }) + 1
+	for index := range candidates {
+		candidates[index] = entries[(start+index)%len(entries)].Candidate
+	}
+	return candidates
+}
+
+// chooseWatchers returns the live successors of self on the ring, from distinct other racks where possible. Dead nodes
+// keep their positions, so a failure changes only the watchers of their subjects.
+func chooseWatchers(self Candidate, candidates []Candidate) []id.Node {
+	candidates = orderRing(self, candidates)
+	var watchers []id.Node
+	racks := []string{self.Rack}
+	for _, requireNewRack := range []bool{true, false} {
+		for _, candidate := range candidates {
+			if len(watchers) == watcherCount {
+				return watchers
+			}
+			if candidate.IsDead || candidate.ID == self.ID || slices.Contains(watchers, candidate.ID) ||
+				requireNewRack && slices.Contains(racks, candidate.Rack) {
+				continue
+			}
+			watchers, racks = append(watchers, candidate.ID), append(racks, candidate.Rack)
+		}
+	}
+	return watchers
+}
+
+// HandleBeacon starts, continues or ends watching the sender.
+func (w *Watcher) HandleBeacon(now time.Duration, from id.Node, beacon *wire.Beacon) {
+	index := w.findSubject(from)
+	if beacon.Last {
+		if index >= 0 {
+			w.subjects = slices.Delete(w.subjects, index, index+1)
+		}
+		return
+	}
+	if index < 0 {
+		index = len(w.subjects)
+		w.subjects = append(w.subjects, subject{})
+	}
+	lag := decodeLag(beacon.LagMs)
+	w.subjects[index] = subject{node: from, lag: lag, deadline: now + beaconTimeout + lagMultiplier*lag}
+}
+
+// HandleDisconnect suspects a watched node at once.
+func (w *Watcher) HandleDisconnect(now time.Duration, node id.Node) {
+	if index := w.findSubject(node); index >= 0 && w.subjects[index].suspicionCount == 0 {
+		w.reportSubject(now, &w.subjects[index])
+	}
+}
+
+// GetDeadline returns the time of the next Tick.
+func (w *Watcher) GetDeadline() time.Duration {
+	deadline := w.beaconAt
+	for index := range w.subjects {
+		deadline = min(deadline, w.subjects[index].deadline)
+	}
+	return deadline
+}
+
+// Tick sends the beacons and suspicions that are due.
+func (w *Watcher) Tick(now time.Duration) {
+	delay := now - w.GetDeadline()
+	w.lag.Observe(now, delay)
+	if now >= w.beaconAt {
+		w.beaconAt = now + BeaconInterval
+		beacon := w.newBeacon(now)
+		for _, node := range w.watchers {
+			w.output.SendBeacon(node, beacon)
+		}
+	}
+	for index := range w.subjects {
+		watched := &w.subjects[index]
+		if delay > pauseThreshold {
+			watched.deadline = max(watched.deadline, now+BeaconInterval)
+		} else if now >= watched.deadline {
+			w.reportSubject(now, watched)
+		}
+	}
+	w.subjects = slices.DeleteFunc(w.subjects, func(s subject) bool { return s.suspicionCount >= maxSuspicionCount })
+}
+
+func (w *Watcher) newBeacon(now time.Duration) *wire.Beacon {
+	return &wire.Beacon{LagMs: uint32(w.lag.GetLag(now).Milliseconds())}
+}
+
+func (w *Watcher) findSubject(node id.Node) int {
+	return slices.IndexFunc(w.subjects, func(s subject) bool { return s.node == node })
+}
+
+func (w *Watcher) reportSubject(now time.Duration, watched *subject) {
+	watched.suspicionCount++
+	watched.deadline = now + suspicionInterval
+	w.output.SendSuspicion(&wire.Suspicion{NodeId: uint64(watched.node), LagMs: uint32(watched.lag.Milliseconds())})
+}

@@ -1,0 +1,116 @@
+package liveness
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const subjectID id.Node = 7
+
+type watcherRig struct {
+	*Watcher
+	now            time.Duration
+	beacons        map[id.Node]*wire.Beacon
+	suspicionTimes []time.Duration
+}
+
+func newWatcherRig() *watcherRig {
+	rig := &watcherRig{beacons: map[id.Node]*wire.Beacon{}}
+	rig.Watcher = NewWatcher(0, Candidate{ID: 1, Rack: "a"}, rig)
+	return rig
+}
+
+func (r *watcherRig) SendBeacon(to id.Node, beacon *wire.Beacon) { r.beacons[to] = beacon }
+
+func (r *watcherRig) SendSuspicion(*wire.Suspicion) {
+	r.suspicionTimes = append(r.suspicionTimes, r.now)
+}
+
+func (r *watcherRig) runUntil(end time.Duration) {
+	for r.GetDeadline() <= end {
+		r.now = r.GetDeadline()
+		r.Tick(r.now)
+	}
+	r.now = end
+}
+
+func TestWatchersAreInDistinctOtherRacks(t *testing.T) {
+	var candidates []Candidate
+	racks := map[id.Node]string{}
+	for index := range 600 {
+		candidate := Candidate{ID: id.HashNodeName(fmt.Sprint("node-", index)), Rack: fmt.Sprint("rack-", index%15)}
+		candidates, racks[candidate.ID] = append(candidates, candidate), candidate.Rack
+	}
+	subjectCounts, rackPairs := map[id.Node]int{}, map[[2]string]int{}
+	for _, self := range slices.Clone(candidates) {
+		watchers := chooseWatchers(self, candidates)
+		if len(watchers) != 2 || racks[watchers[0]] == racks[watchers[1]] || racks[watchers[0]] == self.Rack || racks[watchers[1]] == self.Rack {
+			t.Fatalf("node in %s has watchers %x", self.Rack, watchers)
+		}
+		for _, watcher := range watchers {
+			pair := [2]string{self.Rack, racks[watcher]}
+			if rackPairs[pair]++; rackPairs[pair] > 20 {
+				t.Fatalf("%s watches more than half of %s", racks[watcher], self.Rack)
+			}
+			if subjectCounts[watcher]++; subjectCounts[watcher] > watcherCount+1 {
+				t.Fatalf("node %x watches %d nodes", watcher, subjectCounts[watcher])
+			}
+		}
+	}
+}
+
+func TestReplacedWatcherGetsLastBeacon(t *testing.T) {
+	rig := newWatcherRig()
+	rig.SetCandidates(0, []Candidate{{ID: 1, Rack: "a"}, {ID: 2, Rack: "a"}, {ID: 3, Rack: "b"}})
+	rig.SetCandidates(0, []Candidate{{ID: 1, Rack: "a"}, {ID: 2, Rack: "a"}, {ID: 3, Rack: "b"}, {ID: 4, Rack: "c"}})
+	if !rig.beacons[2].GetLast() || rig.beacons[3].Last || rig.beacons[4].Last || rig.beacons[1] != nil {
+		t.Fatalf("beacons: %v", rig.beacons)
+	}
+}
+
+func TestFirstSuspicionTime(t *testing.T) {
+	tests := map[string]struct {
+		beacon   *wire.Beacon
+		expected time.Duration
+	}{
+		"punctual subject":   {&wire.Beacon{}, beaconTimeout},
+		"overloaded subject": {&wire.Beacon{LagMs: 200}, beaconTimeout + lagMultiplier*200*time.Millisecond},
+	}
+	for name, test := range tests {
+		rig := newWatcherRig()
+		rig.HandleBeacon(0, subjectID, test.beacon)
+		rig.runUntil(time.Minute)
+		if len(rig.suspicionTimes) != maxSuspicionCount || rig.suspicionTimes[0] != test.expected {
+			t.Errorf("%s: suspicions at %v, expected %d from %v", name, rig.suspicionTimes, maxSuspicionCount, test.expected)
+		}
+	}
+}
+
+func TestDisconnectIsReportedUnlessTheLastBeaconCame(t *testing.T) {
+	rig := newWatcherRig()
+	rig.HandleBeacon(0, subjectID, &wire.Beacon{})
+	rig.HandleDisconnect(0, subjectID)
+	rig.HandleBeacon(0, subjectID, &wire.Beacon{Last: true})
+	rig.HandleDisconnect(0, subjectID)
+	rig.runUntil(time.Minute)
+	if !slices.Equal(rig.suspicionTimes, []time.Duration{0}) {
+		t.Fatalf("suspicions at %v, expected one at 0", rig.suspicionTimes)
+	}
+}
+
+func TestDelayedWatcherSuspectsNoNodeAndReportsItsLag(t *testing.T) {
+	for delay, expectedLag := range map[time.Duration]time.Duration{400 * time.Millisecond: 400*time.Millisecond - toleratedLag, time.Minute: 0} {
+		rig := newWatcherRig()
+		rig.SetCandidates(0, []Candidate{{ID: 2, Rack: "b"}})
+		rig.HandleBeacon(0, subjectID, &wire.Beacon{})
+		rig.Tick(BeaconInterval + delay)
+		if lag := decodeLag(rig.beacons[2].LagMs); len(rig.suspicionTimes) != 0 || lag != expectedLag {
+			t.Errorf("after a delay of %v: %d suspicions and lag %v, expected none and %v", delay, len(rig.suspicionTimes), lag, expectedLag)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package retry
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestUncertainWriteFinishesOnlyWithSuccessOrLoggedResult(t *testing.T) {
+	for code := range wire.Code(len(wire.Code_name) + 1) {
+		for _, logged := range []bool{false, true} {
+			var operation Operation
+			operation.Start(&wire.Request{Write: &keelsonv1.WriteRequest{}}, 1, 1, 0)
+			operation.AbandonAttempt()
+			action := operation.HandleResponse(&wire.Response{Code: code, Logged: logged}, 0)
+			if action == Finish && code != wire.Code_CODE_OK && !logged || !operation.IsUncertain() {
+				t.Errorf("code %v with logged %t gives action %d and uncertain %t", code, logged, action, operation.IsUncertain())
+			}
+		}
+	}
+}
+
+func TestSessionIsFixedOnceAnAttemptIsUncertain(t *testing.T) {
+	request := &wire.Request{Write: &keelsonv1.WriteRequest{}}
+	var operation Operation
+	operation.Start(request, 7, 8, 0)
+	checkAttempt := func(wallTime id.Time, expectedIssueTime int64, expectedRetry bool) {
+		t.Helper()
+		operation.PrepareAttempt(request, wallTime)
+		if session := request.Session; session.Id != 7 || session.Sequence != 8 || session.IssueTime != expectedIssueTime || request.Retry != expectedRetry {
+			t.Fatalf("request = %v, expected issue time %d and retry %t", request, expectedIssueTime, expectedRetry)
+		}
+	}
+	checkAttempt(100, 100, false)
+	if action := operation.HandleResponse(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: 5100}, 100); action != RetryNow {
+		t.Fatalf("action = %d, expected RetryNow", action)
+	}
+	checkAttempt(110, 5110, false)
+	operation.HandleResponse(&wire.Response{Code: wire.Code_CODE_INTERRUPTED}, 120)
+	checkAttempt(130, 5110, true)
+	operation.HandleResponse(&wire.Response{Code: wire.Code_CODE_NOT_PRIMARY}, 140)
+	checkAttempt(150, 5110, true)
+}
+
+func TestReadsAndRequestIDsCarryNoSession(t *testing.T) {
+	for _, request := range []*wire.Request{
+		{Get: &keelsonv1.GetRequest{}}, {Admin: &wire.Invocation{Method: "ListNodes"}}, {Call: &keelsonv1.CallRequest{RequestId: "r"}},
+	} {
+		var operation Operation
+		operation.Start(request, 1, 1, 0)
+		operation.AbandonAttempt()
+		if operation.PrepareAttempt(request, 0); request.Session != nil || request.Retry != (request.Call != nil) {
+			t.Errorf("request = %v", request)
+		}
+	}
+}
+
+func TestBackoffDoublesWithinItsBounds(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var operation Operation
+	bound := minBackoff
+	for range 100 {
+		if backoff := operation.DrawBackoff(random); backoff < bound/2 || backoff > bound {
+			t.Fatalf("backoff = %v, expected %v to %v", backoff, bound/2, bound)
+		}
+		bound = min(2*bound, maxBackoff)
+	}
+}
+
+func TestBudgetRefillsWithTimeAndSuccesses(t *testing.T) {
+	var budget Budget
+	countWithdrawals := func(now time.Duration, successCount uint64) (count int) {
+		for budget.Withdraw(now, successCount) {
+			count++
+		}
+		return count
+	}
+	counts := []int{countWithdrawals(0, 0), countWithdrawals(time.Second, 0), countWithdrawals(time.Second, 100), countWithdrawals(time.Hour, 100)}
+	if expected := []int{budgetCapacity, tokensPerSecond, 100 * tokensPerSuccess, budgetCapacity}; !slices.Equal(counts, expected) {
+		t.Fatalf("withdrawals = %v, expected %v", counts, expected)
+	}
+}
+
+func TestRouterPrefersTheHighestNumber(t *testing.T) {
+	router, partition := NewRouter(), id.MakePartition(1, 0)
+	publishRoute := func(number, primary uint64) {
+		t.Helper()
+		if err := router.ApplyUpdate(&wire.RoutingUpdate{
+			Version: router.GetTable().GetVersion() + 1, Tables: []*wire.Table{{Id: 1, PartitionCount: 1}},
+			Partitions: []*wire.PartitionRoute{{Partition: uint64(partition), Number: number, Primary: primary, Voters: []uint64{1, 2, 3}}},
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	checkPrimary := func(expected id.Node) {
+		t.Helper()
+		if _, primary := router.FindPrimary(partition); primary != expected {
+			t.Fatalf("primary = %d, expected %d", primary, expected)
+		}
+	}
+	publishRoute(5, 1)
+	for _, stale := range []*wire.PrimaryHint{nil, {Number: 4, NodeId: 2}, {Number: 5, NodeId: 1}, {Number: 9}} {
+		if router.ApplyHint(partition, stale) {
+			t.Fatalf("hint %v was applied", stale)
+		}
+	}
+	router.ApplyHint(partition, &wire.PrimaryHint{Number: 7, NodeId: 4})
+	if replicas := router.ListReplicas(partition); !slices.Equal(replicas, []id.Node{1, 2, 3, 4}) {
+		t.Fatalf("replicas = %v", replicas)
+	}
+	publishRoute(6, 2)
+	checkPrimary(4)
+	publishRoute(7, 0)
+	checkPrimary(4)
+	publishRoute(8, 3)
+	if checkPrimary(3); len(router.hints) != 0 {
+		t.Fatalf("obsolete hints remain: %v", router.hints)
+	}
+}
+
+func TestLocateDelayGrowsWithLatency(t *testing.T) {
+	const elapsed = 200 * time.Millisecond
+	for latency, expected := range map[time.Duration]time.Duration{
+		time.Millisecond: 24 * time.Millisecond, 10 * time.Millisecond: 15 * time.Millisecond,
+		60 * time.Millisecond: 400 * time.Millisecond, time.Minute: time.Second,
+	} {
+		if delay := ComputeLocateDelay(elapsed, latency); delay != expected {
+			t.Errorf("ComputeLocateDelay(%v, %v) = %v, expected %v", elapsed, latency, delay, expected)
+		}
+	}
+}

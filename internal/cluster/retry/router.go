@@ -1,0 +1,107 @@
+package retry
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A client starts to ask a partition's replicas for the primary when an attempt is unanswered for SilenceTimeout on a
+// connection that delivers nothing, or for SlowTimeout on one that delivers other responses. The first bound is just
+// below the time in which the manager detects a silent node; earlier requests could only add load. The second is higher
+// so that an overloaded node attracts no extra requests.
+const (
+	SilenceTimeout = 200 * time.Millisecond
+	SlowTimeout    = 400 * time.Millisecond
+)
+
+const (
+	// MaxPollingSearches bounds the partitions of one failed node that a client asks about after ComputeLocateDelay.
+	// It asks about the others at MaxLocateInterval.
+	MaxPollingSearches = 4
+	MaxLocateInterval  = 250 * time.Millisecond
+	minLocateInterval  = 2 * time.Millisecond
+	// locateIntervalDivisor makes polling add at most an eighth to the duration of a failover.
+	locateIntervalDivisor = 8
+	// A locate request that takes longer than normalLocateLatency has waited for a saturated process, and polling adds
+	// to that load. The excess times congestionFactor, up to maxCongestionDelay, delays the next round.
+	normalLocateLatency = 10 * time.Millisecond
+	congestionFactor    = 8
+	maxCongestionDelay  = time.Second
+)
+
+// ComputeLocateDelay returns the time from the first answer of a round of locate requests to the next round. The round
+// began when the primary had failed to answer for elapsed, and that answer took latency.
+func ComputeLocateDelay(elapsed, latency time.Duration) time.Duration {
+	interval := min(max(minLocateInterval, elapsed/locateIntervalDivisor), MaxLocateInterval)
+	return max(interval-latency, min((latency-normalLocateLatency)*congestionFactor, maxCongestionDelay), 0)
+}
+
+type primaryHint struct {
+	number id.Number
+	node   id.Node
+}
+
+// Router combines a routing table with the hints that replicas return, which are often ahead of it.
+type Router struct {
+	table *routing.Table
+	// hints holds only hints that supersede the table.
+	hints map[id.Partition]primaryHint
+}
+
+// NewRouter returns a Router with an empty table.
+func NewRouter() *Router { return &Router{table: routing.New(), hints: map[id.Partition]primaryHint{}} }
+
+// GetTable returns the routing table, for lookups.
+func (r *Router) GetTable() *routing.Table { return r.table }
+
+// ApplyUpdate applies update to the table, and discards the hints that it makes obsolete.
+func (r *Router) ApplyUpdate(update *wire.RoutingUpdate) error {
+	if err := r.table.Apply(update); err != nil {
+		return err
+	}
+	maps.DeleteFunc(r.hints, func(partition id.Partition, hint primaryHint) bool {
+		route, found := r.table.GetRoute(partition)
+		return !found || !hint.supersedesPrimary(primaryHint{route.Number, route.Primary})
+	})
+	return nil
+}
+
+// ApplyHint reports whether hint, which may be nil, replaced the known primary of partition.
+func (r *Router) ApplyHint(partition id.Partition, hint *wire.PrimaryHint) bool {
+	candidate := primaryHint{id.Number(hint.GetNumber()), id.Node(hint.GetNodeId())}
+	number, node := r.FindPrimary(partition)
+	if candidate.node == 0 || !candidate.supersedesPrimary(primaryHint{number, node}) {
+		return false
+	}
+	r.hints[partition] = candidate
+	return true
+}
+
+func (h primaryHint) supersedesPrimary(known primaryHint) bool {
+	return h.number > known.number || h.number == known.number && known.node == 0
+}
+
+// FindPrimary returns the highest known configuration number of partition and its primary. If the primary is 0, the
+// caller tries the nodes of ListReplicas in turn.
+func (r *Router) FindPrimary(partition id.Partition) (id.Number, id.Node) {
+	if hint, found := r.hints[partition]; found {
+		return hint.number, hint.node
+	}
+	route, _ := r.table.GetRoute(partition)
+	return route.Number, route.Primary
+}
+
+// ListReplicas returns the nodes that may know the primary of partition.
+func (r *Router) ListReplicas(partition id.Partition) []id.Node {
+	route, _ := r.table.GetRoute(partition)
+	nodes := route.ListVoters()
+	if _, primary := r.FindPrimary(partition); primary != 0 && !slices.Contains(nodes, primary) {
+		nodes = append(nodes, primary)
+	}
+	return nodes
+}

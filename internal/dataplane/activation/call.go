@@ -1,0 +1,132 @@
+package activation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Bounds on the calls that wait for a step.
+const (
+	maxCallsPerWorkflow  = 1 << 12
+	maxCallsPerShard     = 1 << 16
+	maxCallBytesPerShard = 64 << 20
+)
+
+// call is a client's Call, or a step that a Run function requested. It is in memory only.
+type call struct {
+	link    link[*call]
+	respond partition.Responder
+	method  string
+	input   []byte
+	// operation is unset if stepRequestID is not 0.
+	operation     kv.Operation
+	stepRequestID uint64
+	// time is the partition time of the arrival.
+	time id.Time
+	// A timeout of 0 means none.
+	arrival, timeout time.Duration
+	conflictCount    int
+	// isSelected is set once the call has been first in its queue without a logged result.
+	isSelected bool
+}
+
+func (s *Service) handleCall(primary *primaryState, request *wire.Request, respond partition.Responder) error {
+	body := request.Call
+	if err := validateMessage(body.Type, body.Id, body.Method, body.Input); err != nil {
+		return err
+	}
+	added := &call{respond: respond, method: body.Method, input: body.Input, timeout: time.Duration(request.TimeoutMs) * time.Millisecond}
+	added.operation = kv.Operation{PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry}
+	if body.RequestId != "" {
+		if err := kv.ValidateKey("request ID", body.RequestId); err != nil {
+			return err
+		}
+		added.operation.BodyHash = kv.HashBody(&wire.Request{Call: &keelsonv1.CallRequest{Type: body.Type, Method: body.Method, Input: body.Input}})
+	}
+	if !s.config.Items.Admit(primary.Primary, &added.operation, respond) {
+		return nil
+	}
+	if s.queuedCallCount >= maxCallsPerShard || s.queuedCallBytes >= maxCallBytesPerShard {
+		respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("%d calls wait for workers", s.queuedCallCount)))
+		return nil
+	}
+	s.pushCall(s.loadInstance(primary, instanceKey{body.Type, body.Id}), added)
+	return nil
+}
+
+func (s *Service) pushCall(workflow *instance, added *call) {
+	if workflow.calls.length >= maxCallsPerWorkflow {
+		added.respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("%d calls wait for this workflow", workflow.calls.length)))
+		return
+	}
+	added.time, added.arrival = workflow.primary.GetTime(), s.config.Now()
+	workflow.calls.pushEntry(&added.link, added)
+	s.queuedCallCount++
+	s.queuedCallBytes += len(added.input)
+	if workflow.waitLink.owner == nil {
+		s.advanceWorkflow(workflow)
+	}
+}
+
+func (s *Service) removeCall(removed *call) *call {
+	removed.link.unlinkEntry()
+	s.queuedCallCount--
+	s.queuedCallBytes -= len(removed.input)
+	return removed
+}
+
+func (s *Service) popCall(workflow *instance) *call { return s.removeCall(workflow.calls.first.value) }
+
+// selectCall answers the leading calls that have expired or already have a result, and returns the next one or nil.
+func (s *Service) selectCall(workflow *instance) *call {
+	for first := range workflow.calls.iterateValues() {
+		if first.timeout > 0 && s.config.Now()-first.arrival > first.timeout {
+			s.removeCall(first).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, "the deadline passed before the step started"))
+		} else if !s.answerDuplicate(workflow, first) {
+			first.isSelected = true
+			return first
+		}
+	}
+	return nil
+}
+
+// answerDuplicate removes and answers a call if another attempt has consumed its request.
+func (s *Service) answerDuplicate(workflow *instance, queued *call) bool {
+	// Other attempts of a selected session call wait behind it, so it stays executable beyond the session retention. A
+	// request ID can also be consumed by a write or by another workflow type.
+	if queued.stepRequestID != 0 || queued.isSelected && queued.operation.RequestID == "" {
+		return false
+	}
+	result := s.config.Items.FindResult(workflow.primary.Primary, &queued.operation)
+	if result != nil {
+		workflow.primary.AddBarrier(kv.RespondAfter(result, s.removeCall(queued).respond))
+	}
+	return result != nil
+}
+
+func makeHandlerError(message string) *wire.Response {
+	return kv.MakeError(wire.Code_CODE_HANDLER_FAILED, truncateError(message))
+}
+
+// failCall ends the first call with an error.
+func (s *Service) failCall(workflow *instance, failure *wire.Response) {
+	s.stats.FailedSteps++
+	s.answerUnchanged(workflow, failure)
+}
+
+// answerUnchanged ends the first call with a result that changes nothing. The result is logged only if another
+// attempt may arrive.
+func (s *Service) answerUnchanged(workflow *instance, result *wire.Response) {
+	first := workflow.calls.first.value
+	if first.stepRequestID != 0 {
+		workflow.primary.AddBarrier(kv.RespondAfter(result, s.removeCall(first).respond))
+	} else if !s.answerDuplicate(workflow, first) {
+		s.config.Items.Reject(workflow.primary.Primary, &first.operation, result, s.removeCall(first).respond)
+	}
+}

@@ -1,0 +1,178 @@
+package activation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// maxInboxPointDeletes is the inbox length above which one range deletion discards it.
+const maxInboxPointDeletes = 64
+
+func (s *Service) handleSend(primary *primaryState, request *wire.Request, respond partition.Responder) error {
+	body := request.Send
+	delay := body.Delay.AsDuration()
+	err := errors.Join(validateMessage(body.Type, body.Id, body.Method, body.Input), kv.ValidateKey("request ID", body.RequestId))
+	if err != nil {
+		return err
+	}
+	if delay < 0 || delay > MaxDelay {
+		return fmt.Errorf("delay is %v; it must be between 0 and %v", delay, MaxDelay)
+	}
+	operation := kv.Operation{PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry}
+	if body.RequestId != "" {
+		operation.BodyHash = kv.HashBody(&wire.Request{
+			Send: &keelsonv1.SendRequest{Type: body.Type, Method: body.Method, Input: body.Input, Delay: body.Delay},
+		})
+	}
+	if !s.config.Items.Admit(primary.Primary, &operation, respond) {
+		return nil
+	}
+	workflow, batch := s.loadInstance(primary, instanceKey{body.Type, body.Id}), s.beginBatch()
+	next := workflow.control
+	if next.hasEnded() {
+		s.config.Items.Reject(primary.Primary, &operation, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, makeEndedError(workflow).Error()), respond)
+	} else if err := s.storeMessage(workflow, batch, &next, &wire.StoredMessage{Method: body.Method, Payload: body.Input}, delay, 0); err != nil {
+		// Like a full disk, a full inbox is not logged, so the same request ID can be used again.
+		primary.AddBarrier(kv.RespondAfter(kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error()), respond))
+	} else {
+		response := &wire.Response{}
+		s.config.Items.RecordResult(primary.Primary, batch, &operation, response)
+		s.commitMessages(workflow, batch, next, kv.RespondAfter(response, respond))
+		return nil
+	}
+	s.retainInstance(workflow)
+	return nil
+}
+
+// storeMessage appends a message to the inbox, or stores it as a timer. index is unique in batch.
+func (s *Service) storeMessage(workflow *instance, batch *partition.Batch, next *control, message *wire.StoredMessage, delay time.Duration, index int) error {
+	message.Time = int64(workflow.primary.GetTime() + convertDuration(delay))
+	if delay > 0 {
+		if next.timerCount >= MaxTimers {
+			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.timerCount, MaxTimers)
+		}
+		s.storeTimer(workflow, batch, next, makeDelayedMessageName(workflow.primary.GetNextVersion(), index), message)
+		return nil
+	}
+	if count := next.inboxTail - next.inboxHead; count >= MaxInboxMessages {
+		return fmt.Errorf("the inbox has %d messages; the limit is %d", count, MaxInboxMessages)
+	}
+	batch.Put(s.makeInboxKey(workflow, next.inboxTail), s.encodeRecord(message))
+	next.inboxTail++
+	return nil
+}
+
+// commitMessages proposes stored messages. They start at once if the pool has room, and through the schedule if not.
+func (s *Service) commitMessages(workflow *instance, batch *partition.Batch, next control, done partition.Completion) {
+	hadWakeEntry := workflow.control.wakeTime != 0
+	s.saveControl(workflow, batch, next)
+	commitBatch(workflow.primary, batch, done)
+	switch {
+	case workflow.control.inboxTail == 0 || workflow.isBlocked():
+		s.retainInstance(workflow)
+	case workflow.run != nil || workflow.pool.acceptsNewWork(s.config.Now()):
+		workflow.acquireSlot()
+		s.advanceWorkflow(workflow)
+	default:
+		if !hadWakeEntry {
+			s.scheduleEntry(workflow.primary, workflow.pool.key, makeWorkflowEntry(workflow, workflow.control.wakeTime, ""))
+		}
+		s.retainInstance(workflow)
+	}
+}
+
+// handleTransfer stores the messages that follow the sender's last sequence number. A sender always starts at the
+// first message that it has not seen accepted, so there is no gap.
+func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRequest, respond partition.Responder) error {
+	key := instanceKey{request.Type, request.Id}
+	if err := validateTransfer(primary, request); err != nil {
+		return err
+	}
+	if code, message := primary.CheckCapacity(); code != wire.Code_CODE_OK {
+		respond(kv.MakeError(code, message))
+		return nil
+	}
+	workflow, batch := s.loadInstance(primary, key), s.beginBatch()
+	senderKey := bytes.Clone(append(appendName(s.makeKey(primary, key, kindSender), request.SenderType), request.SenderId...))
+	stored, _ := primary.Get(senderKey)
+	next, result, last, advanced := workflow.control, &wire.TransferResponse{}, bytes.Clone(stored), false
+	for index, message := range request.Messages {
+		sequence := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, message.Version), message.EffectIndex)
+		if bytes.Compare(sequence, last) > 0 {
+			delay := time.Duration(message.DelayMs) * time.Millisecond
+			if next.hasEnded() {
+				s.stats.DiscardedMessages++
+			} else if err := s.storeMessage(workflow, batch, &next, &wire.StoredMessage{Method: message.Method, Payload: message.Payload}, delay, index); err != nil {
+				result.Error = err.Error()
+				break
+			}
+			last, advanced = sequence, true
+		}
+		result.AcceptedCount++
+	}
+	if advanced {
+		batch.Put(senderKey, last)
+	}
+	s.commitMessages(workflow, batch, next, kv.RespondAfter(makeBodyResponse(result), respond))
+	return nil
+}
+
+// selectMessage returns the oldest due timer or inbox message. The choice is deterministic, so a message that failed
+// is retried before any other.
+func (s *Service) selectMessage(workflow *instance) work {
+	current := &workflow.control
+	if current.inboxTail == 0 && current.timerCount == 0 && current.failureCount == 0 {
+		workflow.dueTimers = nil
+		return work{}
+	}
+	if workflow.isBlocked() {
+		workflow.dueTimers, workflow.timersSkipped = nil, true
+		return work{}
+	}
+	next := s.findOldestMessage(workflow)
+	if next.message == nil && current.failureCount > 0 && !current.runFailed {
+		// A call has cancelled or moved the timer that failed.
+		cleared, batch := *current, s.beginBatch()
+		cleared.clearFailures()
+		s.saveControl(workflow, batch, cleared)
+		proposeBatch(workflow.primary, batch, nil)
+	}
+	return next
+}
+
+func (s *Service) findOldestMessage(workflow *instance) work {
+	next := s.selectTimer(workflow)
+	if workflow.control.inboxTail != 0 {
+		first := readMessage(workflow.primary, s.makeInboxKey(workflow, workflow.control.inboxHead))
+		if next.message == nil || first.Time <= next.message.Time {
+			return work{message: first}
+		}
+	}
+	return next
+}
+
+func (s *Service) removeFirstMessage(workflow *instance, batch *partition.Batch, next *control) {
+	batch.Delete(s.makeInboxKey(workflow, next.inboxHead))
+	next.inboxHead++
+}
+
+// discardInbox may use a range deletion, which reads do not see until it commits, because the control record alone
+// decides which messages exist.
+func (s *Service) discardInbox(workflow *instance, batch *partition.Batch, next *control) {
+	s.stats.DiscardedMessages += next.inboxTail - next.inboxHead
+	if next.inboxTail-next.inboxHead > maxInboxPointDeletes {
+		batch.DeleteRange(bytes.Clone(s.makeInboxKey(workflow, next.inboxHead)), s.makeInboxKey(workflow, next.inboxTail))
+		next.inboxHead = next.inboxTail
+	}
+	for next.inboxHead < next.inboxTail {
+		s.removeFirstMessage(workflow, batch, next)
+	}
+}

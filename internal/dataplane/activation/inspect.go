@@ -1,0 +1,146 @@
+package activation
+
+import (
+	"bytes"
+	"encoding/base64"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// maxDescribedEntries bounds each list in a DescribeResponse.
+	maxDescribedEntries = 100
+	defaultListLimit    = 1000
+	// maxListedEntries bounds the entries that one page visits, whether or not they match the filter.
+	maxListedEntries = 10_000
+	maxListBytes     = 1 << 20
+)
+
+func (s *Service) handleDescribe(primary *primaryState, request *keelsonv1.DescribeRequest, respond partition.Responder) error {
+	key := instanceKey{request.Type, request.Id}
+	if err := validateInstanceKey(primary, key); err != nil {
+		return err
+	}
+	workflow := s.loadInstance(primary, key)
+	description, response := s.describeWorkflow(workflow), makeNotFound(key)
+	if workflow.control.isStored() || workflow.step != nil || description.UndeliveredEffectCount > 0 {
+		response = makeBodyResponse(description)
+	}
+	respondAfterBarrier(primary, response, respond)
+	if workflow.idleLink.owner == nil {
+		s.retainInstance(workflow)
+	}
+	return nil
+}
+
+func describeMessage(timerName string, message *wire.StoredMessage) *keelsonv1.PendingMessage {
+	if isDelayedMessage(timerName) {
+		timerName = ""
+	}
+	return &keelsonv1.PendingMessage{TimerName: timerName, Method: message.Method, Time: timestamppb.New(time.UnixMicro(message.Time))}
+}
+
+func (s *Service) describeWorkflow(workflow *instance) *keelsonv1.DescribeResponse {
+	current := workflow.control
+	state, _ := s.readState(workflow)
+	description := &keelsonv1.DescribeResponse{
+		Status: current.status, ActivationNumber: state.activationNumber, StepCount: state.stepCount, State: bytes.Clone(state.data),
+		Resident: current.resident, InboxCount: current.inboxTail - current.inboxHead, TimerCount: uint64(current.timerCount),
+		LastError: current.lastError, FailureCount: current.failureCount,
+	}
+	if workflow.member != nil && (!workflow.member.removed || workflow.step != nil) {
+		description.ActivationNumber, description.Worker = workflow.number, workflow.member.worker.name
+	}
+	if workflow.step != nil {
+		description.RunningMethod = workflow.step.method
+	}
+	for sequence := current.inboxHead; sequence < min(current.inboxTail, current.inboxHead+maxDescribedEntries); sequence++ {
+		description.Inbox = append(description.Inbox, describeMessage("", readMessage(workflow.primary, s.makeInboxKey(workflow, sequence))))
+	}
+	s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+		description.Timers = append(description.Timers, describeMessage(name, timer))
+		return len(description.Timers) < maxDescribedEntries
+	})
+	for index, stored := range s.listOutboxes(workflow) {
+		summary := &keelsonv1.OutboxSummary{
+			EffectCount: stored.control.Tail - stored.control.Head, FailureCount: stored.control.FailureCount, LastError: stored.control.LastError,
+		}
+		if stored.key.destination.kind == poolOfSink {
+			summary.Sink = stored.key.destination.name
+		} else {
+			summary.WorkflowType, summary.WorkflowId = stored.key.destination.name, stored.key.destinationID
+		}
+		description.UndeliveredEffectCount += summary.EffectCount
+		if index < maxDescribedEntries {
+			description.Outboxes = append(description.Outboxes, summary)
+		}
+	}
+	return description
+}
+
+// makeListRange returns the part of the listing that remains after the request's page token.
+func makeListRange(primary *primaryState, prefix []byte, request *keelsonv1.ListRequest) (keys.Range, error) {
+	start := bytes.Clone(prefix)
+	if request.Type != "" {
+		if err := validateName("workflow type", request.Type); err != nil {
+			return keys.Range{}, err
+		}
+		start = appendName(start, request.Type)
+	}
+	bounds := keys.Range{Start: start, End: keys.MakePrefixEnd(start)}
+	if request.PageToken == "" {
+		return bounds, nil
+	}
+	index, position, found := strings.Cut(request.PageToken, ".")
+	suffix, err := base64.RawURLEncoding.DecodeString(position)
+	first := append(bytes.Clone(prefix), suffix...)
+	if !found || err != nil || index != strconv.Itoa(int(primary.GetID().GetIndex())) || len(suffix) > 0 && !bytes.HasPrefix(first, start) {
+		return keys.Range{}, fmt.Errorf("page token %.64q did not come from a list response with the same filter", request.PageToken)
+	}
+	if len(suffix) > 0 {
+		bounds.Start = first
+	}
+	return bounds, nil
+}
+
+func handleList(primary *primaryState, request *keelsonv1.ListRequest, respond partition.Responder) error {
+	limit := int(request.Limit)
+	if limit == 0 {
+		limit = defaultListLimit
+	} else if limit > maxListedEntries {
+		return fmt.Errorf("list limit is %d workflows; the limit is %d workflows", limit, maxListedEntries)
+	}
+	prefix := keys.AppendPartitionPrefix(nil, primary.GetRange(), kindListing)
+	bounds, err := makeListRange(primary, prefix, request)
+	if err != nil {
+		return err
+	}
+	page, index, visitedCount, size := &keelsonv1.ListResponse{}, primary.GetID().GetIndex(), 0, 0
+	if index+1 < primary.GetTable().GetPartitionCount() {
+		page.NextPageToken = fmt.Sprintf("%d.", index+1)
+	}
+	primary.GetCommitted().Scan(bounds.Start, bounds.End, false, func(key, value []byte) bool {
+		if len(page.Workflows) == limit || visitedCount == maxListedEntries || size >= maxListBytes {
+			page.NextPageToken = fmt.Sprintf("%d.%s", index, base64.RawURLEncoding.EncodeToString(key[len(prefix):]))
+			return false
+		}
+		visitedCount++
+		if status := keelsonv1.WorkflowStatus(value[0]); request.Status == 0 || request.Status == status {
+			workflowType, workflowID := splitName(key[len(prefix):])
+			page.Workflows = append(page.Workflows, &keelsonv1.WorkflowSummary{Type: workflowType, Id: string(workflowID), Status: status})
+			size += len(key)
+		}
+		return true
+	})
+	respondAfterBarrier(primary, makeBodyResponse(page), respond)
+	return nil
+}

@@ -1,0 +1,276 @@
+package activation
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// instance is a workflow in memory: an entry of the primary's live table.
+type instance struct {
+	primary     *primaryState
+	key         instanceKey
+	pool        *pool
+	primaryLink link[*instance]
+	// control includes uncommitted entries.
+	control control
+	// cachedState is the stored state if isStateCached is true. It spares a hot workflow the read of its own last write.
+	cachedState   storedState
+	isStateCached bool
+
+	// number and member describe the live activation. They are 0 and nil if there is none.
+	number uint64
+	member *member
+	// confirming is true while the instance waits for a quorum: for its activation, or for room for another step.
+	confirming bool
+	step, run  *task
+
+	calls list[*call]
+	// dueTimers is sorted. If timersSkipped is true, the schedule has passed due timers that it lacks.
+	dueTimers     []dueTimer
+	timersSkipped bool
+	// slot is in pool.slots while the instance runs messages or timers.
+	slot link[*primaryState]
+
+	waitLink  link[waiter]
+	idleLink  link[*instance]
+	idleSince time.Duration
+}
+
+func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }
+
+// isBlocked reports whether messages, timers and a new Run must not start. Calls are never blocked.
+func (w *instance) isBlocked() bool {
+	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.GetTime()
+}
+
+// loadInstance returns the workflow's instance. The caller must pass it to advance or retainInstance.
+func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance {
+	if workflow := primary.instances[key]; workflow != nil {
+		return workflow
+	}
+	workflow := &instance{primary: primary, key: key, pool: s.loadPool(primary, poolKey{poolOfType, key.workflowType})}
+	workflow.key.workflowType = workflow.pool.key.name
+	workflow.pool.referenceCount++
+	workflow.control = s.readControl(workflow)
+	workflow.timersSkipped = workflow.control.failureCount > 0
+	if primary.instances == nil {
+		primary.instances = map[instanceKey]*instance{}
+	}
+	primary.instances[workflow.key] = workflow
+	primary.instanceList.pushEntry(&workflow.primaryLink, workflow)
+	return workflow
+}
+
+// retainInstance ends a use of an instance that starts no work.
+func (s *Service) retainInstance(workflow *instance) {
+	if workflow.step != nil || workflow.run != nil || workflow.confirming || workflow.waitLink.owner != nil {
+		return
+	}
+	if workflow.member == nil {
+		s.unloadInstance(workflow)
+		return
+	}
+	workflow.idleSince = s.config.Now()
+	s.idleInstances.pushEntry(&workflow.idleLink, workflow)
+	if s.idleInstances.length > s.config.MaxIdleActivations {
+		s.unloadInstance(s.idleInstances.first.value)
+	}
+}
+
+func (s *Service) unloadInstance(workflow *instance) {
+	s.fenceActivation(workflow, ReasonIdle)
+	s.releaseSlot(workflow.pool, &workflow.slot)
+	workflow.idleLink.unlinkEntry()
+	workflow.waitLink.unlinkEntry()
+	workflow.primaryLink.unlinkEntry()
+	primary := workflow.primary
+	if delete(primary.instances, workflow.key); len(primary.instances) == 0 {
+		primary.instances = nil // A map never shrinks.
+	}
+	s.releasePool(workflow.pool)
+}
+
+func (w *instance) acquireSlot() { w.pool.slots.pushEntry(&w.slot, w.primary) }
+
+// fenceActivation ends the live activation, if there is one, and cancels its tasks. A call in progress stays in the queue.
+func (s *Service) fenceActivation(workflow *instance, reason Reason) {
+	if workflow.member == nil {
+		return
+	}
+	if !workflow.member.removed {
+		s.stats.Deactivations[reason]++
+	}
+	workflow.member.addLoad(-1)
+	workflow.number, workflow.member = 0, nil
+	if workflow.step != nil {
+		s.cancelTask(workflow.step)
+	}
+	if workflow.run != nil {
+		s.cancelTask(workflow.run)
+		s.dropResidentSteps(workflow)
+	}
+	workflow.step, workflow.run = nil, nil
+}
+
+// advanceWorkflow starts the workflow's next step, or leaves the instance waiting or idle.
+func (s *Service) advanceWorkflow(workflow *instance) {
+	if workflow.step != nil || workflow.confirming {
+		return
+	}
+	workflow.idleLink.unlinkEntry()
+	workflow.waitLink.unlinkEntry()
+	for {
+		next := s.selectWork(workflow)
+		needsRun := workflow.control.resident && workflow.run == nil && !workflow.isBlocked()
+		if next.message == nil && !needsRun {
+			s.releaseSlot(workflow.pool, &workflow.slot)
+			if next.call == nil {
+				s.retainInstance(workflow)
+				return
+			}
+		}
+		if !s.prepareActivation(workflow, next.getMethod()) {
+			return
+		}
+		if !needsRun {
+			s.startStep(workflow, next)
+			return
+		}
+		s.startRun(workflow)
+	}
+}
+
+// prepareActivation reports whether the workflow has a confirmed activation that can run method now. If not, it has
+// arranged another advance.
+func (s *Service) prepareActivation(workflow *instance, method string) bool {
+	current, workflowID := workflow.member, workflow.key.workflowID
+	if current != nil && (current.removed || workflow.pool.hasBetterMember(current, workflowID, method, workflow.run == nil)) {
+		s.fenceActivation(workflow, ReasonMoved)
+	}
+	if workflow.member == nil {
+		if chosen := workflow.pool.chooseMember(workflowID, method); chosen != nil {
+			s.activateWorkflow(workflow, chosen)
+		} else {
+			workflow.pool.waiters.pushEntry(&workflow.waitLink, workflow)
+			s.reportWaiting(workflow.pool)
+		}
+		return false
+	}
+	if workflow.primary.uncommittedBytes > maxUncommittedBytes {
+		workflow.primary.AddBarrier(s.suspendInstance(workflow))
+		return false
+	}
+	if owner := workflow.member.worker; !owner.hasCapacity() {
+		owner.waiters.pushEntry(&workflow.waitLink, workflow)
+		return false
+	}
+	return true
+}
+
+// numberBlockSize is the number of activation numbers that one log entry reserves.
+const numberBlockSize = 1 << 20
+
+// numberBlock holds the activation counters [next, limit) that this primary has reserved.
+type numberBlock struct {
+	next, limit uint64
+	committed   bool
+}
+
+// activateWorkflow raises the fence at once, and advances the workflow after a quorum has confirmed the primary.
+func (s *Service) activateWorkflow(workflow *instance, chosen *member) {
+	primary := workflow.primary
+	block := &primary.numbers
+	if block.next == block.limit {
+		next := max(readCounter(primary, kindNumberLimit), 1)
+		limit := next + numberBlockSize
+		*block = numberBlock{next: next, limit: limit}
+		var batch partition.Batch
+		writeCounter(primary, &batch, kindNumberLimit, limit)
+		primary.Propose(batch, func(succeeded bool) { block.committed = succeeded && block.limit == limit })
+	}
+	recoveryBits := primary.GetNextVersion() >> partition.VersionIndexBits << partition.VersionIndexBits
+	workflow.number, workflow.member = recoveryBits|block.next, chosen
+	block.next++
+	chosen.addLoad(1)
+	s.stats.Activations++
+	if block.committed {
+		primary.Confirm(s.suspendInstance(workflow))
+	} else {
+		primary.AddBarrier(s.suspendInstance(workflow))
+	}
+}
+
+// suspendInstance keeps the workflow from starting a step until the returned completion has succeeded.
+func (s *Service) suspendInstance(workflow *instance) partition.Completion {
+	workflow.confirming = true
+	return func(succeeded bool) {
+		if succeeded {
+			workflow.confirming = false
+			s.advanceWorkflow(workflow)
+		}
+	}
+}
+
+// work is the subject of a step: a call, or a message that is a timer or the first one in the inbox.
+type work struct {
+	call    *call
+	message *wire.StoredMessage
+	timer   dueTimer
+}
+
+func (w *work) getMethod() string {
+	if w.call != nil {
+		return w.call.method
+	}
+	return w.message.GetMethod()
+}
+
+// selectWork returns the oldest work that can run, so a call sees every message that was stored before it arrived.
+func (s *Service) selectWork(workflow *instance) work {
+	next := s.selectMessage(workflow)
+	if first := s.selectCall(workflow); first != nil && (next.message == nil || first.time < id.Time(next.message.Time)) {
+		return work{call: first}
+	}
+	return next
+}
+
+// sendTask sends the task with the current state to the activation's worker.
+func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.TaskKind, input []byte) {
+	message := &s.taskMessage
+	message.Time, message.Table = int64(workflow.primary.GetTime()), workflow.primary.GetTable().GetName()
+	var state storedState
+	if workflow.control.hasState {
+		state, _ = s.readState(workflow)
+	}
+	started.instance, started.worker, started.number = workflow, workflow.member.worker, workflow.number
+	started.stepCount, started.size = state.stepCount, len(state.data)+len(input)+len(workflow.key.workflowID)
+	s.startTask(started)
+	message.Id, message.Kind, message.Method, message.Input = started.id, kind, started.method, input
+	message.Type, message.WorkflowId, message.ActivationNumber = workflow.key.workflowType, workflow.key.workflowID, workflow.number
+	message.State, message.StepCount = state.data, state.stepCount
+	message.FailureCount, message.StepRequestId = workflow.control.failureCount, 0
+	if started.call != nil {
+		message.FailureCount, message.StepRequestId = 0, started.call.stepRequestID
+	}
+	s.sendToWorker(started.worker, &s.taskBatch)
+	message.Input, message.State = nil, nil
+}
+
+func (s *Service) startStep(workflow *instance, next work) {
+	workflow.step = &task{method: next.getMethod(), call: next.call, timer: next.timer, timeout: defaultHandlerTimeout}
+	if timeout := workflow.member.definition.HandlerTimeoutMs; timeout != 0 {
+		workflow.step.timeout = time.Duration(timeout) * time.Millisecond
+	}
+	switch {
+	case next.call == nil:
+		s.sendTask(workflow, workflow.step, keelsonv1.TaskKind_TASK_KIND_HANDLER, next.message.Payload)
+	case next.call.stepRequestID != 0:
+		s.sendTask(workflow, workflow.step, keelsonv1.TaskKind_TASK_KIND_RESIDENT_STEP, nil)
+	default:
+		s.sendTask(workflow, workflow.step, keelsonv1.TaskKind_TASK_KIND_HANDLER, next.call.input)
+	}
+}

@@ -1,0 +1,142 @@
+package activation
+
+import (
+	"fmt"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func (s *Service) handleInvocation(primary *primaryState, request *wire.Request, respond partition.Responder) error {
+	body := request.Workflow.GetBody()
+	switch method := request.Workflow.GetMethod(); method {
+	case MethodTransfer:
+		return invokeHandler(body, func(decoded *wire.TransferRequest) error { return s.handleTransfer(primary, decoded, respond) })
+	case MethodStartResident:
+		return invokeHandler(body, func(decoded *wire.StartResidentRequest) error {
+			return s.handleStartResident(primary, decoded, respond)
+		})
+	case MethodDescribe:
+		return invokeHandler(body, func(decoded *keelsonv1.DescribeRequest) error { return s.handleDescribe(primary, decoded, respond) })
+	case MethodList:
+		return invokeHandler(body, func(decoded *keelsonv1.ListRequest) error { return handleList(primary, decoded, respond) })
+	case MethodRetry:
+		return invokeHandler(body, func(decoded *keelsonv1.RetryRequest) error {
+			return s.changeWorkflow(primary, request, instanceKey{decoded.Type, decoded.Id}, respond, func(workflow *instance, batch *partition.Batch) error {
+				return s.retryWorkflow(workflow, batch, decoded.SkipMessage)
+			})
+		})
+	case MethodCancel:
+		return invokeHandler(body, func(decoded *keelsonv1.CancelRequest) error {
+			return s.changeWorkflow(primary, request, instanceKey{decoded.Type, decoded.Id}, respond, func(workflow *instance, batch *partition.Batch) error {
+				s.cancelWorkflow(workflow, batch, decoded.Delete)
+				return nil
+			})
+		})
+	default:
+		return fmt.Errorf("workflow method %.64q is unknown", method)
+	}
+}
+
+func invokeHandler[T any, P interface {
+	*T
+	record
+}](body []byte, handle func(P) error) error {
+	decoded := P(new(T))
+	if err := decoded.UnmarshalVT(body); err != nil {
+		return fmt.Errorf("decode %T: %w", decoded, err)
+	}
+	return handle(decoded)
+}
+
+func makeBodyResponse(body interface{ MarshalVT() ([]byte, error) }) *wire.Response {
+	data, err := body.MarshalVT()
+	if err != nil {
+		panic(fmt.Errorf("encode %T: %w", body, err))
+	}
+	return &wire.Response{Body: data}
+}
+
+// respondAfterBarrier answers a request that changed nothing.
+func respondAfterBarrier(primary *primaryState, response *wire.Response, respond partition.Responder) {
+	primary.AddBarrier(func(succeeded bool) {
+		if !succeeded {
+			response = kv.MakeError(wire.Code_CODE_NOT_PRIMARY, "")
+		}
+		respond(response)
+	})
+}
+
+func makeNotFound(key instanceKey) *wire.Response {
+	return kv.MakeError(wire.Code_CODE_NOT_FOUND, fmt.Sprintf("workflow %q of type %q does not exist", key.workflowID, key.workflowType))
+}
+
+// changeWorkflow runs an operator's change at most once. If change fails, it must have changed nothing.
+func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, key instanceKey, respond partition.Responder,
+	change func(*instance, *partition.Batch) error,
+) error {
+	if err := validateInstanceKey(primary, key); err != nil {
+		return err
+	}
+	operation := kv.Operation{PartitionKey: key.workflowID, Session: request.Session, Retry: request.Retry}
+	if !s.config.Items.Admit(primary.Primary, &operation, respond) {
+		return nil
+	}
+	workflow, batch, response := s.loadInstance(primary, key), s.beginBatch(), &wire.Response{}
+	if !workflow.control.isStored() && workflow.step == nil && len(s.listOutboxes(workflow)) == 0 {
+		response = makeNotFound(key)
+	} else if err := change(workflow, batch); err != nil {
+		response = kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error())
+	}
+	s.config.Items.RecordResult(primary.Primary, batch, &operation, response)
+	proposeBatch(primary, batch, kv.RespondAfter(response, respond))
+	s.advanceWorkflow(workflow)
+	return nil
+}
+
+func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skipMessage bool) error {
+	next, primary := workflow.control, workflow.primary
+	if skipMessage {
+		workflow.timersSkipped = true
+		failed := s.findOldestMessage(workflow)
+		if next.failureCount == 0 || next.runFailed || failed.message == nil {
+			return fmt.Errorf("workflow %q has no failed message to skip", workflow.key.workflowID)
+		}
+		s.fenceActivation(workflow, ReasonEnded)
+		s.stats.DiscardedMessages++
+		if failed.timer.name == "" {
+			s.removeFirstMessage(workflow, batch, &next)
+		} else {
+			s.removeTimer(workflow, batch, &next, failed.timer)
+		}
+	}
+	if next.failureCount > 0 {
+		next.clearFailures()
+		next.status, next.wakeTime, workflow.timersSkipped = statusRunning, 0, true
+	}
+	s.saveControl(workflow, batch, next)
+	for _, stored := range s.listOutboxes(workflow) {
+		if stored.control.FailureCount > 0 && len(*batch) < MaxStepBytes {
+			s.moveOutbox(primary, batch, stored, 0)
+		}
+	}
+	return nil
+}
+
+func (s *Service) cancelWorkflow(workflow *instance, batch *partition.Batch, deleteState bool) {
+	if workflow.step != nil && workflow.step.call != nil {
+		s.failCall(workflow, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, "the workflow was cancelled during the step"))
+	}
+	s.fenceActivation(workflow, ReasonEnded)
+	next := workflow.control
+	if !next.hasEnded() {
+		s.endWorkflow(workflow, batch, &next, statusCancelled)
+	}
+	if deleteState {
+		s.deleteState(workflow, batch)
+		next = initialControl
+	}
+	s.saveControl(workflow, batch, next)
+}

@@ -1,0 +1,306 @@
+package activation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// Bounds on one delivery or transfer.
+	maxDeliveryEffects = 64
+	maxDeliveryBytes   = 1 << 20
+	sinkTimeout        = 30 * time.Second
+	// TransferTimeout is the time after which a transfer without a result is retried.
+	TransferTimeout  = 5 * time.Second
+	maxEffectBackoff = 10 * time.Second
+)
+
+// outboxKey identifies the ordered effects of one workflow for one sink or one other workflow.
+type outboxKey struct {
+	sender instanceKey
+	// destination names the sink, or the type of the receiving workflow.
+	destination poolKey
+	// destinationID is empty for a sink.
+	destinationID string
+}
+
+// outbox is in memory, and holds a slot of its pool, from the start of a delivery until it is empty or has failed.
+type outbox struct {
+	primary     *primaryState
+	key         outboxKey
+	pool        *pool
+	primaryLink link[*outbox]
+	waitLink    link[waiter]
+	slot        link[*primaryState]
+	// delivery carries the first sentCount effects, to member unless it is a transfer.
+	delivery  *task
+	member    *member
+	sentCount uint32
+}
+
+func (o *outbox) resumeWork(s *Service) { s.deliverOutbox(o) }
+
+func (s *Service) makeOutboxKey(primary *primaryState, key outboxKey, kind keys.Kind) []byte {
+	prefix := append(s.makeKey(primary, key.sender, kind), byte(key.destination.kind))
+	return appendID(appendName(prefix, key.destination.name), key.destinationID)
+}
+
+func (s *Service) makeEffectKey(primary *primaryState, key outboxKey, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(s.makeOutboxKey(primary, key, kindEffect), sequence)
+}
+
+func makeOutboxEntry(primary *primaryState, key outboxKey, wakeTime int64) []byte {
+	rest := string(appendName(nil, key.sender.workflowType)) + key.destinationID
+	return makeEntry(primary, key.destination, id.Time(wakeTime), key.sender.workflowID, rest)
+}
+
+// readOutbox returns the control record. That of an empty outbox has a tail of 0.
+func (s *Service) readOutbox(primary *primaryState, key outboxKey) *wire.OutboxControl {
+	stored := &wire.OutboxControl{}
+	data, _ := primary.Get(s.makeOutboxKey(primary, key, kindOutbox))
+	decodeRecord(data, stored)
+	return stored
+}
+
+// storedOutbox is an outbox with its control record.
+type storedOutbox struct {
+	key     outboxKey
+	control *wire.OutboxControl
+	created bool
+}
+
+func (s *Service) listOutboxes(workflow *instance) []storedOutbox {
+	var outboxes []storedOutbox
+	s.scanRecords(workflow, kindOutbox, func(suffix, value []byte) bool {
+		name, rest := splitName(suffix[1:])
+		destinationID, _ := splitID(rest)
+		found := storedOutbox{key: outboxKey{workflow.key, poolKey{poolKind(suffix[0]), name}, destinationID}, control: &wire.OutboxControl{}}
+		decodeRecord(value, found.control)
+		outboxes = append(outboxes, found)
+		return true
+	})
+	return outboxes
+}
+
+// storeEffects appends a step's effects to their outboxes. It returns the batch's completion, which starts their
+// delivery and then runs done if that is not nil.
+func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, effects []*keelsonv1.Effect, done partition.Completion) partition.Completion {
+	primary, version := workflow.primary, workflow.primary.GetNextVersion()
+	var outboxes []storedOutbox
+	for effectIndex, effect := range effects {
+		key := outboxKey{sender: workflow.key, destination: poolKey{poolOfSink, effect.Sink}}
+		if effect.Sink == "" {
+			key.destination, key.destinationID = poolKey{poolOfTransfers, effect.WorkflowType}, effect.WorkflowId
+		}
+		index := slices.IndexFunc(outboxes, func(candidate storedOutbox) bool { return candidate.key == key })
+		if index < 0 {
+			stored := s.readOutbox(primary, key)
+			index, outboxes = len(outboxes), append(outboxes, storedOutbox{key, stored, stored.Tail == 0})
+		}
+		batch.Put(s.makeEffectKey(primary, key, outboxes[index].control.Tail), s.encodeRecord(&wire.StoredMessage{
+			Method: effect.Method, Payload: effect.Payload, DelayMs: effect.DelayMs, Version: version, EffectIndex: uint32(effectIndex),
+		}))
+		outboxes[index].control.Tail++
+	}
+	for _, changed := range outboxes {
+		if changed.created {
+			changed.control.WakeTime = int64(primary.GetTime())
+			batch.Put(makeOutboxEntry(primary, changed.key, changed.control.WakeTime))
+		}
+		batch.Put(s.makeOutboxKey(primary, changed.key, kindOutbox), s.encodeRecord(changed.control))
+	}
+	s.addEffectCount(primary, batch, int64(len(effects)))
+	return func(succeeded bool) {
+		if done != nil {
+			done(succeeded)
+		}
+		if succeeded {
+			primary.committedVersion = version
+			s.releaseEffects(primary, outboxes)
+		}
+	}
+}
+
+func (s *Service) addEffectCount(primary *primaryState, batch *partition.Batch, delta int64) {
+	primary.effectCount += uint64(delta)
+	s.stats.UndeliveredEffects += uint64(delta)
+	writeCounter(primary, batch, kindEffectCount, primary.effectCount)
+}
+
+// releaseEffects starts the delivery of effects that have committed.
+func (s *Service) releaseEffects(primary *primaryState, outboxes []storedOutbox) {
+	for _, changed := range outboxes {
+		switch loaded := primary.outboxes[changed.key]; {
+		case loaded != nil:
+			s.deliverOutbox(loaded)
+		case !changed.created:
+			// The outbox is in the schedule.
+		case s.loadPool(primary, changed.key.destination).acceptsNewWork(s.config.Now()):
+			s.startOutbox(primary, changed.key)
+		default:
+			s.scheduleEntry(primary, changed.key.destination, makeOutboxEntry(primary, changed.key, changed.control.WakeTime))
+		}
+	}
+}
+
+func (s *Service) startOutbox(primary *primaryState, key outboxKey) {
+	if primary.outboxes[key] != nil {
+		return
+	}
+	started := &outbox{primary: primary, key: key, pool: s.loadPool(primary, key.destination)}
+	started.pool.referenceCount++
+	started.pool.slots.pushEntry(&started.slot, primary)
+	if primary.outboxes == nil {
+		primary.outboxes = map[outboxKey]*outbox{}
+	}
+	primary.outboxes[key] = started
+	primary.outboxList.pushEntry(&started.primaryLink, started)
+	s.deliverOutbox(started)
+}
+
+func (s *Service) unloadOutbox(target *outbox) {
+	if target.delivery != nil {
+		s.cancelTask(target.delivery)
+		target.endDelivery()
+	}
+	target.waitLink.unlinkEntry()
+	target.primaryLink.unlinkEntry()
+	delete(target.primary.outboxes, target.key)
+	s.releaseSlot(target.pool, &target.slot)
+	s.releasePool(target.pool)
+}
+
+func (o *outbox) endDelivery() {
+	if o.member != nil {
+		o.member.addLoad(-1)
+	}
+	o.delivery, o.member = nil, nil
+}
+
+// deliverOutbox sends the leading committed effects. If there are none, releaseEffects calls it again.
+func (s *Service) deliverOutbox(source *outbox) {
+	if source.delivery != nil || source.waitLink.owner != nil {
+		return
+	}
+	primary, key := source.primary, source.key
+	chosen := source.pool.chooseMember(key.sender.workflowID, "")
+	if source.pool.lacksWorker() {
+		source.pool.waiters.pushEntry(&source.waitLink, source)
+		s.reportWaiting(source.pool)
+		return
+	}
+	if chosen != nil && !chosen.worker.hasCapacity() {
+		chosen.worker.waiters.pushEntry(&source.waitLink, source)
+		return
+	}
+	effects, size := s.readCommittedEffects(source)
+	if len(effects) == 0 {
+		return
+	}
+	source.delivery, source.sentCount = &task{outbox: source, timeout: TransferTimeout}, uint32(len(effects))
+	if chosen == nil {
+		s.startTask(source.delivery)
+		s.config.Output.SendTransfer(source.delivery.id, primary.GetTable(), &wire.TransferRequest{
+			Type: key.destination.name, Id: key.destinationID, SenderType: key.sender.workflowType, SenderId: key.sender.workflowID, Messages: effects,
+			TableId: uint64(primary.GetID().GetTable()),
+		})
+		return
+	}
+	source.member, source.delivery.worker, source.delivery.size, source.delivery.timeout = chosen, chosen.worker, size, sinkTimeout
+	chosen.addLoad(1)
+	s.startTask(source.delivery)
+	delivery := &keelsonv1.Delivery{
+		Id: source.delivery.id, Sink: key.destination.name, Table: primary.GetTable().GetName(),
+		Type: key.sender.workflowType, WorkflowId: key.sender.workflowID,
+	}
+	for _, effect := range effects {
+		// A committed version names one log entry of the partition forever, whatever happens to the workflow.
+		idempotencyKey := fmt.Sprintf("%016x-%x-%x", uint64(primary.GetID()), effect.Version, effect.EffectIndex)
+		delivery.Effects = append(delivery.Effects, &keelsonv1.SinkEffect{IdempotencyKey: idempotencyKey, Payload: effect.Payload})
+	}
+	s.sendToWorker(chosen.worker, &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{delivery}})
+}
+
+func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMessage, size int) {
+	stored := s.readOutbox(source.primary, source.key)
+	for sequence := stored.Head; sequence < stored.Tail && len(effects) < maxDeliveryEffects && size < maxDeliveryBytes; sequence++ {
+		effect := readMessage(source.primary, s.makeEffectKey(source.primary, source.key, sequence))
+		if effect.Version > source.primary.committedVersion {
+			break
+		}
+		effects, size = append(effects, effect), size+effect.SizeVT()
+	}
+	return effects, size
+}
+
+// FinishTransfer handles the result of Output.SendTransfer. A failed transfer has only response.Error set.
+func (s *Service) FinishTransfer(transferID uint64, response *wire.TransferResponse) {
+	s.finishDelivery(nil, transferID, response.AcceptedCount, response.Error)
+}
+
+func (s *Service) finishDelivery(sender *worker, taskID uint64, deliveredCount uint32, failure string) {
+	finished := s.tasks[taskID]
+	if finished == nil || finished.worker != sender || finished.outbox == nil {
+		return
+	}
+	s.forgetTask(finished)
+	if finished.outbox.delivery == finished {
+		s.settleOutbox(finished.outbox, deliveredCount, failure)
+	}
+}
+
+// settleOutbox ends the delivery: it removes the delivered effects, and continues with the rest or starts a backoff.
+func (s *Service) settleOutbox(source *outbox, deliveredCount uint32, failure string) {
+	source.endDelivery()
+	primary, key, batch := source.primary, source.key, s.beginBatch()
+	stored, deliveredCount := s.readOutbox(primary, key), min(deliveredCount, source.sentCount)
+	if deliveredCount > 0 {
+		for range deliveredCount {
+			batch.Delete(s.makeEffectKey(primary, key, stored.Head))
+			stored.Head++
+		}
+		s.stats.DeliveredEffects += uint64(deliveredCount)
+		s.addEffectCount(primary, batch, -int64(deliveredCount))
+		stored.FailureCount, stored.LastError, source.pool.failureCount = 0, "", 0
+	}
+	failed := deliveredCount < source.sentCount
+	switch {
+	case stored.Head == stored.Tail:
+		batch.Delete(s.makeOutboxKey(primary, key, kindOutbox))
+		batch.Delete(makeOutboxEntry(primary, key, stored.WakeTime))
+	case failed:
+		s.stats.FailedDeliveries++
+		stored.FailureCount++
+		stored.LastError = truncateError(failure)
+		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, computeBackoff(stored.FailureCount, maxEffectBackoff))
+		if source.pool.failureCount++; source.pool.failureCount >= maxPoolFailures {
+			source.pool.pausedUntil = s.config.Now() + poolPause
+		}
+	default:
+		batch.Put(s.makeOutboxKey(primary, key, kindOutbox), s.encodeRecord(stored))
+	}
+	proposeBatch(primary, batch, nil)
+	if failed || stored.Head == stored.Tail {
+		s.unloadOutbox(source)
+	} else {
+		s.deliverOutbox(source)
+	}
+}
+
+// moveOutbox saves the control record with its schedule entry due after delay.
+func (s *Service) moveOutbox(primary *primaryState, batch *partition.Batch, moved storedOutbox, delay time.Duration) {
+	batch.Delete(makeOutboxEntry(primary, moved.key, moved.control.WakeTime))
+	moved.control.WakeTime = int64(primary.GetTime() + convertDuration(delay))
+	entry := makeOutboxEntry(primary, moved.key, moved.control.WakeTime)
+	batch.Put(entry)
+	batch.Put(s.makeOutboxKey(primary, moved.key, kindOutbox), s.encodeRecord(moved.control))
+	s.scheduleEntry(primary, moved.key.destination, entry)
+}

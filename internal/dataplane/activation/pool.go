@@ -1,0 +1,239 @@
+package activation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// poolKind is part of the storage format.
+type poolKind byte
+
+const (
+	poolOfType poolKind = 'w'
+	poolOfSink poolKind = 's'
+	// poolOfTransfers carries messages to workflows of one type. It needs no worker.
+	poolOfTransfers poolKind = 'm'
+)
+
+const (
+	// maxPoolSlots bounds the workflows or outboxes of one pool that the schedule has started.
+	maxPoolSlots = 8 * laneBatchSize
+	// workerWaitTimeout is the time for which a call waits for a worker before the client is told to retry.
+	workerWaitTimeout = time.Second
+	// After maxPoolFailures consecutive failed deliveries, a pool starts none for poolPause.
+	maxPoolFailures = 64
+	poolPause       = time.Second
+)
+
+type poolKey struct {
+	kind poolKind
+	name string
+}
+
+// poolID separates the pools of different tables, because a worker may be restricted to some tables.
+type poolID struct {
+	table string
+	key   poolKey
+}
+
+// waiter is an instance or an outbox that needs a worker.
+type waiter interface{ resumeWork(s *Service) }
+
+// pool holds the workers for one workflow type or sink, and the work that waits for them.
+type pool struct {
+	poolID
+	link link[*pool]
+	// referenceCount counts the lanes, instances and outboxes.
+	referenceCount int
+	members        []*member
+	// loadSum is the sum of member.load.
+	loadSum  int
+	waiters  list[waiter]
+	dueLanes list[*lane]
+	// slots are held by the instances and outboxes that the schedule has started.
+	slots list[*primaryState]
+	// balanceTime is the time from which resident workflows move to a worker that has joined, or 0.
+	balanceTime time.Duration
+
+	failureCount int
+	pausedUntil  time.Duration
+}
+
+// member is a worker's membership in a pool.
+type member struct {
+	worker *worker
+	pool   *pool
+	// definition is nil for a sink.
+	definition *keelsonv1.WorkflowType
+	// load counts the live activations, or the deliveries in progress.
+	load    int
+	removed bool
+}
+
+func (m *member) addLoad(delta int) {
+	if !m.removed {
+		m.load += delta
+		m.pool.loadSum += delta
+	}
+}
+
+// supportsMethod reports whether the worker has a handler for method. Every member supports the empty method.
+func (m *member) supportsMethod(method string) bool {
+	return method == "" || slices.Contains(m.definition.GetMethods(), method)
+}
+
+func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
+	identifier := poolID{primary.GetTable().GetName(), key}
+	result := s.pools[identifier]
+	if result == nil {
+		result = &pool{poolID: identifier}
+		s.pools[identifier] = result
+		s.poolList.pushEntry(&result.link, result)
+		for candidate := range s.workerList.iterateValues() {
+			candidate.joinPool(result)
+		}
+	}
+	return result
+}
+
+// releasePool drops a reference. The next sweep removes a pool that has none.
+func (s *Service) releasePool(target *pool) {
+	if target.referenceCount--; target.referenceCount == 0 {
+		s.requestSweep()
+	}
+}
+
+func (p *pool) lacksWorker() bool { return len(p.members) == 0 && p.key.kind != poolOfTransfers }
+
+// hasCapacity reports whether the schedule may start another batch of the pool's work.
+func (p *pool) hasCapacity(now time.Duration) bool {
+	return p.slots.length+laneBatchSize <= maxPoolSlots && !p.lacksWorker() && now >= p.pausedUntil
+}
+
+// acceptsNewWork reports whether work may start without a pass through the schedule, and overtake no earlier work.
+func (p *pool) acceptsNewWork(now time.Duration) bool {
+	return p.dueLanes.length == 0 && p.hasCapacity(now)
+}
+
+// chooseMember returns the member with the lowest load, among those that support method if any does, or nil.
+func (p *pool) chooseMember(workflowID, method string) *member {
+	var best *member
+	bestSupports, offset := false, xxh3.HashString(workflowID)>>1
+	for index := range p.members {
+		candidate := p.members[(offset+uint64(index))%uint64(len(p.members))]
+		supports := candidate.supportsMethod(method)
+		if best == nil || supports && !bestSupports || supports == bestSupports && candidate.load < best.load {
+			best, bestSupports = candidate, supports
+		}
+	}
+	return best
+}
+
+// hasBetterMember reports whether an activation on current must move before it runs method.
+func (p *pool) hasBetterMember(current *member, workflowID, method string, balance bool) bool {
+	if !current.supportsMethod(method) {
+		return p.chooseMember(workflowID, method).supportsMethod(method)
+	}
+	// The margin of 5% plus 2 activations keeps an even spread from moving anything.
+	if !balance || (current.load-2)*len(p.members)*20 <= p.loadSum*21 {
+		return false
+	}
+	return p.chooseMember(workflowID, method).load < current.load-1
+}
+
+func (s *Service) releaseSlot(target *pool, slot *link[*primaryState]) {
+	if slot.owner != nil {
+		slot.unlinkEntry()
+		s.resumeLane(target)
+	}
+}
+
+// reclaimSlots keeps a partition without a quorum from blocking the schedules of the others. That partition starts no
+// more work, so its memory stays bounded.
+func reclaimSlots(target *pool) {
+	for slot := target.slots.first; slot != nil; {
+		next := slot.next
+		if code, _ := slot.value.CheckCapacity(); code == wire.Code_CODE_UNAVAILABLE {
+			slot.unlinkEntry()
+		}
+		slot = next
+	}
+}
+
+// resumeLane lets the next Tick run the pool's due lanes, if the pool has capacity.
+func (s *Service) resumeLane(target *pool) {
+	if target.dueLanes.length > 0 && target.hasCapacity(s.config.Now()) {
+		for due := range target.dueLanes.iterateValues() {
+			s.delayLane(due, 0)
+		}
+	}
+}
+
+// resumeWaiters resumes the waiters that are in the list now. Each one leaves the list or returns to its end.
+func (s *Service) resumeWaiters(waiters *list[waiter], canContinue func() bool) {
+	for count := waiters.length; count > 0 && waiters.first != nil && canContinue(); count-- {
+		entry := waiters.first
+		entry.unlinkEntry()
+		entry.value.resumeWork(s)
+	}
+}
+
+// reportWaiting is called when work starts to wait in a pool, and by each sweep while it waits.
+func (s *Service) reportWaiting(target *pool) {
+	s.requestSweep()
+	if !target.lacksWorker() {
+		return
+	}
+	if target.key.kind == poolOfType {
+		s.config.Output.RequestWorker(target.table, target.key.name, "")
+	} else {
+		s.config.Output.RequestWorker(target.table, "", target.key.name)
+	}
+}
+
+func (s *Service) sweepPool(target *pool, now time.Duration) {
+	if target.referenceCount == 0 {
+		for _, left := range target.members {
+			left.worker.members = slices.DeleteFunc(left.worker.members, func(candidate *member) bool { return candidate == left })
+		}
+		delete(s.pools, target.poolID)
+		target.link.unlinkEntry()
+		return
+	}
+	if target.dueLanes.length > 0 {
+		reclaimSlots(target)
+		s.resumeLane(target)
+	}
+	if target.balanceTime != 0 && now >= target.balanceTime && s.balanceResidents(target) == 0 {
+		target.balanceTime = 0
+	}
+	if target.balanceTime != 0 {
+		s.requestSweep()
+	}
+	for entry := range target.waiters.iterateValues() {
+		if workflow, isInstance := entry.(*instance); isInstance && workflow.calls.length > 0 {
+			s.refuseWaitingCalls(workflow, now)
+		}
+	}
+	if target.waiters.length > 0 || target.dueLanes.length > 0 {
+		s.reportWaiting(target)
+	}
+}
+
+func (s *Service) refuseWaitingCalls(workflow *instance, now time.Duration) {
+	for waiting := range workflow.calls.iterateValues() {
+		if now-waiting.arrival < workerWaitTimeout {
+			return
+		}
+		s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE,
+			fmt.Sprintf("no worker has registered the workflow type %q", workflow.key.workflowType)))
+	}
+	s.advanceWorkflow(workflow)
+}

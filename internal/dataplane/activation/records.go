@@ -1,0 +1,258 @@
+package activation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Records under a workflow ID. Every suffix starts with the workflow type. A name is preceded by a 1-byte length, and
+// an ID that is not last by a 2-byte length.
+const (
+	// kindState holds the step count and the activation number as varints, then the state.
+	kindState keys.Kind = 'w'
+	// kindControl holds a wire.WorkflowControl. It is absent if all fields have their initial values.
+	kindControl keys.Kind = 'c'
+	// kindInbox + sequence number holds a wire.StoredMessage.
+	kindInbox keys.Kind = 'i'
+	// kindTimer + timer name holds a wire.StoredMessage.
+	kindTimer keys.Kind = 't'
+	// kindOutbox + destination holds a wire.OutboxControl. It is absent if the outbox is empty.
+	kindOutbox keys.Kind = 'o'
+	// kindEffect + destination + sequence number holds a wire.StoredMessage.
+	kindEffect keys.Kind = 'e'
+	// kindSender + sender type + sender ID holds the sequence number of the last message from that workflow. It is
+	// never deleted.
+	kindSender keys.Kind = 's'
+)
+
+// Records of a partition.
+const (
+	// kindSchedule + lane + due time + subject has no value. See schedule.go.
+	kindSchedule keys.Kind = 'd'
+	// kindListing + type + ID holds the status, as one byte.
+	kindListing keys.Kind = 'l'
+	// kindNumberLimit holds the first activation counter that no primary has reserved.
+	kindNumberLimit keys.Kind = 'a'
+	// kindEffectCount holds the number of undelivered effects.
+	kindEffectCount keys.Kind = 'n'
+)
+
+const (
+	statusRunning   = keelsonv1.WorkflowStatus_WORKFLOW_STATUS_RUNNING
+	statusParked    = keelsonv1.WorkflowStatus_WORKFLOW_STATUS_PARKED
+	statusCompleted = keelsonv1.WorkflowStatus_WORKFLOW_STATUS_COMPLETED
+	statusCancelled = keelsonv1.WorkflowStatus_WORKFLOW_STATUS_CANCELLED
+)
+
+// instanceKey identifies a workflow in its table.
+type instanceKey struct{ workflowType, workflowID string }
+
+// control is a comparable wire.WorkflowControl, together with the existence of the state record.
+type control struct {
+	status               keelsonv1.WorkflowStatus
+	failureCount         uint32
+	timerCount           uint32
+	resident, runFailed  bool
+	hasState             bool
+	inboxHead, inboxTail uint64
+	wakeTime             id.Time
+	lastError            string
+}
+
+// initialControl describes a workflow that does not exist.
+var initialControl = control{status: statusRunning}
+
+func (c *control) isStored() bool { return *c != initialControl }
+
+func (c *control) hasEnded() bool { return c.status == statusCompleted || c.status == statusCancelled }
+
+func (c *control) clearFailures() { c.failureCount, c.runFailed, c.lastError = 0, false, "" }
+
+func appendName(key []byte, name string) []byte { return append(append(key, byte(len(name))), name...) }
+
+func splitName(data []byte) (name string, rest []byte) {
+	end := 1 + int(data[0])
+	return string(data[1:end]), data[end:]
+}
+
+func appendID(key []byte, workflowID string) []byte {
+	return append(binary.BigEndian.AppendUint16(key, uint16(len(workflowID))), workflowID...)
+}
+
+func splitID(data []byte) (workflowID string, rest []byte) {
+	end := 2 + int(binary.BigEndian.Uint16(data))
+	return string(data[2:end]), data[end:]
+}
+
+// makeKey returns the prefix of a workflow's records of a kind. The key and its extensions are valid until the next call.
+func (s *Service) makeKey(primary *primaryState, workflow instanceKey, kind keys.Kind) []byte {
+	const maxKeyBytes = 4 << 10
+	s.keyBuffer = slices.Grow(s.keyBuffer[:0], maxKeyBytes)
+	return appendName(keys.AppendKeyPrefix(s.keyBuffer, primary.GetID().GetTable(), workflow.workflowID, kind), workflow.workflowType)
+}
+
+func (s *Service) makeInboxKey(workflow *instance, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(s.makeKey(workflow.primary, workflow.key, kindInbox), sequence)
+}
+
+func (s *Service) makeTimerKey(workflow *instance, name string) []byte {
+	return append(s.makeKey(workflow.primary, workflow.key, kindTimer), name...)
+}
+
+func makeListingKey(primary *primaryState, workflow instanceKey) []byte {
+	key := keys.AppendPartitionPrefix(nil, primary.GetRange(), kindListing)
+	return append(appendName(key, workflow.workflowType), workflow.workflowID...)
+}
+
+// scanRecords visits a workflow's records of a kind until visit returns false.
+func (s *Service) scanRecords(workflow *instance, kind keys.Kind, visit func(suffix, value []byte) bool) {
+	prefix := slices.Clone(s.makeKey(workflow.primary, workflow.key, kind))
+	workflow.primary.Scan(prefix, keys.MakePrefixEnd(prefix), false, func(key, value []byte) bool { return visit(key[len(prefix):], value) })
+}
+
+type record interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// encodeRecord returns an encoding that is valid until the next call.
+func (s *Service) encodeRecord(value record) []byte {
+	size := value.SizeVT()
+	s.valueBuffer = slices.Grow(s.valueBuffer[:0], size)[:size]
+	if _, err := value.MarshalToSizedBufferVT(s.valueBuffer); err != nil {
+		panic(fmt.Errorf("encode %T: %w", value, err))
+	}
+	return s.valueBuffer
+}
+
+// decodeRecord panics on malformed data: storage has verified its checksum, so that is a bug.
+func decodeRecord(data []byte, value record) {
+	if err := value.UnmarshalVT(data); err != nil {
+		panic(fmt.Errorf("decode %T: %w", value, err))
+	}
+}
+
+// readMessage returns the message under key, or nil if there is none.
+func readMessage(reader partition.Reader, key []byte) *wire.StoredMessage {
+	data, found := reader.Get(key)
+	if !found {
+		return nil
+	}
+	message := &wire.StoredMessage{}
+	decodeRecord(data, message)
+	return message
+}
+
+func readCounter(primary *primaryState, kind keys.Kind) uint64 {
+	data, _ := primary.Get(keys.AppendPartitionPrefix(nil, primary.GetRange(), kind))
+	value, _ := binary.Uvarint(data)
+	return value
+}
+
+func writeCounter(primary *primaryState, batch *partition.Batch, kind keys.Kind, value uint64) {
+	var key [32]byte
+	var encoded [binary.MaxVarintLen64]byte
+	batch.Put(keys.AppendPartitionPrefix(key[:0], primary.GetRange(), kind), binary.AppendUvarint(encoded[:0], value))
+}
+
+// maxCachedStateBytes bounds the state that an instance keeps in memory.
+const maxCachedStateBytes = 256
+
+// storedState is the content of a kindState record. data aliases the Reader's buffer or the instance's cache.
+type storedState struct {
+	stepCount, activationNumber uint64
+	data                        []byte
+}
+
+func (s *Service) readState(workflow *instance) (state storedState, found bool) {
+	if workflow.isStateCached {
+		return workflow.cachedState, true
+	}
+	data, found := workflow.primary.Get(s.makeKey(workflow.primary, workflow.key, kindState))
+	if !found {
+		return state, false
+	}
+	stepCount, countLength := binary.Uvarint(data)
+	number, numberLength := binary.Uvarint(data[countLength:])
+	return storedState{stepCount, number, data[countLength+numberLength:]}, true
+}
+
+func (s *Service) writeState(workflow *instance, batch *partition.Batch, state storedState) {
+	var header [2 * binary.MaxVarintLen64]byte
+	batch.Put(s.makeKey(workflow.primary, workflow.key, kindState),
+		binary.AppendUvarint(binary.AppendUvarint(header[:0], state.stepCount), state.activationNumber), state.data)
+	if workflow.isStateCached = len(state.data) <= maxCachedStateBytes; workflow.isStateCached {
+		state.data = append(workflow.cachedState.data[:0], state.data...)
+		workflow.cachedState = state
+	}
+}
+
+func (s *Service) deleteState(workflow *instance, batch *partition.Batch) {
+	batch.Delete(s.makeKey(workflow.primary, workflow.key, kindState))
+	workflow.isStateCached = false
+}
+
+func (s *Service) readControl(workflow *instance) control {
+	result := initialControl
+	if data, found := workflow.primary.Get(s.makeKey(workflow.primary, workflow.key, kindControl)); found {
+		stored := &wire.WorkflowControl{}
+		decodeRecord(data, stored)
+		result = control{
+			status: stored.Status, resident: stored.Resident, inboxHead: stored.InboxHead, inboxTail: stored.InboxTail,
+			timerCount: stored.TimerCount, wakeTime: id.Time(stored.WakeTime),
+			failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
+		}
+	}
+	_, result.hasState = s.readState(workflow)
+	return result
+}
+
+// saveControl makes next the workflow's control record, and appends the changes to that record, the schedule and the
+// listing. The caller must propose batch.
+func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next control) {
+	previous, primary := workflow.control, workflow.primary
+	if next == previous {
+		return
+	}
+	if next.inboxHead == next.inboxTail {
+		next.inboxHead, next.inboxTail = 0, 0
+	}
+	switch needsWake := next.inboxTail != 0 || next.resident || next.failureCount > 0; {
+	case !needsWake || next.status != statusRunning:
+		next.wakeTime = 0
+	case next.wakeTime == 0:
+		next.wakeTime = max(primary.GetTime(), 1)
+	}
+	workflow.control = next
+	if next.wakeTime != previous.wakeTime {
+		if previous.wakeTime != 0 {
+			batch.Delete(makeWorkflowEntry(workflow, previous.wakeTime, ""))
+		}
+		if next.wakeTime != 0 {
+			batch.Put(makeWorkflowEntry(workflow, next.wakeTime, ""))
+		}
+	}
+	if !next.isStored() && previous.isStored() {
+		batch.Delete(makeListingKey(primary, workflow.key))
+	} else if next.isStored() && (!previous.isStored() || next.status != previous.status) {
+		batch.Put(makeListingKey(primary, workflow.key), []byte{byte(next.status)})
+	}
+	next.hasState, previous.hasState = false, false
+	if key := s.makeKey(primary, workflow.key, kindControl); !next.isStored() && previous.isStored() {
+		batch.Delete(key)
+	} else if next != previous {
+		batch.Put(key, s.encodeRecord(&wire.WorkflowControl{
+			Status: next.status, Resident: next.resident, InboxHead: next.inboxHead, InboxTail: next.inboxTail,
+			TimerCount: next.timerCount, WakeTime: int64(next.wakeTime),
+			FailureCount: next.failureCount, LastError: next.lastError, RunFailed: next.runFailed,
+		}))
+	}
+}

@@ -1,0 +1,249 @@
+// Package activation runs workflows on the primaries of one shard. It is pure logic.
+//
+// Everything durable is in the partition: state, inbox, timers, outboxes, and a schedule that orders pending work by
+// time (see records.go). Memory holds only the workflows that ran recently, and one cursor for each schedule lane.
+//
+// The invariants:
+//  1. A workflow has at most one live activation on a primary, and at most one step in progress.
+//  2. A result is accepted only from the task that the live activation is waiting for.
+//  3. A step is one log entry. The next step starts at once, on uncommitted state.
+//  4. Replies and effects leave only after the entries that they depend on have committed.
+package activation
+
+import (
+	"container/heap"
+	"math"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Values of wire.Invocation.Method. Only nodes may send MethodTransfer and MethodStartResident.
+const (
+	MethodDescribe      = "Describe"
+	MethodList          = "List"
+	MethodRetry         = "Retry"
+	MethodCancel        = "Cancel"
+	MethodTransfer      = "Transfer"
+	MethodStartResident = "StartResident"
+)
+
+// NoDeadline is the result of GetDeadline when the service needs no Tick.
+const NoDeadline = time.Duration(math.MaxInt64)
+
+const (
+	// sweepInterval is the resolution of handler timeouts.
+	sweepInterval             = 100 * time.Millisecond
+	defaultIdleTimeout        = 30 * time.Second
+	defaultMaxIdleActivations = 1 << 15
+)
+
+// WorkerID identifies one connection of a worker to the node. It is never reused.
+type WorkerID uint64
+
+// Output receives everything that a Service sends. Its methods must not call the Service.
+type Output interface {
+	// SendToWorker must not retain batch or anything that it references. If it cannot send the batch, the caller of
+	// the Service must call RemoveWorker.
+	SendToWorker(worker WorkerID, batch *keelsonv1.NodeBatch)
+	// SendTransfer sends request to the primary of the workflow request.Id in table, as MethodTransfer. The result is
+	// passed to FinishTransfer; if none arrives, the service retries.
+	SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest)
+	// RequestWorker reports that work waits for a worker with a workflow type or a sink. One of them is empty.
+	RequestWorker(table, workflowType, sink string)
+	// ReportDrained reports that a draining worker has no task left on this shard.
+	ReportDrained(worker WorkerID)
+}
+
+// Config holds the dependencies and limits of a Service.
+type Config struct {
+	// ShardIndex is the low byte of every task ID. See GetShardIndex.
+	ShardIndex uint8
+	// Items is the shard's key-value service.
+	Items  *kv.Service
+	Output Output
+	// Now returns the monotonic time.
+	Now func() time.Duration
+	// IdleTimeout is the time after which an idle workflow is deactivated. 0 means 30 s.
+	IdleTimeout time.Duration
+	// MaxIdleActivations bounds the idle workflows in memory. 0 means 32,768.
+	MaxIdleActivations int
+}
+
+// GetShardIndex returns the Config.ShardIndex of the service that issued a task, delivery or transfer ID.
+func GetShardIndex(taskID uint64) int { return int(uint8(taskID)) }
+
+// Service serves the workflows of one shard. Its caller serializes all calls with those of the primaries, and calls
+// GetDeadline again after each call and each completion.
+type Service struct {
+	config     Config
+	primaries  map[id.Partition]*primaryState
+	workers    map[WorkerID]*worker
+	pools      map[poolID]*pool
+	poolList   list[*pool]
+	workerList list[*worker]
+
+	tasks      map[uint64]*task
+	lastTaskID uint64
+	// timedTasks have a deadline. fencedTasks were cancelled, and their workers have not answered.
+	timedTasks, fencedTasks list[*task]
+	// idleInstances is ordered by the time of the last use.
+	idleInstances list[*instance]
+	timedLanes    laneHeap
+	nextSweep     time.Duration
+
+	queuedCallCount, queuedCallBytes int
+	stats                            Stats
+
+	// Scratch space that is reused between calls.
+	keyBuffer, valueBuffer []byte
+	batchBuffer            partition.Batch
+	taskMessage            keelsonv1.Task
+	taskBatch              keelsonv1.NodeBatch
+}
+
+// primaryState is the volatile state of one partition.
+type primaryState struct {
+	partition.Primary
+	instances    map[instanceKey]*instance
+	instanceList list[*instance]
+	outboxes     map[outboxKey]*outbox
+	outboxList   list[*outbox]
+	lanes        []*lane
+	numbers      numberBlock
+	// committedVersion is at least the version of every committed effect, and below that of every uncommitted one.
+	committedVersion uint64
+	effectCount      uint64
+	// uncommittedBytes is the size of the uncommitted steps, except for small ones of calls, which the call limits bound.
+	uncommittedBytes int
+}
+
+// NewService returns a Service without primaries or workers.
+func NewService(config Config) *Service {
+	if config.IdleTimeout == 0 {
+		config.IdleTimeout = defaultIdleTimeout
+	}
+	if config.MaxIdleActivations == 0 {
+		config.MaxIdleActivations = defaultMaxIdleActivations
+	}
+	s := &Service{
+		config:     config,
+		primaries:  map[id.Partition]*primaryState{},
+		workers:    map[WorkerID]*worker{},
+		pools:      map[poolID]*pool{},
+		tasks:      map[uint64]*task{},
+		lastTaskID: uint64(config.ShardIndex),
+		nextSweep:  NoDeadline,
+	}
+	s.taskBatch.Tasks = []*keelsonv1.Task{&s.taskMessage}
+	return s
+}
+
+// StartPrimary implements partition.Observer. It costs one seek for each schedule lane.
+func (s *Service) StartPrimary(primary partition.Primary) {
+	state := &primaryState{Primary: primary, committedVersion: primary.GetNextVersion() - 1}
+	s.primaries[primary.GetID()] = state
+	s.loadLanes(state)
+	if len(state.lanes) > 0 {
+		state.effectCount = readCounter(state, kindEffectCount)
+		s.stats.UndeliveredEffects += state.effectCount
+	}
+}
+
+// StopPrimary implements partition.Observer. It fences every activation of the partition.
+func (s *Service) StopPrimary(primary partition.Primary) {
+	state := s.primaries[primary.GetID()]
+	if state == nil {
+		return
+	}
+	delete(s.primaries, primary.GetID())
+	for len(state.lanes) > 0 {
+		s.removeLane(state.lanes[len(state.lanes)-1])
+	}
+	for workflow := range state.instanceList.iterateValues() {
+		s.fenceActivation(workflow, ReasonPrimaryStopped)
+		for workflow.calls.length > 0 {
+			s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
+		}
+		s.unloadInstance(workflow)
+	}
+	for pending := range state.outboxList.iterateValues() {
+		s.unloadOutbox(pending)
+	}
+	s.stats.UndeliveredEffects -= state.effectCount
+	s.requestSweep()
+}
+
+// Handle validates and executes a request that has Call, Send or Workflow set, on a started primary. It retains the
+// request. The caller checks that the workflow ID belongs to the partition only for Call and Send.
+func (s *Service) Handle(primary partition.Primary, request *wire.Request, respond partition.Responder) {
+	state := s.primaries[primary.GetID()]
+	var err error
+	switch {
+	case request.Call != nil:
+		err = s.handleCall(state, request, respond)
+	case request.Send != nil:
+		err = s.handleSend(state, request, respond)
+	default:
+		err = s.handleInvocation(state, request, respond)
+	}
+	if err != nil {
+		respond(kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+	}
+}
+
+// GetDeadline returns the monotonic time at which Tick must run next, or NoDeadline.
+func (s *Service) GetDeadline() time.Duration {
+	deadline := s.nextSweep
+	if len(s.timedLanes) > 0 {
+		deadline = min(deadline, s.timedLanes[0].deadline)
+	}
+	if oldest, found := s.idleInstances.getFirst(); found {
+		// The rounding lets one Tick deactivate many workflows.
+		deadline = min(deadline, (oldest.idleSince+s.config.IdleTimeout).Truncate(time.Second)+time.Second)
+	}
+	return deadline
+}
+
+// Tick starts the work that is due, fences handlers that exceeded their timeout, and deactivates idle workflows.
+func (s *Service) Tick() {
+	now := s.config.Now()
+	for count := len(s.timedLanes); count > 0 && len(s.timedLanes) > 0 && s.timedLanes[0].deadline <= now; count-- {
+		s.runLane(heap.Pop(&s.timedLanes).(*lane))
+	}
+	for workflow := range s.idleInstances.iterateValues() {
+		if workflow.idleSince+s.config.IdleTimeout > now {
+			break
+		}
+		s.unloadInstance(workflow)
+	}
+	if now >= s.nextSweep {
+		s.nextSweep = NoDeadline
+		s.sweepTasks(now)
+		for candidate := range s.poolList.iterateValues() {
+			s.sweepPool(candidate, now)
+		}
+	}
+}
+
+func (s *Service) requestSweep() {
+	if s.nextSweep == NoDeadline {
+		s.nextSweep = s.config.Now() + sweepInterval
+	}
+}
+
+// beginBatch returns the empty scratch batch, which propose copies.
+func (s *Service) beginBatch() *partition.Batch {
+	s.batchBuffer = s.batchBuffer[:0]
+	return &s.batchBuffer
+}
+
+func proposeBatch(primary *primaryState, batch *partition.Batch, done partition.Completion) {
+	primary.Propose(append(make(partition.Batch, 0, len(*batch)), *batch...), done)
+}
+
+func convertDuration(duration time.Duration) id.Time { return id.Time(duration.Microseconds()) }

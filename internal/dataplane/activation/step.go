@@ -1,0 +1,252 @@
+package activation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	defaultMaxAttempts = 10
+	// The backoff after a failure doubles from initialBackoff.
+	initialBackoff    = 100 * time.Millisecond
+	maxMessageBackoff = time.Minute
+	// maxConflicts bounds the runs of one call whose item reads were overwritten.
+	maxConflicts = 16
+	// maxUncommittedBytes is the size of a partition's uncommitted steps above which no step starts.
+	maxUncommittedBytes = 8 << 20
+	smallStepBytes      = 1 << 10
+)
+
+func getMaxAttempts(owner *member) uint32 {
+	if owner.definition.MaxAttempts == 0 {
+		return defaultMaxAttempts
+	}
+	return owner.definition.MaxAttempts
+}
+
+func computeBackoff(failureCount uint32, limit time.Duration) time.Duration {
+	return retry.DoubleDelay(initialBackoff, int(failureCount-1), limit)
+}
+
+// handleResult applies the fence: only the live activation's own tasks take effect.
+func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
+	finished := s.tasks[result.Id]
+	if finished == nil || finished.worker != sender || finished.instance == nil {
+		s.stats.RejectedResults++
+		return
+	}
+	s.forgetTask(finished)
+	workflow := finished.instance
+	if finished.number != workflow.number {
+		s.stats.RejectedResults++
+		return
+	}
+	if finished == workflow.run {
+		s.finishRun(finished, result.Error)
+	} else {
+		workflow.step = nil
+		s.finishStep(finished, result)
+	}
+	s.advanceWorkflow(workflow)
+}
+
+func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
+	workflow := step.instance
+	if step.call != nil && s.answerDuplicate(workflow, step.call) {
+		return
+	}
+	var failure *wire.Response
+	if len(step.reads) > 0 && !s.areReadsCurrent(step) {
+		// The work stays queued, so the step runs again.
+		s.stats.Conflicts++
+		if step.call != nil {
+			if step.call.conflictCount++; step.call.conflictCount == maxConflicts {
+				s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_OVERLOADED,
+					fmt.Sprintf("other writes changed the items that the step read, in each of %d attempts", maxConflicts)))
+			}
+		}
+		return
+	}
+	if result.Error != "" {
+		failure = makeHandlerError(result.Error)
+	} else if err := validateResult(workflow.key, result); err != nil {
+		failure = makeHandlerError(err.Error())
+	} else if err := s.commitStep(step, result); err != nil {
+		failure = kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error())
+	}
+	switch {
+	case failure == nil:
+	case step.call != nil:
+		s.failCall(workflow, failure)
+	default:
+		maxAttempts := getMaxAttempts(workflow.member)
+		if workflow.run == nil {
+			// The next attempt may choose a worker that has newer code.
+			s.fenceActivation(workflow, ReasonEnded)
+		}
+		s.recordFailure(workflow, fmt.Sprintf("%s: %s", step.method, failure.Message), maxAttempts, false, false)
+	}
+}
+
+func hasChanges(result *keelsonv1.TaskResult) bool {
+	return result.State != nil || len(result.Mutations)+len(result.Timers)+len(result.Effects) > 0 ||
+		result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE
+}
+
+// commitStep proposes the step as one log entry. If it returns an error, it has changed nothing.
+func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
+	workflow, primary, changed := step.instance, step.instance.primary, hasChanges(result)
+	next, batch := workflow.control, s.beginBatch()
+	if changed && next.hasEnded() {
+		return makeEndedError(workflow)
+	}
+	if len(result.Conditions)+len(result.Mutations) > 0 {
+		if _, err := s.config.Items.Evaluate(primary.Primary, batch, workflow.key.workflowID, result.Conditions, result.Mutations); err != nil {
+			return err
+		}
+	}
+	var response *wire.Response
+	if step.call != nil {
+		response = makeCallResponse(result.Output, step.number)
+		if !changed {
+			s.stats.Steps++
+			s.answerUnchanged(workflow, response)
+			return nil
+		}
+	}
+	if err := s.applyChanges(step, result, batch, &next); err != nil {
+		return err
+	}
+	s.stats.Steps++
+	var done partition.Completion
+	if step.call != nil {
+		if step.call.stepRequestID == 0 {
+			s.config.Items.RecordResult(primary.Primary, batch, &step.call.operation, response)
+		}
+		done = kv.RespondAfter(response, s.popCall(workflow).respond)
+	}
+	if len(result.Effects) > 0 {
+		done = s.storeEffects(workflow, batch, result.Effects, done)
+	}
+	s.saveControl(workflow, batch, next)
+	if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
+		s.fenceActivation(workflow, ReasonEnded)
+	}
+	if size := len(*batch); size > smallStepBytes || step.call == nil {
+		done = primary.countUncommitted(size, done)
+	}
+	proposeBatch(primary, batch, done)
+	return nil
+}
+
+// countUncommitted returns a completion that ends the count of size bytes, and then runs done if that is not nil.
+func (p *primaryState) countUncommitted(size int, done partition.Completion) partition.Completion {
+	p.uncommittedBytes += size
+	return func(succeeded bool) {
+		if p.uncommittedBytes -= size; done != nil {
+			done(succeeded)
+		}
+	}
+}
+
+// makeCallResponse allocates the response and its body together.
+func makeCallResponse(output []byte, number uint64) *wire.Response {
+	both := &struct {
+		response wire.Response
+		call     keelsonv1.CallResponse
+	}{}
+	both.call.Output, both.call.ActivationNumber, both.response.Call = output, number, &both.call
+	return &both.response
+}
+
+// applyChanges appends the consumption of the message, the timers and the state, and updates next.
+func (s *Service) applyChanges(step *task, result *keelsonv1.TaskResult, batch *partition.Batch, next *control) error {
+	workflow := step.instance
+	isResidentStep := step.call != nil && step.call.stepRequestID != 0
+	if step.call == nil && !next.runFailed || isResidentStep && next.runFailed {
+		next.clearFailures()
+	}
+	if step.call == nil && step.timer.name == "" {
+		s.removeFirstMessage(workflow, batch, next)
+	}
+	if result.Disposition == keelsonv1.Disposition_DISPOSITION_CONTINUE {
+		if err := s.changeTimers(workflow, batch, next, step.timer, result.Timers); err != nil {
+			return err
+		}
+	}
+	if step.timer.name != "" {
+		s.stats.FiredTimers++
+		s.stats.TimerLagSum += time.Duration(workflow.primary.GetTime()-step.timer.time) * time.Microsecond
+	}
+	if result.Disposition == keelsonv1.Disposition_DISPOSITION_DELETE {
+		s.deleteWorkflow(workflow, batch, next, step.timer.name)
+		return nil
+	}
+	if hasChanges(result) {
+		state := storedState{step.stepCount + 1, step.number, result.State}
+		if result.State == nil {
+			current, _ := s.readState(workflow)
+			state.data = current.data
+		}
+		s.writeState(workflow, batch, state)
+		next.hasState = true
+	}
+	next.resident = workflow.member.definition.Resident
+	if result.Disposition == keelsonv1.Disposition_DISPOSITION_COMPLETE {
+		s.endWorkflow(workflow, batch, next, statusCompleted)
+	}
+	return nil
+}
+
+func makeEndedError(workflow *instance) error {
+	state := "has completed"
+	if workflow.control.status == statusCancelled {
+		state = "was cancelled"
+	}
+	return fmt.Errorf("workflow %q of type %q %s", workflow.key.workflowID, workflow.key.workflowType, state)
+}
+
+// endWorkflow discards all pending work except the outboxes.
+func (s *Service) endWorkflow(workflow *instance, batch *partition.Batch, next *control, status keelsonv1.WorkflowStatus) {
+	s.discardTimers(workflow, batch, next, func(string) bool { return true })
+	s.discardInbox(workflow, batch, next)
+	next.clearFailures()
+	next.status, next.resident = status, false
+}
+
+// deleteWorkflow removes the state and the timers. It keeps the inbox and the delayed messages, except consumedTimer.
+func (s *Service) deleteWorkflow(workflow *instance, batch *partition.Batch, next *control, consumedTimer string) {
+	s.discardTimers(workflow, batch, next, func(name string) bool { return name == consumedTimer || !isDelayedMessage(name) })
+	if next.hasState {
+		s.deleteState(workflow, batch)
+	}
+	next.clearFailures()
+	next.status, next.resident, next.hasState, next.wakeTime = statusRunning, false, false, 0
+}
+
+// recordFailure starts the backoff after a failure of a message or of Run, or parks the workflow. The message stays.
+func (s *Service) recordFailure(workflow *instance, message string, maxAttempts uint32, runFailed, restartCount bool) {
+	next, batch, primary := workflow.control, s.beginBatch(), workflow.primary
+	if restartCount || runFailed != next.runFailed {
+		next.failureCount = 0
+	}
+	s.stats.FailedSteps++
+	next.failureCount++
+	next.lastError, next.runFailed = truncateError(message), runFailed
+	next.wakeTime = primary.GetTime() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
+	if next.failureCount >= maxAttempts {
+		next.status = statusParked
+		s.stats.ParkedWorkflows++
+		s.fenceActivation(workflow, ReasonEnded)
+	} else {
+		s.scheduleEntry(primary, workflow.pool.key, makeWorkflowEntry(workflow, next.wakeTime, ""))
+	}
+	s.saveControl(workflow, batch, next)
+	proposeBatch(primary, batch, nil)
+}

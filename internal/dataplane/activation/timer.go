@@ -1,0 +1,139 @@
+package activation
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// delayedMessagePrefix starts the timer name of a delayed message. No other name may contain a control character.
+const delayedMessagePrefix = "\x00"
+
+// dueTimer is a timer that the schedule has passed. A timer stays stored until the step that consumes it, so a step
+// that moves or cancels it always wins.
+type dueTimer struct {
+	time id.Time
+	name string
+}
+
+func isDelayedMessage(timerName string) bool {
+	return strings.HasPrefix(timerName, delayedMessagePrefix)
+}
+
+// makeDelayedMessageName returns a unique name. Names sort in the order of arrival.
+func makeDelayedMessageName(version uint64, index int) string {
+	return string(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64([]byte(delayedMessagePrefix), version), uint32(index)))
+}
+
+// wakeInstance handles a due schedule entry. An empty timer name is the wake entry.
+func (s *Service) wakeInstance(primary *primaryState, key instanceKey, timer dueTimer) {
+	workflow := s.loadInstance(primary, key)
+	if timer.name != "" {
+		workflow.addDueTimer(timer)
+	}
+	workflow.acquireSlot()
+	s.advanceWorkflow(workflow)
+}
+
+func (w *instance) addDueTimer(timer dueTimer) {
+	index, found := slices.BinarySearchFunc(w.dueTimers, timer, func(a, b dueTimer) int {
+		return cmp.Or(cmp.Compare(a.time, b.time), strings.Compare(a.name, b.name))
+	})
+	if !found {
+		w.dueTimers = slices.Insert(w.dueTimers, index, timer)
+	}
+}
+
+func (s *Service) scanTimers(workflow *instance, visit func(name string, timer *wire.StoredMessage) bool) {
+	if workflow.control.timerCount == 0 {
+		return
+	}
+	s.scanRecords(workflow, kindTimer, func(name, value []byte) bool {
+		timer := &wire.StoredMessage{}
+		decodeRecord(value, timer)
+		return visit(string(name), timer)
+	})
+}
+
+// selectTimer returns the earliest due timer that is still set.
+func (s *Service) selectTimer(workflow *instance) work {
+	if workflow.timersSkipped {
+		workflow.timersSkipped = false
+		now := workflow.primary.GetTime()
+		s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+			if id.Time(timer.Time) <= now {
+				workflow.addDueTimer(dueTimer{id.Time(timer.Time), name})
+			}
+			return true
+		})
+	}
+	for ; len(workflow.dueTimers) > 0; workflow.dueTimers = workflow.dueTimers[1:] {
+		first := workflow.dueTimers[0]
+		if timer := readMessage(workflow.primary, s.makeTimerKey(workflow, first.name)); timer != nil && id.Time(timer.Time) == first.time {
+			return work{message: timer, timer: first}
+		}
+	}
+	workflow.dueTimers = nil
+	return work{}
+}
+
+func (s *Service) storeTimer(workflow *instance, batch *partition.Batch, next *control, name string, timer *wire.StoredMessage) {
+	entry := makeWorkflowEntry(workflow, id.Time(timer.Time), name)
+	batch.Put(s.makeTimerKey(workflow, name), s.encodeRecord(timer))
+	batch.Put(entry)
+	next.timerCount++
+	s.scheduleEntry(workflow.primary, workflow.pool.key, entry)
+}
+
+func (s *Service) removeTimer(workflow *instance, batch *partition.Batch, next *control, timer dueTimer) {
+	batch.Delete(s.makeTimerKey(workflow, timer.name))
+	batch.Delete(makeWorkflowEntry(workflow, timer.time, timer.name))
+	next.timerCount--
+}
+
+// changeTimers removes the consumed timer, if it has a name, and applies the last change of each name.
+func (s *Service) changeTimers(workflow *instance, batch *partition.Batch, next *control, consumed dueTimer, changes []*keelsonv1.TimerChange) error {
+	if consumed.name != "" {
+		s.removeTimer(workflow, batch, next, consumed)
+	}
+	for index, change := range changes {
+		if slices.ContainsFunc(changes[index+1:], func(later *keelsonv1.TimerChange) bool { return later.Name == change.Name }) {
+			continue
+		}
+		if change.Name != consumed.name && workflow.control.timerCount > 0 {
+			if existing := readMessage(workflow.primary, s.makeTimerKey(workflow, change.Name)); existing != nil {
+				s.removeTimer(workflow, batch, next, dueTimer{id.Time(existing.Time), change.Name})
+			}
+		}
+		if !change.Cancel {
+			now := workflow.primary.GetTime()
+			dueTime := int64(min(max(id.Time(change.DueTime), now), now+convertDuration(MaxDelay)))
+			s.storeTimer(workflow, batch, next, change.Name, &wire.StoredMessage{Method: change.Method, Payload: change.Input, Time: dueTime})
+		}
+	}
+	if next.timerCount > MaxTimers {
+		return fmt.Errorf("the workflow would have %d timers and delayed messages; the limit is %d", next.timerCount, MaxTimers)
+	}
+	return nil
+}
+
+// discardTimers removes the selected timers. batch must not have changed any timer.
+func (s *Service) discardTimers(workflow *instance, batch *partition.Batch, next *control, isSelected func(name string) bool) {
+	var selected []dueTimer
+	s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+		if isSelected(name) {
+			selected = append(selected, dueTimer{id.Time(timer.Time), name})
+		}
+		return true
+	})
+	for _, timer := range selected {
+		s.removeTimer(workflow, batch, next, timer)
+	}
+}

@@ -1,0 +1,164 @@
+package activation
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Limits of workflows. IDs, state, inputs, outputs and item writes have the limits of package kv.
+const (
+	// MaxNameBytes applies to types, methods, sinks, timers and workers.
+	MaxNameBytes     = 128
+	MaxInboxMessages = 10_000
+	// MaxTimers includes delayed messages.
+	MaxTimers = 1000
+	MaxDelay  = 100 * 365 * 24 * time.Hour
+	// MaxStepChanges bounds the effects of a step, and also its timer changes.
+	MaxStepChanges = 1000
+	// MaxStepBytes bounds the stored size of a step's effects and timer changes.
+	MaxStepBytes = 4 << 20
+	// maxRegistrationNames bounds the types, sinks, methods and resident IDs of one worker.
+	maxRegistrationNames = 10_000
+	maxErrorBytes        = 2 << 10
+)
+
+func truncateError(message string) string {
+	return strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], "?")
+}
+
+func validateName(field, name string) error {
+	switch {
+	case name == "":
+		return fmt.Errorf("%s is empty", field)
+	case len(name) > MaxNameBytes:
+		return fmt.Errorf("%s is %d bytes; the limit is %d bytes", field, len(name), MaxNameBytes)
+	case !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
+		return fmt.Errorf("%s %q has a control character or is not valid UTF-8", field, name)
+	}
+	return nil
+}
+
+func validateMessage(workflowType, workflowID, method string, input []byte) error {
+	return errors.Join(validateName("workflow type", workflowType), kv.ValidatePartitionKey("workflow ID", workflowID),
+		validateName("method", method), kv.ValidateValue("input", input))
+}
+
+func validateInstanceKey(primary *primaryState, key instanceKey) error {
+	if err := errors.Join(validateName("workflow type", key.workflowType), kv.ValidatePartitionKey("workflow ID", key.workflowID)); err != nil {
+		return err
+	}
+	if index := keys.FindPartitionIndex(key.workflowID, primary.GetTable().GetPartitionCount()); index != primary.GetID().GetIndex() {
+		return fmt.Errorf("workflow ID %q belongs to partition %d, not %d", key.workflowID, index, primary.GetID().GetIndex())
+	}
+	return nil
+}
+
+func validateDelay(delayMs uint64) error {
+	if delayMs > uint64(MaxDelay.Milliseconds()) {
+		return fmt.Errorf("delay is %d ms; the limit is %d ms", delayMs, MaxDelay.Milliseconds())
+	}
+	return nil
+}
+
+func validateTransfer(primary *primaryState, request *wire.TransferRequest) error {
+	if tableID := uint64(primary.GetID().GetTable()); request.TableId != tableID {
+		return fmt.Errorf("transfer is for table ID %x, but the table has ID %x", request.TableId, tableID)
+	}
+	if len(request.Messages) > maxDeliveryEffects {
+		return fmt.Errorf("transfer has %d messages; the limit is %d", len(request.Messages), maxDeliveryEffects)
+	}
+	err := validateInstanceKey(primary, instanceKey{request.Type, request.Id})
+	for _, message := range request.Messages {
+		err = errors.Join(err, validateMessage(request.SenderType, request.SenderId, message.Method, message.Payload), validateDelay(message.DelayMs))
+	}
+	return errors.Join(err, validateName("sender type", request.SenderType), kv.ValidatePartitionKey("sender ID", request.SenderId))
+}
+
+// validateResult checks everything that a worker sent for a step.
+func validateResult(workflow instanceKey, result *keelsonv1.TaskResult) error {
+	err := errors.Join(kv.ValidateValue("state", result.State), kv.ValidateValue("output", result.Output),
+		kv.ValidateChanges(result.Conditions, result.Mutations))
+	if err != nil {
+		return err
+	}
+	if result.Disposition < 0 || result.Disposition > keelsonv1.Disposition_DISPOSITION_DELETE {
+		return fmt.Errorf("disposition %d is unknown", result.Disposition)
+	}
+	if count := max(len(result.Effects), len(result.Timers)); count > MaxStepChanges {
+		return fmt.Errorf("the step has %d effects or timer changes; the limit is %d of each", count, MaxStepChanges)
+	}
+	// Each change writes up to three keys that hold the workflow's type and ID.
+	size, keyBytes := 0, 3*(len(workflow.workflowType)+len(workflow.workflowID))
+	for index, effect := range result.Effects {
+		if err := validateEffect(effect); err != nil {
+			return fmt.Errorf("effect %d: %w", index, err)
+		}
+		size += keyBytes + effect.SizeVT() + 2*len(effect.WorkflowId)
+	}
+	for index, change := range result.Timers {
+		err := validateName("timer name", change.Name)
+		if !change.Cancel {
+			err = errors.Join(err, validateName("method", change.Method), kv.ValidateValue("input", change.Input))
+		}
+		if err != nil {
+			return fmt.Errorf("timer change %d: %w", index, err)
+		}
+		size += keyBytes + change.SizeVT()
+	}
+	if size > MaxStepBytes {
+		return fmt.Errorf("the step's effects and timer changes are %d bytes; the limit is %d bytes", size, MaxStepBytes)
+	}
+	return nil
+}
+
+func validateEffect(effect *keelsonv1.Effect) error {
+	if effect.Sink != "" {
+		return errors.Join(validateName("sink", effect.Sink), kv.ValidateValue("payload", effect.Payload))
+	}
+	return errors.Join(validateMessage(effect.WorkflowType, effect.WorkflowId, effect.Method, effect.Payload), validateDelay(effect.DelayMs))
+}
+
+// ValidateRegistration checks the names and sizes in a worker's registration.
+func ValidateRegistration(registration *keelsonv1.Registration) error {
+	count := len(registration.Tables) + len(registration.Types) + len(registration.Sinks)
+	for _, definition := range registration.Types {
+		count += len(definition.Methods) + len(definition.ResidentIds)
+	}
+	if count > maxRegistrationNames {
+		return fmt.Errorf("the registration has %d tables, types, sinks, methods and resident IDs; the limit is %d", count, maxRegistrationNames)
+	}
+	problems := []error{validateName("worker name", registration.WorkerName)}
+	registered := map[poolKey]bool{}
+	register := func(field string, key poolKey) {
+		problems = append(problems, validateName(field, key.name))
+		if registered[key] {
+			problems = append(problems, fmt.Errorf("%s %q is registered twice", field, key.name))
+		}
+		registered[key] = true
+	}
+	for _, sink := range registration.Sinks {
+		register("sink", poolKey{poolOfSink, sink})
+	}
+	for _, definition := range registration.Types {
+		register("workflow type", poolKey{poolOfType, definition.Name})
+		for _, method := range definition.Methods {
+			problems = append(problems, validateName("method", method))
+		}
+		for _, residentID := range definition.ResidentIds {
+			problems = append(problems, kv.ValidatePartitionKey("resident ID", residentID))
+		}
+	}
+	if err := errors.Join(problems...); err != nil {
+		return errors.New(truncateError(err.Error()))
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Durations of partition time.
+const (
+	// SessionRetention is the minimum time after Session.issue_time for which a retry finds its result.
+	SessionRetention = id.Time(2 * time.Minute / time.Microsecond)
+	// RequestRetention is the minimum time for which a caller-supplied request ID finds its result.
+	RequestRetention = id.Time(24 * time.Hour / time.Microsecond)
+	// maxClockSkew bounds the error of a first attempt's issue time, so that its retries get most of the retention.
+	maxClockSkew = SessionRetention / 4
+	// expiryInterval is the time between two removals of expired records.
+	expiryInterval = SessionRetention / 2
+)
+
+// maxExpiredPerWrite bounds the request records that one write removes.
+const maxExpiredPerWrite = 64
+
+// Operation identifies one attempt of a state-changing request. RequestID takes precedence over Session.
+type Operation struct {
+	PartitionKey string
+	RequestID    string
+	// BodyHash tells a repeated RequestID from a reused one. See HashBody.
+	BodyHash uint64
+	Session  *wire.Session
+	Retry    bool
+}
+
+// HashBody returns the Operation.BodyHash of a request. The caller must normalize the table name first.
+func HashBody(body interface{ MarshalVT() ([]byte, error) }) uint64 {
+	data, err := body.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return xxh3.Hash(data)
+}
+
+// deduplicationState caches the bounds of a primary's deduplication records, including uncommitted entries.
+type deduplicationState struct {
+	// horizon is the issue time below which session records are discarded and requests are refused.
+	horizon id.Time
+	// retryBound is the highest issue time of a logged retry. A first attempt is delivered at most once, so only a
+	// retry can precede it, and above retryBound it needs no lookup.
+	retryBound id.Time
+	// expiryCursor is the first key of the request expiry index that this primary has not removed.
+	expiryCursor []byte
+	nextExpiry   id.Time
+}
+
+func (s *Service) loadDeduplicationState(primary partition.Primary) *deduplicationState {
+	state := s.states[primary.GetID()]
+	if state == nil {
+		state = &deduplicationState{expiryCursor: keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindRequestExpiry)}
+		if stored, found := primary.GetCommitted().Get(makeBoundsKey(primary)); found {
+			state.horizon = id.Time(binary.BigEndian.Uint64(stored))
+			state.retryBound = id.Time(binary.BigEndian.Uint64(stored[8:]))
+		}
+		s.states[primary.GetID()] = state
+	}
+	return state
+}
+
+func makeBoundsKey(primary partition.Primary) []byte {
+	return keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSessionBounds)
+}
+
+func appendTimeKey(key []byte, primary partition.Primary, kind keys.Kind, at id.Time) []byte {
+	return binary.BigEndian.AppendUint64(keys.AppendPartitionPrefix(key, primary.GetRange(), kind), uint64(at))
+}
+
+// makeRecordKey returns the key of the operation's record. It is valid until the next use of the key buffer.
+func (s *Service) makeRecordKey(primary partition.Primary, operation *Operation) []byte {
+	key := s.keyBuffer[:0]
+	if operation.RequestID != "" {
+		key = append(keys.AppendKeyPrefix(key, primary.GetID().GetTable(), operation.PartitionKey, keys.KindRequest), operation.RequestID...)
+	} else {
+		key = appendTimeKey(key, primary, keys.KindSession, id.Time(operation.Session.IssueTime))
+		key = binary.AppendUvarint(binary.BigEndian.AppendUint64(key, operation.Session.Id), operation.Session.Sequence)
+	}
+	s.keyBuffer = key
+	return key
+}
+
+// Admit reports whether a newly arrived operation must be executed. If not, it has arranged the response: the
+// logged result, or a refusal.
+func (s *Service) Admit(primary partition.Primary, operation *Operation, respond partition.Responder) bool {
+	if operation.RequestID == "" {
+		if operation.Session == nil {
+			respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, "request has neither a request ID nor a session"))
+			return false
+		}
+		now, issueTime := primary.GetTime(), id.Time(operation.Session.IssueTime)
+		if !operation.Retry && (issueTime < now-maxClockSkew || issueTime > now+maxClockSkew) {
+			respond(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: int64(now)})
+			return false
+		}
+	}
+	if result := s.FindResult(primary, operation); result != nil {
+		primary.AddBarrier(RespondAfter(result, respond))
+		return false
+	}
+	if code, message := primary.CheckCapacity(); code != wire.Code_CODE_OK {
+		respond(MakeError(code, message))
+		return false
+	}
+	return true
+}
+
+// FindResult returns nil if an admitted operation can still be executed. Otherwise it returns the response, which may
+// depend on uncommitted entries and must wait for a Barrier.
+func (s *Service) FindResult(primary partition.Primary, operation *Operation) *wire.Response {
+	if operation.RequestID == "" {
+		state, issueTime := s.loadDeduplicationState(primary), id.Time(operation.Session.IssueTime)
+		if issueTime < state.horizon {
+			return MakeError(wire.Code_CODE_OUTCOME_UNKNOWN, fmt.Sprintf("the operation is older than the deduplication retention of %v",
+				time.Duration(SessionRetention)*time.Microsecond))
+		}
+		if !operation.Retry && issueTime > state.retryBound {
+			return nil
+		}
+	}
+	stored, found := primary.Get(s.makeRecordKey(primary, operation))
+	if !found {
+		return nil
+	}
+	result := &wire.Response{}
+	if operation.RequestID != "" {
+		if binary.BigEndian.Uint64(stored) != operation.BodyHash {
+			result = MakeError(wire.Code_CODE_INVALID_ARGUMENT,
+				fmt.Sprintf("request ID %q was already used with a different request body", operation.RequestID))
+			result.Logged = true
+			return result
+		}
+		stored = stored[8:]
+	}
+	if err := result.UnmarshalVT(stored); err != nil {
+		panic(fmt.Errorf("decode deduplication record: %w", err))
+	}
+	result.Logged = true
+	return result
+}
+
+// RecordResult appends the operation's deduplication record to batch, which must be the next one that the primary
+// proposes, and marks result as logged. It also removes expired records.
+func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch, operation *Operation, result *wire.Response) {
+	size := result.SizeVT()
+	s.valueBuffer = append(s.valueBuffer[:0], make([]byte, size)...)
+	if _, err := result.MarshalToSizedBufferVT(s.valueBuffer); err != nil {
+		panic(err)
+	}
+	result.Logged = true
+	state, now, key := s.loadDeduplicationState(primary), primary.GetTime(), s.makeRecordKey(primary, operation)
+	horizon, retryBound := state.horizon, state.retryBound
+	if operation.RequestID != "" {
+		batch.Put(key, binary.BigEndian.AppendUint64(nil, operation.BodyHash), s.valueBuffer)
+		batch.Put(append(appendTimeKey(nil, primary, keys.KindRequestExpiry, now+RequestRetention), key...))
+	} else {
+		batch.Put(key, s.valueBuffer)
+		if operation.Retry {
+			state.retryBound = max(retryBound, id.Time(operation.Session.IssueTime))
+		}
+	}
+	if now-horizon >= SessionRetention+expiryInterval {
+		state.horizon = now - SessionRetention
+		batch.DeleteRange(keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSession), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
+	}
+	if state.horizon != horizon || state.retryBound != retryBound {
+		batch.Put(makeBoundsKey(primary),
+			binary.BigEndian.AppendUint64(nil, uint64(state.horizon)), binary.BigEndian.AppendUint64(nil, uint64(state.retryBound)))
+	}
+	if now >= state.nextExpiry {
+		state.removeExpiredRequests(primary, batch, now)
+	}
+}
+
+// removeExpiredRequests reads committed state only. The cursor keeps it from deleting a request ID twice, which could
+// remove the record of a later use of that ID.
+func (state *deduplicationState) removeExpiredRequests(primary partition.Primary, batch *partition.Batch, now id.Time) {
+	end := appendTimeKey(nil, primary, keys.KindRequestExpiry, now)
+	start, removedCount := state.expiryCursor, 0
+	state.expiryCursor, state.nextExpiry = end, now+expiryInterval
+	primary.GetCommitted().Scan(start, end, false, func(key, _ []byte) bool {
+		if removedCount == maxExpiredPerWrite {
+			state.expiryCursor, state.nextExpiry = bytes.Clone(key), now
+			return false
+		}
+		batch.Delete(key[len(end):])
+		batch.Delete(key)
+		removedCount++
+		return true
+	})
+}
+
+// Reject answers an admitted operation with an error that depends on the partition's state. The error is logged if
+// another attempt of the operation may still arrive.
+func (s *Service) Reject(primary partition.Primary, operation *Operation, result *wire.Response, respond partition.Responder) {
+	if operation.RequestID == "" && !operation.Retry {
+		primary.AddBarrier(func(succeeded bool) {
+			if !succeeded {
+				result = MakeError(wire.Code_CODE_NOT_PRIMARY, "")
+			}
+			respond(result)
+		})
+		return
+	}
+	var batch partition.Batch
+	s.RecordResult(primary, &batch, operation, result)
+	primary.Propose(batch, RespondAfter(result, respond))
+}

@@ -1,0 +1,117 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// A stored item is its version, big-endian, followed by its value.
+const versionBytes = 8
+
+func decodeItem(stored []byte) (value []byte, version uint64) {
+	return stored[versionBytes:], binary.BigEndian.Uint64(stored)
+}
+
+// makeItemKey returns the storage key of an item. It is valid until the next call.
+func (s *Service) makeItemKey(table id.Table, partitionKey, sortKey string) []byte {
+	s.keyBuffer = append(keys.AppendKeyPrefix(s.keyBuffer[:0], table, partitionKey, keys.KindItem), sortKey...)
+	return s.keyBuffer
+}
+
+// ReadItem returns a copy of an item, or nil if it is absent.
+func (s *Service) ReadItem(reader partition.Reader, table id.Table, partitionKey, sortKey string) *keelsonv1.Item {
+	if item := (&keelsonv1.Item{}); s.readItemInto(item, reader, table, partitionKey, sortKey) {
+		item.Value = bytes.Clone(item.Value)
+		return item
+	}
+	return nil
+}
+
+// readItemInto leaves item.Value valid until the next call on reader.
+func (s *Service) readItemInto(item *keelsonv1.Item, reader partition.Reader, table id.Table, partitionKey, sortKey string) bool {
+	stored, found := reader.Get(s.makeItemKey(table, partitionKey, sortKey))
+	if found {
+		value, version := decodeItem(stored)
+		item.SortKey, item.Value, item.Version = sortKey, value, version
+	}
+	return found
+}
+
+// pageTokenPrefix keeps the token of an empty sort key distinct from the absence of a token.
+const pageTokenPrefix = 'k'
+
+// ScanItems returns one page for a validated request. It fails only if the page token is malformed.
+func ScanItems(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error) {
+	page := &pageBuffer{}
+	return &page.response, page.fill(reader, table, request)
+}
+
+// pageBuffer holds a page of a scan in a few arrays that a later page can reuse.
+type pageBuffer struct {
+	response keelsonv1.ScanResponse
+	items    []keelsonv1.Item
+	// sortKeys and values are the concatenated fields of the items, which end at the offsets in ends.
+	sortKeys, values []byte
+	ends             []itemEnd
+}
+
+type itemEnd struct{ sortKey, value int }
+
+func (p *pageBuffer) fill(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) error {
+	prefix := keys.AppendKeyPrefix(nil, table, request.PartitionKey, keys.KindItem)
+	p.response, p.items = keelsonv1.ScanResponse{Items: p.response.Items[:0]}, p.items[:0]
+	p.sortKeys, p.values, p.ends = p.sortKeys[:0], p.values[:0], p.ends[:0]
+	bounds, err := MakeScanRange(prefix, request)
+	if err != nil || bytes.Compare(bounds.Start, bounds.End) >= 0 {
+		return err
+	}
+	limit := cmp.Or(int(request.Limit), DefaultScanItems)
+	reader.Scan(bounds.Start, bounds.End, request.Reverse, func(key, stored []byte) bool {
+		sortKey := key[len(prefix):]
+		value, version := decodeItem(stored)
+		if len(p.items) == limit || len(p.sortKeys)+len(p.values)+len(sortKey)+len(value) > MaxScanBytes {
+			p.response.NextPageToken = base64.RawURLEncoding.EncodeToString(append([]byte{pageTokenPrefix}, sortKey...))
+			return false
+		}
+		p.sortKeys, p.values = append(p.sortKeys, sortKey...), append(p.values, value...)
+		p.items, p.ends = append(p.items, keelsonv1.Item{Version: version}), append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
+		return true
+	})
+	sortKeys, start := string(p.sortKeys), itemEnd{}
+	for index, end := range p.ends {
+		item := &p.items[index]
+		item.SortKey, item.Value = sortKeys[start.sortKey:end.sortKey], p.values[start.value:end.value:end.value]
+		p.response.Items, start = append(p.response.Items, item), end
+	}
+	return nil
+}
+
+// MakeScanRange intersects the request's bounds with its page token, which names the first sort key of the page.
+func MakeScanRange(prefix []byte, request *keelsonv1.ScanRequest) (keys.Range, error) {
+	startKey, endKey := request.StartKey, request.EndKey
+	if request.PageToken != "" {
+		token, err := base64.RawURLEncoding.DecodeString(request.PageToken)
+		if err != nil || len(token) == 0 || len(token) > 1+MaxKeyBytes || token[0] != pageTokenPrefix {
+			return keys.Range{}, fmt.Errorf("page token %.64q did not come from a scan response", request.PageToken)
+		}
+		firstKey := string(token[1:])
+		if !request.Reverse {
+			startKey = max(startKey, firstKey)
+		} else if endKey == "" || firstKey < endKey {
+			endKey = firstKey + "\x00"
+		}
+	}
+	prefix = prefix[:len(prefix):len(prefix)]
+	if endKey == "" {
+		return keys.Range{Start: append(prefix, startKey...), End: keys.MakePrefixEnd(prefix)}, nil
+	}
+	return keys.Range{Start: append(prefix, startKey...), End: append(prefix, endKey...)}, nil
+}

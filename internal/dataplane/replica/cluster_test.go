@@ -1,0 +1,348 @@
+package replica
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+var (
+	testTable     = &wire.Table{Id: 1, Name: "default", PartitionCount: 1, ReplicaCount: 3}
+	testPartition = id.MakePartition(1, 0)
+)
+
+// mapStore is a partition.Store for one partition.
+type mapStore struct {
+	rows     map[string][]byte
+	progress *wire.Progress
+}
+
+func (s *mapStore) GetReader(id.Partition) partition.Reader { return s }
+
+func (s *mapStore) Get(key []byte) ([]byte, bool) {
+	value, found := s.rows[string(key)]
+	return value, found
+}
+
+func (s *mapStore) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
+	sorted := slices.Sorted(maps.Keys(s.rows))
+	if reverse {
+		slices.Reverse(sorted)
+	}
+	for _, key := range sorted {
+		if key >= string(start) && key < string(end) && !visit([]byte(key), s.rows[key]) {
+			return
+		}
+	}
+}
+
+func (s *mapStore) deleteRange(start, end []byte) {
+	maps.DeleteFunc(s.rows, func(key string, _ []byte) bool { return key >= string(start) && key < string(end) })
+}
+
+func (s *mapStore) Apply(_ id.Partition, batch partition.Batch, progress *wire.Progress) {
+	for mutation := range batch.IterateMutations() {
+		switch mutation.Operation {
+		case partition.OperationPut:
+			s.rows[string(mutation.Key)] = mutation.Value
+		case partition.OperationDelete:
+			delete(s.rows, string(mutation.Key))
+		case partition.OperationDeleteRange:
+			s.deleteRange(mutation.Key, mutation.Value)
+		}
+	}
+	s.progress = proto.CloneOf(progress)
+}
+
+func (s *mapStore) ReplaceRange(partitionID id.Partition, keyRange keys.Range, batch partition.Batch, progress *wire.Progress) {
+	s.deleteRange(keyRange.Start, keyRange.End)
+	s.Apply(partitionID, batch, progress)
+}
+
+func (s *mapStore) Drop(_ id.Partition, keyRange keys.Range) {
+	s.deleteRange(keyRange.Start, keyRange.End)
+	s.progress = nil
+}
+
+func (s *mapStore) LoadProgress(id.Partition) *wire.Progress { return s.progress }
+
+func (s *mapStore) EstimateSize(keys.Range) uint64 { return uint64(len(s.rows)) }
+
+// testNode drives one Host. The WAL position of a record is its index in records.
+type testNode struct {
+	cluster                  *testCluster
+	member                   *wire.Member
+	host                     *Host
+	store, flushedStore      mapStore
+	records                  []*wire.LogRecord
+	releasedCount, syncCount int
+	isCutOff, isSyncBlocked  bool
+	hasDiverged              bool
+	clockError               id.Time
+	reports                  []*wire.Report
+	// onSend, if not nil, observes each message that the node sends.
+	onSend func(*wire.PeerMessage)
+}
+
+type testMessage struct {
+	from, to *testNode
+	message  *wire.PeerMessage
+}
+
+// testCluster delivers messages in order and plays the manager.
+type testCluster struct {
+	t      *testing.T
+	now    time.Duration
+	nodes  []*testNode
+	queue  []testMessage
+	number id.Number
+}
+
+// newTestCluster starts three initial members with node 0 as the primary, and a fourth node for a learner.
+func newTestCluster(t *testing.T) *testCluster {
+	t.Helper()
+	c := &testCluster{t: t, now: time.Second, number: id.MakeNumber(1, 0)}
+	for _, replicaID := range []uint64{1, 2, 3, 1000} {
+		nodeID := uint64(len(c.nodes) + 1)
+		node := &testNode{cluster: c, member: &wire.Member{NodeId: nodeID, StoreId: nodeID, ReplicaId: replicaID}}
+		node.flushedStore.rows = map[string][]byte{}
+		c.nodes = append(c.nodes, node)
+		node.restartHost()
+	}
+	c.reconfigurePartition(0, 0, []int{0, 1, 2}, []int{0, 1, 2})
+	c.finalizeConfiguration(0)
+	return c
+}
+
+func (n *testNode) Send(to id.Node, _ wire.Lane, message *wire.PeerMessage) bool {
+	if n.onSend != nil {
+		n.onSend(message)
+	}
+	n.cluster.queue = append(n.cluster.queue, testMessage{n, n.cluster.nodes[to-1], proto.CloneOf(message)})
+	return true
+}
+
+func (n *testNode) Report(report *wire.Report) { n.reports = append(n.reports, report) }
+
+func (n *testNode) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
+	n.records = append(n.records, proto.CloneOf(record))
+	return id.Position(len(n.records) - 1), id.Position(len(n.records))
+}
+
+func (n *testNode) ReadRecord(start id.Position) *wire.LogRecord {
+	if int(start) < n.releasedCount {
+		n.cluster.t.Fatalf("read of released position %d", start)
+	}
+	return n.records[start]
+}
+
+func (n *testNode) GetDiskState() DiskState                { return DiskReady }
+func (n *testNode) GetSyncDuration() time.Duration         { return 0 }
+func (n *testNode) ReserveCopyBandwidth(int) time.Duration { return 10 * time.Millisecond }
+func (n *testNode) RaisePeerMark(id.Store, id.Position)    {}
+func (n *testNode) HandleDivergence(id.Partition)          { n.hasDiverged = true }
+func (n *testNode) StartPrimary(partition.Primary)         {}
+func (n *testNode) StopPrimary(partition.Primary)          {}
+
+func (n *testNode) setTime() {
+	const wallTimeOrigin = 1e15
+	n.host.SetTime(n.cluster.now, wallTimeOrigin+toPartitionTime(n.cluster.now)+n.clockError)
+}
+
+// restartHost loses the unsynced records and the unflushed data.
+func (n *testNode) restartHost() {
+	n.records, n.store = n.records[:n.syncCount], mapStore{maps.Clone(n.flushedStore.rows), n.flushedStore.progress}
+	n.host = NewHost(Config{
+		Node: id.Node(n.member.NodeId), StoreID: id.Store(n.member.StoreId), Environment: n, Store: &n.store, Observer: n, ChunkBytes: 100,
+	})
+	for position := n.releasedCount; position < len(n.records); position++ {
+		n.host.Replay(id.Position(position), proto.CloneOf(n.records[position]))
+	}
+	n.setTime()
+	if err := n.host.Recover(id.Position(len(n.records))); err != nil {
+		n.cluster.t.Fatal(err)
+	}
+}
+
+// writeCheckpoint returns the position before which the WAL may be released after a sync.
+func (n *testNode) writeCheckpoint(isForced bool) int {
+	end, limit := id.Position(len(n.records)), id.Position(0)
+	if isForced {
+		limit = end
+	}
+	n.host.BeginCheckpoint()
+	n.flushedStore = mapStore{maps.Clone(n.store.rows), n.store.progress}
+	return int(min(end, n.host.FinishCheckpoint(end, limit)))
+}
+
+func (n *testNode) runCheckpoint(isForced bool) {
+	needed := n.writeCheckpoint(isForced)
+	n.syncCount, n.releasedCount = len(n.records), needed
+	n.host.HandleDurable(id.Position(n.syncCount))
+}
+
+func (n *testNode) findReport(reportType wire.ReportType, number id.Number) *wire.Report {
+	for _, report := range slices.Backward(n.reports) {
+		if report.Type == reportType && id.Number(report.Number) == number {
+			return report
+		}
+	}
+	return nil
+}
+
+func (n *testNode) getPrimary() *Primary {
+	primary, _ := n.host.FindPrimary(testPartition)
+	return primary
+}
+
+// runUntilIdle syncs and delivers until nothing is left, without advancing time.
+func (c *testCluster) runUntilIdle() {
+	for isActive := true; isActive; {
+		isActive = false
+		for _, node := range c.nodes {
+			if node.host.NeedsCheckpoint() {
+				node.runCheckpoint(false)
+			}
+			if !node.isSyncBlocked && node.syncCount < len(node.records) {
+				node.syncCount, isActive = len(node.records), true
+				node.host.HandleDurable(id.Position(node.syncCount))
+			}
+			node.host.Flush()
+		}
+		queue := c.queue
+		c.queue = nil
+		for _, delivery := range queue {
+			if isActive = true; !delivery.from.isCutOff && !delivery.to.isCutOff {
+				delivery.to.host.HandleMessage(getAddress(delivery.from.member).Peer, delivery.message)
+			}
+		}
+	}
+}
+
+func (c *testCluster) advanceTime(duration time.Duration) {
+	for end := c.now + duration; c.now < end; {
+		c.now += 5 * time.Millisecond
+		for _, node := range c.nodes {
+			node.setTime()
+			node.host.Tick()
+		}
+		c.runUntilIdle()
+	}
+}
+
+func (c *testCluster) listMembers(indexes []int) (members []*wire.Member) {
+	for _, index := range indexes {
+		members = append(members, c.nodes[index].member)
+	}
+	return members
+}
+
+func (c *testCluster) sendOrder(index int, order *wire.Order) {
+	order.Partition, order.ReplicaId, order.Number = uint64(testPartition), c.nodes[index].member.ReplicaId, uint64(c.number)
+	c.nodes[index].host.HandleOrder(order)
+	c.runUntilIdle()
+}
+
+// sealReplicas proposes the next number and seals the members that are not cut off.
+func (c *testCluster) sealReplicas(indexes []int) {
+	c.number++
+	for _, index := range indexes {
+		if !c.nodes[index].isCutOff {
+			initial := &wire.Configuration{Number: uint64(id.InitialNumber), NewVoters: c.listMembers([]int{0, 1, 2}), Table: testTable}
+			c.sendOrder(index, &wire.Order{Type: wire.OrderType_ORDER_TYPE_SEAL, Configuration: initial})
+		}
+	}
+}
+
+func (c *testCluster) promoteReplica(primary, source int, oldVoters, newVoters []int) {
+	report := c.nodes[source].findReport(wire.ReportType_REPORT_TYPE_SEALED, c.number)
+	c.sendOrder(primary, &wire.Order{
+		Type: wire.OrderType_ORDER_TYPE_PROMOTE, Source: c.nodes[source].member, LastNumber: report.LastNumber, LastIndex: report.LastIndex,
+		Configuration: &wire.Configuration{OldVoters: c.listMembers(oldVoters), NewVoters: c.listMembers(newVoters), Table: testTable},
+	})
+}
+
+func (c *testCluster) reconfigurePartition(primary, source int, oldVoters, newVoters []int) {
+	c.sealReplicas(slices.Concat(oldVoters, newVoters))
+	c.promoteReplica(primary, source, oldVoters, newVoters)
+}
+
+func (c *testCluster) finalizeConfiguration(primary int) {
+	c.t.Helper()
+	c.sendOrder(primary, &wire.Order{Type: wire.OrderType_ORDER_TYPE_FINALIZE})
+	if !c.nodes[primary].findReport(wire.ReportType_REPORT_TYPE_STATUS, c.number).GetSettled() {
+		c.t.Fatalf("node %d did not settle configuration %v", primary, c.number)
+	}
+}
+
+func makeKey(name string) []byte {
+	return append(keys.AppendKeyPrefix(nil, 1, "key", keys.KindItem), name...)
+}
+
+type outcome string
+
+const (
+	outcomePending   outcome = "pending"
+	outcomeSucceeded outcome = "succeeded"
+	outcomeFailed    outcome = "failed"
+)
+
+func trackOutcome() (*outcome, partition.Completion) {
+	result := outcomePending
+	return &result, func(succeeded bool) {
+		if result = outcomeFailed; succeeded {
+			result = outcomeSucceeded
+		}
+	}
+}
+
+// putValue proposes a write. An empty value deletes the key.
+func (c *testCluster) putValue(primary int, name, value string) *outcome {
+	var batch partition.Batch
+	if value == "" {
+		batch.Delete(makeKey(name))
+	} else {
+		batch.Put(makeKey(name), []byte(value))
+	}
+	result, done := trackOutcome()
+	c.nodes[primary].getPrimary().Propose(batch, done)
+	c.runUntilIdle()
+	return result
+}
+
+func (c *testCluster) confirmRead(primary int) *outcome {
+	result, done := trackOutcome()
+	c.nodes[primary].getPrimary().Confirm(done)
+	c.runUntilIdle()
+	return result
+}
+
+func (c *testCluster) requireOutcome(actual *outcome, expected outcome) {
+	c.t.Helper()
+	if *actual != expected {
+		c.t.Fatalf("the operation's outcome is %q, expected %q", *actual, expected)
+	}
+}
+
+func (c *testCluster) requireValue(index int, name, expected string) {
+	c.t.Helper()
+	if actual, _ := c.nodes[index].store.Get(makeKey(name)); string(actual) != expected {
+		c.t.Fatalf("node %d has %q for key %q, expected %q", index, actual, name, expected)
+	}
+}
+
+func (c *testCluster) requireSameData(first, second int) {
+	c.t.Helper()
+	if firstRows, secondRows := c.nodes[first].store.rows, c.nodes[second].store.rows; !maps.EqualFunc(firstRows, secondRows, bytes.Equal) {
+		c.t.Fatalf("node %d has %q, node %d has %q", first, firstRows, second, secondRows)
+	}
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
+)
+
+const (
+	// A round is sent to every voter instead of a bare quorum after hedgeFactor times the Host's mean time of a round,
+	// and at least minHedgeDelay. A fixed delay would double the messages exactly when the node is busy.
+	minHedgeDelay = 4 * time.Millisecond
+	hedgeFactor   = 4
+	// The time between two retransmissions of a round doubles from hedgeInterval to maxHedgeInterval. At a fixed
+	// interval, they alone keep a congested network congested (journal/overload-collapse.md).
+	hedgeInterval    = 50 * time.Millisecond
+	maxHedgeInterval = 500 * time.Millisecond
+)
+
+// confirmation holds the reads that wait for a quorum to confirm that it has promised no higher number. Round IDs
+// rise within a term, and a confirmed round covers all earlier ones.
+type confirmation struct {
+	// round is the latest round that has begun.
+	round uint64
+	reads []waitingRead
+	// targets holds the members that completed the last round, or every voter.
+	targets quorum.Set
+	// waitStart is the time of the last progress while reads wait, and otherwise 0.
+	waitStart, hedgeDeadline time.Duration
+}
+
+type waitingRead struct {
+	round uint64
+	done  partition.Completion
+}
+
+// Confirm implements partition.Primary.
+func (p *Primary) Confirm(done partition.Completion) {
+	c := &p.confirmation
+	c.reads = append(c.reads, waitingRead{c.round + 1, done})
+	p.host.waitingReadCount++
+	p.replica.markDirty()
+}
+
+// AreReadsStalled reports whether reads have waited too long for a quorum. New reads should be refused.
+func (p *Primary) AreReadsStalled() bool { return p.hasExceededStallTimeout(p.confirmation.waitStart) }
+
+func (p *Primary) startRound() {
+	c := &p.confirmation
+	if len(c.reads) == 0 || c.reads[len(c.reads)-1].round <= c.round {
+		return
+	}
+	c.round++
+	if c.waitStart == 0 {
+		p.restartRoundTimers()
+	}
+	p.sendRound()
+	// The primary may be a quorum by itself.
+	p.completeReads()
+}
+
+func (p *Primary) restartRoundTimers() {
+	c, now := &p.confirmation, p.host.now
+	c.waitStart, c.hedgeDeadline = now, now+max(hedgeFactor*p.host.meanRoundTime, minHedgeDelay)
+	c.hedgeDeadline = c.hedgeDeadline.Truncate(minHedgeDelay) + minHedgeDelay // The replicas share a wake-up.
+	p.replica.scheduleTick(c.hedgeDeadline)
+}
+
+func (p *Primary) sendRound() {
+	c, r := &p.confirmation, p.replica
+	for index, f := range p.followers {
+		if c.targets.Contains(index+1) && f.confirmedRound < c.round {
+			message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM, f.address, r.promised)
+			message.Round = c.round
+			r.sendMessage(f.address, message)
+		}
+	}
+}
+
+func (p *Primary) hedgeRound() {
+	c, now := &p.confirmation, p.host.now
+	// A change of the quorum can complete a round without a message.
+	p.completeReads()
+	if c.waitStart == 0 {
+		return
+	}
+	if now >= c.hedgeDeadline {
+		c.targets, c.hedgeDeadline = p.quorum.Old|p.quorum.New, now+min(max(now-c.waitStart, hedgeInterval), maxHedgeInterval)
+		p.sendRound()
+	}
+	p.replica.scheduleTick(c.hedgeDeadline)
+}
+
+func (p *Primary) completeReads() {
+	c := &p.confirmation
+	if len(c.reads) == 0 {
+		return
+	}
+	round := findAgreed(p, p.quorum, c.round, func(f *follower) uint64 { return f.confirmedRound })
+	if round < c.reads[0].round {
+		return
+	}
+	c.targets = p.selectMembers(func(f *follower) bool { return f.confirmedRound >= round })
+	p.host.meanRoundTime += (min(p.host.now-c.waitStart, hedgeInterval) - p.host.meanRoundTime) / 16
+	if c.waitStart = 0; round < c.round {
+		p.restartRoundTimers()
+	}
+	count := 0
+	for ; count < len(c.reads) && c.reads[count].round <= round; count++ {
+		c.reads[count].done(true)
+	}
+	c.reads = fifo.DropPrefix(c.reads, count)
+	p.host.waitingReadCount -= count
+}
+
+func (p *Primary) failReads() {
+	reads := p.confirmation.reads
+	p.confirmation.reads = nil
+	p.host.waitingReadCount -= len(reads)
+	for _, read := range reads {
+		read.done(false)
+	}
+}

@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	chunkTimeout = 3 * time.Second
+	// chunkRetryDelay follows a refusal. The source usually lacks only the latest commit index.
+	chunkRetryDelay = 10 * time.Millisecond
+	// failedSourceDelay is the time for which other sources take precedence over one that did not answer.
+	failedSourceDelay = 30 * time.Second
+	// maxChunkBytes bounds the size that a source accepts in a request.
+	maxChunkBytes = 4 << 20
+	// MaxChunkGrowth is the ratio of the largest chunk of a copy to Config.ChunkBytes.
+	MaxChunkGrowth = 8
+)
+
+// copier pulls a replica's data in chunks, in key order, while the replica applies the live log. Its cursor is
+// replica.progress.CopyCursor. It exists until the data is complete and durable.
+//
+// A chunk may be newer than the applied index, because the entries in between are idempotent. It must not be older,
+// so the applied index stays at or below requestIndex while a request is outstanding.
+type copier struct {
+	replica *replica
+	// requestID is 0 while no request is outstanding.
+	requestID    uint64
+	requestIndex id.Index
+	source       address
+	// deadline is the timeout of the outstanding request, or the time of the next one.
+	deadline   time.Duration
+	avoidUntil map[id.Replica]time.Duration
+	// refusalCount is the number of refusals since the last chunk.
+	refusalCount int
+	totalBytes   uint64
+	// chunkBytes is as small as the round trip allows, because a chunk holds the lock of both shards.
+	chunkBytes int
+}
+
+func (r *replica) startCopy() {
+	r.copy = &copier{replica: r, avoidUntil: map[id.Replica]time.Duration{}, chunkBytes: r.host.config.ChunkBytes}
+	r.copy.delayRequest(0)
+}
+
+// hasAllData reports whether the store holds the complete state at the applied index.
+func (r *replica) hasAllData() bool {
+	return len(r.progress.CopyCursor) == 0 && r.progress.AppliedIndex >= r.progress.CopyIndex
+}
+
+func (c *copier) limitApply(limit id.Index) id.Index {
+	if c.requestID == 0 {
+		return limit
+	}
+	return min(limit, c.requestIndex)
+}
+
+func (c *copier) delayRequest(delay time.Duration) {
+	c.deadline = c.replica.host.now + delay
+	c.replica.scheduleTick(c.deadline)
+}
+
+func (c *copier) handleTick() {
+	r, h := c.replica, c.replica.host
+	switch {
+	case len(r.progress.CopyCursor) == 0:
+	case h.now < c.deadline:
+		r.scheduleTick(c.deadline)
+	case c.requestID != 0:
+		c.abandonRequest(failedSourceDelay)
+	case r.resetEnd > h.durable || h.environment.GetDiskState() != DiskReady:
+		c.delayRequest(chunkRetryDelay)
+	default:
+		// Entries that were held back for a refused request stay unapplied, so that a slower source can reach them.
+		c.sendRequest(r.progress.CopyCursor, r.getApplied())
+	}
+}
+
+func (c *copier) abandonRequest(avoidFor time.Duration) {
+	c.requestID, c.avoidUntil[c.source.replica] = 0, c.replica.host.now+avoidFor
+	c.delayRequest(chunkRetryDelay)
+}
+
+func (c *copier) handleDisconnect(node id.Node) {
+	if c.requestID != 0 && c.source.Node == node {
+		c.abandonRequest(failedSourceDelay)
+	}
+}
+
+// selectSource prefers secondaries to the primary, and otherwise the voter whose failure is the oldest.
+func (c *copier) selectSource() (source address, found bool) {
+	r := c.replica
+	configuration := r.getConfiguration()
+	voters := configuration.NewVoters
+	var bestRank time.Duration
+	for offset := range voters {
+		// The rotation spreads the copies of many partitions over their secondaries.
+		candidate := getAddress(voters[(offset+int(r.partition.GetIndex()))%len(voters)])
+		var rank time.Duration
+		if avoidUntil := c.avoidUntil[candidate.replica]; avoidUntil > r.host.now {
+			rank = avoidUntil
+		} else if candidate.Node == id.Node(configuration.PrimaryNodeId) {
+			rank = 1
+		}
+		if candidate.replica != r.id && (!found || rank < bestRank) {
+			source, bestRank, found = candidate, rank, true
+		}
+	}
+	return source, found
+}
+
+func (c *copier) sendRequest(startKey []byte, minimumIndex id.Index) {
+	r, h := c.replica, c.replica.host
+	source, found := c.selectSource()
+	if !found {
+		c.delayRequest(chunkTimeout)
+		return
+	}
+	h.nextRequestID++
+	c.requestID, c.requestIndex, c.source = h.nextRequestID, minimumIndex, source
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST, source, 0)
+	message.Round, message.Index = c.requestID, uint64(minimumIndex)
+	message.Chunk = &wire.Chunk{StartKey: startKey, MaxBytes: uint32(c.chunkBytes), TotalBytes: c.totalBytes}
+	h.environment.Send(source.Node, wire.Lane_LANE_BULK, message)
+	c.delayRequest(chunkTimeout)
+}
+
+func (c *copier) handleResponse(from address, message *wire.PeerMessage) {
+	if c.requestID == 0 || message.Round != c.requestID || from != c.source {
+		return
+	}
+	switch message.Type {
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK:
+		c.installChunk(message.Chunk, id.Index(message.Index))
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED:
+		// The delay grows, so that two sources that keep refusing cannot hide a third.
+		c.refusalCount++
+		c.abandonRequest(min(chunkRetryDelay<<min(c.refusalCount, 16), failedSourceDelay))
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING:
+		c.abandonRequest(failedSourceDelay)
+	default:
+	}
+}
+
+func (c *copier) installChunk(chunk *wire.Chunk, chunkIndex id.Index) {
+	r, h := c.replica, c.replica.host
+	progress := &r.progress
+	// Request IDs restart with the process, so a response can belong to a request of an earlier one.
+	if chunkIndex < r.getApplied() || !bytes.Equal(chunk.StartKey, progress.CopyCursor) {
+		return
+	}
+	c.requestID, c.refusalCount, c.totalBytes = 0, 0, chunk.TotalBytes
+	progress.CopyCursor, progress.CopyIndex = chunk.EndKey, max(progress.CopyIndex, uint64(chunkIndex))
+	progress.CopiedBytes += uint64(len(chunk.Data))
+	h.statistics.CopiedBytes += uint64(len(chunk.Data))
+	delay := h.environment.ReserveCopyBandwidth(len(chunk.Data))
+	if delay == 0 {
+		c.chunkBytes = min(c.chunkBytes*17/16, MaxChunkGrowth*h.config.ChunkBytes)
+	} else {
+		c.chunkBytes = max(c.chunkBytes*7/8, h.config.ChunkBytes)
+	}
+	switch {
+	case bytes.Equal(chunk.EndKey, r.keyRange.End):
+		progress.CopyCursor = nil
+	case delay == 0 && h.environment.GetDiskState() == DiskReady:
+		// The source reads the next chunk while this one is stored.
+		c.sendRequest(chunk.EndKey, min(r.commit, r.durableIndex))
+	default:
+		c.delayRequest(delay)
+	}
+	h.config.Store.ReplaceRange(r.partition, keys.Range{Start: chunk.StartKey, End: chunk.EndKey}, chunk.Data, progress)
+	r.applyCommitted()
+}
+
+func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
+	store := r.host.config.Store
+	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED, from, 0)
+	response.Round = request.Round
+	if r.copy == nil && r.getApplied() >= id.Index(request.Index) {
+		chunk, maxBytes := request.Chunk, min(int(request.Chunk.MaxBytes), maxChunkBytes)
+		var batch partition.Batch
+		chunk.EndKey = r.visitChunk(chunk.StartKey, maxBytes, func(key, value []byte) {
+			if len(batch) >= maxBytes/16 && cap(batch) < maxBytes {
+				batch = append(make(partition.Batch, 0, maxBytes+maxBytes/8), batch...)
+			}
+			batch.Put(key, value)
+		})
+		if chunk.Data = batch; chunk.TotalBytes == 0 {
+			chunk.TotalBytes = max(1, store.EstimateSize(r.keyRange))
+		}
+		response.Type, response.Index, response.Chunk = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK, r.progress.AppliedIndex, chunk
+	}
+	r.host.environment.Send(from.Node, wire.Lane_LANE_BULK, response)
+	if r.copy == nil && r.commit < id.Index(request.Index) {
+		// An idle primary does not repeat a commit index that was lost.
+		r.requestCommit()
+	}
+}
+
+// visitChunk visits the keys from startKey on until their size reaches maxBytes, and returns the end of that range.
+func (r *replica) visitChunk(startKey []byte, maxBytes int, visit func(key, value []byte)) (endKey []byte) {
+	endKey, byteCount := r.keyRange.End, 0
+	r.host.config.Store.GetReader(r.partition).Scan(startKey, endKey, false, func(key, value []byte) bool {
+		if byteCount >= maxBytes {
+			endKey = bytes.Clone(key)
+			return false
+		}
+		byteCount += len(key) + len(value)
+		visit(key, value)
+		return true
+	})
+	return endKey
+}

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// minFetchTimeout is the first timeout of a FETCH. It doubles with each resend, up to maxProbeInterval, and stays there:
+// a duplicate costs the source as many WAL reads as the original, so a fixed interval would overload a slow source.
+const minFetchTimeout = 100 * time.Millisecond
+
+// fetch is the state of a promoted replica that lacks a suffix of the source's log.
+type fetch struct {
+	order *wire.Order
+	// cursor is the highest index known to match the source's log.
+	cursor id.Index
+	// deadline is the time at which the last FETCH is resent.
+	deadline    time.Duration
+	resendCount int
+}
+
+func (r *replica) continueFetch() {
+	order := r.fetch.order
+	if r.log.containsEntry(id.Number(order.LastNumber), id.Index(order.LastIndex)) {
+		r.fetch = nil
+		r.startPrimary(order.Configuration)
+	} else {
+		r.sendFetch()
+	}
+}
+
+func (r *replica) sendFetch() {
+	source, last := getAddress(r.fetch.order.Source), r.log.getLastIndex()
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH, source, r.promised)
+	message.Index = uint64(r.fetch.cursor)
+	message.HintIndex, message.IndexNumber = uint64(last), uint64(r.log.findRun(last).number)
+	r.sendMessage(source, message)
+	r.fetch.deadline = r.host.now + retry.DoubleDelay(minFetchTimeout, r.fetch.resendCount, maxProbeInterval)
+	r.scheduleTick(r.fetch.deadline)
+}
+
+func (r *replica) tickFetch() {
+	if r.host.now < r.fetch.deadline {
+		r.scheduleTick(r.fetch.deadline)
+		return
+	}
+	r.fetch.resendCount++
+	r.sendFetch()
+}
+
+func (r *replica) abortFetch() {
+	r.fetch = nil
+	r.sendReport(wire.ReportType_REPORT_TYPE_REFUSED, r.promised)
+}
+
+// handleFetch serves the log that this replica reported for the promised number. Only the primary of that number can
+// change it, and that primary is the requester.
+func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
+	if id.Number(request.Number) != r.promised {
+		return
+	}
+	previous := min(max(id.Index(request.Index), r.log.getBaseIndex()), r.log.getLastIndex())
+	// Logs that share an entry are equal up to it. This keeps the progress of an earlier attempt that timed out.
+	if last := id.Index(request.HintIndex); last > previous && r.log.containsEntry(id.Number(request.IndexNumber), last) {
+		previous = last
+	}
+	entries, byteCount := r.readMessageEntries(previous + 1)
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED, from, r.promised)
+	message.Index, message.IndexNumber, message.Entries = uint64(previous), uint64(r.log.findRun(previous).number), entries
+	r.host.environment.Send(from.Node, selectLane(byteCount), message)
+}
+
+func (r *replica) handleFetched(message *wire.PeerMessage) {
+	previous := id.Index(message.Index)
+	end := previous + id.Index(len(message.Entries))
+	if end <= r.fetch.cursor {
+		return
+	}
+	if previous > r.fetch.cursor && !r.log.containsEntry(id.Number(message.IndexNumber), previous) {
+		// The source no longer has the entries that this replica lacks.
+		r.abortFetch()
+		return
+	}
+	r.mergeEntries(message.Entries)
+	r.fetch.cursor = end
+	r.continueFetch()
+}

@@ -1,0 +1,325 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// maxAppendBytes is the size after which an APPEND takes no further entry.
+	maxAppendBytes = 256 << 10
+	// bulkThresholdBytes is the size from which a message takes the bulk lane.
+	bulkThresholdBytes = 128 << 10
+	// maxInflightBytes is the size of unacknowledged entries after which a follower gets no further APPEND.
+	maxInflightBytes = 8 << 20
+	// maxCatchUpInflightBytes replaces maxInflightBytes for entries that are read from the WAL.
+	maxCatchUpInflightBytes = 2 * maxAppendBytes
+	// maxCatchUpMessages bounds the messages that one event reads from the WAL. Each acknowledgement is another event.
+	maxCatchUpMessages = 2
+	// appendTimeout is the time without an acknowledgement after which the primary probes a follower.
+	appendTimeout = 300 * time.Millisecond
+	// The interval between two probes doubles from maintenanceInterval to maxProbeInterval.
+	maxProbeInterval = time.Second
+	// commitNoticeDelay is the time after which a follower is told the commit index if no APPEND has carried it.
+	commitNoticeDelay = 500 * time.Millisecond
+	// levelEntryCount is the highest lag of a follower that is level.
+	levelEntryCount = 2000
+)
+
+// follower is the primary's view of another voter or a learner.
+type follower struct {
+	address
+	// match is the highest acknowledged index, and consistentMatch the highest one acknowledged with complete data.
+	match, consistentMatch id.Index
+	next                   id.Index
+	// A probing follower gets no entries until it has answered an empty APPEND at next-1.
+	isProbing     bool
+	probeInterval time.Duration
+	// deadline is the time of the next probe.
+	deadline time.Duration
+	// waitStart is the time of the oldest unanswered message, or 0.
+	waitStart time.Duration
+
+	inflight      []inflightAppend
+	inflightBytes int
+	// credit is the size of the new entries that the follower allows while it lags by more than Config.MaxLagBytes.
+	credit           int
+	lastProgressTime time.Duration
+	// bulkIndex is the last index sent on the bulk lane. Later messages follow on that lane until it is acknowledged,
+	// so that they do not overtake it.
+	bulkIndex id.Index
+	// resetIndex is the base of the last RESET.
+	resetIndex id.Index
+	// The indexes that the follower was last told.
+	sentCommit, sentStable, sentRetain id.Index
+	lastSendTime                       time.Duration
+
+	confirmedRound uint64
+	clock          clockSample
+
+	isDiskFull, isSuperseded, isLevel bool
+}
+
+type inflightAppend struct {
+	lastIndex id.Index
+	byteCount int
+}
+
+func (p *Primary) makeFollower(target address) *follower {
+	return &follower{address: target, next: p.replica.log.getLastIndex() + 1}
+}
+
+func (f *follower) isConsistent() bool { return f.match != 0 && f.consistentMatch == f.match }
+
+func selectLane(byteCount int) wire.Lane {
+	if byteCount >= bulkThresholdBytes {
+		return wire.Lane_LANE_BULK
+	}
+	return wire.Lane_LANE_DEFAULT
+}
+
+func (f *follower) selectLane(byteCount int) wire.Lane {
+	if f.bulkIndex > f.match {
+		return wire.Lane_LANE_BULK
+	}
+	return selectLane(byteCount)
+}
+
+func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
+	r := p.replica
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, f.address, r.promised)
+	message.Index, message.IndexNumber = uint64(f.next-1), uint64(r.log.findRun(f.next-1).number)
+	message.CommitIndex, message.StableIndex, message.RetainIndex = uint64(r.commit), uint64(r.stable), uint64(r.retain)
+	// A primary acknowledges nothing to its followers, so only this makes them witnesses of a rollback of its disk.
+	message.DurablePosition = uint64(p.host.durable)
+	f.sentCommit, f.sentStable, f.sentRetain, f.lastSendTime = r.commit, r.stable, r.retain, p.host.now
+	return message
+}
+
+// sendEntries pipelines entries to f, including those that the primary has not synced yet.
+func (p *Primary) sendEntries(f *follower) {
+	r, h := p.replica, p.host
+	if f.isProbing || f.next > r.log.getLastIndex() || (f.isDiskFull && p.hasWritableQuorum()) {
+		return
+	}
+	if f.next <= r.log.getBaseIndex() {
+		p.startProbing(f, f.next-1)
+		return
+	}
+	for uncachedCount := 0; f.next <= r.log.getLastIndex() && f.inflightBytes < maxInflightBytes; {
+		if f.next < r.log.getFirstCachedIndex() {
+			if f.inflightBytes >= maxCatchUpInflightBytes || h.congested[f.Node] || uncachedCount == maxCatchUpMessages {
+				return
+			}
+			uncachedCount++
+		}
+		entries, byteCount := r.readMessageEntries(f.next)
+		lastIndex := f.next - 1 + id.Index(len(entries))
+		message := p.makeAppend(f)
+		message.Entries = entries
+		if len(f.inflight) == 0 {
+			f.deadline = h.now + appendTimeout
+		}
+		p.startWaiting(f)
+		if !h.environment.Send(f.Node, f.selectLane(byteCount), message) {
+			h.congested[f.Node] = true
+			return
+		}
+		if selectLane(byteCount) == wire.Lane_LANE_BULK {
+			f.bulkIndex = lastIndex
+		}
+		f.next, f.inflightBytes = lastIndex+1, f.inflightBytes+byteCount
+		f.inflight = append(f.inflight, inflightAppend{lastIndex, byteCount})
+	}
+}
+
+func (p *Primary) startWaiting(f *follower) {
+	if f.waitStart == 0 {
+		f.waitStart = p.host.now
+	}
+	p.replica.scheduleMaintenance()
+}
+
+// sendIndexes sends an APPEND without entries.
+func (p *Primary) sendIndexes(f *follower, isProbe bool) {
+	f.next = max(f.next, p.replica.log.getBaseIndex()+1)
+	message := p.makeAppend(f)
+	message.Probe = isProbe
+	p.host.environment.Send(f.Node, f.selectLane(0), message)
+	if isProbe {
+		f.probeInterval = min(max(2*f.probeInterval, maintenanceInterval), maxProbeInterval)
+		f.deadline = p.host.now + f.probeInterval
+		p.startWaiting(f)
+	}
+}
+
+// startProbing forgets the entries in flight and asks whether f holds the entry at previous.
+func (p *Primary) startProbing(f *follower, previous id.Index) {
+	f.isProbing, f.next = true, previous+1
+	f.inflight, f.inflightBytes = nil, 0
+	p.sendIndexes(f, true)
+}
+
+func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
+	r, h := p.replica, p.host
+	index := id.Index(message.Index)
+	if index > r.log.getLastIndex() {
+		panic("partition " + r.partition.String() + ": a follower acknowledged an entry that the primary does not have")
+	}
+	if index > f.match {
+		f.match, f.deadline, f.lastProgressTime = index, h.now+appendTimeout, h.now
+	}
+	if !message.Copying {
+		f.consistentMatch = max(f.consistentMatch, index)
+	}
+	// A probe proves that the follower is alive, not that its disk makes progress.
+	// While it has not synced through the base, ending the probe would only start the next one at once.
+	if index >= f.match && (f.isProbing && f.match >= r.log.getBaseIndex() || f.next <= f.match) {
+		f.isProbing, f.probeInterval, f.next = false, 0, f.match+1
+	}
+	count := 0
+	for ; count < len(f.inflight) && f.inflight[count].lastIndex <= f.match; count++ {
+		f.inflightBytes -= f.inflight[count].byteCount
+		f.credit = min(f.credit+f.inflight[count].byteCount/2, maxInflightBytes)
+	}
+	f.inflight = fifo.DropPrefix(f.inflight, count)
+	if f.waitStart = 0; len(f.inflight) > 0 {
+		f.waitStart = h.now
+	}
+	f.isDiskFull = message.DiskFull
+	p.sampleClock(f, id.Time(message.WallTime))
+	p.advanceCommit()
+	if f.next <= r.log.getLastIndex() {
+		r.markDirty()
+	}
+	r.scheduleMaintenance()
+	if !f.isLevel && p.isLevel(f) {
+		f.isLevel = true
+		if p.isLearner(f) {
+			r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+		}
+	}
+}
+
+func (p *Primary) handleRejected(f *follower, message *wire.PeerMessage) {
+	rejected := id.Index(message.Index)
+	if rejected <= f.match || (f.isProbing && rejected != f.next-1) {
+		return // The answer to an older message.
+	}
+	if rejected <= p.replica.log.getBaseIndex() {
+		p.sendReset(f, p.replica.stable)
+		return
+	}
+	f.probeInterval = 0
+	p.startProbing(f, max(f.match, min(id.Index(message.HintIndex), rejected-1)))
+}
+
+// handleMissing creates a learner, or an initial member that has missed every Seal.
+func (p *Primary) handleMissing(f *follower) {
+	r := p.replica
+	switch {
+	case f.match != 0:
+	case !f.isProbing:
+		p.startProbing(f, f.next-1)
+	case p.isLearner(f) && r.stable >= p.finalIndex:
+		p.sendReset(f, r.stable)
+	case f.replica.IsInitial() && r.log.getBaseIndex() == 1:
+		p.sendReset(f, 1)
+	case f.replica.IsInitial():
+		p.sendReset(f, r.stable)
+	}
+}
+
+// sendReset makes f follow the log from index and copy the data.
+func (p *Primary) sendReset(f *follower, index id.Index) {
+	r := p.replica
+	if f.resetIndex >= r.log.getBaseIndex() && f.resetIndex > f.match {
+		// An unanswered RESET may have arrived, and a later base would restart its copy.
+		index = f.resetIndex
+	}
+	f.isProbing, f.isLevel, f.next, f.resetIndex = true, false, index+1, index
+	f.inflight, f.inflightBytes, f.bulkIndex = nil, 0, 0
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.address, r.promised)
+	message.Base, message.Learner = r.log.makeBase(index), p.isLearner(f)
+	r.sendMessage(f.address, message)
+	p.startWaiting(f)
+}
+
+// tickFollower resends what may be lost, and reports whether f needs further ticks.
+func (p *Primary) tickFollower(f *follower) (isActive bool) {
+	r, now := p.replica, p.host.now
+	switch {
+	case len(f.inflight) > 0:
+		if now >= f.deadline {
+			// A slow follower has the entries and accepts this probe, so nothing is sent twice.
+			p.sendIndexes(f, true)
+		}
+	case f.isProbing || f.isDiskFull || !f.isConsistent():
+		if now >= f.deadline {
+			p.sendIndexes(f, true)
+		}
+	case f.next <= r.log.getLastIndex():
+	case f.sentCommit == r.commit && f.sentStable == r.stable && f.sentRetain == r.retain:
+		return false
+	case now-f.lastSendTime >= commitNoticeDelay:
+		p.sendIndexes(f, false)
+	}
+	if !f.isProbing && p.hasExceededStallTimeout(f.waitStart) {
+		p.startProbing(f, f.next-1)
+	}
+	p.sendEntries(f)
+	return true
+}
+
+func (p *Primary) handleDisconnect(node id.Node) {
+	for index, f := range p.followers {
+		if f.Node != node {
+			continue
+		}
+		if len(f.inflight) > 0 {
+			f.isProbing, f.deadline = true, p.host.now
+			f.inflight, f.inflightBytes, f.bulkIndex = nil, 0, 0
+		}
+		if p.confirmation.targets.Contains(index + 1) {
+			p.confirmation.hedgeDeadline = p.host.now
+			p.replica.scheduleTick(p.host.now)
+		}
+	}
+}
+
+func (p *Primary) isLearner(f *follower) bool {
+	return !(p.quorum.Old | p.quorum.New).Contains(slices.Index(p.followers, f) + 1)
+}
+
+func (p *Primary) isLevel(f *follower) bool {
+	return f.isConsistent() && !f.isProbing && f.match+levelEntryCount >= p.replica.commit
+}
+
+// isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.
+func (p *Primary) isLagging(f *follower) bool {
+	log, limit := &p.replica.log, p.host.config.MaxLagBytes
+	return limit != 0 && f.match >= log.getBaseIndex() && f.match < log.getLastIndex() &&
+		log.getPosition(log.getLastIndex())-log.getPosition(f.match+1) > limit &&
+		p.host.now-f.lastProgressTime <= stallTimeout && !p.isLearner(f)
+}
+
+// hasWritableQuorum reports whether a quorum exists without the followers that are full or unresponsive.
+func (p *Primary) hasWritableQuorum() bool {
+	return p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return !f.isDiskFull && !p.hasExceededStallTimeout(f.waitStart) }))
+}
+
+func (p *Primary) describeFollowers() []*wire.FollowerStatus {
+	statuses := make([]*wire.FollowerStatus, len(p.followers))
+	for index, f := range p.followers {
+		statuses[index] = &wire.FollowerStatus{
+			Member:  &wire.Member{NodeId: uint64(f.Node), StoreId: uint64(f.Store), ReplicaId: uint64(f.replica)},
+			Learner: p.isLearner(f), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), Level: p.isLevel(f),
+			Unresponsive: p.hasExceededStallTimeout(f.waitStart),
+		}
+	}
+	return statuses
+}

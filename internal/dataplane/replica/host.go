@@ -1,0 +1,235 @@
+// Package replica is the replication protocol of partitions: seal, promotion, log replication, read confirmation,
+// copies, scrubbing, WAL recovery and checkpoints. It is pure logic: a driver feeds events to a Host and provides its
+// Environment. docs/architecture.md describes the protocol.
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// DiskState tells whether the node's disk can take more entries.
+type DiskState int
+
+// The states of a disk.
+const (
+	DiskReady DiskState = iota
+	// DiskCongested means that a new entry would wait for too many syncs. Primaries shed writes; secondaries continue.
+	DiskCongested
+	// DiskBacklogged means that too many bytes wait for a sync.
+	DiskBacklogged
+	// DiskFull means that only the reserve for reconfigurations is left.
+	DiskFull
+)
+
+// Environment is the I/O of a Host. No method blocks on the network or a sync, retains its message or record, or
+// calls the Host.
+type Environment interface {
+	// Send queues message for a node. It returns false if the queue is full. A queued message may still be lost.
+	Send(to id.Node, lane wire.Lane, message *wire.PeerMessage) bool
+	// Report queues report for the manager and takes ownership of it.
+	Report(report *wire.Report)
+	// AppendRecord buffers record in the WAL. The driver calls HandleDurable after it is synced.
+	AppendRecord(record *wire.LogRecord) (start, end id.Position)
+	// ReadRecord returns the WAL record at start. A failed read stops the process.
+	ReadRecord(start id.Position) *wire.LogRecord
+	GetDiskState() DiskState
+	// GetSyncDuration returns the duration of a recent sync, for the timeouts that must allow for a slow disk.
+	GetSyncDuration() time.Duration
+	// ReserveCopyBandwidth accounts for a received chunk and returns the delay before the next request.
+	ReserveCopyBandwidth(byteCount int) time.Duration
+	// RaisePeerMark records that a peer's WAL was durable up to position, before its acknowledgement counts.
+	RaisePeerMark(store id.Store, position id.Position)
+	// HandleDivergence is called if a quorum agrees that the local data of a partition is wrong.
+	HandleDivergence(partition id.Partition)
+}
+
+// Config holds the dependencies of a Host.
+type Config struct {
+	Node        id.Node
+	StoreID     id.Store
+	Environment Environment
+	Store       partition.Store
+	Observer    partition.Observer
+	// ChunkBytes is the smallest target size of a chunk. A copy below its rate limit grows it up to MaxChunkGrowth times.
+	ChunkBytes int
+	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
+	// so that it does not lose its log to sustained overload. 0 means unlimited.
+	MaxLagBytes id.Position
+}
+
+// Peer is the authenticated sender of a message.
+type Peer struct {
+	Node  id.Node
+	Store id.Store
+}
+
+// Statistics are the counters and gauges of a Host.
+type Statistics struct {
+	Replicas, Primaries, Copying                int
+	CopiesStarted, CopiedBytes, ScrubbedEntries uint64
+}
+
+// Host holds the replicas of one shard of a node. It is not safe for concurrent use. The driver calls SetTime, then
+// any number of handlers, then Flush.
+type Host struct {
+	config      Config
+	environment Environment
+	replicas    map[id.Partition]*replica
+
+	now      time.Duration
+	wallTime id.Time
+	durable  id.Position
+
+	// Work lists. An idle replica is in none of them.
+	dirty, unsynced, scheduled []*replica
+	deadline                   time.Duration
+
+	// congested holds the nodes whose bulk queue was full since the last Tick.
+	congested map[id.Node]bool
+
+	// Totals over all primaries, for admission control.
+	unappliedBytes, waitingReadCount int
+	// cachedBytes is the payload size of the entries in memory.
+	cachedBytes int
+
+	// meanRoundTime is a moving average of the time for which a primary waits for a confirmation.
+	meanRoundTime time.Duration
+
+	needsCheckpoint bool
+	lastScrubbed    id.Partition
+	nextRequestID   uint64
+	statistics      Statistics
+
+	// Scratch space for outputs.
+	message wire.PeerMessage
+	record  wire.LogRecord
+}
+
+// NewHost returns a Host without replicas. The driver passes it the WAL with Replay, then calls SetTime and Recover.
+func NewHost(config Config) *Host {
+	return &Host{
+		config:      config,
+		environment: config.Environment,
+		replicas:    map[id.Partition]*replica{},
+		congested:   map[id.Node]bool{},
+	}
+}
+
+// SetTime sets the monotonic time, which is positive and never decreases, and the wall-clock time.
+func (h *Host) SetTime(now time.Duration, wallTime id.Time) { h.now, h.wallTime = now, wallTime }
+
+// Flush sends the messages that the preceding events caused. Events between two calls share messages.
+func (h *Host) Flush() {
+	// Completions that run here can extend h.dirty.
+	for index := 0; index < len(h.dirty); index++ { //nolint:intrange // The length is not constant.
+		r := h.dirty[index]
+		r.isDirty = false
+		if r.primary != nil {
+			r.primary.flushMessages()
+		} else {
+			r.sendAcknowledgement()
+		}
+	}
+	h.dirty = h.dirty[:0]
+}
+
+// HandleDurable reports that every WAL record before position is synced.
+func (h *Host) HandleDurable(position id.Position) {
+	if position <= h.durable {
+		return
+	}
+	h.durable = position
+	// Completions that run here can extend h.unsynced.
+	keptCount := 0
+	for index := 0; index < len(h.unsynced); index++ {
+		r := h.unsynced[index]
+		r.handleDurable()
+		if r.isUnsynced = r.writtenEnd > position; r.isUnsynced {
+			h.unsynced[keptCount] = r
+			keptCount++
+		}
+	}
+	h.unsynced = h.unsynced[:keptCount]
+}
+
+// GetDeadline returns the monotonic time of the next Tick, or 0 if the Host is idle.
+func (h *Host) GetDeadline() time.Duration { return h.deadline }
+
+// Tick runs the timers that are due.
+func (h *Host) Tick() {
+	if h.deadline == 0 || h.now < h.deadline {
+		return
+	}
+	clear(h.congested)
+	scheduled := h.scheduled
+	h.scheduled, h.deadline = make([]*replica, 0, len(scheduled)), 0
+	for _, r := range scheduled {
+		deadline := r.deadline
+		r.deadline = 0
+		if deadline > h.now {
+			r.scheduleTick(deadline)
+		} else {
+			r.handleTick()
+		}
+	}
+}
+
+// HandleDisconnect reports that messages in flight to node may be lost.
+func (h *Host) HandleDisconnect(node id.Node) {
+	for _, r := range h.scheduled {
+		if r.primary != nil {
+			r.primary.handleDisconnect(node)
+		} else if r.copy != nil {
+			r.copy.handleDisconnect(node)
+		}
+	}
+}
+
+// FindPrimary returns the partition's primary if it serves here. Otherwise it returns nil and the known primary, if any.
+func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHint) {
+	r := h.replicas[partitionID]
+	switch {
+	case r == nil:
+		return nil, nil
+	case r.primary != nil && r.primary.isServing:
+		return r.primary, nil
+	case r.isTombstone && r.log.base.Configuration.GetPrimaryNodeId() != 0:
+		return nil, &wire.PrimaryHint{Number: r.log.base.Configuration.Number, NodeId: r.log.base.Configuration.PrimaryNodeId}
+	case r.leader.replica != 0:
+		return nil, &wire.PrimaryHint{Number: uint64(r.promised), NodeId: uint64(r.leader.Node)}
+	default:
+		return nil, nil
+	}
+}
+
+// GetStatistics returns the current statistics.
+func (h *Host) GetStatistics() Statistics {
+	statistics := h.statistics
+	for _, r := range h.replicas {
+		if !r.isTombstone {
+			statistics.Replicas++
+		}
+		if r.primary != nil {
+			statistics.Primaries++
+		}
+		if r.copy != nil {
+			statistics.Copying++
+		}
+	}
+	return statistics
+}
+
+// listReplicas returns the replicas and tombstones in a deterministic order.
+func (h *Host) listReplicas() []*replica {
+	replicas := make([]*replica, 0, len(h.replicas))
+	for _, partitionID := range slices.Sorted(maps.Keys(h.replicas)) {
+		replicas = append(replicas, h.replicas[partitionID])
+	}
+	return replicas
+}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// HandleMessage processes a message from another replica. It takes ownership of the message's entries, base and
+// chunk, but not of the message or of its Entries slice.
+func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
+	if id.Store(message.ToStore) != h.config.StoreID {
+		return
+	}
+	if message.DurablePosition != 0 {
+		h.environment.RaisePeerMark(peer.Store, id.Position(message.DurablePosition))
+	}
+	from := address{peer, id.Replica(message.FromReplica)}
+	r := h.replicas[id.Partition(message.Partition)]
+	if r == nil || r.isTombstone || r.id != id.Replica(message.ToReplica) {
+		h.handleMisaddressed(r, from, message)
+		return
+	}
+	switch message.Type {
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM,
+		wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH,
+		wire.PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED:
+		r.handlePrimaryMessage(from, message)
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST:
+		r.handleChunkRequest(from, message)
+	default:
+		r.handleResponse(from, message)
+	}
+}
+
+func (r *replica) handlePrimaryMessage(from address, message *wire.PeerMessage) {
+	number := id.Number(message.Number)
+	switch {
+	case number < r.promised:
+		r.sendMessage(from, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, from, number))
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM:
+		response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED, from, number)
+		response.Round = message.Round
+		r.sendMessage(from, response)
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND:
+		r.followPrimary(from, number)
+		r.handleAppend(message)
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET:
+		r.followPrimary(from, number)
+		r.handleReset(message.Base)
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH:
+		r.handleFetch(from, message)
+	default:
+		r.host.environment.HandleDivergence(r.partition)
+	}
+}
+
+func (r *replica) handleResponse(from address, message *wire.PeerMessage) {
+	switch {
+	case r.copy != nil:
+		r.copy.handleResponse(from, message)
+	case id.Number(message.Number) != r.promised:
+	case r.primary != nil:
+		r.primary.handleResponse(from, message)
+	case r.fetch == nil || from != getAddress(r.fetch.order.Source):
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED:
+		r.handleFetched(message)
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING:
+		r.abortFetch()
+	}
+}
+
+// handleMisaddressed handles a message for a replica that is not here. existing is another replica of the partition,
+// a tombstone or nil.
+func (h *Host) handleMisaddressed(existing *replica, from address, message *wire.PeerMessage) {
+	switch message.Type {
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET:
+		if canCreate(existing, message) {
+			h.createFollower(existing, from, message)
+		}
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH,
+		wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST:
+		h.environment.Send(from.Node, wire.Lane_LANE_DEFAULT, &wire.PeerMessage{
+			Type: wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING, Partition: message.Partition, Number: message.Number, Round: message.Round,
+			FromReplica: message.ToReplica, ToReplica: message.FromReplica, ToStore: uint64(from.Store),
+		})
+	default:
+	}
+}
+
+// canCreate reports whether a RESET may create its addressee. A voter that was once a learner is never created, since
+// it would have forgotten its promise. A learner's base is a committed ConfigFinal without any earlier replica of this
+// store, so it may replace one.
+func canCreate(existing *replica, reset *wire.PeerMessage) bool {
+	replicaID := id.Replica(reset.ToReplica)
+	if existing == nil {
+		return reset.Learner || replicaID.IsInitial()
+	}
+	return reset.Learner && !existing.isTableDropped && replicaID > existing.id && id.Number(reset.Number) >= existing.promised &&
+		!listsReplica(reset.Base.Configuration.NewVoters, existing.id)
+}

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// overlay indexes the latest put or delete of each key in a primary's unapplied entries. It is filled when a service
+// reads, so that blind writes do not pay for it.
+type overlay struct {
+	rows map[string]overlayRow
+	// lastIndex is the last entry that has been added.
+	lastIndex id.Index
+}
+
+type overlayRow struct {
+	partition.Mutation
+	index id.Index
+}
+
+func (p *Primary) updateOverlay() {
+	o, r := &p.overlay, p.replica
+	for o.lastIndex = max(o.lastIndex, r.getApplied()); o.lastIndex < r.log.getLastIndex(); {
+		o.lastIndex++
+		entry := r.readEntry(o.lastIndex)
+		if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
+			continue
+		}
+		if o.rows == nil {
+			o.rows = map[string]overlayRow{}
+		}
+		for mutation := range partition.Batch(entry.Payload).IterateMutations() {
+			if mutation.Operation != partition.OperationDeleteRange {
+				o.rows[string(mutation.Key)] = overlayRow{mutation, o.lastIndex}
+			}
+		}
+	}
+}
+
+// removeEntry forgets the rows of an entry that has been applied.
+func (o *overlay) removeEntry(entry *wire.Entry) {
+	index := id.Index(entry.Index)
+	switch {
+	case index == o.lastIndex:
+		clear(o.rows)
+	case index < o.lastIndex && entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE:
+		for mutation := range partition.Batch(entry.Payload).IterateMutations() {
+			if o.rows[string(mutation.Key)].index == index {
+				delete(o.rows, string(mutation.Key))
+			}
+		}
+	}
+}
+
+// Get implements partition.Reader over applied and unapplied entries.
+func (p *Primary) Get(key []byte) ([]byte, bool) {
+	p.updateOverlay()
+	if row, found := p.overlay.rows[string(key)]; found {
+		return row.Value, row.Operation == partition.OperationPut
+	}
+	return p.committed.Get(key)
+}
+
+// Scan implements partition.Reader over applied and unapplied entries. Its cost grows with the unapplied keys.
+func (p *Primary) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
+	p.updateOverlay()
+	compare := bytes.Compare
+	if reverse {
+		compare = func(a, b []byte) int { return bytes.Compare(b, a) }
+	}
+	var rows []partition.Mutation
+	for _, row := range p.overlay.rows {
+		if bytes.Compare(row.Key, start) >= 0 && bytes.Compare(row.Key, end) < 0 {
+			rows = append(rows, row.Mutation)
+		}
+	}
+	slices.SortFunc(rows, func(a, b partition.Mutation) int { return compare(a.Key, b.Key) })
+	isActive := true
+	visitNextRow := func() {
+		if row := rows[0]; row.Operation == partition.OperationPut {
+			isActive = visit(row.Key, row.Value)
+		}
+		rows = rows[1:]
+	}
+	p.committed.Scan(start, end, reverse, func(key, value []byte) bool {
+		for isActive && len(rows) > 0 && compare(rows[0].Key, key) < 0 {
+			visitNextRow()
+		}
+		if isActive && len(rows) > 0 && bytes.Equal(rows[0].Key, key) {
+			visitNextRow()
+		} else if isActive {
+			isActive = visit(key, value)
+		}
+		return isActive
+	})
+	for isActive && len(rows) > 0 {
+		visitNextRow()
+	}
+}

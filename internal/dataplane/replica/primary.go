@@ -1,0 +1,360 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// stallTimeout is the time without progress after which a primary reports a stall and refuses new requests.
+	stallTimeout        = 750 * time.Millisecond
+	stallReportInterval = 500 * time.Millisecond
+	readyReportInterval = time.Second
+	// maintenanceInterval is the period of the timers of a primary that has outstanding work.
+	maintenanceInterval = 100 * time.Millisecond
+	// maxCachedBytes bounds the applied entries that a Host keeps in memory for slow followers.
+	maxCachedBytes = 32 << 20
+)
+
+// Primary is a replica's term as the primary of one configuration number. It implements partition.Primary.
+type Primary struct {
+	replica   *replica
+	host      *Host
+	committed partition.Reader
+	// configuration is the term's ConfigChange entry.
+	configuration *wire.Configuration
+	// The indexes of the term's ConfigChange and ConfigFinal entries. finalIndex is 0 until the manager finalizes.
+	changeIndex, finalIndex id.Index
+
+	// followers[i] is member i+1 of quorum's sets. Member 0 is the primary itself.
+	followers []*follower
+	learners  []*wire.Member
+	quorum    quorum.Joint
+
+	isServing, isReady, isStopped bool
+
+	completions    []indexedCompletion
+	unappliedBytes int
+	// writeWaitStart is the time of the last progress while entries are unapplied, and otherwise 0.
+	writeWaitStart time.Duration
+
+	confirmation confirmation
+	overlay      overlay
+	// clockOffset is the partition time minus the monotonic time. It only rises.
+	clockOffset id.Time
+	scrubVote   *scrubVote
+
+	nextReadyReport, nextStallReport time.Duration
+}
+
+type indexedCompletion struct {
+	index id.Index
+	done  partition.Completion
+}
+
+func (r *replica) startPrimary(order *wire.Configuration) {
+	h := r.host
+	p := &Primary{
+		replica: r, host: h, committed: h.config.Store.GetReader(r.partition),
+		changeIndex: r.log.getLastIndex() + 1, clockOffset: max(r.clockOffset, r.log.time-toPartitionTime(h.now)),
+		configuration: &wire.Configuration{
+			Number: uint64(r.promised), OldVoters: order.OldVoters, NewVoters: order.NewVoters, PrimaryNodeId: uint64(h.config.Node),
+			Table: order.Table, RecoveryCount: order.RecoveryCount,
+		},
+	}
+	r.primary = p
+	p.updateMembers()
+	p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, mustMarshal(p.configuration))
+}
+
+func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := message.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// updateMembers derives the followers and the quorum from the configuration and the learners.
+func (p *Primary) updateMembers() {
+	previous := p.followers
+	p.followers = nil
+	addMembers := func(members []*wire.Member) (set quorum.Set) {
+		for _, member := range members {
+			target := getAddress(member)
+			isTarget := func(f *follower) bool { return f.address == target }
+			if target.replica != p.replica.id && !slices.ContainsFunc(p.followers, isTarget) {
+				if index := slices.IndexFunc(previous, isTarget); index >= 0 {
+					p.followers = append(p.followers, previous[index])
+				} else {
+					p.followers = append(p.followers, p.makeFollower(target))
+				}
+			}
+			set = set.With(slices.IndexFunc(p.followers, isTarget) + 1)
+		}
+		return set
+	}
+	p.quorum = quorum.Joint{New: addMembers(p.configuration.NewVoters)}
+	if p.finalIndex == 0 {
+		p.quorum.Old = addMembers(p.configuration.OldVoters)
+	}
+	if p.isSettled() {
+		addMembers(p.learners)
+	}
+	p.confirmation.targets = p.quorum.Old | p.quorum.New
+	p.replica.markDirty()
+}
+
+// selectMembers returns the primary and the followers for which keep is true.
+func (p *Primary) selectMembers(keep func(*follower) bool) quorum.Set {
+	members := quorum.Set(0).With(0)
+	for index, f := range p.followers {
+		if keep(f) {
+			members = members.With(index + 1)
+		}
+	}
+	return members
+}
+
+// findAgreed returns the highest value that a quorum of joint has reached.
+func findAgreed[T ~uint64 | ~int64](p *Primary, joint quorum.Joint, own T, getValue func(*follower) T) T {
+	var buffer [16]T
+	values := append(buffer[:0], own)
+	for _, f := range p.followers {
+		values = append(values, getValue(f))
+	}
+	return quorum.FindAgreed(joint, values)
+}
+
+func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
+	r, h := p.replica, p.host
+	if p.isStopped {
+		panic("proposal on a stopped primary of partition " + r.partition.String())
+	}
+	index := r.log.getLastIndex() + 1
+	r.appendEntry(&wire.Entry{Number: uint64(r.promised), Index: uint64(index), Time: int64(p.GetTime()), Kind: kind, Payload: payload})
+	p.addUnappliedBytes(len(payload) + entryOverheadBytes)
+	for _, f := range p.followers {
+		f.credit = max(f.credit-len(payload)-entryOverheadBytes, 0)
+	}
+	if p.writeWaitStart == 0 {
+		p.writeWaitStart = h.now
+	}
+	r.markDirty()
+	r.scheduleMaintenance()
+	return index
+}
+
+func (p *Primary) addUnappliedBytes(byteCount int) {
+	p.unappliedBytes += byteCount
+	p.host.unappliedBytes += byteCount
+}
+
+// advanceCommit commits nothing before the term's ConfigChange entry is on a quorum: an entry of an earlier term that a
+// quorum holds can still lose against a higher number in a later Seal.
+func (p *Primary) advanceCommit() {
+	r := p.replica
+	agreed := findAgreed(p, p.quorum, r.durableIndex, func(f *follower) id.Index { return f.match })
+	if agreed < p.changeIndex {
+		return
+	}
+	r.commit = max(r.commit, agreed)
+	r.stable = max(r.stable, min(r.commit, findAgreed(p, p.quorum, r.durableIndex, getConsistentMatch)))
+	r.retain = r.durableIndex
+	for _, f := range p.followers {
+		r.retain = min(r.retain, f.match)
+	}
+	r.applyCommitted()
+	p.evictEntries()
+	if !p.isReady && p.isServing && p.hasConsistentQuorum() {
+		p.isReady = true
+		p.reportReady()
+	}
+}
+
+func getConsistentMatch(f *follower) id.Index { return f.consistentMatch }
+
+// hasConsistentQuorum reports whether New can take over the invariant of replica.stable from Old.
+func (p *Primary) hasConsistentQuorum() bool {
+	return p.quorum.Old == p.quorum.New ||
+		findAgreed(p, quorum.Joint{New: p.quorum.New}, p.replica.durableIndex, getConsistentMatch) >= p.changeIndex
+}
+
+// evictEntries keeps applied entries in memory only while a responsive follower has yet to be sent them.
+func (p *Primary) evictEntries() {
+	r, h := p.replica, p.host
+	through := r.getApplied()
+	if h.cachedBytes <= maxCachedBytes {
+		for _, f := range p.followers {
+			if !f.isProbing && !f.isDiskFull && f.next >= r.log.getFirstCachedIndex() {
+				through = min(through, f.next-1)
+			}
+		}
+	}
+	h.cachedBytes -= r.log.evictThrough(through)
+}
+
+func (p *Primary) handleApplied(entry *wire.Entry) {
+	r, h := p.replica, p.host
+	index := id.Index(entry.Index)
+	p.writeWaitStart = h.now
+	if index == r.log.getLastIndex() {
+		p.writeWaitStart = 0
+	}
+	if index < p.changeIndex {
+		return
+	}
+	p.addUnappliedBytes(-len(entry.Payload) - entryOverheadBytes)
+	p.overlay.removeEntry(entry)
+	switch index {
+	case p.changeIndex:
+		p.synchronizeClock()
+		p.isServing = true
+		h.config.Observer.StartPrimary(p)
+	case p.finalIndex:
+		p.updateMembers()
+		r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+	}
+	count := 0
+	for ; count < len(p.completions) && p.completions[count].index <= index; count++ {
+		p.completions[count].done(true)
+	}
+	p.completions = fifo.DropPrefix(p.completions, count)
+}
+
+func (p *Primary) reportReady() {
+	if p.isReady {
+		p.replica.sendReport(wire.ReportType_REPORT_TYPE_READY, p.replica.promised)
+		p.nextReadyReport = p.host.now + readyReportInterval
+	}
+}
+
+// finalizeConfiguration leaves the joint phase after the manager has made this configuration current.
+func (p *Primary) finalizeConfiguration() {
+	switch {
+	case p.isSettled():
+		p.replica.sendReport(wire.ReportType_REPORT_TYPE_STATUS, p.replica.promised)
+	case p.isReady && p.finalIndex == 0:
+		change := p.configuration
+		p.finalIndex = p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL, mustMarshal(&wire.Configuration{
+			Number: change.Number, NewVoters: change.NewVoters, PrimaryNodeId: change.PrimaryNodeId,
+			Table: change.Table, RecoveryCount: change.RecoveryCount,
+		}))
+		p.updateMembers()
+	}
+}
+
+func (p *Primary) isSettled() bool {
+	return p.finalIndex != 0 && p.replica.getApplied() >= p.finalIndex
+}
+
+func (p *Primary) setLearners(learners []*wire.Member) {
+	p.learners = learners
+	p.updateMembers()
+	p.replica.scheduleMaintenance()
+	p.replica.sendReport(wire.ReportType_REPORT_TYPE_STATUS, p.replica.promised)
+}
+
+// stopServing ends the term. The replica never serves under this number again.
+func (p *Primary) stopServing() {
+	p.replica.primary, p.isStopped = nil, true
+	p.addUnappliedBytes(-p.unappliedBytes)
+	p.host.cachedBytes -= p.replica.log.evictThrough(p.replica.getApplied())
+	for _, completion := range p.completions {
+		completion.done(false)
+	}
+	p.completions = nil
+	p.failReads()
+	if p.isServing {
+		p.host.config.Observer.StopPrimary(p)
+	}
+}
+
+func (p *Primary) flushMessages() {
+	for _, f := range p.followers {
+		p.sendEntries(f)
+	}
+	p.startRound()
+}
+
+func (p *Primary) handleTick() {
+	r, h := p.replica, p.host
+	isActive := p.writeWaitStart != 0 || p.finalIndex == 0
+	for _, f := range p.followers {
+		isActive = p.tickFollower(f) || isActive
+	}
+	p.evictEntries()
+	p.hedgeRound()
+	if p.finalIndex == 0 && h.now >= p.nextReadyReport {
+		p.reportReady()
+	}
+	if (p.areWritesStalled() || p.AreReadsStalled()) && h.now >= p.nextStallReport {
+		p.nextStallReport = h.now + stallReportInterval
+		r.sendReport(wire.ReportType_REPORT_TYPE_STALLED, r.promised)
+	}
+	if p.isSettled() && h.now >= p.nextReadyReport && slices.ContainsFunc(p.followers, p.isRebuildingVoter) {
+		p.nextReadyReport = h.now + readyReportInterval
+		r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+	}
+	if isActive {
+		r.scheduleMaintenance()
+	}
+}
+
+func (p *Primary) isRebuildingVoter(f *follower) bool {
+	return f.match != 0 && !f.isConsistent() && !p.isLearner(f)
+}
+
+func (p *Primary) areWritesStalled() bool {
+	return p.hasExceededStallTimeout(p.writeWaitStart) && p.hasExceededStallTimeout(p.writeWaitStart+p.host.getSyncAllowance())
+}
+
+func (p *Primary) hasExceededStallTimeout(waitStart time.Duration) bool {
+	return waitStart != 0 && p.host.now-waitStart > stallTimeout
+}
+
+func (p *Primary) handleResponse(from address, message *wire.PeerMessage) {
+	index := slices.IndexFunc(p.followers, func(f *follower) bool { return f.address == from })
+	if index < 0 {
+		return
+	}
+	f := p.followers[index]
+	switch message.Type {
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED:
+		f.confirmedRound = max(f.confirmedRound, message.Round)
+		p.completeReads()
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED:
+		p.handleAccepted(f, message)
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED:
+		p.handleRejected(f, message)
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING:
+		p.handleMissing(f)
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED:
+		p.handleSuperseded(f)
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST:
+		p.sendIndexes(f, false)
+	case wire.PeerMessageType_PEER_MESSAGE_TYPE_DIGEST:
+		p.countDigest(from, id.Index(message.Index), message.Digest)
+	default:
+	}
+}
+
+// handleSuperseded keeps serving while the other members form a quorum: the manager may have failed after one Seal. It
+// does not adopt the higher number, so that this replica stays promotable when its own Seal arrives.
+func (p *Primary) handleSuperseded(f *follower) {
+	r := p.replica
+	f.isSuperseded = true
+	if !p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return !f.isSuperseded })) {
+		p.stopServing()
+	} else if p.host.now < p.nextStallReport {
+		return
+	}
+	p.nextStallReport = p.host.now + stallReportInterval
+	r.sendReport(wire.ReportType_REPORT_TYPE_REFUSED, r.promised)
+}

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// ErrInconsistent means that the WAL and the store do not belong to one history. The disk must be retired.
+var ErrInconsistent = errors.New("the WAL and the store are inconsistent")
+
+// Replay restores one WAL record, in WAL order. It keeps no reference to the entry's payload.
+//
+// The WAL is any suffix that starts at or before the position of the last checkpoint. A replica's entries can
+// therefore precede its first state record, and its log can have a gap until a rewritten tail closes it.
+func (h *Host) Replay(position id.Position, record *wire.LogRecord) {
+	r := h.replicas[id.Partition(record.Partition)]
+	if r == nil {
+		r = h.addReplica(id.Partition(record.Partition))
+	}
+	rewrite := r.checkpoint.replayedRewrite
+	r.checkpoint.replayedRewrite = nil
+	switch {
+	case record.State != nil:
+		r.replayState(position, record)
+	case record.RewriteLastIndex != 0:
+		r.replayRewrite(position, record, rewrite)
+	default:
+		r.replayEntry(position, record.Entry)
+	}
+	r.commit = max(r.commit, id.Index(record.CommitIndex))
+}
+
+func (r *replica) replayState(position id.Position, record *wire.LogRecord) {
+	state := record.State
+	r.id, r.promised, r.copyEpoch = id.Replica(state.ReplicaId), id.Number(state.Promised), state.CopyEpoch
+	r.isTombstone, r.isTableDropped, r.statePosition = state.Tombstone, state.TableDropped, position
+	r.checkpoint.replayedBase = state.Base
+	switch index := id.Index(state.Base.Index); {
+	case record.ClearLog:
+		r.log, r.commit = makeEntryLog(state.Base), 0
+	case index >= r.log.getLastIndex():
+		r.log = makeEntryLog(state.Base)
+	case index >= r.log.getBaseIndex():
+		r.log.advanceBase(state.Base)
+	}
+}
+
+// replayRewrite replaces the log only with a complete rewrite. After a crash in the middle of one, the replica goes on with
+// the original entries, and the WAL can later lose the first of those while it still has the incomplete copy.
+func (r *replica) replayRewrite(position id.Position, record *wire.LogRecord, rewrite *entryLog) {
+	if base := r.checkpoint.replayedBase; rewrite == nil {
+		if record.Entry.Index != base.GetIndex()+1 {
+			base = &wire.LogBase{Index: record.Entry.Index - 1} // The start was in a released segment.
+		}
+		rewrite = new(makeEntryLog(base))
+	}
+	if rewrite.addEntry(record.Entry, position); record.Entry.Index == record.RewriteLastIndex {
+		r.log = *rewrite
+	} else {
+		r.checkpoint.replayedRewrite = rewrite
+	}
+}
+
+func (r *replica) replayEntry(position id.Position, entry *wire.Entry) {
+	index, number := id.Index(entry.Index), id.Number(entry.Number)
+	switch base := r.checkpoint.replayedBase; {
+	case index > r.log.getBaseIndex() && r.log.containsEntry(number, index):
+		// This is a rewrite without RewriteLastIndex, which format 1 allows. The entry's successors must survive.
+		return
+	case index > r.log.getBaseIndex() && index <= r.log.getLastIndex():
+		r.log.removeFrom(index)
+	case index == r.log.getLastIndex()+1 && r.log.base.Index != 0:
+	case index == id.Index(base.GetIndex())+1:
+		r.log = makeEntryLog(base)
+	default:
+		// The predecessor was in a released segment. A later state record replaces this placeholder.
+		r.log = makeEntryLog(&wire.LogBase{Index: entry.Index - 1})
+	}
+	r.log.addEntry(entry, position)
+}
+
+// Recover joins the replayed WAL, which ends at walEnd and is durable, with the store. It writes nothing to the WAL.
+// An error wraps ErrInconsistent.
+func (h *Host) Recover(walEnd id.Position) error {
+	h.durable = walEnd
+	for _, r := range h.listReplicas() {
+		if err := r.recoverState(); err != nil {
+			return fmt.Errorf("%w: partition %v: %w", ErrInconsistent, r.partition, err)
+		}
+	}
+	return nil
+}
+
+func (r *replica) recoverState() error {
+	base, store := r.checkpoint.replayedBase, r.host.config.Store
+	if base == nil {
+		return errors.New("the WAL has entries but no state record")
+	}
+	if r.log.base != base {
+		return fmt.Errorf("the log starts after index %d, expected %d", r.log.base.Index, base.Index)
+	}
+	r.checkpoint = checkpointState{}
+	r.updateKeyRange()
+	saved := store.LoadProgress(r.partition)
+	if r.isTombstone {
+		if saved != nil {
+			store.Drop(r.partition, r.keyRange)
+		}
+		return nil
+	}
+	switch {
+	case saved != nil && saved.CopyEpoch == r.copyEpoch:
+		r.progress = wire.Progress{
+			CopyEpoch: saved.CopyEpoch, AppliedIndex: saved.AppliedIndex, CopyCursor: saved.CopyCursor, CopyIndex: saved.CopyIndex,
+			CopiedBytes: saved.CopiedBytes, ScrubCursor: saved.ScrubCursor,
+		}
+	case saved.GetCopyEpoch() > r.copyEpoch:
+		return fmt.Errorf("the store has copy epoch %d and the WAL %d", saved.CopyEpoch, r.copyEpoch)
+	case r.copyEpoch == 0:
+		r.progress = wire.Progress{AppliedIndex: 1}
+	default:
+		r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: base.Index, CopyCursor: r.keyRange.Start}
+	}
+	applied, last := r.getApplied(), r.log.getLastIndex()
+	if applied < r.log.getBaseIndex() || applied > last {
+		return fmt.Errorf("the applied index %d is outside the log [%d, %d]", applied, base.Index, last)
+	}
+	r.commit, r.durableIndex, r.stable = min(max(r.commit, applied), last), last, r.log.getBaseIndex()
+	if !r.hasAllData() {
+		r.startCopy()
+	}
+	r.applyCommitted()
+	return nil
+}

@@ -1,0 +1,318 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// address names one replica of the partition.
+type address struct {
+	Peer
+	replica id.Replica
+}
+
+func getAddress(member *wire.Member) address {
+	return address{Peer{id.Node(member.GetNodeId()), id.Store(member.GetStoreId())}, id.Replica(member.GetReplicaId())}
+}
+
+// replica is a replica or a tombstone.
+//
+// Invariant: log base <= applied <= min(commit, durableIndex), and commit and durableIndex are at most the last index.
+type replica struct {
+	host      *Host
+	partition id.Partition
+	keyRange  keys.Range
+
+	// The durable state.
+	id             id.Replica
+	promised       id.Number
+	copyEpoch      uint64
+	isTombstone    bool
+	isTableDropped bool
+	log            entryLog
+	progress       wire.Progress
+
+	commit       id.Index
+	durableIndex id.Index
+	// stable bounds every truncation: a write quorum of consistent voters holds the entries up to it, so one of any
+	// read quorum can become the primary without a copy.
+	stable id.Index
+	// retain bounds truncation while the WAL has room: every member holds the entries up to it.
+	retain id.Index
+
+	// statePosition is the start of the latest state record.
+	statePosition id.Position
+	// The ends of the latest records that changed the promise, that replaced the log, and of any kind.
+	promiseEnd, resetEnd, writtenEnd id.Position
+	// pendingReport waits until pendingReportEnd is durable.
+	pendingReport    *wire.Report
+	pendingReportEnd id.Position
+	needsDrop        bool
+
+	// promotable is the number of the Seal that raised promised in this process, until a Promote consumes it.
+	promotable id.Number
+
+	// The primary of promised, once it has sent a message, and the indexes known to match its log and reported to it.
+	leader                address
+	matched, acknowledged id.Index
+	isProbed              bool
+
+	// At most one of fetch, primary and copy is set.
+	fetch   *fetch
+	primary *Primary
+	copy    *copier
+
+	checkpoint checkpointState
+	// clockOffset is the highest partition time of an appended entry minus the monotonic time of that append.
+	clockOffset id.Time
+
+	isDirty, isUnsynced bool
+	deadline            time.Duration
+}
+
+func (h *Host) addReplica(partitionID id.Partition) *replica {
+	r := &replica{host: h, partition: partitionID, log: makeEntryLog(&wire.LogBase{})}
+	h.replicas[partitionID] = r
+	return r
+}
+
+func (r *replica) getApplied() id.Index { return id.Index(r.progress.AppliedIndex) }
+
+func (r *replica) getConfiguration() *wire.Configuration {
+	return r.log.findConfiguration(r.log.getLastIndex())
+}
+
+func (r *replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.host.dirty = append(r.host.dirty, r)
+	}
+}
+
+// scheduleTick requests a tick no later than deadline.
+func (r *replica) scheduleTick(deadline time.Duration) {
+	h := r.host
+	if r.deadline == 0 {
+		h.scheduled = append(h.scheduled, r)
+	} else if r.deadline <= deadline {
+		return
+	}
+	r.deadline = deadline
+	if h.deadline == 0 || deadline < h.deadline {
+		h.deadline = deadline
+	}
+}
+
+// scheduleMaintenance aligns the tick with those of all other replicas, so that they share a wake-up and packets.
+func (r *replica) scheduleMaintenance() {
+	r.scheduleTick(r.host.now.Truncate(maintenanceInterval) + maintenanceInterval)
+}
+
+func (r *replica) handleTick() {
+	switch {
+	case r.primary != nil:
+		r.primary.handleTick()
+	case r.fetch != nil:
+		r.tickFetch()
+	case r.copy != nil:
+		r.copy.handleTick()
+	}
+}
+
+// makeMessage returns the Host's scratch message, addressed to another replica.
+func (r *replica) makeMessage(messageType wire.PeerMessageType, to address, number id.Number) *wire.PeerMessage {
+	r.host.message = wire.PeerMessage{
+		Type: messageType, Partition: uint64(r.partition), Number: uint64(number),
+		FromReplica: uint64(r.id), ToReplica: uint64(to.replica), ToStore: uint64(to.Store),
+	}
+	return &r.host.message
+}
+
+func (r *replica) sendMessage(to address, message *wire.PeerMessage) {
+	r.host.environment.Send(to.Node, wire.Lane_LANE_DEFAULT, message)
+}
+
+func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clearLog bool, rewriteLastIndex id.Index) id.Position {
+	h := r.host
+	record := &h.record
+	record.Partition, record.CommitIndex = uint64(r.partition), uint64(r.commit)
+	record.Entry, record.State, record.ClearLog, record.RewriteLastIndex = entry, state, clearLog, uint64(rewriteLastIndex)
+	start, end := h.environment.AppendRecord(record)
+	r.writtenEnd = end
+	if !r.isUnsynced {
+		r.isUnsynced = true
+		h.unsynced = append(h.unsynced, r)
+	}
+	return start
+}
+
+func (r *replica) writeState(clearLog bool) {
+	r.statePosition = r.writeRecord(nil, &wire.ReplicaState{
+		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.base, CopyEpoch: r.copyEpoch,
+		Tombstone: r.isTombstone, TableDropped: r.isTableDropped,
+	}, clearLog, 0)
+}
+
+// raisePromise rejects every lower number from now on. Nothing is acknowledged until the promise is durable.
+func (r *replica) raisePromise(number id.Number) {
+	r.leaveTerm()
+	r.promised = number
+	r.writeState(false)
+	r.promiseEnd = r.writtenEnd
+}
+
+// leaveTerm discards the volatile state that belongs to the promised number.
+func (r *replica) leaveTerm() {
+	if r.primary != nil {
+		r.primary.stopServing()
+	}
+	r.fetch, r.promotable, r.pendingReport = nil, 0, nil
+	r.leader, r.matched, r.acknowledged, r.isProbed = address{}, 0, 0, false
+}
+
+// replaceLog starts a new life of the replica or its tombstone at base. The caller has set the other durable fields.
+func (r *replica) replaceLog(base *wire.LogBase) {
+	r.host.cachedBytes -= releaseEntries(r.log.cached)
+	r.log = makeEntryLog(base)
+	r.updateKeyRange()
+	index := r.log.getBaseIndex()
+	r.commit, r.durableIndex, r.stable, r.retain = index, index, index, 0
+	r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: base.Index}
+	r.copy, r.checkpoint = nil, checkpointState{}
+	r.writeState(true)
+	r.promiseEnd, r.resetEnd = r.writtenEnd, r.writtenEnd
+}
+
+func (r *replica) updateKeyRange() {
+	if table := r.log.base.Configuration.GetTable(); table != nil {
+		r.keyRange = keys.MakePartitionRange(r.partition, table.PartitionCount)
+	}
+}
+
+func (r *replica) appendEntry(entry *wire.Entry) {
+	r.log.addEntry(entry, r.writeRecord(entry, nil, false, 0))
+	r.log.cached = append(r.log.cached, entry)
+	r.clockOffset = max(r.clockOffset, id.Time(entry.Time)-toPartitionTime(r.host.now))
+	r.host.cachedBytes += len(entry.Payload)
+}
+
+// mergeEntries appends entries of a log that matches this one up to their predecessor, and truncates a conflict.
+func (r *replica) mergeEntries(entries []*wire.Entry) {
+	for _, entry := range entries {
+		index := id.Index(entry.Index)
+		if index <= r.log.getBaseIndex() || r.log.containsEntry(id.Number(entry.Number), index) {
+			continue
+		}
+		if index <= r.commit {
+			panic(fmt.Sprintf("partition %v: entry (%v, %d) conflicts with a committed entry", r.partition, id.Number(entry.Number), index))
+		}
+		if index <= r.log.getLastIndex() {
+			r.host.cachedBytes -= r.log.removeFrom(index)
+			r.durableIndex = min(r.durableIndex, index-1)
+		}
+		r.appendEntry(entry)
+	}
+}
+
+func (r *replica) readEntry(index id.Index) *wire.Entry {
+	if first := r.log.getFirstCachedIndex(); index >= first {
+		return r.log.cached[index-first]
+	}
+	record := r.host.environment.ReadRecord(r.log.getPosition(index))
+	if id.Partition(record.Partition) != r.partition || id.Index(record.Entry.GetIndex()) != index {
+		panic(fmt.Sprintf("partition %v: the WAL record of entry %d holds entry %d of partition %v",
+			r.partition, index, record.Entry.GetIndex(), id.Partition(record.Partition)))
+	}
+	return record.Entry
+}
+
+// entryOverheadBytes approximates the size of an entry apart from its payload.
+const entryOverheadBytes = 32
+
+// maxUncachedEntries bounds the WAL reads for one message. They block the shard, and a shard that is blocked for too
+// long counts as a stalled disk.
+const maxUncachedEntries = 32
+
+// readMessageEntries returns the entries of one message, from first on.
+func (r *replica) readMessageEntries(first id.Index) (entries []*wire.Entry, byteCount int) {
+	last := r.log.getLastIndex()
+	if first+maxUncachedEntries < r.log.getFirstCachedIndex() {
+		last = first + maxUncachedEntries - 1
+	}
+	return r.readEntries(first, last, maxAppendBytes)
+}
+
+// readEntries returns the entries from first to last, or to the one that reaches maxBytes. The slice is valid until the
+// log changes.
+func (r *replica) readEntries(first, last id.Index, maxBytes int) (entries []*wire.Entry, byteCount int) {
+	firstCached, index := r.log.getFirstCachedIndex(), first
+	for ; index <= last && byteCount < maxBytes; index++ {
+		entry := r.readEntry(index)
+		byteCount += len(entry.Payload) + entryOverheadBytes
+		if first < firstCached {
+			entries = append(entries, entry)
+		}
+	}
+	if first >= firstCached {
+		entries = r.log.cached[first-firstCached : index-firstCached]
+	}
+	return entries, byteCount
+}
+
+func (r *replica) handleDurable() {
+	h := r.host
+	for r.durableIndex < r.log.getLastIndex() && r.log.getPosition(r.durableIndex+1) < h.durable {
+		r.durableIndex++
+	}
+	if r.needsDrop && r.resetEnd <= h.durable {
+		r.needsDrop = false
+		h.config.Store.Drop(r.partition, r.keyRange)
+	}
+	r.sendPendingReport()
+	if r.primary != nil {
+		r.primary.advanceCommit()
+	} else {
+		r.markDirty()
+		r.applyCommitted()
+	}
+}
+
+// applyCommitted applies the entries that are committed and locally durable, so that after a crash the store is never
+// ahead of the log.
+func (r *replica) applyCommitted() {
+	h := r.host
+	if r.resetEnd > h.durable {
+		return
+	}
+	limit := min(r.commit, r.durableIndex)
+	if r.copy != nil {
+		limit = r.copy.limitApply(limit)
+	}
+	for r.getApplied() < limit {
+		entry := r.readEntry(r.getApplied() + 1)
+		var batch partition.Batch
+		switch entry.Kind {
+		case wire.EntryKind_ENTRY_KIND_WRITE:
+			batch = entry.Payload
+		case wire.EntryKind_ENTRY_KIND_SCRUB:
+			r.scrubRange(entry)
+		case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
+		}
+		r.progress.AppliedIndex++
+		h.config.Store.Apply(r.partition, batch, &r.progress)
+		if r.primary != nil {
+			r.primary.handleApplied(entry)
+		}
+	}
+	if r.primary == nil {
+		h.cachedBytes -= r.log.evictThrough(r.getApplied())
+	}
+	if r.copy != nil && r.hasAllData() {
+		h.needsCheckpoint = true
+	}
+}

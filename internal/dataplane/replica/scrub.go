@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// ScrubBytes is the size of the range that one scrub entry compares. It is part of the wire format, since all
+// replicas must end the range at the same key.
+const ScrubBytes = 256 << 10
+
+// scrubVote collects the digests for one scrub entry.
+type scrubVote struct {
+	index   id.Index
+	ballots []scrubBallot
+}
+
+type scrubBallot struct {
+	voter  address
+	digest uint64
+}
+
+// StartScrub makes the replicas of the next primary, in rotation, read and compare their next range of data.
+func (h *Host) StartScrub() {
+	var first, next *replica
+	for _, r := range h.replicas {
+		if r.primary == nil || !r.primary.isSettled() {
+			continue
+		}
+		if first == nil || r.partition < first.partition {
+			first = r
+		}
+		if r.partition > h.lastScrubbed && (next == nil || r.partition < next.partition) {
+			next = r
+		}
+	}
+	if next == nil {
+		next = first
+	}
+	if next == nil {
+		return
+	}
+	h.lastScrubbed = next.partition
+	if code, _ := next.primary.CheckCapacity(); code == wire.Code_CODE_OK {
+		payload := mustMarshal(&wire.ScrubRange{StartKey: next.progress.ScrubCursor})
+		next.primary.scrubVote = &scrubVote{index: next.primary.appendEntry(wire.EntryKind_ENTRY_KIND_SCRUB, payload)}
+	}
+}
+
+// scrubRange executes a scrub entry. Every consistent replica has the same data when it applies that entry.
+func (r *replica) scrubRange(entry *wire.Entry) {
+	if r.copy != nil {
+		return
+	}
+	scrubRange := &wire.ScrubRange{}
+	if err := scrubRange.UnmarshalVT(entry.Payload); err != nil {
+		panic(fmt.Errorf("decode scrub entry %d: %w", entry.Index, err))
+	}
+	if len(scrubRange.StartKey) == 0 {
+		scrubRange.StartKey = r.keyRange.Start
+	}
+	var hashes []byte
+	r.progress.ScrubCursor = r.visitChunk(scrubRange.StartKey, ScrubBytes, func(key, value []byte) {
+		hashes = binary.LittleEndian.AppendUint64(hashes, xxh3.HashSeed(value, xxh3.Hash(key)))
+	})
+	if bytes.Equal(r.progress.ScrubCursor, r.keyRange.End) {
+		r.progress.ScrubCursor = nil
+	}
+	r.host.statistics.ScrubbedEntries++
+	if r.primary != nil {
+		r.primary.countDigest(address{replica: r.id}, id.Index(entry.Index), xxh3.Hash(hashes))
+	} else if r.leader.replica != 0 {
+		message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIGEST, r.leader, r.promised)
+		message.Index, message.Digest = entry.Index, xxh3.Hash(hashes)
+		r.sendMessage(r.leader, message)
+	}
+}
+
+// countDigest notifies each replica whose digest differs from one that a quorum of voters has computed.
+func (p *Primary) countDigest(voter address, index id.Index, digest uint64) {
+	r, vote := p.replica, p.scrubVote
+	if vote == nil || vote.index != index || slices.ContainsFunc(vote.ballots, func(ballot scrubBallot) bool { return ballot.voter == voter }) {
+		return
+	}
+	vote.ballots = append(vote.ballots, scrubBallot{voter, digest})
+	majority := slices.IndexFunc(vote.ballots, func(candidate scrubBallot) bool {
+		var supporters quorum.Set
+		for _, ballot := range vote.ballots {
+			member := slices.IndexFunc(p.followers, func(f *follower) bool { return f.address == ballot.voter }) + 1
+			if ballot.digest == candidate.digest && (member != 0 || ballot.voter.replica == r.id) {
+				supporters = supporters.With(member)
+			}
+		}
+		return p.quorum.IsMetBy(supporters)
+	})
+	for _, ballot := range vote.ballots {
+		switch {
+		case majority < 0 || ballot.digest == vote.ballots[majority].digest:
+		case ballot.voter.replica == r.id:
+			p.host.environment.HandleDivergence(r.partition)
+		default:
+			r.sendMessage(ballot.voter, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED, ballot.voter, r.promised))
+		}
+	}
+}

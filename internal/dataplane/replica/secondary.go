@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// followPrimary records the sender as the primary of number, which is at least the promised number.
+func (r *replica) followPrimary(from address, number id.Number) {
+	if number > r.promised {
+		r.raisePromise(number)
+	}
+	if r.primary != nil || r.fetch != nil {
+		panic("partition " + r.partition.String() + " has two primaries of configuration " + number.String())
+	}
+	r.leader = from
+}
+
+func (r *replica) handleAppend(message *wire.PeerMessage) {
+	previous := id.Index(message.Index)
+	if previous >= r.log.getBaseIndex() && !r.log.containsEntry(id.Number(message.IndexNumber), previous) {
+		r.rejectAppend(previous)
+		return
+	}
+	if len(message.Entries) > 0 && r.host.environment.GetDiskState() == DiskBacklogged {
+		return // The primary resends after a timeout.
+	}
+	r.mergeEntries(message.Entries)
+	r.matched = max(r.matched, r.log.getBaseIndex(), previous+id.Index(len(message.Entries)))
+	r.commit = max(r.commit, min(id.Index(message.CommitIndex), r.matched))
+	r.stable = max(r.stable, min(id.Index(message.StableIndex), r.commit))
+	r.retain = id.Index(message.RetainIndex)
+	r.isProbed = r.isProbed || message.Probe
+	if r.isProbed || min(r.matched, r.durableIndex) > r.acknowledged {
+		r.markDirty()
+	}
+	r.applyCommitted()
+}
+
+func (r *replica) rejectAppend(previous id.Index) {
+	hint := r.log.getLastIndex()
+	if previous <= hint {
+		hint = max(r.commit, r.log.findRun(previous).first-1)
+	}
+	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED, r.leader, r.promised)
+	response.Index, response.HintIndex = uint64(previous), uint64(hint)
+	r.sendMessage(r.leader, response)
+}
+
+// sendAcknowledgement reports the entries that match the primary's log and are durable.
+func (r *replica) sendAcknowledgement() {
+	h := r.host
+	index := min(r.matched, r.durableIndex)
+	if r.matched == 0 || r.promiseEnd > h.durable || (index <= r.acknowledged && !r.isProbed) {
+		return
+	}
+	r.acknowledged, r.isProbed = index, false
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.leader, r.promised)
+	message.Index, message.DurablePosition, message.WallTime = uint64(index), uint64(h.durable), int64(h.wallTime)
+	message.Copying, message.DiskFull = r.copy != nil, h.environment.GetDiskState() == DiskFull
+	r.sendMessage(r.leader, message)
+}
+
+// handleReset restarts the log at the committed entry base and starts a copy, unless the log holds that entry.
+func (r *replica) handleReset(base *wire.LogBase) {
+	index := id.Index(base.Index)
+	if index > r.commit && !r.log.containsEntry(id.Number(base.Number), index) {
+		r.restartAt(base)
+	}
+	r.matched, r.isProbed = max(r.matched, index), true
+	r.markDirty()
+}
+
+func (h *Host) createFollower(r *replica, from address, reset *wire.PeerMessage) {
+	if r == nil {
+		r = h.addReplica(id.Partition(reset.Partition))
+	}
+	r.leaveTerm()
+	r.id, r.promised, r.leader = id.Replica(reset.ToReplica), id.Number(reset.Number), from
+	r.isTombstone, r.needsDrop = false, false
+	r.restartAt(reset.Base)
+	r.matched, r.isProbed = r.commit, true
+}
+
+// restartAt replaces the log. Only the log's first entry needs no copy, since no data precedes it.
+func (r *replica) restartAt(base *wire.LogBase) {
+	if base.Index == 1 {
+		r.replaceLog(base)
+		return
+	}
+	r.copyEpoch++
+	r.replaceLog(base)
+	r.progress.CopyCursor = r.keyRange.Start
+	r.host.statistics.CopiesStarted++
+	r.startCopy()
+}

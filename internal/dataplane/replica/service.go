@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Limits of admission control. One partition can take only a part of a Host's capacity.
+const (
+	maxHostUnappliedBytes      = 32 << 20
+	maxPartitionUnappliedBytes = 16 << 20
+	maxWaitingReads            = 16 << 10
+	// Above minShedBytes of unapplied entries, a partition sheds writes while its oldest one exceeds maxReplicationDelay.
+	minShedBytes        = 256 << 10
+	maxReplicationDelay = 200 * time.Millisecond
+	// maxAllowedSyncDuration bounds how much a slow disk extends maxReplicationDelay and the stall timeout of writes.
+	maxAllowedSyncDuration = 400 * time.Millisecond
+)
+
+var _ partition.Primary = (*Primary)(nil)
+
+// GetID implements partition.Primary.
+func (p *Primary) GetID() id.Partition { return p.replica.partition }
+
+// GetTable implements partition.Primary.
+func (p *Primary) GetTable() *wire.Table { return p.configuration.Table }
+
+// GetRange implements partition.Primary.
+func (p *Primary) GetRange() keys.Range { return p.replica.keyRange }
+
+// GetNumber implements partition.Primary.
+func (p *Primary) GetNumber() id.Number { return id.Number(p.configuration.Number) }
+
+// GetConfiguration returns the term's ConfigChange entry.
+func (p *Primary) GetConfiguration() *wire.Configuration { return p.configuration }
+
+// GetCommitted implements partition.Primary.
+func (p *Primary) GetCommitted() partition.Reader { return p.committed }
+
+// GetNextVersion implements partition.Primary.
+func (p *Primary) GetNextVersion() uint64 {
+	return uint64(p.configuration.RecoveryCount)<<partition.VersionIndexBits | uint64(p.replica.log.getLastIndex()+1)
+}
+
+// Propose implements partition.Primary.
+func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
+	index := p.appendEntry(wire.EntryKind_ENTRY_KIND_WRITE, batch)
+	if done != nil {
+		p.completions = append(p.completions, indexedCompletion{index, done})
+	}
+}
+
+// AddBarrier implements partition.Primary.
+func (p *Primary) AddBarrier(done partition.Completion) {
+	index := p.replica.log.getLastIndex()
+	p.Confirm(func(succeeded bool) {
+		if !succeeded || p.replica.getApplied() >= index {
+			done(succeeded)
+			return
+		}
+		position, _ := slices.BinarySearchFunc(p.completions, index, func(completion indexedCompletion, index id.Index) int {
+			if completion.index <= index {
+				return -1
+			}
+			return 1
+		})
+		p.completions = slices.Insert(p.completions, position, indexedCompletion{index, done})
+	})
+}
+
+// CheckCapacity implements partition.Primary.
+func (p *Primary) CheckCapacity() (wire.Code, string) {
+	h := p.host
+	diskState := h.environment.GetDiskState()
+	switch {
+	case diskState == DiskFull:
+		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disk of the partition's primary is full"
+	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isDiskFull }) && !p.hasWritableQuorum():
+		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
+	case p.areWritesStalled():
+		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"
+	case diskState != DiskReady || h.unappliedBytes > maxHostUnappliedBytes || p.unappliedBytes > maxPartitionUnappliedBytes || p.isBehind():
+		return wire.Code_CODE_OVERLOADED, "too many writes wait for replication"
+	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.credit == 0 && p.isLagging(f) }):
+		return wire.Code_CODE_OVERLOADED, "a replica cannot keep up with the writes"
+	default:
+		return wire.Code_CODE_OK, ""
+	}
+}
+
+// isBehind bounds the backlog in time, so that a slow disk sheds writes before it looks like a stall.
+func (p *Primary) isBehind() bool {
+	r := p.replica
+	return p.host.unappliedBytes > minShedBytes && p.writeWaitStart != 0 &&
+		p.GetTime()-id.Time(r.readEntry(r.getApplied()+1).Time) > toPartitionTime(maxReplicationDelay+p.host.getSyncAllowance())
+}
+
+// getSyncAllowance returns the time that an admitted entry can wait for a slow disk that makes progress: the running
+// sync, its own, and that of the directory after a new segment.
+func (h *Host) getSyncAllowance() time.Duration {
+	return 3 * min(h.environment.GetSyncDuration(), maxAllowedSyncDuration)
+}
+
+// CheckReadCapacity is CheckCapacity for a read.
+func (p *Primary) CheckReadCapacity() (wire.Code, string) {
+	switch {
+	case p.AreReadsStalled():
+		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot reach a quorum"
+	case p.host.waitingReadCount > maxWaitingReads:
+		return wire.Code_CODE_OVERLOADED, "too many reads wait for a quorum"
+	default:
+		return wire.Code_CODE_OK, ""
+	}
+}

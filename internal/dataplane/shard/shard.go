@@ -1,0 +1,150 @@
+// Package shard joins the replicas of one shard of a node with the services that run on their primaries, and
+// dispatches client requests. It is pure logic: the node and the simulator drive it.
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Config holds the dependencies of a Shard.
+type Config struct {
+	// Host configures the replicas. Its Observer is set by New.
+	Host replica.Config
+	// Workflows configures the workflow service. Its Items and Now are set by New.
+	Workflows activation.Config
+	// OnPrimaryStart runs when a replica starts to serve.
+	OnPrimaryStart func(primary *replica.Primary)
+}
+
+// Shard is a replica.Host with services. The driver calls it as it would call the Host.
+type Shard struct {
+	*replica.Host
+	// Workflows receives the events of workers, between SetTime and Flush.
+	Workflows *activation.Service
+	items     *kv.Service
+	config    Config
+	now       time.Duration
+}
+
+// New returns a Shard without replicas.
+func New(config Config) *Shard {
+	s := &Shard{config: config, items: kv.NewService()}
+	config.Workflows.Items, config.Workflows.Now = s.items, func() time.Duration { return s.now }
+	s.Workflows = activation.NewService(config.Workflows)
+	config.Host.Observer = s
+	s.Host = replica.NewHost(config.Host)
+	return s
+}
+
+// FindIndex returns the shard, out of shardCount, that holds a partition. The hash avoids any correlation with placement.
+func FindIndex(partitionID id.Partition, shardCount int) int {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	return int((uint64(partitionID) * goldenRatio >> 32) * uint64(shardCount) >> 32)
+}
+
+// StartPrimary implements partition.Observer.
+func (s *Shard) StartPrimary(primary partition.Primary) {
+	started, _ := s.FindPrimary(primary.GetID())
+	s.config.OnPrimaryStart(started)
+	s.Workflows.StartPrimary(primary)
+}
+
+// StopPrimary implements partition.Observer.
+func (s *Shard) StopPrimary(primary partition.Primary) {
+	s.Workflows.StopPrimary(primary)
+	s.items.StopPrimary(primary)
+}
+
+// SetTime is replica.Host.SetTime for the whole shard.
+func (s *Shard) SetTime(now time.Duration, wallTime id.Time) {
+	s.Host.SetTime(now, wallTime)
+	s.now = now
+}
+
+// Tick is replica.Host.Tick for the whole shard.
+func (s *Shard) Tick() {
+	s.Host.Tick()
+	s.Workflows.Tick()
+}
+
+// GetDeadline is replica.Host.GetDeadline for the whole shard.
+func (s *Shard) GetDeadline() time.Duration {
+	replicas, workflows := s.Host.GetDeadline(), s.Workflows.GetDeadline()
+	if workflows == activation.NoDeadline {
+		return replicas
+	}
+	return max(1, min(cmp.Or(replicas, workflows), workflows))
+}
+
+// HandleRequest serves a request for a partition of this shard, and takes ownership of it.
+func (s *Shard) HandleRequest(request *wire.Request, respond partition.Responder) {
+	primary, hint := s.FindPrimary(id.Partition(request.Partition))
+	if request.Locate {
+		if primary != nil {
+			hint = &wire.PrimaryHint{Number: uint64(primary.GetNumber()), NodeId: uint64(s.config.Host.Node)}
+		}
+		respond(&wire.Response{Primary: hint})
+		return
+	}
+	if primary == nil {
+		respond(&wire.Response{Code: wire.Code_CODE_NOT_PRIMARY, Primary: hint})
+		return
+	}
+	if err := validateRequest(primary, request); err != nil {
+		respond(kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+		return
+	}
+	if code, message := primary.CheckReadCapacity(); code != wire.Code_CODE_OK {
+		respond(kv.MakeError(code, message))
+		return
+	}
+	switch {
+	case request.Get != nil:
+		s.items.HandleGet(primary, request.Get, respond)
+	case request.Scan != nil:
+		s.items.HandleScan(primary, request.Scan, respond)
+	case request.Write != nil:
+		s.items.HandleWrite(primary, request, respond)
+	default:
+		s.Workflows.Handle(primary, request, respond)
+	}
+}
+
+// validateRequest checks the limits of an item request, and that the client routed it to the partition of its key.
+func validateRequest(primary partition.Primary, request *wire.Request) error {
+	var tableName, partitionKey string
+	var err error
+	switch {
+	case request.Get != nil:
+		tableName, partitionKey, err = request.Get.Table, request.Get.PartitionKey, kv.ValidateGet(request.Get)
+	case request.Scan != nil:
+		tableName, partitionKey, err = request.Scan.Table, request.Scan.PartitionKey, kv.ValidateScan(request.Scan)
+	case request.Write != nil:
+		tableName, partitionKey, err = request.Write.Table, request.Write.PartitionKey, kv.ValidateWrite(request.Write)
+	case request.Call != nil:
+		tableName, partitionKey = request.Call.Table, request.Call.Id
+	case request.Send != nil:
+		tableName, partitionKey = request.Send.Table, request.Send.Id
+	case request.Workflow != nil:
+		return nil
+	default:
+		return fmt.Errorf("request %d has no operation", request.Id)
+	}
+	table := primary.GetTable()
+	if err == nil && (routing.ResolveTableName(tableName) != table.Name ||
+		keys.FindPartitionIndex(partitionKey, table.PartitionCount) != primary.GetID().GetIndex()) {
+		return fmt.Errorf("key %.64q of table %.64q is not in partition %v of table %q", partitionKey, tableName, primary.GetID(), table.Name)
+	}
+	return err
+}

@@ -1,0 +1,227 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/highwater"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// raftLog is the Raft log in memory together with the state of its writes to disk. It may be ahead of the disk: Raft
+// acts on a write only when the write's responses are delivered.
+type raftLog struct {
+	*raft.MemoryStorage
+	member    *Member
+	hardState *raftpb.HardState
+
+	end, durable id.Position
+	// identityEnd is the end of a new member's first record. The member sends nothing until it is durable.
+	identityEnd id.Position
+	writes      []pendingWrite
+
+	checkpointEnd   id.Position
+	checkpointBytes int
+	checkpointIndex uint64
+	// started is the checkpoint that the owner is encoding, or nil.
+	started *Checkpoint
+}
+
+type pendingWrite struct {
+	end id.Position
+	// startTick is election.tickCount at the time of the write.
+	startTick int
+	responses []*raftpb.Message
+	// releaseBefore is the start of a checkpoint.
+	releaseBefore id.Position
+}
+
+// Snapshot implements raft.Storage with a snapshot of the current state, which lists the newest learner.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) { return l.member.buildSnapshot(), nil }
+
+// Recovery collects a member's state from the records of its log. The zero value is an empty log.
+type Recovery struct {
+	assembler assembler
+	memberID  uint64
+	snapshot  []byte
+	hardState []byte
+	entries   []*raftpb.Entry
+	marks     highwater.Set
+}
+
+// VisitRecord takes the records in log order. It does not retain data.
+func (r *Recovery) VisitRecord(start id.Position, data []byte) error {
+	if err := r.addRecord(data); err != nil {
+		return fmt.Errorf("%w: record at position %d: %w", ErrDiskInvalid, start, err)
+	}
+	return nil
+}
+
+func (r *Recovery) addRecord(data []byte) error {
+	var fragment wire.Fragment
+	if err := fragment.UnmarshalVT(data); err != nil {
+		return err
+	}
+	if fragment.Index == 0 {
+		// A crash may have interrupted an identical record.
+		r.assembler = assembler{}
+	}
+	data, complete := r.assembler.addFragment(&fragment)
+	if !complete {
+		return nil
+	}
+	var record wire.ConsensusRecord
+	if err := record.UnmarshalVT(data); err != nil {
+		return err
+	}
+	if record.MemberId != 0 {
+		*r = Recovery{memberID: record.MemberId, snapshot: record.Snapshot}
+	}
+	r.hardState = record.HardState
+	r.marks.Merge(record.Marks...)
+	for _, encoded := range record.Entries {
+		entry := &raftpb.Entry{}
+		if err := proto.Unmarshal(encoded, entry); err != nil {
+			return err
+		}
+		for len(r.entries) > 0 && r.entries[len(r.entries)-1].GetIndex() >= entry.GetIndex() {
+			r.entries = r.entries[:len(r.entries)-1]
+		}
+		r.entries = append(r.entries, entry)
+	}
+	return nil
+}
+
+func (m *Member) restoreLog(recovery *Recovery) error {
+	if len(recovery.snapshot) > 0 {
+		snapshot := &raftpb.Snapshot{}
+		if err := proto.Unmarshal(recovery.snapshot, snapshot); err != nil {
+			return err
+		}
+		if err := m.installSnapshot(snapshot); err != nil {
+			return err
+		}
+	}
+	if err := proto.Unmarshal(recovery.hardState, m.log.hardState); err != nil {
+		return err
+	}
+	if err := m.log.SetHardState(m.log.hardState); err != nil {
+		return err
+	}
+	return m.log.Append(recovery.entries)
+}
+
+func (m *Member) installSnapshot(snapshot *raftpb.Snapshot) error {
+	var content wire.ConsensusSnapshot
+	if err := content.UnmarshalVT(snapshot.Data); err != nil {
+		return err
+	}
+	if err := m.config.Application.Restore(content.Group, content.State); err != nil {
+		return err
+	}
+	m.group, m.applied = content.Group, snapshot.Metadata.GetIndex()
+	m.log.checkpointIndex = m.applied
+	m.setMembership(content.Membership)
+	return m.log.ApplySnapshot(&raftpb.Snapshot{Metadata: snapshot.Metadata})
+}
+
+func (m *Member) buildSnapshot() *raftpb.Snapshot {
+	content := &wire.ConsensusSnapshot{Group: m.group, Membership: m.membership, State: m.config.Application.CaptureState()()}
+	return encodeSnapshot(content, m.applied, mustGet(m.log.Term(m.applied)))
+}
+
+func encodeSnapshot(content *wire.ConsensusSnapshot, index, term uint64) *raftpb.Snapshot {
+	return &raftpb.Snapshot{
+		Data:     mustGet(content.MarshalVT()),
+		Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term, ConfState: buildConfState(content.Membership)},
+	}
+}
+
+// writeToLog handles a MsgStorageAppend. A new commit index alone is not written: the next record carries it.
+func (m *Member) writeToLog(message *raftpb.Message) {
+	mustSync := len(message.Entries) > 0
+	if message.Term != nil {
+		hardState := &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
+		mustSync = raft.MustSync(hardState, m.log.hardState, len(message.Entries))
+		m.log.hardState = hardState
+	}
+	if message.Snapshot != nil {
+		if m.group == nil {
+			m.creation.joinTime, m.creation.joined = m.now, true
+		}
+		if err := m.installSnapshot(message.Snapshot); err != nil {
+			m.stopWithError(fmt.Errorf("install the leader's snapshot at index %d: %w", message.Snapshot.Metadata.GetIndex(), err))
+			return
+		}
+	}
+	mustSucceed(m.log.Append(message.Entries))
+	if message.Snapshot != nil {
+		m.writeCheckpoint(message.Snapshot)
+	} else if mustSync {
+		m.appendRecord(nil, message.Entries)
+	}
+	if count := len(m.log.writes); count > 0 {
+		m.log.writes[count-1].responses = append(m.log.writes[count-1].responses, message.Responses...)
+		return
+	}
+	for _, response := range message.Responses {
+		m.dispatchRaftMessage(response)
+	}
+}
+
+// appendRecord writes a checkpoint if checkpointPrefix is not nil. Protobuf merges concatenated messages.
+func (m *Member) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry) {
+	record := &wire.ConsensusRecord{HardState: mustGet(proto.Marshal(m.log.hardState)), Marks: m.marks.List()}
+	for _, entry := range entries {
+		record.Entries = append(record.Entries, mustGet(proto.Marshal(entry)))
+	}
+	write := pendingWrite{startTick: m.election.tickCount}
+	for index, fragment := range splitIntoFragments(append(checkpointPrefix, mustGet(record.MarshalVT())...)) {
+		var start id.Position
+		start, write.end = m.config.Disk.Append(fragment)
+		if index == 0 && checkpointPrefix != nil {
+			write.releaseBefore = start
+		}
+	}
+	m.log.end, m.log.writes = write.end, append(m.log.writes, write)
+	m.config.Disk.RequestSync()
+}
+
+func (m *Member) completeWrites() {
+	for len(m.log.writes) > 0 && m.log.writes[0].end <= m.log.durable {
+		write := m.log.writes[0]
+		m.log.writes[0] = pendingWrite{}
+		m.log.writes = m.log.writes[1:]
+		if write.releaseBefore != 0 {
+			m.config.Disk.Release(write.releaseBefore)
+		}
+		for _, response := range write.responses {
+			m.dispatchRaftMessage(response)
+		}
+	}
+}
+
+// isDiskStalled counts ticks, not time, so that a long step of the member itself is not taken for a slow disk.
+func (m *Member) isDiskStalled() bool {
+	timeout := diskStallTimeout
+	if m.now < m.election.successorUntil {
+		timeout = successorStallTimeout
+	}
+	return len(m.log.writes) > 0 && m.election.tickCount-m.log.writes[0].startTick >= int(timeout/tickInterval)
+}
+
+// mustSucceed checks an operation on memory that fails only if an invariant is broken.
+func mustSucceed(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("consensus: %v", err))
+	}
+}
+
+func mustGet[T any](value T, err error) T {
+	mustSucceed(err)
+	return value
+}

@@ -1,0 +1,169 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// maxCallCount bounds the admin calls in progress.
+const maxCallCount = 1024
+
+type encodable interface{ MarshalVT() ([]byte, error) }
+
+// adminCall is a call of AdminService that has not been answered.
+type adminCall struct {
+	leader *Leader
+	// respond is nil once the call is answered.
+	respond partition.Responder
+	// poll, if set, is called by each Flush until the call has a result.
+	poll func()
+	// inspected is the partition whose replicas were asked for their status, and answers has a slot for each.
+	inspected *partitionState
+	answers   []slot
+}
+
+// HandleAdmin runs a method of AdminService, except the four that concern manager members.
+func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, respond partition.Responder) {
+	l.now = now
+	if len(l.calls) >= maxCallCount {
+		respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: fmt.Sprintf("the manager has %d admin calls in progress", maxCallCount)})
+		return
+	}
+	call := &adminCall{leader: l, respond: respond}
+	l.calls = append(l.calls, call)
+	if l.isLoaded {
+		l.dispatchInvocation(call, invocation)
+	} else {
+		// maxCallCount bounds these entries.
+		l.deferred = append(l.deferred, func() { l.dispatchInvocation(call, invocation) })
+	}
+}
+
+func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation) {
+	l.reconcileDirty()
+	body := invocation.Body
+	switch invocation.Method {
+	case "GetStatus":
+		call.respondWithResult(l.GetStatus(l.now))
+	case "GetPartitionMap":
+		invokeHandler(call, body, l.handleGetPartitionMap)
+	case "ListOperations":
+		invokeHandler(call, body, l.handleListOperations)
+	case "CreateTable":
+		invokeHandler(call, body, l.handleCreateTable)
+	case "ListTables":
+		call.respondWithResult(l.listTables())
+	case "SetReplicas":
+		invokeHandler(call, body, l.handleSetReplicas)
+	case "DropTable":
+		invokeHandler(call, body, l.handleDropTable)
+	case "ListNodes":
+		call.respondWithResult(l.listNodes())
+	case "DrainNode":
+		invokeHandler(call, body, l.handleDrainNode)
+	case "UndrainNode":
+		invokeHandler(call, body, l.handleUndrainNode)
+	case "RemoveNode":
+		invokeHandler(call, body, l.handleRemoveNode)
+	case "PlanUpgrade":
+		invokeHandler(call, body, l.handlePlanUpgrade)
+	case "DescribePartition":
+		invokeHandler(call, body, l.handleDescribePartition)
+	case "MovePrimary":
+		invokeHandler(call, body, l.handleMovePrimary)
+	case "ForceRecover":
+		invokeHandler(call, body, l.handleForceRecover)
+	default:
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "unknown admin method %q", invocation.Method)
+	}
+}
+
+func invokeHandler[Request any, Pointer interface {
+	*Request
+	UnmarshalVT([]byte) error
+}](call *adminCall, body []byte, handle func(*adminCall, Pointer)) {
+	request := Pointer(new(Request))
+	if err := request.UnmarshalVT(body); err != nil {
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "malformed admin request: %v", err)
+		return
+	}
+	handle(call, request)
+}
+
+func (c *adminCall) respondWithResult(result encodable) {
+	body, err := result.MarshalVT()
+	if err != nil {
+		panic("encode admin response: " + err.Error())
+	}
+	c.finishCall(&wire.Response{Body: body})
+}
+
+func (c *adminCall) respondWithError(code wire.Code, format string, arguments ...any) {
+	c.finishCall(&wire.Response{Code: code, Message: fmt.Sprintf(format, arguments...)})
+}
+
+// finishCall answers the call once every change that the answer may reflect is committed.
+func (c *adminCall) finishCall(response *wire.Response) {
+	c.poll = nil
+	c.leader.commands.runAfterCommit(func() { c.sendResponse(response) })
+}
+
+func (c *adminCall) interruptCall() {
+	c.sendResponse(&wire.Response{Code: wire.Code_CODE_INTERRUPTED, Message: "the manager leader changed during the call"})
+}
+
+func (c *adminCall) sendResponse(response *wire.Response) {
+	if respond := c.respond; respond != nil {
+		c.respond = nil
+		respond(response)
+	}
+}
+
+func (l *Leader) pollCalls() {
+	for _, call := range l.calls {
+		if call.poll != nil {
+			call.poll()
+		}
+	}
+	l.calls = slices.DeleteFunc(l.calls, func(call *adminCall) bool { return call.respond == nil })
+}
+
+// requireTable returns the table with a name, or fails the call and returns nil.
+func (c *adminCall) requireTable(name string) *table {
+	t := c.leader.findTable(name)
+	switch {
+	case t != nil:
+	case c.leader.isRebuildStarting():
+		c.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+	default:
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q does not exist", routing.ResolveTableName(name))
+	}
+	return t
+}
+
+// requirePartition returns a partition of a table, or fails the call and returns nil.
+func (c *adminCall) requirePartition(tableName string, index uint32) *partitionState {
+	t := c.requireTable(tableName)
+	if t == nil {
+		return nil
+	}
+	if int(index) >= len(t.partitions) {
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "table %q has partitions 0 to %d, not %d", t.info.Name, len(t.partitions)-1, index)
+		return nil
+	}
+	return &t.partitions[index]
+}
+
+// requireNode returns the node with a name, or fails the call and returns nil.
+func (c *adminCall) requireNode(name string) *node {
+	n := c.leader.findNode(name)
+	if n == nil {
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "node %q is not a member of the cluster", name)
+	}
+	return n
+}

@@ -1,0 +1,104 @@
+package manager
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// maxPartitionCount bounds the partitions of all tables together.
+	maxPartitionCount = 1 << 20
+	// maxNodeReplicaCount bounds the mean number of replicas on a node after the creation of a table.
+	maxNodeReplicaCount = 50_000
+	maxTableCount       = 1024
+)
+
+var tableNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$`)
+
+// ValidateTableShape returns an error if a table cannot have these counts of partitions and replicas.
+func ValidateTableShape(partitionCount, replicaCount int) error {
+	var partitionErr, replicaErr error
+	if partitionCount < 1 || partitionCount > maxPartitionCount {
+		partitionErr = fmt.Errorf("partition count is %d; it must be from 1 to %d", partitionCount, maxPartitionCount)
+	}
+	if replicaCount != 1 && (replicaCount < 3 || replicaCount > int(id.MaxInitialReplica)) {
+		replicaErr = fmt.Errorf("replica count is %d; it must be from 3 to %d, or 1 for development", replicaCount, id.MaxInitialReplica)
+	}
+	return errors.Join(partitionErr, replicaErr)
+}
+
+func (l *Leader) handleCreateTable(call *adminCall, request *keelsonv1.CreateTableRequest) {
+	partitionCount, replicaCount := int(request.PartitionCount), cmp.Or(int(request.ReplicaCount), defaultReplicaCount)
+	totalPartitionCount, totalReplicaCount := partitionCount, partitionCount*replicaCount
+	for _, t := range l.tables {
+		totalPartitionCount += len(t.partitions)
+		totalReplicaCount += len(t.partitions) * int(t.info.ReplicaCount)
+	}
+	shapeErr, nodeCount := ValidateTableShape(partitionCount, replicaCount), l.countEligibleNodes()
+	switch {
+	case !tableNamePattern.MatchString(request.Name):
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
+			"table name %.80q must have 1 to 64 letters, digits, '_', '.' or '-', and start with a letter or digit", request.Name)
+	case shapeErr != nil:
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", shapeErr)
+	case l.isRebuildStarting():
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+	case l.findTable(request.Name) != nil:
+		call.respondWithError(wire.Code_CODE_ALREADY_EXISTS, "table %q already exists", request.Name)
+	case nodeCount < replicaCount:
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%d replicas need as many nodes, but only %d are up and not draining", replicaCount, nodeCount)
+	case len(l.tables) >= maxTableCount:
+		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the cluster has reached its limit of %d tables", maxTableCount)
+	case totalPartitionCount > maxPartitionCount:
+		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the cluster would have %d partitions; the limit is %d", totalPartitionCount, maxPartitionCount)
+	case totalReplicaCount > nodeCount*maxNodeReplicaCount:
+		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "each node would have %d replicas; the limit is %d", totalReplicaCount/nodeCount, maxNodeReplicaCount)
+	default:
+		t := l.createTable(request.Name, uint32(partitionCount), uint32(replicaCount))
+		call.respondWithResult(&keelsonv1.CreateTableResponse{Table: t.describeTable()})
+	}
+}
+
+func (l *Leader) listTables() *keelsonv1.ListTablesResponse {
+	response := &keelsonv1.ListTablesResponse{}
+	for _, t := range l.tables {
+		response.Tables = append(response.Tables, t.describeTable())
+	}
+	slices.SortFunc(response.Tables, func(a, b *keelsonv1.TableInfo) int { return cmp.Compare(a.Name, b.Name) })
+	return response
+}
+
+func (l *Leader) handleSetReplicas(call *adminCall, request *keelsonv1.SetReplicasRequest) {
+	t := call.requireTable(request.Table)
+	if t == nil {
+		return
+	}
+	if err := ValidateTableShape(len(t.partitions), int(request.ReplicaCount)); err != nil {
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
+		return
+	}
+	if nodeCount := l.countEligibleNodes(); request.ReplicaCount > t.info.ReplicaCount && nodeCount < int(request.ReplicaCount) {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%d replicas need as many nodes, but only %d are up and not draining", request.ReplicaCount, nodeCount)
+		return
+	}
+	if request.ReplicaCount != t.info.ReplicaCount {
+		l.setReplicaCount(t, request.ReplicaCount, l.makeRevision())
+	}
+	call.respondWithResult(&keelsonv1.SetReplicasResponse{Table: t.describeTable()})
+}
+
+func (l *Leader) handleDropTable(call *adminCall, request *keelsonv1.DropTableRequest) {
+	if request.Table == "" {
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "the name of the table to drop is empty")
+	} else if t := call.requireTable(request.Table); t != nil {
+		l.dropTable(id.Table(t.info.Id))
+		call.respondWithResult(&keelsonv1.DropTableResponse{})
+	}
+}

@@ -1,0 +1,349 @@
+package manager
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	testClusterID   = 7
+	testGeneration  = id.Generation(1<<id.NonceBits | 5)
+	messageDuration = 100 * time.Microsecond
+)
+
+// fakeCluster runs one Leader against fake nodes in simulated time. It fails the test if an acknowledged write is lost
+// or a number has two primaries.
+type fakeCluster struct {
+	t       *testing.T
+	random  *rand.Rand
+	options Options
+	now     time.Duration
+	state   *State
+	leader  *Leader
+
+	nodes         []*fakeNode
+	nodesByID     map[id.Node]*fakeNode
+	nextHeartbeat time.Duration
+	proposals     [][]byte
+	deliveries    []func()
+
+	// The fields below inject faults.
+	holdsCommands, holdsCopies bool
+	dropsOrder                 func(*fakeNode, *wire.Order) bool
+	dropsReport                func(*fakeNode, *wire.Report) bool
+
+	orders       []*wire.Order
+	primaries    map[[2]uint64]*fakeNode
+	acknowledged map[id.Partition][]int
+}
+
+// startCluster returns an idle cluster with the table "default", of 3 replicas unless options say otherwise.
+func startCluster(t *testing.T, nodeCount, rackCount, partitionCount int, options Options) *fakeCluster {
+	options.BootstrapNodeCount, options.BootstrapPartitionCount = nodeCount, partitionCount
+	c := &fakeCluster{
+		t: t, random: rand.New(rand.NewPCG(1, 2)), options: options, now: time.Second, nodesByID: map[id.Node]*fakeNode{},
+		state:     NewState(Identity{ClusterID: testClusterID, Generation: testGeneration}),
+		primaries: map[[2]uint64]*fakeNode{}, acknowledged: map[id.Partition][]int{},
+	}
+	c.replaceLeader()
+	c.addNodes(nodeCount, rackCount)
+	c.runUntilIdle()
+	return c
+}
+
+func (c *fakeCluster) addNodes(count, rackCount int) {
+	for range count {
+		name := fmt.Sprintf("node-%d", len(c.nodes))
+		n := &fakeNode{cluster: c, replicas: map[id.Partition]*fakeReplica{}, heartbeat: &wire.Heartbeat{
+			NodeId: uint64(id.HashNodeName(name)), Name: name, Rack: fmt.Sprintf("rack-%d", len(c.nodes)%rackCount),
+			StoreId: c.random.Uint64(), Incarnation: c.random.Uint64(),
+		}}
+		c.nodes, c.nodesByID[n.getID()] = append(c.nodes, n), n
+		c.sendHeartbeat(n)
+	}
+}
+
+func (c *fakeCluster) Propose(command []byte) { c.proposals = append(c.proposals, command) }
+
+func (c *fakeCluster) SendOrders(node id.Node, orders *wire.Orders) {
+	n := c.nodesByID[node]
+	c.orders = append(c.orders, orders.Orders...)
+	c.deliveries = append(c.deliveries, func() {
+		if n.isDown || n.isMuted || !n.heartbeat.Active || orders.StoreId != n.heartbeat.StoreId || orders.Generation < n.heartbeat.Generation {
+			return
+		}
+		n.heartbeat.Generation = orders.Generation
+		if orders.InventoryId != 0 {
+			c.leader.HandleReports(c.now, &wire.Reports{NodeId: uint64(node), StoreId: orders.StoreId, InventoryId: orders.InventoryId, Reports: n.listInventory()})
+		}
+		for _, order := range orders.Orders {
+			if c.dropsOrder != nil && c.dropsOrder(n, order) {
+				continue
+			}
+			if answer := n.executeOrder(order); answer != 0 {
+				c.sendReport(n, n.makeReport(answer, id.Partition(order.Partition), order.Number))
+			}
+		}
+	})
+}
+
+func (c *fakeCluster) sendReport(n *fakeNode, report *wire.Report) {
+	if c.dropsReport == nil || !c.dropsReport(n, report) {
+		c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, Reports: []*wire.Report{report}})
+	}
+}
+
+func (c *fakeCluster) sendHeartbeat(n *fakeNode) {
+	if n.isDown || n.isMuted {
+		return
+	}
+	c.leader.HandleHeartbeat(c.now, proto.CloneOf(n.heartbeat), func(response *wire.HeartbeatResponse) {
+		if n.response = response; response.Admission != wire.Admission_ADMISSION_ADMITTED || response.Incarnation != n.heartbeat.Incarnation {
+			return
+		}
+		n.heartbeat.ClusterId, n.heartbeat.Generation = response.ClusterId, response.Generation
+		if !n.heartbeat.Active {
+			n.heartbeat.Active = true
+			c.deliveries = append(c.deliveries, func() { c.sendHeartbeat(n) })
+		}
+	})
+}
+
+// runStep delivers everything in flight, or else advances the time to the next deadline.
+func (c *fakeCluster) runStep() {
+	deadline := c.leader.Flush(c.now)
+	if c.holdsCommands && len(c.deliveries) == 0 || len(c.proposals)+len(c.deliveries) == 0 {
+		c.now = max(c.now, min(deadline, c.nextHeartbeat))
+	}
+	c.now += messageDuration
+	for ; !c.holdsCommands && len(c.proposals) > 0; c.proposals = c.proposals[1:] {
+		if err := c.state.Apply(c.proposals[0]); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+	deliveries := c.deliveries
+	c.deliveries = nil
+	for _, deliver := range deliveries {
+		deliver()
+	}
+	if c.now >= c.nextHeartbeat {
+		c.nextHeartbeat = c.now + time.Second
+		for _, n := range c.nodes {
+			c.sendHeartbeat(n)
+		}
+	}
+}
+
+func (c *fakeCluster) runFor(duration time.Duration) {
+	for end := c.now + duration; c.now < end; {
+		c.runStep()
+	}
+}
+
+// runUntil returns the simulated time that passed.
+func (c *fakeCluster) runUntil(timeout time.Duration, description string, isDone func() bool) time.Duration {
+	c.t.Helper()
+	start := c.now
+	for c.runStep(); !isDone(); c.runStep() {
+		if c.now > start+timeout {
+			c.t.Fatalf("waited %v until %s; status is {%v}", timeout, description, c.getStatus())
+		}
+	}
+	return c.now - start
+}
+
+func (c *fakeCluster) getStatus() *keelsonv1.GetStatusResponse { return c.leader.GetStatus(c.now) }
+
+func (c *fakeCluster) runUntilAvailable() time.Duration {
+	c.t.Helper()
+	return c.runUntil(30*time.Second, "every partition has a primary", func() bool {
+		s := c.getStatus()
+		return s.GetPartitionCount() > 0 && s.PartitionsWithoutPrimary+s.ReconfigurationsActive == 0
+	})
+}
+
+// runUntilIdle runs until the cluster is healthy and has not changed for longer than any delay of the balancer.
+func (c *fakeCluster) runUntilIdle() {
+	c.t.Helper()
+	var total uint64
+	changeTime := c.now
+	c.runUntil(time.Hour, "the cluster is idle", func() bool {
+		s := c.getStatus()
+		if s.GetPartitionCount() == 0 || s.ReconfigurationsTotal != total || len(c.leader.active) > 0 || s.PartitionsUnderReplicated+s.CopiesQueued > 0 {
+			total, changeTime = s.GetReconfigurationsTotal(), c.now
+		}
+		return c.now > changeTime+30*time.Second
+	})
+}
+
+// replaceLeader starts a new term on a State that is restored from a snapshot. Unapplied commands are lost.
+func (c *fakeCluster) replaceLeader() {
+	snapshot, err := c.state.Capture().Encode()
+	c.state = NewState(c.state.identity)
+	if err != nil || c.state.Restore(snapshot) != nil {
+		c.t.Fatalf("the snapshot cannot be restored (error: %v)", err)
+	}
+	c.proposals, c.leader = nil, NewLeader(c.now, c.state, c.options, c, c.random)
+	for _, n := range c.nodes {
+		c.leader.SetAlive(c.now, n.getID(), !n.isDown)
+	}
+}
+
+// rebuildManager replaces the manager with an empty one, whose generation follows those of the nodes that it can hear.
+func (c *fakeCluster) rebuildManager(nonce uint64) {
+	var highest id.Generation
+	for _, n := range c.nodes {
+		if !n.isDown && !n.isMuted {
+			highest = max(highest, id.Generation(n.heartbeat.Generation))
+		}
+	}
+	c.state, c.deliveries = NewState(Identity{ClusterID: testClusterID, Generation: highest.MakeNext(nonce), Rebuilt: true}), nil
+	c.replaceLeader()
+}
+
+func (c *fakeCluster) killNodes(nodes ...*fakeNode) {
+	for _, n := range nodes {
+		n.isDown, n.heartbeat.Active, n.heartbeat.Stopping, n.heartbeat.Incarnation = true, false, false, c.random.Uint64()
+		n.heartbeat.RecoveredPosition = n.heartbeat.DurablePosition
+		for _, r := range n.replicas {
+			r.term, r.promotable, r.isSettled = nil, 0, false
+		}
+		c.leader.SetAlive(c.now, n.getID(), false)
+	}
+}
+
+func (c *fakeCluster) startNodes(nodes ...*fakeNode) {
+	for _, n := range nodes {
+		n.isDown = false
+		c.sendHeartbeat(n)
+		c.leader.SetAlive(c.now, n.getID(), true)
+	}
+}
+
+func (c *fakeCluster) wipeNode(n *fakeNode) {
+	n.heartbeat.StoreId, n.heartbeat.ClusterId, n.heartbeat.Generation = c.random.Uint64(), 0, 0
+	clear(n.replicas)
+}
+
+func (c *fakeCluster) getPartition(index int) *partitionState {
+	return &c.leader.findTable("").partitions[index]
+}
+
+// listVoters returns the nodes of a partition's voters, the primary first.
+func (c *fakeCluster) listVoters(index int) []*fakeNode {
+	p := c.getPartition(index)
+	var voters []*fakeNode
+	for _, m := range p.voters {
+		voters = append(voters, c.nodesByID[m.node])
+	}
+	slices.SortStableFunc(voters, func(a, b *fakeNode) int { return orderTrueFirst(a.getID() == p.primary, b.getID() == p.primary) })
+	return voters
+}
+
+func (c *fakeCluster) listOthers(excluded ...*fakeNode) []*fakeNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *fakeNode) bool { return slices.Contains(excluded, n) })
+}
+
+// writeEntry offers a new value to every replica that believes it is the primary, and reports whether one committed it.
+func (c *fakeCluster) writeEntry(partition id.Partition) (isAcknowledged bool) {
+	for _, n := range c.nodes {
+		r := n.replicas[partition]
+		if r == nil || r.term == nil || !r.isReady {
+			continue
+		}
+		value := c.random.Int()
+		if r.log = append(r.log, fakeEntry{number: r.promised, value: value}); n.replicateLog(partition) {
+			c.requireAcknowledgedWrites(partition, r)
+			c.acknowledged[partition], isAcknowledged = append(c.acknowledged[partition], value), true
+		} else {
+			c.sendReport(n, n.makeReport(wire.ReportType_REPORT_TYPE_STALLED, partition, r.promised))
+		}
+	}
+	return isAcknowledged
+}
+
+func (c *fakeCluster) requireWrite(index int) {
+	c.t.Helper()
+	if !c.writeEntry(c.getPartition(index).id) {
+		c.t.Fatalf("partition %d refused a write; status is {%v}", index, c.getStatus())
+	}
+}
+
+func (c *fakeCluster) requireAcknowledgedWrites(partition id.Partition, r *fakeReplica) {
+	for _, value := range c.acknowledged[partition] {
+		if !slices.ContainsFunc(r.log, func(entry fakeEntry) bool { return entry.value == value }) {
+			c.t.Fatalf("the primary of number %v of partition %v lacks an acknowledged write", id.Number(r.promised), partition)
+		}
+	}
+}
+
+func (c *fakeCluster) recordPromotion(partition id.Partition, number uint64, n *fakeNode) {
+	key := [2]uint64{uint64(partition), number}
+	if c.primaries[key] != nil {
+		c.t.Fatalf("number %v of partition %v has a second primary", id.Number(number), partition)
+	}
+	c.primaries[key] = n
+}
+
+// invokeMethod runs an admin call to its end. It returns the response, and on success decodes its body into result.
+func (c *fakeCluster) invokeMethod(method string, request, result proto.Message) *wire.Response {
+	c.t.Helper()
+	body, err := proto.Marshal(request)
+	var response *wire.Response
+	c.leader.HandleAdmin(c.now, &wire.Invocation{Method: method, Body: body}, func(r *wire.Response) { response = r })
+	c.runUntil(10*time.Second, method+" is answered", func() bool { return response != nil })
+	if err != nil || result != nil && (response.Code != wire.Code_CODE_OK || proto.Unmarshal(response.Body, result) != nil) {
+		c.t.Fatalf("%s failed with %v: %s (error: %v)", method, response.Code, response.Message, err)
+	}
+	return response
+}
+
+func (c *fakeCluster) drainNode(n *fakeNode, keepsReplicas bool) *keelsonv1.DrainNodeResponse {
+	c.t.Helper()
+	response := &keelsonv1.DrainNodeResponse{}
+	c.invokeMethod("DrainNode", &keelsonv1.DrainNodeRequest{Node: n.heartbeat.Name, KeepReplicas: keepsReplicas}, response)
+	return response
+}
+
+// dropOrders drops the orders of one type from now on, and returns a function that reports whether it has dropped one.
+func (c *fakeCluster) dropOrders(orderType wire.OrderType) (hasDropped func() bool) {
+	count := 0
+	c.dropsOrder = func(_ *fakeNode, order *wire.Order) bool {
+		if order.Type == orderType {
+			count++
+		}
+		return order.Type == orderType
+	}
+	return func() bool { return count > 0 }
+}
+
+// dropReports is dropOrders for reports.
+func (c *fakeCluster) dropReports(reportType wire.ReportType) (hasDropped func() bool) {
+	count := 0
+	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
+		if report.Type == reportType {
+			count++
+		}
+		return report.Type == reportType
+	}
+	return func() bool { return count > 0 }
+}
+
+// requireNoGarbage requires that every running node stores exactly the replicas that the records name.
+func (c *fakeCluster) requireNoGarbage() {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		if expected := len(c.leader.getNode(n.getID()).partitions); !n.isDown && n.countReplicas() != expected {
+			c.t.Errorf("%s stores %d replicas, expected %d", n.heartbeat.Name, n.countReplicas(), expected)
+		}
+	}
+}

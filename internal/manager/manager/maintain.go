@@ -1,0 +1,243 @@
+package manager
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// pollInterval is the time between two status requests to a primary, and between two DELETE orders.
+	pollInterval = time.Second
+	// movePollInterval replaces pollInterval while the primary is to move.
+	movePollInterval = 100 * time.Millisecond
+	// moveTimeout is how long the move of a primary waits for its target to be level.
+	moveTimeout = 5 * time.Second
+	// catchUpTimeout is how long the handover of a stopping primary waits until all other voters are level, so that
+	// they form a quorum at once.
+	catchUpTimeout = 3 * time.Second
+)
+
+// maintainPartition handles a partition that has a working primary. A planned reconfiguration pauses the partition, so it
+// starts only on a status of the primary that shows it will be brief.
+func (l *Leader) maintainPartition(p *partitionState) {
+	if p.hasLearner() && !l.isLearnerUseful(p) {
+		l.cancelLearner(p)
+		return
+	}
+	_, needsCopy := l.findDeficit(p)
+	l.repairs.setPriority(p, needsCopy && !p.hasLearner(), l.countComplete(p))
+	isLeaving := l.mustMovePrimary(p)
+	isResizing := p.hasLearner() || len(p.voters) > int(p.table.info.ReplicaCount)
+	if p.task == nil && !isLeaving && !isResizing {
+		return
+	}
+	t := l.getTask(p)
+	if t.moveTarget != 0 && (l.now >= t.moveDeadline || t.moveTarget == p.primary || !l.getNode(t.moveTarget).canLead()) {
+		t.moveTarget = 0
+	}
+	if t.failureCount > 0 && l.now >= t.failureTime+failureMemory {
+		t.failureCount, t.failedPrimaries, t.silentLearner = 0, nil, 0
+	}
+	if status := t.status; status != nil {
+		t.status, t.needsStatus = nil, !l.hasRecordedLearner(p, status)
+		t.copy.updateSilence(l.now, status)
+		if l.startPlannedChange(p, status, isLeaving) {
+			return
+		}
+	}
+	t.copyingVoters = slices.DeleteFunc(t.copyingVoters, func(m member) bool { return !slices.Contains(p.voters, m) })
+	isChanging := isResizing || t.needsStatus || len(t.copyingVoters) > 0
+	switch {
+	case isLeaving || t.moveTarget != 0:
+		l.pollPrimary(p, movePollInterval)
+	case isChanging:
+		l.pollPrimary(p, pollInterval)
+	}
+	if !t.needsStatus {
+		l.deleteGarbage(p)
+	}
+	if t.failureCount > 0 {
+		l.wakeAt(p, t.failureTime+failureMemory)
+	} else if !l.waitUntil(p, t.pinEnd) && !isLeaving && !isChanging && t.moveTarget == 0 && len(t.garbage) == 0 {
+		l.releaseTask(p)
+	}
+}
+
+// hasRecordedLearner reports whether the primary's learners are those of the record. If not, it corrects them.
+func (l *Leader) hasRecordedLearner(p *partitionState, status *wire.Report) bool {
+	var reported, recorded []member
+	for _, follower := range status.Followers {
+		if follower.Learner {
+			reported = append(reported, decodeMember(follower.Member))
+		}
+	}
+	if p.hasLearner() {
+		recorded = []member{p.learner}
+	}
+	if slices.Equal(reported, recorded) {
+		return true
+	}
+	l.sendOrder(p, p.getPrimaryMember(), &wire.Order{
+		Type: wire.OrderType_ORDER_TYPE_SET_LEARNERS, Number: uint64(p.number), Learners: encodeMembers(recorded),
+	})
+	return false
+}
+
+// pollPrimary sends FINALIZE, whose answer is a status of the settled primary however often it is repeated.
+func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
+	t := p.task
+	if l.waitUntil(p, t.pollTime+interval) {
+		return
+	}
+	t.pollTime = l.now
+	l.wakeAt(p, l.now+interval)
+	order := &wire.Order{Type: wire.OrderType_ORDER_TYPE_FINALIZE, Number: uint64(p.number)}
+	if interval == pollInterval {
+		l.sendLazyOrder(p, p.getPrimaryMember(), order)
+	} else {
+		l.sendOrder(p, p.getPrimaryMember(), order)
+	}
+	if p.hasLearner() && l.isReachable(p.learner) {
+		l.inspectReplica(p, p.learner)
+	}
+}
+
+// mustMovePrimary reports whether the primary's node is leaving, or refuses writes that a quorum of others would take.
+func (l *Leader) mustMovePrimary(p *partitionState) bool {
+	c := &l.getNode(p.primary).condition
+	isWritable := func(m member) bool { return l.isReachable(m) && !l.getNode(m.node).isFull }
+	return (c.isLeaving || c.isFull && p.hasQuorum(isWritable)) && l.canMovePrimary(p, p.primary)
+}
+
+// canMovePrimary reports whether p has a quorum, and a possible primary on another node than from.
+func (l *Leader) canMovePrimary(p *partitionState, from id.Node) bool {
+	return p.hasQuorum(l.isReachable) && slices.ContainsFunc(p.voters, func(m member) bool {
+		return m.node != from && l.isComplete(p, m) && l.getNode(m.node).canLead()
+	})
+}
+
+// startPlannedChange proposes a change of the voters or of the primary if one is due and status permits it.
+func (l *Leader) startPlannedChange(p *partitionState, status *wire.Report, isLeaving bool) bool {
+	t := p.task
+	if t.failureCount > 0 && l.now < t.failureTime+retry.DoubleDelay(pollInterval/4, t.failureCount, failureMemory/2) {
+		return false
+	}
+	isLevel := func(m member) bool {
+		return l.isReachable(m) && (m == p.getPrimaryMember() || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
+			return decodeMember(f.Member) == m && f.Level && !f.Unresponsive
+		}))
+	}
+	if !hasMajority(p.voters, isLevel) {
+		return false
+	}
+	if voters := l.planVoters(p, isLevel); voters != nil && hasMajority(voters, isLevel) {
+		preferred := p.primary
+		if !slices.Contains(voters, p.getPrimaryMember()) || isLeaving {
+			preferred = l.chooseSuccessor(voters, p.primary, isLevel)
+		}
+		next := p.record
+		next.editChange().pendingVoters = voters
+		l.proposeRecord(p, next, &attempt{reason: reasonMembers, preferred: preferred})
+		return true
+	}
+	target := id.Node(0)
+	primary := l.getNode(p.primary)
+	isCatchingUp := primary.isStopping && l.now < primary.stoppingSince+catchUpTimeout &&
+		countMembers(p.voters, isLevel) < l.countComplete(p)
+	if slices.ContainsFunc(p.voters, func(m member) bool { return m.node == t.moveTarget && isLevel(m) }) {
+		target = t.moveTarget
+	} else if isLeaving && !isCatchingUp {
+		target = l.chooseSuccessor(p.voters, p.primary, isLevel)
+	}
+	if target != 0 {
+		l.proposeRecord(p, p.record, &attempt{reason: reasonMove, preferred: target})
+	}
+	return target != 0
+}
+
+// chooseSuccessor returns the level voter on another node than primary that has the fewest primaries, or 0.
+func (l *Leader) chooseSuccessor(voters []member, primary id.Node, isLevel func(member) bool) id.Node {
+	var best *node
+	for _, m := range voters {
+		n := l.getNode(m.node)
+		if m.node == primary || !isLevel(m) || !n.canLead() || n.isFull && !l.getNode(primary).condition.isLeaving {
+			continue
+		}
+		if best == nil || cmp.Or(orderTrueFirst(!n.isFull, !best.isFull),
+			orderTrueFirst(!n.isUnreliable(l.now), !best.isUnreliable(l.now)), n.PrimaryCount-best.PrimaryCount) < 0 {
+			best = n
+		}
+	}
+	if best == nil {
+		return 0
+	}
+	return best.ID
+}
+
+// planVoters returns the voters that p should change to now, or nil. It chooses the voter to drop only now, so a copy
+// that began for balance replaces a voter that has died since.
+func (l *Leader) planVoters(p *partitionState, isLevel func(member) bool) []member {
+	replicaCount, voters := int(p.table.info.ReplicaCount), slices.Clone(p.voters)
+	var learner []member
+	if p.hasLearner() {
+		if !isLevel(p.learner) {
+			return nil
+		}
+		learner = []member{p.learner}
+		// A node's retired store leaves when its new store joins.
+		voters = slices.DeleteFunc(voters, func(m member) bool { return m.node == p.learner.node })
+	} else if len(voters) <= replicaCount {
+		return nil
+	}
+	for len(voters)+len(learner) > replicaCount {
+		nodes := l.listLoads(nil, slices.Concat(voters, learner))
+		surplus := slices.MinFunc(voters, func(a, b member) int {
+			nodeA, nodeB := l.getNode(a.node), l.getNode(b.node)
+			return cmp.Or(
+				orderTrueFirst(l.isAbandoned(a), l.isAbandoned(b)),
+				orderTrueFirst(nodeA.condition.isEvacuating, nodeB.condition.isEvacuating),
+				orderTrueFirst(a.replica == p.replaced, b.replica == p.replaced),
+				orderTrueFirst(!isLevel(a), !isLevel(b)),
+				placement.CountInRack(nodes, nodeB.Rack, nil)-placement.CountInRack(nodes, nodeA.Rack, nil),
+				nodeB.CountReplicas()-nodeA.CountReplicas(),
+			)
+		})
+		voters = slices.DeleteFunc(voters, func(m member) bool { return m == surplus })
+	}
+	return append(voters, learner...)
+}
+
+// listLoads appends the nodes of members to nodes.
+func (l *Leader) listLoads(nodes []*placement.Node, members []member) []*placement.Node {
+	for _, m := range members {
+		nodes = append(nodes, &l.getNode(m.node).Node)
+	}
+	return nodes
+}
+
+// deleteGarbage requires a settled primary. It forgets the replicas of unreachable nodes, which the next inventory
+// finds again.
+func (l *Leader) deleteGarbage(p *partitionState) {
+	t := p.task
+	t.garbage = slices.DeleteFunc(t.garbage, func(m member) bool { return !l.isReachable(m) || slices.Contains(p.listMembers(), m) })
+	if len(t.garbage) == 0 || l.waitUntil(p, t.deleteTime+pollInterval) {
+		return
+	}
+	t.deleteTime = l.now
+	l.wakeAt(p, l.now+pollInterval)
+	for _, m := range t.garbage {
+		l.sendOrder(p, m, &wire.Order{
+			Type: wire.OrderType_ORDER_TYPE_DELETE, Number: uint64(p.number),
+			Configuration: &wire.Configuration{
+				Number: uint64(p.number), NewVoters: encodeMembers(p.voters), PrimaryNodeId: uint64(p.primary),
+				Table: p.table.info, RecoveryCount: p.recoveryCount,
+			},
+		})
+	}
+}

@@ -1,0 +1,271 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// stallPenalty is the initial time for which a node that failed as a primary is avoided.
+	stallPenalty = 30 * time.Second
+	// maxDamperLevel bounds how often a damper's penalty doubles.
+	maxDamperLevel = 5
+	// damperMemory is the time after a penalty's end in which the next one is longer.
+	damperMemory = 5 * time.Minute
+)
+
+// node is the Leader's view of a machine.
+type node struct {
+	placement.Node
+	// record is empty for a node that a configuration names but that has not registered in this generation.
+	record        *wire.NodeRecord
+	committedMark uint64
+	// partitions lists every partition whose record names the node.
+	partitions []*partitionState
+	// sourceCount is the number of its partitions that have a learner.
+	sourceCount int
+	// orders are for the store in record. hasUrgentOrder is true while orderQueue.urgent lists the node.
+	orders         []*wire.Order
+	hasUrgentOrder bool
+
+	// The fields of the latest heartbeat. Before the first one, a registered node is assumed to be active.
+	hasHeartbeat                            bool
+	isActive, isStopping, isStalled, isFull bool
+	usedBytes                               uint64
+	warnings                                []string
+	softwareVersion                         string
+	heartbeatTime, stoppingSince            time.Duration
+	// claim is a process that contradicts the record; see isClaimConfirmed.
+	claim claim
+	// respondToHandover answers the latest heartbeat of a stopping node.
+	respondToHandover HeartbeatResponder
+
+	condition        condition
+	reachableSince   time.Duration
+	unreachableSince time.Duration
+	// leavingRank orders the leaving nodes by when they began to leave.
+	leavingRank   int
+	flaps, stalls damper
+	// readyTime is the time of the node's latest READY or SEALED report.
+	readyTime time.Duration
+	// stallTime is the time of its latest STALLED report. hasStalledPrimary is true while stallLimiter lists it.
+	stallTime         time.Duration
+	hasStalledPrimary bool
+	inventory         inventory
+}
+
+// condition holds every property of a node on which the reconciliation of a partition depends.
+type condition struct {
+	store       id.Store
+	incarnation uint64
+	// A reachable node executes orders.
+	isReachable bool
+	// A leaving node hands over its primaries.
+	isLeaving bool
+	// An evacuating node hands over its replicas too.
+	isEvacuating bool
+	// An expired node has been unreachable for Options.ReplaceDelay.
+	isExpired bool
+	isFull    bool
+	isRemoved bool
+}
+
+// damper is a penalty that doubles when its cause recurs.
+type damper struct {
+	end   time.Duration
+	level int
+}
+
+func (d *damper) addPenalty(now, penalty time.Duration) {
+	if d.end != 0 && now < d.end+damperMemory {
+		d.level = min(d.level+1, maxDamperLevel)
+	} else {
+		d.level = 0
+	}
+	d.end = now + penalty<<d.level
+}
+
+// getNode returns the node with an ID, and adds an unregistered one if necessary.
+func (l *Leader) getNode(nodeID id.Node) *node {
+	n := l.nodesByID[nodeID]
+	if n == nil {
+		n = &node{
+			Node: placement.Node{ID: nodeID}, record: &wire.NodeRecord{Id: uint64(nodeID)},
+			heartbeatTime: l.now, unreachableSince: l.now, readyTime: never,
+		}
+		l.nodesByID[nodeID], l.nodes, l.loads = n, append(l.nodes, n), append(l.loads, &n.Node)
+	}
+	return n
+}
+
+func (n *node) isRegistered() bool { return n.record.StoreId != 0 && !n.record.Removed }
+
+func (n *node) holdsStore(store id.Store) bool {
+	return n.record.StoreId == uint64(store) && !n.record.Removed
+}
+
+func (n *node) canLead() bool { return n.condition.isReachable && !n.condition.isLeaving }
+
+// isDamped reports whether the node has recently returned or failed as a primary. Balancing leaves it out.
+func (n *node) isDamped(now time.Duration) bool { return now < max(n.flaps.end, n.stalls.end) }
+
+// isUnreliable is isDamped, except after a single restart. Such a node gets a primary only if no other can take it.
+func (n *node) isUnreliable(now time.Duration) bool {
+	return n.flaps.level > 0 && now < n.flaps.end || now < n.stalls.end
+}
+
+func (n *node) getName() string {
+	if n.record.Name == "" {
+		return fmt.Sprintf("unregistered-%016x", uint64(n.ID))
+	}
+	return n.record.Name
+}
+
+func (n *node) describeState() string {
+	switch {
+	case n.record.Removed:
+		return "removed"
+	case n.record.Down || !n.isRegistered():
+		return "down"
+	case !n.isActive:
+		return "starting"
+	case n.isStalled:
+		return "stalled"
+	case n.isStopping:
+		return "stopping"
+	default:
+		return "up"
+	}
+}
+
+// penalizeNode records that n failed as a primary. Failures during a penalty have the same cause and do not extend it.
+func (l *Leader) penalizeNode(n *node) {
+	if l.now >= n.stalls.end {
+		n.stalls.addPenalty(l.now, stallPenalty)
+	}
+}
+
+// SetAlive passes on the failure detector's verdict.
+func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
+	l.now = now
+	if !l.isLoaded {
+		// A verdict is not repeated, so it is exempt from maxDeferredCount.
+		l.deferred = append(l.deferred, func() { l.SetAlive(l.now, nodeID, alive) })
+		return
+	}
+	if n := l.nodesByID[nodeID]; n != nil && n.isRegistered() && n.record.Down == alive {
+		if n.record.Down = !alive; n.record.Down {
+			l.commands.getOpen().message.NodeFailureCount++
+		}
+		l.writeNode(n)
+	}
+}
+
+func (l *Leader) writeNode(n *node) {
+	message := l.commands.getOpen().message
+	message.Nodes = append(message.Nodes, proto.CloneOf(n.record))
+	n.Rack, n.committedMark = n.record.Rack, n.record.Mark
+	l.refreshNode(n)
+}
+
+// refreshNode recomputes the node's condition, and marks its partitions if that has changed.
+func (l *Leader) refreshNode(n *node) {
+	next := condition{
+		store: id.Store(n.record.StoreId), incarnation: n.record.Incarnation, isRemoved: n.record.Removed, isFull: n.isFull,
+		isReachable:  n.isRegistered() && !n.record.Down && n.isActive && !n.isStalled,
+		isLeaving:    n.isStopping || n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
+		isEvacuating: n.record.Drain == wire.DrainMode_DRAIN_MODE_REPLICAS,
+	}
+	previous := n.condition
+	switch {
+	case next.isReachable && (!previous.isReachable || next.incarnation != previous.incarnation):
+		if n.reachableSince != 0 {
+			n.flaps.addPenalty(l.now, l.options.BalanceDelay)
+		}
+		n.reachableSince, n.inventory = max(l.now, 1), inventory{}
+	case !next.isReachable && previous.isReachable:
+		n.unreachableSince = l.now
+		if !n.isDamped(l.now) {
+			// It may be restarting. A damped node does not count, so flapping cannot postpone balancing forever.
+			l.balancer.nextTime = l.now + l.options.BalanceDelay
+		}
+	}
+	if previous.isFull && !next.isFull {
+		l.penalizeNode(n)
+	}
+	if next.isLeaving && !previous.isLeaving {
+		l.leavingCount++
+		n.leavingRank = l.leavingCount
+	}
+	next.isExpired = !next.isReachable && l.now-n.unreachableSince >= l.options.ReplaceDelay
+	n.Eligible = next.isReachable && !next.isLeaving && !n.isFull
+	if next == previous {
+		return
+	}
+	n.condition, l.repairs.isDue = next, true
+	if l.now > l.loadTime {
+		l.options.Logger.Info("node changed", "node", n.getName(), "state", n.describeState(), "draining", next.isLeaving,
+			"expired", next.isExpired, "partition_count", len(n.partitions))
+	}
+	for _, p := range n.partitions {
+		l.markDirty(p)
+	}
+}
+
+// isReachable reports whether the replica m executes orders.
+func (l *Leader) isReachable(m member) bool {
+	c := &l.getNode(m.node).condition
+	return c.isReachable && c.store == m.store
+}
+
+// isLost reports whether the replica m can never return.
+func (l *Leader) isLost(m member) bool {
+	c := &l.getNode(m.node).condition
+	return c.isRemoved || c.store != 0 && c.store != m.store
+}
+
+// isAbandoned reports whether the replica m is lost, or has been unreachable for Options.ReplaceDelay.
+func (l *Leader) isAbandoned(m member) bool {
+	return l.isLost(m) || l.getNode(m.node).condition.isExpired
+}
+
+func countMembers(members []member, matches func(member) bool) int {
+	count := 0
+	for _, m := range members {
+		if matches(m) {
+			count++
+		}
+	}
+	return count
+}
+
+func hasMajority(voters []member, matches func(member) bool) bool {
+	return countMembers(voters, matches) >= quorum.CountMajority(len(voters))
+}
+
+func (l *Leader) findNode(name string) *node {
+	if n := l.nodesByID[id.HashNodeName(name)]; n != nil && (n.isRegistered() || len(n.partitions) > 0) {
+		return n
+	}
+	// The status shows an unregistered node under a name that is derived from its ID.
+	if index := slices.IndexFunc(l.nodes, func(n *node) bool { return n.record.Name == "" && n.getName() == name }); index >= 0 {
+		return l.nodes[index]
+	}
+	return nil
+}
+
+func (l *Leader) listNames(members []member) []string {
+	names := make([]string, len(members))
+	for index, m := range members {
+		names[index] = l.getNode(m.node).getName()
+	}
+	return names
+}

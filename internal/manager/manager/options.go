@@ -1,0 +1,73 @@
+// Package manager is the logic of the cluster manager: tables, membership, failover, repair and balance.
+//
+// State is the replicated state, which every manager member builds from the committed commands. Leader is the
+// volatile logic of one leadership term. Both are pure: they have no goroutine, socket, file or clock, and the
+// caller serializes all calls.
+package manager
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const defaultReplicaCount = 3
+
+// Identity names one lifetime of the manager's state. All members pass the same value to NewState.
+type Identity struct {
+	ClusterID  uint64
+	Generation id.Generation
+	// Rebuilt is true if the cluster had an earlier generation, whose tables are to be recovered from the nodes.
+	Rebuilt bool
+}
+
+// Options configures a Leader. A zero field selects its default.
+type Options struct {
+	// BootstrapPartitionCount, if not 0, creates the table "default" once BootstrapNodeCount nodes are up.
+	BootstrapPartitionCount int
+	// BootstrapReplicaCount defaults to 3.
+	BootstrapReplicaCount int
+	// BootstrapNodeCount defaults to BootstrapReplicaCount.
+	BootstrapNodeCount int
+	// ReplaceDelay is how long a node is down before its replicas are replaced. The default is 5 minutes.
+	ReplaceDelay time.Duration
+	// BalanceDelay is how long the set of nodes is unchanged before replicas and primaries move for balance. The
+	// default is 5 seconds.
+	BalanceDelay time.Duration
+	// CopiesPerNode limits the learners on one node. The default is 4.
+	CopiesPerNode int
+	// Logger defaults to one that discards its records.
+	Logger *slog.Logger
+}
+
+func (o Options) withDefaults() Options {
+	setDefault(&o.BootstrapReplicaCount, defaultReplicaCount)
+	setDefault(&o.BootstrapNodeCount, o.BootstrapReplicaCount)
+	setDefault(&o.ReplaceDelay, 5*time.Minute)
+	setDefault(&o.BalanceDelay, 5*time.Second)
+	setDefault(&o.CopiesPerNode, 4)
+	setDefault(&o.Logger, slog.New(slog.DiscardHandler))
+	return o
+}
+
+func setDefault[T comparable](field *T, value T) {
+	var zero T
+	if *field == zero {
+		*field = value
+	}
+}
+
+// Output receives a Leader's effects. Its methods must not call the Leader. They may retain their arguments but not
+// modify them, and they may lose any of them: the Leader repeats what has no result.
+type Output interface {
+	// Propose appends command to the manager's log, but only while the Leader's term lasts. It must not forward
+	// command to another member.
+	Propose(command []byte)
+	SendOrders(node id.Node, orders *wire.Orders)
+}
+
+// HeartbeatResponder sends the answer to a heartbeat, possibly from a later Flush. The responder of a stopping node's
+// latest heartbeat is called a second time when its handover completes.
+type HeartbeatResponder func(response *wire.HeartbeatResponse)

@@ -1,0 +1,175 @@
+package manager
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// stragglerTimeout is how long a promotion waits for further reports after it has a quorum.
+	stragglerTimeout = 2 * time.Millisecond
+	// preferredTimeout replaces stragglerTimeout for the preferred primary and for a new voter. It doubles with each
+	// failure, up to creationTimeout.
+	preferredTimeout = 100 * time.Millisecond
+	// creationTimeout replaces preferredTimeout for a new partition, which no client waits for yet.
+	creationTimeout = 3 * time.Second
+)
+
+func (s *slot) isSealed() bool {
+	return s.getReport().GetType() == wire.ReportType_REPORT_TYPE_SEALED
+}
+
+// compareLogs orders two reports by their last entry.
+func compareLogs(a, b *wire.Report) int {
+	return cmp.Or(cmp.Compare(a.LastNumber, b.LastNumber), cmp.Compare(a.LastIndex, b.LastIndex))
+}
+
+// matchCovered returns a predicate for the replicas that are sealed and not ahead of source. If they include a read
+// quorum, the log of source holds every committed entry.
+func (a *attempt) matchCovered(source *slot) func(member) bool {
+	return func(m member) bool {
+		s := findSlot(a.slots, m)
+		return s.isSealed() && compareLogs(s.report, source.report) <= 0
+	}
+}
+
+// isAwaiting reports whether a reachable replica has not answered.
+func (l *Leader) isAwaiting(slots []slot) bool {
+	return slices.ContainsFunc(slots, func(s slot) bool { return s.report == nil && l.isReachable(s.member) })
+}
+
+// tryPromotion promotes a replica if the reports allow it and no better choice is expected soon.
+func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
+	source := l.chooseSource(p, a)
+	primary := l.choosePrimary(p, a, source)
+	if primary == nil {
+		isBlocked := !p.isJoint && p.pendingVoters != nil && !hasMajority(p.pendingVoters, l.isReachable)
+		if isBlocked || !l.isAwaiting(a.slots) && p.hasQuorum(l.isReachable) {
+			l.failAttempt(p, 0, "no sealed replica can be the primary")
+		} else if source != nil && !l.waitUntil(p, l.getSealDeadline(p, a, true)) && p.pendingVoters != nil && !p.isJoint {
+			l.failAttempt(p, 0, "no new voter was sealed in time")
+		}
+		return
+	}
+	unconfirmed := l.findUnconfirmedVoter(p, a)
+	isPreferredAwaited := primary.node != a.preferred && slices.ContainsFunc(a.slots, func(s slot) bool {
+		return s.node == a.preferred && s.report == nil && l.isReachable(s.member)
+	})
+	// The choice is final when the preferred replica is sealed; any other report could only name a later source.
+	isFinal := primary.node == a.preferred && !a.reason.isPlanned() && unconfirmed == nil
+	if !isFinal && l.isAwaiting(a.slots) && l.waitUntil(p, l.getSealDeadline(p, a, unconfirmed != nil || isPreferredAwaited)) {
+		return
+	}
+	if unconfirmed != nil {
+		l.failAttempt(p, 0, "a new voter is not sealed or not consistent")
+		return
+	}
+	if isPreferredAwaited && a.reason == reasonMove {
+		l.recordFailure(p, a.preferred)
+	}
+	if compareLogs(primary.report, source.report) >= 0 {
+		source = primary
+	}
+	l.promoteCandidate(p, a, primary, source)
+}
+
+func (l *Leader) getSealDeadline(p *partitionState, a *attempt, isEssential bool) time.Duration {
+	if a.quorumTime == 0 {
+		a.quorumTime = l.now
+	}
+	switch {
+	case !isEssential:
+		return a.quorumTime + stragglerTimeout
+	case p.number == id.InitialNumber:
+		return a.quorumTime + creationTimeout
+	default:
+		return a.quorumTime + retry.DoubleDelay(preferredTimeout, p.task.failureCount, creationTimeout)
+	}
+}
+
+// findUnconfirmedVoter returns a replica that the attempt adds to the voters and that has not proved, under this
+// number, that it has the data. A primary's report that it is level may be older than the loss of its disk.
+func (l *Leader) findUnconfirmedVoter(p *partitionState, a *attempt) *slot {
+	if p.isJoint {
+		return nil
+	}
+	for _, m := range p.pendingVoters {
+		if s := findSlot(a.slots, m); !slices.Contains(p.voters, m) && (!s.isSealed() || !s.report.Consistent || l.isLost(m)) {
+			return s
+		}
+	}
+	return nil
+}
+
+// chooseSource returns the most advanced reachable replica whose log covers a read quorum, or nil. A node that has
+// failed as the primary may be cut off from the others, so it is the source only if no other can be.
+func (l *Leader) chooseSource(p *partitionState, a *attempt) *slot {
+	var best *slot
+	for index := range a.slots {
+		s := &a.slots[index]
+		isVoter := slices.Contains(p.voters, s.member) || slices.Contains(p.pendingVoters, s.member)
+		if !s.isSealed() || !isVoter || !l.isReachable(s.member) || !p.hasQuorum(a.matchCovered(s)) {
+			continue
+		}
+		if best == nil || cmp.Or(p.task.compareFailures(s.node, best.node), compareLogs(best.report, s.report)) < 0 {
+			best = s
+		}
+	}
+	return best
+}
+
+// compareFailures orders the nodes that have not failed first, and the one that failed last at the end.
+func (t *task) compareFailures(a, b id.Node) int {
+	return slices.Index(t.failedPrimaries, a) - slices.Index(t.failedPrimaries, b)
+}
+
+// choosePrimary returns the best replica that can take over the log of source, or nil.
+func (l *Leader) choosePrimary(p *partitionState, a *attempt, source *slot) *slot {
+	if source == nil {
+		return nil
+	}
+	var best *slot
+	for _, m := range p.getNewVoters() {
+		s := findSlot(a.slots, m)
+		if !s.isSealed() || !s.report.Promotable || !s.report.Consistent || !l.isReachable(m) || s.report.LastIndex < source.report.BaseIndex {
+			continue
+		}
+		if best == nil || l.compareCandidates(p, a, s, best) < 0 {
+			best = s
+		}
+	}
+	return best
+}
+
+// compareCandidates orders the better primary first.
+func (l *Leader) compareCandidates(p *partitionState, a *attempt, x, y *slot) int {
+	nodeX, nodeY := l.getNode(x.node), l.getNode(y.node)
+	isTarget := func(n *node) bool { return a.reason.isPlanned() && n.ID == a.preferred && n.canLead() }
+	return cmp.Or(
+		orderTrueFirst(isTarget(nodeX), isTarget(nodeY)),
+		// Failures outrank every preference, so that repeated attempts try each candidate, the source included.
+		p.task.compareFailures(x.node, y.node),
+		orderTrueFirst(nodeX.canLead(), nodeY.canLead()),
+		orderTrueFirst(x.node == a.preferred, y.node == a.preferred),
+		orderTrueFirst(!nodeX.isFull, !nodeY.isFull),
+		orderTrueFirst(!nodeX.isUnreliable(l.now), !nodeY.isUnreliable(l.now)),
+		compareLogs(y.report, x.report),
+		nodeX.PrimaryCount-nodeY.PrimaryCount,
+	)
+}
+
+func orderTrueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	default:
+		return 1
+	}
+}

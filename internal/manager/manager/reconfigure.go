@@ -1,0 +1,307 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// The interval between two sends of an unanswered order doubles from minResendInterval to maxResendInterval.
+	minResendInterval = 200 * time.Millisecond
+	maxResendInterval = 2 * time.Second
+	// The time for a promoted replica to become ready doubles with each failure from minPromoteTimeout to
+	// maxPromoteTimeout.
+	minPromoteTimeout = time.Second
+	maxPromoteTimeout = 8 * time.Second
+	// busyInterval is the time after a node's last answer for which it counts as working through a backlog.
+	busyInterval = 500 * time.Millisecond
+	// The first immediateRetryCount failed attempts are repeated at once. The delay of later ones doubles from
+	// minRetryDelay to maxRetryDelay.
+	immediateRetryCount = 2
+	minRetryDelay       = 25 * time.Millisecond
+	maxRetryDelay       = 2 * time.Second
+	// failureMemory is the time after which a partition's failures are forgotten.
+	failureMemory = 30 * time.Second
+)
+
+type reason string
+
+const (
+	reasonCreate   reason = "create"
+	reasonFailover reason = "failover"
+	reasonStall    reason = "stalled primary"
+	reasonRetry    reason = "retry"
+	reasonRebuild  reason = "manager rebuild"
+	reasonRecover  reason = "forced recovery"
+	reasonMove     reason = "move primary"
+	reasonMembers  reason = "change voters"
+)
+
+// isPlanned reports whether the partition had a working primary when the attempt began.
+func (r reason) isPlanned() bool { return r == reasonMove || r == reasonMembers }
+
+// attempt is one run of the reconfiguration procedure, for the record's pending number. Only the Leader that proposed
+// a number has its attempt, so no other promotes for it. An attempt promotes at most one replica; whatever goes wrong
+// after that needs a new number.
+type attempt struct {
+	reason    reason
+	startTime time.Duration
+	// preferred is the node that should become the primary, or 0.
+	preferred id.Node
+	hasFailed bool
+
+	// slots has an entry for each replica to seal. It is empty until the proposal is applied.
+	slots []slot
+	// quorumTime is when a primary could first be chosen, or 0.
+	quorumTime time.Duration
+
+	// The fields below are set by the promotion.
+	primary     member
+	incarnation uint64
+	source      slot
+	promoteTime time.Duration
+	promotion   resender
+	isReady     bool
+}
+
+// slot is a replica and its answer.
+type slot struct {
+	member
+	// report is nil until the replica answers.
+	report *wire.Report
+	seal   resender
+}
+
+// resender paces the repetitions of one order.
+type resender struct {
+	sendTime  time.Duration
+	sendCount int
+}
+
+// isDue reports whether the order for m is to be sent now, and records the send. The first send goes even to a node
+// that seems down: if the suspicion is wrong, its replica then redirects clients at once.
+func (l *Leader) isDue(p *partitionState, m member, r *resender) bool {
+	if r.sendCount > 0 {
+		if !l.isReachable(m) {
+			return false
+		}
+		deadline := r.sendTime + retry.DoubleDelay(minResendInterval, r.sendCount-1, maxResendInterval)
+		if n := l.getNode(m.node); n.reachableSince > r.sendTime {
+			r.sendCount = 0
+		} else if l.waitUntil(p, max(deadline, min(n.readyTime+minResendInterval, r.sendTime+maxResendInterval))) {
+			return false
+		}
+	}
+	r.sendTime, r.sendCount = l.now, r.sendCount+1
+	l.wakeAt(p, l.now+retry.DoubleDelay(minResendInterval, r.sendCount-1, maxResendInterval))
+	return true
+}
+
+// takeNumber returns the next unused number of r.
+func (l *Leader) takeNumber(r *record) id.Number {
+	r.counter++
+	return id.MakeNumber(l.getGeneration(), r.counter)
+}
+
+// proposeRecord writes next with a new pending number, which supersedes any earlier one.
+func (l *Leader) proposeRecord(p *partitionState, next record, a *attempt) {
+	number := l.takeNumber(&next)
+	next.editChange().pendingNumber = number
+	t := l.getTask(p)
+	a.startTime, l.window.slots = l.now, append(l.window.slots, windowSlot{p, a})
+	t.attempt, t.status, t.moveTarget, t.stallTime = a, nil, 0, never
+	l.writeRecord(p, next)
+}
+
+// retryAttempt proposes the current voters again, unless they cannot elect a primary: sealing them would then only depose a
+// primary that the manager cannot see.
+func (l *Leader) retryAttempt(p *partitionState, why reason) {
+	if !p.hasQuorum(l.isReachable) && !l.canRebuild(p) {
+		return
+	}
+	if t := p.task; t != nil && t.failureCount > immediateRetryCount {
+		if l.waitUntil(p, t.failureTime+retry.DoubleDelay(minRetryDelay, t.failureCount-immediateRetryCount, maxRetryDelay)) {
+			return
+		}
+	}
+	if l.waitForSlot(p) {
+		return
+	}
+	next, a := p.record, &attempt{reason: why}
+	if !next.isJoint {
+		next.editChange().pendingVoters = nil
+	}
+	if why == reasonRetry && (l.hasPrimary(p) || p.number == id.InitialNumber) && !l.getNode(p.primary).isUnreliable(l.now) {
+		a.preferred = p.primary
+	}
+	l.proposeRecord(p, next, a)
+}
+
+// recordFailure delays the partition's next attempts. If failedNode is not 0, they avoid that node as the primary.
+func (l *Leader) recordFailure(p *partitionState, failedNode id.Node) {
+	t := p.task
+	t.failureCount, t.failureTime = t.failureCount+1, l.now
+	if failedNode != 0 {
+		t.failedPrimaries = append(slices.DeleteFunc(t.failedPrimaries, func(n id.Node) bool { return n == failedNode }), failedNode)
+		l.penalizeNode(l.getNode(failedNode))
+	}
+}
+
+func (l *Leader) failAttempt(p *partitionState, failedNode id.Node, cause string) {
+	l.logStep(p, "reconfiguration failed", "cause", cause)
+	p.task.attempt.hasFailed = true
+	l.recordFailure(p, failedNode)
+	l.retryAttempt(p, reasonRetry)
+}
+
+// advanceAttempt drives the pending configuration from its applied proposal to its finalization.
+func (l *Leader) advanceAttempt(p *partitionState) {
+	a := l.getTask(p).attempt
+	switch {
+	case a != nil && a.isReady:
+		l.finalizeConfiguration(p, a)
+	case a == nil || a.hasFailed:
+		l.retryAttempt(p, reasonRetry)
+	case a.primary.replica != 0:
+		l.awaitReady(p, a)
+	case len(p.voters) == 0:
+		l.discoverConfiguration(p, a)
+	default:
+		if a.slots == nil {
+			l.logStep(p, "proposal committed")
+		}
+		l.sealReplicas(p, a, p.voters, p.voters)
+		l.sealReplicas(p, a, p.pendingVoters, nil)
+		l.tryPromotion(p, a)
+	}
+}
+
+// sealReplicas sends SEAL to those of members that have not answered. An initial member that has missed every earlier SEAL is
+// created with creationVoters, which must be the voters of a configuration that was once current, or nil.
+func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVoters []member) {
+	for _, m := range members {
+		s := findSlot(a.slots, m)
+		if s == nil {
+			a.slots = append(a.slots, slot{member: m})
+			s = &a.slots[len(a.slots)-1]
+		}
+		if s.report != nil || !l.isDue(p, m, &s.seal) {
+			continue
+		}
+		order := &wire.Order{Type: wire.OrderType_ORDER_TYPE_SEAL, Number: uint64(p.pendingNumber)}
+		if m.replica.IsInitial() && creationVoters != nil {
+			order.Configuration = &wire.Configuration{
+				Number: uint64(id.InitialNumber), NewVoters: encodeMembers(creationVoters), Table: p.table.info, RecoveryCount: p.recoveryCount,
+			}
+		}
+		l.sendOrder(p, m, order)
+	}
+}
+
+func findSlot(slots []slot, m member) *slot {
+	for index := range slots {
+		if slots[index].member == m {
+			return &slots[index]
+		}
+	}
+	return nil
+}
+
+func (s *slot) getReport() *wire.Report {
+	if s == nil {
+		return nil
+	}
+	return s.report
+}
+
+func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source *slot) {
+	l.logStep(p, "quorum sealed", "primary", l.getNode(primary.node).record.Name, "source", l.getNode(source.node).record.Name)
+	a.primary, a.source, a.promoteTime = primary.member, *source, l.now
+	a.incarnation, a.slots = l.getNode(primary.node).condition.incarnation, nil
+	l.awaitReady(p, a)
+}
+
+func (l *Leader) awaitReady(p *partitionState, a *attempt) {
+	n := l.getNode(a.primary.node)
+	deadline := a.promoteTime + retry.DoubleDelay(minPromoteTimeout, p.task.failureCount, maxPromoteTimeout)
+	deadline = max(deadline, min(n.readyTime+busyInterval, a.promoteTime+maxPromoteTimeout))
+	switch {
+	case !l.isReachable(a.primary) || n.condition.incarnation != a.incarnation:
+		l.failAttempt(p, 0, "the promoted replica is down or has restarted")
+	case !l.isReachable(a.source.member):
+		l.failAttempt(p, 0, "the source is down")
+	case !p.isJoint && p.pendingVoters != nil && !hasMajority(p.pendingVoters, l.isReachable):
+		l.failAttempt(p, 0, "the new voters have lost their majority")
+	case l.waitUntil(p, deadline):
+		if l.isDue(p, a.primary, &a.promotion) {
+			l.sendOrder(p, a.primary, l.makePromotion(p, a))
+		}
+	case p.hasQuorum(l.isReachable):
+		l.failAttempt(p, a.primary.node, "the promoted replica did not become ready")
+	default:
+		l.failAttempt(p, 0, "the voters have lost their majority")
+	}
+}
+
+func (l *Leader) makePromotion(p *partitionState, a *attempt) *wire.Order {
+	return &wire.Order{
+		Type: wire.OrderType_ORDER_TYPE_PROMOTE, Number: uint64(p.pendingNumber),
+		Source: a.source.encodeMember(), LastNumber: a.source.report.LastNumber, LastIndex: a.source.report.LastIndex,
+		Configuration: &wire.Configuration{
+			Number: uint64(p.pendingNumber), OldVoters: encodeMembers(p.voters), NewVoters: encodeMembers(p.getNewVoters()),
+			PrimaryNodeId: uint64(a.primary.node), Table: p.table.info, RecoveryCount: a.getRecoveryCount(p),
+		},
+	}
+}
+
+// getRecoveryCount never falls below the count in the source's log, so no version is reused.
+func (a *attempt) getRecoveryCount(p *partitionState) uint32 {
+	return max(p.recoveryCount, a.source.report.Configuration.GetRecoveryCount())
+}
+
+// finalizeConfiguration makes the pending configuration current. The primary is told once that is applied.
+func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
+	l.logStep(p, "primary ready")
+	if a.reason.isPlanned() {
+		l.pacer.recordDuration(l.now - a.startTime)
+	}
+	t, next := p.task, p.record
+	next.number, next.voters, next.recoveryCount = p.pendingNumber, p.getNewVoters(), a.getRecoveryCount(p)
+	next.primary, next.incarnation = a.primary.node, a.incarnation
+	c := next.editChange()
+	c.pendingNumber, c.pendingVoters, c.isJoint = 0, nil, false
+	message := l.commands.getOpen().message
+	message.ReconfigurationCount++
+	if slices.Contains(next.voters, next.learner) {
+		next.clearLearner()
+		message.CopyCount++
+		l.repairs.recordCompletion(l.now, t.copy)
+		t.copy = copyProgress{}
+	}
+	for _, m := range p.voters {
+		if !slices.Contains(next.voters, m) {
+			t.garbage = append(t.garbage, m)
+		}
+	}
+	t.isDeposed, t.needsStatus, t.pollTime, t.status, t.inventoryReports = false, true, never, nil, nil
+	l.writeRecord(p, next)
+}
+
+// logStep logs the progress of the partition's attempt. The real-process tests use these messages as breakpoints.
+func (l *Leader) logStep(p *partitionState, message string, details ...string) {
+	if !l.options.Logger.Enabled(context.Background(), slog.LevelDebug) {
+		return
+	}
+	arguments := []any{"partition", p.getName(), "number", cmp.Or(p.pendingNumber, p.number).String(), "reason", string(p.task.attempt.reason)}
+	for _, detail := range details {
+		arguments = append(arguments, detail)
+	}
+	l.options.Logger.Debug(message, arguments...)
+}

@@ -1,0 +1,339 @@
+package manager
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestCreationIsBalancedAndTakesOneReconfiguration(t *testing.T) {
+	c := startCluster(t, 10, 5, 200, Options{})
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 200)
+	for _, n := range c.leader.listNodes().Nodes {
+		testutil.RequireValue(t, "the replica count of "+n.Name, n.ReplicaCount, 60)
+		testutil.RequireValue(t, "the primary count of "+n.Name, n.PrimaryCount, 20)
+	}
+}
+
+func TestFailoverWaitsForNoTimerAndTouchesOnlyAffectedPartitions(t *testing.T) {
+	c := startCluster(t, 10, 5, 200, Options{})
+	c.orders = nil
+	c.killNodes(c.nodes[0])
+	if elapsed := c.runUntilAvailable(); elapsed > 10*messageDuration {
+		t.Errorf("the failover took %v of simulated time", elapsed)
+	}
+	testutil.RequireValue(t, "the reconfiguration count", c.leader.state.reconfigurationCount, 220)
+	c.runFor(time.Second)
+	testutil.RequireValue(t, "the order count for 20 partitions", len(c.orders), 20*(3+1+1))
+	for _, n := range c.leader.listNodes().Nodes[1:] {
+		if n.PrimaryCount > 24 {
+			t.Errorf("%s has %d of 200 primaries", n.Name, n.PrimaryCount)
+		}
+	}
+}
+
+func TestFailoverKeepsWriteThatOneSurvivorLacks(t *testing.T) {
+	for laggingIndex := 1; laggingIndex <= 2; laggingIndex++ {
+		c := startCluster(t, 3, 3, 1, Options{})
+		voters := c.listVoters(0)
+		voters[laggingIndex].isCutOff = true
+		c.requireWrite(0)
+		voters[laggingIndex].isCutOff = false
+		c.killNodes(voters[0])
+		c.runUntilAvailable()
+		testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[3-laggingIndex])
+		c.requireWrite(0)
+	}
+}
+
+func TestSourceIsChosenByNumberBeforeIndex(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{BalanceDelay: time.Hour})
+	first, partition := c.listVoters(0)[0], c.getPartition(0).id
+	first.isCutOff, first.isMuted = true, true
+	for range 10 {
+		c.writeEntry(partition)
+	}
+	c.killNodes(first)
+	c.runUntilAvailable()
+	c.requireWrite(0)
+	first.isCutOff, first.isMuted = false, false
+	c.killNodes(c.listVoters(0)[0])
+	c.startNodes(first)
+	c.runUntilAvailable()
+	c.requireWrite(0)
+}
+
+func TestCopyingVoterIsSourceButNotPrimary(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	voters[1].replicas[c.getPartition(0).id].isCopying, voters[2].isCutOff = true, true
+	c.requireWrite(0)
+	voters[2].isCutOff = false
+	c.killNodes(voters[0])
+	c.runUntilAvailable()
+	testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[2])
+	c.requireWrite(0)
+}
+
+func TestNoOrderPrecedesItsCommit(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.holdsCommands, c.orders = true, nil
+	c.killNodes(c.listVoters(0)[0])
+	c.runFor(5 * time.Second)
+	testutil.RequireValue(t, "the order count before the proposal is applied", len(c.orders), 0)
+
+	// The commands have been repeated meanwhile, and apply once.
+	c.holdsCommands = false
+	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
+		c.holdsCommands = c.holdsCommands || report.Type == wire.ReportType_REPORT_TYPE_READY
+		return false
+	}
+	c.runFor(5 * time.Second)
+	testutil.RequireValue(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_PROMOTE)
+	c.holdsCommands, c.dropsReport, c.proposals = false, nil, nil
+	c.runFor(2 * time.Second)
+	testutil.RequireValue(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_FINALIZE)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 2)
+}
+
+func TestSupersededLeaderCannotFinalize(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
+		c.holdsCommands = c.holdsCommands || report.Type == wire.ReportType_REPORT_TYPE_READY
+		return false
+	}
+	c.killNodes(c.listVoters(0)[0])
+	c.runUntil(time.Second, "the finalization is proposed", func() bool { return c.holdsCommands && len(c.proposals) > 0 })
+	stale, staleNumber := c.proposals, c.getPartition(0).number
+	c.holdsCommands, c.dropsReport = false, nil
+	c.replaceLeader()
+	c.runUntilAvailable()
+	c.proposals = append(c.proposals, stale...)
+	c.runFor(time.Second)
+	testutil.RequireValue(t, "the committed number", c.state.tables[c.getPartition(0).id.GetTable()].records[0].number, staleNumber+1)
+	c.requireWrite(0)
+}
+
+func TestRestartBetweenSealAndPromoteTakesNewNumber(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	hasDropped := c.dropOrders(wire.OrderType_ORDER_TYPE_PROMOTE)
+	c.killNodes(c.listVoters(0)[0])
+	c.runUntil(time.Second, "PROMOTE is sent", hasDropped)
+	p := c.getPartition(0)
+	promoted, number := c.nodesByID[p.task.attempt.primary.node], p.pendingNumber
+	// The manager hears of the restart only through the refusal.
+	promoted.replicas[p.id].promotable, c.dropsOrder = 0, nil
+	c.runUntilAvailable()
+	testutil.RequireValue(t, "the number", p.number, number+1)
+}
+
+func TestLateReadyIsNotFinalized(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	hasDropped := c.dropReports(wire.ReportType_REPORT_TYPE_READY)
+	c.killNodes(c.listVoters(0)[0])
+	c.runUntil(time.Second, "READY is sent", hasDropped)
+	p := c.getPartition(0)
+	promoted, number := c.nodesByID[p.task.attempt.primary.node], p.pendingNumber
+	late := promoted.makeReport(wire.ReportType_REPORT_TYPE_READY, p.id, uint64(number))
+	c.runUntil(5*time.Second, "the number is superseded", func() bool { return p.pendingNumber > number })
+	c.dropsOrder, c.dropsReport = func(*fakeNode, *wire.Order) bool { return true }, nil
+	c.sendReport(promoted, late)
+	c.runFor(100 * time.Millisecond)
+	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
+}
+
+func TestRestartUnseenByDetectorFailsOver(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{BalanceDelay: time.Hour})
+	primary := c.listVoters(0)[0]
+	c.killNodes(primary)
+	c.startNodes(primary)
+	c.runUntil(time.Second, "a new primary is finalized", func() bool { return c.getStatus().ReconfigurationsTotal == 2 })
+	c.requireWrite(0)
+}
+
+func TestUnreachableQuorumIsNotSealed(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.orders = nil
+	for _, n := range voters[:2] {
+		c.leader.SetAlive(c.now, n.getID(), false)
+	}
+	c.runFor(10 * time.Second)
+	testutil.RequireValue(t, "the order count", len(c.orders), 0)
+	testutil.RequireValue(t, "the unavailable count", c.getStatus().PartitionsWithoutPrimary, 1)
+	c.requireWrite(0)
+}
+
+func TestCutOffPrimaryIsReplacedOnce(t *testing.T) {
+	c := startCluster(t, 3, 3, 9, Options{})
+	c.nodes[0].isCutOff = true
+	for range 1200 {
+		for index := range 9 {
+			c.writeEntry(c.getPartition(index).id)
+		}
+		c.runFor(500 * time.Millisecond)
+	}
+	testutil.RequireValue(t, "the reconfiguration count after 10 minutes", c.getStatus().ReconfigurationsTotal, 9+3)
+	for index := range 9 {
+		c.requireWrite(index)
+	}
+}
+
+func TestFlappingNodeStopsCausingReconfigurations(t *testing.T) {
+	c := startCluster(t, 5, 5, 50, Options{})
+	flap := func(count int) uint64 {
+		before := c.getStatus().ReconfigurationsTotal
+		for range count {
+			c.leader.SetAlive(c.now, c.nodes[0].getID(), false)
+			c.runFor(time.Second)
+			c.leader.SetAlive(c.now, c.nodes[0].getID(), true)
+			c.runFor(15 * time.Second)
+		}
+		return c.getStatus().ReconfigurationsTotal - before
+	}
+	flap(3)
+	testutil.RequireValue(t, "the reconfiguration count of later flaps", flap(20), 0)
+}
+
+func TestWipedLearnerIsNotMadeVoter(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, Options{})
+	voters := c.listVoters(0)
+	learner, p := c.listOthers(voters...)[0], c.getPartition(0)
+	var delayed *wire.Report
+	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
+		if slices.ContainsFunc(report.Followers, func(f *wire.FollowerStatus) bool { return f.Learner && f.Level }) {
+			delayed = report
+		}
+		return delayed != nil
+	}
+	c.drainNode(voters[2], false)
+	c.runUntil(5*time.Second, "the learner is level", func() bool { return delayed != nil })
+	wipedStore := id.Store(learner.heartbeat.StoreId)
+	// The manager learns nothing of the wipe before the report arrives.
+	c.wipeNode(learner)
+	learner.isMuted, c.dropsReport = true, nil
+	c.sendReport(voters[0], delayed)
+	c.runUntil(time.Second, "the change is proposed", func() bool { return p.pendingVoters != nil })
+	if elapsed := c.runUntilAvailable(); elapsed > 2*preferredTimeout {
+		t.Errorf("the partition was sealed for %v", elapsed)
+	}
+	if slices.ContainsFunc(c.orders, func(order *wire.Order) bool {
+		return slices.ContainsFunc(decodeMembers(order.Configuration.GetNewVoters()), func(m member) bool { return m.store == wipedStore })
+	}) {
+		t.Fatal("an order made the wiped store a voter")
+	}
+	c.killNodes(learner)
+	learner.isMuted = false
+	c.startNodes(learner)
+	c.runUntilIdle()
+	testutil.RequireValue(t, "the drain's completion", c.drainNode(voters[2], false).Complete, true)
+	c.requireWrite(0)
+}
+
+func TestRandomFaultsLoseNoWriteAndEndHealthy(t *testing.T) {
+	const partitionCount = 6
+	for seed := range uint64(150) {
+		c := startCluster(t, 7, 4, partitionCount, Options{ReplaceDelay: time.Second, BootstrapReplicaCount: 3 + int(seed%3)})
+		c.random = rand.New(rand.NewPCG(seed, 0))
+		table := c.getPartition(0).id.GetTable()
+		c.dropsOrder = func(*fakeNode, *wire.Order) bool { return c.random.IntN(8) == 0 }
+		c.dropsReport = func(*fakeNode, *wire.Report) bool { return c.random.IntN(8) == 0 }
+		for range 1500 {
+			c.injectRandomFault()
+			c.writeEntry(id.MakePartition(table, c.random.Uint32N(partitionCount)))
+			c.runStep()
+		}
+		c.dropsOrder, c.dropsReport = nil, nil
+		for _, n := range c.nodes {
+			n.isCutOff = false
+			c.startNodes(n)
+		}
+		c.runFor(2 * time.Second)
+		if c.getStatus().RebuildRequired {
+			c.rebuildManager(0)
+		}
+		c.runUntilAvailable()
+		c.runUntilIdle()
+		c.runFor(2 * inventoryInterval)
+		for index := range partitionCount {
+			c.requireWrite(index)
+		}
+		c.requireNoGarbage()
+	}
+}
+
+func (c *fakeCluster) injectRandomFault() {
+	switch n, draw := c.nodes[c.random.IntN(len(c.nodes))], c.random.IntN(1000); {
+	case draw < 15:
+		c.killNodes(n)
+	case draw < 60:
+		c.startNodes(n)
+	case draw < 80:
+		n.isCutOff = c.random.IntN(4) == 0
+	case draw < 90:
+		c.replaceLeader()
+	case draw < 94 && slices.ContainsFunc(c.nodes, func(n *fakeNode) bool { return !n.isDown }):
+		c.rebuildManager(c.random.Uint64())
+	}
+}
+
+// A replica refuses its promotion if the source no longer has the entries that it lacks.
+func TestDrainingSourceIsPromotedWhenOtherCandidateRefuses(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.drainNode(voters[1], true)
+	c.dropsOrder = func(n *fakeNode, order *wire.Order) bool {
+		if n == voters[2] && order.Type == wire.OrderType_ORDER_TYPE_PROMOTE {
+			n.replicas[id.Partition(order.Partition)].promotable = 0
+		}
+		return false
+	}
+	c.killNodes(voters[0])
+	c.runUntilAvailable()
+	testutil.RequireValue(t, "the primary", c.listVoters(0)[0], voters[1])
+	c.requireWrite(0)
+}
+
+func TestWidespreadStallsReplaceFewPrimariesAtATime(t *testing.T) {
+	const partitionCount = 600
+	c := startCluster(t, 30, 10, partitionCount, Options{})
+	for _, n := range c.nodes {
+		n.isCutOff = true
+	}
+	for range 40 {
+		for index := range partitionCount {
+			c.writeEntry(c.getPartition(index).id)
+		}
+		c.runFor(500 * time.Millisecond)
+		if status := c.getStatus(); status.PartitionsWithoutPrimary > 2*maxWidespreadStallCount || len(status.Warnings) != 1 {
+			t.Fatalf("expected at most %d partitions without a primary, and a warning; status is {%v}", 2*maxWidespreadStallCount, status)
+		}
+	}
+	for _, n := range c.nodes {
+		n.isCutOff = false
+	}
+	c.runUntilAvailable()
+	for index := range partitionCount {
+		c.requireWrite(index)
+	}
+}
+
+func TestWidespreadStallsEndIfReplacementsHelp(t *testing.T) {
+	const partitionCount = 2000
+	c := startCluster(t, 40, 4, partitionCount, Options{})
+	for _, n := range c.nodes {
+		n.isCutOff = n.heartbeat.Rack == "rack-0"
+	}
+	for index := range partitionCount {
+		c.writeEntry(c.getPartition(index).id)
+	}
+	c.runFor(stallValidity / 2)
+	for index := range partitionCount {
+		c.requireWrite(index)
+	}
+}

@@ -1,0 +1,263 @@
+package manager
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// minRepairInterval is the least time between two passes over the repair queue.
+	minRepairInterval = 20 * time.Millisecond
+	// maxRepairMissCount bounds the partitions for which one pass searches a target in vain.
+	maxRepairMissCount = 256
+	// sourceLimitFactor times Options.CopiesPerNode bounds the partitions of one node that have a learner. A copy
+	// reads from only one of the voters.
+	sourceLimitFactor = 4
+)
+
+// repairQueue holds the partitions that wait for a learner.
+type repairQueue struct {
+	// lists[i] holds the partitions with i live voters. An entry counts only if its repairPriority is i.
+	lists [id.MaxInitialReplica + 1][]*partitionState
+	// isDue is true if a partition may have become repairable since the last pass.
+	isDue    bool
+	passTime time.Duration
+	// meanDuration is a moving average of the time that a copy takes.
+	meanDuration time.Duration
+}
+
+// copyProgress is the latest state of a learner's copy.
+type copyProgress struct {
+	startTime time.Duration
+	// silentSince is when the primary first reported that the learner does not answer, or 0.
+	silentSince             time.Duration
+	copiedBytes, totalBytes uint64
+	// The first sample, from which the rate is measured.
+	firstTime  time.Duration
+	firstBytes uint64
+	// bytesPerSecond is 0 until two samples differ.
+	bytesPerSecond float64
+}
+
+func (c *copyProgress) applyReport(now time.Duration, report *wire.Report) {
+	c.copiedBytes, c.totalBytes = report.CopiedBytes, max(report.TotalBytes, report.CopiedBytes)
+	if report.Consistent {
+		c.copiedBytes = c.totalBytes
+	}
+	if c.firstTime == 0 || c.copiedBytes < c.firstBytes {
+		c.firstTime, c.firstBytes = now, c.copiedBytes
+	} else if now > c.firstTime {
+		c.bytesPerSecond = float64(c.copiedBytes-c.firstBytes) / (now - c.firstTime).Seconds()
+	}
+}
+
+func (c *copyProgress) updateSilence(now time.Duration, status *wire.Report) {
+	if !slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool { return f.Learner && f.Unresponsive }) {
+		c.silentSince = 0
+	} else if c.silentSince == 0 {
+		c.silentSince = now
+	}
+}
+
+// estimateSecondsLeft returns 0 if the rate is unknown.
+func (c *copyProgress) estimateSecondsLeft() float64 {
+	if c.bytesPerSecond == 0 {
+		return 0
+	}
+	return float64(c.totalBytes-c.copiedBytes) / c.bytesPerSecond
+}
+
+func (q *repairQueue) recordCompletion(now time.Duration, progress copyProgress) {
+	switch duration := now - progress.startTime; {
+	case progress.startTime == 0: // An earlier Leader started the copy.
+	case q.meanDuration == 0:
+		q.meanDuration = duration
+	default:
+		q.meanDuration += (duration - q.meanDuration) / 16
+	}
+}
+
+func (q *repairQueue) setPriority(p *partitionState, isQueued bool, liveCount int) {
+	priority := uint8(0)
+	if isQueued {
+		priority = uint8(min(max(liveCount, 1), len(q.lists)-1))
+	}
+	if priority != p.repairPriority && isQueued {
+		q.lists[priority], q.isDue = append(q.lists[priority], p), true
+	}
+	p.repairPriority = priority
+}
+
+func (q *repairQueue) countQueued() int {
+	count := 0
+	for priority, list := range q.lists {
+		for _, p := range list {
+			if int(p.repairPriority) == priority && !p.table.isDropped {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (q *repairQueue) isEmpty() bool {
+	return !slices.ContainsFunc(q.lists[:], func(list []*partitionState) bool { return len(list) > 0 })
+}
+
+// getDeadline returns the time of the next pass, or fallback if none is due.
+func (q *repairQueue) getDeadline(fallback time.Duration) time.Duration {
+	if q.isDue && !q.isEmpty() {
+		return q.passTime + minRepairInterval
+	}
+	return fallback
+}
+
+// findDeficit reports whether p needs a new replica, and which voter that replaces. It replaces none if the partition
+// has too few voters.
+func (l *Leader) findDeficit(p *partitionState) (replaced member, needsCopy bool) {
+	replicaCount := int(p.table.info.ReplicaCount)
+	if len(p.voters) > replicaCount {
+		return member{}, false
+	}
+	if index := slices.IndexFunc(p.voters, l.isAbandoned); index >= 0 {
+		return p.voters[index], true
+	}
+	if len(p.voters) < replicaCount {
+		return member{}, true
+	}
+	var buffer [id.MaxInitialReplica]*placement.Node
+	nodes := buffer[:0]
+	for _, m := range p.voters {
+		n := l.getNode(m.node)
+		if n.condition.isEvacuating {
+			return m, true
+		}
+		nodes = append(nodes, &n.Node)
+	}
+	if index := placement.FindCrowded(nodes, l.balancer.rackCount); index >= 0 {
+		return p.voters[index], true
+	}
+	return member{}, false
+}
+
+// scheduleRepairs starts copies, for the partitions with the fewest live voters first.
+func (l *Leader) scheduleRepairs() {
+	q := &l.repairs
+	if q.isEmpty() || l.now < q.passTime+minRepairInterval || !q.isDue && l.now < q.passTime+pollInterval {
+		return
+	}
+	for priority, list := range q.lists {
+		var missed []*partitionState
+		waiting := slices.DeleteFunc(list, func(p *partitionState) bool {
+			if int(p.repairPriority) != priority || p.table.isDropped {
+				return true
+			}
+			if len(missed) >= maxRepairMissCount || !l.pacer.hasCredit() || !l.canStartCopy(p) {
+				return false
+			}
+			if !l.startRepair(p) {
+				missed = append(missed, p)
+			}
+			return true
+		})
+		// The misses go last, so that every partition gets its turn.
+		q.lists[priority] = append(waiting, missed...)
+	}
+	q.isDue, q.passTime = !l.pacer.hasCredit(), l.now
+}
+
+// canStartCopy reports whether p is serving, has no change in progress, and has sources that are not too busy.
+func (l *Leader) canStartCopy(p *partitionState) bool {
+	if p.change != noChange || p.sequence > l.commands.appliedSequence || p.health.isUnavailable() {
+		return false
+	}
+	return !slices.ContainsFunc(p.voters, func(m member) bool {
+		n := l.getNode(m.node)
+		return n.condition.isReachable && n.condition.store == m.store && !n.condition.isEvacuating &&
+			n.sourceCount >= sourceLimitFactor*l.options.CopiesPerNode
+	})
+}
+
+// chooseRepairTarget returns the node for a replica of p that replaces the voter replaced, or nil.
+func (l *Leader) chooseRepairTarget(p *partitionState, replaced member, copyLimit int) *placement.Node {
+	var kept, excluded []*placement.Node
+	for _, m := range p.voters {
+		if n := l.getNode(m.node); m != replaced && !l.isLost(m) {
+			kept = append(kept, &n.Node)
+		} else if n.holdsStore(m.store) {
+			excluded = append(excluded, &n.Node)
+		}
+	}
+	if p.task != nil {
+		excluded = l.listLoads(excluded, p.task.garbage)
+		if p.task.silentLearner != 0 {
+			excluded = append(excluded, &l.getNode(p.task.silentLearner).Node)
+		}
+	}
+	return placement.ChooseTarget(l.loads, kept, excluded, copyLimit)
+}
+
+func (l *Leader) startRepair(p *partitionState) bool {
+	replaced, needsCopy := l.findDeficit(p)
+	if !needsCopy {
+		p.repairPriority = 0
+		return true
+	}
+	target := l.chooseRepairTarget(p, replaced, l.options.CopiesPerNode)
+	if target == nil {
+		return false
+	}
+	if index := slices.IndexFunc(p.voters, func(m member) bool { return m.node == target.ID }); index >= 0 {
+		replaced = p.voters[index]
+	} else if replaced.replica != 0 && !l.isAbandoned(replaced) && !l.getNode(replaced.node).condition.isEvacuating &&
+		placement.CountInRack(l.listLoads(nil, p.voters), target.Rack, nil) > 0 {
+		return false // The move is for rack spread, and the unused rack has no eligible node now.
+	}
+	l.addLearner(p, target.ID, replaced.replica, false)
+	return true
+}
+
+func (l *Leader) addLearner(p *partitionState, target id.Node, replaced id.Replica, isBalancing bool) {
+	l.pacer.spendCredit(l.now, 1)
+	next := p.record
+	learner := member{target, l.getNode(target).condition.store, id.Replica(l.takeNumber(&next))}
+	c := next.editChange()
+	c.learner, c.replaced, c.isBalancing = learner, replaced, isBalancing
+	t := l.getTask(p)
+	t.copy, t.pollTime, p.repairPriority = copyProgress{startTime: l.now}, never, 0
+	l.writeRecord(p, next)
+}
+
+// isLearnerUseful is false if the learner cannot finish, or if the reason for its copy has gone.
+func (l *Leader) isLearnerUseful(p *partitionState) bool {
+	target := l.getNode(p.learner.node)
+	if l.isAbandoned(p.learner) || target.condition.isEvacuating || target.isFull || l.isLearnerSilent(p) {
+		return false
+	}
+	_, needsCopy := l.findDeficit(p)
+	if p.isBalancing && needsCopy {
+		// A balancing copy must not delay a repair while its own node is down.
+		return l.isReachable(p.learner)
+	}
+	return needsCopy || p.isBalancing && len(p.voters) == int(p.table.info.ReplicaCount)
+}
+
+// isLearnerSilent reports whether the primary has not reached the learner for Options.ReplaceDelay.
+func (l *Leader) isLearnerSilent(p *partitionState) bool {
+	return p.task != nil && p.task.copy.silentSince != 0 && l.now >= p.task.copy.silentSince+l.options.ReplaceDelay
+}
+
+func (l *Leader) cancelLearner(p *partitionState) {
+	t, next := l.getTask(p), p.record
+	if l.isLearnerSilent(p) {
+		l.recordFailure(p, p.learner.node)
+		t.silentLearner = p.learner.node
+	}
+	t.garbage, t.copy, t.needsStatus, t.pollTime, t.status = append(t.garbage, p.learner), copyProgress{}, true, never, nil
+	next.clearLearner()
+	l.writeRecord(p, next)
+}

@@ -1,0 +1,153 @@
+package managercore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/consensus"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// memberCallTimeout ends the wait for a membership change or a rebuild. Both are idempotent, so the client retries.
+	memberCallTimeout  = 2500 * time.Millisecond
+	maxMemberCallCount = 64
+)
+
+type adminResult interface{ MarshalVT() ([]byte, error) }
+
+// adminCall is an admin call about the members, which is repeated until it is no longer in progress.
+type adminCall struct {
+	attempt     func() (adminResult, error)
+	respond     func(*wire.Response)
+	deadline    time.Duration
+	needsLeader bool
+}
+
+func (m *Member) handleAdmin(node id.Node, clusterID uint64, request *wire.AdminRequest) {
+	respond := func(response *wire.Response) {
+		response.Id = request.Id
+		m.sendToNode(node, &wire.ControlMessage{AdminResponse: response})
+	}
+	call := &adminCall{respond: respond, deadline: m.now + memberCallTimeout, needsLeader: true}
+	var err error
+	switch method := request.Invocation.GetMethod(); {
+	case method == "RebuildManager":
+		call.needsLeader, call.attempt = false, func() (adminResult, error) { return m.rebuildManager(clusterID) }
+	case m.term == nil && method == "GetStatus":
+		if reason := m.consensus.CheckReady(); errors.Is(reason, consensus.ErrRebuildRequired) {
+			respond(encodeResult(&keelsonv1.GetStatusResponse{
+				ClusterId: fmt.Sprintf("%016x", clusterID), RebuildRequired: true, Warnings: []string{reason.Error()},
+			}))
+		} else if count := m.consensus.CountMissingNodes(); reason == nil && count > 0 {
+			respond(encodeResult(&keelsonv1.GetStatusResponse{
+				Warnings: []string{fmt.Sprintf("The cluster is created when %d more of its initial nodes have started.", count)},
+			}))
+		}
+		return
+	case m.term == nil:
+		respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: fmt.Sprintf("manager member %s is not the leader", m.config.Address)})
+		return
+	case method == "ListManagers":
+		call.attempt = m.listManagers
+	case method == "AddManager":
+		call.attempt, err = m.prepareAdd(request.Invocation.Body)
+	case method == "RemoveManager":
+		call.attempt, err = m.prepareRemove(request.Invocation.Body)
+	default:
+		m.term.leader.HandleAdmin(m.now, request.Invocation, respond)
+		return
+	}
+	switch {
+	case err != nil:
+		respond(&wire.Response{Code: wire.Code_CODE_INVALID_ARGUMENT, Message: err.Error()})
+	case len(m.adminCalls) == maxMemberCallCount:
+		respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: fmt.Sprintf("%d calls about manager members are in progress", maxMemberCallCount)})
+	default:
+		m.adminCalls = append(m.adminCalls, call)
+	}
+}
+
+func (m *Member) retryAdminCalls() {
+	m.adminCalls = slices.DeleteFunc(m.adminCalls, func(call *adminCall) bool {
+		if call.needsLeader && m.term == nil {
+			call.respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: "the manager leader changed during the call"})
+			return true
+		}
+		result, err := call.attempt()
+		switch {
+		case err == nil:
+			call.respond(encodeResult(result))
+		case !errors.Is(err, consensus.ErrInProgress):
+			call.respond(&wire.Response{Code: wire.Code_CODE_FAILED_PRECONDITION, Message: err.Error()})
+		case m.now >= call.deadline || m.GetError() != nil:
+			call.respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: err.Error()})
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+func encodeResult(result adminResult) *wire.Response {
+	body, err := result.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("serialize %T: %v", result, err))
+	}
+	return &wire.Response{Body: body}
+}
+
+func (m *Member) rebuildManager(clusterID uint64) (adminResult, error) {
+	if err := m.consensus.Rebuild(clusterID); err != nil {
+		return nil, err
+	}
+	return &keelsonv1.RebuildManagerResponse{
+		Generation: strconv.FormatUint(m.consensus.GetGroup().Generation, 16), NodeCount: uint32(m.detector.CountNodes()),
+	}, nil
+}
+
+func (m *Member) listManagers() (adminResult, error) {
+	response := &keelsonv1.ListManagersResponse{}
+	for _, slot := range m.consensus.ListSlots() {
+		info := &keelsonv1.ManagerInfo{Address: slot.Address, Voter: slot.Voter, Leader: slot.Leader, Reachable: slot.Reachable}
+		if slot.MemberID != 0 {
+			info.MemberId = fmt.Sprintf("%016x", slot.MemberID)
+		}
+		response.Managers = append(response.Managers, info)
+	}
+	return response, nil
+}
+
+func (m *Member) prepareAdd(body []byte) (func() (adminResult, error), error) {
+	var request keelsonv1.AddManagerRequest
+	if err := request.UnmarshalVT(body); err != nil {
+		return nil, err
+	}
+	return func() (adminResult, error) {
+		return &keelsonv1.AddManagerResponse{}, m.consensus.AddMember(request.Address)
+	}, checkAddress(request.Address)
+}
+
+func (m *Member) prepareRemove(body []byte) (func() (adminResult, error), error) {
+	var request keelsonv1.RemoveManagerRequest
+	if err := request.UnmarshalVT(body); err != nil {
+		return nil, err
+	}
+	return func() (adminResult, error) {
+		return &keelsonv1.RemoveManagerResponse{}, m.consensus.RemoveMember(request.Address)
+	}, checkAddress(request.Address)
+}
+
+func checkAddress(address string) error {
+	separator := strings.LastIndexByte(address, ':')
+	if port, err := strconv.ParseUint(address[separator+1:], 10, 16); err != nil || port == 0 || separator < 1 {
+		return fmt.Errorf("manager address %q is not HOST:PORT", address)
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package managercore
+
+import (
+	"math"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing/relay"
+	"github.com/dilworth-freight/keelson/internal/manager/manager"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// Every node receives every routing update, so the interval after one grows with its size and their number. No
+	// failover waits for routing.
+	routingIntervalPerNode = 100 * time.Microsecond
+	routingIntervalPerByte = 10 * time.Nanosecond
+	maxRoutingInterval     = 2 * time.Second
+	// With many reconfigurations in flight, the Leader runs less often, so that its commands and orders form batches.
+	flushIntervalPerAttempt = 5 * time.Microsecond
+	maxFlushInterval        = 50 * time.Millisecond
+	// announceInterval applies to dead nodes. One whose configured members are all gone learns the leader from it.
+	announceInterval = 2 * time.Second
+	// registrationDelay is the time in which every reachable node registers with a rebuilt manager. It exceeds the time
+	// for which a node waits for a silent leader, plus one search.
+	registrationDelay = 2 * time.Second
+)
+
+// leadership is the state of one term as the leader.
+type leadership struct {
+	number      uint64
+	startTime   time.Duration
+	leader      *manager.Leader
+	subscribers relay.Subscribers
+	flushAt     time.Duration
+	routingAt   time.Duration
+	// publishedVersion is the routing version that was released at publishTime.
+	publishedVersion uint64
+	publishTime      time.Duration
+	announceAt       time.Duration
+	// rackVersion is the version of the node list from which the detector has its racks.
+	rackVersion uint64
+	// relays maps each rack to its relay. lostRelayRacks lists the racks that must be told of a new one.
+	relays         map[string]id.Node
+	lostRelayRacks []string
+}
+
+func (m *Member) startLeading(number uint64) {
+	m.hasNewInput = true
+	m.term = &leadership{number: number, startTime: m.now, relays: map[string]id.Node{}, announceAt: m.now + announceInterval}
+	m.term.leader = manager.NewLeader(m.now, m.state, m.config.Options, leaderOutput{m}, m.config.Random)
+	nodes := m.getNodes().sorted
+	m.detector.StartLeading(m.now, func(yield func(id.Node, bool) bool) {
+		for _, node := range nodes {
+			if !yield(id.Node(node.Id), node.Alive) {
+				return
+			}
+		}
+	})
+	m.assignRacks()
+	for _, node := range nodes {
+		m.announceLeader(node)
+	}
+}
+
+func (m *Member) assignRacks() {
+	nodes := m.getNodes()
+	m.term.rackVersion = nodes.version
+	m.detector.SetRacks(m.now, func(yield func(id.Node, string) bool) {
+		for _, node := range nodes.sorted {
+			if !yield(id.Node(node.Id), node.Rack) {
+				return
+			}
+		}
+	})
+}
+
+func (m *Member) stopLeading() {
+	term := m.term
+	m.term = nil
+	m.detector.StopLeading()
+	term.leader.Stop()
+}
+
+func (m *Member) announceLeader(node *wire.NodeRoute) {
+	assignment := &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses(), HeartbeatRequested: true}
+	m.sendToNode(id.Node(node.Id), &wire.ControlMessage{Assignment: assignment})
+}
+
+func (m *Member) flushLeader() time.Duration {
+	term := m.term
+	if term == nil {
+		return math.MaxInt64
+	}
+	if m.now < term.flushAt {
+		return term.flushAt
+	}
+	deadline := term.leader.Flush(m.now)
+	if deadline > m.now {
+		term.flushAt = m.now + min(time.Duration(term.leader.CountAttempts())*flushIntervalPerAttempt, maxFlushInterval)
+	}
+	if term.rackVersion != m.state.GetNodeVersion() {
+		m.assignRacks()
+	}
+	m.replaceLostRelays(term)
+	if m.now >= term.announceAt {
+		term.announceAt = m.now + announceInterval
+		for _, node := range m.getNodes().sorted {
+			if !m.detector.IsAlive(id.Node(node.Id)) || m.detector.IsIsolated(m.now) {
+				m.announceLeader(node)
+			}
+		}
+	}
+	return min(deadline, m.publishRouting(term))
+}
+
+// publishRouting returns the time at which it can send an update that it holds back. Requests behind the published
+// version, such as those of starting nodes, are not held back.
+func (m *Member) publishRouting(term *leadership) time.Duration {
+	generation, version := m.consensus.GetGroup().Generation, m.state.GetRoutingVersion()
+	isDue, largestSize := m.now >= term.routingAt && version != term.publishedVersion, 0
+	if isDue {
+		term.publishedVersion, term.publishTime = version, m.now
+	}
+	if term.subscribers.HasStale(generation, term.publishedVersion) {
+		term.subscribers.Serve(generation, term.publishedVersion,
+			func(generation, version uint64) *wire.RoutingUpdate {
+				update := m.state.MakeRoutingUpdate(id.Generation(generation), version)
+				largestSize = max(largestSize, update.SizeVT())
+				return update
+			},
+			func(node id.Node, update *wire.RoutingUpdate) bool {
+				m.sendToNode(node, &wire.ControlMessage{RoutingUpdate: update})
+				return true
+			})
+	}
+	if isDue || largestSize > 0 {
+		perNode := routingIntervalPerNode + time.Duration(largestSize)*routingIntervalPerByte
+		term.routingAt = max(term.routingAt, term.publishTime+min(time.Duration(len(m.getNodes().sorted))*perNode, maxRoutingInterval))
+	}
+	if version == term.publishedVersion {
+		return math.MaxInt64
+	}
+	return term.routingAt
+}
+
+// makeAssignment makes node the relay of its rack if the rack has none.
+func (m *Member) makeAssignment(term *leadership, node id.Node) *wire.Assignment {
+	assignment := &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses(), RoutingVersion: term.publishedVersion}
+	nodes := m.getNodes().byID
+	if route := nodes[node]; route != nil {
+		chosen := nodes[term.relays[route.Rack]]
+		if chosen == nil || chosen.Rack != route.Rack || !m.detector.IsAlive(id.Node(chosen.Id)) {
+			chosen, term.relays[route.Rack] = route, node
+		}
+		assignment.RelayId, assignment.RelayAddress = chosen.Id, chosen.Address
+	}
+	return assignment
+}
+
+func (m *Member) replaceLostRelays(term *leadership) {
+	for _, rack := range term.lostRelayRacks {
+		for _, route := range m.getNodes().sorted {
+			if node := id.Node(route.Id); route.Rack == rack && m.detector.IsAlive(node) {
+				m.sendToNode(node, &wire.ControlMessage{Assignment: m.makeAssignment(term, node)})
+			}
+		}
+	}
+	term.lostRelayRacks = nil
+}
+
+// leaderOutput is the Member as a manager.Output.
+type leaderOutput struct{ *Member }
+
+func (o leaderOutput) Propose(command []byte) { o.consensus.Propose(command) }
+
+func (o leaderOutput) SendOrders(node id.Node, orders *wire.Orders) {
+	o.sendToNode(node, &wire.ControlMessage{Orders: orders})
+}
+
+// detectorOutput is the Member as a liveness.DetectorOutput.
+type detectorOutput struct{ *Member }
+
+func (o detectorOutput) SendProbe(node id.Node) {
+	o.sendToNode(node, &wire.ControlMessage{Probe: true})
+}
+
+func (o detectorOutput) SetAlive(node id.Node, alive bool, cause liveness.Cause) {
+	if route := o.getNodes().byID[node]; route != nil {
+		o.config.Logger.Info("node liveness changed", "node", route.Name, "alive", alive, "cause", string(cause))
+		if !alive && o.term.relays[route.Rack] == node {
+			o.term.lostRelayRacks = append(o.term.lostRelayRacks, route.Rack)
+		}
+	}
+	o.term.leader.SetAlive(o.now, node, alive)
+}

@@ -1,0 +1,234 @@
+// Package managercore is one whole manager member: its Raft member, the replicated state, the failure detector and,
+// while it leads, the manager's Leader. It is pure, so the server and the simulator drive the same code. The owner
+// serializes all calls, and calls Flush after each batch of events and at the deadline that Flush returned.
+package managercore
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
+	"github.com/dilworth-freight/keelson/internal/manager/consensus"
+	"github.com/dilworth-freight/keelson/internal/manager/manager"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	markRequestInterval = 500 * time.Millisecond
+	// maxFlushRounds bounds the rounds of one Flush between Raft and the Leader, so that waiting events are handled.
+	maxFlushRounds = 4
+)
+
+// Network delivers the member's messages. It may lose, delay and duplicate them. Messages are not modified later.
+type Network interface {
+	consensus.Network
+	// SendToNode uses address, which is "" for an unregistered node, only if the node has no connection.
+	SendToNode(node id.Node, address string, message *wire.ControlMessage)
+}
+
+// Config configures a Member.
+type Config struct {
+	// Address, Peers and CheckpointBytes are as in consensus.Config.
+	Address         string
+	Peers           []string
+	CheckpointBytes int
+	Options         manager.Options
+
+	Disk    consensus.Disk
+	Network Network
+	Random  *rand.Rand
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Member is a manager member.
+type Member struct {
+	config    Config
+	now       time.Duration
+	consensus *consensus.Member
+	detector  *liveness.Detector
+	// state is nil until the member has a group.
+	state *manager.State
+	nodes nodeList
+	// term is nil unless the member leads.
+	term *leadership
+	// hasNewInput is true if Raft has applied a command since the Leader last ran.
+	hasNewInput   bool
+	markRequestAt time.Duration
+	adminCalls    []*adminCall
+}
+
+// New returns a member on the log that recovery has visited and that ends at end. If the error of New or of GetError
+// wraps consensus.ErrDiskInvalid, the owner discards the log and starts a new Member on an empty one.
+func New(now time.Duration, config Config, recovery *consensus.Recovery, end id.Position) (*Member, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Options.Logger = cmp.Or(config.Options.Logger, config.Logger)
+	m := &Member{config: config, now: now, markRequestAt: now}
+	m.detector = liveness.NewDetector(detectorOutput{m})
+	var err error
+	m.consensus, err = consensus.New(now, consensus.Config{
+		Address: config.Address, Peers: config.Peers, CheckpointBytes: config.CheckpointBytes, Application: application{m},
+		InitialNodeCount: countInitialNodes(config.Options), Disk: config.Disk, Network: config.Network, Random: config.Random, Logger: config.Logger,
+	}, recovery, end)
+	return m, err
+}
+
+func countInitialNodes(options manager.Options) int {
+	if options.BootstrapPartitionCount == 0 {
+		return options.BootstrapNodeCount
+	}
+	return cmp.Or(options.BootstrapNodeCount, options.BootstrapReplicaCount)
+}
+
+// GetConsensus returns the Raft member, for its queries, its checkpoints and Resign.
+func (m *Member) GetConsensus() *consensus.Member { return m.consensus }
+
+// GetError returns the reason why the member has stopped, or nil.
+func (m *Member) GetError() error { return m.consensus.GetError() }
+
+// GetState returns the replicated state, or nil.
+func (m *Member) GetState() *manager.State { return m.state }
+
+// IsLeader reports whether the member runs the manager's Leader.
+func (m *Member) IsLeader() bool { return m.term != nil }
+
+// GetStatus returns the cluster's status, or nil if the member is not the leader.
+func (m *Member) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
+	if m.term == nil {
+		return nil
+	}
+	return m.term.leader.GetStatus(now)
+}
+
+// HandleConsensus handles a message from another member. It retains message.
+func (m *Member) HandleConsensus(now time.Duration, message *wire.ConsensusMessage) {
+	m.now = now
+	m.consensus.HandleMessage(now, message)
+}
+
+// HandleSynced reports that the log is durable up to a position.
+func (m *Member) HandleSynced(now time.Duration, durable id.Position) {
+	m.now = now
+	m.consensus.HandleSynced(now, durable)
+}
+
+// HandleMemberDisconnect reports a broken connection or a failed dial to a member.
+func (m *Member) HandleMemberDisconnect(now time.Duration, address string) {
+	m.now = now
+	m.consensus.HandleDisconnect(now, address)
+}
+
+// HandleNodeDisconnect reports a broken connection or a failed dial to a node.
+func (m *Member) HandleNodeDisconnect(now time.Duration, node id.Node) {
+	m.now = now
+	m.detector.HandleDisconnect(now, node)
+}
+
+// HandleControl handles a message from a node. It retains message.
+func (m *Member) HandleControl(now time.Duration, message *wire.ControlMessage) {
+	m.now = now
+	node := id.Node(message.NodeId)
+	if group := m.consensus.GetGroup(); group != nil && message.ClusterId != 0 && message.ClusterId != group.ClusterId {
+		// The answer tells the node which cluster it has reached.
+		m.sendToNode(node, &wire.ControlMessage{})
+		return
+	}
+	m.detector.HandleContact(now, node)
+	switch {
+	case message.Heartbeat != nil:
+		m.handleHeartbeat(node, message.Heartbeat)
+	case message.Suspicion != nil:
+		m.detector.HandleSuspicion(now, message.Suspicion)
+	case message.MarkResponse != nil:
+		m.consensus.HandleMarkResponse(now, node, message.MarkResponse)
+	case message.AdminRequest != nil:
+		m.handleAdmin(node, message.ClusterId, message.AdminRequest)
+	case m.term == nil:
+	case message.Reports != nil:
+		m.term.leader.HandleReports(now, message.Reports)
+	case message.RoutingRequest != nil:
+		m.term.subscribers.Add(node, message.RoutingRequest)
+	}
+}
+
+func (m *Member) handleHeartbeat(node id.Node, heartbeat *wire.Heartbeat) {
+	m.consensus.ObserveNode(m.now, node, heartbeat.ClusterId, id.Generation(heartbeat.Generation))
+	if term := m.term; term != nil {
+		term.leader.HandleHeartbeat(m.now, heartbeat, func(response *wire.HeartbeatResponse) {
+			assignment := m.makeAssignment(term, node)
+			if !heartbeat.Active {
+				// The check of the node's disk needs its current peers.
+				if assignment.RoutingVersion = m.state.GetRoutingVersion(); assignment.RoutingVersion == 0 && m.now >= term.startTime+registrationDelay {
+					assignment.Nodes = m.getNodes().sorted
+				}
+			}
+			m.sendToNode(node, &wire.ControlMessage{HeartbeatResponse: response, Assignment: assignment})
+		})
+	} else if request := m.consensus.GetMarkRequest(); request != nil {
+		m.sendToNode(node, &wire.ControlMessage{MarkRequest: request})
+	} else {
+		m.sendToNode(node, &wire.ControlMessage{Assignment: &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses()}})
+	}
+}
+
+// Flush acts on the events since the last call and on due timers. It returns the deadline of the next call.
+func (m *Member) Flush(now time.Duration) time.Duration {
+	m.now = now
+	m.consensus.SetNodesReachable(now, !m.detector.IsIsolated(now))
+	m.consensus.Tick(now)
+	m.detector.Tick(now)
+	deadline := now
+	for range maxFlushRounds {
+		m.consensus.Flush(now)
+		m.hasNewInput = false
+		m.retryAdminCalls()
+		leaderDeadline := m.flushLeader()
+		m.consensus.Flush(now)
+		if !m.hasNewInput {
+			deadline = min(leaderDeadline, m.consensus.GetDeadline(), m.detector.GetDeadline(now))
+			break
+		}
+	}
+	if request := m.consensus.GetMarkRequest(); request != nil && now >= m.markRequestAt {
+		m.markRequestAt = now + markRequestInterval
+		for _, node := range m.getNodes().sorted {
+			m.sendToNode(id.Node(node.Id), &wire.ControlMessage{MarkRequest: request})
+		}
+	}
+	return deadline
+}
+
+// sendToNode attaches the members' marks to every message, so that a node that acts on a committed entry is also a
+// witness of the disks that hold it.
+func (m *Member) sendToNode(node id.Node, message *wire.ControlMessage) {
+	group := m.consensus.GetGroup()
+	message.ClusterId = group.GetClusterId()
+	message.Manager = &wire.ManagerHeader{Address: m.config.Address, Generation: group.GetGeneration(), Marks: m.consensus.GetMarks()}
+	if m.term != nil {
+		message.Manager.LeaderTerm = m.term.number
+	}
+	m.config.Network.SendToNode(node, m.getNodes().byID[node].GetAddress(), message)
+}
+
+// nodeList caches the state's nodes.
+type nodeList struct {
+	version uint64
+	sorted  []*wire.NodeRoute
+	byID    map[id.Node]*wire.NodeRoute
+}
+
+func (m *Member) getNodes() *nodeList {
+	if m.state == nil || m.nodes.byID != nil && m.nodes.version == m.state.GetNodeVersion() {
+		return &m.nodes
+	}
+	m.nodes = nodeList{version: m.state.GetNodeVersion(), sorted: m.state.ListNodes()}
+	m.nodes.byID = make(map[id.Node]*wire.NodeRoute, len(m.nodes.sorted))
+	for _, node := range m.nodes.sorted {
+		m.nodes.byID[id.Node(node.Id)] = node
+	}
+	return &m.nodes
+}

@@ -1,0 +1,129 @@
+package managerserver
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/managercore"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// network is a managercore.Network on a transport.Mesh.
+type network struct {
+	server *server
+	mesh   *transport.Mesh
+	// addresses maps id.Node to string, for the goroutines that dial.
+	addresses sync.Map
+	// unflushed belongs to the event loop.
+	unflushed []*transport.Link
+}
+
+func newNetwork(s *server, config transport.Config) *network {
+	n := &network{server: s}
+	n.mesh = transport.NewMesh(transport.MeshConfig{
+		Config: config, Resolve: n.lookupAddress, OnFrames: n.handleFrames, OnDisconnect: n.handleDisconnect,
+	})
+	return n
+}
+
+func (n *network) lookupAddress(node id.Node) string {
+	stored, _ := n.addresses.Load(node)
+	address, _ := stored.(string)
+	return address
+}
+
+// SendConsensus flushes at once, so that replication overlaps with the rest of the step.
+func (n *network) SendConsensus(address string, message *wire.ConsensusMessage) bool {
+	return n.mesh.GetAddressLink(address).Send(wire.FrameType_FRAME_TYPE_CONSENSUS, message)
+}
+
+func (n *network) SendToNode(node id.Node, address string, message *wire.ControlMessage) {
+	link := n.mesh.GetNodeLink(node, wire.Lane_LANE_DEFAULT)
+	if link.GetConn() == nil {
+		n.addresses.Store(node, address)
+	}
+	link.Enqueue(wire.FrameType_FRAME_TYPE_CONTROL, message)
+	if message.Probe {
+		link.Flush()
+	} else {
+		n.unflushed = append(n.unflushed, link)
+	}
+}
+
+func (n *network) flushLinks() {
+	for _, link := range n.unflushed {
+		link.Flush()
+	}
+	n.unflushed = n.unflushed[:0]
+}
+
+func (n *network) serveConnection(conn *transport.Conn) {
+	if transport.IsPeerRole(conn.GetRemoteHello().Role) {
+		n.mesh.Serve(conn)
+		return
+	}
+	// The error of ReadFrames only tells why the client left.
+	_ = conn.ReadFrames(func(frames []transport.Frame) {
+		for _, frame := range frames {
+			var request wire.Request
+			if frame.Type == wire.FrameType_FRAME_TYPE_REQUEST && request.UnmarshalVT(frame.Payload) == nil {
+				conn.Respond(&wire.Response{
+					Id: request.Id, Code: wire.Code_CODE_UNAVAILABLE,
+					Message: n.server.config.AdvertiseAddress + " is a manager member; clients and workers connect to nodes",
+				})
+			}
+		}
+		conn.Flush()
+	})
+}
+
+func (n *network) handleFrames(conn *transport.Conn, frames []transport.Frame) {
+	for _, frame := range frames {
+		if err := n.postFrame(frame); err != nil {
+			conn.CloseWithError(fmt.Errorf("%w: frame of type %v: %w", transport.ErrProtocol, frame.Type, err))
+			return
+		}
+	}
+}
+
+func (n *network) postFrame(frame transport.Frame) error {
+	s := n.server
+	switch frame.Type {
+	case wire.FrameType_FRAME_TYPE_CONSENSUS:
+		message := &wire.ConsensusMessage{}
+		if err := message.UnmarshalVT(frame.Payload); err != nil {
+			return err
+		}
+		s.postEvent(s.urgentEvents, func(now time.Duration, member *managercore.Member) { member.HandleConsensus(now, message) })
+	case wire.FrameType_FRAME_TYPE_CONTROL:
+		message := &wire.ControlMessage{}
+		if err := message.UnmarshalVT(frame.Payload); err != nil {
+			return err
+		}
+		queue := s.events
+		if message.ProbeResponse || message.Suspicion != nil {
+			queue = s.urgentEvents
+		}
+		s.postEvent(queue, func(now time.Duration, member *managercore.Member) { member.HandleControl(now, message) })
+	default:
+		return fmt.Errorf("a manager member accepts only %v and %v", wire.FrameType_FRAME_TYPE_CONSENSUS, wire.FrameType_FRAME_TYPE_CONTROL)
+	}
+	return nil
+}
+
+// handleDisconnect queues the event behind the peer's last messages, which would otherwise count as signs of life.
+func (n *network) handleDisconnect(peer transport.Peer, _ error) {
+	s := n.server
+	switch {
+	case peer.Lane != wire.Lane_LANE_DEFAULT || n.mesh.GetLink(peer).GetConn() != nil:
+	case peer.Node != 0:
+		s.postEvent(s.events, func(now time.Duration, member *managercore.Member) { member.HandleNodeDisconnect(now, peer.Node) })
+	default:
+		s.postEvent(s.urgentEvents, func(now time.Duration, member *managercore.Member) {
+			member.HandleMemberDisconnect(now, peer.Address)
+		})
+	}
+}

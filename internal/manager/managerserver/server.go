@@ -1,0 +1,169 @@
+// Package managerserver runs a manager member as a process: sockets, disk, timers and the HTTP endpoints.
+package managerserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilworth-freight/keelson/internal/manager/consensus"
+	"github.com/dilworth-freight/keelson/internal/manager/managercore"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// maxEventCount bounds each event queue. A full queue blocks the connections' readers.
+const maxEventCount = 16384
+
+// event runs on the event loop.
+type event func(now time.Duration, member *managercore.Member)
+
+type server struct {
+	config    Config
+	startTime time.Time
+	directory *datadir.Directory
+	registry  *prometheus.Registry
+	network   *network
+	clusterID atomic.Uint64
+	// urgentEvents overtake events: they decide elections and probes, which a backlog of reports must not delay.
+	urgentEvents, events chan event
+	// stopped is closed when no event is handled any longer.
+	stopped   chan struct{}
+	keepalive keepalive
+}
+
+// Run runs the member until ctx is cancelled. A leader transfers its leadership before Run returns.
+func Run(ctx context.Context, config Config) error {
+	if err := config.completeFields(); err != nil {
+		return err
+	}
+	directory, err := datadir.Open(config.DataDirectory, datadir.RoleManager, config.AdvertiseAddress)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	s := &server{
+		config: config, startTime: time.Now(), directory: directory, registry: prometheus.NewRegistry(),
+		urgentEvents: make(chan event, maxEventCount), events: make(chan event, maxEventCount), stopped: make(chan struct{}),
+	}
+	return s.servePorts(ctx)
+}
+
+func (s *server) servePorts(ctx context.Context) error {
+	var listenConfig net.ListenConfig
+	listener, err := listenConfig.Listen(ctx, "tcp", s.config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	var httpListener net.Listener
+	if s.config.HTTPAddress != "" {
+		if httpListener, err = listenConfig.Listen(ctx, "tcp", s.config.HTTPAddress); err != nil {
+			return err
+		}
+	}
+	transportConfig := transport.Config{
+		Hello: func() *wire.Hello {
+			return &wire.Hello{Role: wire.Role_ROLE_MANAGER, ClusterId: s.clusterID.Load(), Address: s.config.AdvertiseAddress}
+		},
+		Security: s.config.Security, Logger: s.config.Logger, Registerer: s.registry,
+	}
+	s.network = newNetwork(s, transportConfig)
+	defer s.network.mesh.Close()
+
+	// The sockets outlive ctx, because the transfer of the leadership needs them.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	group, running := errgroup.WithContext(running)
+	group.Go(func() error { return transport.Serve(running, listener, transportConfig, s.network.serveConnection) })
+	if httpListener != nil {
+		group.Go(func() error { return s.serveHTTP(running, httpListener) })
+	}
+	group.Go(func() error {
+		defer stop()
+		defer close(s.stopped)
+		resigning, resign := context.WithCancel(ctx)
+		defer resign()
+		defer context.AfterFunc(running, resign)()
+		return s.runMembers(resigning)
+	})
+	s.config.Logger.Info("manager member started", "address", s.config.AdvertiseAddress)
+	return group.Wait()
+}
+
+// runMembers replaces a member whose log is corrupt or old by one with an empty log, which rejoins under a new ID.
+func (s *server) runMembers(ctx context.Context) error {
+	for ctx.Err() == nil {
+		switch err := s.runMember(ctx); {
+		case errors.Is(err, consensus.ErrDiskInvalid), errors.Is(err, wal.ErrCorrupt):
+			s.config.Logger.Error("retiring the log and continuing with an empty one", "cause", err)
+			if err := s.directory.RetireStore(); err != nil && !errors.Is(err, syscall.ENOSPC) {
+				return err
+			} else if err != nil {
+				s.waitForSpace(ctx, err)
+			}
+		case errors.Is(err, wal.ErrDiskFull), errors.Is(err, syscall.ENOSPC):
+			s.waitForSpace(ctx, err)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *server) waitForSpace(ctx context.Context, cause error) {
+	s.config.Logger.Error("the disk is full", "error", cause)
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Second):
+	}
+}
+
+func (s *server) runMember(ctx context.Context) error {
+	var recovery consensus.Recovery
+	log, err := wal.Open(s.directory.GetWALPath(), wal.Options{SegmentSize: segmentBytes}, recovery.VisitRecord)
+	if err != nil {
+		return fmt.Errorf("open the manager's log: %w", err)
+	}
+	disk := startDisk(log, s.config.Logger)
+	defer disk.closeLog()
+	member, err := managercore.New(s.getTime(), managercore.Config{
+		Address: s.config.AdvertiseAddress, Peers: s.config.Peers, Options: s.config.getOptions(), Disk: disk, Network: s.network,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: s.config.Logger,
+	}, &recovery, log.GetEnd())
+	if err != nil {
+		return err
+	}
+	loop := &eventLoop{server: s, member: member, disk: disk}
+	return loop.runEvents(ctx)
+}
+
+func (s *server) getTime() time.Duration { return time.Since(s.startTime) }
+
+func (s *server) postEvent(queue chan<- event, posted event) {
+	select {
+	case queue <- posted:
+	case <-s.stopped:
+	}
+}
+
+// deleteRetiredLogs is called once the member has a leader, and therefore no further use for its earlier logs.
+func (s *server) deleteRetiredLogs() {
+	stores, err := s.directory.ListRetiredStores()
+	for _, store := range stores {
+		err = errors.Join(err, s.directory.DeleteRetiredStore(store))
+	}
+	if err != nil {
+		s.config.Logger.Warn("deleting retired logs failed", "error", err)
+	}
+}

@@ -1,0 +1,183 @@
+package placement
+
+import (
+	"cmp"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+const (
+	// toleranceDivisor sets the difference between two nodes that is left alone: the mean divided by it, or 1.
+	toleranceDivisor = 25
+	// maxScanCount bounds the partitions that one call examines.
+	maxScanCount = 50_000
+	// maxSourceCount bounds the nodes in other racks that one move considers as its source.
+	maxSourceCount = 16
+	// maxCandidateCount bounds the possible moves that one move is chosen from.
+	maxCandidateCount = 64
+	// maxPrimaryMoveCount bounds the primaries that one call moves to one node.
+	maxPrimaryMoveCount = 16
+)
+
+// Mover gives access to the partitions that are healthy and have no move in progress.
+type Mover interface {
+	// ListMovable yields each such partition on a node, from a random start, with its nodes, the primary first. The
+	// slice is valid until the next iteration.
+	ListMovable(node *Node) iter.Seq2[id.Partition, []*Node]
+	// MoveReplica starts a move and updates the loads of the nodes.
+	MoveReplica(partition id.Partition, from, to *Node)
+	// MovePrimary starts a move and updates the loads of the nodes.
+	MovePrimary(partition id.Partition, to *Node)
+}
+
+// bounds selects the moves of one pass.
+type bounds struct {
+	// A source has a load above sourceFloor, and a target has a load below targetCeiling.
+	sourceFloor, targetCeiling int
+	// The loads of a source and a target differ by more than tolerance.
+	tolerance int
+}
+
+func (b bounds) permitsMove(sourceLoad, targetLoad int) bool {
+	return sourceLoad > b.sourceFloor && targetLoad < b.targetCeiling && sourceLoad-targetLoad > b.tolerance
+}
+
+type balancer struct {
+	nodes     []*Node
+	mover     Mover
+	getLoad   func(*Node) int
+	scanCount int
+	moveLimit int
+}
+
+// BalanceReplicas starts up to moveLimit moves that even out the replica counts of nodes, with at most copyLimit copies
+// to each. No move reduces a partition's rack spread. It returns the number of moves.
+func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, random *rand.Rand) int {
+	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).CountReplicas, moveLimit: moveLimit}
+	return b.runPasses(random, copyLimit, func(target *Node, limits bounds) bool {
+		return target.CopyCount < copyLimit && b.moveReplicaTo(target, limits)
+	})
+}
+
+// BalancePrimaries starts up to moveLimit moves that even out the primary counts of nodes, and returns their number. A
+// node that is receiving replicas is not a target, because its share of primaries arrives with them.
+func BalancePrimaries(nodes []*Node, mover Mover, moveLimit int, random *rand.Rand) int {
+	b := balancer{nodes: nodes, mover: mover, getLoad: func(n *Node) int { return n.PrimaryCount }, moveLimit: moveLimit}
+	return b.runPasses(random, maxPrimaryMoveCount, func(target *Node, limits bounds) bool {
+		return target.CopyCount == 0 && b.movePrimaryTo(target, limits)
+	})
+}
+
+// runPasses first allows only moves from above the mean to below it, none of which a later move has to undo. Racks
+// of unequal size can put the mean out of reach, so when no such move exists and no copy is in progress, it allows any
+// move that reduces a difference.
+func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Node, bounds) bool) int {
+	if len(b.nodes) < 2 {
+		return 0
+	}
+	total, highest, copyCount := 0, 0, 0
+	for _, n := range b.nodes {
+		total, highest, copyCount = total+b.getLoad(n), max(highest, b.getLoad(n)), copyCount+n.CopyCount
+	}
+	mean := total / len(b.nodes)
+	tolerance := max(1, mean/toleranceDivisor)
+	runPass := func(limits bounds) (moveCount int) {
+		targets := slices.DeleteFunc(slices.Clone(b.nodes), func(n *Node) bool {
+			return !limits.permitsMove(highest, b.getLoad(n))
+		})
+		random.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
+		b.scanCount = 0
+		for range roundCount {
+			targets = slices.DeleteFunc(targets, func(n *Node) bool {
+				if moveCount >= b.moveLimit || b.scanCount > maxScanCount || !moveTo(n, limits) {
+					return true
+				}
+				moveCount++
+				return false
+			})
+		}
+		return moveCount
+	}
+	moveCount := runPass(bounds{(total + len(b.nodes) - 1) / len(b.nodes), mean, tolerance})
+	if moveCount == 0 && copyCount == 0 {
+		moveCount = runPass(bounds{0, highest, tolerance})
+	}
+	return moveCount
+}
+
+// moveReplicaTo prefers sources that are already peers of target, then the most loaded ones.
+func (b *balancer) moveReplicaTo(target *Node, limits bounds) bool {
+	var peers, others []*Node
+	for _, n := range b.nodes {
+		switch {
+		case !limits.permitsMove(n.replicaCount, target.replicaCount):
+		case target.findPeer(n) >= 0 || len(b.nodes) <= PeerLimit:
+			peers = append(peers, n)
+		default:
+			others = append(others, n)
+		}
+	}
+	b.scanCount += len(b.nodes) / 8
+	for _, sources := range [][]*Node{peers, others} {
+		slices.SortStableFunc(sources, func(x, y *Node) int { return y.replicaCount - x.replicaCount })
+		for rank, source := range sources {
+			if rank >= maxSourceCount && source.Rack != target.Rack {
+				continue
+			}
+			if partition, found := b.choosePartition(source, target); found {
+				b.mover.MoveReplica(partition, source, target)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// choosePartition prefers a partition that gives target no new peer, then the table with the largest imbalance.
+func (b *balancer) choosePartition(source, target *Node) (best id.Partition, found bool) {
+	candidateCount, bestPeerCount, bestSurplus := 0, 0, 0
+	for partition, replicas := range b.mover.ListMovable(source) {
+		b.scanCount++
+		if slices.Contains(replicas, target) ||
+			CountInRack(replicas, target.Rack, source) > CountInRack(replicas, source.Rack, source) {
+			continue
+		}
+		peerCount := 0
+		if len(b.nodes) > PeerLimit {
+			peerCount = target.countNewPeers(replicas, source)
+		}
+		surplus := source.tableCounts[partition.GetTable()] - target.tableCounts[partition.GetTable()]
+		if !found || cmp.Or(peerCount-bestPeerCount, bestSurplus-surplus) < 0 {
+			best, found, bestPeerCount, bestSurplus = partition, true, peerCount, surplus
+		}
+		if candidateCount++; candidateCount == maxCandidateCount {
+			break
+		}
+	}
+	return best, found
+}
+
+func (b *balancer) movePrimaryTo(target *Node, limits bounds) bool {
+	var best id.Partition
+	candidateCount, bestLoad := 0, 0
+	for partition, replicas := range b.mover.ListMovable(target) {
+		b.scanCount++
+		load := replicas[0].PrimaryCount
+		if !limits.permitsMove(load, target.PrimaryCount) {
+			continue
+		}
+		if load > bestLoad {
+			best, bestLoad = partition, load
+		}
+		if candidateCount++; candidateCount == maxCandidateCount {
+			break
+		}
+	}
+	if candidateCount > 0 {
+		b.mover.MovePrimary(best, target)
+	}
+	return candidateCount > 0
+}

@@ -1,0 +1,237 @@
+// Package agent is a node's side of the control plane: leader discovery, heartbeats, admission with the check for an
+// old disk, the generation fence, beacons, the routing relay and the forwarding of admin calls. It is pure: time is
+// passed in, effects leave through Host, and the caller serializes all calls.
+package agent
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/highwater"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Identity describes the node and its disk when the process starts.
+type Identity struct {
+	Name, Rack           string
+	Address, HTTPAddress string
+	SoftwareVersion      string
+	// ManagerAddresses lists addresses of manager members. The node learns the current list from any of them.
+	ManagerAddresses []string
+
+	// ClusterID and Generation are the values of the last SaveCluster, or 0.
+	ClusterID  uint64
+	Generation id.Generation
+	Store      id.Store
+	// RecoveredPosition is the end of the WAL when this process opened it.
+	RecoveredPosition id.Position
+	RetiredStores     []id.Store
+}
+
+// Health describes the node's disk.
+type Health struct {
+	DurablePosition id.Position
+	Stalled, Full   bool
+	UsedBytes       uint64
+	// Warnings are shown in the cluster's status. They are not modified later.
+	Warnings []string
+}
+
+// Host performs an Agent's effects. No method calls the Agent before it returns. Messages are not modified later.
+type Host interface {
+	SendToNode(node id.Node, message *wire.ControlMessage)
+	SendToManager(address string, message *wire.ControlMessage)
+	// SetNodeAddress precedes the first message to a node that has not connected itself.
+	SetNodeAddress(node id.Node, address string)
+	GetHealth() Health
+	// GetPeerMark returns the highest durable position that store has acknowledged.
+	GetPeerMark(store id.Store) id.Position
+	DeleteRetiredStore(store id.Store)
+	// Stop ends the node. err wraps ErrStoreRetired if it must continue with a new store.
+	Stop(err error)
+
+	// The following calls take effect in order, each after the previous one is complete.
+
+	// SaveCluster durably records the cluster and the highest generation.
+	SaveCluster(clusterID uint64, generation id.Generation)
+	// Activate starts the data plane, and then calls Agent.HandleActivated.
+	Activate()
+	// HandleOrders executes orders.Orders. For an orders.InventoryId it then calls Agent.SendReports with all replicas.
+	HandleOrders(orders *wire.Orders)
+}
+
+// Agent is the control plane of one node process.
+type Agent struct {
+	identity    Identity
+	node        id.Node
+	incarnation uint64
+	host        Host
+	logger      *slog.Logger
+	now         time.Duration
+
+	managers  managerList
+	heartbeat heartbeatState
+	admission admission
+	watcher   *liveness.Watcher
+	routing   routingState
+	admin     adminState
+	stalls    stallBatch
+	// memberMarks makes the node a witness of the manager members' disks.
+	memberMarks highwater.Set
+}
+
+// New returns an Agent whose first Tick is due. It calls no method of host.
+func New(now time.Duration, identity Identity, host Host, random *rand.Rand, logger *slog.Logger) *Agent {
+	identity.RetiredStores = slices.Clone(identity.RetiredStores)
+	a := &Agent{
+		identity: identity, node: id.HashNodeName(identity.Name), incarnation: random.Uint64() | 1, host: host,
+		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), now: now,
+		managers:  managerList{addresses: identity.ManagerAddresses},
+		heartbeat: heartbeatState{sendAt: now},
+		admission: admission{isNew: identity.ClusterID == 0},
+		routing:   routingState{table: routing.New()},
+		admin:     adminState{lastID: random.Uint64()},
+	}
+	a.watcher = liveness.NewWatcher(now, liveness.Candidate{ID: a.node, Rack: identity.Rack}, watcherOutput{a})
+	return a
+}
+
+// GetDeadline returns the time of the next Tick. An active node does all its periodic work when it sends its beacons.
+func (a *Agent) GetDeadline() time.Duration {
+	if a.isHeartbeatUrgent() {
+		return min(a.watcher.GetDeadline(), a.heartbeat.sendAt)
+	}
+	return a.watcher.GetDeadline()
+}
+
+// Tick performs the work that is due.
+func (a *Agent) Tick(now time.Duration) {
+	a.now = now
+	a.watcher.Tick(now)
+	a.maybeSendHeartbeat()
+	a.flushStallReports()
+	a.retryRouting()
+	a.advancePeerCheck()
+	a.expireAdminCalls()
+}
+
+// HandleMessage handles a message from a node or a manager member. It retains message.
+func (a *Agent) HandleMessage(now time.Duration, message *wire.ControlMessage) {
+	a.now = now
+	if a.admission.phase == phaseStopped ||
+		message.ClusterId != 0 && a.identity.ClusterID != 0 && message.ClusterId != a.identity.ClusterID {
+		a.handleForeignMessage(message)
+	} else if message.Manager != nil {
+		a.handleManagerMessage(message)
+	} else {
+		a.handleNodeMessage(id.Node(message.NodeId), message)
+	}
+}
+
+func (a *Agent) handleNodeMessage(from id.Node, message *wire.ControlMessage) {
+	switch {
+	case message.Beacon != nil:
+		a.watcher.HandleBeacon(a.now, from, message.Beacon)
+	case message.RoutingRequest != nil:
+		a.routing.subscribers.Add(from, message.RoutingRequest)
+		a.serveSubscribers()
+	case message.RoutingUpdate != nil:
+		a.applyRouting(message.RoutingUpdate)
+	case message.MarkRequest != nil:
+		response := newMarkResponse(message.MarkRequest, a.host.GetPeerMark(id.Store(message.MarkRequest.Id)))
+		a.sendToNode(from, &wire.ControlMessage{MarkResponse: response})
+	case message.MarkResponse != nil:
+		a.handlePeerMark(from, message.MarkResponse)
+	}
+}
+
+func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
+	header := message.Manager
+	a.memberMarks.Merge(header.Marks...)
+	switch {
+	case message.Probe:
+		a.sendToManager(header.Address, &wire.ControlMessage{ProbeResponse: true})
+	case message.MarkRequest != nil:
+		response := newMarkResponse(message.MarkRequest, a.memberMarks.GetPosition(message.MarkRequest.Id))
+		a.sendToManager(header.Address, &wire.ControlMessage{MarkResponse: response})
+		return
+	case message.AdminResponse != nil:
+		a.handleAdminResponse(message.AdminResponse)
+	}
+	if !a.acceptLeader(header, message.Assignment) {
+		return
+	}
+	if message.Assignment != nil {
+		a.handleAssignment(message.Assignment)
+	}
+	switch {
+	case message.HeartbeatResponse != nil:
+		a.handleHeartbeatResponse(message.HeartbeatResponse, message.Assignment)
+	case message.RoutingUpdate != nil:
+		a.applyRouting(message.RoutingUpdate)
+	case message.Orders != nil:
+		if orders := message.Orders; a.IsActive() && id.Store(orders.StoreId) == a.identity.Store &&
+			id.Generation(orders.Generation) == a.identity.Generation {
+			a.host.HandleOrders(orders)
+		}
+	}
+}
+
+// HandleNodeDisconnect reports a broken connection or a failed dial to a node.
+func (a *Agent) HandleNodeDisconnect(now time.Duration, node id.Node) {
+	a.now = now
+	a.watcher.HandleDisconnect(now, node)
+	a.routing.subscribers.Remove(node)
+	if node == a.routing.relay {
+		a.routing.subscribed = false
+	}
+	a.handlePeerUnreachable(node)
+}
+
+func newMarkResponse(request *wire.MarkRequest, position id.Position) *wire.MarkResponse {
+	return &wire.MarkResponse{Mark: &wire.Mark{Id: request.Id, Position: uint64(position)}, Incarnation: request.Incarnation}
+}
+
+func (a *Agent) setSender(message *wire.ControlMessage) *wire.ControlMessage {
+	message.ClusterId, message.NodeId = a.identity.ClusterID, uint64(a.node)
+	return message
+}
+
+func (a *Agent) sendToNode(node id.Node, message *wire.ControlMessage) {
+	a.host.SendToNode(node, a.setSender(message))
+}
+
+func (a *Agent) sendToManager(address string, message *wire.ControlMessage) {
+	a.host.SendToManager(address, a.setSender(message))
+}
+
+func (a *Agent) sendToLeader(message *wire.ControlMessage) {
+	if a.managers.leader != "" {
+		a.sendToManager(a.managers.leader, message)
+	}
+}
+
+func (a *Agent) sendToAllManagers(message *wire.ControlMessage) {
+	a.setSender(message)
+	for _, address := range a.ListManagerAddresses() {
+		a.host.SendToManager(address, message)
+	}
+}
+
+type watcherOutput struct{ agent *Agent }
+
+func (o watcherOutput) SendBeacon(to id.Node, beacon *wire.Beacon) {
+	o.agent.sendToNode(to, &wire.ControlMessage{Beacon: beacon})
+}
+
+func (o watcherOutput) SendSuspicion(suspicion *wire.Suspicion) {
+	if o.agent.routing.table.GetNode(id.Node(suspicion.NodeId)).GetAlive() {
+		o.agent.sendToAllManagers(&wire.ControlMessage{Suspicion: suspicion})
+	}
+}

@@ -1,0 +1,300 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	clusterID         = 5
+	generation        = 9
+	storeID           = 77
+	recoveredPosition = 4096
+	peerID, relayID   = 2, 3
+)
+
+var selfID = uint64(id.HashNodeName("self"))
+
+// testHost records an Agent's effects. Messages are listed by receiver: a node ID or a manager address.
+type testHost struct {
+	*Agent
+	now     time.Duration
+	sent    map[any][]*wire.ControlMessage
+	calls   []string
+	stopErr error
+}
+
+func newTestHost() *testHost {
+	h := &testHost{sent: map[any][]*wire.ControlMessage{}}
+	h.Agent = New(0, Identity{
+		Name: "self", Rack: "a", ManagerAddresses: []string{"m1", "m2"}, ClusterID: clusterID, Generation: generation,
+		Store: storeID, RecoveredPosition: recoveredPosition,
+	}, h, rand.New(rand.NewPCG(1, 1)), nil)
+	h.Tick(0)
+	return h
+}
+
+func (h *testHost) SendToNode(node id.Node, message *wire.ControlMessage) {
+	h.sent[int(node)] = append(h.sent[int(node)], message)
+}
+
+func (h *testHost) SendToManager(address string, message *wire.ControlMessage) {
+	h.sent[address] = append(h.sent[address], message)
+}
+
+func (h *testHost) SetNodeAddress(id.Node, string)   {}
+func (h *testHost) GetHealth() Health                { return Health{} }
+func (h *testHost) GetPeerMark(id.Store) id.Position { return 0 }
+func (h *testHost) DeleteRetiredStore(id.Store)      {}
+func (h *testHost) Stop(err error)                   { h.stopErr = err }
+func (h *testHost) Activate()                        { h.calls = append(h.calls, "activate") }
+func (h *testHost) HandleOrders(orders *wire.Orders) {
+	h.calls = append(h.calls, fmt.Sprint("orders ", orders.Generation))
+}
+func (h *testHost) SaveCluster(_ uint64, saved id.Generation) {
+	h.calls = append(h.calls, fmt.Sprint("save ", saved))
+}
+
+func (h *testHost) runFor(duration time.Duration) {
+	end := h.now + duration
+	for h.GetDeadline() <= end {
+		h.now = h.GetDeadline()
+		h.Tick(h.now)
+	}
+	h.now = end
+}
+
+func (h *testHost) receiveFromLeader(address string, leaderGeneration, term uint64, message *wire.ControlMessage) {
+	message.ClusterId = clusterID
+	message.Manager = &wire.ManagerHeader{Address: address, Generation: leaderGeneration, LeaderTerm: term}
+	h.HandleMessage(h.now, message)
+}
+
+func (h *testHost) receiveHeartbeatResponse(routingVersion uint64) {
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{
+		HeartbeatResponse: &wire.HeartbeatResponse{Incarnation: h.incarnation, Admission: wire.Admission_ADMISSION_ADMITTED},
+		Assignment:        &wire.Assignment{ManagerAddresses: []string{"m1", "m3"}, RelayId: relayID, RoutingVersion: routingVersion},
+	})
+}
+
+func (h *testHost) admitNode() {
+	h.receiveHeartbeatResponse(1)
+	h.HandleMessage(h.now, &wire.ControlMessage{NodeId: relayID, RoutingUpdate: &wire.RoutingUpdate{
+		Generation: generation, Version: 1, Tables: []*wire.Table{{Id: 1, Name: "t", PartitionCount: 1}},
+		Nodes:      []*wire.NodeRoute{{Id: peerID, Alive: true}, {Id: relayID, Alive: true}, {Id: selfID, Alive: true}},
+		Partitions: []*wire.PartitionRoute{{Partition: uint64(id.MakePartition(1, 0)), Voters: []uint64{selfID, peerID}}},
+	}})
+}
+
+func (h *testHost) receivePeerMark(position, incarnation uint64) {
+	h.HandleMessage(h.now, &wire.ControlMessage{NodeId: peerID, MarkResponse: &wire.MarkResponse{
+		Mark: &wire.Mark{Id: storeID, Position: position}, Incarnation: incarnation,
+	}})
+}
+
+func startActiveHost() *testHost {
+	h := newTestHost()
+	h.admitNode()
+	h.receivePeerMark(recoveredPosition, h.incarnation)
+	h.HandleActivated(h.now)
+	h.calls = nil
+	clear(h.sent)
+	return h
+}
+
+func (h *testHost) countSent(receiver any, isMatch func(*wire.ControlMessage) bool) int {
+	return len(slices.DeleteFunc(slices.Clone(h.sent[receiver]), func(message *wire.ControlMessage) bool { return !isMatch(message) }))
+}
+
+func isHeartbeat(message *wire.ControlMessage) bool      { return message.Heartbeat != nil }
+func isRoutingRequest(message *wire.ControlMessage) bool { return message.RoutingRequest != nil }
+
+func TestActivationWaitsForManagerAndPeers(t *testing.T) {
+	h := newTestHost()
+	h.runFor(time.Minute)
+	h.admitNode()
+	h.receivePeerMark(recoveredPosition, h.incarnation+1)
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{Orders: &wire.Orders{Generation: generation, StoreId: storeID}})
+	h.runFor(peerCheckTimeout / 2)
+	if len(h.calls) != 0 {
+		t.Fatalf("calls before the peer's answer: %v", h.calls)
+	}
+	h.runFor(peerCheckTimeout)
+	if !slices.Equal(h.calls, []string{"activate"}) {
+		t.Fatalf("calls after the peer's timeout: %v", h.calls)
+	}
+}
+
+func TestPeerMarkBeyondTheLogRetiresTheStore(t *testing.T) {
+	h := newTestHost()
+	h.admitNode()
+	h.receivePeerMark(recoveredPosition+1, h.incarnation)
+	h.runFor(time.Minute)
+	if !errors.Is(h.stopErr, ErrStoreRetired) || len(h.calls) != 0 {
+		t.Fatalf("error %v and calls %v, expected %v and none", h.stopErr, h.calls, ErrStoreRetired)
+	}
+}
+
+func TestRebuiltManagerWithoutRoutingNamesThePeers(t *testing.T) {
+	h := newTestHost()
+	h.receiveHeartbeatResponse(0)
+	h.runFor(time.Minute)
+	// This manager is lost before its table arrives.
+	h.receiveHeartbeatResponse(1)
+	h.runFor(time.Minute)
+	h.receiveFromLeader("m1", generation, 2, &wire.ControlMessage{
+		HeartbeatResponse: &wire.HeartbeatResponse{Incarnation: h.incarnation, Admission: wire.Admission_ADMISSION_ADMITTED},
+		Assignment:        &wire.Assignment{Nodes: []*wire.NodeRoute{{Id: peerID, Alive: true}, {Id: selfID, Alive: true}}},
+	})
+	const unregisteredID = 4
+	h.HandleMessage(h.now, &wire.ControlMessage{NodeId: peerID, RoutingUpdate: &wire.RoutingUpdate{
+		Generation: generation - 1, Version: 1, Nodes: []*wire.NodeRoute{{Id: unregisteredID, Alive: true}},
+	}})
+	isMarkRequest := func(message *wire.ControlMessage) bool { return message.MarkRequest != nil }
+	h.receivePeerMark(0, h.incarnation)
+	if len(h.calls) != 0 || h.countSent(peerID, isMarkRequest) != 1 || h.countSent(unregisteredID, isMarkRequest) != 1 {
+		t.Fatalf("calls %v and messages %v, expected no call and a mark request to each node", h.calls, h.sent)
+	}
+}
+
+func TestGenerationIsSavedBeforeItsOrdersAndFencesLowerOnes(t *testing.T) {
+	h := startActiveHost()
+	for _, sent := range []struct{ generation, store uint64 }{
+		{generation, storeID}, {generation, storeID + 1}, {generation + 1, storeID}, {generation, storeID},
+	} {
+		orders := &wire.Orders{Generation: sent.generation, StoreId: sent.store}
+		h.receiveFromLeader("m1", sent.generation, 1, &wire.ControlMessage{Orders: orders})
+	}
+	if expected := []string{"orders 9", "save 10", "orders 10"}; !slices.Equal(h.calls, expected) {
+		t.Fatalf("calls %v, expected %v", h.calls, expected)
+	}
+}
+
+func TestForeignManagerStopsOnlyAStartingNode(t *testing.T) {
+	starting, active := newTestHost(), startActiveHost()
+	for _, h := range []*testHost{starting, active} {
+		h.HandleMessage(0, &wire.ControlMessage{
+			ClusterId: clusterID + 1, Manager: &wire.ManagerHeader{Address: "m1", Generation: generation + 1, LeaderTerm: 1},
+			Orders: &wire.Orders{Generation: generation + 1, StoreId: storeID},
+		})
+	}
+	if starting.stopErr == nil || active.stopErr != nil || len(active.calls) != 0 {
+		t.Fatalf("starting node: %v; active node: %v, calls %v", starting.stopErr, active.stopErr, active.calls)
+	}
+}
+
+func TestSilentLeaderStartsSearchAtLearnedAndConfiguredAddresses(t *testing.T) {
+	h := startActiveHost()
+	h.runFor(leaderTimeout - time.Millisecond)
+	if h.countSent("m1", isHeartbeat) != 1 || len(h.sent["m2"])+len(h.sent["m3"]) != 0 {
+		t.Fatalf("messages while the leader is known: %v", h.sent)
+	}
+	h.runFor(time.Second)
+	if h.countSent("m2", isHeartbeat) == 0 || h.countSent("m3", isHeartbeat) == 0 {
+		t.Fatalf("messages without a leader: %v", h.sent)
+	}
+}
+
+func TestDeposedLeaderIsIgnored(t *testing.T) {
+	h := startActiveHost()
+	h.receiveFromLeader("m3", generation, 2, &wire.ControlMessage{})
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{Orders: &wire.Orders{Generation: generation, StoreId: storeID}})
+	h.SendReports(h.now, nil, 0)
+	if len(h.calls) != 0 || len(h.sent["m1"]) != 0 || len(h.sent["m3"]) != 1 {
+		t.Fatalf("calls %v, messages %v", h.calls, h.sent)
+	}
+}
+
+func TestSilentRelayIsBypassed(t *testing.T) {
+	h := startActiveHost()
+	h.receiveHeartbeatResponse(2)
+	h.runFor(time.Second)
+	if h.countSent(relayID, isRoutingRequest) == 0 || h.countSent("m1", isRoutingRequest) != 0 {
+		t.Fatalf("messages before the relay's timeout: %v", h.sent)
+	}
+	h.receiveHeartbeatResponse(2)
+	h.runFor(relayTimeout)
+	if h.countSent("m1", isRoutingRequest) == 0 {
+		t.Fatal("the node did not ask the leader for routing")
+	}
+}
+
+func TestRelayAnswersWhenItHasANewerVersion(t *testing.T) {
+	h := startActiveHost()
+	h.HandleMessage(0, &wire.ControlMessage{NodeId: 4, RoutingRequest: &wire.RoutingRequest{Generation: generation, Version: 1}})
+	for version := range uint64(3) {
+		update := &wire.RoutingUpdate{Generation: generation, BaseVersion: version, Version: version + 1}
+		h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{RoutingUpdate: update})
+	}
+	if len(h.sent[4]) != 1 || h.sent[4][0].RoutingUpdate.GetVersion() != 2 {
+		t.Fatalf("the subscriber received %v, expected version 2 once", h.sent[4])
+	}
+}
+
+func TestRelaySpreadsLargeUpdatesOverTicks(t *testing.T) {
+	h := startActiveHost()
+	for node := range uint64(3) {
+		h.HandleMessage(0, &wire.ControlMessage{NodeId: 4 + node, RoutingRequest: &wire.RoutingRequest{Generation: generation, Version: 1}})
+	}
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{RoutingUpdate: &wire.RoutingUpdate{
+		Generation: generation, BaseVersion: 1, Version: 2, Nodes: []*wire.NodeRoute{{Id: peerID, Name: strings.Repeat("x", maxRelayBytes)}},
+	}})
+	for expected := 1; expected <= 3; expected++ {
+		if count := len(h.sent[4]) + len(h.sent[5]) + len(h.sent[6]); count != expected {
+			t.Fatalf("%d updates were relayed, expected %d", count, expected)
+		}
+		h.runFor(liveness.BeaconInterval)
+	}
+}
+
+func TestAdminCallCodes(t *testing.T) {
+	h := startActiveHost()
+	var codes []wire.Code
+	forwardCall := func() {
+		request := &wire.Request{Admin: &wire.Invocation{Method: "DropTable"}}
+		h.ForwardAdmin(h.now, request, func(response *wire.Response) { codes = append(codes, response.Code) })
+	}
+	forwardCall()
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{AdminResponse: &wire.Response{Id: h.sent["m1"][0].AdminRequest.Id}})
+	forwardCall()
+	h.HandleManagerDisconnect(h.now, "m1")
+	forwardCall()
+	if expected := []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_INTERRUPTED, wire.Code_CODE_UNAVAILABLE}; !slices.Equal(codes, expected) {
+		t.Fatalf("codes %v, expected %v", codes, expected)
+	}
+}
+
+func TestStallReportsAreBatched(t *testing.T) {
+	h := startActiveHost()
+	stalled, sealed := &wire.Report{Type: wire.ReportType_REPORT_TYPE_STALLED}, &wire.Report{Type: wire.ReportType_REPORT_TYPE_SEALED}
+	countReports := func() (messageCount, reportCount int) {
+		for _, message := range h.sent["m1"] {
+			if message.Reports != nil {
+				messageCount, reportCount = messageCount+1, reportCount+len(message.Reports.Reports)
+			}
+		}
+		return messageCount, reportCount
+	}
+	h.SendReports(h.now, []*wire.Report{stalled}, 0)
+	h.SendReports(h.now, []*wire.Report{stalled, sealed}, 0)
+	if _, reportCount := countReports(); reportCount != 2 {
+		t.Fatalf("%d reports were sent at once, expected the first STALLED and the SEALED", reportCount)
+	}
+	for range 2000 {
+		h.SendReports(h.now, []*wire.Report{stalled}, 0)
+		h.runFor(5 * time.Millisecond)
+	}
+	h.runFor(maxStallInterval + liveness.BeaconInterval)
+	if messageCount, reportCount := countReports(); messageCount > 40 || reportCount != 2003 {
+		t.Errorf("%d messages carried %d reports in 10 s, expected at most 40 with 2003", messageCount, reportCount)
+	}
+}

@@ -1,0 +1,184 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// urgentHeartbeatInterval applies while the node waits for its admission or for a handover.
+	urgentHeartbeatInterval = 100 * time.Millisecond
+	// searchInterval applies without a leader, when every member gets the heartbeats.
+	searchInterval = 200 * time.Millisecond
+	// searchIntervalPerNode lengthens it in a large cluster, whose leader may be silent because it is overloaded.
+	searchIntervalPerNode = time.Millisecond
+	// leaderTimeout without a message from the leader starts the search.
+	leaderTimeout = liveness.HeartbeatInterval + 600*time.Millisecond
+	// Every broadcastPeriod-th heartbeat goes to all members, so that a new leader needs no handshakes.
+	broadcastPeriod = 30
+	maxManagerCount = 32
+)
+
+type managerList struct {
+	addresses []string
+	// leader is the address of the last known leader, or "" after a disconnect.
+	leader       string
+	generation   id.Generation
+	term         uint64
+	contactUntil time.Duration
+}
+
+type heartbeatState struct {
+	sendAt time.Duration
+	count  int
+	// health is that of the last heartbeat.
+	health           Health
+	stopping         bool
+	handoverComplete bool
+}
+
+// HasLeader reports whether a manager leader has been heard recently.
+func (a *Agent) HasLeader() bool { return a.managers.leader != "" && a.now < a.managers.contactUntil }
+
+// ListManagerAddresses returns the members' addresses, and without a leader also the configured ones.
+func (a *Agent) ListManagerAddresses() []string {
+	if a.HasLeader() {
+		return a.managers.addresses
+	}
+	return mergeAddresses(a.managers.addresses, a.identity.ManagerAddresses)
+}
+
+func mergeAddresses(known, added []string) []string {
+	known = slices.Clip(known)
+	for _, address := range added {
+		if !slices.Contains(known, address) && len(known) < maxManagerCount {
+			known = append(known, address)
+		}
+	}
+	return known
+}
+
+// HandleManagerDisconnect reports a broken connection or a failed dial to a manager member.
+func (a *Agent) HandleManagerDisconnect(now time.Duration, address string) {
+	a.now = now
+	if address == a.managers.leader {
+		a.setLeader("")
+	}
+}
+
+// acceptLeader reports whether the sender is the leader. It is also the fence: once the node has seen a generation, no
+// leader of a lower one is accepted.
+func (a *Agent) acceptLeader(header *wire.ManagerHeader, assignment *wire.Assignment) bool {
+	generation := id.Generation(header.Generation)
+	if header.LeaderTerm == 0 || generation < a.identity.Generation {
+		if header.Address == a.managers.leader {
+			a.setLeader("")
+		}
+		if !a.HasLeader() {
+			a.managers.addresses = mergeAddresses(a.managers.addresses, assignment.GetManagerAddresses())
+		}
+		return false
+	}
+	if generation == a.managers.generation && header.LeaderTerm < a.managers.term && a.HasLeader() {
+		return false
+	}
+	if a.identity.ClusterID != 0 && generation > a.identity.Generation {
+		a.saveCluster(a.identity.ClusterID, generation)
+	}
+	if header.Address != a.managers.leader || header.LeaderTerm != a.managers.term {
+		a.setLeader(header.Address)
+	}
+	a.managers.generation, a.managers.term, a.managers.contactUntil = generation, header.LeaderTerm, a.now+leaderTimeout
+	return true
+}
+
+func (a *Agent) setLeader(address string) {
+	a.managers.leader = address
+	a.routing.subscribed = false
+	a.interruptAdminCalls()
+	if address == "" {
+		a.heartbeat.sendAt = min(a.heartbeat.sendAt, a.now+liveness.BeaconInterval)
+	}
+}
+
+func (a *Agent) saveCluster(clusterID uint64, generation id.Generation) {
+	a.identity.ClusterID, a.identity.Generation = clusterID, generation
+	a.host.SaveCluster(clusterID, generation)
+}
+
+func (a *Agent) handleAssignment(assignment *wire.Assignment) {
+	if len(assignment.ManagerAddresses) > 0 {
+		a.managers.addresses = assignment.ManagerAddresses
+	}
+	if assignment.HeartbeatRequested {
+		a.sendHeartbeat()
+	}
+	a.assignRelay(assignment)
+}
+
+// BeginHandover asks the manager to move the node's primaries.
+func (a *Agent) BeginHandover(now time.Duration) {
+	a.now, a.heartbeat.stopping = now, true
+	a.sendHeartbeat()
+}
+
+// IsHandoverComplete reports whether a node that has called BeginHandover may exit.
+func (a *Agent) IsHandoverComplete() bool { return a.heartbeat.handoverComplete || !a.IsActive() }
+
+func (a *Agent) isHeartbeatUrgent() bool {
+	return a.admission.phase == phaseRegistering || a.heartbeat.stopping
+}
+
+func (a *Agent) maybeSendHeartbeat() {
+	health, last := a.host.GetHealth(), a.heartbeat.health
+	if a.now >= a.heartbeat.sendAt || health.Stalled != last.Stalled || health.Full != last.Full {
+		a.sendHeartbeat()
+	}
+}
+
+func (a *Agent) sendHeartbeat() {
+	health := a.host.GetHealth()
+	heartbeat := &wire.Heartbeat{
+		ClusterId: a.identity.ClusterID, NodeId: uint64(a.node), StoreId: uint64(a.identity.Store), Incarnation: a.incarnation,
+		Name: a.identity.Name, Rack: a.identity.Rack, Address: a.identity.Address, HttpAddress: a.identity.HTTPAddress,
+		Generation: uint64(a.identity.Generation), SoftwareVersion: a.identity.SoftwareVersion,
+		RecoveredPosition: uint64(a.identity.RecoveredPosition), DurablePosition: uint64(health.DurablePosition),
+		Active: a.IsActive(), Stopping: a.heartbeat.stopping,
+		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Warnings: health.Warnings,
+	}
+	for _, store := range a.identity.RetiredStores {
+		heartbeat.RetiredStores = append(heartbeat.RetiredStores, uint64(store))
+	}
+	// The intervals end between two beacons, so that a heartbeat needs no wake-up of its own.
+	interval := liveness.HeartbeatInterval - liveness.BeaconInterval/2
+	if a.isHeartbeatUrgent() {
+		interval = urgentHeartbeatInterval
+	} else if !a.HasLeader() {
+		interval = min(interval, max(searchInterval, time.Duration(a.routing.table.CountNodes())*searchIntervalPerNode)-liveness.BeaconInterval/2)
+	}
+	a.heartbeat.health, a.heartbeat.sendAt = health, a.now+interval
+	a.heartbeat.count++
+	if !a.HasLeader() || a.heartbeat.count%broadcastPeriod == 0 {
+		a.sendToAllManagers(&wire.ControlMessage{Heartbeat: heartbeat})
+	} else {
+		a.sendToLeader(&wire.ControlMessage{Heartbeat: heartbeat})
+	}
+}
+
+func (a *Agent) handleHeartbeatResponse(response *wire.HeartbeatResponse, assignment *wire.Assignment) {
+	if response.Incarnation != a.incarnation {
+		return
+	}
+	a.handleAdmission(response, assignment)
+	a.heartbeat.handoverComplete = a.heartbeat.handoverComplete || a.heartbeat.stopping && response.HandoverComplete
+	for _, store := range response.DeletableStores {
+		if index := slices.Index(a.identity.RetiredStores, id.Store(store)); index >= 0 {
+			a.identity.RetiredStores = slices.Delete(a.identity.RetiredStores, index, index+1)
+			a.host.DeleteRetiredStore(id.Store(store))
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package nodeserver
+
+import (
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// clientConnection serves the requests of a client.
+type clientConnection struct {
+	node *node
+	conn *transport.Conn
+	// decoded is scratch space of the connection's goroutine.
+	decoded []*clientRequest
+}
+
+func (n *node) serveConnection(conn *transport.Conn) {
+	if transport.IsPeerRole(conn.GetRemoteHello().Role) {
+		n.mesh.Serve(conn)
+		return
+	}
+	client := &clientConnection{node: n, conn: conn}
+	var err error
+	if conn.GetRemoteHello().Role == wire.Role_ROLE_WORKER {
+		err = n.hub.ServeConn(conn)
+	} else {
+		err = conn.ReadFrames(client.handleFrames)
+	}
+	n.logger.Debug("connection closed", "remote", conn.GetRemoteAddress(), "reason", err)
+}
+
+func (c *clientConnection) handleFrames(frames []transport.Frame) {
+	n := c.node
+	requests, now := c.decoded[:0], n.getMonotonicTime()
+	for _, frame := range frames {
+		r := acquireRequest()
+		if err := r.decodeFrame(frame); err != nil {
+			n.logger.Warn("closing a connection that sent a malformed frame", "remote", c.conn.GetRemoteAddress(), "error", err)
+			c.conn.Send(wire.FrameType_FRAME_TYPE_RESPONSE, kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
+			c.conn.CloseWithError(err)
+			break
+		}
+		if r.request.Routing != nil || r.request.Admin != nil {
+			c.handleControlRequest(r.request)
+			r.releaseToPool()
+		} else {
+			r.conn, r.runner, r.arrivalTime = c.conn, n.findShard(r.request.Partition), now
+			requests = append(requests, r)
+		}
+	}
+	if len(requests) == 0 {
+		return
+	}
+	if shed := n.dispatcher.submitRequests(requests); len(shed) > 0 {
+		n.metrics.shedRequests.Add(float64(len(shed)))
+		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "too many requests are queued")
+		for _, r := range shed {
+			response.Id = r.request.Id
+			c.conn.Respond(response)
+			r.releaseToPool()
+		}
+		c.conn.Flush()
+	}
+	clear(requests)
+	c.decoded = requests
+}
+
+func (c *clientConnection) handleControlRequest(request *wire.Request) {
+	n := c.node
+	respond := func(response *wire.Response) {
+		response.Id = request.Id
+		c.conn.Respond(response)
+		c.conn.Flush()
+	}
+	if request.Admin == nil {
+		respond(n.control.ServeRouting(request.Routing))
+	} else if err := security.AuditAdmin(n.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin); err != nil {
+		respond(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
+	} else {
+		n.control.ForwardAdmin(request, respond)
+	}
+}

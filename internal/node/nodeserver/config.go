@@ -1,0 +1,71 @@
+package nodeserver
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
+)
+
+// Defaults of Config.
+const (
+	DefaultMemoryBytes        = 2 << 30
+	DefaultCopyBytesPerSecond = 64 << 20
+	DefaultLogRetentionBytes  = 4 << 30
+)
+
+// Lower limits of Config.
+const (
+	minMemoryBytes       = 64 << 20
+	minLogRetentionBytes = 1 << 20
+)
+
+// baseMemoryBytes is the memory of the runtime, the replicas and the connections, which a small budget must leave free.
+const baseMemoryBytes = 48 << 20
+
+// Config configures a node.
+type Config struct {
+	// Name identifies the node across restarts and disk replacements.
+	Name, Rack    string
+	DataDirectory string
+	// ListenAddress serves the native protocol and HTTPListenAddress the gateway.
+	ListenAddress, HTTPListenAddress string
+	// Address and HTTPAddress are the addresses that others dial. They default to the listen addresses.
+	Address, HTTPAddress string
+	ManagerAddresses     []string
+	// AllowedHosts lists further host names under which the gateway may be called.
+	AllowedHosts []string
+
+	// MemoryBytes is the budget of the process.
+	MemoryBytes int64
+	// CopyBytesPerSecond limits the data that all copies to this node transfer. 0 means unlimited.
+	CopyBytesPerSecond int64
+	// LogRetentionBytes is the size of the WAL up to which entries are kept for replicas that are down. At most a
+	// quarter of the disk is used.
+	LogRetentionBytes int64
+
+	// Security is nil for plaintext.
+	Security *security.Config
+	Logger   *slog.Logger
+}
+
+func (c *Config) validateFields() error {
+	switch {
+	case c.Name == "":
+		return errors.New("the node name is empty")
+	case len(c.ManagerAddresses) == 0:
+		return errors.New("no manager address is configured")
+	case c.MemoryBytes < minMemoryBytes:
+		return fmt.Errorf("the memory budget is %d bytes; the minimum is %d bytes", c.MemoryBytes, minMemoryBytes)
+	case c.LogRetentionBytes < minLogRetentionBytes:
+		return fmt.Errorf("the log retention is %d bytes; the minimum is %d bytes", c.LogRetentionBytes, minLogRetentionBytes)
+	case c.CopyBytesPerSecond < 0:
+		return fmt.Errorf("the copy rate is %d bytes per second; it must not be negative", c.CopyBytesPerSecond)
+	default:
+		return nil
+	}
+}
+
+// getStoreBytes returns the store's part of the memory. The rest is for queues, logs, workflows and garbage.
+func (c *Config) getStoreBytes() int64 { return (c.MemoryBytes - baseMemoryBytes) / 2 }

@@ -1,0 +1,221 @@
+package nodeserver
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+)
+
+const (
+	// maxQueueDelay is the age of a shard's oldest request above which new ones are shed.
+	maxQueueDelay = 50 * time.Millisecond
+	// maxRequestsPerTurn bounds the requests that a shard executes before the next shard's turn.
+	maxRequestsPerTurn = 64
+	// maxTurnTime is the duration of a turn above which the shard's next turn has fewer requests. Work that was accepted
+	// earlier waits for the shard's lock during a turn, and a workflow does so for each step (journal/request-dispatch.md).
+	maxTurnTime = time.Millisecond
+	// flushInterval bounds the time for which an executor delays its messages to batch them.
+	flushInterval = 250 * time.Microsecond
+	// yieldInterval bounds the time for which an executor keeps replication and liveness from its processor.
+	yieldInterval = time.Millisecond
+)
+
+// requestQueue is the part of a shardRunner that the dispatcher's mutex guards.
+type requestQueue struct {
+	requests []*clientRequest
+	// isScheduled is true while the shard is in dispatcher.ready or has its turn.
+	isScheduled bool
+	// turnLimit is the number of requests that fit into maxTurnTime, or 0 before the first turn.
+	turnLimit int
+}
+
+// recordTurn sets turnLimit from the last turn, so that a turn need not read the clock between its requests.
+func (q *requestQueue) recordTurn(requestCount int, duration time.Duration) {
+	if duration > maxTurnTime {
+		q.turnLimit = max(int(time.Duration(requestCount)*maxTurnTime/duration), 1)
+	} else if duration <= maxTurnTime/2 {
+		q.turnLimit = min(max(q.turnLimit, 2*requestCount), maxRequestsPerTurn)
+	}
+}
+
+// dispatcher queues client requests and executes them on as few goroutines as keep up.
+//
+// Connection goroutines only decode, so the queue shows the real backlog and overload is shed before any work is
+// spent on it. One executor serves the requests of all connections, and one socket write per peer carries the result.
+// Another executor starts only when one is slow: on a node with several cores, or in a disk read.
+// journal/request-dispatch.md has the alternatives.
+type dispatcher struct {
+	node *node
+	// unansweredCount is the number of admitted requests without a response.
+	unansweredCount atomic.Int64
+	wakeups         chan struct{}
+
+	mutex       sync.Mutex
+	ready       []*shardRunner
+	queuedBytes int64
+	// activeCount is the number of executors that are awake, and turnCount of those in a shard's turn.
+	activeCount, turnCount int
+	// busySince is the time from which some executor has been in a turn without a pause or a new executor.
+	busySince time.Duration
+}
+
+// submitRequests queues requests, and returns those that it sheds in the same slice.
+func (d *dispatcher) submitRequests(requests []*clientRequest) (shed []*clientRequest) {
+	n, now := d.node, requests[0].arrivalTime
+	shed = requests[:0]
+	d.mutex.Lock()
+	for _, queued := range requests {
+		runner := queued.runner
+		queue := &runner.queue
+		if len(queue.requests) > 0 && (now-queue.requests[0].arrivalTime > maxQueueDelay || d.queuedBytes > n.config.MemoryBytes/16) {
+			shed = append(shed, queued)
+			continue
+		}
+		queue.requests, d.queuedBytes = append(queue.requests, queued), d.queuedBytes+queued.byteCount
+		if !queue.isScheduled {
+			queue.isScheduled, d.ready = true, append(d.ready, runner)
+		}
+	}
+	admittedCount := int64(len(requests) - len(shed))
+	isIdle := d.unansweredCount.Add(admittedCount) == 1 && d.activeCount == 0
+	startsExecutor := !n.batchLoop.isRunning.Load() && d.reserveExecutor(now)
+	d.mutex.Unlock()
+	n.batchLoop.startIfUseful(now)
+	switch {
+	case startsExecutor && isIdle:
+		// Nothing can be batched with this request, so it saves the wake-up.
+		d.runReserved(1)
+	case startsExecutor:
+		d.runReserved(0)
+	}
+	return shed
+}
+
+// runQueued is runReserved if the queued requests need another executor.
+func (d *dispatcher) runQueued(inlineRunCount int) {
+	d.mutex.Lock()
+	isReserved := d.reserveExecutor(d.node.getMonotonicTime())
+	d.mutex.Unlock()
+	if isReserved {
+		d.runReserved(inlineRunCount)
+	}
+}
+
+// runReserved acts as the reserved executor for up to inlineRunCount runs, and wakes one if requests remain.
+func (d *dispatcher) runReserved(inlineRunCount int) {
+	for range inlineRunCount {
+		if !d.executeRequests() {
+			return
+		}
+	}
+	d.wakeups <- struct{}{}
+}
+
+// reserveExecutor reports whether the caller must wake an executor. The caller holds the mutex.
+func (d *dispatcher) reserveExecutor(now time.Duration) bool {
+	isBehind := d.turnCount == d.activeCount && now-d.busySince > flushInterval
+	if len(d.ready) == 0 || (d.activeCount > 0 && !isBehind) {
+		return false
+	}
+	d.activeCount, d.busySince = d.activeCount+1, now
+	return true
+}
+
+// runExecutor is one of as many goroutines as there are shards.
+func (d *dispatcher) runExecutor(ctx context.Context) error {
+	var yielder networkYielder
+	defer yielder.closeDescriptors()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-d.wakeups:
+		}
+		// The other connections that are ready submit their requests first.
+		runtime.Gosched()
+		for d.executeRequests() {
+			if err := yielder.yieldToNetwork(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// executeRequests runs turns for up to yieldInterval. It returns false if it has found no work and is no longer active.
+func (d *dispatcher) executeRequests() (isActive bool) {
+	n, buffer := d.node, make([]*clientRequest, 0, maxRequestsPerTurn)
+	out := acquireOutput(n)
+	defer out.flushAndRelease()
+	start := n.getMonotonicTime()
+	var runner *shardRunner
+	var turnTime time.Duration
+	for flushTime := start; ; {
+		now := n.getMonotonicTime()
+		d.mutex.Lock()
+		if runner != nil {
+			runner.queue.recordTurn(len(buffer), turnTime)
+			d.endTurn(runner)
+		} else if d.turnCount == 0 {
+			d.busySince = now
+		}
+		if isActive = len(d.ready) > 0; !isActive {
+			d.activeCount--
+		}
+		if !isActive || now-start > yieldInterval {
+			d.mutex.Unlock()
+			return isActive
+		}
+		var isLocked bool
+		runner, isLocked = d.beginTurn()
+		buffer = d.takeRequests(runner, buffer[:0])
+		d.mutex.Unlock()
+
+		if !isLocked {
+			runner.mutex.Lock()
+		}
+		runner.enterShard(out)
+		turnStart := n.getMonotonicTime()
+		for _, queued := range buffer {
+			queued.executeOnShard()
+		}
+		turnTime = n.getMonotonicTime() - turnStart
+		runner.flushAndUnlock()
+		clear(buffer)
+		if now-flushTime > flushInterval {
+			flushTime = now
+			out.flushMessages()
+		}
+	}
+}
+
+// beginTurn prefers a shard whose lock is free, because waiting for one parks the thread.
+func (d *dispatcher) beginTurn() (runner *shardRunner, isLocked bool) {
+	index := slices.IndexFunc(d.ready, func(runner *shardRunner) bool { return runner.mutex.TryLock() })
+	isLocked, index = index >= 0, max(index, 0)
+	runner = d.ready[index]
+	d.ready, d.turnCount = slices.Delete(d.ready, index, index+1), d.turnCount+1
+	return runner, isLocked
+}
+
+func (d *dispatcher) takeRequests(runner *shardRunner, buffer []*clientRequest) []*clientRequest {
+	queue := &runner.queue
+	count := min(len(queue.requests), max(queue.turnLimit, 1))
+	buffer = append(buffer, queue.requests[:count]...)
+	queue.requests = fifo.DropPrefix(queue.requests, count)
+	for _, queued := range buffer {
+		d.queuedBytes -= queued.byteCount
+	}
+	return buffer
+}
+
+func (d *dispatcher) endTurn(runner *shardRunner) {
+	d.turnCount--
+	if runner.queue.isScheduled = len(runner.queue.requests) > 0; runner.queue.isScheduled {
+		d.ready = append(d.ready, runner)
+	}
+}

@@ -1,0 +1,33 @@
+package nodeserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func TestTurnLimitFollowsRequestDuration(t *testing.T) {
+	var d dispatcher
+	runner := &shardRunner{}
+	for _, phase := range []struct {
+		requestDuration time.Duration
+		turnCount       int
+		expectedCount   int
+	}{
+		{2 * time.Microsecond, 7, maxRequestsPerTurn},
+		{100 * time.Microsecond, 2, 10},
+		{5 * time.Millisecond, 2, 1},
+		{2 * time.Microsecond, 7, maxRequestsPerTurn},
+	} {
+		var requestCount int
+		for range phase.turnCount {
+			for len(runner.queue.requests) < 2*maxRequestsPerTurn {
+				runner.queue.requests = append(runner.queue.requests, &clientRequest{})
+			}
+			requestCount = len(d.takeRequests(runner, nil))
+			runner.queue.recordTurn(requestCount, time.Duration(requestCount)*phase.requestDuration)
+		}
+		testutil.RequireValue(t, "the size of a turn with requests of "+phase.requestDuration.String(), requestCount, phase.expectedCount)
+	}
+}

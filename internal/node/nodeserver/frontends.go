@@ -1,0 +1,72 @@
+package nodeserver
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/node/workerhub"
+	"github.com/dilworth-freight/keelson/internal/rpc/dashboard"
+	"github.com/dilworth-freight/keelson/internal/rpc/gateway"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// bytesPerIdleActivation is the part of the memory budget that one idle workflow in memory stands for.
+const bytesPerIdleActivation = 16 << 10
+
+// createFrontEnds creates the worker hub, and the client with which the hub and the gateway reach other primaries. That
+// client connects on its first use, so an idle node does not hold it.
+func (n *node) createFrontEnds() {
+	n.getClient = sync.OnceValues(func() (*client.Client, error) {
+		return client.New([]string{n.config.Address}, client.WithTLSConfig(n.config.Security.MakeClientTLS))
+	})
+	n.hub = workerhub.New(workerhub.Config{
+		Node: n.id, RunOnShards: n.runOnWorkflowServices, Logger: n.logger, Registerer: n.registry,
+		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
+		SendRecruit: func(to id.Node, request *wire.RecruitRequest) {
+			n.mesh.GetNodeLink(to, wire.Lane_LANE_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)
+		},
+		Invoke: func(ctx context.Context, table, workflowID, method string, body []byte) ([]byte, error) {
+			forwarder, err := n.getClient()
+			if err != nil {
+				return nil, err
+			}
+			return forwarder.InvokeWorkflow(ctx, table, workflowID, method, body)
+		},
+	})
+}
+
+func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activation.Config {
+	return activation.Config{
+		ShardIndex:         uint8(runner.index),
+		Output:             n.hub.NewOutput(func(target workerhub.Flusher) { runner.output.addFlusher(target) }),
+		MaxIdleActivations: int(n.config.MemoryBytes/bytesPerIdleActivation) / shardCount,
+	}
+}
+
+func (n *node) runOnWorkflowServices(mask uint64, action func(*activation.Service)) {
+	n.runOnShards(shardSet(mask), func(runner *shardRunner) { action(runner.shard.Workflows) })
+}
+
+func (n *node) serveGateway(ctx context.Context, listener net.Listener) error {
+	return gateway.Serve(ctx, listener, gateway.Config{
+		Security: n.config.Security, Logger: n.logger, Gatherer: n.registry, Registerer: n.registry,
+		AllowedHosts: append([]string{n.config.HTTPAddress}, n.config.AllowedHosts...),
+		CheckReady:   n.checkReady, GetClient: n.getClient, Dashboard: dashboard.NewHandler(), Worker: n.hub,
+	})
+}
+
+func (n *node) checkReady() error {
+	switch {
+	case !n.isActive.Load():
+		return errors.New("the manager has not admitted the node")
+	case n.isDiskStalled():
+		return errors.New("the disk is stalled")
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,31 @@
+package nodeserver
+
+import (
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// heapPieceBytes is the size of one allocation. The runtime clears an allocation that overlaps memory used before, which
+// only the first can. That one also keeps small pages, so that an idle node's resident size does not grow.
+const heapPieceBytes = 48 << 20
+
+// adviseHugePages makes the kernel back the heap, up to heapBytes, with transparent huge pages where the host allows it.
+// The kernel frees a killed process's memory before it closes its sockets, and with small pages that delays the
+// failover by about 0.3 ms per MiB (journal/failure-detection.md).
+//
+// The runtime has no such setting, but it keeps its address ranges: allocations that touch no page map the range that
+// the heap later reuses.
+func adviseHugePages(heapBytes int64) {
+	defer debug.FreeOSMemory()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	for index := range heapBytes / heapPieceBytes {
+		advice := unix.MADV_HUGEPAGE
+		if index == 0 {
+			advice = unix.MADV_NORMAL
+		}
+		if unix.Madvise(make([]byte, heapPieceBytes), advice) != nil {
+			return // The kernel has no transparent huge pages.
+		}
+	}
+}

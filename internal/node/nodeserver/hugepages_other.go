@@ -1,0 +1,5 @@
+//go:build !linux
+
+package nodeserver
+
+func adviseHugePages(int64) {}

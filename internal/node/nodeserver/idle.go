@@ -1,0 +1,34 @@
+package nodeserver
+
+import (
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+)
+
+const (
+	// A node that allocates less than idleAllocationBytes between two checks is idle.
+	idleAllocationBytes = 256 << 10
+	// minReleaseBytes of allocations separate two releases.
+	minReleaseBytes = 8 << 20
+	// maxReleasedHeapBytes keeps a pause in the load from causing the collection of a large heap.
+	maxReleasedHeapBytes = 96 << 20
+)
+
+// idleMemoryReleaser returns the garbage of a burst to the operating system. The runtime would keep up to twice the live
+// heap, which is half of an idle node's private memory (journal/idle-cost.md).
+type idleMemoryReleaser struct {
+	// These are totals of allocated bytes.
+	lastCheck, lastRelease uint64
+}
+
+// releaseIfIdle is called about once a second.
+func (r *idleMemoryReleaser) releaseIfIdle() {
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	runtimemetrics.Read(samples)
+	allocated, heapBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	if allocated-r.lastCheck < idleAllocationBytes && allocated-r.lastRelease >= minReleaseBytes && heapBytes <= maxReleasedHeapBytes {
+		r.lastRelease = allocated
+		debug.FreeOSMemory()
+	}
+	r.lastCheck = allocated
+}

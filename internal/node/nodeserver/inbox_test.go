@@ -1,0 +1,45 @@
+package nodeserver
+
+import (
+	"bytes"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+// isWaitingForInbox reports whether a goroutine is blocked on a mutex inside enterShard.
+func isWaitingForInbox() bool {
+	buffer := make([]byte, 1<<20)
+	for stack := range bytes.SplitSeq(buffer[:runtime.Stack(buffer, true)], []byte("\n\n")) {
+		if bytes.Contains(stack, []byte("[sync.Mutex.Lock")) && bytes.Contains(stack, []byte("(*shardRunner).enterShard")) {
+			return true
+		}
+	}
+	return false
+}
+
+// A message arrives after a goroutine has taken the shard's lock, and before it has taken the inbox's actions.
+func TestShardTimeIsNotBeforeArrivalOfPostedAction(t *testing.T) {
+	n := &node{startTime: time.Now().Add(-time.Second)}
+	runner := &shardRunner{node: n, shard: shard.New(shard.Config{})}
+	n.shards = []*shardRunner{runner}
+	testutil.RequireValue(t, "the result of tryPost", runner.inbox.tryPost(func(*shardRunner) {}), true)
+
+	runner.inbox.mutex.Lock()
+	var holder sync.WaitGroup
+	holder.Go(func() { runner.runAction(func() {}) })
+	testutil.WaitUntil(t, 10*time.Second, "the holder of the shard's lock waits for the inbox", isWaitingForInbox)
+	var shardTime time.Duration
+	arrivalTime := n.getMonotonicTime()
+	runner.inbox.actions = append(runner.inbox.actions, func(r *shardRunner) { shardTime = time.Duration(r.lockTime.Load()) })
+	runner.inbox.mutex.Unlock()
+	holder.Wait()
+
+	if shardTime < arrivalTime {
+		t.Fatalf("the action ran at shard time %v, expected at least its arrival time %v", shardTime, arrivalTime)
+	}
+}

@@ -1,0 +1,96 @@
+package nodeserver
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// latencySampleInterval is the mean number of requests per latency sample.
+const latencySampleInterval = 16
+
+type metrics struct {
+	get, scan, write, call, send prometheus.Observer
+	syncDuration                 prometheus.Observer
+	shedRequests, checkpoints    prometheus.Counter
+	batchCycles, blockedCycles   prometheus.Counter
+}
+
+func newMetrics(n *node) *metrics {
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory, buckets := promauto.With(n.registry), prometheus.ExponentialBuckets(50e-6, 2, 18)
+	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "keelson_request_duration_seconds", Help: "Time from the arrival of a request to its response, for 1 request in 16.", Buckets: buckets,
+	}, []string{"operation"})
+	addGauge := func(name, help string, getValue func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
+	}
+	addCounter := func(name, help string, getValue func() float64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, getValue)
+	}
+	addGauge("keelson_disk_full", "1 if the node refuses writes for lack of space.", func() float64 { return countTrue(n.disk.isFull.Load()) })
+	addGauge("keelson_disk_stalled", "1 if a disk operation has run for over a second.", func() float64 { return countTrue(n.isDiskStalled()) })
+	addGauge("keelson_wal_bytes", "Size of the retained WAL.", func() float64 { return float64(n.log.GetEnd() - n.log.GetFirst()) })
+	addGauge("keelson_retired_stores", "Stores that were retired as old or corrupt and whose replicas are not replaced yet.", func() float64 {
+		stores, _ := n.directory.ListRetiredStores() // A directory that cannot be read stops the node elsewhere.
+		return float64(len(stores))
+	})
+	addGauge("keelson_replicas", "Replicas on the node.", sumStatistic(n, func(s replica.Statistics) int { return s.Replicas }))
+	addGauge("keelson_primaries", "Primaries on the node.", sumStatistic(n, func(s replica.Statistics) int { return s.Primaries }))
+	addGauge("keelson_replicas_copying", "Replicas whose copy is incomplete.", sumStatistic(n, func(s replica.Statistics) int { return s.Copying }))
+	addCounter("keelson_copies_started_total", "Copies to this node that started from the first key.",
+		sumStatistic(n, func(s replica.Statistics) uint64 { return s.CopiesStarted }))
+	addCounter("keelson_copy_received_bytes_total", "Bytes of the chunks that this node installed.",
+		sumStatistic(n, func(s replica.Statistics) uint64 { return s.CopiedBytes }))
+	addCounter("keelson_scrubbed_ranges_total", "Key ranges that were read and compared with the other replicas.",
+		sumStatistic(n, func(s replica.Statistics) uint64 { return s.ScrubbedEntries }))
+	return &metrics{
+		get: latency.WithLabelValues("get"), scan: latency.WithLabelValues("scan"), write: latency.WithLabelValues("write"),
+		call: latency.WithLabelValues("call"), send: latency.WithLabelValues("send"),
+		syncDuration:  factory.NewHistogram(prometheus.HistogramOpts{Name: "keelson_wal_sync_duration_seconds", Help: "Duration of a group commit.", Buckets: buckets}),
+		shedRequests:  factory.NewCounter(prometheus.CounterOpts{Name: "keelson_requests_shed_total", Help: "Requests refused because of overload."}),
+		checkpoints:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_checkpoints_total", Help: "Store flushes followed by WAL recycling."}),
+		batchCycles:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_batch_cycles_total", Help: "Cycles in which a busy node served all connections together."}),
+		blockedCycles: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_blocked_cycles_total", Help: "Batch cycles that blocked, so that the node stopped batching."}),
+	}
+}
+
+func countTrue(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// sumStatistic returns a function that sums a statistic over the shards. It skips a shard that a stalled disk blocks.
+func sumStatistic[T int | uint64](n *node, getValue func(replica.Statistics) T) func() float64 {
+	return func() (sum float64) {
+		for _, runner := range n.shards {
+			if !runner.isLockedSince(diskStallTimeout) {
+				runner.runAction(func() { sum += float64(getValue(runner.shard.GetStatistics())) })
+			}
+		}
+		return sum
+	}
+}
+
+// findLatencyHistogram returns nil for a request whose latency is not measured.
+func (m *metrics) findLatencyHistogram(request *wire.Request) prometheus.Observer {
+	switch {
+	case request.Get != nil:
+		return m.get
+	case request.Scan != nil:
+		return m.scan
+	case request.Write != nil:
+		return m.write
+	case request.Call != nil:
+		return m.call
+	case request.Send != nil:
+		return m.send
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,108 @@
+package nodeserver
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// peerMark is the highest durable WAL position that a peer's store has acknowledged.
+type peerMark struct{ atomic.Uint64 }
+
+// peerBatch holds the decoded messages of one read, by shard. Its messages are reused.
+type peerBatch struct {
+	byShard [maxShardCount][]*wire.PeerMessage
+	unused  []*wire.PeerMessage
+	peer    replica.Peer
+	// referenceCount counts the reader and the shards that have yet to handle their messages.
+	referenceCount atomic.Int32
+}
+
+var peerBatchPool = sync.Pool{New: func() any { return &peerBatch{} }}
+
+func (b *peerBatch) takeMessage() *wire.PeerMessage {
+	if len(b.unused) == 0 {
+		return &wire.PeerMessage{}
+	}
+	message := b.unused[len(b.unused)-1]
+	b.unused = b.unused[:len(b.unused)-1]
+	return message
+}
+
+func (b *peerBatch) deliverToShard(runner *shardRunner) {
+	for _, message := range b.byShard[runner.index] {
+		runner.shard.HandleMessage(b.peer, message)
+	}
+	b.releaseReference()
+}
+
+func (b *peerBatch) releaseReference() {
+	if b.referenceCount.Add(-1) > 0 {
+		return
+	}
+	for index, messages := range b.byShard {
+		for _, message := range messages {
+			clear(message.Entries)
+			*message = wire.PeerMessage{Entries: message.Entries[:0]}
+		}
+		b.unused, b.byShard[index] = append(b.unused, messages...), messages[:0]
+	}
+	peerBatchPool.Put(b)
+}
+
+// handlePeerFrames handles the frames of one read from a node or a manager member.
+func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) {
+	batch := peerBatchPool.Get().(*peerBatch)
+	batch.referenceCount.Store(1)
+	defer batch.releaseReference()
+	var shards shardSet
+	for _, frame := range frames {
+		var err error
+		switch {
+		case frame.Type == wire.FrameType_FRAME_TYPE_CONTROL:
+			err = n.control.HandleFrame(frame.Payload)
+		case frame.Type == wire.FrameType_FRAME_TYPE_WORKER:
+			err = n.hub.HandleRecruit(frame.Payload)
+		case frame.Type != wire.FrameType_FRAME_TYPE_PEER:
+			err = transport.ErrProtocol
+		case n.isActive.Load():
+			message := batch.takeMessage()
+			err = message.UnmarshalVT(frame.Payload)
+			index := n.findShard(message.Partition).index
+			batch.byShard[index], shards = append(batch.byShard[index], message), shards|1<<index
+		}
+		if err != nil {
+			conn.CloseWithError(fmt.Errorf("frame of type %v: %w", frame.Type, err))
+			return
+		}
+	}
+	batch.peer = replica.Peer{Node: id.Node(conn.GetRemoteHello().NodeId), Store: id.Store(conn.GetRemoteHello().StoreId)}
+	batch.referenceCount.Add(int32(bits.OnesCount64(uint64(shards))))
+	n.postToShards(shards, batch.deliverToShard)
+}
+
+// RaisePeerMark implements replica.Environment.
+func (r *shardRunner) RaisePeerMark(store id.Store, position id.Position) {
+	n := r.node
+	stored, found := n.disk.peerMarks.Load(store)
+	if !found {
+		stored, _ = n.disk.peerMarks.LoadOrStore(store, &peerMark{})
+	}
+	mark := stored.(*peerMark)
+	for old := mark.Load(); old < uint64(position) && !mark.CompareAndSwap(old, uint64(position)); {
+		old = mark.Load()
+	}
+}
+
+func (n *node) handleDisconnect(peer transport.Peer, reason error) {
+	n.control.HandleDisconnect(peer, reason)
+	if peer.Node != 0 && n.isActive.Load() {
+		n.runOnShards(allShards, func(runner *shardRunner) { runner.shard.HandleDisconnect(peer.Node) })
+	}
+}

@@ -1,0 +1,173 @@
+package nodeserver
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// requestOverheadBytes approximates the memory of a clientRequest apart from its payload.
+	requestOverheadBytes = 768
+	// maxReusedPayloadBytes is the size of the largest request that is decoded into reused memory.
+	maxReusedPayloadBytes = 8 << 10
+	// busyBacklogBytes is the size of the unsynced WAL above which the disk counts as busy.
+	busyBacklogBytes = 256 << 10
+)
+
+// Field numbers of wire.Request.
+const (
+	sessionField protowire.Number = 3
+	getField     protowire.Number = 6
+	writeField   protowire.Number = 8
+)
+
+// clientRequest is a request from its arrival to its response. It is pooled with the messages of a get or a write,
+// which the item service does not retain beyond the response.
+type clientRequest struct {
+	// The first fields share a cache line, because they are the ones that the response needs.
+	conn    *transport.Conn
+	runner  *shardRunner
+	request *wire.Request
+	// latency is set if the request is a sample.
+	latency prometheus.Observer
+	id      uint64
+	// respond is the method sendResponse.
+	respond      partition.Responder
+	arrivalTime  time.Duration
+	byteCount    int64
+	isPrefetched bool
+
+	payload  []byte
+	get      keelsonv1.GetRequest
+	envelope wire.Request
+	session  wire.Session
+	write    keelsonv1.WriteRequest
+}
+
+var requestPool sync.Pool
+
+func acquireRequest() *clientRequest {
+	r, found := requestPool.Get().(*clientRequest)
+	if !found {
+		r = &clientRequest{}
+		r.respond = r.sendResponse
+	}
+	return r
+}
+
+// releaseToPool leaves the messages to be cleared by the next user, whose processor has to fetch their memory anyway.
+func (r *clientRequest) releaseToPool() {
+	r.conn, r.request, r.latency = nil, nil, nil
+	requestPool.Put(r)
+}
+
+func (r *clientRequest) decodeFrame(frame transport.Frame) error {
+	if frame.Type != wire.FrameType_FRAME_TYPE_REQUEST {
+		return fmt.Errorf("%w: frame of type %v, expected a request", transport.ErrProtocol, frame.Type)
+	}
+	if err := wire.CheckRequestFields(frame.Payload); err != nil {
+		return fmt.Errorf("%w: %w", transport.ErrProtocol, err)
+	}
+	var err error
+	if len(frame.Payload) <= maxReusedPayloadBytes && r.presetMessages(frame.Payload) {
+		r.request, r.payload = &r.envelope, append(r.payload[:0], frame.Payload...)
+		err = r.request.UnmarshalVTUnsafe(r.payload)
+	} else {
+		r.request = &wire.Request{}
+		err = r.request.UnmarshalVT(frame.Payload)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: malformed request of %d bytes: %w", transport.ErrProtocol, len(frame.Payload), err)
+	}
+	r.id, r.isPrefetched, r.byteCount = r.request.Id, false, int64(len(frame.Payload)+requestOverheadBytes)
+	return nil
+}
+
+// presetMessages reports whether the only body of the encoded request is a get or a write. It sets the fields that
+// the decoder then fills instead of allocating.
+func (r *clientRequest) presetMessages(encoded []byte) bool {
+	r.envelope = wire.Request{}
+	for len(encoded) > 0 {
+		field, _, length := protowire.ConsumeField(encoded)
+		switch {
+		case length < 0:
+			return false
+		case field == sessionField:
+			r.envelope.Session, r.session = &r.session, wire.Session{}
+		case field == getField:
+			r.envelope.Get, r.get = &r.get, keelsonv1.GetRequest{}
+		case field == writeField:
+			clear(r.write.Mutations)
+			r.envelope.Write, r.write = &r.write, keelsonv1.WriteRequest{Mutations: r.write.Mutations[:0]}
+		case field > getField:
+			return false
+		}
+		encoded = encoded[length:]
+	}
+	return true
+}
+
+// executeOnShard runs under the lock of the request's shard.
+func (r *clientRequest) executeOnShard() {
+	runner := r.runner
+	// A counter would sample only one operation type of a client that alternates between two.
+	if !r.isPrefetched && rand.N(latencySampleInterval) == 0 {
+		r.latency = r.runner.node.metrics.findLatencyHistogram(r.request)
+	}
+	if err := r.authorizeCaller(); err != nil {
+		r.sendResponse(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
+	} else if r.request.Write != nil && r.wouldMissDeadline() {
+		r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "the disk cannot sync the write before its deadline"))
+	} else if !r.startPrefetch() {
+		runner.shard.HandleRequest(r.request, r.respond)
+	}
+}
+
+// wouldMissDeadline reports whether a busy disk needs longer than the caller waits, for the running sync and the next.
+// The caller would repeat such a write, so it would only take bandwidth from those that can succeed.
+func (r *clientRequest) wouldMissDeadline() bool {
+	timeout := time.Duration(r.request.TimeoutMs) * time.Millisecond
+	return timeout != 0 && timeout < 2*r.runner.GetSyncDuration() &&
+		r.runner.writtenEnd.Load() > r.runner.node.disk.durable.Load()+busyBacklogBytes
+}
+
+// authorizeCaller checks the request against the table of its partition. Without a primary the request is only redirected.
+func (r *clientRequest) authorizeCaller() error {
+	if r.conn.GetIdentity() == nil {
+		return nil
+	}
+	primary, _ := r.runner.shard.FindPrimary(id.Partition(r.request.Partition))
+	if primary == nil {
+		return nil
+	}
+	return r.conn.GetIdentity().AuthorizeRequest(r.request, primary.GetTable().Name)
+}
+
+// sendResponse runs under the lock of the request's shard.
+func (r *clientRequest) sendResponse(response *wire.Response) {
+	n := r.runner.node
+	if response.Code == wire.Code_CODE_OVERLOADED {
+		n.metrics.shedRequests.Inc()
+	}
+	if r.latency != nil {
+		r.latency.Observe((n.getMonotonicTime() - r.arrivalTime).Seconds())
+	}
+	response.Id = r.id
+	r.conn.Respond(response)
+	out := r.runner.output
+	out.addFlusher(r.conn)
+	out.responseCount++
+	r.releaseToPool()
+}

@@ -1,0 +1,258 @@
+package nodeserver
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	"github.com/dilworth-freight/keelson/internal/storage/store"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// shardRunner serializes the events of one shard and implements its replica.Environment.
+type shardRunner struct {
+	node  *node
+	index int
+
+	// lockTime is the monotonic time at which the present holder took mutex, or 0.
+	lockTime atomic.Int64
+	queue    requestQueue
+	inbox    shardInbox
+	// writtenEnd and handledDurable tell the sync loop whether the shard waits for a sync.
+	writtenEnd     atomic.Uint64
+	handledDurable id.Position
+
+	mutex sync.Mutex
+	shard *shard.Shard
+	store *store.Shard
+	// output collects the I/O of the holder of mutex.
+	output *output
+	links  map[transport.Peer]*transport.Link
+	timer  *time.Timer
+	// timerDeadline is the monotonic time for which timer is set, or 0.
+	timerDeadline time.Duration
+}
+
+func (n *node) newShardRunner(index, shardCount int) *shardRunner {
+	runner := &shardRunner{node: n, index: index, store: n.database.NewShard(), links: map[transport.Peer]*transport.Link{}}
+	runner.shard = shard.New(shard.Config{
+		Host: replica.Config{
+			Node: n.id, StoreID: n.storeID, Environment: runner, Store: runner.store,
+			ChunkBytes: n.getChunkBytes(), MaxLagBytes: n.disk.retentionBytes / 2,
+		},
+		Workflows: n.configureWorkflows(runner, shardCount), OnPrimaryStart: n.logPrimaryStart,
+	})
+	runner.timer = time.AfterFunc(time.Hour, runner.handleTimer)
+	runner.timer.Stop()
+	return runner
+}
+
+func (n *node) logPrimaryStart(primary *replica.Primary) {
+	voters := make([]uint64, len(primary.GetConfiguration().NewVoters))
+	for index, voter := range primary.GetConfiguration().NewVoters {
+		voters[index] = voter.NodeId
+	}
+	n.logger.Debug("primary started", "partition", primary.GetID().String(), "number", primary.GetNumber().String(), "voters", voters)
+}
+
+// getChunkBytes sizes a chunk of a copy so that it holds a shard's lock briefly if copies are throttled.
+func (n *node) getChunkBytes() int {
+	const minBytes, maxBytes, chunksPerSecond = 16 << 10, 4 << 20, 500
+	if n.config.CopyBytesPerSecond == 0 {
+		return maxBytes
+	}
+	return int(min(max(n.config.CopyBytesPerSecond/chunksPerSecond, minBytes), maxBytes))
+}
+
+func (n *node) findShard(partition uint64) *shardRunner {
+	return n.shards[shard.FindIndex(id.Partition(partition), len(n.shards))]
+}
+
+// shardSet has a bit for each shard's index.
+type shardSet uint64
+
+const allShards = ^shardSet(0)
+
+// runOnShards runs action under the lock of each shard in shards, and then performs the resulting I/O. It visits the
+// shards whose locks are free first, because waiting for one parks the thread.
+func (n *node) runOnShards(shards shardSet, action func(*shardRunner)) {
+	out := acquireOutput(n)
+	defer out.flushAndRelease()
+	for shards &= 1<<len(n.shards) - 1; shards != 0; {
+		var runner *shardRunner
+		for rest := shards; rest != 0 && runner == nil; rest &= rest - 1 {
+			if candidate := n.shards[bits.TrailingZeros64(uint64(rest))]; candidate.tryLock(out) {
+				runner = candidate
+			}
+		}
+		if runner == nil {
+			out.flushMessages()
+			runner = n.shards[bits.TrailingZeros64(uint64(shards))]
+			runner.lockShard(out)
+		}
+		action(runner)
+		runner.flushAndUnlock()
+		shards &^= 1 << runner.index
+	}
+}
+
+// runAction is runOnShards for one shard.
+func (r *shardRunner) runAction(action func()) {
+	r.node.runOnShards(1<<r.index, func(*shardRunner) { action() })
+}
+
+// lockShard takes the shard. Until the unlock, its I/O is recorded in out.
+func (r *shardRunner) lockShard(out *output) {
+	r.mutex.Lock()
+	r.enterShard(out)
+}
+
+func (r *shardRunner) tryLock(out *output) bool {
+	if !r.mutex.TryLock() {
+		return false
+	}
+	r.enterShard(out)
+	return true
+}
+
+func (r *shardRunner) enterShard(out *output) {
+	// The time must be later than the arrival of every message. A replica would otherwise take an entry's time for a
+	// lead of the partition's clock, and fire timers early as a primary.
+	posted := r.inbox.takeActions()
+	now := time.Now()
+	monotonic := now.Sub(r.node.startTime)
+	r.lockTime.Store(int64(monotonic))
+	r.output = out
+	r.shard.SetTime(monotonic, id.Time(now.UnixMicro()))
+	for _, action := range posted {
+		action(r)
+	}
+	clear(posted)
+}
+
+func (r *shardRunner) flushAndUnlock() {
+	out := r.output
+	r.leaveShard()
+	for roundCount := 0; r.inbox.hasActions.Load(); roundCount++ {
+		if roundCount > 0 {
+			out.flushMessages()
+		}
+		if !r.tryLock(out) {
+			return
+		}
+		r.leaveShard()
+	}
+}
+
+func (r *shardRunner) leaveShard() {
+	r.shard.Flush()
+	if deadline := r.shard.GetDeadline(); deadline != 0 && (r.timerDeadline == 0 || deadline < r.timerDeadline) && r.node.isActive.Load() {
+		r.timerDeadline = deadline
+		r.timer.Reset(deadline - time.Duration(r.lockTime.Load()))
+	}
+	if r.shard.NeedsCheckpoint() && !r.node.disk.needsCheckpoint.Swap(true) {
+		r.node.maintenanceSignal.Notify()
+	}
+	r.output = nil
+	r.lockTime.Store(0)
+	r.mutex.Unlock()
+}
+
+func (r *shardRunner) handleTimer() {
+	r.runAction(func() {
+		r.timerDeadline = 0
+		r.shard.Tick()
+	})
+}
+
+func (r *shardRunner) isLockedSince(duration time.Duration) bool {
+	lockTime := time.Duration(r.lockTime.Load())
+	return lockTime != 0 && r.node.getMonotonicTime()-lockTime > duration
+}
+
+// Send implements replica.Environment.
+func (r *shardRunner) Send(to id.Node, lane wire.Lane, message *wire.PeerMessage) bool {
+	peer := transport.Peer{Node: to, Lane: lane}
+	link := r.links[peer]
+	if link == nil {
+		link = r.node.mesh.GetLink(peer)
+		r.links[peer] = link
+	}
+	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST {
+		// The source reads the next chunk while this shard stores the previous one.
+		return link.Send(wire.FrameType_FRAME_TYPE_PEER, message)
+	}
+	r.output.links = appendUnique(r.output.links, link)
+	return link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, message)
+}
+
+// Report implements replica.Environment.
+func (r *shardRunner) Report(report *wire.Report) {
+	r.output.reports = append(r.output.reports, report)
+}
+
+// AppendRecord implements replica.Environment.
+func (r *shardRunner) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
+	// The sync loop must see the shard as waiting before it can sync the record.
+	r.writtenEnd.Store(^uint64(0))
+	start, end = r.node.log.Append(record)
+	r.writtenEnd.Store(uint64(end))
+	r.output.wakesSyncLoop = true
+	return start, end
+}
+
+// ReadRecord implements replica.Environment.
+func (r *shardRunner) ReadRecord(start id.Position) *wire.LogRecord {
+	record := &wire.LogRecord{}
+	data, err := r.node.log.Read(start)
+	if err == nil {
+		err = record.UnmarshalVT(data)
+	}
+	if err != nil {
+		r.node.failProcess(fmt.Errorf("read the WAL record at position %d: %w", start, err))
+	}
+	return record
+}
+
+// GetDiskState implements replica.Environment.
+func (r *shardRunner) GetDiskState() replica.DiskState {
+	disk := &r.node.disk
+	switch {
+	case r.writtenEnd.Load() > disk.durable.Load()+uint64(r.node.config.MemoryBytes/16):
+		return replica.DiskBacklogged
+	case disk.isFull.Load():
+		return replica.DiskFull
+	case r.store.IsOverloaded():
+		return replica.DiskBacklogged
+	case r.writtenEnd.Load() > disk.admissionEnd.Load():
+		return replica.DiskCongested
+	default:
+		return replica.DiskReady
+	}
+}
+
+// GetSyncDuration implements replica.Environment.
+func (r *shardRunner) GetSyncDuration() time.Duration {
+	return time.Duration(r.node.disk.syncDuration.Load())
+}
+
+// ReserveCopyBandwidth implements replica.Environment.
+func (r *shardRunner) ReserveCopyBandwidth(byteCount int) (delay time.Duration) {
+	limiter, now := r.node.copyLimiter, time.Now()
+	// A chunk exceeds the burst by up to one item.
+	for ; byteCount > 0 && limiter.Burst() > 0; byteCount -= limiter.Burst() {
+		delay = limiter.ReserveN(now, min(byteCount, limiter.Burst())).DelayFrom(now)
+	}
+	return delay
+}
+
+// HandleDivergence implements replica.Environment.
+func (r *shardRunner) HandleDivergence(partition id.Partition) {
+	r.node.failProcess(fmt.Errorf("scrub of partition %v: %w", partition, errDiverged))
+}

@@ -1,0 +1,241 @@
+// Package workerhub connects the workers of a node to the activation services of its shards. It owns the worker
+// connections and their liveness, and it makes sure that the node finds a worker for each type and sink that it needs.
+package workerhub
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Flusher is a connection with queued frames.
+type Flusher = interface{ Flush() }
+
+// Config holds the dependencies of a Hub. The hub calls none of the functions under a shard's lock.
+type Config struct {
+	Node id.Node
+	// RunOnShards runs action under the lock of each shard whose index has its bit set in mask, and then performs the
+	// resulting I/O. Bits above the shard count are ignored.
+	RunOnShards func(mask uint64, action func(*activation.Service))
+	// ListNodes returns the nodes of the routing table in ID order.
+	ListNodes func() []*wire.NodeRoute
+	// SendRecruit sends request to another node in a WORKER frame, whose payload that node passes to HandleRecruit.
+	SendRecruit func(to id.Node, request *wire.RecruitRequest)
+	// Invoke runs an idempotent wire.Request.Workflow invocation on the primary of workflowID, until ctx ends.
+	Invoke     func(ctx context.Context, table, workflowID, method string, body []byte) ([]byte, error)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+const (
+	allShards = ^uint64(0)
+	// tickInterval is the unit of all liveness timeouts. They count ticks, so a paused node suspects nobody.
+	tickInterval   = 100 * time.Millisecond
+	ticksPerSecond = int(time.Second / tickInterval)
+	// stuckDuration is the time after its fence at which a handler is reported as stuck.
+	stuckDuration    = time.Second
+	maxStuckHandlers = 4
+)
+
+// Hub is the worker endpoint of one node. Its methods are goroutine-safe.
+type Hub struct {
+	config Config
+	// lifetime ends when Run returns.
+	lifetime context.Context //nolint:containedctx // Transfers start under a shard's lock, where there is no caller context.
+	stop     context.CancelFunc
+	wake     wait.Signal
+	metrics  *metrics
+
+	// sessions maps an activation.WorkerID to its *session.
+	sessions      sync.Map
+	stuckHandlers atomic.Pointer[[]string]
+	isRefreshing  atomic.Bool
+
+	mutex        sync.Mutex
+	lastWorkerID activation.WorkerID
+	sessionCount int
+	needs        map[need]*needState
+}
+
+// New returns a Hub. It calls no function of config until Run or a connection.
+func New(config Config) *Hub {
+	h := &Hub{config: config, wake: wait.NewSignal(), needs: map[need]*needState{}}
+	h.lifetime, h.stop = context.WithCancel(context.Background())
+	h.metrics = newMetrics(h)
+	return h
+}
+
+// Run checks liveness and recruits workers until ctx ends. It does not wake up while the node has and needs no worker.
+func (h *Hub) Run(ctx context.Context) error {
+	defer h.stop()
+	group, ctx := errgroup.WithContext(ctx)
+	tickSignal := wait.NewSignal()
+	group.Go(func() error { return h.runTicks(ctx, tickSignal) })
+	for {
+		select {
+		case <-ctx.Done():
+			return group.Wait()
+		case <-h.wake:
+			h.recruitWorkers()
+			tickSignal.Notify()
+		}
+	}
+}
+
+// runTicks waits for resumeSignal while the node has and needs no worker. It keeps its timer meanwhile, because a new
+// one needs a file descriptor, and none may be left.
+func (h *Hub) runTicks(ctx context.Context, resumeSignal wait.Signal) error {
+	var topology *topology
+	tickCount := 0
+	return transport.RunTimer(ctx, func() (delay time.Duration) {
+		if tickCount++; tickCount%ticksPerSecond == 0 {
+			topology = h.refreshAssignments(topology)
+			h.refreshStuckHandlers()
+		}
+		h.forEachSession(func(s *session) { s.checkLiveness() })
+		h.recruitWorkers()
+		h.mutex.Lock()
+		isIdle := h.sessionCount == 0 && len(h.needs) == 0 && h.ListStuckHandlers() == nil
+		h.mutex.Unlock()
+		if isIdle {
+			select {
+			case <-ctx.Done():
+			case <-resumeSignal:
+			}
+		}
+		return tickInterval
+	})
+}
+
+func (h *Hub) wakeLoop() {
+	h.wake.Notify()
+}
+
+func (h *Hub) forEachSession(visit func(*session)) {
+	h.sessions.Range(func(_, value any) bool {
+		visit(value.(*session))
+		return true
+	})
+}
+
+// ListStuckHandlers describes a few of the fenced handlers that have not returned, as of about a second ago. It never blocks.
+func (h *Hub) ListStuckHandlers() []string {
+	if descriptions := h.stuckHandlers.Load(); descriptions != nil {
+		return *descriptions
+	}
+	return nil
+}
+
+// refreshStuckHandlers does not wait for the shards, because a stalled disk can hold their locks.
+func (h *Hub) refreshStuckHandlers() {
+	hasTasks := false
+	h.forEachSession(func(s *session) { hasTasks = hasTasks || s.unansweredCount.Load() > 0 })
+	if !hasTasks {
+		h.stuckHandlers.Store(nil)
+		return
+	}
+	if h.isRefreshing.Swap(true) {
+		return
+	}
+	go func() {
+		defer h.isRefreshing.Store(false)
+		var descriptions []string
+		h.config.RunOnShards(allShards, func(service *activation.Service) {
+			for _, stuck := range service.ListStuckHandlers(stuckDuration) {
+				if len(descriptions) < maxStuckHandlers {
+					descriptions = append(descriptions, fmt.Sprintf("Handler %q of workflow %.128q (type %q) on worker %q was fenced and has not returned.",
+						stuck.Method, stuck.ID, stuck.Type, stuck.Worker))
+				}
+			}
+		})
+		h.stuckHandlers.Store(&descriptions)
+	}()
+}
+
+// output is the activation.Output of one shard. Its methods run under that shard's lock.
+type output struct {
+	hub        *Hub
+	addFlusher func(Flusher)
+}
+
+// NewOutput returns the activation.Output for one shard. addFlusher is called under that shard's lock, and must
+// arrange a Flush soon after the unlock.
+func (h *Hub) NewOutput(addFlusher func(Flusher)) activation.Output { return &output{h, addFlusher} }
+
+func (o *output) SendToWorker(worker activation.WorkerID, batch *keelsonv1.NodeBatch) {
+	if value, found := o.hub.sessions.Load(worker); found {
+		receiver := value.(*session)
+		receiver.enqueueBatch(batch)
+		o.addFlusher(receiver.stream)
+	}
+}
+
+func (o *output) ReportDrained(worker activation.WorkerID) {
+	if value, found := o.hub.sessions.Load(worker); found && value.(*session).undrainedCount.Add(-1) == 0 {
+		o.SendToWorker(worker, &keelsonv1.NodeBatch{Drained: true})
+	}
+}
+
+func (o *output) RequestWorker(table, workflowType, sink string) {
+	o.hub.addNeed(need{table, workflowType, sink})
+}
+
+func (o *output) SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest) {
+	go o.hub.runTransfer(transferID, table.Name, request)
+}
+
+func (h *Hub) runTransfer(transferID uint64, table string, request *wire.TransferRequest) {
+	ctx, cancel := context.WithTimeout(h.lifetime, activation.TransferTimeout*4/5)
+	defer cancel()
+	response := &wire.TransferResponse{}
+	body, err := request.MarshalVT()
+	if err == nil {
+		body, err = h.config.Invoke(ctx, table, request.Id, activation.MethodTransfer, body)
+	}
+	if err == nil {
+		err = response.UnmarshalVT(body)
+	}
+	if err != nil {
+		response = &wire.TransferResponse{Error: err.Error()}
+	}
+	h.config.RunOnShards(1<<activation.GetShardIndex(transferID), func(service *activation.Service) {
+		service.FinishTransfer(transferID, response)
+	})
+}
+
+// startResidents creates the registered resident workflows, and retries until ctx ends.
+func (h *Hub) startResidents(ctx context.Context, definition *keelsonv1.WorkflowType) {
+	const attemptTimeout, retryInterval = 5 * time.Second, time.Second
+	for _, workflowID := range definition.ResidentIds {
+		for attempt := 0; ; attempt++ {
+			body, err := (&wire.StartResidentRequest{Type: definition.Name, Id: workflowID}).MarshalVT()
+			if err == nil {
+				attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
+				_, err = h.config.Invoke(attemptContext, definition.ResidentTable, workflowID, activation.MethodStartResident, body)
+				cancel()
+			}
+			if err == nil {
+				break
+			}
+			if attempt%60 == 10 {
+				h.config.Logger.Warn("cannot start a resident workflow", "type", definition.Name, "id", workflowID, "error", err)
+			}
+			if !wait.Sleep(ctx, retryInterval) {
+				return
+			}
+		}
+	}
+}

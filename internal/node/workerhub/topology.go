@@ -1,0 +1,218 @@
+package workerhub
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A worker is assigned assignedNodeCount nodes by rendezvous hashing, and the directory nodes, which therefore know
+// every worker. A node that lacks a worker asks the directory nodes to invite one. The cluster thus has
+// O(nodes + workers) worker connections, and none of this involves the manager.
+const (
+	assignedNodeCount = 32
+	directoryCount    = 3
+	// invitedCount is above 1 so that the death of an invited worker leaves another one connected.
+	invitedCount    = 2
+	recruitInterval = 250 * time.Millisecond
+	// probeCount other nodes are asked in each round after the first, in case the directory nodes are unreachable.
+	probeCount = 4
+	// maxNeeds bounds the types and sinks that are recruited at once. Clients can name any type.
+	maxNeeds = 256
+)
+
+// topology is a snapshot of the nodes, in ID order.
+type topology struct {
+	nodes, directories []*wire.NodeRoute
+	// ranking caches the assigned nodes by worker name. It stays valid while only liveness changes.
+	ranking map[string][]int
+}
+
+func newTopology(nodes []*wire.NodeRoute) *topology {
+	t := &topology{nodes: nodes, ranking: map[string][]int{}}
+	for _, node := range nodes {
+		if node.Alive && len(t.directories) < directoryCount {
+			t.directories = append(t.directories, node)
+		}
+	}
+	return t
+}
+
+func makeAddress(node *wire.NodeRoute) *keelsonv1.NodeAddress {
+	return &keelsonv1.NodeAddress{Address: node.Address, HttpAddress: node.HttpAddress}
+}
+
+// rankNodes returns the indexes of the worker's assigned nodes.
+func (t *topology) rankNodes(workerName string) []int {
+	if indexes, found := t.ranking[workerName]; found {
+		return indexes
+	}
+	indexes, scores := make([]int, len(t.nodes)), make([]uint64, len(t.nodes))
+	for index, node := range t.nodes {
+		indexes[index], scores[index] = index, xxh3.HashStringSeed(workerName, node.Id)
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(scores[a], scores[b]) })
+	t.ranking[workerName] = slices.Clone(indexes[:min(len(indexes), assignedNodeCount)])
+	return t.ranking[workerName]
+}
+
+func (t *topology) makeAssignment(workerName string) *keelsonv1.Assignment {
+	var nodes []*wire.NodeRoute
+	for _, index := range t.rankNodes(workerName) {
+		nodes = append(nodes, t.nodes[index])
+	}
+	for _, directory := range t.directories {
+		if !slices.Contains(nodes, directory) {
+			nodes = append(nodes, directory)
+		}
+	}
+	assignment := &keelsonv1.Assignment{}
+	for _, node := range nodes {
+		assignment.Nodes = append(assignment.Nodes, makeAddress(node))
+	}
+	return assignment
+}
+
+func hasSameAddress(a, b *wire.NodeRoute) bool {
+	return a.Id == b.Id && a.Address == b.Address && a.HttpAddress == b.HttpAddress
+}
+
+// refreshAssignments sends each worker its assignment if that has changed. previous may be nil.
+func (h *Hub) refreshAssignments(previous *topology) *topology {
+	current := newTopology(h.config.ListNodes())
+	isUnchanged := false
+	if previous != nil && slices.EqualFunc(previous.nodes, current.nodes, hasSameAddress) {
+		isUnchanged = slices.EqualFunc(previous.directories, current.directories, hasSameAddress)
+	} else {
+		previous = &topology{}
+	}
+	h.forEachSession(func(s *session) {
+		name := s.registration.WorkerName
+		indexes, isKnown := previous.ranking[name]
+		if isKnown {
+			current.ranking[name] = indexes
+		}
+		if isKnown && isUnchanged && s.isAssignmentChecked {
+			return
+		}
+		s.isAssignmentChecked = true
+		if assignment := current.makeAssignment(name); !proto.Equal(assignment, s.assignment) {
+			s.assignment = assignment
+			s.sendBatch(&keelsonv1.NodeBatch{Assignment: assignment})
+		}
+	})
+	return current
+}
+
+// need is a workflow type or a sink for which this node has work and no worker.
+type need struct{ table, workflowType, sink string }
+
+type needState struct {
+	// isReported is true if a shard has reported the need since the last request.
+	isReported  bool
+	nextRequest time.Time
+	round       uint32
+}
+
+// addNeed runs under a shard's lock. A shard repeats it for as long as its work waits.
+func (h *Hub) addNeed(added need) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if state := h.needs[added]; state != nil {
+		state.isReported = true
+	} else if len(h.needs) < maxNeeds {
+		h.needs[added] = &needState{isReported: true}
+		h.wakeLoop()
+	}
+}
+
+// takeDueNeeds forgets the needs that are no longer reported, and returns a request for each one that is due.
+func (h *Hub) takeDueNeeds() (requests []*wire.RecruitRequest) {
+	// After a few rounds the worker probably does not exist, so the interval grows.
+	const fastRoundCount, slowFactor = 8, 4
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := time.Now()
+	for key, state := range h.needs {
+		switch {
+		case now.Before(state.nextRequest):
+		case !state.isReported:
+			delete(h.needs, key)
+		default:
+			requests = append(requests, &wire.RecruitRequest{
+				Table: key.table, Type: key.workflowType, Sink: key.sink, NodeId: uint64(h.config.Node), Round: state.round,
+			})
+			state.isReported, state.nextRequest = false, now.Add(recruitInterval)
+			if state.round++; state.round > fastRoundCount {
+				state.nextRequest = now.Add(slowFactor * recruitInterval)
+			}
+		}
+	}
+	return requests
+}
+
+func (h *Hub) recruitWorkers() {
+	requests := h.takeDueNeeds()
+	if len(requests) == 0 {
+		return
+	}
+	current := newTopology(h.config.ListNodes())
+	for _, request := range requests {
+		targets := slices.Clone(current.directories)
+		// In a small cluster every worker is assigned every node, so probes find nothing new.
+		for count := 0; request.Round > 0 && count < probeCount && len(current.nodes) > assignedNodeCount; count++ {
+			targets = append(targets, current.nodes[rand.IntN(len(current.nodes))])
+		}
+		for _, target := range targets {
+			if target.Id != uint64(h.config.Node) {
+				h.config.SendRecruit(id.Node(target.Id), request)
+			}
+		}
+	}
+}
+
+func (s *session) satisfiesRequest(request *wire.RecruitRequest) bool {
+	if tables := s.registration.Tables; s.isDraining.Load() || len(tables) > 0 && !slices.Contains(tables, request.Table) {
+		return false
+	}
+	return slices.Contains(s.registration.Sinks, request.Sink) ||
+		slices.ContainsFunc(s.registration.Types, func(definition *keelsonv1.WorkflowType) bool { return definition.Name == request.Type })
+}
+
+// HandleRecruit handles the payload of a WORKER frame from another node. It does not retain payload. All directory
+// nodes choose the same workers for one request, and different ones for different nodes.
+func (h *Hub) HandleRecruit(payload []byte) error {
+	request := &wire.RecruitRequest{}
+	if err := request.UnmarshalVT(payload); err != nil {
+		return fmt.Errorf("malformed recruit request: %w", err)
+	}
+	nodes := h.config.ListNodes()
+	index, found := slices.BinarySearchFunc(nodes, request.NodeId, func(node *wire.NodeRoute, target uint64) int { return cmp.Compare(node.Id, target) })
+	if !found {
+		return nil
+	}
+	type candidate struct {
+		score   uint64
+		session *session
+	}
+	var candidates []candidate
+	h.forEachSession(func(s *session) {
+		if s.satisfiesRequest(request) {
+			candidates = append(candidates, candidate{xxh3.HashStringSeed(s.registration.WorkerName, request.NodeId+uint64(request.Round)), s})
+		}
+	})
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+	for _, invited := range candidates[:min(len(candidates), invitedCount)] {
+		invited.session.sendBatch(&keelsonv1.NodeBatch{Invitations: []*keelsonv1.NodeAddress{makeAddress(nodes[index])}})
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// binaryCodec uses the generated vtprotobuf methods of a message that has them.
+type binaryCodec struct{}
+
+func (binaryCodec) Name() string { return "proto" }
+
+func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	switch typed := message.(type) {
+	case transport.Message:
+		start, size := len(buffer), typed.SizeVT()
+		buffer = slices.Grow(buffer, size)[:start+size]
+		_, err := typed.MarshalToSizedBufferVT(buffer[start:])
+		return buffer, err
+	case proto.Message:
+		return proto.MarshalOptions{}.MarshalAppend(buffer, typed)
+	}
+	return nil, makeTypeError(message)
+}
+
+func (binaryCodec) Unmarshal(data []byte, message any) error {
+	var err error
+	switch message.(type) {
+	case *keelsonv1.WriteRequest:
+		err = wire.CheckWriteFields(data)
+	case *keelsonv1.WorkerBatch:
+		err = wire.CheckWorkerBatchFields(data)
+	}
+	if err != nil {
+		return err
+	}
+	switch typed := message.(type) {
+	case interface{ UnmarshalVT([]byte) error }:
+		return typed.UnmarshalVT(data)
+	case proto.Message:
+		return proto.Unmarshal(data, typed)
+	}
+	return makeTypeError(message)
+}
+
+func makeTypeError(message any) error {
+	return fmt.Errorf("type %T is not a protobuf message", message)
+}

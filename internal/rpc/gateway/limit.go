@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+)
+
+const (
+	maxConcurrentCalls = 8192
+	// maxBodyBytes fits the largest write in base64.
+	maxBodyBytes = transport.MaxClientFrameBytes
+	// bodyMemoryBytes bounds the bodies of all calls in progress, beyond freeBodyBytes for each call.
+	bodyMemoryBytes = 128 << 20
+	freeBodyBytes   = 8 << 10
+)
+
+var errMemoryLimit = fmt.Errorf("the gateway has reached its limit of %d bytes for the bodies of calls in progress", bodyMemoryBytes)
+
+// callState is the request body of one call, and its account with the memory budget.
+type callState struct {
+	io.ReadCloser
+	writer                  http.ResponseWriter
+	remoteAddress           string
+	budget                  *semaphore.Weighted
+	readBytes, chargedBytes int64
+}
+
+type callStateKey struct{}
+
+func getCallState(ctx context.Context) *callState {
+	return ctx.Value(callStateKey{}).(*callState) // limitCall wraps every unary handler.
+}
+
+// limitCall bounds the number, the duration and the memory of unary calls.
+func (g *gateway) limitCall(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength > maxBodyBytes {
+			g.refuseRequest(writer, request, connect.CodeResourceExhausted,
+				fmt.Errorf("request body is %d bytes; the limit is %d bytes", request.ContentLength, maxBodyBytes))
+			return
+		}
+		if !g.callSlots.TryAcquire(1) {
+			g.refuseRequest(writer, request, connect.CodeResourceExhausted,
+				fmt.Errorf("the gateway has reached its limit of %d calls in progress", maxConcurrentCalls))
+			return
+		}
+		defer g.callSlots.Release(1)
+		state := &callState{ReadCloser: request.Body, writer: writer, remoteAddress: request.RemoteAddr, budget: g.bodyMemory}
+		defer state.releaseMemory()
+		// A declared length is charged at once. Otherwise concurrent bodies would use up the budget with their first
+		// parts, and all fail.
+		if err := state.chargeMemory(request.ContentLength); err != nil {
+			g.refuseRequest(writer, request, connect.CodeResourceExhausted, errMemoryLimit)
+			return
+		}
+		request = request.WithContext(context.WithValue(request.Context(), callStateKey{}, state))
+		request.Body = state
+		next.ServeHTTP(writer, request)
+	})
+}
+
+func (s *callState) Read(buffer []byte) (int, error) {
+	count, err := s.ReadCloser.Read(buffer)
+	if s.readBytes += int64(count); s.readBytes > maxBodyBytes {
+		return 0, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("request body exceeds the limit of %d bytes", maxBodyBytes))
+	}
+	if err := s.chargeMemory(s.readBytes); err != nil {
+		return 0, err
+	}
+	return count, err
+}
+
+// chargeMemory raises the call's account to totalBytes.
+func (s *callState) chargeMemory(totalBytes int64) error {
+	if due := totalBytes - freeBodyBytes - s.chargedBytes; due > 0 {
+		if !s.budget.TryAcquire(due) {
+			return connect.NewError(connect.CodeResourceExhausted, errMemoryLimit)
+		}
+		s.chargedBytes += due
+	}
+	return nil
+}
+
+// chargeResponse accounts for the response of a read, and bounds how long a slow caller can hold that memory.
+func (s *callState) chargeResponse(byteCount int) error {
+	if err := s.chargeMemory(s.readBytes + int64(byteCount)); err != nil || s.chargedBytes == 0 {
+		return err
+	}
+	return http.NewResponseController(s.writer).SetWriteDeadline(time.Now().Add(bodyTimeout))
+}
+
+func (s *callState) releaseMemory() {
+	if s.chargedBytes != 0 {
+		s.budget.Release(s.chargedBytes)
+	}
+}

@@ -1,0 +1,192 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// outcomeHeader is "unknown" or "not-applied" on an error of the client.
+const outcomeHeader = "Keelson-Outcome"
+
+// maxReflectionRequestBytes is far above any symbol or file name.
+const maxReflectionRequestBytes = 16 << 10
+
+func (g *gateway) mountServices(router *http.ServeMux) {
+	options := connect.WithHandlerOptions(
+		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithReadMaxBytes(maxBodyBytes),
+		// HTTP libraries ask for gzip by default, which costs more than the call itself. A compressed request would
+		// also expand outside the memory budget.
+		connect.WithCompression("gzip", nil, nil),
+	)
+	mountUnary := func(path string, handler http.Handler) {
+		router.Handle(path, g.requireIdentity(g.limitCall(handler), nil))
+	}
+	mountUnary(keelsonv1connect.NewStoreServiceHandler(g, options))
+	mountUnary(keelsonv1connect.NewWorkflowServiceHandler(g, options))
+	methods := keelsonv1.File_keelson_v1_admin_proto.Services().ByName("AdminService").Methods()
+	for index := range methods.Len() {
+		mountUnary(g.makeAdminHandler(methods.Get(index), options))
+	}
+
+	services := []string{keelsonv1connect.StoreServiceName, keelsonv1connect.WorkflowServiceName, keelsonv1connect.AdminServiceName}
+	if g.Worker != nil {
+		services = append(services, keelsonv1connect.WorkerServiceName)
+		path, handler := keelsonv1connect.NewWorkerServiceHandler(g.Worker, options)
+		router.Handle(path, g.requireIdentity(g.serveStream(handler), func(identity *security.Identity) error {
+			return identity.AuthorizeConnection(wire.Role_ROLE_WORKER)
+		}))
+	}
+	// A reflection stream counts as one call, and ends with bodyTimeout.
+	reflector := grpcreflect.NewStaticReflector(services...)
+	mountUnary(grpcreflect.NewHandlerV1(reflector, options, connect.WithReadMaxBytes(maxReflectionRequestBytes)))
+	mountUnary(grpcreflect.NewHandlerV1Alpha(reflector, options, connect.WithReadMaxBytes(maxReflectionRequestBytes)))
+}
+
+// makeAdminHandler forwards one method without knowing its types, so a new admin method needs no code here.
+func (g *gateway) makeAdminHandler(method protoreflect.MethodDescriptor, options connect.HandlerOption) (string, http.Handler) {
+	name := string(method.Name())
+	procedure := "/" + keelsonv1connect.AdminServiceName + "/" + name
+	forward := func(ctx context.Context, request *dynamicpb.Message) (*dynamicpb.Message, error) {
+		body, err := proto.Marshal(request)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		invocation := &wire.Invocation{Method: name, Body: body}
+		denial := security.AuditAdmin(g.Logger, security.GetIdentity(ctx), getCallState(ctx).remoteAddress, invocation)
+		return executeCall(ctx, g, denial, request, func(c *client.Client, ctx context.Context, request *dynamicpb.Message) (*dynamicpb.Message, error) {
+			response := dynamicpb.NewMessage(method.Output())
+			return response, c.InvokeAdmin(ctx, name, request, response)
+		})
+	}
+	initialize := func(_ connect.Spec, message any) error {
+		*message.(*dynamicpb.Message) = *dynamicpb.NewMessage(method.Input()) // It is the request type of forward.
+		return nil
+	}
+	return procedure, connect.NewUnaryHandlerSimple(procedure, forward, options, connect.WithSchema(method), connect.WithRequestInitializer(initialize))
+}
+
+// executeCall runs a method of the client, unless denial, the result of the authorization, is an error.
+func executeCall[Request, Response any](ctx context.Context, g *gateway, denial error, request Request,
+	method func(*client.Client, context.Context, Request) (*Response, error),
+) (*Response, error) {
+	if denial != nil {
+		return nil, g.countError(connect.NewError(connect.CodePermissionDenied, denial))
+	}
+	c, err := g.GetClient()
+	if err != nil {
+		return nil, g.countError(connect.NewError(connect.CodeUnavailable, err))
+	}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) > maxCallTimeout {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxCallTimeout)
+		defer cancel()
+	}
+	response, err := method(c, ctx, request)
+	if err != nil {
+		return nil, g.countError(convertError(err))
+	}
+	g.calls.WithLabelValues("ok").Inc()
+	return response, nil
+}
+
+func (g *gateway) countError(err *connect.Error) error {
+	g.calls.WithLabelValues(err.Code().String()).Inc()
+	return err
+}
+
+func convertError(err error) *connect.Error {
+	failure, isClientError := errors.AsType[*client.Error](err)
+	if !isClientError {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	// A closed client and a refused node certificate are conditions of this node, not of the caller.
+	code := connect.CodeUnavailable
+	if failure.Code != client.ErrCanceled && failure.Code != client.ErrUnauthenticated {
+		_ = code.UnmarshalText([]byte(failure.Code)) // Every client.Code is the name of a connect.Code.
+	}
+	converted := connect.NewError(code, errors.New(strings.ToValidUTF8(failure.Message, "\uFFFD")))
+	if converted.Meta().Set(outcomeHeader, "not-applied"); failure.OutcomeUnknown {
+		converted.Meta().Set(outcomeHeader, "unknown")
+	}
+	return converted
+}
+
+// forwardRequest authorizes and executes a request that has a routing key.
+func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+	table, _, _ := request.GetRoutingKey()
+	response, err := executeCall(ctx, g, security.GetIdentity(ctx).AuthorizeRequest(request, table), request, (*client.Client).Do)
+	if err != nil || request.IsMutation() {
+		return response, err
+	}
+	return response, getCallState(ctx).chargeResponse(response.SizeVT())
+}
+
+// authorizeWorkflowMethod applies the rule of the native protocol to a method of WorkflowService.
+func authorizeWorkflowMethod(ctx context.Context, method, table string) error {
+	return security.GetIdentity(ctx).AuthorizeRequest(&wire.Request{Workflow: &wire.Invocation{Method: method}}, table)
+}
+
+// ensureMessage returns an empty message for nil, which is how an empty body may arrive.
+func ensureMessage[Message any](message *Message) *Message {
+	if message == nil {
+		return new(Message)
+	}
+	return message
+}
+
+func (g *gateway) Get(ctx context.Context, request *keelsonv1.GetRequest) (*keelsonv1.GetResponse, error) {
+	response, err := g.forwardRequest(ctx, &wire.Request{Get: request})
+	return ensureMessage(response.GetGet()), err
+}
+
+func (g *gateway) Scan(ctx context.Context, request *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error) {
+	response, err := g.forwardRequest(ctx, &wire.Request{Scan: request})
+	return ensureMessage(response.GetScan()), err
+}
+
+func (g *gateway) Write(ctx context.Context, request *keelsonv1.WriteRequest) (*keelsonv1.WriteResponse, error) {
+	response, err := g.forwardRequest(ctx, &wire.Request{Write: request})
+	return ensureMessage(response.GetWrite()), err
+}
+
+func (g *gateway) Call(ctx context.Context, request *keelsonv1.CallRequest) (*keelsonv1.CallResponse, error) {
+	response, err := g.forwardRequest(ctx, &wire.Request{Call: request})
+	return ensureMessage(response.GetCall()), err
+}
+
+func (g *gateway) Send(ctx context.Context, request *keelsonv1.SendRequest) (*keelsonv1.SendResponse, error) {
+	_, err := g.forwardRequest(ctx, &wire.Request{Send: request})
+	return &keelsonv1.SendResponse{}, err
+}
+
+func (g *gateway) Describe(ctx context.Context, request *keelsonv1.DescribeRequest) (*keelsonv1.DescribeResponse, error) {
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Describe", request.Table), request, (*client.Client).DescribeWorkflow)
+}
+
+func (g *gateway) List(ctx context.Context, request *keelsonv1.ListRequest) (*keelsonv1.ListResponse, error) {
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "List", request.Table), request, (*client.Client).ListWorkflows)
+}
+
+func (g *gateway) Retry(ctx context.Context, request *keelsonv1.RetryRequest) (*keelsonv1.RetryResponse, error) {
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Retry", request.Table), request, (*client.Client).RetryWorkflow)
+}
+
+func (g *gateway) Cancel(ctx context.Context, request *keelsonv1.CancelRequest) (*keelsonv1.CancelResponse, error) {
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Cancel", request.Table), request, (*client.Client).CancelWorkflow)
+}

@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// connectInterval is the time between overlapping TCP connection attempts. The kernel resends a lost SYN after
+	// 1 s at the earliest, which would delay the recovery from a network split.
+	connectInterval = 300 * time.Millisecond
+	connectTimeout  = 1500 * time.Millisecond
+)
+
+// Dial connects to address and performs the handshake. The caller must run ReadFrames. An error that wraps ErrRefused
+// is permanent.
+func Dial(ctx context.Context, address string, config Config) (*Conn, error) {
+	complete := config.applyDefaults()
+	return runWithDialSlot(ctx, address, func() (*Conn, error) {
+		return dialWithHello(ctx, address, complete, makeLocalHello(complete))
+	})
+}
+
+func dialWithHello(ctx context.Context, address string, config *Config, local *wire.Hello) (*Conn, error) {
+	connection, err := connectTCP(ctx, address, config)
+	if err != nil {
+		return nil, err
+	}
+	stopWatching := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	conn, err := performDialHandshake(ctx, connection, address, config, local)
+	if !stopWatching() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = connection.Close()
+		return nil, fmt.Errorf("handshake with %s: %w", address, err)
+	}
+	return conn, nil
+}
+
+// connectTCP starts an attempt every connectInterval, and returns the result of the first that finishes.
+func connectTCP(ctx context.Context, address string, config *Config) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	type result struct {
+		connection net.Conn
+		err        error
+	}
+	results, finished := make(chan result), make(chan struct{})
+	defer close(finished)
+	ticker := time.NewTicker(connectInterval)
+	defer ticker.Stop()
+	for {
+		go func() {
+			connection, err := config.DialContext(ctx, "tcp", address)
+			select {
+			case results <- result{connection, err}:
+			case <-finished:
+				if err == nil {
+					_ = connection.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.connection, first.err
+		case <-ticker.C:
+		}
+		select {
+		case first := <-results:
+			return first.connection, first.err
+		case <-time.After(wait.EstimateDialDelay()):
+		}
+	}
+}
+
+func performDialHandshake(ctx context.Context, connection net.Conn, address string, config *Config, local *wire.Hello) (*Conn, error) {
+	s, err := newSocket(connection, config.Limits.AcknowledgeTimeout)
+	if err != nil {
+		return nil, err
+	}
+	if err := connection.SetDeadline(time.Now().Add(config.Limits.HandshakeTimeout)); err != nil {
+		return nil, err
+	}
+	if tlsConfig := config.MakeClientTLS(); tlsConfig != nil {
+		if tlsConfig.ServerName == "" {
+			tlsConfig = tlsConfig.Clone()
+			tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // The address was valid for the dial.
+		}
+		if err := s.startTLS(tls.Client, tlsConfig).HandshakeContext(ctx); err != nil {
+			return nil, classifyTLSError(err)
+		}
+	} else if local.Token != "" {
+		return nil, fmt.Errorf("%w: a token requires TLS", ErrRefused)
+	}
+	// A TLS 1.3 server rejects a client certificate after the client's handshake has finished. Its alert is the
+	// better error, so the read is attempted even if the write failed.
+	writeError := writeHello(s.stream, local)
+	remote, err := readHello(s.stream)
+	switch {
+	case err != nil:
+		return nil, classifyTLSError(err)
+	case remote.Error != "" && remote.Temporary:
+		return nil, fmt.Errorf("server is overloaded: %q", remote.Error)
+	case remote.Error != "":
+		return nil, fmt.Errorf("%w: %q", ErrRefused, remote.Error)
+	case writeError != nil:
+		return nil, writeError
+	}
+	if err := checkCompatibility(local, remote); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return newConn(s, local, remote, config), s.finishHandshake()
+}
+
+// classifyTLSError marks certificate errors, TLS alerts and answers in another protocol with ErrRefused.
+func classifyTLSError(err error) error {
+	var verificationError *tls.CertificateVerificationError
+	var headerError tls.RecordHeaderError
+	var operationError *net.OpError
+	switch {
+	case errors.As(err, &headerError):
+		return fmt.Errorf("%w: the server does not use TLS: %w", ErrRefused, err)
+	case errors.Is(err, ErrProtocol):
+		return fmt.Errorf("%w: the server does not speak the native protocol; this may be its HTTP port: %w", ErrRefused, err)
+	case errors.As(err, &verificationError), errors.As(err, &operationError) && operationError.Op == "remote error":
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return err
+}

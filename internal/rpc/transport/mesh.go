@@ -1,0 +1,254 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// After a failed dial a link drops frames for a delay that doubles between these bounds.
+	minRedialDelay = 5 * time.Millisecond
+	maxRedialDelay = 100 * time.Millisecond
+	// dialQueueBytes bounds the frames that wait for a dial.
+	dialQueueBytes = 4 << 20
+	// Two connections of one link that complete within this time result from both ends dialling at once.
+	simultaneousDialWindow = time.Second
+)
+
+// Peer identifies the remote end of a Link: by node ID or, if its Hello has none, by address.
+type Peer struct {
+	// Node is 0 if Address is set.
+	Node    id.Node
+	Address string
+	Lane    wire.Lane
+}
+
+// MeshConfig configures a Mesh. The callbacks run without any lock of the Mesh, concurrently for different connections.
+type MeshConfig struct {
+	Config
+	// Resolve returns the address of a node, or "" if it is unknown. It runs on a dialling goroutine.
+	Resolve func(node id.Node) string
+	// OnFrames receives each batch of frames, as in Conn.ReadFrames.
+	OnFrames func(conn *Conn, frames []Frame)
+	// OnDisconnect, which may be nil, runs when a connection closes or a dial fails. Frames may have been lost.
+	OnDisconnect func(peer Peer, reason error)
+}
+
+// Mesh maintains one bidirectional connection per peer and lane, dialled on demand.
+type Mesh struct {
+	callbacks MeshConfig
+	config    *Config
+	lifetime  context.Context // It ends the dials and connections that the Mesh owns.
+	cancel    context.CancelFunc
+
+	mutex    sync.RWMutex
+	links    map[Peer]*Link
+	diallers sync.WaitGroup
+}
+
+// NewMesh returns a Mesh without connections.
+func NewMesh(config MeshConfig) *Mesh {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &Mesh{callbacks: config, config: config.applyDefaults(), lifetime: lifetime, cancel: cancel, links: map[Peer]*Link{}}
+}
+
+// GetNodeLink returns the link to a node. Callers may keep it for the lifetime of the Mesh.
+func (m *Mesh) GetNodeLink(node id.Node, lane wire.Lane) *Link {
+	return m.GetLink(Peer{Node: node, Lane: lane})
+}
+
+// GetAddressLink returns the link to the peer at address, on the default lane.
+func (m *Mesh) GetAddressLink(address string) *Link { return m.GetLink(Peer{Address: address}) }
+
+// GetLink returns the link to peer.
+func (m *Mesh) GetLink(peer Peer) *Link {
+	m.mutex.RLock()
+	link := m.links[peer]
+	m.mutex.RUnlock()
+	if link != nil {
+		return link
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.links[peer] == nil {
+		m.links[peer] = &Link{mesh: m, peer: peer}
+	}
+	return m.links[peer]
+}
+
+// Serve adopts an accepted connection from a node or a manager member, and reads it until it closes.
+func (m *Mesh) Serve(conn *Conn) {
+	peer := Peer{Address: conn.remote.Address, Lane: conn.remote.Lane}
+	if conn.remote.NodeId != 0 {
+		peer = Peer{Node: id.Node(conn.remote.NodeId), Lane: conn.remote.Lane}
+	}
+	m.GetLink(peer).serveConnection(conn, false)
+}
+
+// Close closes all connections, and waits for the goroutines of the dialled ones.
+func (m *Mesh) Close() {
+	m.mutex.Lock()
+	m.cancel()
+	m.mutex.Unlock()
+	m.diallers.Wait()
+}
+
+// startDialler returns false if the Mesh is closed.
+func (m *Mesh) startDialler(run func()) bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if m.lifetime.Err() != nil {
+		return false
+	}
+	m.diallers.Go(run)
+	return true
+}
+
+// Link sends frames to one peer. Its methods are goroutine-safe and never block.
+type Link struct {
+	mesh *Mesh
+	peer Peer
+	// current is the connection for sending, or nil. It changes under mutex.
+	current atomic.Pointer[Conn]
+
+	mutex sync.Mutex
+	// connections lists all open connections. Each is read until it closes, so that a duplicate loses no frame.
+	connections []*Conn
+	connectTime time.Time
+	dialling    bool
+	dialQueue   sendQueue
+	redialTime  time.Time
+	redialDelay time.Duration
+}
+
+// GetConn returns the link's current connection, or nil.
+func (l *Link) GetConn() *Conn { return l.current.Load() }
+
+// Enqueue queues a frame, and starts a dial if there is no connection. It returns false if it dropped the frame
+// because the queue is full or the last dial has just failed.
+func (l *Link) Enqueue(frameType wire.FrameType, message Message) bool {
+	if conn := l.current.Load(); conn != nil {
+		accepted := conn.Enqueue(frameType, message)
+		if l.current.Load() != conn {
+			conn.Flush() // The caller's Flush goes to the connection that has just replaced this one.
+		}
+		return accepted
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if conn := l.current.Load(); conn != nil {
+		return conn.Enqueue(frameType, message)
+	}
+	if !l.dialling && !time.Now().Before(l.redialTime) {
+		l.dialling = l.mesh.startDialler(l.runDialler)
+	}
+	payloadBytes := message.SizeVT()
+	return l.dialling && payloadBytes <= MaxPeerFrameBytes && l.dialQueue.appendFrame(frameType, message, payloadBytes, dialQueueBytes)
+}
+
+// Flush is Conn.Flush. Frames that wait for a dial are flushed when it completes.
+func (l *Link) Flush() {
+	if conn := l.current.Load(); conn != nil {
+		conn.Flush()
+	}
+}
+
+// Send is Enqueue followed by Flush.
+func (l *Link) Send(frameType wire.FrameType, message Message) bool {
+	accepted := l.Enqueue(frameType, message)
+	l.Flush()
+	return accepted
+}
+
+func (l *Link) runDialler() {
+	conn, err := l.dialPeer()
+	if err == nil {
+		l.serveConnection(conn, true)
+		return
+	}
+	l.mutex.Lock()
+	l.dialling = false
+	l.dialQueue.chunks = l.dialQueue.releaseChunks(l.dialQueue.chunks)
+	l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
+	l.redialTime = time.Now().Add(l.redialDelay)
+	l.mutex.Unlock()
+	l.reportDisconnect(err)
+}
+
+func (l *Link) dialPeer() (*Conn, error) {
+	address := l.peer.Address
+	if l.peer.Node != 0 && l.mesh.callbacks.Resolve != nil {
+		address = l.mesh.callbacks.Resolve(l.peer.Node)
+	}
+	if address == "" {
+		return nil, fmt.Errorf("address of node %016x is unknown", uint64(l.peer.Node))
+	}
+	local := makeLocalHello(l.mesh.config)
+	local.Lane = l.peer.Lane
+	conn, err := dialWithHello(l.mesh.lifetime, address, l.mesh.config, local)
+	if err != nil {
+		return nil, err
+	}
+	if l.peer.Node != 0 && id.Node(conn.remote.NodeId) != l.peer.Node {
+		conn.Close()
+		return nil, fmt.Errorf("address %s belongs to node %016x, expected %016x", address, conn.remote.NodeId, uint64(l.peer.Node))
+	}
+	return conn, nil
+}
+
+func (l *Link) serveConnection(conn *Conn, dialled bool) {
+	defer context.AfterFunc(l.mesh.lifetime, conn.Close)()
+	l.addConnection(conn, dialled)
+	conn.Flush()
+	reason := conn.ReadFrames(func(frames []Frame) { l.mesh.callbacks.OnFrames(conn, frames) })
+	l.removeConnection(conn)
+	l.reportDisconnect(reason)
+}
+
+// addConnection prefers the newest connection, because a remote dials only when it has none: the older one is then
+// half-open. After a simultaneous dial both ends prefer the one that the lower address dialled, so that requests and
+// responses share TCP segments.
+func (l *Link) addConnection(conn *Conn, dialled bool) {
+	isPreferredDirection := dialled == (l.mesh.config.Hello().Address < conn.remote.Address)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if dialled {
+		l.dialling = false
+	}
+	l.redialDelay, l.redialTime = 0, time.Time{}
+	l.connections = append(l.connections, conn)
+	if l.current.Load() == nil || isPreferredDirection || time.Since(l.connectTime) > simultaneousDialWindow {
+		conn.prependQueue(&l.dialQueue)
+		l.connectTime = time.Now()
+		if previous := l.current.Swap(conn); previous != nil {
+			previous.Flush()
+		}
+	}
+}
+
+func (l *Link) removeConnection(conn *Conn) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.connections = slices.DeleteFunc(l.connections, func(other *Conn) bool { return other == conn })
+	if l.current.Load() != conn {
+		return
+	}
+	if count := len(l.connections); count != 0 {
+		l.current.Store(l.connections[count-1])
+	} else {
+		l.current.Store(nil)
+	}
+}
+
+func (l *Link) reportDisconnect(reason error) {
+	if onDisconnect := l.mesh.callbacks.OnDisconnect; onDisconnect != nil && l.mesh.lifetime.Err() == nil {
+		onDisconnect(l.peer, reason)
+	}
+}

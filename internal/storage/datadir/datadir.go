@@ -1,0 +1,235 @@
+// Package datadir manages the data directory of a node or a manager member: its lock, its format version, its
+// identity, its current and retired stores, and its free space. docs/formats.md describes the layout.
+package datadir
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/gofrs/flock"
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// FormatVersion is the version of the directory layout and of the records in it.
+const FormatVersion = 1
+
+const (
+	lockName      = "LOCK"
+	identityName  = "identity.json"
+	storePrefix   = "store-"
+	storeFormat   = storePrefix + "%016x"
+	deletedSuffix = ".deleted"
+)
+
+// Role is the type of process that owns a directory.
+type Role string
+
+// The roles.
+const (
+	RoleNode    Role = "node"
+	RoleManager Role = "manager"
+)
+
+var (
+	// ErrInUse means that another process holds the directory's lock.
+	ErrInUse = errors.New("data directory is in use by another process")
+	// ErrUnsupportedFormat means that another release wrote the directory in a format that this one cannot read.
+	ErrUnsupportedFormat = errors.New("unsupported data directory format")
+	// ErrMismatch means that the directory belongs to another role, name or cluster.
+	ErrMismatch = errors.New("data directory has another owner")
+)
+
+// Identity is the durable description of a directory.
+type Identity struct {
+	FormatVersion int    `json:"format_version"`
+	Role          Role   `json:"role"`
+	Name          string `json:"name"`
+	// ClusterID is 0 until the process has joined a cluster.
+	ClusterID uint64   `json:"cluster_id,string"`
+	StoreID   id.Store `json:"store_id,string"`
+	// Generation is the highest manager generation that the process has seen.
+	Generation id.Generation `json:"generation,string"`
+}
+
+// identityFile is the content of identity.json.
+type identityFile struct {
+	Identity
+	Checksum uint64 `json:"checksum,string"`
+}
+
+func (i Identity) computeChecksum() uint64 {
+	return xxh3.Hash(fmt.Appendf(nil, "%d %q %q %d %d %d", i.FormatVersion, i.Role, i.Name, i.ClusterID, i.StoreID, i.Generation))
+}
+
+// Directory is a locked data directory. Its methods are safe for concurrent use.
+type Directory struct {
+	path string
+	lock *flock.Flock
+
+	// writeMutex serializes updates. mutex guards identity and is never held during I/O.
+	writeMutex sync.Mutex
+	mutex      sync.Mutex
+	identity   Identity
+}
+
+// Open locks the directory at path, and creates it if necessary. It refuses a directory that is in use, has an
+// unknown format, or belongs to another role or name. If the identity is damaged or its store is missing, the
+// directory continues with a new store, and any other store counts as retired.
+func Open(path string, role Role, name string) (*Directory, error) {
+	if err := createDirectory(path); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	directory := &Directory{path: path, lock: flock.New(filepath.Join(path, lockName))}
+	locked, err := directory.lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
+	}
+	if !locked {
+		return nil, fmt.Errorf("%w: %s", ErrInUse, path)
+	}
+	if err := directory.loadIdentity(role, name); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
+
+func (d *Directory) loadIdentity(role Role, name string) error {
+	d.identity = Identity{FormatVersion: FormatVersion, Role: role, Name: name}
+	data, err := os.ReadFile(filepath.Join(d.path, identityName))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	var saved identityFile
+	// A newer format may have other field types. The decoder still sets FormatVersion in that case.
+	// The byte order mark of an editor is not damage, and must not retire the store.
+	err = json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &saved)
+	switch {
+	case saved.FormatVersion > FormatVersion:
+		return fmt.Errorf("%w: %s has format version %d, and this release reads version %d",
+			ErrUnsupportedFormat, d.path, saved.FormatVersion, FormatVersion)
+	case err != nil || saved.Checksum != saved.computeChecksum():
+		return d.RetireStore()
+	case saved.Role != role || saved.Name != name:
+		return fmt.Errorf("%w: %s belongs to %s %q, not to %s %q", ErrMismatch, d.path, saved.Role, saved.Name, role, name)
+	}
+	d.identity = saved.Identity
+	if _, err := os.Stat(d.GetStorePath()); errors.Is(err, os.ErrNotExist) {
+		return d.RetireStore()
+	}
+	// The previous process may have stopped between its rename of the identity file and the sync.
+	return errors.Join(SyncDirectory(d.path), d.removeDeletedStores())
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Unlock() }
+
+// GetIdentity returns the durable identity.
+func (d *Directory) GetIdentity() Identity {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.identity
+}
+
+// JoinCluster durably records the cluster ID, and the generation if it is higher than the recorded one. It writes
+// nothing if neither changes. It returns ErrMismatch if the directory belongs to another cluster.
+func (d *Directory) JoinCluster(clusterID uint64, generation id.Generation) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	identity := d.GetIdentity()
+	if identity.ClusterID != 0 && identity.ClusterID != clusterID {
+		return fmt.Errorf("%w: %s belongs to cluster %016x, not to cluster %016x", ErrMismatch, d.path, identity.ClusterID, clusterID)
+	}
+	if identity.ClusterID == clusterID && identity.Generation >= generation {
+		return nil
+	}
+	identity.ClusterID, identity.Generation = clusterID, max(identity.Generation, generation)
+	return d.saveIdentity(identity)
+}
+
+// RetireStore durably switches to a new, empty store with a new ID. The data of the previous store stays on disk.
+func (d *Directory) RetireStore() error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	identity := d.GetIdentity()
+	identity.StoreID = id.Store(max(1, rand.Uint64()))
+	if err := createDirectory(d.getPathOfStore(identity.StoreID)); err != nil {
+		return fmt.Errorf("create store: %w", err)
+	}
+	return d.saveIdentity(identity)
+}
+
+func (d *Directory) saveIdentity(identity Identity) error {
+	data, err := json.MarshalIndent(identityFile{identity, identity.computeChecksum()}, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := WriteFileAtomically(filepath.Join(d.path, identityName), append(data, '\n')); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.identity = identity
+	return nil
+}
+
+func (d *Directory) getPathOfStore(store id.Store) string {
+	return filepath.Join(d.path, fmt.Sprintf(storeFormat, uint64(store)))
+}
+
+// GetStorePath returns the directory of the current store.
+func (d *Directory) GetStorePath() string { return d.getPathOfStore(d.GetIdentity().StoreID) }
+
+// GetWALPath returns the directory of the current store's WAL.
+func (d *Directory) GetWALPath() string { return filepath.Join(d.GetStorePath(), "wal") }
+
+// GetPebblePath returns the directory of the current store's applied data.
+func (d *Directory) GetPebblePath() string { return filepath.Join(d.GetStorePath(), "pebble") }
+
+// ListRetiredStores returns the IDs of the earlier stores whose data is still on disk, in order.
+func (d *Directory) ListRetiredStores() ([]id.Store, error) {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	entries, err := os.ReadDir(d.path)
+	var stores []id.Store
+	for _, entry := range entries {
+		digits, isStore := strings.CutPrefix(entry.Name(), storePrefix)
+		store, parseErr := strconv.ParseUint(digits, 16, 64)
+		if isStore && parseErr == nil && id.Store(store) != d.GetIdentity().StoreID {
+			stores = append(stores, id.Store(store))
+		}
+	}
+	return stores, err
+}
+
+// DeleteRetiredStore removes the data of a retired store. It does nothing if the data is already removed.
+func (d *Directory) DeleteRetiredStore(store id.Store) error {
+	if store == d.GetIdentity().StoreID {
+		return fmt.Errorf("delete store %016x: it is the current store of %s", uint64(store), d.path)
+	}
+	// The rename keeps a crash from leaving a partial store under its original name.
+	path := d.getPathOfStore(store)
+	if err := os.Rename(path, path+deletedSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return errors.Join(SyncDirectory(d.path), d.removeDeletedStores())
+}
+
+func (d *Directory) removeDeletedStores() error {
+	entries, err := os.ReadDir(d.path)
+	for _, entry := range entries {
+		if name := entry.Name(); strings.HasPrefix(name, storePrefix) && strings.HasSuffix(name, deletedSuffix) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(d.path, name)))
+		}
+	}
+	return err
+}

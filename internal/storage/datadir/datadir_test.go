@@ -1,0 +1,149 @@
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func openNodeDirectory(t *testing.T, path string) *Directory {
+	t.Helper()
+	directory, err := Open(path, RoleNode, "node-0")
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, directory.Close()) })
+	return directory
+}
+
+func requireRetiredStores(t *testing.T, directory *Directory, expected ...id.Store) {
+	t.Helper()
+	if stores, err := directory.ListRetiredStores(); err != nil || !slices.Equal(stores, expected) {
+		t.Fatalf("retired stores %x and error %v, expected %x", stores, err, expected)
+	}
+}
+
+func TestIdentitySurvivesReopening(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "a", "b")
+	directory := openNodeDirectory(t, path)
+	testutil.RequireNoError(t, directory.JoinCluster(7, 9))
+	testutil.RequireNoError(t, directory.JoinCluster(7, 3))
+	expected := Identity{FormatVersion, RoleNode, "node-0", 7, directory.GetIdentity().StoreID, 9}
+	testutil.RequireNoError(t, directory.Close())
+	if actual := openNodeDirectory(t, path).GetIdentity(); actual != expected || actual.StoreID == 0 {
+		t.Fatalf("identity %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestIdentityFromWindowsEditorKeepsTheStore(t *testing.T) {
+	path := t.TempDir()
+	directory := openNodeDirectory(t, path)
+	testutil.RequireNoError(t, directory.Close())
+	content, err := os.ReadFile(filepath.Join(path, identityName))
+	testutil.RequireNoError(t, err)
+	saved := "\uFEFF" + strings.ReplaceAll(string(content), "\n", "\r\n")
+	testutil.RequireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), []byte(saved)))
+	testutil.RequireEqual(t, openNodeDirectory(t, path).GetIdentity(), directory.GetIdentity())
+}
+
+func TestOtherOwnersAreRefused(t *testing.T) {
+	path := t.TempDir()
+	directory := openNodeDirectory(t, path)
+	if _, err := Open(path, RoleNode, "node-0"); !errors.Is(err, ErrInUse) {
+		t.Errorf("second Open: error %v, expected ErrInUse", err)
+	}
+	testutil.RequireNoError(t, directory.JoinCluster(7, 1))
+	if err := directory.JoinCluster(8, 2); !errors.Is(err, ErrMismatch) {
+		t.Errorf("other cluster: error %v, expected ErrMismatch", err)
+	}
+	testutil.RequireNoError(t, directory.Close())
+	if _, err := Open(path, RoleNode, "node-1"); !errors.Is(err, ErrMismatch) {
+		t.Errorf("other name: error %v, expected ErrMismatch", err)
+	}
+	if _, err := Open(path, RoleManager, "node-0"); !errors.Is(err, ErrMismatch) {
+		t.Errorf("other role: error %v, expected ErrMismatch", err)
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	path := t.TempDir()
+	testutil.RequireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), []byte(`{"format_version": 2, "name": []}`)))
+	if _, err := Open(path, RoleNode, "node-0"); !errors.Is(err, ErrUnsupportedFormat) || !strings.Contains(err.Error(), "version 2") {
+		t.Fatalf("error %v, expected ErrUnsupportedFormat that names version 2", err)
+	}
+}
+
+func TestRetiredStoreIsKeptUntilDeleted(t *testing.T) {
+	directory := openNodeDirectory(t, t.TempDir())
+	previous := directory.GetIdentity().StoreID
+	testutil.RequireNoError(t, directory.RetireStore())
+	requireRetiredStores(t, directory, previous)
+	if directory.DeleteRetiredStore(directory.GetIdentity().StoreID) == nil {
+		t.Fatal("the current store was deleted")
+	}
+	testutil.RequireNoError(t, directory.DeleteRetiredStore(previous))
+	testutil.RequireNoError(t, directory.DeleteRetiredStore(previous))
+	requireRetiredStores(t, directory)
+}
+
+func TestDamagedIdentityRetiresStore(t *testing.T) {
+	path := t.TempDir()
+	directory := openNodeDirectory(t, path)
+	testutil.RequireNoError(t, directory.Close())
+	data, err := os.ReadFile(filepath.Join(path, identityName))
+	testutil.RequireNoError(t, err)
+	data = bytes.Replace(data, []byte(`"generation": "0"`), []byte(`"generation": "1"`), 1)
+	testutil.RequireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), data))
+	requireRetiredStores(t, openNodeDirectory(t, path), directory.GetIdentity().StoreID)
+}
+
+func TestMissingStoreGetsNewID(t *testing.T) {
+	path := t.TempDir()
+	directory := openNodeDirectory(t, path)
+	testutil.RequireNoError(t, directory.Close())
+	testutil.RequireNoError(t, os.RemoveAll(directory.GetStorePath()))
+	if store := openNodeDirectory(t, path).GetIdentity().StoreID; store == directory.GetIdentity().StoreID {
+		t.Fatalf("an empty store kept the ID %x", store)
+	}
+}
+
+type fixedUsageFS struct {
+	vfs.FS
+	availableBytes uint64
+}
+
+func (fs *fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fs.availableBytes, TotalBytes: 100 << 20}, nil
+}
+
+func TestSpaceMonitorHasHysteresisAndBallast(t *testing.T) {
+	fs := &fixedUsageFS{FS: vfs.Default}
+	monitor := &SpaceMonitor{fs: fs, directory: t.TempDir()}
+	for _, step := range []struct {
+		availableMiB  uint64
+		restart, full bool
+		ballastCount  int
+	}{
+		{50, false, false, 4}, {17, false, false, 4}, {15, false, true, 4}, {1, false, true, 3}, {0, false, true, 3},
+		{0, true, true, 2}, {0, false, true, 2}, {20, false, true, 2}, {30, false, false, 4},
+	} {
+		if step.restart {
+			monitor = &SpaceMonitor{fs: fs, directory: monitor.directory}
+		}
+		fs.availableBytes = step.availableMiB << 20
+		space, err := monitor.Check()
+		testutil.RequireNoError(t, err)
+		names, err := fs.List(monitor.directory)
+		testutil.RequireNoError(t, err)
+		if space.Full != step.full || len(names) != step.ballastCount {
+			t.Fatalf("full %v and %d ballast files, expected %+v", space.Full, len(names), step)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+)
+
+const (
+	addressBits, offsetBits = 40, 15
+	maxSegmentSize          = recordAlignment << offsetBits
+	// minSegmentCount is the number of segments into which a small budget is divided.
+	minSegmentCount = 32
+)
+
+// address locates a record: the index of its segment, above its offset in units of recordAlignment.
+type address uint64
+
+// No record is in segment 0, so its addresses are free for other uses.
+const noAddress address = 0
+
+type segment struct {
+	data []byte
+	// pinCount is the number of references to rows whose state may not be in Pebble. They prevent eviction.
+	pinCount int
+}
+
+// recordCache appends records to a queue of segments and evicts the oldest segment as a whole. A record that was read
+// meanwhile is appended again. The garbage collector sees only the segments, and a full cache allocates nothing.
+type recordCache struct {
+	segments []segment
+	// queue holds the indexes of the segments in use, oldest first. Records are appended to openIndex, unless it is 0.
+	queue, freeIndexes []int
+	openIndex          int
+	segmentSize        int
+	// spare is the memory of the last evicted segment.
+	spare []byte
+	index hashIndex
+	size  int64
+	// appendedBytes is the total size of all segments ever opened. The age of a record is a difference of two values.
+	appendedBytes int64
+}
+
+func (c *recordCache) setBudget(budget int64) {
+	c.segmentSize = int(min(budget/minSegmentCount, maxSegmentSize))
+}
+
+func (c *recordCache) getSegment(at address) *segment { return &c.segments[at>>offsetBits] }
+
+func (c *recordCache) getRecord(at address) record {
+	return makeRecord(c.getSegment(at).data[at&(1<<offsetBits-1)*recordAlignment:])
+}
+
+// findRecord returns noAddress if key has no row or, with isRange, no range record.
+func (c *recordCache) findRecord(key []byte, isRange bool) address {
+	return c.index.findAddress(xxh3.Hash(key), func(at address) bool {
+		candidate := c.getRecord(at)
+		return candidate.hasFlag(flagRange) == isRange && bytes.Equal(candidate.getKey(), key)
+	})
+}
+
+// appendRecord adds a record with an empty value, for a key that has none. It moves no other record.
+func (c *recordCache) appendRecord(key []byte, valueCapacity int, epoch uint32, flags recordFlags) (address, record) {
+	size := (recordHeaderSize + len(key) + valueCapacity + recordAlignment - 1) &^ (recordAlignment - 1)
+	index := c.openIndex
+	switch {
+	case size > c.segmentSize/4:
+		index = c.addSegment(size)
+	case index == 0 || len(c.segments[index].data)+size > cap(c.segments[index].data):
+		index = c.addSegment(c.segmentSize)
+		c.openIndex = index
+	}
+	target := &c.segments[index]
+	offset := len(target.data)
+	target.data = target.data[:offset+size]
+	at := address(index<<offsetBits | offset/recordAlignment)
+	c.index.insertAddress(xxh3.Hash(key), at)
+	c.size += indexBytesPerRecord
+	return at, initializeRecord(target.data[offset:offset+size:offset+size], key, epoch, flags)
+}
+
+func (c *recordCache) addSegment(size int) (index int) {
+	if last := len(c.freeIndexes) - 1; last >= 0 {
+		index, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
+	} else {
+		index = max(len(c.segments), 1)
+		c.segments = append(c.segments, make([]segment, index+1-len(c.segments))...)
+	}
+	if cap(c.spare) != size {
+		c.spare = make([]byte, 0, size)
+	}
+	c.segments[index].data, c.spare = c.spare, nil
+	c.queue = append(c.queue, index)
+	c.size, c.appendedBytes = c.size+int64(size), c.appendedBytes+int64(size)
+	return index
+}
+
+// removeRecord makes a record unreachable. Its bytes remain until its segment is evicted.
+func (c *recordCache) removeRecord(at address) {
+	if removed := c.getRecord(at); !removed.hasFlag(flagRemoved) {
+		removed.setFlag(flagRemoved, true)
+		c.index.removeAddress(xxh3.Hash(removed.getKey()), at)
+		c.size -= indexBytesPerRecord
+	}
+}
+
+func (c *recordCache) isOldestPinned() bool { return c.segments[c.queue[0]].pinCount > 0 }
+
+// evictOldest frees the oldest segment, which must not be pinned.
+func (c *recordCache) evictOldest(keepsReferenced bool) {
+	index := c.queue[0]
+	if c.queue = fifo.DropPrefix(c.queue, 1); index == c.openIndex {
+		c.openIndex = 0
+	}
+	data := c.segments[index].data
+	for offset := 0; offset < len(data); {
+		evicted := makeRecord(data[offset:])
+		isKept := keepsReferenced && evicted.hasFlag(flagReferenced) && !evicted.hasFlag(flagRemoved)
+		c.removeRecord(address(index<<offsetBits | offset/recordAlignment))
+		if isKept {
+			flags := recordFlags(evicted[flagsOffset]) & (flagAbsent | flagRange)
+			_, kept := c.appendRecord(evicted.getKey(), evicted.getValueCapacity(), evicted.getEpoch(), flags)
+			kept.setValue(evicted.getValue())
+		}
+		offset += len(evicted)
+	}
+	c.segments[index].data, c.spare, c.freeIndexes = nil, data[:0], append(c.freeIndexes, index)
+	c.size -= int64(cap(data))
+}

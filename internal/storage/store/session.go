@@ -1,0 +1,47 @@
+package store
+
+import (
+	"bytes"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+)
+
+// Session records are written once for each client write and are read only for a retry. They bypass the row cache,
+// where they would cost an insertion and an eviction each and displace useful rows.
+
+// The prefix of a partition's own records of one kind ends with the scope byte, which is 0, and the kind.
+const (
+	scopeOffset           = 16
+	kindOffset            = 17
+	partitionPrefixLength = 18
+)
+
+func isSessionKey(key []byte) bool {
+	return len(key) >= partitionPrefixLength && key[scopeOffset] == 0 && key[kindOffset] == byte(keys.KindSession)
+}
+
+// isSessionRange reports whether every key in keyRange is a session record of one partition.
+func isSessionRange(keyRange keys.Range) bool {
+	return isSessionKey(keyRange.Start) && bytes.HasPrefix(keyRange.End, keyRange.Start[:partitionPrefixLength])
+}
+
+// canContainSessions is false only if no key in keyRange is a session record.
+func canContainSessions(keyRange keys.Range) bool {
+	start, end := keyRange.Start, keyRange.End
+	if len(start) < partitionPrefixLength || len(end) < partitionPrefixLength || !bytes.HasPrefix(end, start[:kindOffset]) {
+		return true
+	}
+	return start[scopeOffset] == 0 && start[kindOffset] <= byte(keys.KindSession) && end[kindOffset] >= byte(keys.KindSession)
+}
+
+// commitSessions waits until Pebble has the session mutations that bypassed the cache.
+func (p *partitionStore) commitSessions(cacheSessions bool) {
+	if !p.hasBypassedSessions {
+		return
+	}
+	if len(p.log) > 0 {
+		p.shard.writeBackPartition(p)
+	}
+	p.hasBypassedSessions, p.cacheSessions = false, p.cacheSessions || cacheSessions
+	p.shard.waitForJob(p.jobSequence)
+}

@@ -1,0 +1,323 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	testTable          = id.Table(7)
+	testPartitionCount = 3
+)
+
+// partitionModel holds the state of a partition after each call. The applied index of a call is its index in states.
+type partitionModel struct {
+	id           id.Partition
+	keyRange     keys.Range
+	prefixes     [][]byte
+	states       []map[string]string
+	flushedIndex int
+}
+
+func newPartitionModel(index uint32) *partitionModel {
+	model := &partitionModel{id: id.MakePartition(testTable, index), states: []map[string]string{{}}}
+	model.keyRange = keys.MakePartitionRange(model.id, testPartitionCount)
+	for _, kind := range []keys.Kind{keys.KindSession, keys.KindRequestExpiry} {
+		model.prefixes = append(model.prefixes, keys.AppendPartitionPrefix(nil, model.keyRange, kind))
+	}
+	for suffix := 0; len(model.prefixes) < 4; suffix++ {
+		if key := fmt.Sprint("key", suffix); keys.FindPartitionIndex(key, testPartitionCount) == index {
+			model.prefixes = append(model.prefixes, keys.AppendKeyPrefix(nil, testTable, key, keys.KindItem))
+		}
+	}
+	return model
+}
+
+func (m *partitionModel) drawKey(random *rand.Rand) []byte {
+	// The suffix spans the boundary of a session bucket.
+	value := byte(random.IntN(1 + random.IntN(200)))
+	suffix := []byte{0, 0, 0, 0, 0, value / 8, value % 8}
+	return append(bytes.Clone(m.prefixes[random.IntN(len(m.prefixes))]), suffix[:6+min(1, value%8)]...)
+}
+
+func (m *partitionModel) drawRange(random *rand.Rand) keys.Range {
+	start, end := m.drawKey(random), m.drawKey(random)
+	if random.IntN(4) > 0 {
+		end = append(bytes.Clone(start[:len(start)-1]), byte(random.IntN(200)))
+	}
+	if bytes.Compare(start, end) > 0 {
+		start, end = end, start
+	}
+	return keys.Range{Start: start, End: append(end, make([]byte, random.IntN(2))...)}
+}
+
+func listKeys(state map[string]string, keyRange keys.Range) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(state)), func(key string) bool {
+		return key < string(keyRange.Start) || key >= string(keyRange.End)
+	})
+}
+
+func (m *partitionModel) getState() map[string]string { return m.states[len(m.states)-1] }
+
+func (m *partitionModel) recordBatch(batch partition.Batch) *wire.Progress {
+	state := maps.Clone(m.getState())
+	for mutation := range batch.IterateMutations() {
+		switch mutation.Operation {
+		case partition.OperationPut:
+			state[string(mutation.Key)] = string(mutation.Value)
+		case partition.OperationDelete:
+			delete(state, string(mutation.Key))
+		case partition.OperationDeleteRange:
+			for _, key := range listKeys(state, keys.Range{Start: mutation.Key, End: mutation.Value}) {
+				delete(state, key)
+			}
+		}
+	}
+	m.states = append(m.states, state)
+	return &wire.Progress{AppliedIndex: uint64(len(m.states) - 1)}
+}
+
+func (m *partitionModel) applyRandomBatch(shard *Shard, random *rand.Rand) {
+	var batch partition.Batch
+	for range random.IntN(8) {
+		switch operation := random.IntN(60); {
+		case operation < 50:
+			batch.Put(m.drawKey(random), bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(300)))
+		case operation < 59:
+			batch.Delete(m.drawKey(random))
+		default:
+			keyRange := m.drawRange(random)
+			batch.DeleteRange(keyRange.Start, keyRange.End)
+		}
+	}
+	shard.Apply(m.id, batch, m.recordBatch(batch))
+}
+
+func (m *partitionModel) replaceRandomRange(shard *Shard, random *rand.Rand) {
+	keyRange, puts := m.drawRange(random), map[string]string{}
+	for range 300 {
+		puts[string(m.drawKey(random))] = ""
+	}
+	var deletion, chunk partition.Batch
+	deletion.DeleteRange(keyRange.Start, keyRange.End)
+	for _, key := range listKeys(puts, keyRange) {
+		chunk.Put([]byte(key), fmt.Append(nil, random.Uint32()))
+	}
+	shard.ReplaceRange(m.id, keyRange, chunk, m.recordBatch(append(deletion, chunk...)))
+}
+
+func (m *partitionModel) checkScan(t *testing.T, shard *Shard, keyRange keys.Range, reverse bool, limit int) {
+	t.Helper()
+	expected := listKeys(m.getState(), keyRange)
+	if reverse {
+		slices.Reverse(expected)
+	}
+	var actual []string
+	shard.GetReader(m.id).Scan(keyRange.Start, keyRange.End, reverse, func(key, value []byte) bool {
+		if string(value) != m.getState()[string(key)] {
+			t.Fatalf("Scan returned a wrong value for key %x", key)
+		}
+		actual = append(actual, string(key))
+		return len(actual) < limit
+	})
+	if expected = expected[:min(limit, len(expected))]; !slices.Equal(actual, expected) {
+		t.Fatalf("Scan of %x returned the keys %x, expected %x", keyRange, actual, expected)
+	}
+}
+
+// checkRecovery requires the state after one of the calls since the last flush, and continues from there.
+func (m *partitionModel) checkRecovery(t *testing.T, shard *Shard) {
+	t.Helper()
+	index := int(shard.LoadProgress(m.id).GetAppliedIndex())
+	if index < m.flushedIndex {
+		t.Fatalf("recovered applied index %d, expected at least %d", index, m.flushedIndex)
+	}
+	m.states = m.states[:index+1]
+	m.checkScan(t, shard, m.keyRange, false, 1<<30)
+}
+
+func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, random *rand.Rand) {
+	model := models[random.IntN(len(models))]
+	switch operation := random.IntN(300); {
+	case operation < 180:
+		model.applyRandomBatch(shard, random)
+	case operation < 260:
+		key := model.drawKey(random)
+		expected, exists := model.getState()[string(key)]
+		if value, found := shard.GetReader(model.id).Get(key); found != exists || string(value) != expected {
+			t.Fatalf("Get(%x) returned %x and %v, expected %x and %v", key, value, found, expected, exists)
+		}
+	case operation < 290:
+		model.checkScan(t, shard, model.drawRange(random), random.IntN(2) == 0, 1+random.IntN(60))
+	case operation < 294:
+		model.replaceRandomRange(shard, random)
+	case operation < 296:
+		if index := shard.LoadProgress(model.id).GetAppliedIndex(); int(index) != len(model.states)-1 {
+			t.Fatalf("applied index %d, expected %d", index, len(model.states)-1)
+		}
+	case operation < 299:
+		testutil.RequireNoError(t, shard.db.Flush())
+	default:
+		shard.WriteBack()
+		testutil.RequireNoError(t, shard.db.Flush())
+		for _, flushed := range models {
+			flushed.flushedIndex = len(flushed.states) - 1
+		}
+	}
+}
+
+// TestRepeatedReadsMatchModel writes rarely, so that most reads find a row or a range record that has survived writes
+// and evictions.
+func TestRepeatedReadsMatchModel(t *testing.T) {
+	for seed, memoryBytes := range []int64{128 << 10, 512 << 10, 2 << 20, 64 << 20} {
+		t.Run(fmt.Sprint("memory=", memoryBytes), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 1))
+			db, err := Open("store", Options{MemoryBytes: memoryBytes, FS: vfs.NewMem()})
+			testutil.RequireNoError(t, err)
+			shard, models := db.NewShard(), []*partitionModel{newPartitionModel(0), newPartitionModel(2)}
+			for range 6000 {
+				runRandomOperation(t, shard, models, random)
+				model := models[random.IntN(len(models))]
+				prefix := model.prefixes[2+random.IntN(2)]
+				// The first prefix is mostly scanned backwards and the second forwards.
+				reverse := bytes.Equal(prefix, model.prefixes[2]) == (random.IntN(20) > 0)
+				model.checkScan(t, shard, keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}, reverse, 1+random.IntN(1+random.IntN(40)))
+			}
+			testutil.RequireNoError(t, db.Close())
+		})
+	}
+}
+
+func TestShardMatchesModelAcrossCrashes(t *testing.T) {
+	for seed, memoryBytes := range []int64{8 << 10, 64 << 10, 256 << 10, 16 << 20} {
+		t.Run(fmt.Sprint("memory=", memoryBytes), func(t *testing.T) {
+			t.Parallel()
+			random, fs := rand.New(rand.NewPCG(uint64(seed), 0)), vfs.NewCrashableMem()
+			models := []*partitionModel{newPartitionModel(0), newPartitionModel(1), newPartitionModel(2)}
+			for range 10 {
+				db, err := Open("store", Options{MemoryBytes: memoryBytes, FS: fs})
+				testutil.RequireNoError(t, err)
+				shard := db.NewShard()
+				for _, model := range models {
+					model.checkRecovery(t, shard)
+				}
+				for range 1500 {
+					runRandomOperation(t, shard, models, random)
+					if shard.cache.size > 2*db.shardBudget.Load() {
+						t.Fatalf("row cache has %d bytes with a budget of %d", shard.cache.size, db.shardBudget.Load())
+					}
+				}
+				fs = fs.CrashClone(vfs.CrashCloneCfg{})
+				testutil.RequireNoError(t, db.Close())
+			}
+		})
+	}
+}
+
+// writeFlushedItem returns the key of an item that it makes durable.
+func writeFlushedItem(t *testing.T, shard *Shard, model *partitionModel) []byte {
+	var batch partition.Batch
+	batch.Put(model.prefixes[2], bytes.Repeat([]byte("value"), 100))
+	shard.Apply(model.id, batch, model.recordBatch(batch))
+	shard.WriteBack()
+	testutil.RequireNoError(t, shard.db.Flush())
+	return model.prefixes[2]
+}
+
+func TestDropRemovesDataAndProgress(t *testing.T) {
+	db, err := Open("store", Options{FS: vfs.NewMem()})
+	testutil.RequireNoError(t, err)
+	shard, model := db.NewShard(), newPartitionModel(0)
+	key := writeFlushedItem(t, shard, model)
+	if shard.EstimateSize(model.keyRange) == 0 {
+		t.Error("EstimateSize returned 0 for a flushed item")
+	}
+	shard.Drop(model.id, model.keyRange)
+	for range 2 {
+		progress := shard.LoadProgress(model.id)
+		if _, found := shard.GetReader(model.id).Get(key); found || progress != nil {
+			t.Errorf("after Drop: item found %v, progress %v", found, progress)
+		}
+	}
+	testutil.RequireNoError(t, db.Close())
+}
+
+func TestDamagedTableIsReportedAsCorruption(t *testing.T) {
+	directory, failures := t.TempDir(), make(chan error, 1)
+	options := Options{OnFailure: func(err error) {
+		failures <- err
+		select {}
+	}}
+	db, err := Open(directory, options)
+	testutil.RequireNoError(t, err)
+	key := writeFlushedItem(t, db.NewShard(), newPartitionModel(0))
+	testutil.RequireNoError(t, db.Close())
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	testutil.RequireNoError(t, err)
+	data, err := os.ReadFile(paths[0])
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.WriteFile(paths[0], bytes.Replace(data, []byte("value"), []byte("valve"), 1), 0o600))
+
+	db, err = Open(directory, options)
+	testutil.RequireNoError(t, err)
+	go func() {
+		value, _ := db.NewShard().GetReader(newPartitionModel(0).id).Get(key)
+		failures <- fmt.Errorf("Get returned %q", value)
+	}()
+	if err := <-failures; !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("error %v, expected ErrCorrupt", err)
+	}
+}
+
+func TestNewerPebbleFormatIsRefusedButIsNoCorruption(t *testing.T) {
+	directory := t.TempDir()
+	db, err := Open(directory, Options{})
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, db.Close())
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "marker.format-version.999999.999"), nil, 0o600))
+	if _, err := Open(directory, Options{}); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 999") {
+		t.Fatalf("error %v, expected one that names version 999 and is not ErrCorrupt", err)
+	}
+}
+
+func TestFlushResumesAfterFullDisk(t *testing.T) {
+	var full atomic.Bool
+	var failureCount atomic.Int64
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if full.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") {
+			failureCount.Add(1)
+			return &os.PathError{Op: "write", Path: operation.Path, Err: syscall.ENOSPC}
+		}
+		return nil
+	}))
+	db, err := Open("store", Options{FS: fs})
+	testutil.RequireNoError(t, err)
+	full.Store(true)
+	time.AfterFunc(2*diskFullRetryDelay, func() { full.Store(false) })
+	writeFlushedItem(t, db.NewShard(), newPartitionModel(0))
+	if count := failureCount.Load(); count > 10 {
+		t.Errorf("%d failed writes, expected a delay between attempts", count)
+	}
+	testutil.RequireNoError(t, db.Close())
+}

@@ -1,0 +1,211 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+const (
+	// maxPartitionDirtyBytes limits the size of one Pebble batch.
+	maxPartitionDirtyBytes = 8 << 20
+	maxJobsInFlight        = 1024
+	// Parts of a shard's budget. Write-backs start, within the share of background work, when the size or the age of the
+	// dirty data exceeds its paced part, and are forced when it exceeds its maximum. The age limit keeps eviction from
+	// waiting for a write-back.
+	pacedDirtyPercent, maxDirtyPercent = 35, 50
+	pacedAgePercent, maxAgePercent     = 45, 85
+	// A write waits while the jobs in flight exceed inFlightPercent.
+	inFlightPercent = 60
+	// overloadPercent is the part of the budget for jobs in flight above which the shard reports overload.
+	overloadPercent = 45
+	// writeBackPauseFactor leaves flushes and compactions the time to keep up with the write-backs of a checkpoint.
+	writeBackPauseFactor = 3
+	// maxRetainingEvictions limits the segments whose referenced records one call appends again, and so its latency.
+	maxRetainingEvictions = 8
+)
+
+// commitJob is one write-back of a partition. A job without a sequence is a barrier.
+type commitJob struct {
+	sequence   uint64
+	partition  *partitionStore
+	log, chunk partition.Batch
+	// rows refers to the cache, where pinnedCount rows, sessionRows among them, stay until the job is complete.
+	rows        []partition.Mutation
+	pinnedCount int
+	sessionRows []address
+	progress    []byte
+	dropped     bool
+	size        int64
+	done        chan struct{}
+	// resumeTime, which is set when done closes, is the earliest time for background work that can wait.
+	resumeTime time.Time
+}
+
+// WriteBack hands every earlier write to the shard's committer, so that the next DB.Flush makes it durable.
+func (s *Shard) WriteBack() {
+	for s.WriteBackOldest() != nil {
+	}
+}
+
+// CountDirtyPartitions returns the number of WriteBackOldest calls that together have the effect of a WriteBack now.
+func (s *Shard) CountDirtyPartitions() int { return len(s.dirtyQueue) }
+
+// WriteBackOldest is WriteBack for the partition that has been dirty for the longest time. It returns nil if nothing is
+// dirty. Otherwise it returns a function, to be called without the shard's lock, that waits until Pebble has the data and
+// the share of background work allows the next call.
+func (s *Shard) WriteBackOldest() (wait func()) {
+	s.collectCompletedJobs()
+	if len(s.dirtyQueue) == 0 {
+		return nil
+	}
+	s.dirtyQueue[0].cacheSessions = false
+	s.writeBackPartition(s.dirtyQueue[0])
+	job := s.jobsInFlight[len(s.jobsInFlight)-1]
+	return func() {
+		<-job.done
+		time.Sleep(writeBackPauseFactor * time.Until(job.resumeTime))
+	}
+}
+
+// IsOverloaded reports whether Pebble is so far behind that further writes could block. The caller should then
+// refuse new client writes.
+func (s *Shard) IsOverloaded() bool {
+	s.collectCompletedJobs()
+	return s.bytesInFlight > s.db.shardBudget.Load()*overloadPercent/100
+}
+
+// enforceBudget invalidates all values that a reader has returned.
+func (s *Shard) enforceBudget() {
+	budget := s.db.shardBudget.Load()
+	for s.dirtyBytes > budget*maxDirtyPercent/100 {
+		s.writeBackPartition(s.dirtyQueue[0])
+	}
+	if s.isWriteBackDue(budget) {
+		s.writeBackPartition(s.dirtyQueue[0])
+	}
+	for s.bytesInFlight > budget*inFlightPercent/100 {
+		s.waitForJob(s.jobsInFlight[0].sequence)
+	}
+	// The rest of the budget is for the data that jobs hold outside the cache.
+	for evictionCount := 0; s.cache.size > budget*15/16; evictionCount++ {
+		for s.cache.isOldestPinned() {
+			if len(s.jobsInFlight) == 0 {
+				s.writeBackPartition(s.dirtyQueue[0])
+			}
+			s.waitForJob(s.jobsInFlight[0].sequence)
+		}
+		s.cache.evictOldest(evictionCount < maxRetainingEvictions)
+	}
+}
+
+// isWriteBackDue spreads the write-backs of partitions that became dirty together, as all do after a checkpoint.
+func (s *Shard) isWriteBackDue(budget int64) bool {
+	if len(s.dirtyQueue) == 0 {
+		return false
+	}
+	age := s.cache.appendedBytes - s.dirtyQueue[0].dirtySince
+	isAbovePacedLimit := s.dirtyBytes > budget*pacedDirtyPercent/100 || age > budget*pacedAgePercent/100
+	return age > budget*maxAgePercent/100 || isAbovePacedLimit && len(s.jobsInFlight) == 0 && time.Now().After(s.resumeTime)
+}
+
+func (s *Shard) writeBackPartition(p *partitionStore) {
+	s.lastSequence++
+	dirtyRows := p.pinned.addresses[p.pinned.inFlightCount:]
+	job := &commitJob{
+		sequence: s.lastSequence, partition: p, log: p.log, chunk: p.chunk,
+		rows: make([]partition.Mutation, 0, len(dirtyRows)), pinnedCount: len(dirtyRows),
+		progress: bytes.Clone(p.progress), dropped: p.dropped, size: p.dirtyBytes, done: make(chan struct{}),
+	}
+	for _, at := range dirtyRows {
+		job.addRow(at, s.cache.getRecord(at))
+	}
+	for _, deleted := range p.deletedRanges {
+		p.bypassedRanges = append(p.bypassedRanges, bypassedRange{deleted, job.sequence})
+	}
+	p.addDirtyBytes(-int(job.size))
+	p.log, p.chunk, p.deletedRanges, p.pinned.inFlightCount = nil, nil, nil, len(p.pinned.addresses)
+	p.dirty, p.jobSequence = false, job.sequence
+	position := slices.Index(s.dirtyQueue, p)
+	s.dirtyQueue = slices.Delete(s.dirtyQueue, position, position+1)
+
+	s.jobsInFlight = append(s.jobsInFlight, job)
+	s.bytesInFlight += job.size
+	s.jobs <- job
+}
+
+func (j *commitJob) addRow(at address, row record) {
+	row.setFlag(flagDirty, false)
+	if isSessionKey(row.getKey()) {
+		j.sessionRows = append(j.sessionRows, at)
+	}
+	switch {
+	case row.hasFlag(flagRemoved):
+	case row.hasFlag(flagAbsent):
+		j.rows = append(j.rows, partition.Mutation{Operation: partition.OperationDelete, Key: row.getKey()})
+	default:
+		j.rows = append(j.rows, partition.Mutation{Operation: partition.OperationPut, Key: row.getKey(), Value: row.getValue()})
+	}
+}
+
+// waitForJob returns when the job with the given sequence and all earlier ones are in Pebble.
+func (s *Shard) waitForJob(sequence uint64) {
+	for s.completedSequence < sequence {
+		<-s.jobsInFlight[0].done
+		s.collectCompletedJobs()
+	}
+}
+
+func (s *Shard) collectCompletedJobs() {
+	for len(s.jobsInFlight) > 0 {
+		job := s.jobsInFlight[0]
+		select {
+		case <-job.done:
+		default:
+			return
+		}
+		s.jobsInFlight[0], s.jobsInFlight = nil, s.jobsInFlight[1:]
+		s.bytesInFlight -= job.size
+		s.completedSequence, s.resumeTime = job.sequence, job.resumeTime
+		p := job.partition
+		for len(p.bypassedRanges) > 0 && p.bypassedRanges[0].jobSequence <= job.sequence {
+			p.bypassedRanges = p.bypassedRanges[1:]
+		}
+		p.pinned.unpinRows(job.pinnedCount, job.sessionRows)
+	}
+}
+
+// runCommitter commits the shard's jobs in order, outside the caller's lock, until the store closes.
+func (s *Shard) runCommitter() {
+	for job := range s.jobs {
+		start := time.Now()
+		if job.sequence != 0 {
+			s.db.failOnError("commit", job.commitBatch(s.db.pebble))
+		}
+		// An idle shard collects the job late, so it must not keep the data.
+		job.log, job.chunk, job.rows = nil, nil, nil
+		job.resumeTime = s.db.chargeBackground(start)
+		close(job.done)
+	}
+}
+
+func (j *commitJob) commitBatch(db *pebble.DB) error {
+	writer := batchWriter{batch: db.NewBatchWithSize(int(j.size) + len(j.chunk)/64 + 256), buckets: map[string]*partition.Batch{}}
+	writer.addMutations(j.log)
+	writer.addMutations(j.chunk)
+	// Insertion into the memtable is faster in key order.
+	slices.SortFunc(j.rows, func(a, b partition.Mutation) int { return bytes.Compare(a.Key, b.Key) })
+	for _, row := range j.rows {
+		writer.addKey(row.Key, row.Value, row.Operation == partition.OperationDelete)
+	}
+	writer.mergeBuckets()
+	if writer.addKey(makeProgressKey(j.partition.id), j.progress, j.dropped); writer.err != nil {
+		return writer.err
+	}
+	return errors.Join(writer.batch.Commit(pebble.NoSync), writer.batch.Close())
+}

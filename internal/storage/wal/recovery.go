@@ -1,0 +1,177 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// replayReadSize is the size of sequential reads during recovery.
+const replayReadSize = 256 << 10
+
+// Open creates or recovers the log in directory and calls visit for each record, in order. A record is valid only
+// during its call. Open discards a torn tail, and returns ErrCorrupt if synced data is damaged. Every visited record
+// is durable when Open returns.
+func Open(directory string, options Options, visit func(start id.Position, record []byte) error) (*Log, error) {
+	segments := &segmentSet{
+		fs:        cmp.Or[FS](options.FS, systemFS{}),
+		directory: directory,
+		// The identity affects only checksums and file names, so it does not disturb the replay of a simulation.
+		identity:  identity(rand.Uint64()),
+		sizeLimit: int64(alignUp(int(cmp.Or(options.SegmentSize, DefaultSegmentSize)))),
+	}
+	end, err := segments.recoverLog(visit)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open WAL %s: %w", directory, err), segments.closeSegments())
+	}
+	log := &Log{identity: segments.identity, segments: segments, batchLimit: int(min(MaxBatchSize, segments.sizeLimit)), end: end}
+	log.durable.Store(uint64(end))
+	return log, nil
+}
+
+func (s *segmentSet) openFiles() error {
+	if err := s.fs.CreateDirectory(s.directory); err != nil {
+		return err
+	}
+	names, err := s.fs.ListDirectory(s.directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, spareSuffix) {
+			s.spares = append(s.spares, name)
+		}
+		if !strings.HasSuffix(name, segmentSuffix) {
+			continue
+		}
+		start, identity, err := parseSegmentName(name)
+		if err != nil {
+			return err
+		}
+		if len(s.live) > 0 && identity != s.identity {
+			return fmt.Errorf("%w: segments %s and %s belong to different logs", ErrCorrupt, s.live[0].name, name)
+		}
+		opened, err := s.openSegment(start, name)
+		if err != nil {
+			return err
+		}
+		s.identity, s.live = identity, append(s.live, opened)
+	}
+	// An earlier process may have renamed a file without syncing the directory.
+	return s.fs.SyncDirectory(s.directory)
+}
+
+func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.Position, err error) {
+	if err := s.openFiles(); err != nil || len(s.live) == 0 {
+		return 0, err
+	}
+	end = s.live[0].start
+	s.first.Store(uint64(end))
+	reader := segmentReader{identity: s.identity}
+	for _, current := range s.live {
+		// A segment is created only after its predecessor is durable.
+		if current.start != end {
+			return 0, fmt.Errorf("%w: valid data ends at position %d, but segment %s starts at %d",
+				ErrCorrupt, end, current.name, current.start)
+		}
+		reader.segment, reader.window = current, nil
+		if end, err = reader.replayBatches(visit); err != nil {
+			return 0, err
+		}
+	}
+	if err := reader.checkTail(end); err != nil {
+		return 0, err
+	}
+	// Without the truncation, pages of a discarded batch could complete a later torn batch at the same position.
+	s.active = reader.segment
+	size := int64(end - s.active.start)
+	s.active.allocatedSize, s.active.initializedSize = size, size
+	if err := s.active.file.Truncate(size); err != nil {
+		return 0, err
+	}
+	return end, s.active.file.Sync()
+}
+
+// segmentReader reads a segment sequentially through a window.
+type segmentReader struct {
+	identity    identity
+	segment     *segment
+	buffer      []byte
+	window      []byte
+	windowStart id.Position
+}
+
+// readRange returns size bytes at position, or fewer at the end of the file.
+func (r *segmentReader) readRange(position id.Position, size int) (data []byte, err error) {
+	if position < r.windowStart || int(position-r.windowStart)+size > len(r.window) {
+		readSize := max(size, int(min(replayReadSize, r.segment.allocatedSize)))
+		if readSize > len(r.buffer) {
+			r.buffer = make([]byte, readSize)
+		}
+		if r.window, err = r.segment.readAt(r.buffer[:readSize], position); err != nil {
+			return nil, err
+		}
+		r.windowStart = position
+	}
+	data = r.window[position-r.windowStart:]
+	return data[:min(size, len(data))], nil
+}
+
+// replayBatches visits the records of the segment's complete batches and returns the position after the last one.
+func (r *segmentReader) replayBatches(visit func(id.Position, []byte) error) (id.Position, error) {
+	for start := r.segment.start; ; {
+		data, err := r.readBatch(start)
+		if data == nil {
+			return start, err
+		}
+		for offset := batchHeaderSize; offset < len(data); {
+			end := offset + recordHeaderSize + decodeLength(data[offset:])
+			if err := visit(start+id.Position(offset), data[offset+recordHeaderSize:end:end]); err != nil {
+				return 0, err
+			}
+			offset = end
+		}
+		start += id.Position(alignUp(len(data)))
+	}
+}
+
+// readBatch returns the batch at start without its padding, or nil if any part of it is invalid.
+func (r *segmentReader) readBatch(start id.Position) ([]byte, error) {
+	header, err := r.readRange(start, batchHeaderSize)
+	size, valid := r.identity.decodeBatchHeader(header, start)
+	if !valid || size < batchHeaderSize || size > batchHeaderSize+recordHeaderSize+MaxRecordSize {
+		return nil, err
+	}
+	data, err := r.readRange(start, size)
+	if len(data) < size {
+		return nil, err
+	}
+	for offset := batchHeaderSize; offset < size; {
+		payload, valid := r.identity.decodeRecord(data[offset:], start+id.Position(offset))
+		if !valid {
+			return nil, nil
+		}
+		offset += recordHeaderSize + len(payload)
+	}
+	return data, nil
+}
+
+// checkTail returns ErrCorrupt if a batch header after end proves that the invalid batch at end had been synced.
+func (r *segmentReader) checkTail(end id.Position) error {
+	for position := end + PageSize; ; position += PageSize {
+		header, err := r.readRange(position, batchHeaderSize)
+		if len(header) < batchHeaderSize {
+			return err
+		}
+		if _, valid := r.identity.decodeBatchHeader(header, position); valid {
+			return fmt.Errorf("%w: invalid batch at position %d in segment %s, which was synced up to position %d",
+				ErrCorrupt, end, r.segment.name, position)
+		}
+	}
+}

@@ -1,0 +1,254 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+const (
+	// maxSpareSegments limits the released files that are kept for reuse.
+	maxSpareSegments = 16
+	// A file grows by a quarter of its size, within these limits.
+	minAllocationStep = 256 << 10
+	maxAllocationStep = 8 << 20
+	// A batch below zeroFillThreshold that reaches blocks which were never written also zeroes the next zeroFillSize
+	// bytes, so that the following syncs overwrite and need no file system journal commit. Larger batches amortize
+	// that commit, and zeroing would double their bandwidth.
+	zeroFillThreshold = 64 << 10
+	zeroFillSize      = 256 << 10
+	// readAheadSize is the size of the first read of a record. Most records need no second one.
+	readAheadSize = 1024
+)
+
+var getZeroes = sync.OnceValue(func() []byte { return allocateAligned(zeroFillSize) })
+
+// segment is one file. Its name holds the position of its first byte, and it ends where the next one starts.
+type segment struct {
+	start id.Position
+	name  string
+	file  File
+	// The writer owns these sizes. Blocks below initializedSize have been written before.
+	allocatedSize, initializedSize int64
+}
+
+// segmentSet owns the files of a log.
+type segmentSet struct {
+	fs        FS
+	directory string
+	identity  identity
+	sizeLimit int64
+	first     atomic.Uint64
+	// active is the newest segment, or nil. The writer owns it.
+	active *segment
+
+	// releaseMutex serializes release.
+	releaseMutex sync.Mutex
+	// readMutex is held for reading during a read, so that release does not close a file that is in use.
+	readMutex sync.RWMutex
+	// mutex guards the fields below. It is never held during I/O.
+	mutex  sync.Mutex
+	live   []*segment
+	spares []string
+}
+
+func (s *segmentSet) getPath(name string) string { return filepath.Join(s.directory, name) }
+
+// classifyAllocationError marks the errors after which the same operation can be retried.
+func classifyAllocationError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return err
+}
+
+// writeBatch writes and syncs data. It changes no record if it returns ErrDiskFull.
+func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
+	size := int64(len(data))
+	if s.active == nil || start > s.active.start && int64(start-s.active.start)+size > s.sizeLimit {
+		if err := s.addSegment(start); err != nil {
+			return err
+		}
+	}
+	active := s.active
+	offset := int64(start - active.start)
+	end := offset + size
+	if end > active.allocatedSize {
+		step := min(max(active.allocatedSize/4&^(PageSize-1), minAllocationStep), maxAllocationStep)
+		newSize := max(end, min(end+step, s.sizeLimit))
+		err := classifyAllocationError(active.file.Allocate(newSize))
+		if errors.Is(err, ErrDiskFull) {
+			// The rest of the disk must remain usable for failovers.
+			newSize, err = end, classifyAllocationError(active.file.Allocate(end))
+		}
+		if err != nil {
+			return err
+		}
+		active.allocatedSize = newSize
+	}
+	if _, err := active.file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	if end > active.initializedSize {
+		active.initializedSize = end
+		if fillSize := min(zeroFillSize, active.allocatedSize-end); size < zeroFillThreshold && fillSize > 0 {
+			if _, err := active.file.WriteAt(getZeroes()[:fillSize], end); err != nil {
+				return err
+			}
+			active.initializedSize += fillSize
+		}
+	}
+	return active.file.Sync()
+}
+
+// addSegment makes a spare or a new file the active segment. Its name is durable before it receives a record.
+func (s *segmentSet) addSegment(start id.Position) error {
+	name := formatSegmentName(start, s.identity)
+	if spare, found := s.takeSpare(); found {
+		if err := s.fs.Rename(s.getPath(spare), s.getPath(name)); err != nil {
+			s.addSpare(spare)
+			return classifyAllocationError(err)
+		}
+	}
+	added, err := s.openSegment(start, name)
+	if err != nil {
+		return classifyAllocationError(err)
+	}
+	s.active = added
+	s.mutex.Lock()
+	s.live = append(s.live, added)
+	s.mutex.Unlock()
+	return s.fs.SyncDirectory(s.directory)
+}
+
+func (s *segmentSet) openSegment(start id.Position, name string) (*segment, error) {
+	file, size, err := s.fs.OpenFile(s.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	size &^= PageSize - 1
+	return &segment{start: start, name: name, file: file, allocatedSize: size, initializedSize: size}, nil
+}
+
+func (s *segmentSet) takeSpare() (name string, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.spares) == 0 {
+		return "", false
+	}
+	name, s.spares = s.spares[0], s.spares[1:]
+	return name, true
+}
+
+func (s *segmentSet) addSpare(name string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.spares = append(s.spares, name)
+}
+
+func (s *segmentSet) releaseSegments(before id.Position) error {
+	s.releaseMutex.Lock()
+	defer s.releaseMutex.Unlock()
+	for {
+		s.mutex.Lock()
+		if len(s.live) < 2 || s.live[1].start > before {
+			s.mutex.Unlock()
+			return nil
+		}
+		oldest, recycle := s.live[0], len(s.spares) < maxSpareSegments
+		s.mutex.Unlock()
+		if err := s.releaseOldest(oldest, recycle); err != nil {
+			return fmt.Errorf("release WAL segment %s: %w", s.getPath(oldest.name), err)
+		}
+	}
+}
+
+// releaseOldest syncs the directory for each segment. Otherwise a crash could restore an older segment without a
+// newer one, or restore a segment whose content was overwritten.
+func (s *segmentSet) releaseOldest(oldest *segment, recycle bool) error {
+	spare := formatSpareName(oldest.name)
+	if !recycle || s.fs.Rename(s.getPath(oldest.name), s.getPath(spare)) != nil {
+		// A rename can fail on a full disk, where a removal succeeds.
+		recycle = false
+		if err := s.fs.Remove(s.getPath(oldest.name)); err != nil {
+			return err
+		}
+	}
+	if err := s.fs.SyncDirectory(s.directory); err != nil {
+		return err
+	}
+	s.readMutex.Lock()
+	s.mutex.Lock()
+	s.live = slices.Delete(s.live, 0, 1)
+	s.first.Store(uint64(s.live[0].start))
+	s.mutex.Unlock()
+	s.readMutex.Unlock()
+	if recycle {
+		s.addSpare(spare)
+	}
+	return oldest.file.Close()
+}
+
+func (s *segmentSet) findSegment(position id.Position) *segment {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := sort.Search(len(s.live), func(index int) bool { return s.live[index].start > position })
+	if index == 0 {
+		return nil
+	}
+	return s.live[index-1]
+}
+
+func (s *segmentSet) readRecord(start id.Position) ([]byte, error) {
+	s.readMutex.RLock()
+	defer s.readMutex.RUnlock()
+	source := s.findSegment(start)
+	if source == nil {
+		return nil, fmt.Errorf("%w: position %d, first %d", ErrOutOfRange, start, s.first.Load())
+	}
+	frame, err := source.readAt(make([]byte, readAheadSize), start)
+	if err == nil && len(frame) >= recordHeaderSize {
+		if length := decodeLength(frame); length <= MaxRecordSize && recordHeaderSize+length > len(frame) {
+			frame, err = source.readAt(make([]byte, recordHeaderSize+length), start)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	payload, valid := s.identity.decodeRecord(frame, start)
+	if !valid {
+		return nil, fmt.Errorf("%w: invalid record at position %d in %s", ErrCorrupt, start, s.getPath(source.name))
+	}
+	return payload, nil
+}
+
+// readAt returns the prefix of buffer that the file filled.
+func (s *segment) readAt(buffer []byte, position id.Position) ([]byte, error) {
+	count, err := s.file.ReadAt(buffer, int64(position-s.start))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read WAL at position %d: %w", position, err)
+	}
+	return buffer[:count], nil
+}
+
+func (s *segmentSet) closeSegments() error {
+	s.releaseMutex.Lock()
+	defer s.releaseMutex.Unlock()
+	s.mutex.Lock()
+	live := s.live
+	s.live = nil
+	s.mutex.Unlock()
+	var err error
+	for _, open := range live {
+		err = errors.Join(err, open.file.Close())
+	}
+	return err
+}

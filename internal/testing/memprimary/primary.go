@@ -1,0 +1,163 @@
+// Package memprimary implements partition.Primary in memory, for the handler test harness and for unit tests. It is
+// pure logic: its caller decides when batches commit and how time passes.
+package memprimary
+
+import (
+	"github.com/google/btree"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+type row struct {
+	key   string
+	value []byte
+}
+
+// rows is a partition.Reader.
+type rows struct{ tree *btree.BTreeG[row] }
+
+func (r rows) Get(key []byte) ([]byte, bool) {
+	found, exists := r.tree.Get(row{key: string(key)})
+	return found.value, exists
+}
+
+func (r rows) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
+	first, limit := row{key: string(start)}, row{key: string(end)}
+	if !reverse {
+		r.tree.AscendRange(first, limit, func(next row) bool { return visit([]byte(next.key), next.value) })
+		return
+	}
+	r.tree.DescendLessOrEqual(limit, func(next row) bool {
+		return next.key == limit.key || next.key >= first.key && visit([]byte(next.key), next.value)
+	})
+}
+
+func (r rows) applyBatch(batch partition.Batch, includeRanges bool) {
+	for mutation := range batch.IterateMutations() {
+		switch {
+		case mutation.Operation == partition.OperationPut:
+			r.tree.ReplaceOrInsert(row{string(mutation.Key), mutation.Value})
+		case mutation.Operation == partition.OperationDelete:
+			r.tree.Delete(row{key: string(mutation.Key)})
+		case includeRanges:
+			var deleted []row
+			r.Scan(mutation.Key, mutation.Value, false, func(key, _ []byte) bool {
+				deleted = append(deleted, row{key: string(key)})
+				return true
+			})
+			for _, next := range deleted {
+				r.tree.Delete(next)
+			}
+		}
+	}
+}
+
+// operation is a proposed batch, or a confirmation if batch is nil.
+type operation struct {
+	batch partition.Batch
+	done  partition.Completion
+}
+
+// Primary is the primary of a table with one partition.
+type Primary struct {
+	// rows includes uncommitted puts and deletes.
+	rows
+	// Time is the partition time.
+	Time id.Time
+	// Capacity is the result of CheckCapacity.
+	Capacity wire.Code
+
+	table                         *wire.Table
+	number                        id.Number
+	committed                     rows
+	pending                       []operation
+	committedVersion, lastVersion uint64
+}
+
+// New returns the first primary of an empty table named "default".
+func New(now id.Time) *Primary {
+	const degree = 16
+	committed := rows{btree.NewG(degree, func(a, b row) bool { return a.key < b.key })}
+	return &Primary{
+		rows: rows{committed.tree.Clone()}, committed: committed, Time: now, number: id.InitialNumber, committedVersion: 1, lastVersion: 1,
+		table: &wire.Table{Id: 1, Name: "default", PartitionCount: 1, ReplicaCount: 1},
+	}
+}
+
+// Commit completes the pending operations, and those that their completions start.
+func (p *Primary) Commit() {
+	for len(p.pending) > 0 {
+		next := p.pending[0]
+		p.pending = p.pending[1:]
+		if next.batch != nil {
+			p.committed.applyBatch(next.batch, true)
+			p.committedVersion++
+		}
+		if next.done != nil {
+			next.done(true)
+		}
+	}
+	p.rows = rows{p.committed.tree.Clone()}
+}
+
+// Stop fails the pending operations and returns the next primary. If keepUncommitted is true, their batches commit
+// nevertheless.
+func (p *Primary) Stop(keepUncommitted bool) *Primary {
+	for _, next := range p.pending {
+		if keepUncommitted && next.batch != nil {
+			p.committed.applyBatch(next.batch, true)
+			p.committedVersion++
+		}
+		if next.done != nil {
+			next.done(false)
+		}
+	}
+	p.pending = nil
+	version := p.committedVersion + 1 // The new primary appends a configuration entry.
+	return &Primary{
+		rows: rows{p.committed.tree.Clone()}, committed: p.committed, Time: p.Time, table: p.table, number: p.number + 1,
+		committedVersion: version, lastVersion: version,
+	}
+}
+
+// GetCommitted implements partition.Primary.
+func (p *Primary) GetCommitted() partition.Reader { return p.committed }
+
+// GetID implements partition.Primary.
+func (p *Primary) GetID() id.Partition { return id.MakePartition(id.Table(p.table.Id), 0) }
+
+// GetTable implements partition.Primary.
+func (p *Primary) GetTable() *wire.Table { return p.table }
+
+// GetRange implements partition.Primary.
+func (p *Primary) GetRange() keys.Range { return keys.MakePartitionRange(p.GetID(), 1) }
+
+// GetNumber implements partition.Primary.
+func (p *Primary) GetNumber() id.Number { return p.number }
+
+// GetNextVersion implements partition.Primary.
+func (p *Primary) GetNextVersion() uint64 { return p.lastVersion + 1 }
+
+// GetTime implements partition.Primary.
+func (p *Primary) GetTime() id.Time { return p.Time }
+
+// Propose implements partition.Primary.
+func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
+	p.applyBatch(batch, false)
+	p.lastVersion++
+	p.pending = append(p.pending, operation{append(partition.Batch{}, batch...), done})
+}
+
+// Confirm implements partition.Primary.
+func (p *Primary) Confirm(done partition.Completion) { p.AddBarrier(done) }
+
+// AddBarrier implements partition.Primary.
+func (p *Primary) AddBarrier(done partition.Completion) {
+	p.pending = append(p.pending, operation{done: done})
+}
+
+// CheckCapacity implements partition.Primary.
+func (p *Primary) CheckCapacity() (wire.Code, string) { return p.Capacity, "" }

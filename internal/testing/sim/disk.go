@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+)
+
+const (
+	walDirectory       = "wal"
+	segmentSize        = 8 * wal.PageSize
+	diskFullRetryDelay = 100 * time.Millisecond
+)
+
+// logDevice runs the production WAL of a node or a manager member on a simulated disk, with its sync loop.
+type logDevice struct {
+	machine *machine
+	files   *memdisk.Disk
+	// log is nil while the machine is down.
+	log *wal.Log
+	// onSynced runs in the process, at or after the end of a sync.
+	onSynced func(durable id.Position)
+	// syncStart is the simulated time at which the running sync was requested, or 0.
+	syncStart time.Duration
+	// syncDuration is that of the last completed sync, with any stall.
+	syncDuration time.Duration
+	// Faults last until these simulated times.
+	stalledUntil, fullUntil time.Duration
+	// lastBatchStart is the position of the latest durable batch or a lower one.
+	lastBatchStart id.Position
+}
+
+// openLog returns an error that wraps wal.ErrCorrupt, or ends the process if the disk fails.
+func (d *logDevice) openLog(visit func(start id.Position, record []byte) error) (err error) {
+	d.syncStart, d.syncDuration, d.lastBatchStart = 0, 0, 0
+	d.log, err = wal.Open(walDirectory, wal.Options{FS: d.files, SegmentSize: segmentSize}, visit)
+	if err != nil && !errors.Is(err, wal.ErrCorrupt) {
+		d.exitOnError(err)
+	}
+	return err
+}
+
+// exitOnError ends the process after an I/O error.
+func (d *logDevice) exitOnError(err error) {
+	if err != nil {
+		d.machine.world.writeTrace("%s exits: %v", d.machine.name, err)
+		d.machine.world.counters["path: exit after an I/O error"]++
+		d.machine.process.exitAndRestart()
+	}
+}
+
+func (d *logDevice) isFull() bool { return d.machine.world.now < d.fullUntil }
+
+// runAfterIO schedules action for the end of an operation that normally takes about mean.
+func (d *logDevice) runAfterIO(mean time.Duration, action func()) {
+	w, owner := d.machine.world, d.machine.process
+	owner.runAfter(w.drawDelay(mean), func() {
+		if w.now < d.stalledUntil {
+			d.runAfterIO(max(mean, 20*time.Millisecond), action)
+		} else {
+			action()
+		}
+	})
+}
+
+// requestSync makes every appended record durable after a delay.
+func (d *logDevice) requestSync() {
+	if d.syncStart == 0 {
+		d.syncStart = d.machine.world.now + 1
+		d.runAfterIO(d.machine.world.syncDelay, d.finishSync)
+	}
+}
+
+func (d *logDevice) finishSync() {
+	w, owner, previous := d.machine.world, d.machine.process, d.log.GetDurable()
+	// A full disk usually has its reserve left, so only some allocations fail.
+	d.files.Full = d.isFull() && w.drawChance(0.5)
+	durable, err := d.log.Sync()
+	d.syncDuration = max(w.now-d.syncStart, 0)
+	d.syncStart, d.files.Full = 0, false
+	if errors.Is(err, wal.ErrDiskFull) {
+		w.counters["path: sync retried on a full disk"]++
+		owner.runAfter(diskFullRetryDelay, d.requestSync)
+	} else {
+		d.exitOnError(err)
+	}
+	if durable == previous {
+		return
+	}
+	d.lastBatchStart = previous
+	if w.drawChance(0.2) {
+		owner.runAfter(w.drawDelay(w.syncDelay/4), func() { d.onSynced(durable) })
+	} else {
+		d.onSynced(durable)
+	}
+}
+
+// handleStop may stop in the middle of a sync.
+func (d *logDevice) handleStop(losesPower bool) {
+	w := d.machine.world
+	if d.log != nil && d.syncStart != 0 && w.drawChance(0.5) {
+		d.files.FailOperation(1 + w.random.IntN(4))
+		_, _ = d.log.Sync() // The process does not live to see the result.
+	}
+	d.files.FailOperation(0)
+	if losesPower && d.files.LosePower(w.random) {
+		w.counters["path: power loss during a WAL write"]++
+	}
+	d.log = nil
+}
+
+// corruptSyncedBatch flips a bit in the first record or the header of a segment, unless that is the last batch. Damage
+// to the last batch is indistinguishable from a torn write, so it is a rollback and not corruption.
+func (d *logDevice) corruptSyncedBatch() bool {
+	w := d.machine.world
+	if d.log == nil {
+		return false
+	}
+	for _, path := range d.files.ListPaths() {
+		var start id.Position
+		_, err := fmt.Sscanf(filepath.Base(path), "%016x", &start)
+		if err == nil && start >= d.log.GetFirst() && start < d.lastBatchStart && w.drawChance(0.5) {
+			const damagedPrefixLength = 30
+			d.files.GetContent(path)[w.random.IntN(damagedPrefixLength)] ^= 1 << w.random.IntN(8)
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,277 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// maxFaultDuration bounds a crash, a pause, a partition and a disk fault.
+const maxFaultDuration = 3 * time.Second
+
+// injector injects the faults.
+type injector struct {
+	world     *world
+	isEnabled bool
+	// faults holds each enabled fault as often as its weight.
+	faults []fault
+	// suspensionCount is the number of disk rollbacks whose witnesses must stay reachable.
+	suspensionCount int
+	hasLostManager  bool
+	// resigned is the process of the latest leader that has resigned, or nil.
+	resigned *process
+	// nextTriggerTime keeps the faults that reconfigurations trigger from preventing all progress.
+	nextTriggerTime time.Duration
+}
+
+type fault struct {
+	name   string
+	weight int
+	// inject returns false if the fault is not possible now.
+	inject func(i *injector) bool
+}
+
+func listFaults() []fault {
+	withServer := func(inject func(*injector, *machine)) func(*injector) bool {
+		return func(i *injector) bool {
+			inject(i, i.chooseFaultTarget())
+			return true
+		}
+	}
+	always := func(inject func(*world)) func(*injector) bool {
+		return func(i *injector) bool {
+			inject(i.world)
+			return true
+		}
+	}
+	return []fault{
+		{"process killed", 3, withServer((*injector).killProcess)},
+		{"power loss", 3, withServer((*injector).cutPower)},
+		{"pause", 2, withServer((*injector).pauseProcess)},
+		{"machine isolated", 2, withServer((*injector).isolateMachine)},
+		{"one-way isolation", 1, withServer((*injector).isolateOneWay)},
+		{"network split", 2, always(splitNetwork)},
+		{"partial partition", 2, always(cutRandomLinks)},
+		{"power loss on all machines", 1, always(cutAllPower)},
+		{"clock jump", 1, always(stepClock)},
+		{"handover and restart", 1, (*injector).restartGracefully},
+		{"disk stall", 1, (*injector).stallDisk},
+		{"disk full", 1, (*injector).fillDisk},
+		{"I/O error", 1, (*injector).failDiskOperation},
+		{"empty node disk", 1, (*injector).eraseNodeDisk},
+		{"old node disk", 2, (*injector).rollBackNodeDisk},
+		{"corrupt node WAL", 1, (*injector).corruptNodeDisk},
+		{"empty, old or corrupt manager disk", 2, (*injector).damageManagerDisk},
+		{"all manager disks erased", 1, (*injector).eraseManager},
+		{"primary moved", 2, always(func(w *world) { w.operator.movePrimary() })},
+		{"replica count changed", 3, always(func(w *world) { w.operator.changeReplicaCount() })},
+		{"node drained", 4, always(func(w *world) { w.operator.drainNode() })},
+		{"node removed", 1, func(i *injector) bool { return i.world.operator.replaceNode() }},
+		{"manager member removed", 1, func(i *injector) bool { return i.world.operator.removeManager() }},
+		{"table created and dropped", 1, func(i *injector) bool { return i.world.operator.createExtraTable() }},
+		{"leadership transferred", 1, (*injector).transferLeadership},
+		{"scrub", 1, runOnNode(func(n *node) { n.setTime(chooseValue(n.world.random, n.shards...)).StartScrub() })},
+		{"worker drained", 1, runOnNode((*node).drainWorker)},
+	}
+}
+
+// startFaults enables a random subset of the faults.
+func (i *injector) startFaults() {
+	w := i.world
+	for len(i.faults) == 0 {
+		share := chooseValue(w.random, 0.3, 0.6, 1)
+		for _, candidate := range listFaults() {
+			if w.drawChance(share) {
+				i.faults = append(i.faults, slices.Repeat([]fault{candidate}, candidate.weight)...)
+			}
+		}
+	}
+	i.isEnabled, w.network.isUnreliable = true, true
+	i.injectFaults()
+}
+
+func (i *injector) isActive() bool { return i.isEnabled && i.suspensionCount == 0 }
+
+// canSuspendFaults is false while an earlier fault still has to end a process.
+func (i *injector) canSuspendFaults() bool {
+	return i.isActive() && (i.resigned == nil || i.resigned.machine.process != i.resigned)
+}
+
+func (i *injector) injectFaults() {
+	w := i.world
+	if !i.isEnabled {
+		return
+	}
+	w.runAfter(w.drawDelay(w.faultInterval), i.injectFaults)
+	if chosen := chooseValue(w.random, i.faults...); i.isActive() && chosen.inject(i) {
+		w.writeTrace("FAULT %s", chosen.name)
+		w.counters["fault: "+chosen.name]++
+	}
+}
+
+func (i *injector) drawDuration() time.Duration {
+	return chooseValue(i.world.random, i.world.drawTailDelay(maxFaultDuration), i.world.drawDelay(maxFaultDuration/3))
+}
+
+// chooseFaultTarget returns any machine but a client, with a preference for the manager leader.
+func (i *injector) chooseFaultTarget() *machine {
+	w := i.world
+	if leader := w.findLeader(); leader != nil && w.drawChance(0.1) {
+		return leader.machine
+	}
+	if w.drawChance(0.5) {
+		return chooseValue(w.random, w.nodes...).machine
+	}
+	return chooseValue(w.random, w.machines[:len(w.machines)-len(w.clients)]...)
+}
+
+func (i *injector) killProcess(faultTarget *machine) {
+	faultTarget.restartAfter(i.drawDuration(), false)
+}
+
+func (i *injector) cutPower(faultTarget *machine) { faultTarget.restartAfter(i.drawDuration(), true) }
+
+func (i *injector) pauseProcess(faultTarget *machine) {
+	if paused := faultTarget.process; paused != nil {
+		i.world.writeTrace("%s pauses", faultTarget.name)
+		paused.isPaused = true
+		i.world.runAfter(i.drawDuration(), paused.resumeActions)
+	}
+}
+
+// isolateMachine leaves the target reachable for some clients, which then talk to a stale primary.
+func (i *injector) isolateMachine(faultTarget *machine) {
+	w := i.world
+	w.writeTrace("%s is isolated", faultTarget.name)
+	companion := chooseValue(w.random, w.clients...).machine
+	w.cutLinks(i.drawDuration(), func(from, to *machine) bool {
+		return (from == faultTarget || to == faultTarget) && from != companion && to != companion
+	})
+}
+
+func (i *injector) isolateOneWay(faultTarget *machine) {
+	isOutbound := i.world.drawChance(0.5)
+	i.world.writeTrace("%s is isolated, outbound: %v", faultTarget.name, isOutbound)
+	i.world.cutLinks(i.drawDuration(), func(from, to *machine) bool {
+		return isOutbound && from == faultTarget || !isOutbound && to == faultTarget
+	})
+}
+
+// isolateFromNodes leaves the target's links to the manager and the clients intact.
+func (i *injector) isolateFromNodes(faultTarget *machine) {
+	i.world.writeTrace("%s is cut off from most nodes", faultTarget.name)
+	companion := chooseValue(i.world.random, i.world.nodes...).machine
+	i.world.cutLinks(i.drawDuration(), func(from, to *machine) bool {
+		_, isToNode := to.program.(*node)
+		return from == faultTarget && isToNode && to != companion
+	})
+}
+
+func splitNetwork(w *world) {
+	sides := w.random.Uint64()
+	w.cutLinks(w.injector.drawDuration(), func(from, to *machine) bool { return sides>>from.index&1 != sides>>to.index&1 })
+}
+
+func cutRandomLinks(w *world) {
+	share := chooseValue(w.random, 0.1, 0.3)
+	w.cutLinks(w.injector.drawDuration(), func(_, _ *machine) bool { return w.drawChance(share) })
+}
+
+func cutAllPower(w *world) {
+	for _, faultTarget := range w.machines[:len(w.managers)+len(w.nodes)] {
+		faultTarget.restartAfter(w.drawTailDelay(time.Second), true)
+	}
+}
+
+func stepClock(w *world) {
+	faultTarget := chooseValue(w.random, w.machines...)
+	step := chooseValue(w.random, 10*time.Millisecond, time.Second, time.Minute, time.Hour)
+	step = chooseValue(w.random, step, -step)
+	faultTarget.wallOffset = id.Time(step / time.Microsecond)
+	w.writeTrace("the clock of %s is off by %v", faultTarget.name, step)
+}
+
+// runOnNode returns a fault that runs action on an active node.
+func runOnNode(action func(*node)) func(*injector) bool {
+	return func(i *injector) bool {
+		target := chooseValue(i.world.random, i.world.nodes...)
+		if !target.isRunning() || !target.isActive {
+			return false
+		}
+		target.process.runAction(func() { action(target) })
+		return true
+	}
+}
+
+func (i *injector) restartGracefully() bool {
+	w := i.world
+	return runOnNode(func(target *node) {
+		target.agent.BeginHandover(target.process.getTime())
+		deadline := w.now + time.Second
+		var poll func()
+		poll = func() {
+			if i.suspensionCount == 0 && (target.agent.IsHandoverComplete() || w.now > deadline) {
+				target.process.exitAndRestart()
+			}
+			target.process.runAfter(20*time.Millisecond, poll)
+		}
+		target.process.runAfter(time.Millisecond, poll)
+	})(i)
+}
+
+func (i *injector) transferLeadership() bool {
+	leader := i.world.findLeader()
+	if leader != nil {
+		leader.process.runAction(func() { leader.member.GetConsensus().Resign(leader.process.getTime()) })
+		// A member that has resigned never campaigns again, so it must exit.
+		i.resigned = leader.process
+		leader.process.runAfter(i.world.drawDelay(50*time.Millisecond), leader.process.exitAndRestart)
+	}
+	return leader != nil
+}
+
+// observeOrder and observeReport aim faults at the steps of a reconfiguration, which last only milliseconds.
+func (i *injector) observeOrder(leader *managerMachine, receiver *node, order *wire.Order) {
+	if order.Type == wire.OrderType_ORDER_TYPE_PROMOTE || order.Type == wire.OrderType_ORDER_TYPE_FINALIZE {
+		i.triggerFault(chooseValue(i.world.random, leader.machine, receiver.machine, receiver.machine))
+	}
+}
+
+func (i *injector) observeReport(sender *node, report *wire.Report) {
+	if report.Type == wire.ReportType_REPORT_TYPE_READY || report.Type == wire.ReportType_REPORT_TYPE_SEALED && i.world.drawChance(0.3) {
+		i.triggerFault(sender.machine)
+	}
+}
+
+func (i *injector) triggerFault(faultTarget *machine) {
+	w := i.world
+	if !i.isActive() || w.now < i.nextTriggerTime || !w.drawChance(w.triggerRate) {
+		return
+	}
+	i.nextTriggerTime = w.now + w.drawTailDelay(time.Second)
+	w.runAfter(w.drawDelay(2*(w.networkDelay+w.syncDelay)), func() {
+		if i.isActive() {
+			w.writeTrace("FAULT during a reconfiguration")
+			w.counters["fault: aimed at a reconfiguration step"]++
+			chooseValue(w.random, i.killProcess, i.cutPower, i.pauseProcess, i.isolateMachine, i.isolateOneWay, i.isolateFromNodes)(faultTarget)
+		}
+	})
+}
+
+// healAll ends every fault except clock offsets and the damage to disks, and starts every machine that is not held down.
+func (w *world) healAll() {
+	w.writeTrace("HEAL")
+	w.healNetwork()
+	for _, device := range w.listDevices() {
+		device.stalledUntil, device.fullUntil = 0, 0
+		device.files.FailOperation(0)
+	}
+	for _, healed := range w.machines {
+		if healed.process != nil {
+			healed.process.resumeActions()
+		}
+		healed.startMachine()
+	}
+}

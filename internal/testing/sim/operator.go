@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const statusInterval = 400 * time.Millisecond
+
+// operator makes admin calls through random nodes. It rebuilds the manager whenever the status asks for that.
+type operator struct {
+	world *world
+	// status is the latest status, or nil. statusTime is the time of its request.
+	status     *keelsonv1.GetStatusResponse
+	statusTime time.Duration
+	// removalTime is the time of the latest request to remove a manager member, or 0.
+	removalTime time.Duration
+}
+
+// callAdmin makes one attempt, and passes the body of a successful response to receive if that is not nil.
+func (o *operator) callAdmin(method string, request interface{ MarshalVT() ([]byte, error) }, receive func(body []byte)) {
+	w := o.world
+	entry := chooseValue(w.random, w.nodes...)
+	if !entry.isRunning() || entry.clusterID == 0 {
+		return
+	}
+	invocation := &wire.Request{Admin: &wire.Invocation{Method: method, Body: mustMarshal(request)}, TimeoutMs: 3000}
+	entry.process.runAction(func() {
+		entry.agent.ForwardAdmin(entry.process.getTime(), invocation, func(response *wire.Response) {
+			if response.Code != wire.Code_CODE_OK {
+				w.writeTrace("%s through %s failed: %v %s", method, entry.name, response.Code, response.Message)
+				return
+			}
+			w.counters["admin: "+method]++
+			if receive != nil {
+				w.runAfter(0, func() { receive(response.Body) })
+			}
+		})
+	})
+}
+
+func (o *operator) pollStatus() {
+	w, requestTime := o.world, o.world.now
+	w.runAfter(statusInterval, o.pollStatus)
+	o.callAdmin("GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) {
+		o.status, o.statusTime = &keelsonv1.GetStatusResponse{}, requestTime
+		mustSucceed(o.status.UnmarshalVT(body))
+		w.writeTrace("status: %v", o.status)
+		if o.status.TableCount > 1 {
+			o.dropExtraTables()
+		}
+		if o.removalTime != 0 {
+			o.addMissingManagers()
+		}
+		if o.status.RebuildRequired {
+			o.callAdmin("RebuildManager", &keelsonv1.RebuildManagerRequest{}, nil)
+		}
+	})
+}
+
+func (o *operator) movePrimary() {
+	w := o.world
+	o.callAdmin("MovePrimary", &keelsonv1.MovePrimaryRequest{
+		Partition: uint32(w.random.IntN(w.partitionCount)), Node: chooseValue(w.random, w.nodes...).name,
+	}, nil)
+}
+
+func (o *operator) changeReplicaCount() {
+	w := o.world
+	o.callAdmin("SetReplicas", &keelsonv1.SetReplicasRequest{ReplicaCount: uint32(min(3+w.random.IntN(3), w.nodeCount))}, nil)
+}
+
+func (o *operator) drainNode() {
+	w := o.world
+	drained := chooseValue(w.random, w.nodes...)
+	o.startDrain(drained, w.drawChance(0.2))
+	w.runAfter(w.drawDelay(time.Second), func() { o.undrainNode(drained) })
+}
+
+func (o *operator) startDrain(drained *node, keepsReplicas bool) {
+	o.callAdmin("DrainNode", &keelsonv1.DrainNodeRequest{Node: drained.name, KeepReplicas: keepsReplicas}, nil)
+}
+
+func (o *operator) undrainNode(drained *node) {
+	o.callAdmin("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: drained.name}, nil)
+}
+
+// createExtraTable creates a table without a workload, which the next status causes to be dropped.
+func (o *operator) createExtraTable() bool {
+	if !o.world.oracle.isTableSettled() {
+		return false
+	}
+	o.callAdmin("CreateTable", &keelsonv1.CreateTableRequest{Name: "extra", PartitionCount: 2}, nil)
+	return true
+}
+
+func (o *operator) dropExtraTables() {
+	o.callAdmin("ListTables", &keelsonv1.ListTablesRequest{}, func(body []byte) {
+		var response keelsonv1.ListTablesResponse
+		mustSucceed(response.UnmarshalVT(body))
+		for _, table := range response.Tables {
+			if table.Name != routing.DefaultTableName {
+				o.callAdmin("DropTable", &keelsonv1.DropTableRequest{Table: table.Name}, nil)
+			}
+		}
+	})
+}
+
+// replaceNode removes a node whose disk has died. The machine later joins with an empty one.
+func (o *operator) replaceNode() bool {
+	w := o.world
+	faultTarget := w.injector.chooseRedundantNode()
+	if faultTarget == nil {
+		return false
+	}
+	faultTarget.mayBeRemoved = true
+	faultTarget.restartAfter(w.drawDelay(time.Second), false)
+	faultTarget.eraseDisk()
+	w.runAfter(w.drawDelay(200*time.Millisecond), func() { o.callAdmin("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: faultTarget.name}, nil) })
+	return true
+}
+
+// removeManager removes a member. The member then erases its disk, and a later status causes it to be added again.
+func (o *operator) removeManager() bool {
+	w := o.world
+	if len(w.managers) == 1 || !w.areManagersIntact() {
+		return false
+	}
+	o.removalTime = w.now
+	o.callAdmin("RemoveManager", &keelsonv1.RemoveManagerRequest{Address: chooseValue(w.random, w.managers...).address}, nil)
+	return true
+}
+
+// isRemovalInFlight reports whether a delayed copy of a request to remove a member can still arrive.
+func (o *operator) isRemovalInFlight() bool {
+	return o.removalTime != 0 && o.world.now < o.removalTime+maxMessageDelay+maxFaultDuration
+}
+
+func (o *operator) addMissingManagers() {
+	o.callAdmin("ListManagers", &keelsonv1.ListManagersRequest{}, func(body []byte) {
+		var response keelsonv1.ListManagersResponse
+		mustSucceed(response.UnmarshalVT(body))
+		for _, m := range o.world.managers {
+			if !slices.ContainsFunc(response.Managers, func(listed *keelsonv1.ManagerInfo) bool { return listed.Address == m.address }) {
+				o.callAdmin("AddManager", &keelsonv1.AddManagerRequest{Address: m.address}, nil)
+			}
+		}
+	})
+}

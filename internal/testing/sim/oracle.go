@@ -1,0 +1,338 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// oracle observes all machines and checks the invariants that clients cannot see, at the event that breaks them.
+type oracle struct {
+	world *world
+	// partitions holds the partitions of the default table, which is the first one. records also holds all others.
+	partitions []*partitionRecord
+	records    map[id.Partition]*partitionRecord
+	stores     map[id.Store]*storeRecord
+}
+
+// partitionRecord is the true history of a partition.
+type partitionRecord struct {
+	id id.Partition
+	// entries holds the committed entries by index.
+	entries map[id.Index]committedEntry
+	// lastIndex is the highest committed index.
+	lastIndex id.Index
+	// configurations holds the latest settled configuration, followed by the later ones that were promoted.
+	configurations []*wire.Configuration
+	isSettled      bool
+	// current is the latest configuration that the manager has finalized, or nil.
+	current *wire.Configuration
+	// primaries holds the numbers under which a replica has written a ConfigChange entry as the primary.
+	primaries map[id.Number]bool
+}
+
+type committedEntry struct {
+	number    id.Number
+	batchHash uint64
+	// digest is that of the data after the entry, if hasDigest is set.
+	digest    uint64
+	hasDigest bool
+}
+
+// storeRecord describes what a store has written. It outlives the store.
+type storeRecord struct {
+	durable  id.Position
+	replicas map[id.Partition]*replicaRecord
+	// isDamaged means that a fault has corrupted, erased or rolled back the store.
+	isDamaged bool
+}
+
+type replicaRecord struct {
+	// entries holds every entry that was appended at each index, oldest first.
+	entries map[id.Index][]writtenValue
+	// bases and promises hold the log bases and the promised numbers that were appended, oldest first.
+	bases, promises []writtenValue
+}
+
+// writtenValue is a value with the WAL position at which it becomes durable.
+type writtenValue struct {
+	value uint64
+	end   id.Position
+}
+
+// findDurableValue returns the latest durable value, or 0.
+func findDurableValue(values []writtenValue, durable id.Position) uint64 {
+	for _, written := range slices.Backward(values) {
+		if written.end <= durable {
+			return written.value
+		}
+	}
+	return 0
+}
+
+func newOracle(w *world) oracle {
+	return oracle{world: w, records: map[id.Partition]*partitionRecord{}, stores: map[id.Store]*storeRecord{}}
+}
+
+func (o *oracle) getPartition(partitionID id.Partition) *partitionRecord {
+	record := o.records[partitionID]
+	if record == nil {
+		record = &partitionRecord{id: partitionID, entries: map[id.Index]committedEntry{}, primaries: map[id.Number]bool{}}
+		if o.records[partitionID] = record; len(o.partitions) == 0 || o.partitions[0].id.GetTable() == partitionID.GetTable() {
+			o.partitions = append(o.partitions, record)
+		}
+	}
+	return record
+}
+
+func (o *oracle) getStore(store id.Store) *storeRecord {
+	if o.stores[store] == nil {
+		o.stores[store] = &storeRecord{replicas: map[id.Partition]*replicaRecord{}}
+	}
+	return o.stores[store]
+}
+
+func (s *storeRecord) getReplica(partitionID id.Partition) *replicaRecord {
+	if s.replicas[partitionID] == nil {
+		s.replicas[partitionID] = &replicaRecord{entries: map[id.Index][]writtenValue{}}
+	}
+	return s.replicas[partitionID]
+}
+
+func (o *oracle) observeDurable(n *node) {
+	store := o.getStore(n.storeID)
+	store.durable = max(store.durable, n.device.log.GetDurable())
+}
+
+func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position) {
+	partitionID := id.Partition(record.Partition)
+	written := o.getStore(n.storeID).getReplica(partitionID)
+	if state := record.State; state != nil {
+		written.promises = append(written.promises, writtenValue{state.Promised, end})
+		if !state.Tombstone {
+			written.bases = append(written.bases, writtenValue{state.Base.GetIndex(), end})
+		}
+	}
+	if entry := record.Entry; entry != nil {
+		written.entries[id.Index(entry.Index)] = append(written.entries[id.Index(entry.Index)], writtenValue{entry.Number, end})
+	}
+}
+
+// checkActivation requires that an old disk is not activated if a witness can tell. It then forgets the records that
+// the last crash has lost, because their positions will be reused.
+func (o *oracle) checkActivation(n *node) {
+	store, end := o.getStore(n.storeID), n.device.log.GetEnd()
+	if witness := o.findWitness(n, end); witness != nil {
+		o.world.reportViolation("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, witness.name, witness.witnessedPositions[n.storeID])
+	}
+	store.durable = end
+	isLost := func(written writtenValue) bool { return written.end > end }
+	for written := range maps.Values(store.replicas) {
+		written.bases, written.promises = slices.DeleteFunc(written.bases, isLost), slices.DeleteFunc(written.promises, isLost)
+		for index, values := range written.entries {
+			written.entries[index] = slices.DeleteFunc(values, isLost)
+		}
+	}
+}
+
+// findWitness returns a node that has seen a position beyond end and is a voter of a partition together with n, or nil.
+func (o *oracle) findWitness(n *node, end id.Position) *node {
+	for _, peer := range o.world.nodes {
+		if peer.witnessedPositions[n.storeID] <= end || o.getStore(peer.storeID).isDamaged {
+			continue
+		}
+		for _, record := range o.partitions {
+			if !slices.ContainsFunc(record.listVoterSets(), func(voters []*wire.Member) bool {
+				return !listsStore(voters, peer.storeID) || !listsStore(voters, n.storeID)
+			}) {
+				return peer
+			}
+		}
+	}
+	return nil
+}
+
+// checkRetirement requires that only a damaged store is retired.
+func (o *oracle) checkRetirement(n *node, cause error) {
+	if !o.getStore(n.storeID).isDamaged && !n.mayBeRemoved {
+		o.world.reportViolation("%s retired an undamaged store: %v", n.name, cause)
+	}
+}
+
+// checkWrite requires that all replicas apply the same entries, and that complete replicas have the same data.
+func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPartition, batch partition.Batch, isEntry bool) {
+	record, index := o.getPartition(partitionID), id.Index(stored.progress.AppliedIndex)
+	entry, isKnown := record.entries[index]
+	if isEntry {
+		store := o.getStore(n.storeID)
+		number := id.Number(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
+		switch hash := xxh3.Hash(batch); {
+		case !isKnown:
+			entry, isKnown = committedEntry{number: number, batchHash: hash}, true
+			record.entries[index], record.lastIndex = entry, max(record.lastIndex, index)
+			o.checkQuorum(record, index)
+		case entry.batchHash != hash || entry.number != number && !store.isDamaged:
+			o.world.reportViolation("committed entry lost: %s applied entry (%v, %d) of partition %v, but (%v, %d) was applied before",
+				n.name, number, index, partitionID, entry.number, index)
+		}
+	}
+	if !isKnown || len(stored.progress.CopyCursor) > 0 || stored.progress.AppliedIndex < stored.progress.CopyIndex {
+		return
+	}
+	if entry.hasDigest && entry.digest != stored.digest {
+		o.world.reportViolation("replicas diverged: the data of partition %v at index %d on %s differs from another replica's", partitionID, index, n.name)
+	}
+	entry.digest, entry.hasDigest = stored.digest, true
+	record.entries[index] = entry
+}
+
+// checkQuorum requires that a write quorum of the current configuration has written a committed entry to disk.
+func (o *oracle) checkQuorum(record *partitionRecord, index id.Index) {
+	number := record.entries[index].number
+	if record.current != nil && !hasMajority(record.current.NewVoters, func(member *wire.Member) bool {
+		store := o.getStore(id.Store(member.StoreId))
+		written := store.getReplica(record.id)
+		return id.Index(findDurableValue(written.bases, store.durable)) >= index ||
+			id.Number(findDurableValue(written.entries[index], store.durable)) == number
+	}) {
+		o.world.reportViolation("no write quorum: committed entry (%v, %d) of partition %v is not on a majority of the disks of configuration %v",
+			number, index, record.id, id.Number(record.current.Number))
+	}
+}
+
+func hasMajority(members []*wire.Member, isCounted func(*wire.Member) bool) bool {
+	count := 0
+	for _, member := range members {
+		if isCounted(member) {
+			count++
+		}
+	}
+	return 2*count > len(members)
+}
+
+func (o *oracle) observeOrder(order *wire.Order) {
+	record := o.getPartition(id.Partition(order.Partition))
+	index := slices.IndexFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number == order.Number })
+	switch {
+	case order.Type == wire.OrderType_ORDER_TYPE_PROMOTE && index < 0:
+		o.checkPromotion(record, order)
+		record.configurations = append(record.configurations, &wire.Configuration{
+			Number: order.Number, OldVoters: slices.Clone(order.Configuration.OldVoters), NewVoters: slices.Clone(order.Configuration.NewVoters),
+		})
+		// The manager can finalize a configuration and start the next one without a FINALIZE order.
+		if order.Number > record.current.GetNumber() {
+			record.current = &wire.Configuration{Number: order.Number - 1, NewVoters: slices.Clone(order.Configuration.OldVoters)}
+		}
+	case order.Type == wire.OrderType_ORDER_TYPE_FINALIZE && index >= 0 && order.Number > record.current.GetNumber():
+		record.current = record.configurations[index]
+		if len(record.current.OldVoters) != len(record.current.NewVoters) || !haveSameNodes(record.current.OldVoters, record.current.NewVoters) {
+			o.world.counters["path: membership change finalized"]++
+		}
+		// After a rebuild, the erased manager's order can follow a commit under a newer generation.
+		if record.lastIndex != 0 && record.entries[record.lastIndex].number.GetGeneration() <= id.Number(order.Number).GetGeneration() {
+			o.checkQuorum(record, record.lastIndex)
+		}
+	}
+}
+
+// checkPromotion requires that the log on which a new primary starts holds every committed entry.
+func (o *oracle) checkPromotion(record *partitionRecord, order *wire.Order) {
+	committed := uint64(record.entries[record.lastIndex].number)
+	if order.Number > committed && (order.LastNumber < committed || id.Index(order.LastIndex) < record.lastIndex) {
+		o.world.reportViolation("committed entry lost: %v of partition %v starts from entry (%v, %d), but (%v, %d) is committed",
+			id.Number(order.Number), record.id, id.Number(order.LastNumber), order.LastIndex, id.Number(committed), record.lastIndex)
+	}
+}
+
+func haveSameNodes(a, b []*wire.Member) bool {
+	return !slices.ContainsFunc(a, func(member *wire.Member) bool {
+		return !slices.ContainsFunc(b, func(other *wire.Member) bool { return other.NodeId == member.NodeId })
+	})
+}
+
+func (o *oracle) observeReport(n *node, report *wire.Report) {
+	record := o.getPartition(id.Partition(report.Partition))
+	store := o.getStore(n.storeID)
+	if promised := findDurableValue(store.getReplica(record.id).promises, store.durable); report.Type == wire.ReportType_REPORT_TYPE_SEALED &&
+		promised < report.Number {
+		o.world.reportViolation("promise not durable: %s reported Seal(%v) of partition %v with %v on disk",
+			n.name, id.Number(report.Number), record.id, id.Number(promised))
+	}
+	if !report.Settled {
+		return
+	}
+	record.isSettled = true
+	record.configurations = slices.DeleteFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number < report.Promised })
+	for _, known := range record.configurations {
+		if known.Number == report.Promised {
+			known.OldVoters = nil
+		}
+	}
+}
+
+func (o *oracle) observePrimary(n *node, primary *replica.Primary) {
+	record := o.getPartition(primary.GetID())
+	o.world.writeTrace("%s is the primary of partition %v under %v (%[3]d)", n.name, primary.GetID(), primary.GetNumber())
+	o.world.counters["path: primary started"]++
+	if record.primaries[primary.GetNumber()] {
+		o.world.reportViolation("two primaries: number %v of partition %v was started again by %s", primary.GetNumber(), primary.GetID(), n.name)
+	}
+	record.primaries[primary.GetNumber()] = true
+	observed := checker.Primary{Partition: primary.GetID(), Number: primary.GetNumber(), Node: n.id, Started: true}
+	for _, voter := range primary.GetConfiguration().NewVoters {
+		observed.Voters = append(observed.Voters, fmt.Sprint(voter.NodeId))
+	}
+	slices.Sort(observed.Voters)
+	o.world.history.Primaries = append(o.world.history.Primaries, observed)
+}
+
+// listVoterSets returns every voter set that a recovery of the partition may need.
+func (r *partitionRecord) listVoterSets() (sets [][]*wire.Member) {
+	for _, configuration := range r.configurations {
+		if sets = append(sets, configuration.NewVoters); len(configuration.OldVoters) > 0 {
+			sets = append(sets, configuration.OldVoters)
+		}
+	}
+	return sets
+}
+
+// isTableSettled reports whether each partition has completed a reconfiguration.
+func (o *oracle) isTableSettled() bool {
+	return len(o.partitions) == o.world.partitionCount &&
+		!slices.ContainsFunc(o.partitions, func(record *partitionRecord) bool { return !record.isSettled })
+}
+
+// hasDamagedVoter reports whether any partition still lists a damaged store.
+func (o *oracle) hasDamagedVoter() bool {
+	return slices.ContainsFunc(o.partitions, func(record *partitionRecord) bool {
+		return slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
+			return o.getStore(id.Store(member.StoreId)).isDamaged
+		})
+	})
+}
+
+// canLoseStore reports whether every partition keeps a quorum of undamaged stores without store. It is false while a
+// node runs on a damaged store: that store still counts as healthy, so the manager may shrink a voter set around it.
+func (o *oracle) canLoseStore(store id.Store) bool {
+	if slices.ContainsFunc(o.world.nodes, func(n *node) bool { return o.getStore(n.storeID).isDamaged }) {
+		return false
+	}
+	for _, record := range o.partitions {
+		for _, voters := range record.listVoterSets() {
+			if !hasMajority(voters, func(member *wire.Member) bool {
+				return id.Store(member.StoreId) != store && !o.getStore(id.Store(member.StoreId)).isDamaged
+			}) {
+				return false
+			}
+		}
+	}
+	return o.isTableSettled()
+}

@@ -1,0 +1,235 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// primaryTimeout is the time within which a partition with a quorum must serve again.
+	primaryTimeout = 30 * time.Second
+	// repairTimeout is the time within which a healed cluster must be fully replicated.
+	repairTimeout = time.Minute
+	// settleTimeout allows for the longest backoff of a workflow's message or effect.
+	settleTimeout = 3 * time.Minute
+)
+
+func (w *world) runPhases() {
+	if w.drawChance(0.8) {
+		w.waitForTable()
+	}
+	w.injector.startFaults()
+	w.runFor(w.faultDuration)
+	w.injector.isEnabled, w.workload.isStopped = false, true
+	w.runUntil(noDeadline, func() bool { return w.injector.suspensionCount == 0 })
+	if w.oracle.isTableSettled() {
+		w.checkLivenessWithMajority()
+	}
+	w.checkFinalState()
+}
+
+func (w *world) waitForTable() {
+	if !w.runUntil(primaryTimeout, w.oracle.isTableSettled) {
+		w.reportViolation("liveness: the table has no primaries after %v without faults", primaryTimeout)
+	}
+}
+
+// chooseMajority returns a smallest majority of the nodes and manager members that includes the manager's quorum.
+func (w *world) chooseMajority() []*machine {
+	managerCount := len(w.managers)/2 + 1
+	// Members that have lost their logs are not part of the manager's quorum, and a rebuild needs all members.
+	if w.injector.hasLostManager || w.operator.removalTime != 0 ||
+		!w.areManagersIntact() && w.counters["fault: empty, old or corrupt manager disk"] > 0 {
+		managerCount = len(w.managers)
+	}
+	var majority []*machine
+	for _, index := range w.random.Perm(len(w.managers))[:managerCount] {
+		majority = append(majority, w.managers[index].machine)
+	}
+	nodeCount := (len(w.managers)+len(w.nodes))/2 + 1 - (len(w.managers)/2 + 1)
+	for _, index := range w.random.Perm(len(w.nodes))[:min(nodeCount+w.random.IntN(2), len(w.nodes))] {
+		majority = append(majority, w.nodes[index].machine)
+	}
+	return majority
+}
+
+// checkLivenessWithMajority heals only a majority. Each partition with a quorum in it must then accept a write.
+func (w *world) checkLivenessWithMajority() {
+	majority := w.chooseMajority()
+	w.writeTrace("PHASE liveness")
+	var minority []*machine
+	for _, excluded := range w.machines[:len(w.managers)+len(w.nodes)] {
+		if slices.Contains(majority, excluded) {
+			continue
+		}
+		w.writeTrace("%s is outside the majority", excluded.name)
+		if minority = append(minority, excluded); w.drawChance(0.5) {
+			excluded.isHeldDown = true
+			excluded.stopProcess(true)
+		}
+	}
+	w.healAll()
+	w.cutLinks(noDeadline, func(from, to *machine) bool { return slices.Contains(minority, from) != slices.Contains(minority, to) })
+
+	var waiting []*partitionRecord
+	isOver := false
+	for _, record := range w.oracle.partitions {
+		waiting = append(waiting, record)
+		w.probePartition(record.id, &isOver, func() {
+			w.counters["path: write accepted with a bare majority"]++
+			waiting = slices.DeleteFunc(waiting, func(other *partitionRecord) bool { return other == record })
+		})
+	}
+	findOverdue := func() int {
+		return slices.IndexFunc(waiting, func(record *partitionRecord) bool { return w.hasQuorumIn(record, majority) })
+	}
+	if !w.runUntil(primaryTimeout, func() bool { return findOverdue() < 0 }) {
+		w.reportViolation("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v", waiting[findOverdue()].id, primaryTimeout)
+	}
+	isOver = true
+}
+
+// probePartition repeats a write until it succeeds or isOver is set.
+func (w *world) probePartition(partitionID id.Partition, isOver *bool, onSuccess func()) {
+	key := &keyState{}
+	for suffix := 0; key.name == "" || w.findPartition(key.name) != partitionID; suffix++ {
+		key.name = fmt.Sprint("probe-", len(w.workload.items), "-", suffix)
+	}
+	w.workload.items = append(w.workload.items, key)
+	var sendWrite func()
+	sendWrite = func() {
+		w.workload.startWrite(w.clients[0], key, func(succeeded bool) {
+			if succeeded {
+				onSuccess()
+			} else if !*isOver {
+				w.runAfter(100*time.Millisecond, sendWrite)
+			}
+		})
+	}
+	sendWrite()
+}
+
+func listsStore(voters []*wire.Member, store id.Store) bool {
+	return slices.ContainsFunc(voters, func(member *wire.Member) bool { return id.Store(member.StoreId) == store })
+}
+
+// hasQuorumIn reports whether the undamaged stores of machines are a quorum of the partition's current configuration.
+// If that is not known, or after a rebuild of the manager, it requires a quorum of every candidate.
+func (w *world) hasQuorumIn(record *partitionRecord, machines []*machine) bool {
+	sets := record.listVoterSets()
+	if current := w.findCurrentVoters(record.id); current != nil && !w.injector.hasLostManager {
+		sets = slices.DeleteFunc(sets, func(voters []*wire.Member) bool {
+			return len(voters) != len(current) || !haveSameNodes(voters, current)
+		})
+	}
+	for _, voters := range sets {
+		if !hasMajority(voters, func(member *wire.Member) bool {
+			return slices.Contains(machines, w.nodesByID[id.Node(member.NodeId)].machine) && !w.oracle.getStore(id.Store(member.StoreId)).isDamaged
+		}) {
+			return false
+		}
+	}
+	return len(sets) > 0
+}
+
+// findCurrentVoters returns the nodes that the member with the latest state lists for a partition, or nil.
+func (w *world) findCurrentVoters(partitionID id.Partition) (voters []*wire.Member) {
+	table := routing.New()
+	for _, m := range w.managers {
+		if m.member != nil && m.member.GetState() != nil && m.member.GetState().GetRoutingVersion() > table.GetVersion() {
+			table = routing.New()
+			mustSucceed(table.Apply(m.member.GetState().MakeRoutingUpdate(0, 0)))
+		}
+	}
+	route, _ := table.GetRoute(partitionID)
+	for _, voter := range route.ListVoters() {
+		voters = append(voters, &wire.Member{NodeId: uint64(voter)})
+	}
+	return voters
+}
+
+// checkFinalState heals everything, requires full redundancy, reads all data, and checks the history.
+func (w *world) checkFinalState() {
+	w.writeTrace("PHASE final")
+	w.workload.isStopped = true
+	for _, healed := range w.machines {
+		healed.isHeldDown = false
+	}
+	w.healAll()
+	w.waitForRepair()
+	if !w.runUntil(2*operationTimeout, w.areClientsIdle) {
+		w.reportViolation("a client call outlived its timeout")
+	}
+	w.readFinalState(w.workload.items, func(key *keyState, done func(bool)) {
+		w.workload.startScan(w.clients[0], key, &checker.Operation{Final: true, Scan: &checker.Scan{Limit: finalScanLimit}}, done)
+	})
+	for deadline, delay := w.now+settleTimeout, 100*time.Millisecond; len(w.workload.workflows) > 0; delay = min(2*delay, 10*time.Second) {
+		w.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) { w.workload.startWorkflowRead(w.clients[0], key, true, done) })
+		if w.now > deadline || w.areWorkflowsSettled() {
+			break
+		}
+		w.runFor(delay)
+	}
+	if err := checker.Check(&w.history, checker.Options{}).Err(); err != nil {
+		w.reportViolation("history: %v", err)
+	}
+}
+
+func (w *world) areClientsIdle() bool {
+	return !slices.ContainsFunc(w.clients, func(c *client) bool { return c.callCount > 0 })
+}
+
+func (w *world) waitForRepair() {
+	operator, start, nextUndrain := &w.operator, w.now, w.now
+	if !w.runUntil(repairTimeout, func() bool {
+		status := operator.status
+		if status.GetNodesDraining() > 0 && w.now >= nextUndrain {
+			nextUndrain = w.now + statusInterval
+			for _, drained := range w.nodes {
+				operator.undrainNode(drained)
+			}
+		}
+		return operator.statusTime > start && int(status.PartitionCount) == w.partitionCount && !status.RebuildRequired &&
+			status.NodesDown+status.PartitionsWithoutPrimary+status.PartitionsUnderReplicated+status.PartitionsRebuilding == 0
+	}) {
+		w.reportViolation("liveness: the healed cluster is not fully replicated after %v; its status at %v was {%v}", repairTimeout, operator.statusTime, operator.status)
+	}
+}
+
+// readFinalState repeats read for each key until it succeeds.
+func (w *world) readFinalState(states []*keyState, read func(key *keyState, done func(succeeded bool))) {
+	remainingCount := len(states)
+	for _, key := range states {
+		var done func(bool)
+		done = func(succeeded bool) {
+			if succeeded {
+				remainingCount--
+			} else {
+				w.runAfter(100*time.Millisecond, func() { read(key, done) })
+			}
+		}
+		read(key, done)
+	}
+	if !w.runUntil(settleTimeout, func() bool { return remainingCount == 0 }) {
+		w.reportViolation("liveness: %d keys of the healed cluster cannot be read within %v", remainingCount, settleTimeout)
+	}
+}
+
+// areWorkflowsSettled is false while a pending message or delivery could explain a violation.
+func (w *world) areWorkflowsSettled() bool {
+	history := &checker.History{Deliveries: w.history.Deliveries}
+	for _, operation := range w.history.Operations {
+		if operation.Step != nil {
+			history.Operations = append(history.Operations, operation)
+		}
+	}
+	return !slices.ContainsFunc(checker.Check(history, checker.Options{}).Violations, func(found checker.Violation) bool {
+		return found.Property == checker.PropertyLedger || found.Property == checker.PropertyDurability
+	})
+}

@@ -1,0 +1,179 @@
+// Package sim is the deterministic simulator. It runs a whole cluster of production logic in one goroutine, on a
+// simulated clock, network and disks, injects faults, and checks the guarantees. A seed selects the cluster's shape,
+// the workload and the faults, and replays exactly on the same commit. docs/simulation.md is its manual.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
+)
+
+// Result describes one run.
+type Result struct {
+	Seed uint64
+	// Violation is nil if every check passed.
+	Violation     error
+	SimulatedTime time.Duration
+	EventCount    int
+	// Counters counts faults, operations and the protocol paths that the run reached.
+	Counters map[string]int
+	// Digest is a hash of every message and its time. Two runs of one seed have the same digest.
+	Digest uint64
+}
+
+// Run simulates one seed. If trace is not nil, it receives a line for each fault, message and log record.
+func Run(seed uint64, trace io.Writer) Result {
+	w := newWorld(seed, trace)
+	return w.runScenario(w.runPhases)
+}
+
+// parameters are the properties of a run that its seed selects. Varying them widely reaches more states than any
+// fixed mixture does.
+type parameters struct {
+	nodeCount, managerCount, clientCount, workerCount   int
+	rackCount, partitionCount, replicaCount, shardCount int
+	chunkBytes, managerCheckpointBytes                  int
+	checkpointBytes, retentionBytes                     id.Position
+	replaceDelay, balanceDelay                          time.Duration
+	networkDelay, syncDelay, thinkTime                  time.Duration
+	faultDuration, faultInterval                        time.Duration
+	// Probabilities for each message, while the network is unreliable.
+	lossRate, duplicationRate, delayRate float64
+	// triggerRate is the probability that a step of a reconfiguration causes a fault.
+	triggerRate float64
+	// largeValueRate is the probability that a blind put exceeds the size of one APPEND.
+	largeValueRate float64
+}
+
+func chooseValue[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
+
+func drawParameters(random *rand.Rand) parameters {
+	const millisecond, second = time.Millisecond, time.Second
+	p := parameters{
+		nodeCount: 3 + random.IntN(5), managerCount: chooseValue(random, 1, 3, 3, 3, 3, 5),
+		clientCount: 2 + random.IntN(3), workerCount: chooseValue(random, 0, 0, 1, 2),
+		partitionCount: 1 + random.IntN(4), shardCount: 1 + random.IntN(2),
+		chunkBytes:             chooseValue(random, 256, 1024, 8192),
+		managerCheckpointBytes: chooseValue(random, 16<<10, 256<<10, 0),
+		checkpointBytes:        chooseValue[id.Position](random, 32<<10, 64<<10, 256<<10),
+		replaceDelay:           chooseValue(random, 200*millisecond, second, 5*time.Minute),
+		balanceDelay:           chooseValue(random, 100*millisecond, second, 5*second),
+		networkDelay:           chooseValue(random, 100*time.Microsecond, millisecond, 5*millisecond),
+		syncDelay:              chooseValue(random, 200*time.Microsecond, 2*millisecond, 10*millisecond),
+		thinkTime:              chooseValue(random, 40*millisecond, 80*millisecond, 200*millisecond),
+		faultDuration:          chooseValue(random, 4*second, 8*second, 12*second),
+		faultInterval:          chooseValue(random, 100*millisecond, 300*millisecond, 800*millisecond),
+		lossRate:               chooseValue(random, 0, 0, 0.002, 0.02, 0.1),
+		duplicationRate:        chooseValue(random, 0, 0.01, 0.1),
+		delayRate:              chooseValue(random, 0, 0.005, 0.05),
+		triggerRate:            chooseValue(random, 0, 0.03, 0.15, 0.5),
+		largeValueRate:         chooseValue(random, 0, 0, 0, 0, 0, 0.03),
+	}
+	p.replicaCount = min(chooseValue(random, 3, 3, 3, 4, 5), p.nodeCount)
+	p.rackCount = chooseValue(random, 3, 4, p.nodeCount)
+	p.retentionBytes = p.checkpointBytes * chooseValue[id.Position](random, 1, 2, 64)
+	return p
+}
+
+// world is the state of one run.
+type world struct {
+	scheduler
+	parameters
+	seed   uint64
+	random *rand.Rand
+	trace  io.Writer
+
+	machines []*machine
+	nodes    []*node
+	managers []*managerMachine
+	clients  []*client
+	workers  []*worker
+	// nodesByID and managersByAddress are only for lookups: the order of a map's iteration is not reproducible.
+	nodesByID         map[id.Node]*node
+	managersByAddress map[string]*managerMachine
+
+	network    network
+	injector   injector
+	operator   operator
+	workload   workload
+	oracle     oracle
+	history    checker.History
+	counters   map[string]int
+	digest     uint64
+	storeCount int
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	random := rand.New(rand.NewPCG(seed, 0x6b65656c736f6e))
+	return &world{
+		parameters: drawParameters(random), seed: seed, random: random, trace: trace, counters: map[string]int{},
+		nodesByID: map[id.Node]*node{}, managersByAddress: map[string]*managerMachine{},
+	}
+}
+
+// startCluster creates and starts every machine.
+func (w *world) startCluster() {
+	w.writeTrace("parameters %+v", w.parameters)
+	w.oracle = newOracle(w)
+	w.injector.world, w.operator.world, w.workload.world = w, w, w
+	for index := range w.managerCount {
+		w.managers = append(w.managers, newManagerMachine(w, index))
+	}
+	for index := range w.nodeCount {
+		w.nodes = append(w.nodes, newNode(w, index))
+	}
+	for index := range w.workerCount {
+		w.workers = append(w.workers, newWorker(w, index))
+	}
+	for index := range w.clientCount {
+		w.clients = append(w.clients, newClient(w, index))
+	}
+	for _, started := range w.machines {
+		w.runAfter(w.drawDelay(20*time.Millisecond), started.startMachine)
+	}
+	w.operator.pollStatus()
+}
+
+// violation is the panic value that ends a run at a broken guarantee.
+type violation struct{ error }
+
+func (w *world) reportViolation(format string, arguments ...any) {
+	panic(violation{fmt.Errorf(format, arguments...)})
+}
+
+// runScenario runs scenario on a new cluster. A panic of the production logic is a violation too.
+func (w *world) runScenario(scenario func()) (result Result) {
+	defer func() {
+		result = Result{Seed: w.seed, SimulatedTime: w.now, EventCount: w.eventCount, Counters: w.counters, Digest: w.digest}
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			result.Violation = fmt.Errorf("seed %d at %v: %w", w.seed, w.now, cause.error)
+		default:
+			result.Violation = fmt.Errorf("seed %d at %v: panic: %v\n%s", w.seed, w.now, cause, debug.Stack())
+		}
+	}()
+	w.startCluster()
+	scenario()
+	return result
+}
+
+func (w *world) drawChance(probability float64) bool {
+	return probability > 0 && w.random.Float64() < probability
+}
+
+// drawDelay returns a uniform duration in (0, 2*mean].
+func (w *world) drawDelay(mean time.Duration) time.Duration {
+	return 1 + time.Duration(w.random.Int64N(int64(2*mean)))
+}
+
+// drawTailDelay returns a duration up to maximum whose logarithm is roughly uniform over three decimal orders.
+func (w *world) drawTailDelay(maximum time.Duration) time.Duration {
+	return w.drawDelay(maximum / 2 >> w.random.IntN(10))
+}

@@ -1,0 +1,111 @@
+// Command simulate runs a range of simulator seeds in parallel, or traces one. See docs/simulation.md.
+package main
+
+import (
+	"bufio"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/sim"
+)
+
+type options struct {
+	firstSeed, seedCount                  uint64
+	maxViolations                         int
+	printsTrace, printsPaths, checkReplay bool
+}
+
+func main() {
+	var o options
+	flag.Uint64Var(&o.firstSeed, "seed", 0, "first seed")
+	flag.Uint64Var(&o.seedCount, "count", 1000, "number of seeds")
+	flag.IntVar(&o.maxViolations, "max-violations", 10, "stop after this many violations")
+	flag.BoolVar(&o.printsTrace, "trace", false, "run only the first seed and print each of its events")
+	flag.BoolVar(&o.printsPaths, "paths", false, "print the count of each fault and protocol path")
+	flag.BoolVar(&o.checkReplay, "check-replay", false, "run each seed twice and compare all messages")
+	flag.Parse()
+	// The live heap is small, so the default setting would collect continuously.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+2) << 27)
+	run := runSeeds
+	if o.printsTrace {
+		run = traceSeed
+	}
+	if err := run(o); err != nil {
+		fmt.Println(err)
+		os.Exit(1)
+	}
+}
+
+func traceSeed(o options) error {
+	output := bufio.NewWriter(os.Stdout)
+	return errors.Join(sim.Run(o.firstSeed, output).Violation, output.Flush())
+}
+
+// summary adds up the results of the seeds.
+type summary struct {
+	seedCount, violationCount, eventCount int
+	simulatedTime                         time.Duration
+	totals, seedCounts                    map[string]int
+}
+
+func (s *summary) addResult(result sim.Result) {
+	s.seedCount++
+	s.eventCount += result.EventCount
+	s.simulatedTime += result.SimulatedTime
+	for name, count := range result.Counters {
+		s.totals[name] += count
+		s.seedCounts[name] += min(count, 1)
+	}
+	if result.Violation != nil {
+		s.violationCount++
+		message, _, _ := strings.Cut(result.Violation.Error(), "\ngoroutine ")
+		fmt.Println("VIOLATION", message)
+	}
+}
+
+func runSeeds(o options) error {
+	total := summary{totals: map[string]int{}, seedCounts: map[string]int{}}
+	var mutex sync.Mutex
+	var nextOffset atomic.Uint64
+	var group sync.WaitGroup
+	start := time.Now()
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			for offset := nextOffset.Add(1) - 1; offset < o.seedCount; offset = nextOffset.Add(1) - 1 {
+				result := sim.Run(o.firstSeed+offset, nil)
+				if o.checkReplay && result.Violation == nil && sim.Run(result.Seed, nil).Digest != result.Digest {
+					result.Violation = fmt.Errorf("seed %d: two runs sent different messages", result.Seed)
+				}
+				mutex.Lock()
+				if total.addResult(result); total.violationCount >= o.maxViolations {
+					nextOffset.Store(o.seedCount)
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	group.Wait()
+	if o.printsPaths {
+		fmt.Printf("%12s %8s  %s\n", "count", "seeds", "name")
+		for _, name := range slices.Sorted(maps.Keys(total.totals)) {
+			fmt.Printf("%12d %8d  %s\n", total.totals[name], total.seedCounts[name], name)
+		}
+	}
+	fmt.Printf("%d seeds, %v of simulated time and %d events in %v\n",
+		total.seedCount, total.simulatedTime.Round(time.Second), total.eventCount, time.Since(start).Round(time.Millisecond))
+	if total.violationCount > 0 {
+		return fmt.Errorf("%d violations; replay one with -trace -seed SEED", total.violationCount)
+	}
+	return nil
+}

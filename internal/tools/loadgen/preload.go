@@ -1,0 +1,124 @@
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+)
+
+const (
+	// keyTimeout bounds the preload or the verification of one key.
+	keyTimeout = time.Minute
+	// A pass uses at most this many clients, so that its requests share system calls.
+	maxPassClientCount = 8
+	overloadDelay      = 100 * time.Millisecond
+)
+
+// KeyPassOptions configure a pass over the keys of a workload.
+type KeyPassOptions struct {
+	// Concurrency is the number of keys in progress. The default is the workload's.
+	Concurrency int
+	// The pass visits the keys whose index modulo GeneratorCount is GeneratorIndex. The default is all keys.
+	GeneratorIndex, GeneratorCount int
+}
+
+// Preload writes the initial data of workload. It retries after an overload, and stops at any other error.
+func Preload(ctx context.Context, workload Workload, targets []Target, options KeyPassOptions) error {
+	if err := visitKeys(ctx, workload.GetParameters(), targets, options, workload.preloadKey); err != nil {
+		return fmt.Errorf("preload: %w", err)
+	}
+	return nil
+}
+
+// Verify runs the checks that need all operations to have ended: it reads keys back, and compares counters with the
+// acknowledged increments.
+func Verify(ctx context.Context, workload Workload, targets []Target, options KeyPassOptions) error {
+	verifier, found := workload.(keyVerifier)
+	if !found {
+		return nil
+	}
+	if err := visitKeys(ctx, workload.GetParameters(), targets, options, verifier.verifyKey); err != nil {
+		return fmt.Errorf("verify: %w", err)
+	}
+	return nil
+}
+
+// VerifyWrites reads back the status and the newest event of every shipment to which workload has an acknowledged write,
+// and returns their number. Only the tracking workloads have shipments.
+func VerifyWrites(ctx context.Context, workload Workload, targets []Target, concurrency int) (keyCount int64, _ error) {
+	tracking, found := workload.(*trackingWorkload)
+	if !found {
+		return 0, fmt.Errorf("workload %q does not record its writes", workload.GetParameters().Name)
+	}
+	parameters := tracking.Parameters
+	parameters.KeyCount = uint64(len(tracking.shipments))
+	var verifiedCount atomic.Int64
+	err := visitKeys(ctx, parameters, targets, KeyPassOptions{Concurrency: concurrency}, func(ctx context.Context, w *worker, index uint64) error {
+		if tracking.shipments[index].newestEvent.Load() == 0 {
+			return nil
+		}
+		if err := tracking.getStatus(ctx, w, index); err != nil {
+			return err
+		}
+		if err := tracking.scanEvents(ctx, w, index); err != nil {
+			return err
+		}
+		verifiedCount.Add(1)
+		return nil
+	})
+	if err != nil {
+		err = fmt.Errorf("verify the writes: %w", err)
+	}
+	return verifiedCount.Load(), err
+}
+
+func visitKeys(
+	ctx context.Context, parameters Parameters, targets []Target, options KeyPassOptions,
+	visit func(context.Context, *worker, uint64) error,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	targets = targets[:min(len(targets), maxPassClientCount)]
+	stride := uint64(max(options.GeneratorCount, 1))
+	var visitCount atomic.Uint64
+	for workerIndex := range cmp.Or(options.Concurrency, definitions[parameters.Name].Concurrency) {
+		group.Go(func() error {
+			w := newWorker(targets[workerIndex%len(targets)], rand.Uint64(), uint64(workerIndex))
+			defer func() { w.cancelContext() }()
+			for ctx.Err() == nil {
+				index := (visitCount.Add(1)-1)*stride + uint64(options.GeneratorIndex)
+				if index >= parameters.KeyCount {
+					return nil
+				}
+				keyContext := w.getContext(ctx, time.Now(), keyTimeout)
+				err := visit(keyContext, w, index)
+				for isOverloadError(err) && wait.Sleep(keyContext, overloadDelay) {
+					err = visit(keyContext, w, index)
+				}
+				if err != nil {
+					return fmt.Errorf("key %q: %w", parameters.formatKey(index), err)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+// isOverloadError includes "unavailable", which is the result of an overload after an attempt with an unknown outcome.
+// Repeating such a preload is harmless: a put overwrites, and a counter's bounds allow for the unknown increment.
+func isOverloadError(err error) bool {
+	if errors.Is(err, client.ErrResourceExhausted) || errors.Is(err, client.ErrUnavailable) {
+		return true
+	}
+	return err != nil && (connect.CodeOf(err) == connect.CodeResourceExhausted || connect.CodeOf(err) == connect.CodeUnavailable)
+}

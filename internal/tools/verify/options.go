@@ -1,0 +1,51 @@
+// Package verify records a load against any cluster and checks the history. It implements "keelson verify", and the
+// fault tests use it as a library.
+package verify
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// Table identifies the table under test.
+type Table struct {
+	Name           string
+	ID             id.Table
+	PartitionCount uint32
+}
+
+// Defaults of Options.
+const (
+	defaultKeyCount         = 16
+	defaultRate             = 1000
+	defaultValueBytes       = 100
+	defaultOperationTimeout = 3 * time.Second
+)
+
+// Options configures a load. The zero value is a light load on items only.
+type Options struct {
+	// KeyCount is the number of partition keys in use at a time. The default is 16.
+	KeyCount int
+	// WorkflowCount is the number of workflows of the type "shipment" in use at a time. They need a worker.
+	WorkflowCount int
+	// Partitions lists the indexes of the partitions to load. The default is a sample with two keys in each.
+	Partitions []int
+	// Rate is the highest number of operations per second. The default is 1,000.
+	Rate int
+	// ValueBytes is the size of each value, which is incompressible. The default is 100.
+	ValueBytes int
+	// OperationTimeout is the deadline of each call. The default is 3 s.
+	OperationTimeout time.Duration
+	// Seed seeds the choice of operations. Keys are always new.
+	Seed uint64
+}
+
+func (o Options) applyDefaults() Options {
+	o.KeyCount = cmp.Or(o.KeyCount, defaultKeyCount)
+	o.Rate = cmp.Or(o.Rate, defaultRate)
+	o.ValueBytes = cmp.Or(o.ValueBytes, defaultValueBytes)
+	o.OperationTimeout = cmp.Or(o.OperationTimeout, defaultOperationTimeout)
+	return o
+}
