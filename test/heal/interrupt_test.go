@@ -139,7 +139,7 @@ func TestPausedManagerLeaderChangesNothingAfterItsSuccessor(t *testing.T) {
 	})
 }
 
-// The new voter is wiped after the primary has reported that it is level, and before its SEAL.
+// The new voter is wiped after the primary has reported that it is caught up, and before its SEAL.
 func TestWipedLearnerDoesNotBecomeVoter(t *testing.T) {
 	t.Parallel()
 	s := startSwap(t, proposeStep)

@@ -120,7 +120,7 @@ func (m *monitor) sampleStatus(ctx context.Context) {
 func (m *monitor) sampleRouting(ctx context.Context) {
 	type observation struct {
 		partition id.Partition
-		number    id.Number
+		number    id.ConfigurationNumber
 		node      id.Node
 	}
 	knownVoters := map[observation][]string{}

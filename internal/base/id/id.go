@@ -43,7 +43,7 @@ func (p Partition) String() string {
 	return fmt.Sprintf("%010x/%d", uint64(p.GetTable()), p.GetIndex())
 }
 
-// Bit widths of the three parts of a Number.
+// Bit widths of the three parts of a ConfigurationNumber.
 const (
 	EpochBits   = 10
 	NonceBits   = 26
@@ -58,30 +58,30 @@ func (g Generation) MakeNext(nonce uint64) Generation {
 	return (g>>NonceBits+1)<<NonceBits | Generation(nonce&(1<<NonceBits-1))
 }
 
-// Number is a configuration number: a generation followed by a counter of the partition. Numbers are ordered as
+// ConfigurationNumber is a configuration number: a generation followed by a counter of the partition. Numbers are ordered as
 // integers.
-type Number uint64
+type ConfigurationNumber uint64
 
 // InitialNumber is the number of the implicit ConfigFinal entry at index 1 of every log.
-const InitialNumber Number = 1
+const InitialNumber ConfigurationNumber = 1
 
 // MakeNumber returns the number for counter, which must be below 1<<CounterBits, in generation.
-func MakeNumber(generation Generation, counter uint32) Number {
-	return Number(uint64(generation)<<CounterBits | uint64(counter))
+func MakeNumber(generation Generation, counter uint32) ConfigurationNumber {
+	return ConfigurationNumber(uint64(generation)<<CounterBits | uint64(counter))
 }
 
 // GetGeneration returns the generation of the manager that issued n.
-func (n Number) GetGeneration() Generation { return Generation(n >> CounterBits) }
+func (n ConfigurationNumber) GetGeneration() Generation { return Generation(n >> CounterBits) }
 
 // GetCounter returns the position of n in its generation.
-func (n Number) GetCounter() uint32 { return uint32(n & (1<<CounterBits - 1)) }
+func (n ConfigurationNumber) GetCounter() uint32 { return uint32(n & (1<<CounterBits - 1)) }
 
-func (n Number) String() string {
+func (n ConfigurationNumber) String() string {
 	return fmt.Sprintf("%x.%d", uint64(n.GetGeneration()), n.GetCounter())
 }
 
 // Replica identifies one membership of a store in a partition. The initial members have the IDs 1 to
-// MaxInitialReplica. A later member's ID is an unused Number of its partition, so IDs rise.
+// MaxInitialReplica. A later member's ID is an unused ConfigurationNumber of its partition, so IDs rise.
 type Replica uint64
 
 // MaxInitialReplica is the highest ID of a member of a partition's first configuration.

@@ -41,13 +41,13 @@ type lateAnswer struct {
 }
 
 // observeAnswer records a message from node that arrived delay after the start of its probe. A suspect is late even if
-// it answers at once, because its beacon was.
+// it answers at once, because its peer heartbeat was.
 func (m *congestionMeter) observeAnswer(now time.Duration, node *nodeState, delay time.Duration, wasSuspected bool) {
 	if delay <= probeTimeout && !wasSuspected || delay > maxLateDelay {
 		return
 	}
 	if wasSuspected {
-		delay += beaconTimeout - BeaconInterval
+		delay += peerHeartbeatTimeout - PeerHeartbeatInterval
 	}
 	m.answers = slices.DeleteFunc(m.answers, func(a lateAnswer) bool { return a.node == node || now-a.time > congestionWindow })
 	m.answers = append(m.answers[max(0, len(m.answers)+1-maxLateAnswerCount):], lateAnswer{node, now, delay})

@@ -1,6 +1,6 @@
 // Package liveness decides which nodes are dead. It is pure.
 //
-// Each node sends beacons to watchers in other racks (Watcher). A watcher reports missing beacons to every manager
+// Each node sends peer heartbeats to watchers in other racks (Watcher). A watcher reports missing peer heartbeats to every manager
 // member, and the leader confirms the report with a probe (Detector). The cost per node is constant, and the manager
 // receives nothing from this path while all nodes are healthy. A wrong verdict costs a reconfiguration, never data.
 package liveness

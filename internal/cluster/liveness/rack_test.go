@@ -136,16 +136,16 @@ func (r rackRig) requireOneVerdict(t *testing.T, node id.Node) {
 }
 
 func TestLateAnswersFromSeveralRacksExtendProbes(t *testing.T) {
-	const victim, beaconDelay = testRackCount*testRackSize - 1, beaconTimeout - BeaconInterval
+	const victim, peerHeartbeatDelay = testRackCount*testRackSize - 1, peerHeartbeatTimeout - PeerHeartbeatInterval
 	for name, test := range map[string]struct {
 		stride                          id.Node
 		delay, pause, expectedExtension time.Duration
 	}{
-		"one rack":           {1, 3 * probeTimeout, 0, 0},
-		"late beacons only":  {testRackSize / 2, time.Millisecond, 0, 2 * (time.Millisecond + beaconDelay)},
-		"late answers":       {testRackSize / 2, 2 * probeTimeout, 0, 2 * (2*probeTimeout + beaconDelay)},
-		"very late answers":  {testRackSize / 2, 2 * time.Second, 0, maxCongestionExtension},
-		"earlier congestion": {testRackSize / 2, 3 * probeTimeout, congestionWindow, 0},
+		"one rack":                  {1, 3 * probeTimeout, 0, 0},
+		"late peer heartbeats only": {testRackSize / 2, time.Millisecond, 0, 2 * (time.Millisecond + peerHeartbeatDelay)},
+		"late answers":              {testRackSize / 2, 2 * probeTimeout, 0, 2 * (2*probeTimeout + peerHeartbeatDelay)},
+		"very late answers":         {testRackSize / 2, 2 * time.Second, 0, maxCongestionExtension},
+		"earlier congestion":        {testRackSize / 2, 3 * probeTimeout, congestionWindow, 0},
 	} {
 		rig := newRackRig()
 		rig.delayAnswers(test.stride, test.delay)

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// BeaconInterval is also the only periodic wake-up of an idle node.
-	BeaconInterval = 100 * time.Millisecond
-	beaconTimeout  = 250 * time.Millisecond
+	// PeerHeartbeatInterval is also the only periodic wake-up of an idle node.
+	PeerHeartbeatInterval = 100 * time.Millisecond
+	peerHeartbeatTimeout  = 250 * time.Millisecond
 	// watcherCount watchers in distinct racks survive the loss of the node's rack and of one other.
 	watcherCount = 2
 	// A suspicion is repeated, because it can be lost, until the manager's heartbeat timeout takes over.
@@ -32,20 +32,20 @@ type Candidate struct {
 
 // WatcherOutput receives a Watcher's messages.
 type WatcherOutput interface {
-	SendBeacon(to id.Node, beacon *wire.Beacon)
+	SendPeerHeartbeat(to id.Node, peerHeartbeat *wire.PeerHeartbeat)
 	// SendSuspicion sends suspicion to every manager member.
 	SendSuspicion(suspicion *wire.Suspicion)
 }
 
-// Watcher sends a node's beacons, and watches every node from which it receives beacons. The sender alone chooses its
+// Watcher sends a node's peer heartbeats, and watches every node from which it receives peer heartbeats. The sender alone chooses its
 // watchers, so nodes need not agree on the node list.
 type Watcher struct {
-	self     Candidate
-	output   WatcherOutput
-	watchers []id.Node
-	subjects []subject
-	lag      LagMeter
-	beaconAt time.Duration
+	self            Candidate
+	output          WatcherOutput
+	watchers        []id.Node
+	subjects        []subject
+	lag             LagMeter
+	peerHeartbeatAt time.Duration
 }
 
 type subject struct {
@@ -57,7 +57,7 @@ type subject struct {
 
 // NewWatcher returns a Watcher for the node self.
 func NewWatcher(now time.Duration, self Candidate, output WatcherOutput) *Watcher {
-	return &Watcher{self: self, output: output, beaconAt: now + BeaconInterval}
+	return &Watcher{self: self, output: output, peerHeartbeatAt: now + PeerHeartbeatInterval}
 }
 
 // SetCandidates chooses the node's watchers. It reorders candidates.
@@ -66,12 +66,12 @@ func (w *Watcher) SetCandidates(now time.Duration, candidates []Candidate) {
 	w.watchers = chooseWatchers(w.self, candidates)
 	for _, node := range previous {
 		if !slices.Contains(w.watchers, node) {
-			w.output.SendBeacon(node, &wire.Beacon{Last: true})
+			w.output.SendPeerHeartbeat(node, &wire.PeerHeartbeat{Last: true})
 		}
 	}
 	for _, node := range w.watchers {
 		if !slices.Contains(previous, node) {
-			w.output.SendBeacon(node, w.newBeacon(now))
+			w.output.SendPeerHeartbeat(node, w.newPeerHeartbeat(now))
 		}
 	}
 }
@@ -129,10 +129,10 @@ func chooseWatchers(self Candidate, candidates []Candidate) []id.Node {
 	return watchers
 }
 
-// HandleBeacon starts, continues or ends watching the sender.
-func (w *Watcher) HandleBeacon(now time.Duration, from id.Node, beacon *wire.Beacon) {
+// HandlePeerHeartbeat starts, continues or ends watching the sender.
+func (w *Watcher) HandlePeerHeartbeat(now time.Duration, from id.Node, peerHeartbeat *wire.PeerHeartbeat) {
 	index := w.findSubject(from)
-	if beacon.Last {
+	if peerHeartbeat.Last {
 		if index >= 0 {
 			w.subjects = slices.Delete(w.subjects, index, index+1)
 		}
@@ -142,8 +142,8 @@ func (w *Watcher) HandleBeacon(now time.Duration, from id.Node, beacon *wire.Bea
 		index = len(w.subjects)
 		w.subjects = append(w.subjects, subject{})
 	}
-	lag := decodeLag(beacon.LagMs)
-	w.subjects[index] = subject{node: from, lag: lag, deadline: now + beaconTimeout + lagMultiplier*lag}
+	lag := decodeLag(peerHeartbeat.LagMs)
+	w.subjects[index] = subject{node: from, lag: lag, deadline: now + peerHeartbeatTimeout + lagMultiplier*lag}
 }
 
 // HandleDisconnect suspects a watched node at once.
@@ -155,28 +155,28 @@ func (w *Watcher) HandleDisconnect(now time.Duration, node id.Node) {
 
 // GetDeadline returns the time of the next Tick.
 func (w *Watcher) GetDeadline() time.Duration {
-	deadline := w.beaconAt
+	deadline := w.peerHeartbeatAt
 	for index := range w.subjects {
 		deadline = min(deadline, w.subjects[index].deadline)
 	}
 	return deadline
 }
 
-// Tick sends the beacons and suspicions that are due.
+// Tick sends the peer heartbeats and suspicions that are due.
 func (w *Watcher) Tick(now time.Duration) {
 	delay := now - w.GetDeadline()
 	w.lag.Observe(now, delay)
-	if now >= w.beaconAt {
-		w.beaconAt = now + BeaconInterval
-		beacon := w.newBeacon(now)
+	if now >= w.peerHeartbeatAt {
+		w.peerHeartbeatAt = now + PeerHeartbeatInterval
+		peerHeartbeat := w.newPeerHeartbeat(now)
 		for _, node := range w.watchers {
-			w.output.SendBeacon(node, beacon)
+			w.output.SendPeerHeartbeat(node, peerHeartbeat)
 		}
 	}
 	for index := range w.subjects {
 		watched := &w.subjects[index]
 		if delay > pauseThreshold {
-			watched.deadline = max(watched.deadline, now+BeaconInterval)
+			watched.deadline = max(watched.deadline, now+PeerHeartbeatInterval)
 		} else if now >= watched.deadline {
 			w.reportSubject(now, watched)
 		}
@@ -184,8 +184,8 @@ func (w *Watcher) Tick(now time.Duration) {
 	w.subjects = slices.DeleteFunc(w.subjects, func(s subject) bool { return s.suspicionCount >= maxSuspicionCount })
 }
 
-func (w *Watcher) newBeacon(now time.Duration) *wire.Beacon {
-	return &wire.Beacon{LagMs: uint32(w.lag.GetLag(now).Milliseconds())}
+func (w *Watcher) newPeerHeartbeat(now time.Duration) *wire.PeerHeartbeat {
+	return &wire.PeerHeartbeat{LagMs: uint32(w.lag.GetLag(now).Milliseconds())}
 }
 
 func (w *Watcher) findSubject(node id.Node) int {

@@ -15,17 +15,19 @@ const subjectID id.Node = 7
 type watcherRig struct {
 	*Watcher
 	now            time.Duration
-	beacons        map[id.Node]*wire.Beacon
+	peerHeartbeats map[id.Node]*wire.PeerHeartbeat
 	suspicionTimes []time.Duration
 }
 
 func newWatcherRig() *watcherRig {
-	rig := &watcherRig{beacons: map[id.Node]*wire.Beacon{}}
+	rig := &watcherRig{peerHeartbeats: map[id.Node]*wire.PeerHeartbeat{}}
 	rig.Watcher = NewWatcher(0, Candidate{ID: 1, Rack: "a"}, rig)
 	return rig
 }
 
-func (r *watcherRig) SendBeacon(to id.Node, beacon *wire.Beacon) { r.beacons[to] = beacon }
+func (r *watcherRig) SendPeerHeartbeat(to id.Node, peerHeartbeat *wire.PeerHeartbeat) {
+	r.peerHeartbeats[to] = peerHeartbeat
+}
 
 func (r *watcherRig) SendSuspicion(*wire.Suspicion) {
 	r.suspicionTimes = append(r.suspicionTimes, r.now)
@@ -64,26 +66,26 @@ func TestWatchersAreInDistinctOtherRacks(t *testing.T) {
 	}
 }
 
-func TestReplacedWatcherGetsLastBeacon(t *testing.T) {
+func TestReplacedWatcherGetsLastPeerHeartbeat(t *testing.T) {
 	rig := newWatcherRig()
 	rig.SetCandidates(0, []Candidate{{ID: 1, Rack: "a"}, {ID: 2, Rack: "a"}, {ID: 3, Rack: "b"}})
 	rig.SetCandidates(0, []Candidate{{ID: 1, Rack: "a"}, {ID: 2, Rack: "a"}, {ID: 3, Rack: "b"}, {ID: 4, Rack: "c"}})
-	if !rig.beacons[2].GetLast() || rig.beacons[3].Last || rig.beacons[4].Last || rig.beacons[1] != nil {
-		t.Fatalf("beacons: %v", rig.beacons)
+	if !rig.peerHeartbeats[2].GetLast() || rig.peerHeartbeats[3].Last || rig.peerHeartbeats[4].Last || rig.peerHeartbeats[1] != nil {
+		t.Fatalf("peer heartbeats: %v", rig.peerHeartbeats)
 	}
 }
 
 func TestFirstSuspicionTime(t *testing.T) {
 	tests := map[string]struct {
-		beacon   *wire.Beacon
-		expected time.Duration
+		peerHeartbeat *wire.PeerHeartbeat
+		expected      time.Duration
 	}{
-		"punctual subject":   {&wire.Beacon{}, beaconTimeout},
-		"overloaded subject": {&wire.Beacon{LagMs: 200}, beaconTimeout + lagMultiplier*200*time.Millisecond},
+		"punctual subject":   {&wire.PeerHeartbeat{}, peerHeartbeatTimeout},
+		"overloaded subject": {&wire.PeerHeartbeat{LagMs: 200}, peerHeartbeatTimeout + lagMultiplier*200*time.Millisecond},
 	}
 	for name, test := range tests {
 		rig := newWatcherRig()
-		rig.HandleBeacon(0, subjectID, test.beacon)
+		rig.HandlePeerHeartbeat(0, subjectID, test.peerHeartbeat)
 		rig.runUntil(time.Minute)
 		if len(rig.suspicionTimes) != maxSuspicionCount || rig.suspicionTimes[0] != test.expected {
 			t.Errorf("%s: suspicions at %v, expected %d from %v", name, rig.suspicionTimes, maxSuspicionCount, test.expected)
@@ -91,11 +93,11 @@ func TestFirstSuspicionTime(t *testing.T) {
 	}
 }
 
-func TestDisconnectIsReportedUnlessTheLastBeaconCame(t *testing.T) {
+func TestDisconnectIsReportedUnlessTheLastPeerHeartbeatCame(t *testing.T) {
 	rig := newWatcherRig()
-	rig.HandleBeacon(0, subjectID, &wire.Beacon{})
+	rig.HandlePeerHeartbeat(0, subjectID, &wire.PeerHeartbeat{})
 	rig.HandleDisconnect(0, subjectID)
-	rig.HandleBeacon(0, subjectID, &wire.Beacon{Last: true})
+	rig.HandlePeerHeartbeat(0, subjectID, &wire.PeerHeartbeat{Last: true})
 	rig.HandleDisconnect(0, subjectID)
 	rig.runUntil(time.Minute)
 	if !slices.Equal(rig.suspicionTimes, []time.Duration{0}) {
@@ -107,9 +109,9 @@ func TestDelayedWatcherSuspectsNoNodeAndReportsItsLag(t *testing.T) {
 	for delay, expectedLag := range map[time.Duration]time.Duration{400 * time.Millisecond: 400*time.Millisecond - toleratedLag, time.Minute: 0} {
 		rig := newWatcherRig()
 		rig.SetCandidates(0, []Candidate{{ID: 2, Rack: "b"}})
-		rig.HandleBeacon(0, subjectID, &wire.Beacon{})
-		rig.Tick(BeaconInterval + delay)
-		if lag := decodeLag(rig.beacons[2].LagMs); len(rig.suspicionTimes) != 0 || lag != expectedLag {
+		rig.HandlePeerHeartbeat(0, subjectID, &wire.PeerHeartbeat{})
+		rig.Tick(PeerHeartbeatInterval + delay)
+		if lag := decodeLag(rig.peerHeartbeats[2].LagMs); len(rig.suspicionTimes) != 0 || lag != expectedLag {
 			t.Errorf("after a delay of %v: %d suspicions and lag %v, expected none and %v", delay, len(rig.suspicionTimes), lag, expectedLag)
 		}
 	}

@@ -42,7 +42,7 @@ func ComputeLocateDelay(elapsed, latency time.Duration) time.Duration {
 }
 
 type primaryHint struct {
-	number id.Number
+	number id.ConfigurationNumber
 	node   id.Node
 }
 
@@ -73,7 +73,7 @@ func (r *Router) ApplyUpdate(update *wire.RoutingUpdate) error {
 
 // ApplyHint reports whether hint, which may be nil, replaced the known primary of partition.
 func (r *Router) ApplyHint(partition id.Partition, hint *wire.PrimaryHint) bool {
-	candidate := primaryHint{id.Number(hint.GetNumber()), id.Node(hint.GetNodeId())}
+	candidate := primaryHint{id.ConfigurationNumber(hint.GetNumber()), id.Node(hint.GetNodeId())}
 	number, node := r.FindPrimary(partition)
 	if candidate.node == 0 || !candidate.supersedesPrimary(primaryHint{number, node}) {
 		return false
@@ -88,7 +88,7 @@ func (h primaryHint) supersedesPrimary(known primaryHint) bool {
 
 // FindPrimary returns the highest known configuration number of partition and its primary. If the primary is 0, the
 // caller tries the nodes of ListReplicas in turn.
-func (r *Router) FindPrimary(partition id.Partition) (id.Number, id.Node) {
+func (r *Router) FindPrimary(partition id.Partition) (id.ConfigurationNumber, id.Node) {
 	if hint, found := r.hints[partition]; found {
 		return hint.number, hint.node
 	}

@@ -97,7 +97,7 @@ func (t *Table) putRoute(route *wire.PartitionRoute) {
 	if entry == nil {
 		return
 	}
-	stored := storedRoute{number: id.Number(route.Number), primary: t.internNode(id.Node(route.Primary))}
+	stored := storedRoute{number: id.ConfigurationNumber(route.Number), primary: t.internNode(id.Node(route.Primary))}
 	for index, voter := range route.Voters[:min(len(route.Voters), MaxVoters)] {
 		stored.voters[index] = t.internNode(id.Node(voter))
 	}

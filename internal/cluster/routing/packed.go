@@ -91,7 +91,7 @@ func (r *tableRoutes) packRoutes() *wire.PackedRoutes {
 }
 
 func appendBlock(packed []byte, block *routeBlock) []byte {
-	var previousNumber id.Number
+	var previousNumber id.ConfigurationNumber
 	for index := range block {
 		route := &block[index]
 		voters := route.listVoters()
@@ -130,12 +130,12 @@ func (t *Table) adoptPackedRoutes(update *wire.RoutingUpdate) error {
 type routeDecoder struct {
 	remaining []byte
 	nodeCount int
-	number    id.Number
+	number    id.ConfigurationNumber
 	failed    bool
 }
 
 func (d *routeDecoder) readRoute() storedRoute {
-	d.number += id.Number(protowire.DecodeZigZag(d.readVarint(1<<64 - 1)))
+	d.number += id.ConfigurationNumber(protowire.DecodeZigZag(d.readVarint(1<<64 - 1)))
 	route := storedRoute{number: d.number, primary: d.readReference()}
 	for index := range d.readVarint(MaxVoters) {
 		route.voters[index] = d.readReference()

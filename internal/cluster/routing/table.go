@@ -22,7 +22,7 @@ func ResolveTableName(name string) string { return cmp.Or(name, DefaultTableName
 
 // Route is the location of one partition.
 type Route struct {
-	Number id.Number
+	Number id.ConfigurationNumber
 	// Primary is 0 if the partition has no primary.
 	Primary    id.Node
 	voters     [MaxVoters]id.Node
@@ -37,7 +37,7 @@ type nodeReference uint32
 
 // storedRoute is the 32-byte form of a Route.
 type storedRoute struct {
-	number  id.Number
+	number  id.ConfigurationNumber
 	primary nodeReference
 	voters  [MaxVoters]nodeReference
 }

@@ -223,9 +223,9 @@ func (f *fixture) expectIdle() {
 	f.Helper()
 	s := f.service
 	state := s.primaries[f.primary.GetID()]
-	if len(state.instances)+len(state.outboxes)+len(state.lanes)+len(s.pools)+s.timedTasks.length+s.queuedCallCount+s.queuedCallBytes != 0 {
-		f.Fatalf("the service holds %d instances, %d outboxes, %d lanes, %d pools, %d tasks and %d calls, expected none",
-			len(state.instances), len(state.outboxes), len(state.lanes), len(s.pools), s.timedTasks.length, s.queuedCallCount)
+	if len(state.instances)+len(state.outboxes)+len(state.queues)+len(s.pools)+s.timedTasks.length+s.queuedCallCount+s.queuedCallBytes != 0 {
+		f.Fatalf("the service holds %d instances, %d outboxes, %d queues, %d pools, %d tasks and %d calls, expected none",
+			len(state.instances), len(state.outboxes), len(state.queues), len(s.pools), s.timedTasks.length, s.queuedCallCount)
 	}
 	testutil.RequireValue(f, "the deadline", s.GetDeadline(), NoDeadline)
 }

@@ -24,7 +24,7 @@ const (
 
 const (
 	// maxPoolSlots bounds the workflows or outboxes of one pool that the schedule has started.
-	maxPoolSlots = 8 * laneBatchSize
+	maxPoolSlots = 8 * queueBatchSize
 	// workerWaitTimeout is the time for which a call waits for a worker before the client is told to retry.
 	workerWaitTimeout = time.Second
 	// After maxPoolFailures consecutive failed deliveries, a pool starts none for poolPause.
@@ -50,13 +50,13 @@ type waiter interface{ resumeWork(s *Service) }
 type pool struct {
 	poolID
 	link link[*pool]
-	// referenceCount counts the lanes, instances and outboxes.
+	// referenceCount counts the queues, instances and outboxes.
 	referenceCount int
 	members        []*member
 	// loadSum is the sum of member.load.
-	loadSum  int
-	waiters  list[waiter]
-	dueLanes list[*lane]
+	loadSum   int
+	waiters   list[waiter]
+	dueQueues list[*queue]
 	// slots are held by the instances and outboxes that the schedule has started.
 	slots list[*primaryState]
 	// balanceTime is the time from which resident workflows move to a worker that has joined, or 0.
@@ -114,12 +114,12 @@ func (p *pool) lacksWorker() bool { return len(p.members) == 0 && p.key.kind != 
 
 // hasCapacity reports whether the schedule may start another batch of the pool's work.
 func (p *pool) hasCapacity(now time.Duration) bool {
-	return p.slots.length+laneBatchSize <= maxPoolSlots && !p.lacksWorker() && now >= p.pausedUntil
+	return p.slots.length+queueBatchSize <= maxPoolSlots && !p.lacksWorker() && now >= p.pausedUntil
 }
 
 // acceptsNewWork reports whether work may start without a pass through the schedule, and overtake no earlier work.
 func (p *pool) acceptsNewWork(now time.Duration) bool {
-	return p.dueLanes.length == 0 && p.hasCapacity(now)
+	return p.dueQueues.length == 0 && p.hasCapacity(now)
 }
 
 // chooseMember returns the member with the lowest load, among those that support method if any does, or nil.
@@ -151,7 +151,7 @@ func (p *pool) hasBetterMember(current *member, workflowID, method string, balan
 func (s *Service) releaseSlot(target *pool, slot *link[*primaryState]) {
 	if slot.owner != nil {
 		slot.unlinkEntry()
-		s.resumeLane(target)
+		s.resumeQueue(target)
 	}
 }
 
@@ -167,11 +167,11 @@ func reclaimSlots(target *pool) {
 	}
 }
 
-// resumeLane lets the next Tick run the pool's due lanes, if the pool has capacity.
-func (s *Service) resumeLane(target *pool) {
-	if target.dueLanes.length > 0 && target.hasCapacity(s.config.Now()) {
-		for due := range target.dueLanes.iterateValues() {
-			s.delayLane(due, 0)
+// resumeQueue lets the next Tick run the pool's due queues, if the pool has capacity.
+func (s *Service) resumeQueue(target *pool) {
+	if target.dueQueues.length > 0 && target.hasCapacity(s.config.Now()) {
+		for due := range target.dueQueues.iterateValues() {
+			s.delayQueue(due, 0)
 		}
 	}
 }
@@ -207,9 +207,9 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 		target.link.unlinkEntry()
 		return
 	}
-	if target.dueLanes.length > 0 {
+	if target.dueQueues.length > 0 {
 		reclaimSlots(target)
-		s.resumeLane(target)
+		s.resumeQueue(target)
 	}
 	if target.balanceTime != 0 && now >= target.balanceTime && s.balanceResidents(target) == 0 {
 		target.balanceTime = 0
@@ -222,7 +222,7 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 			s.refuseWaitingCalls(workflow, now)
 		}
 	}
-	if target.waiters.length > 0 || target.dueLanes.length > 0 {
+	if target.waiters.length > 0 || target.dueQueues.length > 0 {
 		s.reportWaiting(target)
 	}
 }

@@ -34,7 +34,7 @@ const (
 
 // Records of a partition.
 const (
-	// kindSchedule + lane + due time + subject has no value. See schedule.go.
+	// kindSchedule + queue + due time + subject has no value. See schedule.go.
 	kindSchedule keys.Kind = 'd'
 	// kindListing + type + ID holds the status, as one byte.
 	kindListing keys.Kind = 'l'

@@ -1,7 +1,7 @@
 // Package activation runs workflows on the primaries of one shard. It is pure logic.
 //
 // Everything durable is in the partition: state, inbox, timers, outboxes, and a schedule that orders pending work by
-// time (see records.go). Memory holds only the workflows that ran recently, and one cursor for each schedule lane.
+// time (see records.go). Memory holds only the workflows that ran recently, and one cursor for each schedule queue.
 //
 // The invariants:
 //  1. A workflow has at most one live activation on a primary, and at most one step in progress.
@@ -93,7 +93,7 @@ type Service struct {
 	timedTasks, fencedTasks list[*task]
 	// idleInstances is ordered by the time of the last use.
 	idleInstances list[*instance]
-	timedLanes    laneHeap
+	timedQueues   queueHeap
 	nextSweep     time.Duration
 
 	queuedCallCount, queuedCallBytes int
@@ -113,7 +113,7 @@ type primaryState struct {
 	instanceList list[*instance]
 	outboxes     map[outboxKey]*outbox
 	outboxList   list[*outbox]
-	lanes        []*lane
+	queues       []*queue
 	numbers      numberBlock
 	// committedVersion is at least the version of every committed effect, and below that of every uncommitted one.
 	committedVersion uint64
@@ -143,12 +143,12 @@ func NewService(config Config) *Service {
 	return s
 }
 
-// StartPrimary implements partition.Observer. It costs one seek for each schedule lane.
+// StartPrimary implements partition.Observer. It costs one seek for each schedule queue.
 func (s *Service) StartPrimary(primary partition.Primary) {
 	state := &primaryState{Primary: primary, committedVersion: primary.GetNextVersion() - 1}
 	s.primaries[primary.GetID()] = state
-	s.loadLanes(state)
-	if len(state.lanes) > 0 {
+	s.loadQueues(state)
+	if len(state.queues) > 0 {
 		state.effectCount = readCounter(state, kindEffectCount)
 		s.stats.UndeliveredEffects += state.effectCount
 	}
@@ -161,8 +161,8 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 		return
 	}
 	delete(s.primaries, primary.GetID())
-	for len(state.lanes) > 0 {
-		s.removeLane(state.lanes[len(state.lanes)-1])
+	for len(state.queues) > 0 {
+		s.removeQueue(state.queues[len(state.queues)-1])
 	}
 	for workflow := range state.instanceList.iterateValues() {
 		s.fenceActivation(workflow, ReasonPrimaryStopped)
@@ -199,8 +199,8 @@ func (s *Service) Handle(primary partition.Primary, request *wire.Request, respo
 // GetDeadline returns the monotonic time at which Tick must run next, or NoDeadline.
 func (s *Service) GetDeadline() time.Duration {
 	deadline := s.nextSweep
-	if len(s.timedLanes) > 0 {
-		deadline = min(deadline, s.timedLanes[0].deadline)
+	if len(s.timedQueues) > 0 {
+		deadline = min(deadline, s.timedQueues[0].deadline)
 	}
 	if oldest, found := s.idleInstances.getFirst(); found {
 		// The rounding lets one Tick deactivate many workflows.
@@ -212,8 +212,8 @@ func (s *Service) GetDeadline() time.Duration {
 // Tick starts the work that is due, fences handlers that exceeded their timeout, and deactivates idle workflows.
 func (s *Service) Tick() {
 	now := s.config.Now()
-	for count := len(s.timedLanes); count > 0 && len(s.timedLanes) > 0 && s.timedLanes[0].deadline <= now; count-- {
-		s.runLane(heap.Pop(&s.timedLanes).(*lane))
+	for count := len(s.timedQueues); count > 0 && len(s.timedQueues) > 0 && s.timedQueues[0].deadline <= now; count-- {
+		s.runQueue(heap.Pop(&s.timedQueues).(*queue))
 	}
 	for workflow := range s.idleInstances.iterateValues() {
 		if workflow.idleSince+s.config.IdleTimeout > now {

@@ -63,7 +63,7 @@ func (s *Service) GetStats() Stats {
 			continue
 		}
 		stats.LiveActivations += candidate.loadSum
-		for due := range candidate.dueLanes.iterateValues() {
+		for due := range candidate.dueQueues.iterateValues() {
 			stats.ScheduleLag = max(stats.ScheduleLag, time.Duration(due.primary.GetTime()-due.getDueTime(due.cursor))*time.Microsecond)
 		}
 	}

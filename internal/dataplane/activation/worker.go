@@ -56,7 +56,7 @@ func (s *Service) AddWorker(workerID WorkerID, registration *keelsonv1.Registrat
 	}
 	for _, joined := range added.members {
 		s.resumeWaiters(&joined.pool.waiters, func() bool { return true })
-		s.resumeLane(joined.pool)
+		s.resumeQueue(joined.pool)
 		if joined.definition.GetResident() && len(joined.pool.members) > 1 {
 			joined.pool.balanceTime = s.config.Now() + residentBalanceDelay
 			s.requestSweep()

@@ -50,7 +50,7 @@ type Primary interface {
 	GetID() id.Partition
 	GetTable() *wire.Table
 	GetRange() keys.Range
-	GetNumber() id.Number
+	GetNumber() id.ConfigurationNumber
 	// GetNextVersion returns the version of the next proposed batch. Versions rise across all primaries of the
 	// partition. The bits above VersionIndexBits count forced recoveries.
 	GetNextVersion() uint64

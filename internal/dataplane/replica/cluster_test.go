@@ -88,7 +88,7 @@ type testNode struct {
 	isCutOff, isSyncBlocked  bool
 	hasDiverged              bool
 	clockError               id.Time
-	reports                  []*wire.Report
+	replicaResponses         []*wire.ReplicaResponse
 	// onSend, if not nil, observes each message that the node sends.
 	onSend func(*wire.PeerMessage)
 }
@@ -104,7 +104,7 @@ type testCluster struct {
 	now    time.Duration
 	nodes  []*testNode
 	queue  []testMessage
-	number id.Number
+	number id.ConfigurationNumber
 }
 
 // newTestCluster starts three initial members with node 0 as the primary, and a fourth node for a learner.
@@ -123,7 +123,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	return c
 }
 
-func (n *testNode) Send(to id.Node, _ wire.Lane, message *wire.PeerMessage) bool {
+func (n *testNode) Send(to id.Node, _ wire.TrafficClass, message *wire.PeerMessage) bool {
 	if n.onSend != nil {
 		n.onSend(message)
 	}
@@ -131,7 +131,9 @@ func (n *testNode) Send(to id.Node, _ wire.Lane, message *wire.PeerMessage) bool
 	return true
 }
 
-func (n *testNode) Report(report *wire.Report) { n.reports = append(n.reports, report) }
+func (n *testNode) SendResponse(response *wire.ReplicaResponse) {
+	n.replicaResponses = append(n.replicaResponses, response)
+}
 
 func (n *testNode) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
 	n.records = append(n.records, proto.CloneOf(record))
@@ -190,10 +192,10 @@ func (n *testNode) runCheckpoint(isForced bool) {
 	n.host.HandleDurable(id.Position(n.syncCount))
 }
 
-func (n *testNode) findReport(reportType wire.ReportType, number id.Number) *wire.Report {
-	for _, report := range slices.Backward(n.reports) {
-		if report.Type == reportType && id.Number(report.Number) == number {
-			return report
+func (n *testNode) findResponse(responseType wire.ResponseType, number id.ConfigurationNumber) *wire.ReplicaResponse {
+	for _, response := range slices.Backward(n.replicaResponses) {
+		if response.Type == responseType && id.ConfigurationNumber(response.Number) == number {
+			return response
 		}
 	}
 	return nil
@@ -246,9 +248,9 @@ func (c *testCluster) listMembers(indexes []int) (members []*wire.Member) {
 	return members
 }
 
-func (c *testCluster) sendOrder(index int, order *wire.Order) {
-	order.Partition, order.ReplicaId, order.Number = uint64(testPartition), c.nodes[index].member.ReplicaId, uint64(c.number)
-	c.nodes[index].host.HandleOrder(order)
+func (c *testCluster) sendCommand(index int, command *wire.ReplicaCommand) {
+	command.Partition, command.ReplicaId, command.Number = uint64(testPartition), c.nodes[index].member.ReplicaId, uint64(c.number)
+	c.nodes[index].host.HandleCommand(command)
 	c.runUntilIdle()
 }
 
@@ -258,15 +260,15 @@ func (c *testCluster) sealReplicas(indexes []int) {
 	for _, index := range indexes {
 		if !c.nodes[index].isCutOff {
 			initial := &wire.Configuration{Number: uint64(id.InitialNumber), NewVoters: c.listMembers([]int{0, 1, 2}), Table: testTable}
-			c.sendOrder(index, &wire.Order{Type: wire.OrderType_ORDER_TYPE_SEAL, Configuration: initial})
+			c.sendCommand(index, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Configuration: initial})
 		}
 	}
 }
 
 func (c *testCluster) promoteReplica(primary, source int, oldVoters, newVoters []int) {
-	report := c.nodes[source].findReport(wire.ReportType_REPORT_TYPE_SEALED, c.number)
-	c.sendOrder(primary, &wire.Order{
-		Type: wire.OrderType_ORDER_TYPE_PROMOTE, Source: c.nodes[source].member, LastNumber: report.LastNumber, LastIndex: report.LastIndex,
+	response := c.nodes[source].findResponse(wire.ResponseType_RESPONSE_TYPE_SEALED, c.number)
+	c.sendCommand(primary, &wire.ReplicaCommand{
+		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Source: c.nodes[source].member, LastNumber: response.LastNumber, LastIndex: response.LastIndex,
 		Configuration: &wire.Configuration{OldVoters: c.listMembers(oldVoters), NewVoters: c.listMembers(newVoters), Table: testTable},
 	})
 }
@@ -278,8 +280,8 @@ func (c *testCluster) reconfigurePartition(primary, source int, oldVoters, newVo
 
 func (c *testCluster) finalizeConfiguration(primary int) {
 	c.t.Helper()
-	c.sendOrder(primary, &wire.Order{Type: wire.OrderType_ORDER_TYPE_FINALIZE})
-	if !c.nodes[primary].findReport(wire.ReportType_REPORT_TYPE_STATUS, c.number).GetSettled() {
+	c.sendCommand(primary, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_FINALIZE})
+	if !c.nodes[primary].findResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, c.number).GetFinalized() {
 		c.t.Fatalf("node %d did not settle configuration %v", primary, c.number)
 	}
 }

@@ -126,7 +126,7 @@ func (c *copier) sendRequest(startKey []byte, minimumIndex id.Index) {
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST, source, 0)
 	message.Round, message.Index = c.requestID, uint64(minimumIndex)
 	message.Chunk = &wire.Chunk{StartKey: startKey, MaxBytes: uint32(c.chunkBytes), TotalBytes: c.totalBytes}
-	h.environment.Send(source.Node, wire.Lane_LANE_BULK, message)
+	h.environment.Send(source.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, message)
 	c.delayRequest(chunkTimeout)
 }
 
@@ -195,7 +195,7 @@ func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
 		}
 		response.Type, response.Index, response.Chunk = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK, r.progress.AppliedIndex, chunk
 	}
-	r.host.environment.Send(from.Node, wire.Lane_LANE_BULK, response)
+	r.host.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response)
 	if r.copy == nil && r.commit < id.Index(request.Index) {
 		// An idle primary does not repeat a commit index that was lost.
 		r.requestCommit()

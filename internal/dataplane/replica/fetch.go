@@ -14,7 +14,7 @@ const minFetchTimeout = 100 * time.Millisecond
 
 // fetch is the state of a promoted replica that lacks a suffix of the source's log.
 type fetch struct {
-	order *wire.Order
+	command *wire.ReplicaCommand
 	// cursor is the highest index known to match the source's log.
 	cursor id.Index
 	// deadline is the time at which the last FETCH is resent.
@@ -23,17 +23,17 @@ type fetch struct {
 }
 
 func (r *replica) continueFetch() {
-	order := r.fetch.order
-	if r.log.containsEntry(id.Number(order.LastNumber), id.Index(order.LastIndex)) {
+	command := r.fetch.command
+	if r.log.containsEntry(id.ConfigurationNumber(command.LastNumber), id.Index(command.LastIndex)) {
 		r.fetch = nil
-		r.startPrimary(order.Configuration)
+		r.startPrimary(command.Configuration)
 	} else {
 		r.sendFetch()
 	}
 }
 
 func (r *replica) sendFetch() {
-	source, last := getAddress(r.fetch.order.Source), r.log.getLastIndex()
+	source, last := getAddress(r.fetch.command.Source), r.log.getLastIndex()
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH, source, r.promised)
 	message.Index = uint64(r.fetch.cursor)
 	message.HintIndex, message.IndexNumber = uint64(last), uint64(r.log.findRun(last).number)
@@ -53,24 +53,24 @@ func (r *replica) tickFetch() {
 
 func (r *replica) abortFetch() {
 	r.fetch = nil
-	r.sendReport(wire.ReportType_REPORT_TYPE_REFUSED, r.promised)
+	r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, r.promised)
 }
 
 // handleFetch serves the log that this replica reported for the promised number. Only the primary of that number can
 // change it, and that primary is the requester.
 func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
-	if id.Number(request.Number) != r.promised {
+	if id.ConfigurationNumber(request.Number) != r.promised {
 		return
 	}
 	previous := min(max(id.Index(request.Index), r.log.getBaseIndex()), r.log.getLastIndex())
 	// Logs that share an entry are equal up to it. This keeps the progress of an earlier attempt that timed out.
-	if last := id.Index(request.HintIndex); last > previous && r.log.containsEntry(id.Number(request.IndexNumber), last) {
+	if last := id.Index(request.HintIndex); last > previous && r.log.containsEntry(id.ConfigurationNumber(request.IndexNumber), last) {
 		previous = last
 	}
 	entries, byteCount := r.readMessageEntries(previous + 1)
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED, from, r.promised)
 	message.Index, message.IndexNumber, message.Entries = uint64(previous), uint64(r.log.findRun(previous).number), entries
-	r.host.environment.Send(from.Node, selectLane(byteCount), message)
+	r.host.environment.Send(from.Node, selectTrafficClass(byteCount), message)
 }
 
 func (r *replica) handleFetched(message *wire.PeerMessage) {
@@ -79,7 +79,7 @@ func (r *replica) handleFetched(message *wire.PeerMessage) {
 	if end <= r.fetch.cursor {
 		return
 	}
-	if previous > r.fetch.cursor && !r.log.containsEntry(id.Number(message.IndexNumber), previous) {
+	if previous > r.fetch.cursor && !r.log.containsEntry(id.ConfigurationNumber(message.IndexNumber), previous) {
 		// The source no longer has the entries that this replica lacks.
 		r.abortFetch()
 		return

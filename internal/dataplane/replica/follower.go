@@ -12,7 +12,7 @@ import (
 const (
 	// maxAppendBytes is the size after which an APPEND takes no further entry.
 	maxAppendBytes = 256 << 10
-	// bulkThresholdBytes is the size from which a message takes the bulk lane.
+	// bulkThresholdBytes is the size from which a message takes the bulk traffic class.
 	bulkThresholdBytes = 128 << 10
 	// maxInflightBytes is the size of unacknowledged entries after which a follower gets no further APPEND.
 	maxInflightBytes = 8 << 20
@@ -26,8 +26,8 @@ const (
 	maxProbeInterval = time.Second
 	// commitNoticeDelay is the time after which a follower is told the commit index if no APPEND has carried it.
 	commitNoticeDelay = 500 * time.Millisecond
-	// levelEntryCount is the highest lag of a follower that is level.
-	levelEntryCount = 2000
+	// caughtUpEntryCount is the highest lag of a follower that is caught up.
+	caughtUpEntryCount = 2000
 )
 
 // follower is the primary's view of another voter or a learner.
@@ -49,7 +49,7 @@ type follower struct {
 	// credit is the size of the new entries that the follower allows while it lags by more than Config.MaxLagBytes.
 	credit           int
 	lastProgressTime time.Duration
-	// bulkIndex is the last index sent on the bulk lane. Later messages follow on that lane until it is acknowledged,
+	// bulkIndex is the last index sent on the bulk traffic class. Later messages follow on that traffic class until it is acknowledged,
 	// so that they do not overtake it.
 	bulkIndex id.Index
 	// resetIndex is the base of the last RESET.
@@ -61,7 +61,7 @@ type follower struct {
 	confirmedRound uint64
 	clock          clockSample
 
-	isDiskFull, isSuperseded, isLevel bool
+	isDiskFull, isSuperseded, isCaughtUp bool
 }
 
 type inflightAppend struct {
@@ -75,18 +75,18 @@ func (p *Primary) makeFollower(target address) *follower {
 
 func (f *follower) isConsistent() bool { return f.match != 0 && f.consistentMatch == f.match }
 
-func selectLane(byteCount int) wire.Lane {
+func selectTrafficClass(byteCount int) wire.TrafficClass {
 	if byteCount >= bulkThresholdBytes {
-		return wire.Lane_LANE_BULK
+		return wire.TrafficClass_TRAFFIC_CLASS_BULK
 	}
-	return wire.Lane_LANE_DEFAULT
+	return wire.TrafficClass_TRAFFIC_CLASS_DEFAULT
 }
 
-func (f *follower) selectLane(byteCount int) wire.Lane {
+func (f *follower) selectTrafficClass(byteCount int) wire.TrafficClass {
 	if f.bulkIndex > f.match {
-		return wire.Lane_LANE_BULK
+		return wire.TrafficClass_TRAFFIC_CLASS_BULK
 	}
-	return selectLane(byteCount)
+	return selectTrafficClass(byteCount)
 }
 
 func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
@@ -125,11 +125,11 @@ func (p *Primary) sendEntries(f *follower) {
 			f.deadline = h.now + appendTimeout
 		}
 		p.startWaiting(f)
-		if !h.environment.Send(f.Node, f.selectLane(byteCount), message) {
+		if !h.environment.Send(f.Node, f.selectTrafficClass(byteCount), message) {
 			h.congested[f.Node] = true
 			return
 		}
-		if selectLane(byteCount) == wire.Lane_LANE_BULK {
+		if selectTrafficClass(byteCount) == wire.TrafficClass_TRAFFIC_CLASS_BULK {
 			f.bulkIndex = lastIndex
 		}
 		f.next, f.inflightBytes = lastIndex+1, f.inflightBytes+byteCount
@@ -149,7 +149,7 @@ func (p *Primary) sendIndexes(f *follower, isProbe bool) {
 	f.next = max(f.next, p.replica.log.getBaseIndex()+1)
 	message := p.makeAppend(f)
 	message.Probe = isProbe
-	p.host.environment.Send(f.Node, f.selectLane(0), message)
+	p.host.environment.Send(f.Node, f.selectTrafficClass(0), message)
 	if isProbe {
 		f.probeInterval = min(max(2*f.probeInterval, maintenanceInterval), maxProbeInterval)
 		f.deadline = p.host.now + f.probeInterval
@@ -197,10 +197,10 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		r.markDirty()
 	}
 	r.scheduleMaintenance()
-	if !f.isLevel && p.isLevel(f) {
-		f.isLevel = true
+	if !f.isCaughtUp && p.isCaughtUp(f) {
+		f.isCaughtUp = true
 		if p.isLearner(f) {
-			r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+			r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 		}
 	}
 }
@@ -241,7 +241,7 @@ func (p *Primary) sendReset(f *follower, index id.Index) {
 		// An unanswered RESET may have arrived, and a later base would restart its copy.
 		index = f.resetIndex
 	}
-	f.isProbing, f.isLevel, f.next, f.resetIndex = true, false, index+1, index
+	f.isProbing, f.isCaughtUp, f.next, f.resetIndex = true, false, index+1, index
 	f.inflight, f.inflightBytes, f.bulkIndex = nil, 0, 0
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.address, r.promised)
 	message.Base, message.Learner = r.log.makeBase(index), p.isLearner(f)
@@ -295,8 +295,8 @@ func (p *Primary) isLearner(f *follower) bool {
 	return !(p.quorum.Old | p.quorum.New).Contains(slices.Index(p.followers, f) + 1)
 }
 
-func (p *Primary) isLevel(f *follower) bool {
-	return f.isConsistent() && !f.isProbing && f.match+levelEntryCount >= p.replica.commit
+func (p *Primary) isCaughtUp(f *follower) bool {
+	return f.isConsistent() && !f.isProbing && f.match+caughtUpEntryCount >= p.replica.commit
 }
 
 // isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.
@@ -317,7 +317,7 @@ func (p *Primary) describeFollowers() []*wire.FollowerStatus {
 	for index, f := range p.followers {
 		statuses[index] = &wire.FollowerStatus{
 			Member:  &wire.Member{NodeId: uint64(f.Node), StoreId: uint64(f.Store), ReplicaId: uint64(f.replica)},
-			Learner: p.isLearner(f), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), Level: p.isLevel(f),
+			Learner: p.isLearner(f), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), CaughtUp: p.isCaughtUp(f),
 			Unresponsive: p.hasExceededStallTimeout(f.waitStart),
 		}
 	}

@@ -31,9 +31,9 @@ const (
 // calls the Host.
 type Environment interface {
 	// Send queues message for a node. It returns false if the queue is full. A queued message may still be lost.
-	Send(to id.Node, lane wire.Lane, message *wire.PeerMessage) bool
-	// Report queues report for the manager and takes ownership of it.
-	Report(report *wire.Report)
+	Send(to id.Node, trafficClass wire.TrafficClass, message *wire.PeerMessage) bool
+	// SendResponse queues response for the manager and takes ownership of it.
+	SendResponse(response *wire.ReplicaResponse)
 	// AppendRecord buffers record in the WAL. The driver calls HandleDurable after it is synced.
 	AppendRecord(record *wire.LogRecord) (start, end id.Position)
 	// ReadRecord returns the WAL record at start. A failed read stops the process.
@@ -225,7 +225,7 @@ func (h *Host) GetStatistics() Statistics {
 	return statistics
 }
 
-// listReplicas returns the replicas and tombstones in a deterministic order.
+// listReplicas returns the replicas and tombstones in a deterministic command.
 func (h *Host) listReplicas() []*replica {
 	replicas := make([]*replica, 0, len(h.replicas))
 	for _, partitionID := range slices.Sorted(maps.Keys(h.replicas)) {

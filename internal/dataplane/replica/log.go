@@ -26,7 +26,7 @@ type entryLog struct {
 
 type numberRun struct {
 	first  id.Index
-	number id.Number
+	number id.ConfigurationNumber
 }
 
 type configurationEntry struct {
@@ -35,7 +35,7 @@ type configurationEntry struct {
 }
 
 func makeEntryLog(base *wire.LogBase) entryLog {
-	return entryLog{base: base, time: id.Time(base.Time), runs: []numberRun{{id.Index(base.Index), id.Number(base.Number)}}}
+	return entryLog{base: base, time: id.Time(base.Time), runs: []numberRun{{id.Index(base.Index), id.ConfigurationNumber(base.Number)}}}
 }
 
 func (l *entryLog) getBaseIndex() id.Index { return id.Index(l.base.Index) }
@@ -60,7 +60,7 @@ func (l *entryLog) findRun(index id.Index) numberRun {
 }
 
 // containsEntry reports whether the log holds, or has as its base, the entry (number, index).
-func (l *entryLog) containsEntry(number id.Number, index id.Index) bool {
+func (l *entryLog) containsEntry(number id.ConfigurationNumber, index id.Index) bool {
 	return index >= l.getBaseIndex() && index <= l.getLastIndex() && l.findRun(index).number == number
 }
 
@@ -83,7 +83,7 @@ func (l *entryLog) makeBase(index id.Index) *wire.LogBase {
 
 // addEntry indexes the entry that follows the last one. It does not cache it.
 func (l *entryLog) addEntry(entry *wire.Entry, position id.Position) {
-	index, number := id.Index(entry.Index), id.Number(entry.Number)
+	index, number := id.Index(entry.Index), id.ConfigurationNumber(entry.Number)
 	lastNumber := l.runs[len(l.runs)-1].number
 	if index != l.getLastIndex()+1 || number < lastNumber {
 		panic(fmt.Sprintf("entry (%v, %d) does not follow (%v, %d)", number, index, lastNumber, l.getLastIndex()))
@@ -130,7 +130,7 @@ func (l *entryLog) advanceBase(base *wire.LogBase) {
 	index := id.Index(base.Index)
 	l.positions = slices.Clone(l.positions[index-l.getBaseIndex():])
 	l.runs = slices.DeleteFunc(l.runs, func(run numberRun) bool { return run.first <= index })
-	l.runs = slices.Insert(l.runs, 0, numberRun{index, id.Number(base.Number)})
+	l.runs = slices.Insert(l.runs, 0, numberRun{index, id.ConfigurationNumber(base.Number)})
 	l.configurations = slices.DeleteFunc(l.configurations, func(entry configurationEntry) bool { return entry.index <= index })
 	l.base, l.time = base, max(l.time, id.Time(base.Time))
 }

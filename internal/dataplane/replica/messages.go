@@ -33,7 +33,7 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 }
 
 func (r *replica) handlePrimaryMessage(from address, message *wire.PeerMessage) {
-	number := id.Number(message.Number)
+	number := id.ConfigurationNumber(message.Number)
 	switch {
 	case number < r.promised:
 		r.sendMessage(from, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, from, number))
@@ -58,10 +58,10 @@ func (r *replica) handleResponse(from address, message *wire.PeerMessage) {
 	switch {
 	case r.copy != nil:
 		r.copy.handleResponse(from, message)
-	case id.Number(message.Number) != r.promised:
+	case id.ConfigurationNumber(message.Number) != r.promised:
 	case r.primary != nil:
 		r.primary.handleResponse(from, message)
-	case r.fetch == nil || from != getAddress(r.fetch.order.Source):
+	case r.fetch == nil || from != getAddress(r.fetch.command.Source):
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED:
 		r.handleFetched(message)
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING:
@@ -79,7 +79,7 @@ func (h *Host) handleMisaddressed(existing *replica, from address, message *wire
 		}
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH,
 		wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST:
-		h.environment.Send(from.Node, wire.Lane_LANE_DEFAULT, &wire.PeerMessage{
+		h.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, &wire.PeerMessage{
 			Type: wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING, Partition: message.Partition, Number: message.Number, Round: message.Round,
 			FromReplica: message.ToReplica, ToReplica: message.FromReplica, ToStore: uint64(from.Store),
 		})
@@ -95,6 +95,6 @@ func canCreate(existing *replica, reset *wire.PeerMessage) bool {
 	if existing == nil {
 		return reset.Learner || replicaID.IsInitial()
 	}
-	return reset.Learner && !existing.isTableDropped && replicaID > existing.id && id.Number(reset.Number) >= existing.promised &&
+	return reset.Learner && !existing.isTableDropped && replicaID > existing.id && id.ConfigurationNumber(reset.Number) >= existing.promised &&
 		!listsReplica(reset.Base.Configuration.NewVoters, existing.id)
 }

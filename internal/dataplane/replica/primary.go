@@ -13,9 +13,9 @@ import (
 
 const (
 	// stallTimeout is the time without progress after which a primary reports a stall and refuses new requests.
-	stallTimeout        = 750 * time.Millisecond
-	stallReportInterval = 500 * time.Millisecond
-	readyReportInterval = time.Second
+	stallTimeout          = 750 * time.Millisecond
+	stallResponseInterval = 500 * time.Millisecond
+	readyResponseInterval = time.Second
 	// maintenanceInterval is the period of the timers of a primary that has outstanding work.
 	maintenanceInterval = 100 * time.Millisecond
 	// maxCachedBytes bounds the applied entries that a Host keeps in memory for slow followers.
@@ -50,7 +50,7 @@ type Primary struct {
 	clockOffset id.Time
 	scrubVote   *scrubVote
 
-	nextReadyReport, nextStallReport time.Duration
+	nextReadyResponse, nextStallResponse time.Duration
 }
 
 type indexedCompletion struct {
@@ -58,14 +58,14 @@ type indexedCompletion struct {
 	done  partition.Completion
 }
 
-func (r *replica) startPrimary(order *wire.Configuration) {
+func (r *replica) startPrimary(command *wire.Configuration) {
 	h := r.host
 	p := &Primary{
 		replica: r, host: h, committed: h.config.Store.GetReader(r.partition),
 		changeIndex: r.log.getLastIndex() + 1, clockOffset: max(r.clockOffset, r.log.time-toPartitionTime(h.now)),
 		configuration: &wire.Configuration{
-			Number: uint64(r.promised), OldVoters: order.OldVoters, NewVoters: order.NewVoters, PrimaryNodeId: uint64(h.config.Node),
-			Table: order.Table, RecoveryCount: order.RecoveryCount,
+			Number: uint64(r.promised), OldVoters: command.OldVoters, NewVoters: command.NewVoters, PrimaryNodeId: uint64(h.config.Node),
+			Table: command.Table, RecoveryCount: command.RecoveryCount,
 		},
 	}
 	r.primary = p
@@ -104,7 +104,7 @@ func (p *Primary) updateMembers() {
 	if p.finalIndex == 0 {
 		p.quorum.Old = addMembers(p.configuration.OldVoters)
 	}
-	if p.isSettled() {
+	if p.isFinalized() {
 		addMembers(p.learners)
 	}
 	p.confirmation.targets = p.quorum.Old | p.quorum.New
@@ -174,7 +174,7 @@ func (p *Primary) advanceCommit() {
 	p.evictEntries()
 	if !p.isReady && p.isServing && p.hasConsistentQuorum() {
 		p.isReady = true
-		p.reportReady()
+		p.respondReady()
 	}
 }
 
@@ -219,7 +219,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 		h.config.Observer.StartPrimary(p)
 	case p.finalIndex:
 		p.updateMembers()
-		r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 	}
 	count := 0
 	for ; count < len(p.completions) && p.completions[count].index <= index; count++ {
@@ -228,18 +228,18 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 	p.completions = fifo.DropPrefix(p.completions, count)
 }
 
-func (p *Primary) reportReady() {
+func (p *Primary) respondReady() {
 	if p.isReady {
-		p.replica.sendReport(wire.ReportType_REPORT_TYPE_READY, p.replica.promised)
-		p.nextReadyReport = p.host.now + readyReportInterval
+		p.replica.sendResponse(wire.ResponseType_RESPONSE_TYPE_READY, p.replica.promised)
+		p.nextReadyResponse = p.host.now + readyResponseInterval
 	}
 }
 
 // finalizeConfiguration leaves the joint phase after the manager has made this configuration current.
 func (p *Primary) finalizeConfiguration() {
 	switch {
-	case p.isSettled():
-		p.replica.sendReport(wire.ReportType_REPORT_TYPE_STATUS, p.replica.promised)
+	case p.isFinalized():
+		p.replica.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.replica.promised)
 	case p.isReady && p.finalIndex == 0:
 		change := p.configuration
 		p.finalIndex = p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL, mustMarshal(&wire.Configuration{
@@ -250,7 +250,7 @@ func (p *Primary) finalizeConfiguration() {
 	}
 }
 
-func (p *Primary) isSettled() bool {
+func (p *Primary) isFinalized() bool {
 	return p.finalIndex != 0 && p.replica.getApplied() >= p.finalIndex
 }
 
@@ -258,7 +258,7 @@ func (p *Primary) setLearners(learners []*wire.Member) {
 	p.learners = learners
 	p.updateMembers()
 	p.replica.scheduleMaintenance()
-	p.replica.sendReport(wire.ReportType_REPORT_TYPE_STATUS, p.replica.promised)
+	p.replica.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.replica.promised)
 }
 
 // stopServing ends the term. The replica never serves under this number again.
@@ -291,16 +291,16 @@ func (p *Primary) handleTick() {
 	}
 	p.evictEntries()
 	p.hedgeRound()
-	if p.finalIndex == 0 && h.now >= p.nextReadyReport {
-		p.reportReady()
+	if p.finalIndex == 0 && h.now >= p.nextReadyResponse {
+		p.respondReady()
 	}
-	if (p.areWritesStalled() || p.AreReadsStalled()) && h.now >= p.nextStallReport {
-		p.nextStallReport = h.now + stallReportInterval
-		r.sendReport(wire.ReportType_REPORT_TYPE_STALLED, r.promised)
+	if (p.areWritesStalled() || p.AreReadsStalled()) && h.now >= p.nextStallResponse {
+		p.nextStallResponse = h.now + stallResponseInterval
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, r.promised)
 	}
-	if p.isSettled() && h.now >= p.nextReadyReport && slices.ContainsFunc(p.followers, p.isRebuildingVoter) {
-		p.nextReadyReport = h.now + readyReportInterval
-		r.sendReport(wire.ReportType_REPORT_TYPE_STATUS, r.promised)
+	if p.isFinalized() && h.now >= p.nextReadyResponse && slices.ContainsFunc(p.followers, p.isRebuildingVoter) {
+		p.nextReadyResponse = h.now + readyResponseInterval
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 	}
 	if isActive {
 		r.scheduleMaintenance()
@@ -352,9 +352,9 @@ func (p *Primary) handleSuperseded(f *follower) {
 	f.isSuperseded = true
 	if !p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return !f.isSuperseded })) {
 		p.stopServing()
-	} else if p.host.now < p.nextStallReport {
+	} else if p.host.now < p.nextStallResponse {
 		return
 	}
-	p.nextStallReport = p.host.now + stallReportInterval
-	r.sendReport(wire.ReportType_REPORT_TYPE_REFUSED, r.promised)
+	p.nextStallResponse = p.host.now + stallResponseInterval
+	r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, r.promised)
 }

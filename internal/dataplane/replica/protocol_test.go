@@ -48,14 +48,14 @@ func TestSealIsReportedOnlyWhenDurable(t *testing.T) {
 	c := newTestCluster(t)
 	c.nodes[1].isSyncBlocked = true
 	c.sealReplicas([]int{1})
-	if c.nodes[1].findReport(wire.ReportType_REPORT_TYPE_SEALED, c.number) != nil {
+	if c.nodes[1].findResponse(wire.ResponseType_RESPONSE_TYPE_SEALED, c.number) != nil {
 		t.Fatal("the seal was reported before the sync")
 	}
 	c.nodes[1].isSyncBlocked = false
 	c.runUntilIdle()
 	c.nodes[1].restartHost()
-	if report := c.nodes[1].host.ListReplicas()[0]; id.Number(report.Promised) != c.number {
-		t.Fatalf("promised %v after a restart, expected %v", id.Number(report.Promised), c.number)
+	if response := c.nodes[1].host.ListReplicas()[0]; id.ConfigurationNumber(response.Promised) != c.number {
+		t.Fatalf("promised %v after a restart, expected %v", id.ConfigurationNumber(response.Promised), c.number)
 	}
 }
 
@@ -124,9 +124,9 @@ func TestPromoteIsRefusedAfterRestart(t *testing.T) {
 	c := newTestCluster(t)
 	c.reconfigurePartition(1, 1, initialVoters, initialVoters)
 	c.nodes[1].restartHost()
-	c.sendOrder(1, &wire.Order{Type: wire.OrderType_ORDER_TYPE_SEAL})
+	c.sendCommand(1, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL})
 	c.promoteReplica(1, 1, initialVoters, initialVoters)
-	if c.nodes[1].getPrimary() != nil || c.nodes[1].findReport(wire.ReportType_REPORT_TYPE_REFUSED, c.number) == nil {
+	if c.nodes[1].getPrimary() != nil || c.nodes[1].findResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, c.number) == nil {
 		t.Fatal("a restarted replica accepted a second promotion for one number")
 	}
 }
@@ -160,8 +160,8 @@ func TestUnansweredReadRoundBacksOff(t *testing.T) {
 	c.requireOutcome(read, outcomeSucceeded)
 }
 
-func addLevelLearner(c *testCluster) {
-	c.sendOrder(0, &wire.Order{Type: wire.OrderType_ORDER_TYPE_SET_LEARNERS, Learners: c.listMembers([]int{3})})
+func addCaughtUpLearner(c *testCluster) {
+	c.sendCommand(0, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SET_LEARNERS, Learners: c.listMembers([]int{3})})
 	c.advanceTime(2 * time.Second)
 }
 
@@ -169,7 +169,7 @@ func TestMembershipChangeNeedsBothQuorums(t *testing.T) {
 	for name, cutOff := range map[string][]int{"old": {1, 2}, "new": {1, 3}} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
-			addLevelLearner(c)
+			addCaughtUpLearner(c)
 			c.reconfigurePartition(0, 0, initialVoters, []int{0, 1, 3})
 			c.nodes[cutOff[0]].isCutOff, c.nodes[cutOff[1]].isCutOff = true, true
 			write, read := c.putValue(0, "a", "1"), c.confirmRead(0)
@@ -187,16 +187,16 @@ func TestMembershipChangeNeedsBothQuorums(t *testing.T) {
 func TestTombstoneCountsInNoQuorum(t *testing.T) {
 	c := newTestCluster(t)
 	c.putValue(0, "a", "1")
-	addLevelLearner(c)
+	addCaughtUpLearner(c)
 	c.reconfigurePartition(0, 0, initialVoters, []int{0, 1, 3})
 	c.finalizeConfiguration(0)
-	final := c.nodes[0].findReport(wire.ReportType_REPORT_TYPE_STATUS, c.number).Configuration
-	c.sendOrder(2, &wire.Order{Type: wire.OrderType_ORDER_TYPE_DELETE, Configuration: final})
+	final := c.nodes[0].findResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, c.number).Configuration
+	c.sendCommand(2, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_DELETE, Configuration: final})
 	c.nodes[2].restartHost()
 	c.requireValue(2, "a", "")
 	c.sealReplicas([]int{2})
-	if !c.nodes[2].findReport(wire.ReportType_REPORT_TYPE_ABSENT, c.number).GetTombstone() {
-		t.Fatalf("a deleted replica answered a Seal with %v", c.nodes[2].reports)
+	if !c.nodes[2].findResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT, c.number).GetTombstone() {
+		t.Fatalf("a deleted replica answered a Seal with %v", c.nodes[2].replicaResponses)
 	}
 }
 
@@ -206,7 +206,7 @@ func TestCopyResumesUnderWritesAfterRestartAndSourceFailure(t *testing.T) {
 	for index := range keyCount {
 		c.putValue(0, strconv.Itoa(index), "initial")
 	}
-	c.sendOrder(0, &wire.Order{Type: wire.OrderType_ORDER_TYPE_SET_LEARNERS, Learners: c.listMembers([]int{3})})
+	c.sendCommand(0, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SET_LEARNERS, Learners: c.listMembers([]int{3})})
 	for step := range 2 * keyCount {
 		c.putValue(0, strconv.Itoa(step*7%keyCount), []string{"", "updated"}[step%2])
 		c.advanceTime(10 * time.Millisecond)
@@ -223,7 +223,7 @@ func TestCopyResumesUnderWritesAfterRestartAndSourceFailure(t *testing.T) {
 	}
 	c.advanceTime(2 * time.Second)
 	c.requireSameData(0, 3)
-	if status := c.nodes[0].host.ListReplicas()[0].Followers[2]; !status.Level || c.nodes[3].host.GetStatistics().CopiesStarted != 0 {
+	if status := c.nodes[0].host.ListReplicas()[0].Followers[2]; !status.CaughtUp || c.nodes[3].host.GetStatistics().CopiesStarted != 0 {
 		t.Fatalf("learner status %v, statistics %+v", status, c.nodes[3].host.GetStatistics())
 	}
 }

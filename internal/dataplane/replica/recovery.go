@@ -11,7 +11,7 @@ import (
 // ErrInconsistent means that the WAL and the store do not belong to one history. The disk must be retired.
 var ErrInconsistent = errors.New("the WAL and the store are inconsistent")
 
-// Replay restores one WAL record, in WAL order. It keeps no reference to the entry's payload.
+// Replay restores one WAL record, in WAL command. It keeps no reference to the entry's payload.
 //
 // The WAL is any suffix that starts at or before the position of the last checkpoint. A replica's entries can
 // therefore precede its first state record, and its log can have a gap until a rewritten tail closes it.
@@ -35,7 +35,7 @@ func (h *Host) Replay(position id.Position, record *wire.LogRecord) {
 
 func (r *replica) replayState(position id.Position, record *wire.LogRecord) {
 	state := record.State
-	r.id, r.promised, r.copyEpoch = id.Replica(state.ReplicaId), id.Number(state.Promised), state.CopyEpoch
+	r.id, r.promised, r.copyEpoch = id.Replica(state.ReplicaId), id.ConfigurationNumber(state.Promised), state.CopyEpoch
 	r.isTombstone, r.isTableDropped, r.statePosition = state.Tombstone, state.TableDropped, position
 	r.checkpoint.replayedBase = state.Base
 	switch index := id.Index(state.Base.Index); {
@@ -65,7 +65,7 @@ func (r *replica) replayRewrite(position id.Position, record *wire.LogRecord, re
 }
 
 func (r *replica) replayEntry(position id.Position, entry *wire.Entry) {
-	index, number := id.Index(entry.Index), id.Number(entry.Number)
+	index, number := id.Index(entry.Index), id.ConfigurationNumber(entry.Number)
 	switch base := r.checkpoint.replayedBase; {
 	case index > r.log.getBaseIndex() && r.log.containsEntry(number, index):
 		// This is a rewrite without RewriteLastIndex, which format 1 allows. The entry's successors must survive.

@@ -30,7 +30,7 @@ type replica struct {
 
 	// The durable state.
 	id             id.Replica
-	promised       id.Number
+	promised       id.ConfigurationNumber
 	copyEpoch      uint64
 	isTombstone    bool
 	isTableDropped bool
@@ -49,13 +49,13 @@ type replica struct {
 	statePosition id.Position
 	// The ends of the latest records that changed the promise, that replaced the log, and of any kind.
 	promiseEnd, resetEnd, writtenEnd id.Position
-	// pendingReport waits until pendingReportEnd is durable.
-	pendingReport    *wire.Report
-	pendingReportEnd id.Position
-	needsDrop        bool
+	// pendingResponse waits until pendingResponseEnd is durable.
+	pendingResponse    *wire.ReplicaResponse
+	pendingResponseEnd id.Position
+	needsDrop          bool
 
 	// promotable is the number of the Seal that raised promised in this process, until a Promote consumes it.
-	promotable id.Number
+	promotable id.ConfigurationNumber
 
 	// The primary of promised, once it has sent a message, and the indexes known to match its log and reported to it.
 	leader                address
@@ -125,7 +125,7 @@ func (r *replica) handleTick() {
 }
 
 // makeMessage returns the Host's scratch message, addressed to another replica.
-func (r *replica) makeMessage(messageType wire.PeerMessageType, to address, number id.Number) *wire.PeerMessage {
+func (r *replica) makeMessage(messageType wire.PeerMessageType, to address, number id.ConfigurationNumber) *wire.PeerMessage {
 	r.host.message = wire.PeerMessage{
 		Type: messageType, Partition: uint64(r.partition), Number: uint64(number),
 		FromReplica: uint64(r.id), ToReplica: uint64(to.replica), ToStore: uint64(to.Store),
@@ -134,7 +134,7 @@ func (r *replica) makeMessage(messageType wire.PeerMessageType, to address, numb
 }
 
 func (r *replica) sendMessage(to address, message *wire.PeerMessage) {
-	r.host.environment.Send(to.Node, wire.Lane_LANE_DEFAULT, message)
+	r.host.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT, message)
 }
 
 func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clearLog bool, rewriteLastIndex id.Index) id.Position {
@@ -159,7 +159,7 @@ func (r *replica) writeState(clearLog bool) {
 }
 
 // raisePromise rejects every lower number from now on. Nothing is acknowledged until the promise is durable.
-func (r *replica) raisePromise(number id.Number) {
+func (r *replica) raisePromise(number id.ConfigurationNumber) {
 	r.leaveTerm()
 	r.promised = number
 	r.writeState(false)
@@ -171,7 +171,7 @@ func (r *replica) leaveTerm() {
 	if r.primary != nil {
 		r.primary.stopServing()
 	}
-	r.fetch, r.promotable, r.pendingReport = nil, 0, nil
+	r.fetch, r.promotable, r.pendingResponse = nil, 0, nil
 	r.leader, r.matched, r.acknowledged, r.isProbed = address{}, 0, 0, false
 }
 
@@ -205,11 +205,11 @@ func (r *replica) appendEntry(entry *wire.Entry) {
 func (r *replica) mergeEntries(entries []*wire.Entry) {
 	for _, entry := range entries {
 		index := id.Index(entry.Index)
-		if index <= r.log.getBaseIndex() || r.log.containsEntry(id.Number(entry.Number), index) {
+		if index <= r.log.getBaseIndex() || r.log.containsEntry(id.ConfigurationNumber(entry.Number), index) {
 			continue
 		}
 		if index <= r.commit {
-			panic(fmt.Sprintf("partition %v: entry (%v, %d) conflicts with a committed entry", r.partition, id.Number(entry.Number), index))
+			panic(fmt.Sprintf("partition %v: entry (%v, %d) conflicts with a committed entry", r.partition, id.ConfigurationNumber(entry.Number), index))
 		}
 		if index <= r.log.getLastIndex() {
 			r.host.cachedBytes -= r.log.removeFrom(index)
@@ -273,7 +273,7 @@ func (r *replica) handleDurable() {
 		r.needsDrop = false
 		h.config.Store.Drop(r.partition, r.keyRange)
 	}
-	r.sendPendingReport()
+	r.sendPendingResponse()
 	if r.primary != nil {
 		r.primary.advanceCommit()
 	} else {

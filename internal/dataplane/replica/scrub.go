@@ -32,7 +32,7 @@ type scrubBallot struct {
 func (h *Host) StartScrub() {
 	var first, next *replica
 	for _, r := range h.replicas {
-		if r.primary == nil || !r.primary.isSettled() {
+		if r.primary == nil || !r.primary.isFinalized() {
 			continue
 		}
 		if first == nil || r.partition < first.partition {

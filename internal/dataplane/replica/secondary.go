@@ -6,7 +6,7 @@ import (
 )
 
 // followPrimary records the sender as the primary of number, which is at least the promised number.
-func (r *replica) followPrimary(from address, number id.Number) {
+func (r *replica) followPrimary(from address, number id.ConfigurationNumber) {
 	if number > r.promised {
 		r.raisePromise(number)
 	}
@@ -18,7 +18,7 @@ func (r *replica) followPrimary(from address, number id.Number) {
 
 func (r *replica) handleAppend(message *wire.PeerMessage) {
 	previous := id.Index(message.Index)
-	if previous >= r.log.getBaseIndex() && !r.log.containsEntry(id.Number(message.IndexNumber), previous) {
+	if previous >= r.log.getBaseIndex() && !r.log.containsEntry(id.ConfigurationNumber(message.IndexNumber), previous) {
 		r.rejectAppend(previous)
 		return
 	}
@@ -64,7 +64,7 @@ func (r *replica) sendAcknowledgement() {
 // handleReset restarts the log at the committed entry base and starts a copy, unless the log holds that entry.
 func (r *replica) handleReset(base *wire.LogBase) {
 	index := id.Index(base.Index)
-	if index > r.commit && !r.log.containsEntry(id.Number(base.Number), index) {
+	if index > r.commit && !r.log.containsEntry(id.ConfigurationNumber(base.Number), index) {
 		r.restartAt(base)
 	}
 	r.matched, r.isProbed = max(r.matched, index), true
@@ -76,7 +76,7 @@ func (h *Host) createFollower(r *replica, from address, reset *wire.PeerMessage)
 		r = h.addReplica(id.Partition(reset.Partition))
 	}
 	r.leaveTerm()
-	r.id, r.promised, r.leader = id.Replica(reset.ToReplica), id.Number(reset.Number), from
+	r.id, r.promised, r.leader = id.Replica(reset.ToReplica), id.ConfigurationNumber(reset.Number), from
 	r.isTombstone, r.needsDrop = false, false
 	r.restartAt(reset.Base)
 	r.matched, r.isProbed = r.commit, true

@@ -34,7 +34,9 @@ func (p *Primary) GetTable() *wire.Table { return p.configuration.Table }
 func (p *Primary) GetRange() keys.Range { return p.replica.keyRange }
 
 // GetNumber implements partition.Primary.
-func (p *Primary) GetNumber() id.Number { return id.Number(p.configuration.Number) }
+func (p *Primary) GetNumber() id.ConfigurationNumber {
+	return id.ConfigurationNumber(p.configuration.Number)
+}
 
 // GetConfiguration returns the term's ConfigChange entry.
 func (p *Primary) GetConfiguration() *wire.Configuration { return p.configuration }

@@ -29,10 +29,10 @@ const (
 func (p *partitionState) listKnownReplicas() []member {
 	members := p.listMembers()
 	if len(p.voters) == 0 && p.task != nil {
-		for _, s := range p.task.inventoryReports {
-			current, joint := getRequiredVoters(s.report.Configuration)
+		for _, s := range p.task.inventoryResponses {
+			current, joint := getRequiredVoters(s.response.Configuration)
 			for _, m := range slices.Concat(current, joint) {
-				if !s.report.Tombstone && !slices.Contains(members, m) {
+				if !s.response.Tombstone && !slices.Contains(members, m) {
 					members = append(members, m)
 				}
 			}
@@ -60,12 +60,12 @@ func (c *adminCall) inspectReplicas(p *partitionState, done func()) {
 	}
 }
 
-func (c *adminCall) recordInspection(sender member, report *wire.Report) {
+func (c *adminCall) recordInspection(sender member, response *wire.ReplicaResponse) {
 	for index := range c.answers {
 		s := &c.answers[index]
-		if report.Type == wire.ReportType_REPORT_TYPE_STATUS && s.member == sender ||
-			report.Type == wire.ReportType_REPORT_TYPE_ABSENT && isReportedAbsent(s.member, sender, report) {
-			s.report = report
+		if response.Type == wire.ResponseType_RESPONSE_TYPE_STATUS && s.member == sender ||
+			response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT && isReportedAbsent(s.member, sender, response) {
+			s.response = response
 		}
 	}
 }
@@ -89,16 +89,16 @@ func (l *Leader) describePartition(p *partitionState, answers []slot) *keelsonv1
 	for _, m := range p.listKnownReplicas() {
 		n := l.getNode(m.node)
 		info := &keelsonv1.ReplicaInfo{
-			Node: n.getName(), Rack: n.Rack, Role: "secondary", State: l.describeMember(p, m), ReplicaId: id.Number(m.replica).String(),
+			Node: n.getName(), Rack: n.Rack, Role: "secondary", State: l.describeMember(p, m), ReplicaId: id.ConfigurationNumber(m.replica).String(),
 		}
 		if m == p.learner {
 			info.Role = "learner"
 		} else if m.node == p.primary && l.hasPrimary(p) {
 			info.Role, response.Primary = "primary", info.Node
 		}
-		if report := findSlot(answers, m).getReport(); report.GetType() == wire.ReportType_REPORT_TYPE_STATUS {
-			info.Answered, info.Consistent, info.Promised = true, report.Consistent, id.Number(report.Promised).String()
-			info.LastIndex, info.TotalBytes, info.CopiedBytes = report.LastIndex, report.TotalBytes, report.CopiedBytes
+		if replicaResponse := findSlot(answers, m).getResponse(); replicaResponse.GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS {
+			info.Answered, info.Consistent, info.Promised = true, replicaResponse.Consistent, id.ConfigurationNumber(replicaResponse.Promised).String()
+			info.LastIndex, info.TotalBytes, info.CopiedBytes = replicaResponse.LastIndex, replicaResponse.TotalBytes, replicaResponse.CopiedBytes
 		}
 		response.Replicas = append(response.Replicas, info)
 	}
@@ -207,17 +207,17 @@ func (l *Leader) forceRecover(call *adminCall, p *partitionState, request *keels
 	next := record{counter: p.counter, number: p.number, recoveryCount: max(p.recoveryCount, firstCount), change: noChange}
 	response := &keelsonv1.ForceRecoverResponse{}
 	slices.SortStableFunc(call.answers, func(a, b slot) int {
-		return compareLogs(cmp.Or(b.report, &wire.Report{}), cmp.Or(a.report, &wire.Report{}))
+		return compareLogs(cmp.Or(b.response, &wire.ReplicaResponse{}), cmp.Or(a.response, &wire.ReplicaResponse{}))
 	})
 	for _, s := range call.answers {
 		name := l.getNode(s.node).getName()
-		if s.report.GetType() != wire.ReportType_REPORT_TYPE_STATUS || !s.report.Consistent || len(next.voters) == int(id.MaxInitialReplica) {
+		if s.response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS || !s.response.Consistent || len(next.voters) == int(id.MaxInitialReplica) {
 			response.AbandonedNodes = append(response.AbandonedNodes, name)
 			continue
 		}
 		next.voters, response.SurvivingNodes = append(next.voters, s.member), append(response.SurvivingNodes, name)
-		next.recoveryCount = max(next.recoveryCount, s.report.Configuration.GetRecoveryCount())
-		response.LastIndex = max(response.LastIndex, s.report.LastIndex)
+		next.recoveryCount = max(next.recoveryCount, s.response.Configuration.GetRecoveryCount())
+		response.LastIndex = max(response.LastIndex, s.response.LastIndex)
 	}
 	next.recoveryCount++
 	response.Warning = fmt.Sprintf("Writes that reached none of the surviving replicas are lost, even if they were acknowledged; the survivors end at "+
@@ -246,7 +246,7 @@ func (l *Leader) startRecovery(call *adminCall, p *partitionState, next record, 
 	}
 	l.options.Logger.Warn("forced recovery", "partition", p.getName(), "voters", l.listNames(next.voters), "recovery_count", next.recoveryCount)
 	t := l.getTask(p)
-	t.failureCount, t.garbage = 0, append(t.garbage, p.listKnownReplicas()...)
+	t.failureCount, t.obsoleteReplicas = 0, append(t.obsoleteReplicas, p.listKnownReplicas()...)
 	l.proposeRecord(p, next, &attempt{reason: reasonRecover})
 	return true
 }

@@ -152,7 +152,7 @@ func TestDropReachesNodeThatWasDown(t *testing.T) {
 	c.startNodes(c.nodes[0])
 	c.runFor(time.Second)
 	testutil.RequireValue(t, "the table count", c.getStatus().TableCount, 0)
-	c.requireNoGarbage()
+	c.requireNoObsoleteReplicas()
 }
 
 func TestLostQuorumIsExplainedAndRecoveredOnlyOnRequest(t *testing.T) {
@@ -194,12 +194,12 @@ func TestLostQuorumIsExplainedAndRecoveredOnlyOnRequest(t *testing.T) {
 	c.requireWrite(0)
 }
 
-func TestCopyReportsProgressAndTimeLeft(t *testing.T) {
+func TestCopyResponsesProgressAndTimeLeft(t *testing.T) {
 	c := startCluster(t, 4, 4, 1, Options{})
 	c.holdsCopies = true
 	start := c.now
-	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
-		report.TotalBytes, report.CopiedBytes = 100e6, uint64((c.now-start).Seconds()*1e6)
+	c.dropsResponse = func(_ *fakeNode, response *wire.ReplicaResponse) bool {
+		response.TotalBytes, response.CopiedBytes = 100e6, uint64((c.now-start).Seconds()*1e6)
 		return false
 	}
 	c.drainNode(c.listVoters(0)[1], false)
@@ -227,11 +227,11 @@ func TestBalancingDoesNotUndoMovePrimary(t *testing.T) {
 func TestMovePrimaryFailsWhenTargetDies(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	target := c.listVoters(0)[1]
-	c.orders, c.dropsOrder = nil, func(*fakeNode, *wire.Order) bool {
+	c.replicaCommands, c.dropsCommand = nil, func(*fakeNode, *wire.ReplicaCommand) bool {
 		c.killNodes(target)
 		return false
 	}
 	response := c.invokeMethod("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: target.heartbeat.Name}, nil)
 	requireText(t, response.Message, target.heartbeat.Name+" is down")
-	testutil.RequireValue(t, "the order count", len(c.orders), 1)
+	testutil.RequireValue(t, "the command count", len(c.replicaCommands), 1)
 }

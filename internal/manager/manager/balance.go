@@ -24,19 +24,19 @@ type balancer struct {
 // which leaves the rest for repairs.
 func (l *Leader) balanceCluster() {
 	// Repairs take each credit at once, so credit accumulates only while none waits for it.
-	if l.now < l.balancer.nextTime || l.isRebuildStarting() || l.pacer.credit < l.pacer.getBurstCredit()/2 {
+	if l.now < l.balancer.nextTime || l.isRebuildStarting() || l.rateController.credit < l.rateController.getBurstCredit()/2 {
 		return
 	}
 	l.updateRackCount()
 	var nodes []*placement.Node
 	isCopying := false
 	for _, n := range l.nodes {
-		if n.Eligible && !n.isDamped(l.now) {
+		if n.Eligible && !n.isInFlapBackoff(l.now) {
 			nodes, isCopying = append(nodes, &n.Node), isCopying || n.CopyCount > 0
 		}
 	}
-	moveCount := placement.BalanceReplicas(nodes, mover{l}, (l.options.CopiesPerNode+1)/2, int(l.pacer.credit), l.random)
-	moveCount += placement.BalancePrimaries(nodes, mover{l}, int(l.pacer.credit*primaryMovesPerCredit), l.random)
+	moveCount := placement.BalanceReplicas(nodes, mover{l}, (l.options.CopiesPerNode+1)/2, int(l.rateController.credit), l.random)
+	moveCount += placement.BalancePrimaries(nodes, mover{l}, int(l.rateController.credit*primaryMovesPerCredit), l.random)
 	if moveCount == 0 && !isCopying {
 		l.balancer.nextTime = l.now + idleBalanceInterval
 	}
@@ -84,7 +84,7 @@ func (m mover) MoveReplica(partition id.Partition, from, to *placement.Node) {
 }
 
 func (m mover) MovePrimary(partition id.Partition, to *placement.Node) {
-	m.leader.pacer.spendCredit(m.leader.now, 1.0/primaryMovesPerCredit)
+	m.leader.rateController.spendCredit(m.leader.now, 1.0/primaryMovesPerCredit)
 	m.leader.requestPrimaryMove(m.leader.findPartition(partition), to.ID)
 }
 

@@ -12,15 +12,15 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// benchmarkCluster answers every order at once and keeps no replica state. It measures the manager's own time: the
-// Leader, State.Apply, the encoding of orders and the decoding of reports.
+// benchmarkCluster answers every command at once and keeps no replica state. It measures the manager's own time: the
+// Leader, State.Apply, the encoding of orders and the decoding of responses.
 type benchmarkCluster struct {
 	b                        *testing.B
 	now                      time.Duration
 	state                    *State
 	leader                   *Leader
 	proposals                [][]byte
-	orders                   []*wire.Orders
+	replicaCommands          []*wire.ReplicaCommands
 	managerTime, longestCall time.Duration
 }
 
@@ -28,10 +28,10 @@ const benchmarkNodeCount, benchmarkRackCount = 1000, 25
 
 func (c *benchmarkCluster) Propose(command []byte) { c.proposals = append(c.proposals, command) }
 
-func (c *benchmarkCluster) SendOrders(_ id.Node, orders *wire.Orders) {
-	_, err := orders.MarshalVT()
+func (c *benchmarkCluster) SendCommands(_ id.Node, replicaCommands *wire.ReplicaCommands) {
+	_, err := replicaCommands.MarshalVT()
 	testutil.RequireNoError(c.b, err)
-	c.orders = append(c.orders, orders)
+	c.replicaCommands = append(c.replicaCommands, replicaCommands)
 }
 
 func (c *benchmarkCluster) measureWork(work func()) {
@@ -41,42 +41,42 @@ func (c *benchmarkCluster) measureWork(work func()) {
 	c.managerTime, c.longestCall = c.managerTime+elapsed, max(c.longestCall, elapsed)
 }
 
-// answerOrders relies on a node's store ID being its node ID.
-func answerOrders(orders *wire.Orders) *wire.Reports {
-	reports := &wire.Reports{NodeId: orders.StoreId, StoreId: orders.StoreId, InventoryId: orders.InventoryId}
-	for _, order := range orders.Orders {
-		report := &wire.Report{Partition: order.Partition, Number: order.Number, Promised: order.Number, ReplicaId: order.ReplicaId}
-		switch order.Type {
-		case wire.OrderType_ORDER_TYPE_SEAL:
-			report.Type, report.Consistent, report.Promotable = wire.ReportType_REPORT_TYPE_SEALED, true, true
-			report.Configuration = order.Configuration
-		case wire.OrderType_ORDER_TYPE_PROMOTE:
-			report.Type = wire.ReportType_REPORT_TYPE_READY
+// answerCommands relies on a node's store ID being its node ID.
+func answerCommands(replicaCommands *wire.ReplicaCommands) *wire.ReplicaResponses {
+	replicaResponses := &wire.ReplicaResponses{NodeId: replicaCommands.StoreId, StoreId: replicaCommands.StoreId, InventoryId: replicaCommands.InventoryId}
+	for _, command := range replicaCommands.ReplicaCommands {
+		response := &wire.ReplicaResponse{Partition: command.Partition, Number: command.Number, Promised: command.Number, ReplicaId: command.ReplicaId}
+		switch command.Type {
+		case wire.CommandType_COMMAND_TYPE_SEAL:
+			response.Type, response.Consistent, response.Promotable = wire.ResponseType_RESPONSE_TYPE_SEALED, true, true
+			response.Configuration = command.Configuration
+		case wire.CommandType_COMMAND_TYPE_PROMOTE:
+			response.Type = wire.ResponseType_RESPONSE_TYPE_READY
 		default:
-			report.Type, report.Primary, report.Settled = wire.ReportType_REPORT_TYPE_STATUS, true, true
+			response.Type, response.Primary, response.Finalized = wire.ResponseType_RESPONSE_TYPE_STATUS, true, true
 		}
-		reports.Reports = append(reports.Reports, report)
+		replicaResponses.ReplicaResponses = append(replicaResponses.ReplicaResponses, response)
 	}
-	return reports
+	return replicaResponses
 }
 
 // runUntilIdle exchanges messages, without advancing the time, until there are none.
 func (c *benchmarkCluster) runUntilIdle() {
 	var deadline time.Duration
 	flush := func() { deadline = c.leader.Flush(c.now) }
-	for c.measureWork(flush); len(c.proposals)+len(c.orders) > 0 || deadline <= c.now; c.measureWork(flush) {
-		proposals, orders := c.proposals, c.orders
-		c.proposals, c.orders = nil, nil
-		for _, batch := range orders {
+	for c.measureWork(flush); len(c.proposals)+len(c.replicaCommands) > 0 || deadline <= c.now; c.measureWork(flush) {
+		proposals, replicaCommands := c.proposals, c.replicaCommands
+		c.proposals, c.replicaCommands = nil, nil
+		for _, batch := range replicaCommands {
 			if c.leader.getNode(id.Node(batch.StoreId)).record.Down {
 				continue
 			}
-			encoded, err := answerOrders(batch).MarshalVT()
+			encoded, err := answerCommands(batch).MarshalVT()
 			testutil.RequireNoError(c.b, err)
 			c.measureWork(func() {
-				reports := &wire.Reports{}
-				testutil.RequireNoError(c.b, reports.UnmarshalVT(encoded))
-				c.leader.HandleReports(c.now, reports)
+				replicaResponses := &wire.ReplicaResponses{}
+				testutil.RequireNoError(c.b, replicaResponses.UnmarshalVT(encoded))
+				c.leader.HandleResponses(c.now, replicaResponses)
 			})
 		}
 		c.measureWork(func() {

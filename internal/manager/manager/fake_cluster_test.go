@@ -38,12 +38,12 @@ type fakeCluster struct {
 
 	// The fields below inject faults.
 	holdsCommands, holdsCopies bool
-	dropsOrder                 func(*fakeNode, *wire.Order) bool
-	dropsReport                func(*fakeNode, *wire.Report) bool
+	dropsCommand               func(*fakeNode, *wire.ReplicaCommand) bool
+	dropsResponse              func(*fakeNode, *wire.ReplicaResponse) bool
 
-	orders       []*wire.Order
-	primaries    map[[2]uint64]*fakeNode
-	acknowledged map[id.Partition][]int
+	replicaCommands []*wire.ReplicaCommand
+	primaries       map[[2]uint64]*fakeNode
+	acknowledged    map[id.Partition][]int
 }
 
 // startCluster returns an idle cluster with the table "default", of 3 replicas unless options say otherwise.
@@ -74,31 +74,31 @@ func (c *fakeCluster) addNodes(count, rackCount int) {
 
 func (c *fakeCluster) Propose(command []byte) { c.proposals = append(c.proposals, command) }
 
-func (c *fakeCluster) SendOrders(node id.Node, orders *wire.Orders) {
+func (c *fakeCluster) SendCommands(node id.Node, replicaCommands *wire.ReplicaCommands) {
 	n := c.nodesByID[node]
-	c.orders = append(c.orders, orders.Orders...)
+	c.replicaCommands = append(c.replicaCommands, replicaCommands.ReplicaCommands...)
 	c.deliveries = append(c.deliveries, func() {
-		if n.isDown || n.isMuted || !n.heartbeat.Active || orders.StoreId != n.heartbeat.StoreId || orders.Generation < n.heartbeat.Generation {
+		if n.isDown || n.isMuted || !n.heartbeat.Active || replicaCommands.StoreId != n.heartbeat.StoreId || replicaCommands.Generation < n.heartbeat.Generation {
 			return
 		}
-		n.heartbeat.Generation = orders.Generation
-		if orders.InventoryId != 0 {
-			c.leader.HandleReports(c.now, &wire.Reports{NodeId: uint64(node), StoreId: orders.StoreId, InventoryId: orders.InventoryId, Reports: n.listInventory()})
+		n.heartbeat.Generation = replicaCommands.Generation
+		if replicaCommands.InventoryId != 0 {
+			c.leader.HandleResponses(c.now, &wire.ReplicaResponses{NodeId: uint64(node), StoreId: replicaCommands.StoreId, InventoryId: replicaCommands.InventoryId, ReplicaResponses: n.listInventory()})
 		}
-		for _, order := range orders.Orders {
-			if c.dropsOrder != nil && c.dropsOrder(n, order) {
+		for _, command := range replicaCommands.ReplicaCommands {
+			if c.dropsCommand != nil && c.dropsCommand(n, command) {
 				continue
 			}
-			if answer := n.executeOrder(order); answer != 0 {
-				c.sendReport(n, n.makeReport(answer, id.Partition(order.Partition), order.Number))
+			if answer := n.executeCommand(command); answer != 0 {
+				c.sendResponse(n, n.makeResponse(answer, id.Partition(command.Partition), command.Number))
 			}
 		}
 	})
 }
 
-func (c *fakeCluster) sendReport(n *fakeNode, report *wire.Report) {
-	if c.dropsReport == nil || !c.dropsReport(n, report) {
-		c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, Reports: []*wire.Report{report}})
+func (c *fakeCluster) sendResponse(n *fakeNode, response *wire.ReplicaResponse) {
+	if c.dropsResponse == nil || !c.dropsResponse(n, response) {
+		c.leader.HandleResponses(c.now, &wire.ReplicaResponses{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, ReplicaResponses: []*wire.ReplicaResponse{response}})
 	}
 }
 
@@ -215,7 +215,7 @@ func (c *fakeCluster) killNodes(nodes ...*fakeNode) {
 		n.isDown, n.heartbeat.Active, n.heartbeat.Stopping, n.heartbeat.Incarnation = true, false, false, c.random.Uint64()
 		n.heartbeat.RecoveredPosition = n.heartbeat.DurablePosition
 		for _, r := range n.replicas {
-			r.term, r.promotable, r.isSettled = nil, 0, false
+			r.term, r.promotable, r.isFinalized = nil, 0, false
 		}
 		c.leader.SetAlive(c.now, n.getID(), false)
 	}
@@ -265,7 +265,7 @@ func (c *fakeCluster) writeEntry(partition id.Partition) (isAcknowledged bool) {
 			c.requireAcknowledgedWrites(partition, r)
 			c.acknowledged[partition], isAcknowledged = append(c.acknowledged[partition], value), true
 		} else {
-			c.sendReport(n, n.makeReport(wire.ReportType_REPORT_TYPE_STALLED, partition, r.promised))
+			c.sendResponse(n, n.makeResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, partition, r.promised))
 		}
 	}
 	return isAcknowledged
@@ -281,7 +281,7 @@ func (c *fakeCluster) requireWrite(index int) {
 func (c *fakeCluster) requireAcknowledgedWrites(partition id.Partition, r *fakeReplica) {
 	for _, value := range c.acknowledged[partition] {
 		if !slices.ContainsFunc(r.log, func(entry fakeEntry) bool { return entry.value == value }) {
-			c.t.Fatalf("the primary of number %v of partition %v lacks an acknowledged write", id.Number(r.promised), partition)
+			c.t.Fatalf("the primary of number %v of partition %v lacks an acknowledged write", id.ConfigurationNumber(r.promised), partition)
 		}
 	}
 }
@@ -289,7 +289,7 @@ func (c *fakeCluster) requireAcknowledgedWrites(partition id.Partition, r *fakeR
 func (c *fakeCluster) recordPromotion(partition id.Partition, number uint64, n *fakeNode) {
 	key := [2]uint64{uint64(partition), number}
 	if c.primaries[key] != nil {
-		c.t.Fatalf("number %v of partition %v has a second primary", id.Number(number), partition)
+		c.t.Fatalf("number %v of partition %v has a second primary", id.ConfigurationNumber(number), partition)
 	}
 	c.primaries[key] = n
 }
@@ -314,32 +314,32 @@ func (c *fakeCluster) drainNode(n *fakeNode, keepsReplicas bool) *keelsonv1.Drai
 	return response
 }
 
-// dropOrders drops the orders of one type from now on, and returns a function that reports whether it has dropped one.
-func (c *fakeCluster) dropOrders(orderType wire.OrderType) (hasDropped func() bool) {
+// dropCommands drops the orders of one type from now on, and returns a function that reports whether it has dropped one.
+func (c *fakeCluster) dropCommands(commandType wire.CommandType) (hasDropped func() bool) {
 	count := 0
-	c.dropsOrder = func(_ *fakeNode, order *wire.Order) bool {
-		if order.Type == orderType {
+	c.dropsCommand = func(_ *fakeNode, command *wire.ReplicaCommand) bool {
+		if command.Type == commandType {
 			count++
 		}
-		return order.Type == orderType
+		return command.Type == commandType
 	}
 	return func() bool { return count > 0 }
 }
 
-// dropReports is dropOrders for reports.
-func (c *fakeCluster) dropReports(reportType wire.ReportType) (hasDropped func() bool) {
+// dropResponses is dropCommands for reports.
+func (c *fakeCluster) dropResponses(responseType wire.ResponseType) (hasDropped func() bool) {
 	count := 0
-	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
-		if report.Type == reportType {
+	c.dropsResponse = func(_ *fakeNode, response *wire.ReplicaResponse) bool {
+		if response.Type == responseType {
 			count++
 		}
-		return report.Type == reportType
+		return response.Type == responseType
 	}
 	return func() bool { return count > 0 }
 }
 
-// requireNoGarbage requires that every running node stores exactly the replicas that the records name.
-func (c *fakeCluster) requireNoGarbage() {
+// requireNoObsoleteReplicas requires that every running node stores exactly the replicas that the records name.
+func (c *fakeCluster) requireNoObsoleteReplicas() {
 	c.t.Helper()
 	for _, n := range c.nodes {
 		if expected := len(c.leader.getNode(n.getID()).partitions); !n.isDown && n.countReplicas() != expected {

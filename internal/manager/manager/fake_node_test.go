@@ -8,14 +8,14 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// fakeNode executes orders as order.proto specifies. Replication between fake nodes is immediate.
+// fakeNode executes commands as command.proto specifies. Replication between fake nodes is immediate.
 type fakeNode struct {
 	cluster *fakeCluster
 	// heartbeat is the node's identity and state.
 	heartbeat *wire.Heartbeat
 	response  *wire.HeartbeatResponse
 	isDown    bool
-	// A muted node neither gets orders nor sends heartbeats, and the detector does not notice.
+	// A muted node neither gets commands nor sends heartbeats, and the detector does not notice.
 	isMuted bool
 	// A cut-off node exchanges nothing with other nodes.
 	isCutOff bool
@@ -33,9 +33,9 @@ type fakeReplica struct {
 	log                             []fakeEntry
 	isCopying, isTombstone, dropped bool
 	// term is the configuration of which the replica is the primary.
-	term               *wire.Configuration
-	isReady, isSettled bool
-	learners           []*wire.Member
+	term                 *wire.Configuration
+	isReady, isFinalized bool
+	learners             []*wire.Member
 }
 
 func (n *fakeNode) getID() id.Node { return id.Node(n.heartbeat.NodeId) }
@@ -58,40 +58,40 @@ func (r *fakeReplica) getConfiguration() *wire.Configuration {
 	return nil
 }
 
-func (n *fakeNode) makeReport(reportType wire.ReportType, partition id.Partition, number uint64) *wire.Report {
-	report := &wire.Report{Type: reportType, Partition: uint64(partition), Number: number}
+func (n *fakeNode) makeResponse(responseType wire.ResponseType, partition id.Partition, number uint64) *wire.ReplicaResponse {
+	response := &wire.ReplicaResponse{Type: responseType, Partition: uint64(partition), Number: number}
 	r := n.replicas[partition]
 	if r == nil {
-		return report
+		return response
 	}
-	report.ReplicaId, report.Promised, report.Configuration = r.id, r.promised, r.getConfiguration()
-	report.LastNumber, report.LastIndex = r.log[len(r.log)-1].number, uint64(len(r.log))
-	report.Consistent, report.Promotable = !r.isCopying, r.promotable == number
-	report.Tombstone, report.TableDropped, report.Primary, report.Settled = r.isTombstone, r.dropped, r.term != nil, r.isSettled
+	response.ReplicaId, response.Promised, response.Configuration = r.id, r.promised, r.getConfiguration()
+	response.LastNumber, response.LastIndex = r.log[len(r.log)-1].number, uint64(len(r.log))
+	response.Consistent, response.Promotable = !r.isCopying, r.promotable == number
+	response.Tombstone, response.TableDropped, response.Primary, response.Finalized = r.isTombstone, r.dropped, r.term != nil, r.isFinalized
 	if r.term == nil {
-		return report
+		return response
 	}
 	for _, m := range slices.Concat(r.term.NewVoters, r.learners) {
 		if m.ReplicaId != r.id {
 			follower := n.findPeer(partition, m)
-			report.Followers = append(report.Followers, &wire.FollowerStatus{
-				Member: m, Learner: slices.Contains(r.learners, m), Level: follower != nil && !follower.isCopying,
-				Unresponsive: n.findPeerNode(m) == nil, MatchIndex: report.LastIndex, Consistent: follower == nil || !follower.isCopying,
+			response.Followers = append(response.Followers, &wire.FollowerStatus{
+				Member: m, Learner: slices.Contains(r.learners, m), CaughtUp: follower != nil && !follower.isCopying,
+				Unresponsive: n.findPeerNode(m) == nil, MatchIndex: response.LastIndex, Consistent: follower == nil || !follower.isCopying,
 			})
 		}
 	}
-	return report
+	return response
 }
 
-func (n *fakeNode) listInventory() (reports []*wire.Report) {
+func (n *fakeNode) listInventory() (replicaResponses []*wire.ReplicaResponse) {
 	for _, partition := range slices.Sorted(maps.Keys(n.replicas)) {
-		reportType := wire.ReportType_REPORT_TYPE_STATUS
+		responseType := wire.ResponseType_RESPONSE_TYPE_STATUS
 		if n.replicas[partition].isTombstone {
-			reportType = wire.ReportType_REPORT_TYPE_ABSENT
+			responseType = wire.ResponseType_RESPONSE_TYPE_ABSENT
 		}
-		reports = append(reports, n.makeReport(reportType, partition, n.replicas[partition].promised))
+		replicaResponses = append(replicaResponses, n.makeResponse(responseType, partition, n.replicas[partition].promised))
 	}
-	return reports
+	return replicaResponses
 }
 
 func (n *fakeNode) findPeerNode(m *wire.Member) *fakeNode {
@@ -128,72 +128,72 @@ func (n *fakeNode) replicateLog(partition id.Partition) bool {
 	}
 	n.createLearners(partition, r)
 	copyLog(r.learners)
-	hasOld := r.isSettled || copyLog(r.term.OldVoters)
+	hasOld := r.isFinalized || copyLog(r.term.OldVoters)
 	return copyLog(r.term.NewVoters) && hasOld
 }
 
-// executeOrder returns the type of the answer, or 0 if there is none.
-func (n *fakeNode) executeOrder(order *wire.Order) wire.ReportType {
-	partition := id.Partition(order.Partition)
+// executeCommand returns the type of the answer, or 0 if there is none.
+func (n *fakeNode) executeCommand(command *wire.ReplicaCommand) wire.ResponseType {
+	partition := id.Partition(command.Partition)
 	r := n.replicas[partition]
-	if r == nil && order.Type == wire.OrderType_ORDER_TYPE_SEAL && order.Configuration != nil {
-		r = &fakeReplica{id: order.ReplicaId, promised: 1, log: []fakeEntry{{number: 1, configuration: order.Configuration}}}
+	if r == nil && command.Type == wire.CommandType_COMMAND_TYPE_SEAL && command.Configuration != nil {
+		r = &fakeReplica{id: command.ReplicaId, promised: 1, log: []fakeEntry{{number: 1, configuration: command.Configuration}}}
 		n.replicas[partition] = r
 	}
 	switch {
-	case r != nil && order.Type == wire.OrderType_ORDER_TYPE_DROP:
+	case r != nil && command.Type == wire.CommandType_COMMAND_TYPE_DROP:
 		r.isTombstone, r.dropped, r.term = true, true, nil
-		return wire.ReportType_REPORT_TYPE_ABSENT
-	case r == nil || r.isTombstone || r.id != order.ReplicaId:
-		return wire.ReportType_REPORT_TYPE_ABSENT
-	case order.Type == wire.OrderType_ORDER_TYPE_INSPECT:
-		return wire.ReportType_REPORT_TYPE_STATUS
-	case order.Number < r.promised:
-		return wire.ReportType_REPORT_TYPE_REFUSED
-	case order.Type == wire.OrderType_ORDER_TYPE_DELETE:
-		*r = fakeReplica{id: r.id, promised: order.Number, isTombstone: true, log: []fakeEntry{{configuration: order.Configuration}}}
-		return wire.ReportType_REPORT_TYPE_ABSENT
-	case order.Type == wire.OrderType_ORDER_TYPE_SEAL:
-		if order.Number > r.promised {
-			r.promised, r.promotable, r.term, r.isSettled = order.Number, order.Number, nil, false
+		return wire.ResponseType_RESPONSE_TYPE_ABSENT
+	case r == nil || r.isTombstone || r.id != command.ReplicaId:
+		return wire.ResponseType_RESPONSE_TYPE_ABSENT
+	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT:
+		return wire.ResponseType_RESPONSE_TYPE_STATUS
+	case command.Number < r.promised:
+		return wire.ResponseType_RESPONSE_TYPE_REFUSED
+	case command.Type == wire.CommandType_COMMAND_TYPE_DELETE:
+		*r = fakeReplica{id: r.id, promised: command.Number, isTombstone: true, log: []fakeEntry{{configuration: command.Configuration}}}
+		return wire.ResponseType_RESPONSE_TYPE_ABSENT
+	case command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
+		if command.Number > r.promised {
+			r.promised, r.promotable, r.term, r.isFinalized = command.Number, command.Number, nil, false
 		}
-		return wire.ReportType_REPORT_TYPE_SEALED
-	case order.Type == wire.OrderType_ORDER_TYPE_PROMOTE:
-		return n.promoteReplica(partition, r, order)
-	case r.term == nil || r.promised != order.Number:
-		return wire.ReportType_REPORT_TYPE_REFUSED
-	case order.Type == wire.OrderType_ORDER_TYPE_SET_LEARNERS:
-		r.learners = order.Learners
-	case !r.isSettled:
+		return wire.ResponseType_RESPONSE_TYPE_SEALED
+	case command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE:
+		return n.promoteReplica(partition, r, command)
+	case r.term == nil || r.promised != command.Number:
+		return wire.ResponseType_RESPONSE_TYPE_REFUSED
+	case command.Type == wire.CommandType_COMMAND_TYPE_SET_LEARNERS:
+		r.learners = command.Learners
+	case !r.isFinalized:
 		final := &wire.Configuration{
 			Number: r.term.Number, NewVoters: r.term.NewVoters, PrimaryNodeId: r.term.PrimaryNodeId, Table: r.term.Table, RecoveryCount: r.term.RecoveryCount,
 		}
-		r.log, r.isSettled = append(r.log, fakeEntry{number: r.promised, configuration: final}), true
+		r.log, r.isFinalized = append(r.log, fakeEntry{number: r.promised, configuration: final}), true
 	}
 	if !n.replicateLog(partition) {
-		return wire.ReportType_REPORT_TYPE_STALLED
+		return wire.ResponseType_RESPONSE_TYPE_STALLED
 	}
-	return wire.ReportType_REPORT_TYPE_STATUS
+	return wire.ResponseType_RESPONSE_TYPE_STATUS
 }
 
-func (n *fakeNode) promoteReplica(partition id.Partition, r *fakeReplica, order *wire.Order) wire.ReportType {
+func (n *fakeNode) promoteReplica(partition id.Partition, r *fakeReplica, command *wire.ReplicaCommand) wire.ResponseType {
 	if r.term == nil {
-		if r.promotable != order.Number || r.isCopying {
-			return wire.ReportType_REPORT_TYPE_REFUSED
+		if r.promotable != command.Number || r.isCopying {
+			return wire.ResponseType_RESPONSE_TYPE_REFUSED
 		}
-		source := n.findPeer(partition, order.Source)
-		if source == nil || source.promised != order.Number {
+		source := n.findPeer(partition, command.Source)
+		if source == nil || source.promised != command.Number {
 			return 0
 		}
-		n.cluster.recordPromotion(partition, order.Number, n)
-		r.log = append(slices.Clip(source.log), fakeEntry{number: order.Number, configuration: order.Configuration})
-		r.term, r.promotable, r.isReady, r.isSettled, r.learners = order.Configuration, 0, false, false, nil
+		n.cluster.recordPromotion(partition, command.Number, n)
+		r.log = append(slices.Clip(source.log), fakeEntry{number: command.Number, configuration: command.Configuration})
+		r.term, r.promotable, r.isReady, r.isFinalized, r.learners = command.Configuration, 0, false, false, nil
 	}
 	if r.isReady = r.isReady || n.replicateLog(partition); !r.isReady {
 		return 0
 	}
 	n.cluster.requireAcknowledgedWrites(partition, r)
-	return wire.ReportType_REPORT_TYPE_READY
+	return wire.ResponseType_RESPONSE_TYPE_READY
 }
 
 func (n *fakeNode) createLearners(partition id.Partition, r *fakeReplica) {

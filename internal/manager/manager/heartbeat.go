@@ -142,7 +142,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 			r.RetiredStores = slices.Clone(heartbeat.RetiredStores)
 		}
 		r.RetiredStores = r.RetiredStores[max(0, len(r.RetiredStores)-maxRetiredStoreCount):]
-		r.StoreId, r.Mark, n.orders = heartbeat.StoreId, 0, nil
+		r.StoreId, r.Mark, n.replicaCommands = heartbeat.StoreId, 0, nil
 	}
 	if heartbeat.Active {
 		r.Mark = max(r.Mark, heartbeat.DurablePosition)

@@ -48,10 +48,10 @@ func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	testutil.RequireValue(t, "the admission of the retired store", c.requestAdmission(retired), wire.Admission_ADMISSION_STORE_RETIRED)
 }
 
-func TestReportRaisesMark(t *testing.T) {
+func TestResponseRaisesMark(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	n := c.nodes[0]
-	c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 100})
+	c.leader.HandleResponses(c.now, &wire.ReplicaResponses{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 100})
 	c.killNodes(n)
 	testutil.RequireValue(t, "the admission", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_STORE_RETIRED)
 }
@@ -146,13 +146,13 @@ func TestReorderedStartsRetireNoStore(t *testing.T) {
 	c.runFor(time.Second)
 	c.requestAdmission(predecessor)
 	n.heartbeat.DurablePosition = 4096
-	c.leader.HandleReports(c.now, &wire.Reports{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 4096})
+	c.leader.HandleResponses(c.now, &wire.ReplicaResponses{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 4096})
 	testutil.RequireValue(t, "the admission of the running process", c.requestAdmission(successor), wire.Admission_ADMISSION_PENDING)
 	c.runUntilIdle()
 	testutil.RequireValue(t, "the final admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
 }
 
-func TestClaimantIsNotRetiredByItsOwnLaterReport(t *testing.T) {
+func TestClaimantIsNotRetiredByItsOwnLaterResponse(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	n := c.nodes[0]
 	n.isMuted = true
@@ -160,7 +160,7 @@ func TestClaimantIsNotRetiredByItsOwnLaterReport(t *testing.T) {
 	claimant.Incarnation++
 	c.requestAdmission(claimant)
 	c.runFor(2 * claimDelay)
-	c.leader.HandleReports(c.now, &wire.Reports{NodeId: claimant.NodeId, StoreId: claimant.StoreId, DurablePosition: 4096})
+	c.leader.HandleResponses(c.now, &wire.ReplicaResponses{NodeId: claimant.NodeId, StoreId: claimant.StoreId, DurablePosition: 4096})
 	testutil.RequireValue(t, "the admission", c.requestAdmission(claimant), wire.Admission_ADMISSION_ADMITTED)
 }
 

@@ -18,12 +18,12 @@ const (
 	// inventoryRate and rebuildInventoryRate bound the requests in one tick.
 	inventoryRate        = 4
 	rebuildInventoryRate = 32
-	// inspectionNumber marks the answers to INSPECT orders. No configuration has it.
-	inspectionNumber id.Number = 0
+	// inspectionNumber marks the answers to INSPECT commands. No configuration has it.
+	inspectionNumber id.ConfigurationNumber = 0
 )
 
 // inventory tracks the requests for a node's list of replicas. The zero value requests one at once. Inventories find
-// what no record knows: garbage replicas, the replicas of dropped tables, and all tables after a manager rebuild.
+// what no record knows: obsolete replicas, the replicas of dropped tables, and all tables after a manager rebuild.
 type inventory struct {
 	requestID  uint64
 	nextTime   time.Duration
@@ -45,76 +45,76 @@ func (l *Leader) requestInventories() {
 			n.inventory.requestID = l.random.Uint64() | 1
 		}
 		n.inventory.nextTime = l.now + inventoryTimeout
-		l.output.SendOrders(n.ID, &wire.Orders{Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, InventoryId: n.inventory.requestID})
+		l.output.SendCommands(n.ID, &wire.ReplicaCommands{Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, InventoryId: n.inventory.requestID})
 		if budget--; budget == 0 {
 			return
 		}
 	}
 }
 
-func (l *Leader) handleInventory(n *node, reports *wire.Reports) {
-	if reports.InventoryId != n.inventory.requestID {
+func (l *Leader) handleInventory(n *node, replicaResponses *wire.ReplicaResponses) {
+	if replicaResponses.InventoryId != n.inventory.requestID {
 		return
 	}
 	if l.state.identity.Rebuilt {
-		l.discoverTables(reports.Reports)
+		l.discoverTables(replicaResponses.ReplicaResponses)
 	}
-	var dropOrders []*wire.Order
-	for _, report := range reports.Reports {
-		partition := id.Partition(report.Partition)
+	var dropCommands []*wire.ReplicaCommand
+	for _, response := range replicaResponses.ReplicaResponses {
+		partition := id.Partition(response.Partition)
 		if p := l.findPartition(partition); p != nil {
-			l.checkReplica(p, member{n.ID, n.condition.store, id.Replica(report.ReplicaId)}, report)
-		} else if l.droppedTables[partition.GetTable()] && !report.TableDropped {
-			dropOrders = append(dropOrders, &wire.Order{Type: wire.OrderType_ORDER_TYPE_DROP, Partition: report.Partition})
+			l.checkReplica(p, member{n.ID, n.condition.store, id.Replica(response.ReplicaId)}, response)
+		} else if l.droppedTables[partition.GetTable()] && !response.TableDropped {
+			dropCommands = append(dropCommands, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_DROP, Partition: response.Partition})
 		}
 	}
 	l.commands.runAfterCommit(func() {
-		for _, order := range dropOrders {
-			l.queueOrder(n, order)
+		for _, command := range dropCommands {
+			l.queueCommand(n, command)
 		}
 	})
 	interval := inventoryInterval/2 + time.Duration(l.random.Int64N(int64(inventoryInterval)))
-	if len(dropOrders) > 0 || l.countRebuilding() > 0 {
+	if len(dropCommands) > 0 || l.countRebuilding() > 0 {
 		interval = recheckInterval
 	}
 	n.inventory = inventory{nextTime: l.now + interval, isReceived: true}
 }
 
-// checkReplica compares an inventory's report with the record. The report may be old, so it only starts a check with
+// checkReplica compares an inventory's report with the record. The response may be old, so it only starts a check with
 // the primary. A replica that the record does not name never becomes a member again, since its ID is committed before
 // it is created.
-func (l *Leader) checkReplica(p *partitionState, m member, report *wire.Report) {
-	l.checkPromise(p, id.Number(report.Promised))
+func (l *Leader) checkReplica(p *partitionState, m member, response *wire.ReplicaResponse) {
+	l.checkPromise(p, id.ConfigurationNumber(response.Promised))
 	switch {
 	case len(p.voters) == 0:
 		if p.table.isDiscovered {
-			l.recordInventoryReport(p, m, report)
+			l.recordInventoryResponse(p, m, response)
 		}
-	case report.Tombstone:
+	case response.Tombstone:
 	case !slices.Contains(p.listMembers(), m):
-		if t := l.getTask(p); !slices.Contains(t.garbage, m) {
-			t.garbage, t.needsStatus = append(t.garbage, m), true
+		if t := l.getTask(p); !slices.Contains(t.obsoleteReplicas, m) {
+			t.obsoleteReplicas, t.needsStatus = append(t.obsoleteReplicas, m), true
 			l.markDirty(p)
 		}
-	case !report.Consistent:
+	case !response.Consistent:
 		l.recordConsistency(p, m, false)
-	case m.node == p.primary && p.pendingNumber == 0 && (!report.Settled || len(report.Followers) >= len(p.listMembers())):
+	case m.node == p.primary && p.pendingNumber == 0 && (!response.Finalized || len(response.Followers) >= len(p.listMembers())):
 		l.getTask(p).needsStatus = true
 		l.markDirty(p)
 	}
 }
 
 func (l *Leader) inspectReplica(p *partitionState, m member) {
-	l.sendOrder(p, m, &wire.Order{Type: wire.OrderType_ORDER_TYPE_INSPECT, Number: uint64(inspectionNumber)})
+	l.sendCommand(p, m, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_INSPECT, Number: uint64(inspectionNumber)})
 }
 
-func (l *Leader) handleInspection(p *partitionState, sender member, report *wire.Report) {
-	if sender == p.learner && report.Type == wire.ReportType_REPORT_TYPE_STATUS {
-		l.getTask(p).copy.applyReport(l.now, report)
+func (l *Leader) handleInspection(p *partitionState, sender member, response *wire.ReplicaResponse) {
+	if sender == p.learner && response.Type == wire.ResponseType_RESPONSE_TYPE_STATUS {
+		l.getTask(p).copy.applyResponse(l.now, response)
 	}
 	for _, call := range l.calls {
 		if call.inspected == p {
-			call.recordInspection(sender, report)
+			call.recordInspection(sender, response)
 		}
 	}
 }

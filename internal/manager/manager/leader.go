@@ -66,19 +66,19 @@ type Leader struct {
 
 	dirty []*partitionState
 	// active lists the partitions that have a task.
-	active   []*partitionState
-	timers   timerHeap
-	window   attemptWindow
-	stalls   stallLimiter
-	orders   orderQueue
-	stopping []*node
+	active          []*partitionState
+	timers          timerHeap
+	window          attemptWindow
+	stalls          stallLimiter
+	replicaCommands commandQueue
+	stopping        []*node
 	// leavingCount is the highest leavingRank of any node.
 	leavingCount int
 
-	pacer    changePacer
-	repairs  repairQueue
-	balancer balancer
-	calls    []*adminCall
+	rateController changeRateController
+	repairs        repairQueue
+	balancer       balancer
+	calls          []*adminCall
 }
 
 // NewLeader starts a term. state may still lack committed commands: the Leader waits until its own first command is
@@ -103,7 +103,7 @@ func (l *Leader) loadState() {
 		n.record, n.isActive = proto.CloneOf(l.state.nodes[nodeID]), true
 		n.Rack, n.committedMark = n.record.Rack, n.record.Mark
 		l.refreshNode(n)
-		n.reachableSince, n.flaps = never, damper{}
+		n.reachableSince, n.flaps = never, flapBackoff{}
 	}
 	l.balancer.rackCount = placement.CountEligibleRacks(l.loads)
 	l.balancer.nextTime = l.now + l.options.BalanceDelay
@@ -169,7 +169,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		l.fireTimers()
 		l.advanceWindow()
 		l.advanceStalls()
-		l.pacer.refillCredit(now, len(l.nodes))
+		l.rateController.refillCredit(now, len(l.nodes))
 		l.reconcileDirty()
 		l.scheduleRepairs()
 		if now >= l.nextTick {
@@ -186,7 +186,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		}
 	}
 	l.commands.proposeCommands(now, l.output)
-	l.sendOrders()
+	l.sendCommands()
 	if len(l.timers) > 0 {
 		deadline = min(deadline, l.timers[0].time)
 	}

@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// pollInterval is the time between two status requests to a primary, and between two DELETE orders.
+	// pollInterval is the time between two status requests to a primary, and between two DELETE commands.
 	pollInterval = time.Second
 	// movePollInterval replaces pollInterval while the primary is to move.
 	movePollInterval = 100 * time.Millisecond
-	// moveTimeout is how long the move of a primary waits for its target to be level.
+	// moveTimeout is how long the move of a primary waits for its target to be caught up.
 	moveTimeout = 5 * time.Second
-	// catchUpTimeout is how long the handover of a stopping primary waits until all other voters are level, so that
+	// catchUpTimeout is how long the handover of a stopping primary waits until all other voters are caught up, so that
 	// they form a quorum at once.
 	catchUpTimeout = 3 * time.Second
 )
@@ -60,17 +60,17 @@ func (l *Leader) maintainPartition(p *partitionState) {
 		l.pollPrimary(p, pollInterval)
 	}
 	if !t.needsStatus {
-		l.deleteGarbage(p)
+		l.deleteObsoleteReplicas(p)
 	}
 	if t.failureCount > 0 {
 		l.wakeAt(p, t.failureTime+failureMemory)
-	} else if !l.waitUntil(p, t.pinEnd) && !isLeaving && !isChanging && t.moveTarget == 0 && len(t.garbage) == 0 {
+	} else if !l.waitUntil(p, t.pinEnd) && !isLeaving && !isChanging && t.moveTarget == 0 && len(t.obsoleteReplicas) == 0 {
 		l.releaseTask(p)
 	}
 }
 
 // hasRecordedLearner reports whether the primary's learners are those of the record. If not, it corrects them.
-func (l *Leader) hasRecordedLearner(p *partitionState, status *wire.Report) bool {
+func (l *Leader) hasRecordedLearner(p *partitionState, status *wire.ReplicaResponse) bool {
 	var reported, recorded []member
 	for _, follower := range status.Followers {
 		if follower.Learner {
@@ -83,13 +83,13 @@ func (l *Leader) hasRecordedLearner(p *partitionState, status *wire.Report) bool
 	if slices.Equal(reported, recorded) {
 		return true
 	}
-	l.sendOrder(p, p.getPrimaryMember(), &wire.Order{
-		Type: wire.OrderType_ORDER_TYPE_SET_LEARNERS, Number: uint64(p.number), Learners: encodeMembers(recorded),
+	l.sendCommand(p, p.getPrimaryMember(), &wire.ReplicaCommand{
+		Type: wire.CommandType_COMMAND_TYPE_SET_LEARNERS, Number: uint64(p.number), Learners: encodeMembers(recorded),
 	})
 	return false
 }
 
-// pollPrimary sends FINALIZE, whose answer is a status of the settled primary however often it is repeated.
+// pollPrimary sends FINALIZE, whose answer is a status of the finalized primary however often it is repeated.
 func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 	t := p.task
 	if l.waitUntil(p, t.pollTime+interval) {
@@ -97,11 +97,11 @@ func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 	}
 	t.pollTime = l.now
 	l.wakeAt(p, l.now+interval)
-	order := &wire.Order{Type: wire.OrderType_ORDER_TYPE_FINALIZE, Number: uint64(p.number)}
+	command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_FINALIZE, Number: uint64(p.number)}
 	if interval == pollInterval {
-		l.sendLazyOrder(p, p.getPrimaryMember(), order)
+		l.sendLazyCommand(p, p.getPrimaryMember(), command)
 	} else {
-		l.sendOrder(p, p.getPrimaryMember(), order)
+		l.sendCommand(p, p.getPrimaryMember(), command)
 	}
 	if p.hasLearner() && l.isReachable(p.learner) {
 		l.inspectReplica(p, p.learner)
@@ -123,23 +123,23 @@ func (l *Leader) canMovePrimary(p *partitionState, from id.Node) bool {
 }
 
 // startPlannedChange proposes a change of the voters or of the primary if one is due and status permits it.
-func (l *Leader) startPlannedChange(p *partitionState, status *wire.Report, isLeaving bool) bool {
+func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaResponse, isLeaving bool) bool {
 	t := p.task
 	if t.failureCount > 0 && l.now < t.failureTime+retry.DoubleDelay(pollInterval/4, t.failureCount, failureMemory/2) {
 		return false
 	}
-	isLevel := func(m member) bool {
+	isCaughtUp := func(m member) bool {
 		return l.isReachable(m) && (m == p.getPrimaryMember() || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
-			return decodeMember(f.Member) == m && f.Level && !f.Unresponsive
+			return decodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
 		}))
 	}
-	if !hasMajority(p.voters, isLevel) {
+	if !hasMajority(p.voters, isCaughtUp) {
 		return false
 	}
-	if voters := l.planVoters(p, isLevel); voters != nil && hasMajority(voters, isLevel) {
+	if voters := l.planVoters(p, isCaughtUp); voters != nil && hasMajority(voters, isCaughtUp) {
 		preferred := p.primary
 		if !slices.Contains(voters, p.getPrimaryMember()) || isLeaving {
-			preferred = l.chooseSuccessor(voters, p.primary, isLevel)
+			preferred = l.chooseSuccessor(voters, p.primary, isCaughtUp)
 		}
 		next := p.record
 		next.editChange().pendingVoters = voters
@@ -149,11 +149,11 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.Report, isLe
 	target := id.Node(0)
 	primary := l.getNode(p.primary)
 	isCatchingUp := primary.isStopping && l.now < primary.stoppingSince+catchUpTimeout &&
-		countMembers(p.voters, isLevel) < l.countComplete(p)
-	if slices.ContainsFunc(p.voters, func(m member) bool { return m.node == t.moveTarget && isLevel(m) }) {
+		countMembers(p.voters, isCaughtUp) < l.countComplete(p)
+	if slices.ContainsFunc(p.voters, func(m member) bool { return m.node == t.moveTarget && isCaughtUp(m) }) {
 		target = t.moveTarget
 	} else if isLeaving && !isCatchingUp {
-		target = l.chooseSuccessor(p.voters, p.primary, isLevel)
+		target = l.chooseSuccessor(p.voters, p.primary, isCaughtUp)
 	}
 	if target != 0 {
 		l.proposeRecord(p, p.record, &attempt{reason: reasonMove, preferred: target})
@@ -161,12 +161,12 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.Report, isLe
 	return target != 0
 }
 
-// chooseSuccessor returns the level voter on another node than primary that has the fewest primaries, or 0.
-func (l *Leader) chooseSuccessor(voters []member, primary id.Node, isLevel func(member) bool) id.Node {
+// chooseSuccessor returns the caught up voter on another node than primary that has the fewest primaries, or 0.
+func (l *Leader) chooseSuccessor(voters []member, primary id.Node, isCaughtUp func(member) bool) id.Node {
 	var best *node
 	for _, m := range voters {
 		n := l.getNode(m.node)
-		if m.node == primary || !isLevel(m) || !n.canLead() || n.isFull && !l.getNode(primary).condition.isLeaving {
+		if m.node == primary || !isCaughtUp(m) || !n.canLead() || n.isFull && !l.getNode(primary).condition.isLeaving {
 			continue
 		}
 		if best == nil || cmp.Or(orderTrueFirst(!n.isFull, !best.isFull),
@@ -182,11 +182,11 @@ func (l *Leader) chooseSuccessor(voters []member, primary id.Node, isLevel func(
 
 // planVoters returns the voters that p should change to now, or nil. It chooses the voter to drop only now, so a copy
 // that began for balance replaces a voter that has died since.
-func (l *Leader) planVoters(p *partitionState, isLevel func(member) bool) []member {
+func (l *Leader) planVoters(p *partitionState, isCaughtUp func(member) bool) []member {
 	replicaCount, voters := int(p.table.info.ReplicaCount), slices.Clone(p.voters)
 	var learner []member
 	if p.hasLearner() {
-		if !isLevel(p.learner) {
+		if !isCaughtUp(p.learner) {
 			return nil
 		}
 		learner = []member{p.learner}
@@ -203,7 +203,7 @@ func (l *Leader) planVoters(p *partitionState, isLevel func(member) bool) []memb
 				orderTrueFirst(l.isAbandoned(a), l.isAbandoned(b)),
 				orderTrueFirst(nodeA.condition.isEvacuating, nodeB.condition.isEvacuating),
 				orderTrueFirst(a.replica == p.replaced, b.replica == p.replaced),
-				orderTrueFirst(!isLevel(a), !isLevel(b)),
+				orderTrueFirst(!isCaughtUp(a), !isCaughtUp(b)),
 				placement.CountInRack(nodes, nodeB.Rack, nil)-placement.CountInRack(nodes, nodeA.Rack, nil),
 				nodeB.CountReplicas()-nodeA.CountReplicas(),
 			)
@@ -221,19 +221,19 @@ func (l *Leader) listLoads(nodes []*placement.Node, members []member) []*placeme
 	return nodes
 }
 
-// deleteGarbage requires a settled primary. It forgets the replicas of unreachable nodes, which the next inventory
+// deleteObsoleteReplicas requires a finalized primary. It forgets the replicas of unreachable nodes, which the next inventory
 // finds again.
-func (l *Leader) deleteGarbage(p *partitionState) {
+func (l *Leader) deleteObsoleteReplicas(p *partitionState) {
 	t := p.task
-	t.garbage = slices.DeleteFunc(t.garbage, func(m member) bool { return !l.isReachable(m) || slices.Contains(p.listMembers(), m) })
-	if len(t.garbage) == 0 || l.waitUntil(p, t.deleteTime+pollInterval) {
+	t.obsoleteReplicas = slices.DeleteFunc(t.obsoleteReplicas, func(m member) bool { return !l.isReachable(m) || slices.Contains(p.listMembers(), m) })
+	if len(t.obsoleteReplicas) == 0 || l.waitUntil(p, t.deleteTime+pollInterval) {
 		return
 	}
 	t.deleteTime = l.now
 	l.wakeAt(p, l.now+pollInterval)
-	for _, m := range t.garbage {
-		l.sendOrder(p, m, &wire.Order{
-			Type: wire.OrderType_ORDER_TYPE_DELETE, Number: uint64(p.number),
+	for _, m := range t.obsoleteReplicas {
+		l.sendCommand(p, m, &wire.ReplicaCommand{
+			Type: wire.CommandType_COMMAND_TYPE_DELETE, Number: uint64(p.number),
 			Configuration: &wire.Configuration{
 				Number: uint64(p.number), NewVoters: encodeMembers(p.voters), PrimaryNodeId: uint64(p.primary),
 				Table: p.table.info, RecoveryCount: p.recoveryCount,

@@ -16,10 +16,10 @@ import (
 const (
 	// stallPenalty is the initial time for which a node that failed as a primary is avoided.
 	stallPenalty = 30 * time.Second
-	// maxDamperLevel bounds how often a damper's penalty doubles.
-	maxDamperLevel = 5
-	// damperMemory is the time after a penalty's end in which the next one is longer.
-	damperMemory = 5 * time.Minute
+	// maxFlapBackoffExponent bounds how often a flapBackoff's penalty doubles.
+	maxFlapBackoffExponent = 5
+	// flapBackoffMemory is the time after a penalty's end in which the next one is longer.
+	flapBackoffMemory = 5 * time.Minute
 )
 
 // node is the Leader's view of a machine.
@@ -32,9 +32,9 @@ type node struct {
 	partitions []*partitionState
 	// sourceCount is the number of its partitions that have a learner.
 	sourceCount int
-	// orders are for the store in record. hasUrgentOrder is true while orderQueue.urgent lists the node.
-	orders         []*wire.Order
-	hasUrgentOrder bool
+	// commands are for the store in record. hasUrgentCommand is true while commandQueue.urgent lists the node.
+	replicaCommands  []*wire.ReplicaCommand
+	hasUrgentCommand bool
 
 	// The fields of the latest heartbeat. Before the first one, a registered node is assumed to be active.
 	hasHeartbeat                            bool
@@ -51,10 +51,10 @@ type node struct {
 	condition        condition
 	reachableSince   time.Duration
 	unreachableSince time.Duration
-	// leavingRank orders the leaving nodes by when they began to leave.
+	// leavingRank commands the leaving nodes by when they began to leave.
 	leavingRank   int
-	flaps, stalls damper
-	// readyTime is the time of the node's latest READY or SEALED report.
+	flaps, stalls flapBackoff
+	// readyTime is the time of the node's latest READY or SEALED response.
 	readyTime time.Duration
 	// stallTime is the time of its latest STALLED report. hasStalledPrimary is true while stallLimiter lists it.
 	stallTime         time.Duration
@@ -66,7 +66,7 @@ type node struct {
 type condition struct {
 	store       id.Store
 	incarnation uint64
-	// A reachable node executes orders.
+	// A reachable node executes commands.
 	isReachable bool
 	// A leaving node hands over its primaries.
 	isLeaving bool
@@ -78,19 +78,19 @@ type condition struct {
 	isRemoved bool
 }
 
-// damper is a penalty that doubles when its cause recurs.
-type damper struct {
-	end   time.Duration
-	level int
+// flapBackoff is a penalty that doubles when its cause recurs.
+type flapBackoff struct {
+	end      time.Duration
+	exponent int
 }
 
-func (d *damper) addPenalty(now, penalty time.Duration) {
-	if d.end != 0 && now < d.end+damperMemory {
-		d.level = min(d.level+1, maxDamperLevel)
+func (d *flapBackoff) addPenalty(now, penalty time.Duration) {
+	if d.end != 0 && now < d.end+flapBackoffMemory {
+		d.exponent = min(d.exponent+1, maxFlapBackoffExponent)
 	} else {
-		d.level = 0
+		d.exponent = 0
 	}
-	d.end = now + penalty<<d.level
+	d.end = now + penalty<<d.exponent
 }
 
 // getNode returns the node with an ID, and adds an unregistered one if necessary.
@@ -114,12 +114,12 @@ func (n *node) holdsStore(store id.Store) bool {
 
 func (n *node) canLead() bool { return n.condition.isReachable && !n.condition.isLeaving }
 
-// isDamped reports whether the node has recently returned or failed as a primary. Balancing leaves it out.
-func (n *node) isDamped(now time.Duration) bool { return now < max(n.flaps.end, n.stalls.end) }
+// isInFlapBackoff reports whether the node has recently returned or failed as a primary. Balancing leaves it out.
+func (n *node) isInFlapBackoff(now time.Duration) bool { return now < max(n.flaps.end, n.stalls.end) }
 
-// isUnreliable is isDamped, except after a single restart. Such a node gets a primary only if no other can take it.
+// isUnreliable is isInFlapBackoff, except after a single restart. Such a node gets a primary only if no other can take it.
 func (n *node) isUnreliable(now time.Duration) bool {
-	return n.flaps.level > 0 && now < n.flaps.end || now < n.stalls.end
+	return n.flaps.exponent > 0 && now < n.flaps.end || now < n.stalls.end
 }
 
 func (n *node) getName() string {
@@ -193,7 +193,7 @@ func (l *Leader) refreshNode(n *node) {
 		n.reachableSince, n.inventory = max(l.now, 1), inventory{}
 	case !next.isReachable && previous.isReachable:
 		n.unreachableSince = l.now
-		if !n.isDamped(l.now) {
+		if !n.isInFlapBackoff(l.now) {
 			// It may be restarting. A damped node does not count, so flapping cannot postpone balancing forever.
 			l.balancer.nextTime = l.now + l.options.BalanceDelay
 		}
@@ -220,7 +220,7 @@ func (l *Leader) refreshNode(n *node) {
 	}
 }
 
-// isReachable reports whether the replica m executes orders.
+// isReachable reports whether the replica m executes commands.
 func (l *Leader) isReachable(m member) bool {
 	c := &l.getNode(m.node).condition
 	return c.isReachable && c.store == m.store

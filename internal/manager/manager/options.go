@@ -65,7 +65,7 @@ type Output interface {
 	// Propose appends command to the manager's log, but only while the Leader's term lasts. It must not forward
 	// command to another member.
 	Propose(command []byte)
-	SendOrders(node id.Node, orders *wire.Orders)
+	SendCommands(node id.Node, replicaCommands *wire.ReplicaCommands)
 }
 
 // HeartbeatResponder sends the answer to a heartbeat, possibly from a later Flush. The responder of a stopping node's

@@ -49,11 +49,11 @@ type task struct {
 	// failedPrimaries lists the nodes that failed as the primary, the latest last.
 	failedPrimaries []id.Node
 
-	// needsStatus is true until the primary reports that it is settled and has only the recorded learner.
+	// needsStatus is true until the primary reports that it is finalized and has only the recorded learner.
 	needsStatus bool
 	pollTime    time.Duration
-	// status is a report of the primary that has not been acted on.
-	status *wire.Report
+	// status is a response of the primary that has not been acted on.
+	status *wire.ReplicaResponse
 	// moveTarget is the node that is to become the primary before moveDeadline.
 	moveTarget   id.Node
 	moveDeadline time.Duration
@@ -61,15 +61,15 @@ type task struct {
 	pinEnd time.Duration
 	// copyingVoters lists the voters that are being rebuilt in place. They vote, but do not hold the data.
 	copyingVoters []member
-	// garbage lists replicas that the record no longer names.
-	garbage    []member
-	deleteTime time.Duration
-	copy       copyProgress
+	// obsoleteReplicas lists replicas that the record no longer names.
+	obsoleteReplicas []member
+	deleteTime       time.Duration
+	copy             copyProgress
 	// silentLearner is the node of a recent learner that the primary could not reach.
 	silentLearner id.Node
 
-	// inventoryReports describe a partition whose configuration is unknown.
-	inventoryReports []slot
+	// inventoryResponses describe a partition whose configuration is unknown.
+	inventoryResponses []slot
 }
 
 type health struct {

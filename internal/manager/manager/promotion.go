@@ -21,11 +21,11 @@ const (
 )
 
 func (s *slot) isSealed() bool {
-	return s.getReport().GetType() == wire.ReportType_REPORT_TYPE_SEALED
+	return s.getResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_SEALED
 }
 
-// compareLogs orders two reports by their last entry.
-func compareLogs(a, b *wire.Report) int {
+// compareLogs commands two reports by their last entry.
+func compareLogs(a, b *wire.ReplicaResponse) int {
 	return cmp.Or(cmp.Compare(a.LastNumber, b.LastNumber), cmp.Compare(a.LastIndex, b.LastIndex))
 }
 
@@ -34,16 +34,16 @@ func compareLogs(a, b *wire.Report) int {
 func (a *attempt) matchCovered(source *slot) func(member) bool {
 	return func(m member) bool {
 		s := findSlot(a.slots, m)
-		return s.isSealed() && compareLogs(s.report, source.report) <= 0
+		return s.isSealed() && compareLogs(s.response, source.response) <= 0
 	}
 }
 
 // isAwaiting reports whether a reachable replica has not answered.
 func (l *Leader) isAwaiting(slots []slot) bool {
-	return slices.ContainsFunc(slots, func(s slot) bool { return s.report == nil && l.isReachable(s.member) })
+	return slices.ContainsFunc(slots, func(s slot) bool { return s.response == nil && l.isReachable(s.member) })
 }
 
-// tryPromotion promotes a replica if the reports allow it and no better choice is expected soon.
+// tryPromotion promotes a replica if the responses allow it and no better choice is expected soon.
 func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
 	source := l.chooseSource(p, a)
 	primary := l.choosePrimary(p, a, source)
@@ -58,7 +58,7 @@ func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
 	}
 	unconfirmed := l.findUnconfirmedVoter(p, a)
 	isPreferredAwaited := primary.node != a.preferred && slices.ContainsFunc(a.slots, func(s slot) bool {
-		return s.node == a.preferred && s.report == nil && l.isReachable(s.member)
+		return s.node == a.preferred && s.response == nil && l.isReachable(s.member)
 	})
 	// The choice is final when the preferred replica is sealed; any other report could only name a later source.
 	isFinal := primary.node == a.preferred && !a.reason.isPlanned() && unconfirmed == nil
@@ -72,7 +72,7 @@ func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
 	if isPreferredAwaited && a.reason == reasonMove {
 		l.recordFailure(p, a.preferred)
 	}
-	if compareLogs(primary.report, source.report) >= 0 {
+	if compareLogs(primary.response, source.response) >= 0 {
 		source = primary
 	}
 	l.promoteCandidate(p, a, primary, source)
@@ -93,13 +93,13 @@ func (l *Leader) getSealDeadline(p *partitionState, a *attempt, isEssential bool
 }
 
 // findUnconfirmedVoter returns a replica that the attempt adds to the voters and that has not proved, under this
-// number, that it has the data. A primary's report that it is level may be older than the loss of its disk.
+// number, that it has the data. A primary's report that it is caught up may be older than the loss of its disk.
 func (l *Leader) findUnconfirmedVoter(p *partitionState, a *attempt) *slot {
 	if p.isJoint {
 		return nil
 	}
 	for _, m := range p.pendingVoters {
-		if s := findSlot(a.slots, m); !slices.Contains(p.voters, m) && (!s.isSealed() || !s.report.Consistent || l.isLost(m)) {
+		if s := findSlot(a.slots, m); !slices.Contains(p.voters, m) && (!s.isSealed() || !s.response.Consistent || l.isLost(m)) {
 			return s
 		}
 	}
@@ -116,14 +116,14 @@ func (l *Leader) chooseSource(p *partitionState, a *attempt) *slot {
 		if !s.isSealed() || !isVoter || !l.isReachable(s.member) || !p.hasQuorum(a.matchCovered(s)) {
 			continue
 		}
-		if best == nil || cmp.Or(p.task.compareFailures(s.node, best.node), compareLogs(best.report, s.report)) < 0 {
+		if best == nil || cmp.Or(p.task.compareFailures(s.node, best.node), compareLogs(best.response, s.response)) < 0 {
 			best = s
 		}
 	}
 	return best
 }
 
-// compareFailures orders the nodes that have not failed first, and the one that failed last at the end.
+// compareFailures commands the nodes that have not failed first, and the one that failed last at the end.
 func (t *task) compareFailures(a, b id.Node) int {
 	return slices.Index(t.failedPrimaries, a) - slices.Index(t.failedPrimaries, b)
 }
@@ -136,7 +136,7 @@ func (l *Leader) choosePrimary(p *partitionState, a *attempt, source *slot) *slo
 	var best *slot
 	for _, m := range p.getNewVoters() {
 		s := findSlot(a.slots, m)
-		if !s.isSealed() || !s.report.Promotable || !s.report.Consistent || !l.isReachable(m) || s.report.LastIndex < source.report.BaseIndex {
+		if !s.isSealed() || !s.response.Promotable || !s.response.Consistent || !l.isReachable(m) || s.response.LastIndex < source.response.BaseIndex {
 			continue
 		}
 		if best == nil || l.compareCandidates(p, a, s, best) < 0 {
@@ -146,7 +146,7 @@ func (l *Leader) choosePrimary(p *partitionState, a *attempt, source *slot) *slo
 	return best
 }
 
-// compareCandidates orders the better primary first.
+// compareCandidates commands the better primary first.
 func (l *Leader) compareCandidates(p *partitionState, a *attempt, x, y *slot) int {
 	nodeX, nodeY := l.getNode(x.node), l.getNode(y.node)
 	isTarget := func(n *node) bool { return a.reason.isPlanned() && n.ID == a.preferred && n.canLead() }
@@ -158,7 +158,7 @@ func (l *Leader) compareCandidates(p *partitionState, a *attempt, x, y *slot) in
 		orderTrueFirst(x.node == a.preferred, y.node == a.preferred),
 		orderTrueFirst(!nodeX.isFull, !nodeY.isFull),
 		orderTrueFirst(!nodeX.isUnreliable(l.now), !nodeY.isUnreliable(l.now)),
-		compareLogs(y.report, x.report),
+		compareLogs(y.response, x.response),
 		nodeX.PrimaryCount-nodeY.PrimaryCount,
 	)
 }

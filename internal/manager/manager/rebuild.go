@@ -40,14 +40,14 @@ func (l *Leader) countRebuilding() int {
 }
 
 // discoverTables recovers tables, their latest replica counts and their drops from an inventory.
-func (l *Leader) discoverTables(reports []*wire.Report) {
-	for _, report := range reports {
-		if tableID := id.Partition(report.Partition).GetTable(); report.TableDropped && !l.droppedTables[tableID] {
+func (l *Leader) discoverTables(replicaResponses []*wire.ReplicaResponse) {
+	for _, response := range replicaResponses {
+		if tableID := id.Partition(response.Partition).GetTable(); response.TableDropped && !l.droppedTables[tableID] {
 			l.dropTable(tableID)
 		}
 	}
-	for _, report := range reports {
-		info := report.Configuration.GetTable()
+	for _, response := range replicaResponses {
+		info := response.Configuration.GetTable()
 		if info.GetPartitionCount() == 0 || l.droppedTables[id.Table(info.Id)] {
 			continue
 		}
@@ -83,9 +83,9 @@ func (l *Leader) addDiscoveredTable(info *wire.Table) {
 	l.writeTable(t)
 }
 
-func (l *Leader) recordInventoryReport(p *partitionState, m member, report *wire.Report) {
+func (l *Leader) recordInventoryResponse(p *partitionState, m member, response *wire.ReplicaResponse) {
 	t := l.getTask(p)
-	t.inventoryReports = append(slices.DeleteFunc(t.inventoryReports, func(s slot) bool { return s.node == m.node }), slot{member: m, report: report})
+	t.inventoryResponses = append(slices.DeleteFunc(t.inventoryResponses, func(s slot) bool { return s.node == m.node }), slot{member: m, response: response})
 	l.markDirty(p)
 }
 
@@ -108,24 +108,24 @@ func meetsRequirement(configuration *wire.Configuration, matches func(member) bo
 // canRebuild reports whether the configuration of p is unknown and one that a replica has reported has a reachable
 // quorum.
 func (l *Leader) canRebuild(p *partitionState) bool {
-	return len(p.voters) == 0 && p.task != nil && slices.ContainsFunc(p.task.inventoryReports, func(s slot) bool {
-		return !s.report.Tombstone && meetsRequirement(s.report.Configuration, l.isReachable)
+	return len(p.voters) == 0 && p.task != nil && slices.ContainsFunc(p.task.inventoryResponses, func(s slot) bool {
+		return !s.response.Tombstone && meetsRequirement(s.response.Configuration, l.isReachable)
 	})
 }
 
-// discoverConfiguration seals every replica that any report names, until one report's own requirement is met by sealed
+// discoverConfiguration seals every replica that any report names, until one response's own requirement is met by sealed
 // replicas that are not ahead of it. That report's configuration then becomes the record, and the attempt continues
 // as any other.
 func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
-	for _, known := range slices.Concat(p.task.inventoryReports, a.slots) {
-		current, joint := getRequiredVoters(known.report.GetConfiguration())
+	for _, known := range slices.Concat(p.task.inventoryResponses, a.slots) {
+		current, joint := getRequiredVoters(known.response.GetConfiguration())
 		l.sealReplicas(p, a, current, current)
 		l.sealReplicas(p, a, joint, nil)
 	}
 	var best *slot
 	for index := range a.slots {
 		s := &a.slots[index]
-		if s.isSealed() && (best == nil || compareLogs(s.report, best.report) > 0) && meetsRequirement(s.report.Configuration, a.matchCovered(s)) {
+		if s.isSealed() && (best == nil || compareLogs(s.response, best.response) > 0) && meetsRequirement(s.response.Configuration, a.matchCovered(s)) {
 			best = s
 		}
 	}
@@ -135,15 +135,15 @@ func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 		}
 		return
 	}
-	configuration, next := best.report.Configuration, p.record
+	configuration, next := best.response.Configuration, p.record
 	l.adoptReplicaCount(p.table, configuration.Table)
 	c := next.editChange()
 	next.voters, c.pendingVoters = getRequiredVoters(configuration)
-	next.number, next.recoveryCount, c.isJoint = id.Number(configuration.Number), configuration.RecoveryCount, c.pendingVoters != nil
+	next.number, next.recoveryCount, c.isJoint = id.ConfigurationNumber(configuration.Number), configuration.RecoveryCount, c.pendingVoters != nil
 	a.preferred = id.Node(configuration.PrimaryNodeId)
-	for _, s := range p.task.inventoryReports {
-		if !s.report.Tombstone && !slices.Contains(next.listMembers(), s.member) {
-			p.task.garbage = append(p.task.garbage, s.member)
+	for _, s := range p.task.inventoryResponses {
+		if !s.response.Tombstone && !slices.Contains(next.listMembers(), s.member) {
+			p.task.obsoleteReplicas = append(p.task.obsoleteReplicas, s.member)
 		}
 	}
 	l.writeRecord(p, next)

@@ -16,10 +16,10 @@ import (
 func startSwap(t *testing.T) (c *fakeCluster, primary, kept, removed, added *fakeNode) {
 	c = startCluster(t, 4, 4, 1, Options{})
 	voters := c.listVoters(0)
-	hasDropped := c.dropReports(wire.ReportType_REPORT_TYPE_READY)
+	hasDropped := c.dropResponses(wire.ResponseType_RESPONSE_TYPE_READY)
 	c.drainNode(voters[2], false)
 	c.runUntil(5*time.Second, "the primary is ready", hasDropped)
-	c.dropsReport = nil
+	c.dropsResponse = nil
 	return c, voters[0], voters[1], voters[2], c.listOthers(voters...)[0]
 }
 
@@ -35,10 +35,10 @@ func TestPendingChangeNeedsOnlyQuorumOfOld(t *testing.T) {
 // finalizeOnMajority lets the primary finalize and take a write that only it and added hold.
 func finalizeOnMajority(c *fakeCluster, kept, removed *fakeNode) {
 	kept.isCutOff, removed.isCutOff = true, true
-	hasDropped := c.dropOrders(wire.OrderType_ORDER_TYPE_DELETE)
-	c.runUntil(time.Second, "the change is settled", hasDropped)
+	hasDropped := c.dropCommands(wire.CommandType_COMMAND_TYPE_DELETE)
+	c.runUntil(time.Second, "the change is finalized", hasDropped)
 	c.requireWrite(0)
-	kept.isCutOff, removed.isCutOff, c.dropsOrder = false, false, nil
+	kept.isCutOff, removed.isCutOff, c.dropsCommand = false, false, nil
 }
 
 func TestRebuildNeedsQuorumOfNewAfterConfigChange(t *testing.T) {
@@ -57,9 +57,9 @@ func TestRebuildNeedsQuorumOfNewAfterConfigChange(t *testing.T) {
 func TestRebuiltRecordKeepsBothQuorumsUntilFinalized(t *testing.T) {
 	c, primary, _, _, added := startSwap(t)
 	c.rebuildManager(1)
-	hasDropped := c.dropReports(wire.ReportType_REPORT_TYPE_READY)
+	hasDropped := c.dropResponses(wire.ResponseType_RESPONSE_TYPE_READY)
 	c.runUntil(5*time.Second, "the change is redone", hasDropped)
-	c.dropsReport = nil
+	c.dropsResponse = nil
 	c.killNodes(primary, added)
 	c.replaceLeader()
 	c.runFor(time.Minute)
@@ -158,7 +158,7 @@ func TestRebuildRecoversTablesDropsAndReplicaCounts(t *testing.T) {
 		t.Errorf("the tables are %v", tables)
 	}
 	testutil.RequireValue(t, "the partition count of events in routing", c.state.routing.FindTable("events").GetPartitionCount(), 4)
-	c.requireNoGarbage()
+	c.requireNoObsoleteReplicas()
 }
 
 func TestRolledBackManagerStopsAndAsksForRebuild(t *testing.T) {

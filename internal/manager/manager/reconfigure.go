@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// The interval between two sends of an unanswered order doubles from minResendInterval to maxResendInterval.
+	// The interval between two sends of an unanswered command doubles from minResendInterval to maxResendInterval.
 	minResendInterval = 200 * time.Millisecond
 	maxResendInterval = 2 * time.Second
 	// The time for a promoted replica to become ready doubles with each failure from minPromoteTimeout to
@@ -75,17 +75,17 @@ type attempt struct {
 type slot struct {
 	member
 	// report is nil until the replica answers.
-	report *wire.Report
-	seal   resender
+	response *wire.ReplicaResponse
+	seal     resender
 }
 
-// resender paces the repetitions of one order.
+// resender paces the repetitions of one command.
 type resender struct {
 	sendTime  time.Duration
 	sendCount int
 }
 
-// isDue reports whether the order for m is to be sent now, and records the send. The first send goes even to a node
+// isDue reports whether the command for m is to be sent now, and records the send. The first send goes even to a node
 // that seems down: if the suspicion is wrong, its replica then redirects clients at once.
 func (l *Leader) isDue(p *partitionState, m member, r *resender) bool {
 	if r.sendCount > 0 {
@@ -105,7 +105,7 @@ func (l *Leader) isDue(p *partitionState, m member, r *resender) bool {
 }
 
 // takeNumber returns the next unused number of r.
-func (l *Leader) takeNumber(r *record) id.Number {
+func (l *Leader) takeNumber(r *record) id.ConfigurationNumber {
 	r.counter++
 	return id.MakeNumber(l.getGeneration(), r.counter)
 }
@@ -192,16 +192,16 @@ func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVo
 			a.slots = append(a.slots, slot{member: m})
 			s = &a.slots[len(a.slots)-1]
 		}
-		if s.report != nil || !l.isDue(p, m, &s.seal) {
+		if s.response != nil || !l.isDue(p, m, &s.seal) {
 			continue
 		}
-		order := &wire.Order{Type: wire.OrderType_ORDER_TYPE_SEAL, Number: uint64(p.pendingNumber)}
+		command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(p.pendingNumber)}
 		if m.replica.IsInitial() && creationVoters != nil {
-			order.Configuration = &wire.Configuration{
+			command.Configuration = &wire.Configuration{
 				Number: uint64(id.InitialNumber), NewVoters: encodeMembers(creationVoters), Table: p.table.info, RecoveryCount: p.recoveryCount,
 			}
 		}
-		l.sendOrder(p, m, order)
+		l.sendCommand(p, m, command)
 	}
 }
 
@@ -214,11 +214,11 @@ func findSlot(slots []slot, m member) *slot {
 	return nil
 }
 
-func (s *slot) getReport() *wire.Report {
+func (s *slot) getResponse() *wire.ReplicaResponse {
 	if s == nil {
 		return nil
 	}
-	return s.report
+	return s.response
 }
 
 func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source *slot) {
@@ -241,7 +241,7 @@ func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 		l.failAttempt(p, 0, "the new voters have lost their majority")
 	case l.waitUntil(p, deadline):
 		if l.isDue(p, a.primary, &a.promotion) {
-			l.sendOrder(p, a.primary, l.makePromotion(p, a))
+			l.sendCommand(p, a.primary, l.makePromotion(p, a))
 		}
 	case p.hasQuorum(l.isReachable):
 		l.failAttempt(p, a.primary.node, "the promoted replica did not become ready")
@@ -250,10 +250,10 @@ func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 	}
 }
 
-func (l *Leader) makePromotion(p *partitionState, a *attempt) *wire.Order {
-	return &wire.Order{
-		Type: wire.OrderType_ORDER_TYPE_PROMOTE, Number: uint64(p.pendingNumber),
-		Source: a.source.encodeMember(), LastNumber: a.source.report.LastNumber, LastIndex: a.source.report.LastIndex,
+func (l *Leader) makePromotion(p *partitionState, a *attempt) *wire.ReplicaCommand {
+	return &wire.ReplicaCommand{
+		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Number: uint64(p.pendingNumber),
+		Source: a.source.encodeMember(), LastNumber: a.source.response.LastNumber, LastIndex: a.source.response.LastIndex,
 		Configuration: &wire.Configuration{
 			Number: uint64(p.pendingNumber), OldVoters: encodeMembers(p.voters), NewVoters: encodeMembers(p.getNewVoters()),
 			PrimaryNodeId: uint64(a.primary.node), Table: p.table.info, RecoveryCount: a.getRecoveryCount(p),
@@ -263,14 +263,14 @@ func (l *Leader) makePromotion(p *partitionState, a *attempt) *wire.Order {
 
 // getRecoveryCount never falls below the count in the source's log, so no version is reused.
 func (a *attempt) getRecoveryCount(p *partitionState) uint32 {
-	return max(p.recoveryCount, a.source.report.Configuration.GetRecoveryCount())
+	return max(p.recoveryCount, a.source.response.Configuration.GetRecoveryCount())
 }
 
 // finalizeConfiguration makes the pending configuration current. The primary is told once that is applied.
 func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	l.logStep(p, "primary ready")
 	if a.reason.isPlanned() {
-		l.pacer.recordDuration(l.now - a.startTime)
+		l.rateController.recordDuration(l.now - a.startTime)
 	}
 	t, next := p.task, p.record
 	next.number, next.voters, next.recoveryCount = p.pendingNumber, p.getNewVoters(), a.getRecoveryCount(p)
@@ -287,10 +287,10 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	}
 	for _, m := range p.voters {
 		if !slices.Contains(next.voters, m) {
-			t.garbage = append(t.garbage, m)
+			t.obsoleteReplicas = append(t.obsoleteReplicas, m)
 		}
 	}
-	t.isDeposed, t.needsStatus, t.pollTime, t.status, t.inventoryReports = false, true, never, nil, nil
+	t.isDeposed, t.needsStatus, t.pollTime, t.status, t.inventoryResponses = false, true, never, nil, nil
 	l.writeRecord(p, next)
 }
 

@@ -22,14 +22,14 @@ func TestCreationIsBalancedAndTakesOneReconfiguration(t *testing.T) {
 
 func TestFailoverWaitsForNoTimerAndTouchesOnlyAffectedPartitions(t *testing.T) {
 	c := startCluster(t, 10, 5, 200, Options{})
-	c.orders = nil
+	c.replicaCommands = nil
 	c.killNodes(c.nodes[0])
 	if elapsed := c.runUntilAvailable(); elapsed > 10*messageDuration {
 		t.Errorf("the failover took %v of simulated time", elapsed)
 	}
 	testutil.RequireValue(t, "the reconfiguration count", c.leader.state.reconfigurationCount, 220)
 	c.runFor(time.Second)
-	testutil.RequireValue(t, "the order count for 20 partitions", len(c.orders), 20*(3+1+1))
+	testutil.RequireValue(t, "the command count for 20 partitions", len(c.replicaCommands), 20*(3+1+1))
 	for _, n := range c.leader.listNodes().Nodes[1:] {
 		if n.PrimaryCount > 24 {
 			t.Errorf("%s has %d of 200 primaries", n.Name, n.PrimaryCount)
@@ -80,37 +80,37 @@ func TestCopyingVoterIsSourceButNotPrimary(t *testing.T) {
 	c.requireWrite(0)
 }
 
-func TestNoOrderPrecedesItsCommit(t *testing.T) {
+func TestNoCommandPrecedesItsCommit(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
-	c.holdsCommands, c.orders = true, nil
+	c.holdsCommands, c.replicaCommands = true, nil
 	c.killNodes(c.listVoters(0)[0])
 	c.runFor(5 * time.Second)
-	testutil.RequireValue(t, "the order count before the proposal is applied", len(c.orders), 0)
+	testutil.RequireValue(t, "the command count before the proposal is applied", len(c.replicaCommands), 0)
 
 	// The commands have been repeated meanwhile, and apply once.
 	c.holdsCommands = false
-	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
-		c.holdsCommands = c.holdsCommands || report.Type == wire.ReportType_REPORT_TYPE_READY
+	c.dropsResponse = func(_ *fakeNode, response *wire.ReplicaResponse) bool {
+		c.holdsCommands = c.holdsCommands || response.Type == wire.ResponseType_RESPONSE_TYPE_READY
 		return false
 	}
 	c.runFor(5 * time.Second)
-	testutil.RequireValue(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_PROMOTE)
-	c.holdsCommands, c.dropsReport, c.proposals = false, nil, nil
+	testutil.RequireValue(t, "the type of the last command", c.replicaCommands[len(c.replicaCommands)-1].Type, wire.CommandType_COMMAND_TYPE_PROMOTE)
+	c.holdsCommands, c.dropsResponse, c.proposals = false, nil, nil
 	c.runFor(2 * time.Second)
-	testutil.RequireValue(t, "the type of the last order", c.orders[len(c.orders)-1].Type, wire.OrderType_ORDER_TYPE_FINALIZE)
+	testutil.RequireValue(t, "the type of the last command", c.replicaCommands[len(c.replicaCommands)-1].Type, wire.CommandType_COMMAND_TYPE_FINALIZE)
 	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 2)
 }
 
 func TestSupersededLeaderCannotFinalize(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
-	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
-		c.holdsCommands = c.holdsCommands || report.Type == wire.ReportType_REPORT_TYPE_READY
+	c.dropsResponse = func(_ *fakeNode, response *wire.ReplicaResponse) bool {
+		c.holdsCommands = c.holdsCommands || response.Type == wire.ResponseType_RESPONSE_TYPE_READY
 		return false
 	}
 	c.killNodes(c.listVoters(0)[0])
 	c.runUntil(time.Second, "the finalization is proposed", func() bool { return c.holdsCommands && len(c.proposals) > 0 })
 	stale, staleNumber := c.proposals, c.getPartition(0).number
-	c.holdsCommands, c.dropsReport = false, nil
+	c.holdsCommands, c.dropsResponse = false, nil
 	c.replaceLeader()
 	c.runUntilAvailable()
 	c.proposals = append(c.proposals, stale...)
@@ -121,28 +121,28 @@ func TestSupersededLeaderCannotFinalize(t *testing.T) {
 
 func TestRestartBetweenSealAndPromoteTakesNewNumber(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
-	hasDropped := c.dropOrders(wire.OrderType_ORDER_TYPE_PROMOTE)
+	hasDropped := c.dropCommands(wire.CommandType_COMMAND_TYPE_PROMOTE)
 	c.killNodes(c.listVoters(0)[0])
 	c.runUntil(time.Second, "PROMOTE is sent", hasDropped)
 	p := c.getPartition(0)
 	promoted, number := c.nodesByID[p.task.attempt.primary.node], p.pendingNumber
 	// The manager hears of the restart only through the refusal.
-	promoted.replicas[p.id].promotable, c.dropsOrder = 0, nil
+	promoted.replicas[p.id].promotable, c.dropsCommand = 0, nil
 	c.runUntilAvailable()
 	testutil.RequireValue(t, "the number", p.number, number+1)
 }
 
 func TestLateReadyIsNotFinalized(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
-	hasDropped := c.dropReports(wire.ReportType_REPORT_TYPE_READY)
+	hasDropped := c.dropResponses(wire.ResponseType_RESPONSE_TYPE_READY)
 	c.killNodes(c.listVoters(0)[0])
 	c.runUntil(time.Second, "READY is sent", hasDropped)
 	p := c.getPartition(0)
 	promoted, number := c.nodesByID[p.task.attempt.primary.node], p.pendingNumber
-	late := promoted.makeReport(wire.ReportType_REPORT_TYPE_READY, p.id, uint64(number))
+	late := promoted.makeResponse(wire.ResponseType_RESPONSE_TYPE_READY, p.id, uint64(number))
 	c.runUntil(5*time.Second, "the number is superseded", func() bool { return p.pendingNumber > number })
-	c.dropsOrder, c.dropsReport = func(*fakeNode, *wire.Order) bool { return true }, nil
-	c.sendReport(promoted, late)
+	c.dropsCommand, c.dropsResponse = func(*fakeNode, *wire.ReplicaCommand) bool { return true }, nil
+	c.sendResponse(promoted, late)
 	c.runFor(100 * time.Millisecond)
 	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
 }
@@ -159,12 +159,12 @@ func TestRestartUnseenByDetectorFailsOver(t *testing.T) {
 func TestUnreachableQuorumIsNotSealed(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	voters := c.listVoters(0)
-	c.orders = nil
+	c.replicaCommands = nil
 	for _, n := range voters[:2] {
 		c.leader.SetAlive(c.now, n.getID(), false)
 	}
 	c.runFor(10 * time.Second)
-	testutil.RequireValue(t, "the order count", len(c.orders), 0)
+	testutil.RequireValue(t, "the command count", len(c.replicaCommands), 0)
 	testutil.RequireValue(t, "the unavailable count", c.getStatus().PartitionsWithoutPrimary, 1)
 	c.requireWrite(0)
 }
@@ -204,28 +204,28 @@ func TestWipedLearnerIsNotMadeVoter(t *testing.T) {
 	c := startCluster(t, 4, 4, 1, Options{})
 	voters := c.listVoters(0)
 	learner, p := c.listOthers(voters...)[0], c.getPartition(0)
-	var delayed *wire.Report
-	c.dropsReport = func(_ *fakeNode, report *wire.Report) bool {
-		if slices.ContainsFunc(report.Followers, func(f *wire.FollowerStatus) bool { return f.Learner && f.Level }) {
-			delayed = report
+	var delayed *wire.ReplicaResponse
+	c.dropsResponse = func(_ *fakeNode, response *wire.ReplicaResponse) bool {
+		if slices.ContainsFunc(response.Followers, func(f *wire.FollowerStatus) bool { return f.Learner && f.CaughtUp }) {
+			delayed = response
 		}
 		return delayed != nil
 	}
 	c.drainNode(voters[2], false)
-	c.runUntil(5*time.Second, "the learner is level", func() bool { return delayed != nil })
+	c.runUntil(5*time.Second, "the learner is caught up", func() bool { return delayed != nil })
 	wipedStore := id.Store(learner.heartbeat.StoreId)
-	// The manager learns nothing of the wipe before the report arrives.
+	// The manager learns nothing of the wipe before the response arrives.
 	c.wipeNode(learner)
-	learner.isMuted, c.dropsReport = true, nil
-	c.sendReport(voters[0], delayed)
+	learner.isMuted, c.dropsResponse = true, nil
+	c.sendResponse(voters[0], delayed)
 	c.runUntil(time.Second, "the change is proposed", func() bool { return p.pendingVoters != nil })
 	if elapsed := c.runUntilAvailable(); elapsed > 2*preferredTimeout {
 		t.Errorf("the partition was sealed for %v", elapsed)
 	}
-	if slices.ContainsFunc(c.orders, func(order *wire.Order) bool {
-		return slices.ContainsFunc(decodeMembers(order.Configuration.GetNewVoters()), func(m member) bool { return m.store == wipedStore })
+	if slices.ContainsFunc(c.replicaCommands, func(command *wire.ReplicaCommand) bool {
+		return slices.ContainsFunc(decodeMembers(command.Configuration.GetNewVoters()), func(m member) bool { return m.store == wipedStore })
 	}) {
-		t.Fatal("an order made the wiped store a voter")
+		t.Fatal("a command made the wiped store a voter")
 	}
 	c.killNodes(learner)
 	learner.isMuted = false
@@ -241,14 +241,14 @@ func TestRandomFaultsLoseNoWriteAndEndHealthy(t *testing.T) {
 		c := startCluster(t, 7, 4, partitionCount, Options{ReplaceDelay: time.Second, BootstrapReplicaCount: 3 + int(seed%3)})
 		c.random = rand.New(rand.NewPCG(seed, 0))
 		table := c.getPartition(0).id.GetTable()
-		c.dropsOrder = func(*fakeNode, *wire.Order) bool { return c.random.IntN(8) == 0 }
-		c.dropsReport = func(*fakeNode, *wire.Report) bool { return c.random.IntN(8) == 0 }
+		c.dropsCommand = func(*fakeNode, *wire.ReplicaCommand) bool { return c.random.IntN(8) == 0 }
+		c.dropsResponse = func(*fakeNode, *wire.ReplicaResponse) bool { return c.random.IntN(8) == 0 }
 		for range 1500 {
 			c.injectRandomFault()
 			c.writeEntry(id.MakePartition(table, c.random.Uint32N(partitionCount)))
 			c.runStep()
 		}
-		c.dropsOrder, c.dropsReport = nil, nil
+		c.dropsCommand, c.dropsResponse = nil, nil
 		for _, n := range c.nodes {
 			n.isCutOff = false
 			c.startNodes(n)
@@ -263,7 +263,7 @@ func TestRandomFaultsLoseNoWriteAndEndHealthy(t *testing.T) {
 		for index := range partitionCount {
 			c.requireWrite(index)
 		}
-		c.requireNoGarbage()
+		c.requireNoObsoleteReplicas()
 	}
 }
 
@@ -287,9 +287,9 @@ func TestDrainingSourceIsPromotedWhenOtherCandidateRefuses(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	voters := c.listVoters(0)
 	c.drainNode(voters[1], true)
-	c.dropsOrder = func(n *fakeNode, order *wire.Order) bool {
-		if n == voters[2] && order.Type == wire.OrderType_ORDER_TYPE_PROMOTE {
-			n.replicas[id.Partition(order.Partition)].promotable = 0
+	c.dropsCommand = func(n *fakeNode, command *wire.ReplicaCommand) bool {
+		if n == voters[2] && command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE {
+			n.replicas[id.Partition(command.Partition)].promotable = 0
 		}
 		return false
 	}

@@ -60,7 +60,7 @@ func containsNode(members []member, node id.Node) bool {
 type record struct {
 	counter       uint32
 	recoveryCount uint32
-	number        id.Number
+	number        id.ConfigurationNumber
 	primary       id.Node
 	incarnation   uint64
 	voters        []member
@@ -69,7 +69,7 @@ type record struct {
 
 // change holds the fields that are zero in most records.
 type change struct {
-	pendingNumber id.Number
+	pendingNumber id.ConfigurationNumber
 	// pendingVoters is nil if it equals the current voters.
 	pendingVoters []member
 	isJoint       bool
@@ -126,11 +126,11 @@ func (r *record) compactMembers() {
 
 func decodeRecord(encoded *wire.PartitionRecord) record {
 	r := record{
-		counter: encoded.Counter, recoveryCount: encoded.RecoveryCount, number: id.Number(encoded.Number),
+		counter: encoded.Counter, recoveryCount: encoded.RecoveryCount, number: id.ConfigurationNumber(encoded.Number),
 		primary: id.Node(encoded.PrimaryNodeId), incarnation: encoded.PrimaryIncarnation,
 		voters: decodeMembers(encoded.Voters),
 		change: &change{
-			pendingNumber: id.Number(encoded.PendingNumber), pendingVoters: decodeMembers(encoded.PendingVoters),
+			pendingNumber: id.ConfigurationNumber(encoded.PendingNumber), pendingVoters: decodeMembers(encoded.PendingVoters),
 			isJoint: encoded.Joint, isBalancing: encoded.Balancing,
 			learner: decodeMember(encoded.Learner), replaced: id.Replica(encoded.ReplacedReplica),
 		},

@@ -43,9 +43,9 @@ type copyProgress struct {
 	bytesPerSecond float64
 }
 
-func (c *copyProgress) applyReport(now time.Duration, report *wire.Report) {
-	c.copiedBytes, c.totalBytes = report.CopiedBytes, max(report.TotalBytes, report.CopiedBytes)
-	if report.Consistent {
+func (c *copyProgress) applyResponse(now time.Duration, response *wire.ReplicaResponse) {
+	c.copiedBytes, c.totalBytes = response.CopiedBytes, max(response.TotalBytes, response.CopiedBytes)
+	if response.Consistent {
 		c.copiedBytes = c.totalBytes
 	}
 	if c.firstTime == 0 || c.copiedBytes < c.firstBytes {
@@ -55,7 +55,7 @@ func (c *copyProgress) applyReport(now time.Duration, report *wire.Report) {
 	}
 }
 
-func (c *copyProgress) updateSilence(now time.Duration, status *wire.Report) {
+func (c *copyProgress) updateSilence(now time.Duration, status *wire.ReplicaResponse) {
 	if !slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool { return f.Learner && f.Unresponsive }) {
 		c.silentSince = 0
 	} else if c.silentSince == 0 {
@@ -156,7 +156,7 @@ func (l *Leader) scheduleRepairs() {
 			if int(p.repairPriority) != priority || p.table.isDropped {
 				return true
 			}
-			if len(missed) >= maxRepairMissCount || !l.pacer.hasCredit() || !l.canStartCopy(p) {
+			if len(missed) >= maxRepairMissCount || !l.rateController.hasCredit() || !l.canStartCopy(p) {
 				return false
 			}
 			if !l.startRepair(p) {
@@ -167,7 +167,7 @@ func (l *Leader) scheduleRepairs() {
 		// The misses go last, so that every partition gets its turn.
 		q.lists[priority] = append(waiting, missed...)
 	}
-	q.isDue, q.passTime = !l.pacer.hasCredit(), l.now
+	q.isDue, q.passTime = !l.rateController.hasCredit(), l.now
 }
 
 // canStartCopy reports whether p is serving, has no change in progress, and has sources that are not too busy.
@@ -193,7 +193,7 @@ func (l *Leader) chooseRepairTarget(p *partitionState, replaced member, copyLimi
 		}
 	}
 	if p.task != nil {
-		excluded = l.listLoads(excluded, p.task.garbage)
+		excluded = l.listLoads(excluded, p.task.obsoleteReplicas)
 		if p.task.silentLearner != 0 {
 			excluded = append(excluded, &l.getNode(p.task.silentLearner).Node)
 		}
@@ -222,7 +222,7 @@ func (l *Leader) startRepair(p *partitionState) bool {
 }
 
 func (l *Leader) addLearner(p *partitionState, target id.Node, replaced id.Replica, isBalancing bool) {
-	l.pacer.spendCredit(l.now, 1)
+	l.rateController.spendCredit(l.now, 1)
 	next := p.record
 	learner := member{target, l.getNode(target).condition.store, id.Replica(l.takeNumber(&next))}
 	c := next.editChange()
@@ -257,7 +257,7 @@ func (l *Leader) cancelLearner(p *partitionState) {
 		l.recordFailure(p, p.learner.node)
 		t.silentLearner = p.learner.node
 	}
-	t.garbage, t.copy, t.needsStatus, t.pollTime, t.status = append(t.garbage, p.learner), copyProgress{}, true, never, nil
+	t.obsoleteReplicas, t.copy, t.needsStatus, t.pollTime, t.status = append(t.obsoleteReplicas, p.learner), copyProgress{}, true, never, nil
 	next.clearLearner()
 	l.writeRecord(p, next)
 }

@@ -30,10 +30,10 @@ func TestDownNodeIsReplacedOnlyAfterDelay(t *testing.T) {
 	c.runUntilIdle()
 	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesTotal, 30)
 	c.requireDistinctRacks()
-	// The returning node's old replicas are garbage, and it gets its share again.
+	// The returning node's old replicas are obsolete, and it gets its share again.
 	c.startNodes(c.nodes[0])
 	c.runUntilIdle()
-	c.requireNoGarbage()
+	c.requireNoObsoleteReplicas()
 	if count := c.nodes[0].countReplicas(); count < 29 {
 		t.Errorf("the returned node has %d replicas, expected 29 or 30", count)
 	}
@@ -49,7 +49,7 @@ func TestCopyIsCancelledWhenVoterReturns(t *testing.T) {
 	c.startNodes(voters[1])
 	c.runUntilIdle()
 	testutil.RequireValue(t, "the completed copy count", c.getStatus().CopiesTotal, 0)
-	c.requireNoGarbage()
+	c.requireNoObsoleteReplicas()
 }
 
 func TestMostExposedPartitionsAreCopiedFirst(t *testing.T) {
@@ -96,7 +96,7 @@ func TestDoublingMovesLittleMoreThanMinimum(t *testing.T) {
 		}
 	}
 	c.requireDistinctRacks()
-	c.requireNoGarbage()
+	c.requireNoObsoleteReplicas()
 }
 
 func TestNewRackSpreadsCrowdedPartitions(t *testing.T) {
@@ -115,7 +115,7 @@ func TestSetReplicasGrowsAndShrinks(t *testing.T) {
 			testutil.RequireValue(t, "the voter count", len(c.listVoters(index)), int(replicaCount))
 			c.requireWrite(index)
 		}
-		c.requireNoGarbage()
+		c.requireNoObsoleteReplicas()
 	}
 }
 
@@ -147,7 +147,7 @@ func TestDelayedInventoryDoesNotDisturbLaterReplicaOnSameNode(t *testing.T) {
 	p := c.getPartition(0)
 	earlier := p.getPrimaryMember()
 	earlier.replica = 5
-	c.leader.checkReplica(p, earlier, &wire.Report{})
+	c.leader.checkReplica(p, earlier, &wire.ReplicaResponse{})
 	c.runUntilIdle()
 	testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, 1)
 	c.requireWrite(0)
@@ -157,7 +157,7 @@ func TestVoterRebuiltInPlaceCountsAsMissing(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	voters, p := c.listVoters(0), c.getPartition(0)
 	voters[1].replicas[p.id].isCopying = true
-	c.sendReport(voters[0], voters[0].makeReport(wire.ReportType_REPORT_TYPE_STATUS, p.id, uint64(p.number)))
+	c.sendResponse(voters[0], voters[0].makeResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.id, uint64(p.number)))
 	for range 2 {
 		c.runFor(time.Second)
 		testutil.RequireValue(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 1)

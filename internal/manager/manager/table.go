@@ -19,7 +19,7 @@ const (
 
 // table is the Leader's view of a table.
 type table struct {
-	// info is shared with commands and orders, so it is replaced and never modified.
+	// info is shared with commands and commands, so it is replaced and never modified.
 	info         *wire.Table
 	isDiscovered bool
 	isDropped    bool
@@ -152,7 +152,7 @@ func (l *Leader) setReplicaCount(t *table, replicaCount uint32, revision uint64)
 	l.writeTable(t)
 	sequence := l.commands.getOpen().sequence
 	for index := range t.partitions {
-		// No order may carry the new value before it is committed.
+		// No command may carry the new value before it is committed.
 		t.partitions[index].sequence = sequence
 		l.updateHealth(&t.partitions[index])
 	}

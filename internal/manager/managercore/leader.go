@@ -17,7 +17,7 @@ const (
 	routingIntervalPerNode = 100 * time.Microsecond
 	routingIntervalPerByte = 10 * time.Nanosecond
 	maxRoutingInterval     = 2 * time.Second
-	// With many reconfigurations in flight, the Leader runs less often, so that its commands and orders form batches.
+	// With many reconfigurations in flight, the Leader runs less often, so that its commands and commands form batches.
 	flushIntervalPerAttempt = 5 * time.Microsecond
 	maxFlushInterval        = 50 * time.Millisecond
 	// announceInterval applies to dead nodes. One whose configured members are all gone learns the leader from it.
@@ -175,8 +175,8 @@ type leaderOutput struct{ *Member }
 
 func (o leaderOutput) Propose(command []byte) { o.consensus.Propose(command) }
 
-func (o leaderOutput) SendOrders(node id.Node, orders *wire.Orders) {
-	o.sendToNode(node, &wire.ControlMessage{Orders: orders})
+func (o leaderOutput) SendCommands(node id.Node, replicaCommands *wire.ReplicaCommands) {
+	o.sendToNode(node, &wire.ControlMessage{ReplicaCommands: replicaCommands})
 }
 
 // detectorOutput is the Member as a liveness.DetectorOutput.

@@ -148,8 +148,8 @@ func (m *Member) HandleControl(now time.Duration, message *wire.ControlMessage) 
 	case message.AdminRequest != nil:
 		m.handleAdmin(node, message.ClusterId, message.AdminRequest)
 	case m.term == nil:
-	case message.Reports != nil:
-		m.term.leader.HandleReports(now, message.Reports)
+	case message.ReplicaResponses != nil:
+		m.term.leader.HandleResponses(now, message.ReplicaResponses)
 	case message.RoutingRequest != nil:
 		m.term.subscribers.Add(node, message.RoutingRequest)
 	}

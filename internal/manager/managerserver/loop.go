@@ -70,7 +70,7 @@ func (l *eventLoop) runEvents(ctx context.Context) error {
 	}
 }
 
-// runStep handles every event that is waiting before it flushes. A flush resends the orders that have no answer, so
+// runStep handles every event that is waiting before it flushes. A flush resends the commands that have no answer, so
 // answers left in the queue would make each flush longer than the last.
 func (l *eventLoop) runStep(next event) time.Duration {
 	start, waitingCount := l.getTime(), len(l.events)

@@ -41,7 +41,7 @@ func (n *network) SendConsensus(address string, message *wire.ConsensusMessage) 
 }
 
 func (n *network) SendToNode(node id.Node, address string, message *wire.ControlMessage) {
-	link := n.mesh.GetNodeLink(node, wire.Lane_LANE_DEFAULT)
+	link := n.mesh.GetNodeLink(node, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT)
 	if link.GetConn() == nil {
 		n.addresses.Store(node, address)
 	}
@@ -118,7 +118,7 @@ func (n *network) postFrame(frame transport.Frame) error {
 func (n *network) handleDisconnect(peer transport.Peer, _ error) {
 	s := n.server
 	switch {
-	case peer.Lane != wire.Lane_LANE_DEFAULT || n.mesh.GetLink(peer).GetConn() != nil:
+	case peer.TrafficClass != wire.TrafficClass_TRAFFIC_CLASS_DEFAULT || n.mesh.GetLink(peer).GetConn() != nil:
 	case peer.Node != 0:
 		s.postEvent(s.events, func(now time.Duration, member *managercore.Member) { member.HandleNodeDisconnect(now, peer.Node) })
 	default:

@@ -35,7 +35,7 @@ type server struct {
 	registry  *prometheus.Registry
 	network   *network
 	clusterID atomic.Uint64
-	// urgentEvents overtake events: they decide elections and probes, which a backlog of reports must not delay.
+	// urgentEvents overtake events: they decide elections and probes, which a backlog of responses must not delay.
 	urgentEvents, events chan event
 	// stopped is closed when no event is handled any longer.
 	stopped   chan struct{}

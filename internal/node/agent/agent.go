@@ -1,5 +1,5 @@
 // Package agent is a node's side of the control plane: leader discovery, heartbeats, admission with the check for an
-// old disk, the generation fence, beacons, the routing relay and the forwarding of admin calls. It is pure: time is
+// old disk, the generation fence, peer heartbeats, the routing relay and the forwarding of admin calls. It is pure: time is
 // passed in, effects leave through Host, and the caller serializes all calls.
 package agent
 
@@ -62,8 +62,8 @@ type Host interface {
 	SaveCluster(clusterID uint64, generation id.Generation)
 	// Activate starts the data plane, and then calls Agent.HandleActivated.
 	Activate()
-	// HandleOrders executes orders.Orders. For an orders.InventoryId it then calls Agent.SendReports with all replicas.
-	HandleOrders(orders *wire.Orders)
+	// HandleCommands executes commands.ReplicaCommands. For a commands.InventoryId it then calls Agent.SendResponses with all replicas.
+	HandleCommands(replicaCommands *wire.ReplicaCommands)
 }
 
 // Agent is the control plane of one node process.
@@ -102,7 +102,7 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 	return a
 }
 
-// GetDeadline returns the time of the next Tick. An active node does all its periodic work when it sends its beacons.
+// GetDeadline returns the time of the next Tick. An active node does all its periodic work when it sends its peer heartbeats.
 func (a *Agent) GetDeadline() time.Duration {
 	if a.isHeartbeatUrgent() {
 		return min(a.watcher.GetDeadline(), a.heartbeat.sendAt)
@@ -115,7 +115,7 @@ func (a *Agent) Tick(now time.Duration) {
 	a.now = now
 	a.watcher.Tick(now)
 	a.maybeSendHeartbeat()
-	a.flushStallReports()
+	a.flushStallResponses()
 	a.retryRouting()
 	a.advancePeerCheck()
 	a.expireAdminCalls()
@@ -136,8 +136,8 @@ func (a *Agent) HandleMessage(now time.Duration, message *wire.ControlMessage) {
 
 func (a *Agent) handleNodeMessage(from id.Node, message *wire.ControlMessage) {
 	switch {
-	case message.Beacon != nil:
-		a.watcher.HandleBeacon(a.now, from, message.Beacon)
+	case message.PeerHeartbeat != nil:
+		a.watcher.HandlePeerHeartbeat(a.now, from, message.PeerHeartbeat)
 	case message.RoutingRequest != nil:
 		a.routing.subscribers.Add(from, message.RoutingRequest)
 		a.serveSubscribers()
@@ -175,10 +175,10 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 		a.handleHeartbeatResponse(message.HeartbeatResponse, message.Assignment)
 	case message.RoutingUpdate != nil:
 		a.applyRouting(message.RoutingUpdate)
-	case message.Orders != nil:
-		if orders := message.Orders; a.IsActive() && id.Store(orders.StoreId) == a.identity.Store &&
-			id.Generation(orders.Generation) == a.identity.Generation {
-			a.host.HandleOrders(orders)
+	case message.ReplicaCommands != nil:
+		if replicaCommands := message.ReplicaCommands; a.IsActive() && id.Store(replicaCommands.StoreId) == a.identity.Store &&
+			id.Generation(replicaCommands.Generation) == a.identity.Generation {
+			a.host.HandleCommands(replicaCommands)
 		}
 	}
 }
@@ -226,8 +226,8 @@ func (a *Agent) sendToAllManagers(message *wire.ControlMessage) {
 
 type watcherOutput struct{ agent *Agent }
 
-func (o watcherOutput) SendBeacon(to id.Node, beacon *wire.Beacon) {
-	o.agent.sendToNode(to, &wire.ControlMessage{Beacon: beacon})
+func (o watcherOutput) SendPeerHeartbeat(to id.Node, peerHeartbeat *wire.PeerHeartbeat) {
+	o.agent.sendToNode(to, &wire.ControlMessage{PeerHeartbeat: peerHeartbeat})
 }
 
 func (o watcherOutput) SendSuspicion(suspicion *wire.Suspicion) {

@@ -57,8 +57,8 @@ func (h *testHost) GetPeerMark(id.Store) id.Position { return 0 }
 func (h *testHost) DeleteRetiredStore(id.Store)      {}
 func (h *testHost) Stop(err error)                   { h.stopErr = err }
 func (h *testHost) Activate()                        { h.calls = append(h.calls, "activate") }
-func (h *testHost) HandleOrders(orders *wire.Orders) {
-	h.calls = append(h.calls, fmt.Sprint("orders ", orders.Generation))
+func (h *testHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
+	h.calls = append(h.calls, fmt.Sprint("commands ", replicaCommands.Generation))
 }
 func (h *testHost) SaveCluster(_ uint64, saved id.Generation) {
 	h.calls = append(h.calls, fmt.Sprint("save ", saved))
@@ -123,7 +123,7 @@ func TestActivationWaitsForManagerAndPeers(t *testing.T) {
 	h.runFor(time.Minute)
 	h.admitNode()
 	h.receivePeerMark(recoveredPosition, h.incarnation+1)
-	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{Orders: &wire.Orders{Generation: generation, StoreId: storeID}})
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{ReplicaCommands: &wire.ReplicaCommands{Generation: generation, StoreId: storeID}})
 	h.runFor(peerCheckTimeout / 2)
 	if len(h.calls) != 0 {
 		t.Fatalf("calls before the peer's answer: %v", h.calls)
@@ -166,15 +166,15 @@ func TestRebuiltManagerWithoutRoutingNamesThePeers(t *testing.T) {
 	}
 }
 
-func TestGenerationIsSavedBeforeItsOrdersAndFencesLowerOnes(t *testing.T) {
+func TestGenerationIsSavedBeforeItsCommandsAndFencesLowerOnes(t *testing.T) {
 	h := startActiveHost()
 	for _, sent := range []struct{ generation, store uint64 }{
 		{generation, storeID}, {generation, storeID + 1}, {generation + 1, storeID}, {generation, storeID},
 	} {
-		orders := &wire.Orders{Generation: sent.generation, StoreId: sent.store}
-		h.receiveFromLeader("m1", sent.generation, 1, &wire.ControlMessage{Orders: orders})
+		replicaCommands := &wire.ReplicaCommands{Generation: sent.generation, StoreId: sent.store}
+		h.receiveFromLeader("m1", sent.generation, 1, &wire.ControlMessage{ReplicaCommands: replicaCommands})
 	}
-	if expected := []string{"orders 9", "save 10", "orders 10"}; !slices.Equal(h.calls, expected) {
+	if expected := []string{"commands 9", "save 10", "commands 10"}; !slices.Equal(h.calls, expected) {
 		t.Fatalf("calls %v, expected %v", h.calls, expected)
 	}
 }
@@ -184,7 +184,7 @@ func TestForeignManagerStopsOnlyAStartingNode(t *testing.T) {
 	for _, h := range []*testHost{starting, active} {
 		h.HandleMessage(0, &wire.ControlMessage{
 			ClusterId: clusterID + 1, Manager: &wire.ManagerHeader{Address: "m1", Generation: generation + 1, LeaderTerm: 1},
-			Orders: &wire.Orders{Generation: generation + 1, StoreId: storeID},
+			ReplicaCommands: &wire.ReplicaCommands{Generation: generation + 1, StoreId: storeID},
 		})
 	}
 	if starting.stopErr == nil || active.stopErr != nil || len(active.calls) != 0 {
@@ -207,8 +207,8 @@ func TestSilentLeaderStartsSearchAtLearnedAndConfiguredAddresses(t *testing.T) {
 func TestDeposedLeaderIsIgnored(t *testing.T) {
 	h := startActiveHost()
 	h.receiveFromLeader("m3", generation, 2, &wire.ControlMessage{})
-	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{Orders: &wire.Orders{Generation: generation, StoreId: storeID}})
-	h.SendReports(h.now, nil, 0)
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{ReplicaCommands: &wire.ReplicaCommands{Generation: generation, StoreId: storeID}})
+	h.SendResponses(h.now, nil, 0)
 	if len(h.calls) != 0 || len(h.sent["m1"]) != 0 || len(h.sent["m3"]) != 1 {
 		t.Fatalf("calls %v, messages %v", h.calls, h.sent)
 	}
@@ -252,7 +252,7 @@ func TestRelaySpreadsLargeUpdatesOverTicks(t *testing.T) {
 		if count := len(h.sent[4]) + len(h.sent[5]) + len(h.sent[6]); count != expected {
 			t.Fatalf("%d updates were relayed, expected %d", count, expected)
 		}
-		h.runFor(liveness.BeaconInterval)
+		h.runFor(liveness.PeerHeartbeatInterval)
 	}
 }
 
@@ -273,28 +273,28 @@ func TestAdminCallCodes(t *testing.T) {
 	}
 }
 
-func TestStallReportsAreBatched(t *testing.T) {
+func TestStallResponsesAreBatched(t *testing.T) {
 	h := startActiveHost()
-	stalled, sealed := &wire.Report{Type: wire.ReportType_REPORT_TYPE_STALLED}, &wire.Report{Type: wire.ReportType_REPORT_TYPE_SEALED}
-	countReports := func() (messageCount, reportCount int) {
+	stalled, sealed := &wire.ReplicaResponse{Type: wire.ResponseType_RESPONSE_TYPE_STALLED}, &wire.ReplicaResponse{Type: wire.ResponseType_RESPONSE_TYPE_SEALED}
+	countResponses := func() (messageCount, responseCount int) {
 		for _, message := range h.sent["m1"] {
-			if message.Reports != nil {
-				messageCount, reportCount = messageCount+1, reportCount+len(message.Reports.Reports)
+			if message.ReplicaResponses != nil {
+				messageCount, responseCount = messageCount+1, responseCount+len(message.ReplicaResponses.ReplicaResponses)
 			}
 		}
-		return messageCount, reportCount
+		return messageCount, responseCount
 	}
-	h.SendReports(h.now, []*wire.Report{stalled}, 0)
-	h.SendReports(h.now, []*wire.Report{stalled, sealed}, 0)
-	if _, reportCount := countReports(); reportCount != 2 {
-		t.Fatalf("%d reports were sent at once, expected the first STALLED and the SEALED", reportCount)
+	h.SendResponses(h.now, []*wire.ReplicaResponse{stalled}, 0)
+	h.SendResponses(h.now, []*wire.ReplicaResponse{stalled, sealed}, 0)
+	if _, responseCount := countResponses(); responseCount != 2 {
+		t.Fatalf("%d reports were sent at once, expected the first STALLED and the SEALED", responseCount)
 	}
 	for range 2000 {
-		h.SendReports(h.now, []*wire.Report{stalled}, 0)
+		h.SendResponses(h.now, []*wire.ReplicaResponse{stalled}, 0)
 		h.runFor(5 * time.Millisecond)
 	}
-	h.runFor(maxStallInterval + liveness.BeaconInterval)
-	if messageCount, reportCount := countReports(); messageCount > 40 || reportCount != 2003 {
-		t.Errorf("%d messages carried %d reports in 10 s, expected at most 40 with 2003", messageCount, reportCount)
+	h.runFor(maxStallInterval + liveness.PeerHeartbeatInterval)
+	if messageCount, responseCount := countResponses(); messageCount > 40 || responseCount != 2003 {
+		t.Errorf("%d messages carried %d reports in 10 s, expected at most 40 with 2003", messageCount, responseCount)
 	}
 }

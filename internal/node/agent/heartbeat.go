@@ -101,7 +101,7 @@ func (a *Agent) setLeader(address string) {
 	a.routing.subscribed = false
 	a.interruptAdminCalls()
 	if address == "" {
-		a.heartbeat.sendAt = min(a.heartbeat.sendAt, a.now+liveness.BeaconInterval)
+		a.heartbeat.sendAt = min(a.heartbeat.sendAt, a.now+liveness.PeerHeartbeatInterval)
 	}
 }
 
@@ -153,12 +153,12 @@ func (a *Agent) sendHeartbeat() {
 	for _, store := range a.identity.RetiredStores {
 		heartbeat.RetiredStores = append(heartbeat.RetiredStores, uint64(store))
 	}
-	// The intervals end between two beacons, so that a heartbeat needs no wake-up of its own.
-	interval := liveness.HeartbeatInterval - liveness.BeaconInterval/2
+	// The intervals end between two peer heartbeats, so that a heartbeat needs no wake-up of its own.
+	interval := liveness.HeartbeatInterval - liveness.PeerHeartbeatInterval/2
 	if a.isHeartbeatUrgent() {
 		interval = urgentHeartbeatInterval
 	} else if !a.HasLeader() {
-		interval = min(interval, max(searchInterval, time.Duration(a.routing.table.CountNodes())*searchIntervalPerNode)-liveness.BeaconInterval/2)
+		interval = min(interval, max(searchInterval, time.Duration(a.routing.table.CountNodes())*searchIntervalPerNode)-liveness.PeerHeartbeatInterval/2)
 	}
 	a.heartbeat.health, a.heartbeat.sendAt = health, a.now+interval
 	a.heartbeat.count++

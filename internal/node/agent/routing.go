@@ -16,7 +16,7 @@ const (
 	routingRetryInterval = 500 * time.Millisecond
 	// relayTimeout behind the leader's version makes the node ask the leader itself.
 	relayTimeout = 3400 * time.Millisecond
-	// maxRelayBytes between two ticks keep a relay's beacons from queueing behind a large table for its whole rack.
+	// maxRelayBytes between two ticks keep a relay's peer heartbeats from queueing behind a large table for its whole rack.
 	maxRelayBytes = 2 << 20
 )
 

@@ -26,14 +26,14 @@ type Config struct {
 // Health describes the node's disk.
 type Health = agent.Health
 
-// DataPlane is the part of the node that holds replicas. Activate, HandleOrders and ListReplicas are called in order
+// DataPlane is the part of the node that holds replicas. Activate, HandleCommands and ListReplicas are called in order
 // on one goroutine and may call any method of Control.
 type DataPlane interface {
 	// Activate is called once, after the disk has been checked and before any other of the three.
 	Activate()
-	HandleOrders(orders []*wire.Order)
-	// ListReplicas returns a STATUS report for every replica and an ABSENT report for every tombstone.
-	ListReplicas() []*wire.Report
+	HandleCommands(replicaCommands []*wire.ReplicaCommand)
+	// ListReplicas returns a STATUS response for every replica and an ABSENT report for every tombstone.
+	ListReplicas() []*wire.ReplicaResponse
 	// GetPeerMark returns the highest durable position that store has acknowledged. It is called on any goroutine,
 	// also before Activate. It must not block.
 	GetPeerMark(store id.Store) id.Position

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxTaskCount bounds the tasks that wait for the data plane. Orders are dropped above half of it, and resent.
+	// maxTaskCount bounds the tasks that wait for the data plane. ReplicaCommands are dropped above half of it, and resent.
 	maxTaskCount         = 1024
 	handoverPollInterval = 5 * time.Millisecond
 	// leaderlessHandoverTimeout allows for an election, and ends the handover when the manager is stopping too.
@@ -30,7 +30,7 @@ const (
 type Control struct {
 	config    Config
 	startTime time.Time
-	// tasks run in order on one goroutine, so that neither the data plane nor the disk can delay a probe or a beacon.
+	// tasks run in order on one goroutine, so that neither the data plane nor the disk can delay a probe or a peer heartbeat.
 	tasks   chan func() error
 	failure chan error
 	// addresses maps id.Node to string.
@@ -68,7 +68,7 @@ func (c *Control) Run(ctx context.Context) error {
 	defer cancel()
 	go c.runTasks(ctx)
 	timer.Go(func() {
-		// No event brings the deadline forward by more than a beacon interval, so events need not reset the timer.
+		// No event brings the deadline forward by more than a peer heartbeat interval, so events need not reset the timer.
 		if err := transport.RunTimer(ctx, c.tickAgent); err != nil {
 			c.stopNode(err)
 		}
@@ -127,7 +127,7 @@ func (c *Control) HandleFrame(payload []byte) error {
 
 // HandleDisconnect reports that a connection to peer broke or could not be established.
 func (c *Control) HandleDisconnect(peer transport.Peer, reason error) {
-	if peer.Lane != wire.Lane_LANE_DEFAULT {
+	if peer.TrafficClass != wire.TrafficClass_TRAFFIC_CLASS_DEFAULT {
 		return
 	}
 	c.mutex.Lock()
@@ -155,13 +155,15 @@ func (c *Control) handleRefusal(address string, reason error) {
 	}
 }
 
-// SendReports sends reports to the manager leader. It may be called under a shard's lock and does not retain reports.
-func (c *Control) SendReports(reports []*wire.Report) { c.sendReports(reports, 0) }
+// SendResponses sends reports to the manager leader. It may be called under a shard's lock and does not retain reports.
+func (c *Control) SendResponses(replicaResponses []*wire.ReplicaResponse) {
+	c.sendResponses(replicaResponses, 0)
+}
 
-func (c *Control) sendReports(reports []*wire.Report, inventoryID uint64) {
+func (c *Control) sendResponses(replicaResponses []*wire.ReplicaResponse, inventoryID uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.agent.SendReports(c.getTime(), reports, inventoryID)
+	c.agent.SendResponses(c.getTime(), replicaResponses, inventoryID)
 }
 
 // LookupAddress returns the address of a node, or "" if it is unknown.

@@ -53,16 +53,16 @@ func (h host) Activate() {
 	})
 }
 
-func (h host) HandleOrders(orders *wire.Orders) {
+func (h host) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	if len(h.tasks) >= maxTaskCount/2 {
 		return
 	}
 	h.enqueueTask(func() error {
-		if len(orders.Orders) > 0 {
-			h.config.DataPlane.HandleOrders(orders.Orders)
+		if len(replicaCommands.ReplicaCommands) > 0 {
+			h.config.DataPlane.HandleCommands(replicaCommands.ReplicaCommands)
 		}
-		if orders.InventoryId != 0 {
-			h.sendReports(h.config.DataPlane.ListReplicas(), orders.InventoryId)
+		if replicaCommands.InventoryId != 0 {
+			h.sendResponses(h.config.DataPlane.ListReplicas(), replicaCommands.InventoryId)
 		}
 		return nil
 	})

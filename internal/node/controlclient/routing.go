@@ -50,7 +50,7 @@ func (c *Control) ServeRouting(request *wire.RoutingRequest) *wire.Response {
 	return &wire.Response{Routing: c.lastUpdate.update}
 }
 
-// ListNodes returns the nodes of the routing table in ID order. The caller must not modify them.
+// ListNodes returns the nodes of the routing table in ID command. The caller must not modify them.
 func (c *Control) ListNodes() (nodes []*wire.NodeRoute) {
 	c.ReadRouting(func(table *routing.Table) { nodes = table.ListNodes() })
 	return nodes

@@ -25,7 +25,7 @@ const (
 )
 
 // batchLoop serves a node that is short of CPU time in cycles: it reads all connections, executes their requests, starts
-// one sync, sends one packet to each peer, and sleeps for the rest of the pacer's interval. Each core has one loop.
+// one sync, sends one packet to each peer, and sleeps for the rest of the rate controller's interval. Each core has one loop.
 // journal/batch-loop.md has the measurements.
 type batchLoop struct {
 	node *node
@@ -43,15 +43,15 @@ type batchLoop struct {
 
 func (b *batchLoop) initialize(n *node) (err error) {
 	b.node, b.startSignal, b.links = n, wait.NewSignal(), map[*transport.Link]struct{}{}
-	if b.poller, err = transport.NewPoller(n.pacer.coreCount); errors.Is(err, errors.ErrUnsupported) {
+	if b.poller, err = transport.NewPoller(n.rateController.coreCount); errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}
 	return err
 }
 
 func (b *batchLoop) isUseful(now time.Duration) bool {
-	pacer := &b.node.pacer
-	return pacer.getDelay(now) > 0 && b.poller != nil && b.poller.CountConnections() >= minBatchedConnections*pacer.coreCount
+	rateController := &b.node.rateController
+	return rateController.getDelay(now) > 0 && b.poller != nil && b.poller.CountConnections() >= minBatchedConnections*rateController.coreCount
 }
 
 // startIfUseful is called for each batch of client requests, so an idle node needs no timer.
@@ -77,12 +77,12 @@ func (b *batchLoop) runSupervisor(ctx context.Context) error {
 // runLoops returns when the loops are no longer useful, or after one of them has blocked.
 func (b *batchLoop) runLoops(ctx context.Context) {
 	n := b.node
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), n.pacer.coreCount+spareProcessorCount)))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), n.rateController.coreCount+spareProcessorCount)))
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	b.setRunning(true)
 	defer b.setRunning(false)
-	hasProgressed := make([]atomic.Bool, n.pacer.coreCount)
+	hasProgressed := make([]atomic.Bool, n.rateController.coreCount)
 	for index := range hasProgressed {
 		loops.Go(func() { b.runCycles(index, &hasProgressed[index]) })
 	}
@@ -105,7 +105,7 @@ func (b *batchLoop) setRunning(isRunning bool) {
 		return
 	}
 	b.poller.Stop()
-	b.node.pacer.backgroundShare.Store(maxBackgroundShare)
+	b.node.rateController.backgroundShare.Store(maxBackgroundShare)
 	b.flushOutput(nil)
 	b.node.dispatcher.runQueued(0)
 }
@@ -121,8 +121,8 @@ func (b *batchLoop) runCycles(groupIndex int, hasProgressed *atomic.Bool) {
 		hasProgressed.Store(true)
 		n.metrics.batchCycles.Inc()
 		now := n.getMonotonicTime()
-		n.pacer.recordCycle(now - start)
-		transport.SleepBriefly(n.pacer.getDelay(now) - (now - start))
+		n.rateController.recordCycle(now - start)
+		transport.SleepBriefly(n.rateController.getDelay(now) - (now - start))
 	}
 }
 

@@ -16,23 +16,23 @@ func (a controlAdapter) Activate() {
 	a.runOnShards(allShards, func(*shardRunner) {})
 }
 
-func (a controlAdapter) HandleOrders(orders []*wire.Order) {
-	var ordersByShard [maxShardCount][]*wire.Order
+func (a controlAdapter) HandleCommands(replicaCommands []*wire.ReplicaCommand) {
+	var commandsByShard [maxShardCount][]*wire.ReplicaCommand
 	var shards shardSet
-	for _, order := range orders {
-		index := a.findShard(order.Partition).index
-		ordersByShard[index], shards = append(ordersByShard[index], order), shards|1<<index
+	for _, command := range replicaCommands {
+		index := a.findShard(command.Partition).index
+		commandsByShard[index], shards = append(commandsByShard[index], command), shards|1<<index
 	}
 	a.runOnShards(shards, func(runner *shardRunner) {
-		for _, order := range ordersByShard[runner.index] {
-			runner.shard.HandleOrder(order)
+		for _, command := range commandsByShard[runner.index] {
+			runner.shard.HandleCommand(command)
 		}
 	})
 }
 
-func (a controlAdapter) ListReplicas() (reports []*wire.Report) {
-	a.runOnShards(allShards, func(runner *shardRunner) { reports = append(reports, runner.shard.ListReplicas()...) })
-	return reports
+func (a controlAdapter) ListReplicas() (replicaResponses []*wire.ReplicaResponse) {
+	a.runOnShards(allShards, func(runner *shardRunner) { replicaResponses = append(replicaResponses, runner.shard.ListReplicas()...) })
+	return replicaResponses
 }
 
 func (a controlAdapter) GetPeerMark(store id.Store) id.Position {

@@ -14,11 +14,11 @@ import (
 const (
 	// maxQueueDelay is the age of a shard's oldest request above which new ones are shed.
 	maxQueueDelay = 50 * time.Millisecond
-	// maxRequestsPerTurn bounds the requests that a shard executes before the next shard's turn.
-	maxRequestsPerTurn = 64
-	// maxTurnTime is the duration of a turn above which the shard's next turn has fewer requests. Work that was accepted
-	// earlier waits for the shard's lock during a turn, and a workflow does so for each step (journal/request-dispatch.md).
-	maxTurnTime = time.Millisecond
+	// maxRequestsPerSlice bounds the requests that a shard executes before the next shard's time slice.
+	maxRequestsPerSlice = 64
+	// maxSliceDuration is the duration of a time slice above which the shard's next time slice has fewer requests. Work that was accepted
+	// earlier waits for the shard's lock during a time slice, and a workflow does so for each step (journal/request-dispatch.md).
+	maxSliceDuration = time.Millisecond
 	// flushInterval bounds the time for which an executor delays its messages to batch them.
 	flushInterval = 250 * time.Microsecond
 	// yieldInterval bounds the time for which an executor keeps replication and liveness from its processor.
@@ -28,18 +28,18 @@ const (
 // requestQueue is the part of a shardRunner that the dispatcher's mutex guards.
 type requestQueue struct {
 	requests []*clientRequest
-	// isScheduled is true while the shard is in dispatcher.ready or has its turn.
+	// isScheduled is true while the shard is in dispatcher.ready or has its time slice.
 	isScheduled bool
-	// turnLimit is the number of requests that fit into maxTurnTime, or 0 before the first turn.
-	turnLimit int
+	// sliceLimit is the number of requests that fit into maxSliceDuration, or 0 before the first time slice.
+	sliceLimit int
 }
 
-// recordTurn sets turnLimit from the last turn, so that a turn need not read the clock between its requests.
-func (q *requestQueue) recordTurn(requestCount int, duration time.Duration) {
-	if duration > maxTurnTime {
-		q.turnLimit = max(int(time.Duration(requestCount)*maxTurnTime/duration), 1)
-	} else if duration <= maxTurnTime/2 {
-		q.turnLimit = min(max(q.turnLimit, 2*requestCount), maxRequestsPerTurn)
+// recordSlice sets sliceLimit from the last time slice, so that a time slice need not read the clock between its requests.
+func (q *requestQueue) recordSlice(requestCount int, duration time.Duration) {
+	if duration > maxSliceDuration {
+		q.sliceLimit = max(int(time.Duration(requestCount)*maxSliceDuration/duration), 1)
+	} else if duration <= maxSliceDuration/2 {
+		q.sliceLimit = min(max(q.sliceLimit, 2*requestCount), maxRequestsPerSlice)
 	}
 }
 
@@ -58,9 +58,9 @@ type dispatcher struct {
 	mutex       sync.Mutex
 	ready       []*shardRunner
 	queuedBytes int64
-	// activeCount is the number of executors that are awake, and turnCount of those in a shard's turn.
-	activeCount, turnCount int
-	// busySince is the time from which some executor has been in a turn without a pause or a new executor.
+	// activeCount is the number of executors that are awake, and sliceCount of those in a shard's time slice.
+	activeCount, sliceCount int
+	// busySince is the time from which some executor has been in a time slice without a pause or a new executor.
 	busySince time.Duration
 }
 
@@ -118,7 +118,7 @@ func (d *dispatcher) runReserved(inlineRunCount int) {
 
 // reserveExecutor reports whether the caller must wake an executor. The caller holds the mutex.
 func (d *dispatcher) reserveExecutor(now time.Duration) bool {
-	isBehind := d.turnCount == d.activeCount && now-d.busySince > flushInterval
+	isBehind := d.sliceCount == d.activeCount && now-d.busySince > flushInterval
 	if len(d.ready) == 0 || (d.activeCount > 0 && !isBehind) {
 		return false
 	}
@@ -146,21 +146,21 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 	}
 }
 
-// executeRequests runs turns for up to yieldInterval. It returns false if it has found no work and is no longer active.
+// executeRequests runs time slices for up to yieldInterval. It returns false if it has found no work and is no longer active.
 func (d *dispatcher) executeRequests() (isActive bool) {
-	n, buffer := d.node, make([]*clientRequest, 0, maxRequestsPerTurn)
+	n, buffer := d.node, make([]*clientRequest, 0, maxRequestsPerSlice)
 	out := acquireOutput(n)
 	defer out.flushAndRelease()
 	start := n.getMonotonicTime()
 	var runner *shardRunner
-	var turnTime time.Duration
+	var sliceDuration time.Duration
 	for flushTime := start; ; {
 		now := n.getMonotonicTime()
 		d.mutex.Lock()
 		if runner != nil {
-			runner.queue.recordTurn(len(buffer), turnTime)
-			d.endTurn(runner)
-		} else if d.turnCount == 0 {
+			runner.queue.recordSlice(len(buffer), sliceDuration)
+			d.endSlice(runner)
+		} else if d.sliceCount == 0 {
 			d.busySince = now
 		}
 		if isActive = len(d.ready) > 0; !isActive {
@@ -171,7 +171,7 @@ func (d *dispatcher) executeRequests() (isActive bool) {
 			return isActive
 		}
 		var isLocked bool
-		runner, isLocked = d.beginTurn()
+		runner, isLocked = d.beginSlice()
 		buffer = d.takeRequests(runner, buffer[:0])
 		d.mutex.Unlock()
 
@@ -179,11 +179,11 @@ func (d *dispatcher) executeRequests() (isActive bool) {
 			runner.mutex.Lock()
 		}
 		runner.enterShard(out)
-		turnStart := n.getMonotonicTime()
+		sliceStart := n.getMonotonicTime()
 		for _, queued := range buffer {
 			queued.executeOnShard()
 		}
-		turnTime = n.getMonotonicTime() - turnStart
+		sliceDuration = n.getMonotonicTime() - sliceStart
 		runner.flushAndUnlock()
 		clear(buffer)
 		if now-flushTime > flushInterval {
@@ -193,18 +193,18 @@ func (d *dispatcher) executeRequests() (isActive bool) {
 	}
 }
 
-// beginTurn prefers a shard whose lock is free, because waiting for one parks the thread.
-func (d *dispatcher) beginTurn() (runner *shardRunner, isLocked bool) {
+// beginSlice prefers a shard whose lock is free, because waiting for one parks the thread.
+func (d *dispatcher) beginSlice() (runner *shardRunner, isLocked bool) {
 	index := slices.IndexFunc(d.ready, func(runner *shardRunner) bool { return runner.mutex.TryLock() })
 	isLocked, index = index >= 0, max(index, 0)
 	runner = d.ready[index]
-	d.ready, d.turnCount = slices.Delete(d.ready, index, index+1), d.turnCount+1
+	d.ready, d.sliceCount = slices.Delete(d.ready, index, index+1), d.sliceCount+1
 	return runner, isLocked
 }
 
 func (d *dispatcher) takeRequests(runner *shardRunner, buffer []*clientRequest) []*clientRequest {
 	queue := &runner.queue
-	count := min(len(queue.requests), max(queue.turnLimit, 1))
+	count := min(len(queue.requests), max(queue.sliceLimit, 1))
 	buffer = append(buffer, queue.requests[:count]...)
 	queue.requests = fifo.DropPrefix(queue.requests, count)
 	for _, queued := range buffer {
@@ -213,8 +213,8 @@ func (d *dispatcher) takeRequests(runner *shardRunner, buffer []*clientRequest) 
 	return buffer
 }
 
-func (d *dispatcher) endTurn(runner *shardRunner) {
-	d.turnCount--
+func (d *dispatcher) endSlice(runner *shardRunner) {
+	d.sliceCount--
 	if runner.queue.isScheduled = len(runner.queue.requests) > 0; runner.queue.isScheduled {
 		d.ready = append(d.ready, runner)
 	}

@@ -28,7 +28,7 @@ func (n *node) createFrontEnds() {
 		Node: n.id, RunOnShards: n.runOnWorkflowServices, Logger: n.logger, Registerer: n.registry,
 		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
 		SendRecruit: func(to id.Node, request *wire.RecruitRequest) {
-			n.mesh.GetNodeLink(to, wire.Lane_LANE_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)
+			n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)
 		},
 		Invoke: func(ctx context.Context, table, workflowID, method string, body []byte) ([]byte, error) {
 			forwarder, err := n.getClient()

@@ -65,15 +65,15 @@ type node struct {
 	database  *store.DB
 	disk      diskStatus
 
-	shards     []*shardRunner
-	dispatcher dispatcher
-	pacer      pacer
-	batchLoop  batchLoop
-	prefetches chan prefetch
-	mesh       *transport.Mesh
-	control    *controlclient.Control
-	hub        *workerhub.Hub
-	getClient  func() (*client.Client, error)
+	shards         []*shardRunner
+	dispatcher     dispatcher
+	rateController rateController
+	batchLoop      batchLoop
+	prefetches     chan prefetch
+	mesh           *transport.Mesh
+	control        *controlclient.Control
+	hub            *workerhub.Hub
+	getClient      func() (*client.Client, error)
 	// isActive is set once the disk has been checked. Until then the node answers no peer and appends nothing.
 	isActive    atomic.Bool
 	copyLimiter *rate.Limiter
@@ -104,8 +104,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	n := newNode(config, directory)
-	n.pacer.coreCount, n.pacer.startTime = coreCount, n.startTime
-	n.pacer.backgroundShare.Store(maxBackgroundShare)
+	n.rateController.coreCount, n.rateController.startTime = coreCount, n.startTime
+	n.rateController.backgroundShare.Store(maxBackgroundShare)
 	if err := n.batchLoop.initialize(n); err != nil {
 		return err
 	}
@@ -195,7 +195,7 @@ func (n *node) servePorts(ctx context.Context) error {
 	for range n.shards {
 		go runTask(n.dispatcher.runExecutor)
 	}
-	for range prefetchersPerCore * n.pacer.coreCount {
+	for range prefetchersPerCore * n.rateController.coreCount {
 		go runTask(n.runPrefetcher)
 	}
 	go runTask(n.batchLoop.runSupervisor)

@@ -14,12 +14,12 @@ type flusher interface{ Flush() }
 // output collects the system calls and wake-ups that one goroutine causes under shard locks, so that it makes each
 // once, and without a lock.
 type output struct {
-	node          *node
-	flushers      []flusher
-	links         []*transport.Link
-	reports       []*wire.Report
-	responseCount int64
-	wakesSyncLoop bool
+	node             *node
+	flushers         []flusher
+	links            []*transport.Link
+	replicaResponses []*wire.ReplicaResponse
+	responseCount    int64
+	wakesSyncLoop    bool
 }
 
 var outputPool = sync.Pool{New: func() any { return &output{} }}
@@ -58,8 +58,8 @@ func (o *output) flushMessages() {
 	for _, target := range o.flushers {
 		target.Flush()
 	}
-	if len(o.reports) > 0 {
-		n.control.SendReports(o.reports)
+	if len(o.replicaResponses) > 0 {
+		n.control.SendResponses(o.replicaResponses)
 	}
 	clear(o.flushers)
 	*o = output{node: n, flushers: o.flushers[:0], links: o.links[:0]}

@@ -30,7 +30,7 @@ type prefetch struct {
 // it cannot affect the response. It runs under the lock of the request's shard.
 func (r *clientRequest) startPrefetch() bool {
 	get, scan, runner := r.request.Get, r.request.Scan, r.runner
-	if (get == nil && scan == nil) || r.isPrefetched || !runner.node.pacer.isReadingDisk(r.arrivalTime) {
+	if (get == nil && scan == nil) || r.isPrefetched || !runner.node.rateController.isReadingDisk(r.arrivalTime) {
 		return false
 	}
 	partitionID := id.Partition(r.request.Partition)

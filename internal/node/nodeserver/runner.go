@@ -177,8 +177,8 @@ func (r *shardRunner) isLockedSince(duration time.Duration) bool {
 }
 
 // Send implements replica.Environment.
-func (r *shardRunner) Send(to id.Node, lane wire.Lane, message *wire.PeerMessage) bool {
-	peer := transport.Peer{Node: to, Lane: lane}
+func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *wire.PeerMessage) bool {
+	peer := transport.Peer{Node: to, TrafficClass: trafficClass}
 	link := r.links[peer]
 	if link == nil {
 		link = r.node.mesh.GetLink(peer)
@@ -192,9 +192,9 @@ func (r *shardRunner) Send(to id.Node, lane wire.Lane, message *wire.PeerMessage
 	return link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, message)
 }
 
-// Report implements replica.Environment.
-func (r *shardRunner) Report(report *wire.Report) {
-	r.output.reports = append(r.output.reports, report)
+// ReplicaResponse implements replica.Environment.
+func (r *shardRunner) SendResponse(response *wire.ReplicaResponse) {
+	r.output.replicaResponses = append(r.output.replicaResponses, response)
 }
 
 // AppendRecord implements replica.Environment.

@@ -65,12 +65,12 @@ func (n *node) openStorage() error {
 	// The interval differs between nodes, so that the replicas of a partition do not flush at the same time.
 	n.disk.checkpointBytes = n.disk.retentionBytes / 8 * id.Position(40+n.id%25) / 64
 	n.database, err = store.Open(n.directory.GetPebblePath(), store.Options{
-		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.pacer.getBackgroundCores, Logger: n.logger,
+		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.rateController.getBackgroundCores, Logger: n.logger,
 	})
 	if err != nil {
 		return err
 	}
-	shardCount := min(max(2*n.pacer.coreCount, minShardCount), maxShardCount)
+	shardCount := min(max(2*n.rateController.coreCount, minShardCount), maxShardCount)
 	for index := range shardCount {
 		n.shards = append(n.shards, n.newShardRunner(index, shardCount))
 	}

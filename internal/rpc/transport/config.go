@@ -39,7 +39,7 @@ const (
 // Config configures both ends of connections.
 type Config struct {
 	// Hello returns the local identity for each handshake. The transport copies it and sets the versions and, on a
-	// Mesh, the lane.
+	// Mesh, the traffic class.
 	Hello func() *wire.Hello
 	// Security enables TLS and authentication. nil means plaintext, and every remote has all permissions.
 	Security *security.Config

@@ -69,8 +69,8 @@ func checkCompatibility(dialler, acceptor *wire.Hello) error {
 	if _, known := wire.Role_name[int32(dialler.Role)]; !known || dialler.Role == wire.Role_ROLE_UNSPECIFIED {
 		return fmt.Errorf("role %v of the dialling end is invalid", dialler.Role)
 	}
-	if _, known := wire.Lane_name[int32(dialler.Lane)]; !known {
-		return fmt.Errorf("lane %v of the dialling end is invalid", dialler.Lane)
+	if _, known := wire.TrafficClass_name[int32(dialler.TrafficClass)]; !known {
+		return fmt.Errorf("traffic class %v of the dialling end is invalid", dialler.TrafficClass)
 	}
 	return nil
 }

@@ -25,9 +25,9 @@ const (
 // Peer identifies the remote end of a Link: by node ID or, if its Hello has none, by address.
 type Peer struct {
 	// Node is 0 if Address is set.
-	Node    id.Node
-	Address string
-	Lane    wire.Lane
+	Node         id.Node
+	Address      string
+	TrafficClass wire.TrafficClass
 }
 
 // MeshConfig configures a Mesh. The callbacks run without any lock of the Mesh, concurrently for different connections.
@@ -41,7 +41,7 @@ type MeshConfig struct {
 	OnDisconnect func(peer Peer, reason error)
 }
 
-// Mesh maintains one bidirectional connection per peer and lane, dialled on demand.
+// Mesh maintains one bidirectional connection per peer and traffic class, dialled on demand.
 type Mesh struct {
 	callbacks MeshConfig
 	config    *Config
@@ -60,11 +60,11 @@ func NewMesh(config MeshConfig) *Mesh {
 }
 
 // GetNodeLink returns the link to a node. Callers may keep it for the lifetime of the Mesh.
-func (m *Mesh) GetNodeLink(node id.Node, lane wire.Lane) *Link {
-	return m.GetLink(Peer{Node: node, Lane: lane})
+func (m *Mesh) GetNodeLink(node id.Node, trafficClass wire.TrafficClass) *Link {
+	return m.GetLink(Peer{Node: node, TrafficClass: trafficClass})
 }
 
-// GetAddressLink returns the link to the peer at address, on the default lane.
+// GetAddressLink returns the link to the peer at address, on the default traffic class.
 func (m *Mesh) GetAddressLink(address string) *Link { return m.GetLink(Peer{Address: address}) }
 
 // GetLink returns the link to peer.
@@ -85,9 +85,9 @@ func (m *Mesh) GetLink(peer Peer) *Link {
 
 // Serve adopts an accepted connection from a node or a manager member, and reads it until it closes.
 func (m *Mesh) Serve(conn *Conn) {
-	peer := Peer{Address: conn.remote.Address, Lane: conn.remote.Lane}
+	peer := Peer{Address: conn.remote.Address, TrafficClass: conn.remote.TrafficClass}
 	if conn.remote.NodeId != 0 {
-		peer = Peer{Node: id.Node(conn.remote.NodeId), Lane: conn.remote.Lane}
+		peer = Peer{Node: id.Node(conn.remote.NodeId), TrafficClass: conn.remote.TrafficClass}
 	}
 	m.GetLink(peer).serveConnection(conn, false)
 }
@@ -191,7 +191,7 @@ func (l *Link) dialPeer() (*Conn, error) {
 		return nil, fmt.Errorf("address of node %016x is unknown", uint64(l.peer.Node))
 	}
 	local := makeLocalHello(l.mesh.config)
-	local.Lane = l.peer.Lane
+	local.TrafficClass = l.peer.TrafficClass
 	conn, err := dialWithHello(l.mesh.lifetime, address, l.mesh.config, local)
 	if err != nil {
 		return nil, err

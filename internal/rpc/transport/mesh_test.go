@@ -53,7 +53,7 @@ func startMeshNode(t *testing.T, node id.Node, addresses *sync.Map) *meshNode {
 }
 
 func (n *meshNode) sendText(to id.Node, text string) bool {
-	return n.GetNodeLink(to, wire.Lane_LANE_DEFAULT).Send(peerType, testutil.RawMessage(text))
+	return n.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT).Send(peerType, testutil.RawMessage(text))
 }
 
 func TestMeshQueuesWhileDiallingAndSharesTheConnection(t *testing.T) {
@@ -69,8 +69,8 @@ func TestMeshQueuesWhileDiallingAndSharesTheConnection(t *testing.T) {
 	if received := receiveValue(t, first.payloads); received != "reply" {
 		t.Fatalf("received %q", received)
 	}
-	if second.GetNodeLink(1, wire.Lane_LANE_BULK).GetConn() != nil {
-		t.Fatal("the bulk lane shares the default lane's connection")
+	if second.GetNodeLink(1, wire.TrafficClass_TRAFFIC_CLASS_BULK).GetConn() != nil {
+		t.Fatal("the bulk traffic class shares the default traffic class's connection")
 	}
 }
 

@@ -179,7 +179,7 @@ func (s *server) performHandshake(ctx context.Context, connection net.Conn) (*Co
 		return nil, err
 	}
 	local := makeLocalHello(s.config)
-	local.Lane = remote.Lane
+	local.TrafficClass = remote.TrafficClass
 	conn, err := s.admitConnection(sock, local, remote, tlsState)
 	if err != nil {
 		return nil, refuseConnection(sock, sock.stream, err)

@@ -17,9 +17,9 @@ const (
 	backlogCheckInterval = 250 * time.Millisecond
 )
 
-// backgroundPacer divides one share of the CPU among all write-backs, flushes and compactions. Each paced alone, they
+// backgroundRateController divides one share of the CPU among all write-backs, flushes and compactions. Each paced alone, they
 // would together take the whole of a core after a checkpoint.
-type backgroundPacer struct {
+type backgroundRateController struct {
 	mutex sync.Mutex
 	// resumeTime is the end of the time that all earlier work has reserved.
 	resumeTime time.Time
@@ -65,7 +65,7 @@ func (s *writeStall) watchStall() <-chan struct{} {
 }
 
 // pauseUntil sleeps until resumeTime or a write stall.
-func (p *backgroundPacer) pauseUntil(resumeTime time.Time) {
+func (p *backgroundRateController) pauseUntil(resumeTime time.Time) {
 	if duration := time.Until(resumeTime); duration > 0 {
 		if started := p.stall.watchStall(); started != nil {
 			select {
@@ -86,23 +86,23 @@ func (db *DB) chargeBackground(start time.Time) (resumeTime time.Time) {
 	if cores == 0 {
 		return start
 	}
-	pacer, now := &db.background, time.Now()
-	pacer.mutex.Lock()
-	defer pacer.mutex.Unlock()
-	if now.Sub(pacer.checkTime) > backlogCheckInterval {
-		pacer.checkTime, pacer.slack = now, db.measureSlack()
+	rateController, now := &db.background, time.Now()
+	rateController.mutex.Lock()
+	defer rateController.mutex.Unlock()
+	if now.Sub(rateController.checkTime) > backlogCheckInterval {
+		rateController.checkTime, rateController.slack = now, db.measureSlack()
 	}
-	if pacer.slack == 0 || pacer.stall.watchStall() == nil {
+	if rateController.slack == 0 || rateController.stall.watchStall() == nil {
 		// Forced write-backs reserve time without waiting for it, so resumeTime can be seconds ahead.
-		pacer.resumeTime = now
+		rateController.resumeTime = now
 		return now
 	}
 	busyTime := min(now.Sub(start), maxChargedTime)
-	if earliest := now.Add(-busyTime); pacer.resumeTime.Before(earliest) {
-		pacer.resumeTime = earliest
+	if earliest := now.Add(-busyTime); rateController.resumeTime.Before(earliest) {
+		rateController.resumeTime = earliest
 	}
-	pacer.resumeTime = pacer.resumeTime.Add(time.Duration(float64(busyTime) * pacer.slack / cores))
-	return pacer.resumeTime
+	rateController.resumeTime = rateController.resumeTime.Add(time.Duration(float64(busyTime) * rateController.slack / cores))
+	return rateController.resumeTime
 }
 
 func (db *DB) measureSlack() float64 {

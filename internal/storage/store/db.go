@@ -54,7 +54,7 @@ type DB struct {
 	options    Options
 	// shardBudget is the row cache size of each shard, in bytes.
 	shardBudget atomic.Int64
-	background  backgroundPacer
+	background  backgroundRateController
 	isOpen      atomic.Bool
 	closing     atomic.Bool
 	committers  sync.WaitGroup

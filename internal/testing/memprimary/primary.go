@@ -71,7 +71,7 @@ type Primary struct {
 	Capacity wire.Code
 
 	table                         *wire.Table
-	number                        id.Number
+	number                        id.ConfigurationNumber
 	committed                     rows
 	pending                       []operation
 	committedVersion, lastVersion uint64
@@ -136,7 +136,7 @@ func (p *Primary) GetTable() *wire.Table { return p.table }
 func (p *Primary) GetRange() keys.Range { return keys.MakePartitionRange(p.GetID(), 1) }
 
 // GetNumber implements partition.Primary.
-func (p *Primary) GetNumber() id.Number { return p.number }
+func (p *Primary) GetNumber() id.ConfigurationNumber { return p.number }
 
 // GetNextVersion implements partition.Primary.
 func (p *Primary) GetNextVersion() uint64 { return p.lastVersion + 1 }

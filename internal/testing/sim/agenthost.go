@@ -85,18 +85,18 @@ func (h agentHost) Activate() {
 	})
 }
 
-func (h agentHost) HandleOrders(orders *wire.Orders) {
+func (h agentHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	h.enqueueTask(20*time.Microsecond, func() {
-		for _, order := range orders.Orders {
-			h.findShard(order.Partition).HandleOrder(order)
+		for _, command := range replicaCommands.ReplicaCommands {
+			h.findShard(command.Partition).HandleCommand(command)
 		}
-		if orders.InventoryId == 0 {
+		if replicaCommands.InventoryId == 0 {
 			return
 		}
-		var reports []*wire.Report
+		var replicaResponses []*wire.ReplicaResponse
 		for _, listed := range h.shards {
-			reports = append(reports, h.setTime(listed).ListReplicas()...)
+			replicaResponses = append(replicaResponses, h.setTime(listed).ListReplicas()...)
 		}
-		h.agent.SendReports(h.process.getTime(), reports, orders.InventoryId)
+		h.agent.SendResponses(h.process.getTime(), replicaResponses, replicaCommands.InventoryId)
 	})
 }

@@ -13,7 +13,7 @@ import (
 // replicaEnvironment is the node as a replica.Environment.
 type replicaEnvironment struct{ *node }
 
-func (e replicaEnvironment) Send(to id.Node, _ wire.Lane, message *wire.PeerMessage) bool {
+func (e replicaEnvironment) Send(to id.Node, _ wire.TrafficClass, message *wire.PeerMessage) bool {
 	w, receiver, sender := e.world, e.world.nodesByID[to], replica.Peer{Node: e.id, Store: e.storeID}
 	if !e.isActive {
 		w.reportViolation("%s sent a peer message before its activation: %v", e.name, message)
@@ -36,11 +36,11 @@ func (e replicaEnvironment) Send(to id.Node, _ wire.Lane, message *wire.PeerMess
 	return true
 }
 
-func (e replicaEnvironment) Report(report *wire.Report) {
-	e.world.counters[reportCounterNames[int32(report.Type)]]++
-	e.world.oracle.observeReport(e.node, report)
-	e.world.injector.observeReport(e.node, report)
-	e.reports = append(e.reports, report)
+func (e replicaEnvironment) SendResponse(response *wire.ReplicaResponse) {
+	e.world.counters[replicaResponseCounterNames[int32(response.Type)]]++
+	e.world.oracle.observeResponse(e.node, response)
+	e.world.injector.observeResponse(e.node, response)
+	e.replicaResponses = append(e.replicaResponses, response)
 }
 
 func (e replicaEnvironment) AppendRecord(record *wire.LogRecord) (start, end id.Position) {

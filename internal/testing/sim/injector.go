@@ -232,15 +232,15 @@ func (i *injector) transferLeadership() bool {
 	return leader != nil
 }
 
-// observeOrder and observeReport aim faults at the steps of a reconfiguration, which last only milliseconds.
-func (i *injector) observeOrder(leader *managerMachine, receiver *node, order *wire.Order) {
-	if order.Type == wire.OrderType_ORDER_TYPE_PROMOTE || order.Type == wire.OrderType_ORDER_TYPE_FINALIZE {
+// observeCommand and observeResponse aim faults at the steps of a reconfiguration, which last only milliseconds.
+func (i *injector) observeCommand(leader *managerMachine, receiver *node, command *wire.ReplicaCommand) {
+	if command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE || command.Type == wire.CommandType_COMMAND_TYPE_FINALIZE {
 		i.triggerFault(chooseValue(i.world.random, leader.machine, receiver.machine, receiver.machine))
 	}
 }
 
-func (i *injector) observeReport(sender *node, report *wire.Report) {
-	if report.Type == wire.ReportType_REPORT_TYPE_READY || report.Type == wire.ReportType_REPORT_TYPE_SEALED && i.world.drawChance(0.3) {
+func (i *injector) observeResponse(sender *node, response *wire.ReplicaResponse) {
+	if response.Type == wire.ResponseType_RESPONSE_TYPE_READY || response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED && i.world.drawChance(0.3) {
 		i.triggerFault(sender.machine)
 	}
 }

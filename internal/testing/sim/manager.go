@@ -178,10 +178,10 @@ func (n managerNetwork) SendConsensus(address string, message *wire.ConsensusMes
 
 func (n managerNetwork) SendToNode(to id.Node, _ string, message *wire.ControlMessage) {
 	w, receiver := n.world, n.world.nodesByID[to]
-	for _, order := range message.Orders.GetOrders() {
-		w.counters[orderCounterNames[int32(order.Type)]]++
-		w.oracle.observeOrder(order)
-		w.injector.observeOrder(n.managerMachine, receiver, order)
+	for _, command := range message.ReplicaCommands.GetReplicaCommands() {
+		w.counters[commandCounterNames[int32(command.Type)]]++
+		w.oracle.observeCommand(command)
+		w.injector.observeCommand(n.managerMachine, receiver, command)
 	}
 	sendMessage(n.machine, receiver.machine, deliverUnreliably, message, receiver.receiveControl)
 }

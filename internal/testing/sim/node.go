@@ -49,7 +49,7 @@ type nodeProcess struct {
 	witnessedPositions map[id.Store]id.Position
 	// announcedPosition is the durable position that the shards know.
 	announcedPosition id.Position
-	reports           []*wire.Report
+	replicaResponses  []*wire.ReplicaResponse
 	// lastTaskTime keeps the agent's tasks in order.
 	lastTaskTime       time.Duration
 	checkpointPosition id.Position
@@ -164,9 +164,9 @@ func (n *node) flushProcess() time.Duration {
 		}
 		needsCheckpoint = needsCheckpoint || flushed.NeedsCheckpoint()
 	}
-	if len(n.reports) > 0 {
-		n.agent.SendReports(now, n.reports, 0)
-		n.reports = nil
+	if len(n.replicaResponses) > 0 {
+		n.agent.SendResponses(now, n.replicaResponses, 0)
+		n.replicaResponses = nil
 	}
 	if needsCheckpoint && !n.isCheckpointing {
 		n.beginCheckpoint()

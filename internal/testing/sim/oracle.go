@@ -36,11 +36,11 @@ type partitionRecord struct {
 	// current is the latest configuration that the manager has finalized, or nil.
 	current *wire.Configuration
 	// primaries holds the numbers under which a replica has written a ConfigChange entry as the primary.
-	primaries map[id.Number]bool
+	primaries map[id.ConfigurationNumber]bool
 }
 
 type committedEntry struct {
-	number    id.Number
+	number    id.ConfigurationNumber
 	batchHash uint64
 	// digest is that of the data after the entry, if hasDigest is set.
 	digest    uint64
@@ -85,7 +85,7 @@ func newOracle(w *world) oracle {
 func (o *oracle) getPartition(partitionID id.Partition) *partitionRecord {
 	record := o.records[partitionID]
 	if record == nil {
-		record = &partitionRecord{id: partitionID, entries: map[id.Index]committedEntry{}, primaries: map[id.Number]bool{}}
+		record = &partitionRecord{id: partitionID, entries: map[id.Index]committedEntry{}, primaries: map[id.ConfigurationNumber]bool{}}
 		if o.records[partitionID] = record; len(o.partitions) == 0 || o.partitions[0].id.GetTable() == partitionID.GetTable() {
 			o.partitions = append(o.partitions, record)
 		}
@@ -173,7 +173,7 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 	entry, isKnown := record.entries[index]
 	if isEntry {
 		store := o.getStore(n.storeID)
-		number := id.Number(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
+		number := id.ConfigurationNumber(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
 		switch hash := xxh3.Hash(batch); {
 		case !isKnown:
 			entry, isKnown = committedEntry{number: number, batchHash: hash}, true
@@ -201,10 +201,10 @@ func (o *oracle) checkQuorum(record *partitionRecord, index id.Index) {
 		store := o.getStore(id.Store(member.StoreId))
 		written := store.getReplica(record.id)
 		return id.Index(findDurableValue(written.bases, store.durable)) >= index ||
-			id.Number(findDurableValue(written.entries[index], store.durable)) == number
+			id.ConfigurationNumber(findDurableValue(written.entries[index], store.durable)) == number
 	}) {
 		o.world.reportViolation("no write quorum: committed entry (%v, %d) of partition %v is not on a majority of the disks of configuration %v",
-			number, index, record.id, id.Number(record.current.Number))
+			number, index, record.id, id.ConfigurationNumber(record.current.Number))
 	}
 }
 
@@ -218,37 +218,37 @@ func hasMajority(members []*wire.Member, isCounted func(*wire.Member) bool) bool
 	return 2*count > len(members)
 }
 
-func (o *oracle) observeOrder(order *wire.Order) {
-	record := o.getPartition(id.Partition(order.Partition))
-	index := slices.IndexFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number == order.Number })
+func (o *oracle) observeCommand(command *wire.ReplicaCommand) {
+	record := o.getPartition(id.Partition(command.Partition))
+	index := slices.IndexFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number == command.Number })
 	switch {
-	case order.Type == wire.OrderType_ORDER_TYPE_PROMOTE && index < 0:
-		o.checkPromotion(record, order)
+	case command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE && index < 0:
+		o.checkPromotion(record, command)
 		record.configurations = append(record.configurations, &wire.Configuration{
-			Number: order.Number, OldVoters: slices.Clone(order.Configuration.OldVoters), NewVoters: slices.Clone(order.Configuration.NewVoters),
+			Number: command.Number, OldVoters: slices.Clone(command.Configuration.OldVoters), NewVoters: slices.Clone(command.Configuration.NewVoters),
 		})
-		// The manager can finalize a configuration and start the next one without a FINALIZE order.
-		if order.Number > record.current.GetNumber() {
-			record.current = &wire.Configuration{Number: order.Number - 1, NewVoters: slices.Clone(order.Configuration.OldVoters)}
+		// The manager can finalize a configuration and start the next one without a FINALIZE command.
+		if command.Number > record.current.GetNumber() {
+			record.current = &wire.Configuration{Number: command.Number - 1, NewVoters: slices.Clone(command.Configuration.OldVoters)}
 		}
-	case order.Type == wire.OrderType_ORDER_TYPE_FINALIZE && index >= 0 && order.Number > record.current.GetNumber():
+	case command.Type == wire.CommandType_COMMAND_TYPE_FINALIZE && index >= 0 && command.Number > record.current.GetNumber():
 		record.current = record.configurations[index]
 		if len(record.current.OldVoters) != len(record.current.NewVoters) || !haveSameNodes(record.current.OldVoters, record.current.NewVoters) {
 			o.world.counters["path: membership change finalized"]++
 		}
-		// After a rebuild, the erased manager's order can follow a commit under a newer generation.
-		if record.lastIndex != 0 && record.entries[record.lastIndex].number.GetGeneration() <= id.Number(order.Number).GetGeneration() {
+		// After a rebuild, the erased manager's command can follow a commit under a newer generation.
+		if record.lastIndex != 0 && record.entries[record.lastIndex].number.GetGeneration() <= id.ConfigurationNumber(command.Number).GetGeneration() {
 			o.checkQuorum(record, record.lastIndex)
 		}
 	}
 }
 
 // checkPromotion requires that the log on which a new primary starts holds every committed entry.
-func (o *oracle) checkPromotion(record *partitionRecord, order *wire.Order) {
+func (o *oracle) checkPromotion(record *partitionRecord, command *wire.ReplicaCommand) {
 	committed := uint64(record.entries[record.lastIndex].number)
-	if order.Number > committed && (order.LastNumber < committed || id.Index(order.LastIndex) < record.lastIndex) {
+	if command.Number > committed && (command.LastNumber < committed || id.Index(command.LastIndex) < record.lastIndex) {
 		o.world.reportViolation("committed entry lost: %v of partition %v starts from entry (%v, %d), but (%v, %d) is committed",
-			id.Number(order.Number), record.id, id.Number(order.LastNumber), order.LastIndex, id.Number(committed), record.lastIndex)
+			id.ConfigurationNumber(command.Number), record.id, id.ConfigurationNumber(command.LastNumber), command.LastIndex, id.ConfigurationNumber(committed), record.lastIndex)
 	}
 }
 
@@ -258,21 +258,21 @@ func haveSameNodes(a, b []*wire.Member) bool {
 	})
 }
 
-func (o *oracle) observeReport(n *node, report *wire.Report) {
-	record := o.getPartition(id.Partition(report.Partition))
+func (o *oracle) observeResponse(n *node, response *wire.ReplicaResponse) {
+	record := o.getPartition(id.Partition(response.Partition))
 	store := o.getStore(n.storeID)
-	if promised := findDurableValue(store.getReplica(record.id).promises, store.durable); report.Type == wire.ReportType_REPORT_TYPE_SEALED &&
-		promised < report.Number {
+	if promised := findDurableValue(store.getReplica(record.id).promises, store.durable); response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED &&
+		promised < response.Number {
 		o.world.reportViolation("promise not durable: %s reported Seal(%v) of partition %v with %v on disk",
-			n.name, id.Number(report.Number), record.id, id.Number(promised))
+			n.name, id.ConfigurationNumber(response.Number), record.id, id.ConfigurationNumber(promised))
 	}
-	if !report.Settled {
+	if !response.Finalized {
 		return
 	}
 	record.isSettled = true
-	record.configurations = slices.DeleteFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number < report.Promised })
+	record.configurations = slices.DeleteFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number < response.Promised })
 	for _, known := range record.configurations {
-		if known.Number == report.Promised {
+		if known.Number == response.Promised {
 			known.OldVoters = nil
 		}
 	}

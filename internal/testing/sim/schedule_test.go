@@ -14,12 +14,12 @@ import (
 func TestRestartedPrimaryRefusesRepeatedPromotion(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		var promotion capturedMessage
-		s.dropMessages(promotion.captureMatch(matchOrder(wire.OrderType_ORDER_TYPE_PROMOTE), false))
+		s.dropMessages(promotion.captureMatch(matchCommand(wire.CommandType_COMMAND_TYPE_PROMOTE), false))
 		s.stopNodes(s.primary)
 		s.commitWrite()
 
 		promoted := s.findLatestPrimary()
-		s.dropMessages(matchOrder(wire.OrderType_ORDER_TYPE_SEAL))
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
 		s.stopNodes(promoted)
 		s.startNodes(promoted)
 		s.waitUntil("the promoted node is active again", func() bool { return promoted.isActive })
@@ -68,7 +68,7 @@ func TestSupersededChangeIsNeverFinalized(t *testing.T) {
 	runScript(t, 4, func(s *script) {
 		leaving, joining := s.secondaries[0], s.spares[0]
 		var ready capturedMessage
-		dropReady := ready.captureMatch(matchReport(wire.ReportType_REPORT_TYPE_READY), true)
+		dropReady := ready.captureMatch(matchResponse(wire.ResponseType_RESPONSE_TYPE_READY), true)
 		s.dropMessages(dropReady)
 		s.drainUntil(leaving, "the change is ready", ready.isCaptured)
 		count := len(s.history.Primaries)
@@ -108,7 +108,7 @@ func TestRebuildNeedsQuorumOfNewVoters(t *testing.T) {
 		leaving, lagging := s.secondaries[0], s.secondaries[1]
 		// The logs of the old voters' quorum end with the ConfigChange entry, while the new voters commit more.
 		isFinalized := func() bool { return !listsStore(s.getCurrentVoters(), leaving.storeID) }
-		s.dropMessages(matchOrder(wire.OrderType_ORDER_TYPE_DELETE), func(from, to *machine, message any) bool {
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_DELETE), func(from, to *machine, message any) bool {
 			return isFinalized() && matchPeerMessageTo(lagging)(from, to, message)
 		})
 		s.replaceVoter(leaving)
@@ -121,7 +121,7 @@ func TestRebuildNeedsQuorumOfNewVoters(t *testing.T) {
 func TestRebuildCompletesInterruptedChange(t *testing.T) {
 	runScript(t, 4, func(s *script) {
 		leaving, joining := s.secondaries[0], s.spares[0]
-		dropDeletions := matchOrder(wire.OrderType_ORDER_TYPE_DELETE)
+		dropDeletions := matchCommand(wire.CommandType_COMMAND_TYPE_DELETE)
 		s.dropMessages(dropDeletions, matchEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL))
 		s.replaceVoter(leaving)
 		s.runFor(10 * time.Millisecond)
@@ -143,7 +143,7 @@ func TestRebuildsThatHearDifferentNodesReuseNoNumber(t *testing.T) {
 		// The node's inventory would reveal its promise before the manager has used a number.
 		s.dropMessages(func(from, _ *machine, message any) bool {
 			control, _ := message.(*wire.ControlMessage)
-			return from == shared.machine && control.GetReports().GetInventoryId() != 0
+			return from == shared.machine && control.GetReplicaResponses().GetInventoryId() != 0
 		})
 		s.startNodes(shared)
 		s.commitWrite()

@@ -94,17 +94,17 @@ func (s *script) dropMessages(predicates ...messagePredicate) {
 
 type messagePredicate func(from, to *machine, message any) bool
 
-func matchOrder(orderType wire.OrderType) messagePredicate {
+func matchCommand(commandType wire.CommandType) messagePredicate {
 	return func(_, _ *machine, message any) bool {
 		control, _ := message.(*wire.ControlMessage)
-		return slices.ContainsFunc(control.GetOrders().GetOrders(), func(order *wire.Order) bool { return order.Type == orderType })
+		return slices.ContainsFunc(control.GetReplicaCommands().GetReplicaCommands(), func(command *wire.ReplicaCommand) bool { return command.Type == commandType })
 	}
 }
 
-func matchReport(reportType wire.ReportType) messagePredicate {
+func matchResponse(responseType wire.ResponseType) messagePredicate {
 	return func(_, _ *machine, message any) bool {
 		control, _ := message.(*wire.ControlMessage)
-		return slices.ContainsFunc(control.GetReports().GetReports(), func(report *wire.Report) bool { return report.Type == reportType })
+		return slices.ContainsFunc(control.GetReplicaResponses().GetReplicaResponses(), func(response *wire.ReplicaResponse) bool { return response.Type == responseType })
 	}
 }
 
@@ -194,6 +194,6 @@ func (s *script) requireNoNewPrimary(steps func()) {
 	count := len(s.history.Primaries)
 	steps()
 	if len(s.history.Primaries) != count {
-		s.reportViolation("primary without a quorum: %s started under %v", s.findLatestPrimary().name, id.Number(s.oracle.partitions[0].current.Number))
+		s.reportViolation("primary without a quorum: %s started under %v", s.findLatestPrimary().name, id.ConfigurationNumber(s.oracle.partitions[0].current.Number))
 	}
 }

@@ -173,7 +173,7 @@ func (w *world) drawDelay(mean time.Duration) time.Duration {
 	return 1 + time.Duration(w.random.Int64N(int64(2*mean)))
 }
 
-// drawTailDelay returns a duration up to maximum whose logarithm is roughly uniform over three decimal orders.
+// drawTailDelay returns a duration up to maximum whose logarithm is roughly uniform over three decimal commands.
 func (w *world) drawTailDelay(maximum time.Duration) time.Duration {
 	return w.drawDelay(maximum / 2 >> w.random.IntN(10))
 }

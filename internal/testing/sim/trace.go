@@ -19,7 +19,7 @@ func (w *world) writeTrace(format string, arguments ...any) {
 }
 
 func (w *world) traceMessage(from, to *machine, message any, isLost bool) {
-	if control, isControl := message.(*wire.ControlMessage); isControl && control.Beacon != nil {
+	if control, isControl := message.(*wire.ControlMessage); isControl && control.PeerHeartbeat != nil {
 		return
 	}
 	text := strings.Join(strings.Fields(fmt.Sprint(message)), " ")
@@ -69,8 +69,8 @@ func makeCounterNames(prefix string, enumNames map[int32]string) map[int32]strin
 }
 
 var (
-	messageCounterNames  = makeCounterNames("message: ", wire.PeerMessageType_name)
-	orderCounterNames    = makeCounterNames("order: ", wire.OrderType_name)
-	reportCounterNames   = makeCounterNames("report: ", wire.ReportType_name)
-	responseCounterNames = makeCounterNames("response: ", wire.Code_name)
+	messageCounterNames         = makeCounterNames("message: ", wire.PeerMessageType_name)
+	commandCounterNames         = makeCounterNames("command: ", wire.CommandType_name)
+	replicaResponseCounterNames = makeCounterNames("replica response: ", wire.ResponseType_name)
+	responseCounterNames        = makeCounterNames("response: ", wire.Code_name)
 )

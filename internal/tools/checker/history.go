@@ -150,9 +150,9 @@ type Delivery struct {
 
 // Primary is an observation that a node is the primary of a partition under a configuration number.
 type Primary struct {
-	Partition id.Partition `json:"partition"`
-	Number    id.Number    `json:"number"`
-	Node      id.Node      `json:"node"`
+	Partition id.Partition           `json:"partition"`
+	Number    id.ConfigurationNumber `json:"number"`
+	Node      id.Node                `json:"node"`
 	// Voters is the sorted member list, or empty if the observer does not know it.
 	Voters []string `json:"voters,omitempty"`
 	// Started is set if the node itself reported the start of its service, which happens once for each number.

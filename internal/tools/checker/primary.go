@@ -10,7 +10,7 @@ import (
 func checkPrimaries(report *Report, primaries []Primary) {
 	type configuration struct {
 		partition id.Partition
-		number    id.Number
+		number    id.ConfigurationNumber
 	}
 	merged := map[configuration]Primary{}
 	for _, observed := range primaries {

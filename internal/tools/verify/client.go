@@ -72,7 +72,7 @@ func FetchTable(ctx context.Context, c *client.Client, name string) (Table, []ch
 	for index, route := range layout.Routes {
 		if route.Primary != "" {
 			primaries = append(primaries, checker.Primary{
-				Partition: id.MakePartition(table.ID, uint32(index)), Number: id.Number(route.Number), Node: id.HashNodeName(route.Primary),
+				Partition: id.MakePartition(table.ID, uint32(index)), Number: id.ConfigurationNumber(route.Number), Node: id.HashNodeName(route.Primary),
 			})
 		}
 	}

@@ -176,7 +176,7 @@ func (f *commandFlags) monitorLoad(command *cobra.Command, load *Load, native *c
 	defer cancel()
 	type observation struct {
 		partition id.Partition
-		number    id.Number
+		number    id.ConfigurationNumber
 		node      id.Node
 	}
 	isKnown := map[observation]bool{}

@@ -16,7 +16,7 @@ var mutants = []mutant{
 		"manager/manager/promotion.go", "cmp.Compare(a.LastNumber, b.LastNumber), ", "",
 	}}},
 	{name: "seal-not-durable", edits: []edit{{
-		"dataplane/replica/orders.go", "r.reportWhenDurable(wire.ReportType_REPORT_TYPE_SEALED", "r.sendReport(wire.ReportType_REPORT_TYPE_SEALED",
+		"dataplane/replica/commands.go", "r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED", "r.sendResponse(wire.ResponseType_RESPONSE_TYPE_SEALED",
 	}}},
 	{name: "skip-old-quorum", edits: []edit{{
 		"dataplane/replica/primary.go", "p.quorum.Old = addMembers(", "addMembers(",
@@ -34,7 +34,7 @@ var mutants = []mutant{
 		{"manager/manager/partition.go", "type task struct {", "type task struct {\nsuperseded *attempt\nsupersededRecord record"},
 		{"manager/manager/reconfigure.go", "number := l.takeNumber(&next)", `number := l.takeNumber(&next)
 			if t := l.getTask(p); t.attempt != nil && t.attempt.primary.replica != 0 { t.superseded, t.supersededRecord = t.attempt, p.record }`},
-		{"manager/manager/report.go", "case number != p.number:", `case report.Type == wire.ReportType_REPORT_TYPE_READY && p.task != nil &&
+		{"manager/manager/response.go", "case number != p.number:", `case response.Type == wire.ResponseType_RESPONSE_TYPE_READY && p.task != nil &&
 				p.task.superseded != nil && number == p.task.supersededRecord.pendingNumber && number != p.number:
 				p.task.supersededRecord.counter = p.counter
 				l.writeRecord(p, p.task.supersededRecord)
@@ -43,12 +43,12 @@ var mutants = []mutant{
 			case number != p.number:`},
 	}},
 	{name: "promote-twice", test: "TestRestartedPrimaryRefusesRepeatedPromotion", edits: []edit{{
-		"dataplane/replica/orders.go", "if number != r.promotable ||", "if number != r.promised ||",
+		"dataplane/replica/commands.go", "if number != r.promotable ||", "if number != r.promised ||",
 	}}},
 	{name: "tombstone-votes", test: "TestTombstoneAndStaleReplicaAreNoQuorum", edits: []edit{{
-		"dataplane/replica/orders.go", "case r.isTombstone || r.id != replicaID:",
-		`case r.isTombstone && r.id == replicaID && order.Type == wire.OrderType_ORDER_TYPE_SEAL:
-			r.handleSeal(id.Number(order.Number))
+		"dataplane/replica/commands.go", "case r.isTombstone || r.id != replicaID:",
+		`case r.isTombstone && r.id == replicaID && command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
+			r.handleSeal(id.ConfigurationNumber(command.Number))
 		case r.isTombstone || r.id != replicaID:`,
 	}}},
 	{name: "rebuild-old-only", test: "TestRebuildNeedsQuorumOfNewVoters", edits: []edit{

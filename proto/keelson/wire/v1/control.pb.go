@@ -32,20 +32,20 @@ type ControlMessage struct {
 	// Set if the sender is a manager member.
 	Manager *ManagerHeader `protobuf:"bytes,3,opt,name=manager,proto3" json:"manager,omitempty"`
 	// Node to manager.
-	Heartbeat     *Heartbeat    `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	Reports       *Reports      `protobuf:"bytes,5,opt,name=reports,proto3" json:"reports,omitempty"`
-	Suspicion     *Suspicion    `protobuf:"bytes,6,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
-	AdminRequest  *AdminRequest `protobuf:"bytes,7,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
-	ProbeResponse bool          `protobuf:"varint,8,opt,name=probe_response,json=probeResponse,proto3" json:"probe_response,omitempty"`
+	Heartbeat        *Heartbeat        `protobuf:"bytes,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	ReplicaResponses *ReplicaResponses `protobuf:"bytes,5,opt,name=replica_responses,json=replicaResponses,proto3" json:"replica_responses,omitempty"`
+	Suspicion        *Suspicion        `protobuf:"bytes,6,opt,name=suspicion,proto3" json:"suspicion,omitempty"`
+	AdminRequest     *AdminRequest     `protobuf:"bytes,7,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
+	ProbeResponse    bool              `protobuf:"varint,8,opt,name=probe_response,json=probeResponse,proto3" json:"probe_response,omitempty"`
 	// Manager to node.
 	HeartbeatResponse *HeartbeatResponse `protobuf:"bytes,9,opt,name=heartbeat_response,json=heartbeatResponse,proto3" json:"heartbeat_response,omitempty"`
-	Orders            *Orders            `protobuf:"bytes,10,opt,name=orders,proto3" json:"orders,omitempty"`
+	ReplicaCommands   *ReplicaCommands   `protobuf:"bytes,10,opt,name=replica_commands,json=replicaCommands,proto3" json:"replica_commands,omitempty"`
 	AdminResponse     *Response          `protobuf:"bytes,11,opt,name=admin_response,json=adminResponse,proto3" json:"admin_response,omitempty"`
 	Probe             bool               `protobuf:"varint,12,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Accompanies a heartbeat_response. Sent alone by a new leader, and when a rack's relay changes.
 	Assignment *Assignment `protobuf:"bytes,13,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Node to node.
-	Beacon *Beacon `protobuf:"bytes,14,opt,name=beacon,proto3" json:"beacon,omitempty"`
+	PeerHeartbeat *PeerHeartbeat `protobuf:"bytes,14,opt,name=peer_heartbeat,json=peerHeartbeat,proto3" json:"peer_heartbeat,omitempty"`
 	// A restarted node or member to a node.
 	MarkRequest  *MarkRequest  `protobuf:"bytes,15,opt,name=mark_request,json=markRequest,proto3" json:"mark_request,omitempty"`
 	MarkResponse *MarkResponse `protobuf:"bytes,16,opt,name=mark_response,json=markResponse,proto3" json:"mark_response,omitempty"`
@@ -114,9 +114,9 @@ func (x *ControlMessage) GetHeartbeat() *Heartbeat {
 	return nil
 }
 
-func (x *ControlMessage) GetReports() *Reports {
+func (x *ControlMessage) GetReplicaResponses() *ReplicaResponses {
 	if x != nil {
-		return x.Reports
+		return x.ReplicaResponses
 	}
 	return nil
 }
@@ -149,9 +149,9 @@ func (x *ControlMessage) GetHeartbeatResponse() *HeartbeatResponse {
 	return nil
 }
 
-func (x *ControlMessage) GetOrders() *Orders {
+func (x *ControlMessage) GetReplicaCommands() *ReplicaCommands {
 	if x != nil {
-		return x.Orders
+		return x.ReplicaCommands
 	}
 	return nil
 }
@@ -177,9 +177,9 @@ func (x *ControlMessage) GetAssignment() *Assignment {
 	return nil
 }
 
-func (x *ControlMessage) GetBeacon() *Beacon {
+func (x *ControlMessage) GetPeerHeartbeat() *PeerHeartbeat {
 	if x != nil {
-		return x.Beacon
+		return x.PeerHeartbeat
 	}
 	return nil
 }
@@ -371,8 +371,8 @@ func (x *Assignment) GetNodes() []*NodeRoute {
 	return nil
 }
 
-// Beacon goes from a node to each of its watchers at a short interval.
-type Beacon struct {
+// PeerHeartbeat goes from a node to each of its watchers at a short interval.
+type PeerHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's recent scheduling delay. Watchers extend their timeout by a multiple of it.
 	LagMs uint32 `protobuf:"varint,1,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
@@ -382,20 +382,20 @@ type Beacon struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Beacon) Reset() {
-	*x = Beacon{}
+func (x *PeerHeartbeat) Reset() {
+	*x = PeerHeartbeat{}
 	mi := &file_keelson_wire_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Beacon) String() string {
+func (x *PeerHeartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Beacon) ProtoMessage() {}
+func (*PeerHeartbeat) ProtoMessage() {}
 
-func (x *Beacon) ProtoReflect() protoreflect.Message {
+func (x *PeerHeartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_wire_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -407,26 +407,26 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
-func (*Beacon) Descriptor() ([]byte, []int) {
+// Deprecated: Use PeerHeartbeat.ProtoReflect.Descriptor instead.
+func (*PeerHeartbeat) Descriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Beacon) GetLagMs() uint32 {
+func (x *PeerHeartbeat) GetLagMs() uint32 {
 	if x != nil {
 		return x.LagMs
 	}
 	return 0
 }
 
-func (x *Beacon) GetLast() bool {
+func (x *PeerHeartbeat) GetLast() bool {
 	if x != nil {
 		return x.Last
 	}
 	return false
 }
 
-// Suspicion reports that beacons have stopped. The leader confirms it with a probe.
+// Suspicion reports that peer heartbeats have stopped. The leader confirms it with a probe.
 type Suspicion struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -643,26 +643,26 @@ var File_keelson_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1bkeelson/wire/v1/order.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xf5\a\n" +
+	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/command.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xc3\b\n" +
 	"\x0eControlMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x128\n" +
 	"\amanager\x18\x03 \x01(\v2\x1e.keelson.wire.v1.ManagerHeaderR\amanager\x128\n" +
-	"\theartbeat\x18\x04 \x01(\v2\x1a.keelson.wire.v1.HeartbeatR\theartbeat\x122\n" +
-	"\areports\x18\x05 \x01(\v2\x18.keelson.wire.v1.ReportsR\areports\x128\n" +
+	"\theartbeat\x18\x04 \x01(\v2\x1a.keelson.wire.v1.HeartbeatR\theartbeat\x12N\n" +
+	"\x11replica_responses\x18\x05 \x01(\v2!.keelson.wire.v1.ReplicaResponsesR\x10replicaResponses\x128\n" +
 	"\tsuspicion\x18\x06 \x01(\v2\x1a.keelson.wire.v1.SuspicionR\tsuspicion\x12B\n" +
 	"\radmin_request\x18\a \x01(\v2\x1d.keelson.wire.v1.AdminRequestR\fadminRequest\x12%\n" +
 	"\x0eprobe_response\x18\b \x01(\bR\rprobeResponse\x12Q\n" +
-	"\x12heartbeat_response\x18\t \x01(\v2\".keelson.wire.v1.HeartbeatResponseR\x11heartbeatResponse\x12/\n" +
-	"\x06orders\x18\n" +
-	" \x01(\v2\x17.keelson.wire.v1.OrdersR\x06orders\x12@\n" +
+	"\x12heartbeat_response\x18\t \x01(\v2\".keelson.wire.v1.HeartbeatResponseR\x11heartbeatResponse\x12K\n" +
+	"\x10replica_commands\x18\n" +
+	" \x01(\v2 .keelson.wire.v1.ReplicaCommandsR\x0freplicaCommands\x12@\n" +
 	"\x0eadmin_response\x18\v \x01(\v2\x19.keelson.wire.v1.ResponseR\radminResponse\x12\x14\n" +
 	"\x05probe\x18\f \x01(\bR\x05probe\x12;\n" +
 	"\n" +
 	"assignment\x18\r \x01(\v2\x1b.keelson.wire.v1.AssignmentR\n" +
-	"assignment\x12/\n" +
-	"\x06beacon\x18\x0e \x01(\v2\x17.keelson.wire.v1.BeaconR\x06beacon\x12?\n" +
+	"assignment\x12E\n" +
+	"\x0epeer_heartbeat\x18\x0e \x01(\v2\x1e.keelson.wire.v1.PeerHeartbeatR\rpeerHeartbeat\x12?\n" +
 	"\fmark_request\x18\x0f \x01(\v2\x1c.keelson.wire.v1.MarkRequestR\vmarkRequest\x12B\n" +
 	"\rmark_response\x18\x10 \x01(\v2\x1d.keelson.wire.v1.MarkResponseR\fmarkResponse\x12H\n" +
 	"\x0frouting_request\x18\x11 \x01(\v2\x1f.keelson.wire.v1.RoutingRequestR\x0eroutingRequest\x12E\n" +
@@ -682,8 +682,8 @@ const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\rrelay_address\x18\x03 \x01(\tR\frelayAddress\x12'\n" +
 	"\x0frouting_version\x18\x04 \x01(\x04R\x0eroutingVersion\x12/\n" +
 	"\x13heartbeat_requested\x18\x05 \x01(\bR\x12heartbeatRequested\x120\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1a.keelson.wire.v1.NodeRouteR\x05nodes\"3\n" +
-	"\x06Beacon\x12\x15\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1a.keelson.wire.v1.NodeRouteR\x05nodes\":\n" +
+	"\rPeerHeartbeat\x12\x15\n" +
 	"\x06lag_ms\x18\x01 \x01(\rR\x05lagMs\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\";\n" +
 	"\tSuspicion\x12\x17\n" +
@@ -718,15 +718,15 @@ var file_keelson_wire_v1_control_proto_goTypes = []any{
 	(*ControlMessage)(nil),    // 0: keelson.wire.v1.ControlMessage
 	(*ManagerHeader)(nil),     // 1: keelson.wire.v1.ManagerHeader
 	(*Assignment)(nil),        // 2: keelson.wire.v1.Assignment
-	(*Beacon)(nil),            // 3: keelson.wire.v1.Beacon
+	(*PeerHeartbeat)(nil),     // 3: keelson.wire.v1.PeerHeartbeat
 	(*Suspicion)(nil),         // 4: keelson.wire.v1.Suspicion
 	(*MarkRequest)(nil),       // 5: keelson.wire.v1.MarkRequest
 	(*MarkResponse)(nil),      // 6: keelson.wire.v1.MarkResponse
 	(*AdminRequest)(nil),      // 7: keelson.wire.v1.AdminRequest
 	(*Heartbeat)(nil),         // 8: keelson.wire.v1.Heartbeat
-	(*Reports)(nil),           // 9: keelson.wire.v1.Reports
+	(*ReplicaResponses)(nil),  // 9: keelson.wire.v1.ReplicaResponses
 	(*HeartbeatResponse)(nil), // 10: keelson.wire.v1.HeartbeatResponse
-	(*Orders)(nil),            // 11: keelson.wire.v1.Orders
+	(*ReplicaCommands)(nil),   // 11: keelson.wire.v1.ReplicaCommands
 	(*Response)(nil),          // 12: keelson.wire.v1.Response
 	(*RoutingRequest)(nil),    // 13: keelson.wire.v1.RoutingRequest
 	(*RoutingUpdate)(nil),     // 14: keelson.wire.v1.RoutingUpdate
@@ -737,14 +737,14 @@ var file_keelson_wire_v1_control_proto_goTypes = []any{
 var file_keelson_wire_v1_control_proto_depIdxs = []int32{
 	1,  // 0: keelson.wire.v1.ControlMessage.manager:type_name -> keelson.wire.v1.ManagerHeader
 	8,  // 1: keelson.wire.v1.ControlMessage.heartbeat:type_name -> keelson.wire.v1.Heartbeat
-	9,  // 2: keelson.wire.v1.ControlMessage.reports:type_name -> keelson.wire.v1.Reports
+	9,  // 2: keelson.wire.v1.ControlMessage.replica_responses:type_name -> keelson.wire.v1.ReplicaResponses
 	4,  // 3: keelson.wire.v1.ControlMessage.suspicion:type_name -> keelson.wire.v1.Suspicion
 	7,  // 4: keelson.wire.v1.ControlMessage.admin_request:type_name -> keelson.wire.v1.AdminRequest
 	10, // 5: keelson.wire.v1.ControlMessage.heartbeat_response:type_name -> keelson.wire.v1.HeartbeatResponse
-	11, // 6: keelson.wire.v1.ControlMessage.orders:type_name -> keelson.wire.v1.Orders
+	11, // 6: keelson.wire.v1.ControlMessage.replica_commands:type_name -> keelson.wire.v1.ReplicaCommands
 	12, // 7: keelson.wire.v1.ControlMessage.admin_response:type_name -> keelson.wire.v1.Response
 	2,  // 8: keelson.wire.v1.ControlMessage.assignment:type_name -> keelson.wire.v1.Assignment
-	3,  // 9: keelson.wire.v1.ControlMessage.beacon:type_name -> keelson.wire.v1.Beacon
+	3,  // 9: keelson.wire.v1.ControlMessage.peer_heartbeat:type_name -> keelson.wire.v1.PeerHeartbeat
 	5,  // 10: keelson.wire.v1.ControlMessage.mark_request:type_name -> keelson.wire.v1.MarkRequest
 	6,  // 11: keelson.wire.v1.ControlMessage.mark_response:type_name -> keelson.wire.v1.MarkResponse
 	13, // 12: keelson.wire.v1.ControlMessage.routing_request:type_name -> keelson.wire.v1.RoutingRequest
@@ -767,7 +767,7 @@ func file_keelson_wire_v1_control_proto_init() {
 	}
 	file_keelson_wire_v1_consensus_proto_init()
 	file_keelson_wire_v1_heartbeat_proto_init()
-	file_keelson_wire_v1_order_proto_init()
+	file_keelson_wire_v1_command_proto_init()
 	file_keelson_wire_v1_request_proto_init()
 	file_keelson_wire_v1_routing_proto_init()
 	type x struct{}

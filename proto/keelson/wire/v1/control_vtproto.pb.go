@@ -96,8 +96,8 @@ func (m *ControlMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.Beacon != nil {
-		size, err := m.Beacon.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PeerHeartbeat != nil {
+		size, err := m.PeerHeartbeat.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -136,8 +136,8 @@ func (m *ControlMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5a
 	}
-	if m.Orders != nil {
-		size, err := m.Orders.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReplicaCommands != nil {
+		size, err := m.ReplicaCommands.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -186,8 +186,8 @@ func (m *ControlMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.Reports != nil {
-		size, err := m.Reports.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ReplicaResponses != nil {
+		size, err := m.ReplicaResponses.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -375,7 +375,7 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Beacon) MarshalVT() (dAtA []byte, err error) {
+func (m *PeerHeartbeat) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -388,12 +388,12 @@ func (m *Beacon) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Beacon) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PeerHeartbeat) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -630,8 +630,8 @@ func (m *ControlMessage) SizeVT() (n int) {
 		l = m.Heartbeat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Reports != nil {
-		l = m.Reports.SizeVT()
+	if m.ReplicaResponses != nil {
+		l = m.ReplicaResponses.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Suspicion != nil {
@@ -649,8 +649,8 @@ func (m *ControlMessage) SizeVT() (n int) {
 		l = m.HeartbeatResponse.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Orders != nil {
-		l = m.Orders.SizeVT()
+	if m.ReplicaCommands != nil {
+		l = m.ReplicaCommands.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AdminResponse != nil {
@@ -664,8 +664,8 @@ func (m *ControlMessage) SizeVT() (n int) {
 		l = m.Assignment.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Beacon != nil {
-		l = m.Beacon.SizeVT()
+	if m.PeerHeartbeat != nil {
+		l = m.PeerHeartbeat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MarkRequest != nil {
@@ -749,7 +749,7 @@ func (m *Assignment) SizeVT() (n int) {
 	return n
 }
 
-func (m *Beacon) SizeVT() (n int) {
+func (m *PeerHeartbeat) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -954,7 +954,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reports", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaResponses", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -981,10 +981,10 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reports == nil {
-				m.Reports = &Reports{}
+			if m.ReplicaResponses == nil {
+				m.ReplicaResponses = &ReplicaResponses{}
 			}
-			if err := m.Reports.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReplicaResponses.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1118,7 +1118,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Orders", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCommands", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1145,10 +1145,10 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Orders == nil {
-				m.Orders = &Orders{}
+			if m.ReplicaCommands == nil {
+				m.ReplicaCommands = &ReplicaCommands{}
 			}
-			if err := m.Orders.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReplicaCommands.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1246,7 +1246,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Beacon", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerHeartbeat", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1273,10 +1273,10 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Beacon == nil {
-				m.Beacon = &Beacon{}
+			if m.PeerHeartbeat == nil {
+				m.PeerHeartbeat = &PeerHeartbeat{}
 			}
-			if err := m.Beacon.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PeerHeartbeat.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1799,7 +1799,7 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Beacon) UnmarshalVT(dAtA []byte) error {
+func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1822,10 +1822,10 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Beacon: wiretype end group for non-group")
+			return fmt.Errorf("proto: PeerHeartbeat: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Beacon: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PeerHeartbeat: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2357,7 +2357,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reports", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaResponses", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2384,10 +2384,10 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reports == nil {
-				m.Reports = &Reports{}
+			if m.ReplicaResponses == nil {
+				m.ReplicaResponses = &ReplicaResponses{}
 			}
-			if err := m.Reports.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReplicaResponses.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2521,7 +2521,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Orders", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaCommands", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2548,10 +2548,10 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Orders == nil {
-				m.Orders = &Orders{}
+			if m.ReplicaCommands == nil {
+				m.ReplicaCommands = &ReplicaCommands{}
 			}
-			if err := m.Orders.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ReplicaCommands.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2649,7 +2649,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Beacon", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerHeartbeat", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2676,10 +2676,10 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Beacon == nil {
-				m.Beacon = &Beacon{}
+			if m.PeerHeartbeat == nil {
+				m.PeerHeartbeat = &PeerHeartbeat{}
 			}
-			if err := m.Beacon.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PeerHeartbeat.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3214,7 +3214,7 @@ func (m *Assignment) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PeerHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3237,10 +3237,10 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Beacon: wiretype end group for non-group")
+			return fmt.Errorf("proto: PeerHeartbeat: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Beacon: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PeerHeartbeat: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -148,51 +148,51 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_frame_proto_rawDescGZIP(), []int{1}
 }
 
-// Lane selects one of the two connections between a pair of nodes.
-type Lane int32
+// TrafficClass selects one of the two connections between a pair of nodes.
+type TrafficClass int32
 
 const (
-	Lane_LANE_DEFAULT Lane = 0
+	TrafficClass_TRAFFIC_CLASS_DEFAULT TrafficClass = 0
 	// Copies, log catch-up and large entries.
-	Lane_LANE_BULK Lane = 1
+	TrafficClass_TRAFFIC_CLASS_BULK TrafficClass = 1
 )
 
-// Enum value maps for Lane.
+// Enum value maps for TrafficClass.
 var (
-	Lane_name = map[int32]string{
-		0: "LANE_DEFAULT",
-		1: "LANE_BULK",
+	TrafficClass_name = map[int32]string{
+		0: "TRAFFIC_CLASS_DEFAULT",
+		1: "TRAFFIC_CLASS_BULK",
 	}
-	Lane_value = map[string]int32{
-		"LANE_DEFAULT": 0,
-		"LANE_BULK":    1,
+	TrafficClass_value = map[string]int32{
+		"TRAFFIC_CLASS_DEFAULT": 0,
+		"TRAFFIC_CLASS_BULK":    1,
 	}
 )
 
-func (x Lane) Enum() *Lane {
-	p := new(Lane)
+func (x TrafficClass) Enum() *TrafficClass {
+	p := new(TrafficClass)
 	*p = x
 	return p
 }
 
-func (x Lane) String() string {
+func (x TrafficClass) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Lane) Descriptor() protoreflect.EnumDescriptor {
+func (TrafficClass) Descriptor() protoreflect.EnumDescriptor {
 	return file_keelson_wire_v1_frame_proto_enumTypes[2].Descriptor()
 }
 
-func (Lane) Type() protoreflect.EnumType {
+func (TrafficClass) Type() protoreflect.EnumType {
 	return &file_keelson_wire_v1_frame_proto_enumTypes[2]
 }
 
-func (x Lane) Number() protoreflect.EnumNumber {
+func (x TrafficClass) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Lane.Descriptor instead.
-func (Lane) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use TrafficClass.Descriptor instead.
+func (TrafficClass) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_frame_proto_rawDescGZIP(), []int{2}
 }
 
@@ -203,10 +203,10 @@ type Hello struct {
 	MaxVersion uint32 `protobuf:"varint,2,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	Role       Role   `protobuf:"varint,3,opt,name=role,proto3,enum=keelson.wire.v1.Role" json:"role,omitempty"`
 	// 0 until the sender has joined a cluster. Two different non-zero values refuse the connection.
-	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId    uint64 `protobuf:"fixed64,5,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	StoreId   uint64 `protobuf:"fixed64,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Lane      Lane   `protobuf:"varint,7,opt,name=lane,proto3,enum=keelson.wire.v1.Lane" json:"lane,omitempty"`
+	ClusterId    uint64       `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId       uint64       `protobuf:"fixed64,5,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	StoreId      uint64       `protobuf:"fixed64,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	TrafficClass TrafficClass `protobuf:"varint,7,opt,name=traffic_class,json=trafficClass,proto3,enum=keelson.wire.v1.TrafficClass" json:"traffic_class,omitempty"`
 	// The address on which the sender accepts connections.
 	Address string `protobuf:"bytes,8,opt,name=address,proto3" json:"address,omitempty"`
 	// Bearer token of a client that has no certificate.
@@ -293,11 +293,11 @@ func (x *Hello) GetStoreId() uint64 {
 	return 0
 }
 
-func (x *Hello) GetLane() Lane {
+func (x *Hello) GetTrafficClass() TrafficClass {
 	if x != nil {
-		return x.Lane
+		return x.TrafficClass
 	}
-	return Lane_LANE_DEFAULT
+	return TrafficClass_TRAFFIC_CLASS_DEFAULT
 }
 
 func (x *Hello) GetAddress() string {
@@ -339,7 +339,7 @@ var File_keelson_wire_v1_frame_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/frame.proto\x12\x0fkeelson.wire.v1\"\xf2\x02\n" +
+	"\x1bkeelson/wire/v1/frame.proto\x12\x0fkeelson.wire.v1\"\x8b\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vmin_version\x18\x01 \x01(\rR\n" +
 	"minVersion\x12\x1f\n" +
@@ -349,8 +349,8 @@ const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x05 \x01(\x06R\x06nodeId\x12\x19\n" +
-	"\bstore_id\x18\x06 \x01(\x06R\astoreId\x12)\n" +
-	"\x04lane\x18\a \x01(\x0e2\x15.keelson.wire.v1.LaneR\x04lane\x12\x18\n" +
+	"\bstore_id\x18\x06 \x01(\x06R\astoreId\x12B\n" +
+	"\rtraffic_class\x18\a \x01(\x0e2\x1d.keelson.wire.v1.TrafficClassR\ftrafficClass\x12\x18\n" +
 	"\aaddress\x18\b \x01(\tR\aaddress\x12\x14\n" +
 	"\x05token\x18\t \x01(\tR\x05token\x12\x14\n" +
 	"\x05error\x18\n" +
@@ -371,10 +371,10 @@ const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\vROLE_CLIENT\x10\x01\x12\x0f\n" +
 	"\vROLE_WORKER\x10\x02\x12\r\n" +
 	"\tROLE_NODE\x10\x03\x12\x10\n" +
-	"\fROLE_MANAGER\x10\x04*'\n" +
-	"\x04Lane\x12\x10\n" +
-	"\fLANE_DEFAULT\x10\x00\x12\r\n" +
-	"\tLANE_BULK\x10\x01B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\fROLE_MANAGER\x10\x04*A\n" +
+	"\fTrafficClass\x12\x19\n" +
+	"\x15TRAFFIC_CLASS_DEFAULT\x10\x00\x12\x16\n" +
+	"\x12TRAFFIC_CLASS_BULK\x10\x01B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_frame_proto_rawDescOnce sync.Once
@@ -391,14 +391,14 @@ func file_keelson_wire_v1_frame_proto_rawDescGZIP() []byte {
 var file_keelson_wire_v1_frame_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_keelson_wire_v1_frame_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_keelson_wire_v1_frame_proto_goTypes = []any{
-	(FrameType)(0), // 0: keelson.wire.v1.FrameType
-	(Role)(0),      // 1: keelson.wire.v1.Role
-	(Lane)(0),      // 2: keelson.wire.v1.Lane
-	(*Hello)(nil),  // 3: keelson.wire.v1.Hello
+	(FrameType)(0),    // 0: keelson.wire.v1.FrameType
+	(Role)(0),         // 1: keelson.wire.v1.Role
+	(TrafficClass)(0), // 2: keelson.wire.v1.TrafficClass
+	(*Hello)(nil),     // 3: keelson.wire.v1.Hello
 }
 var file_keelson_wire_v1_frame_proto_depIdxs = []int32{
 	1, // 0: keelson.wire.v1.Hello.role:type_name -> keelson.wire.v1.Role
-	2, // 1: keelson.wire.v1.Hello.lane:type_name -> keelson.wire.v1.Lane
+	2, // 1: keelson.wire.v1.Hello.traffic_class:type_name -> keelson.wire.v1.TrafficClass
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

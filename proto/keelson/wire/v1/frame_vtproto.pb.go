@@ -88,8 +88,8 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
-	if m.Lane != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lane))
+	if m.TrafficClass != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrafficClass))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -153,8 +153,8 @@ func (m *Hello) SizeVT() (n int) {
 	if m.StoreId != 0 {
 		n += 9
 	}
-	if m.Lane != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lane))
+	if m.TrafficClass != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrafficClass))
 	}
 	l = len(m.Address)
 	if l > 0 {
@@ -297,9 +297,9 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lane", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TrafficClass", wireType)
 			}
-			m.Lane = 0
+			m.TrafficClass = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -309,7 +309,7 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Lane |= Lane(b&0x7F) << shift
+				m.TrafficClass |= TrafficClass(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -602,9 +602,9 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lane", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TrafficClass", wireType)
 			}
-			m.Lane = 0
+			m.TrafficClass = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -614,7 +614,7 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Lane |= Lane(b&0x7F) << shift
+				m.TrafficClass |= TrafficClass(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -95,7 +95,7 @@ type Heartbeat struct {
 	// The end of the WAL when this process opened it.
 	RecoveredPosition uint64 `protobuf:"varint,10,opt,name=recovered_position,json=recoveredPosition,proto3" json:"recovered_position,omitempty"`
 	DurablePosition   uint64 `protobuf:"varint,11,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
-	// The manager and the reachable peers have checked the disk, and the node accepts orders.
+	// The manager and the reachable peers have checked the disk, and the node accepts commands.
 	Active bool `protobuf:"varint,12,opt,name=active,proto3" json:"active,omitempty"`
 	// The node received SIGTERM and waits until it has no primaries.
 	Stopping    bool   `protobuf:"varint,13,opt,name=stopping,proto3" json:"stopping,omitempty"`

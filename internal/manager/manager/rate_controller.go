@@ -22,14 +22,14 @@ const (
 	slowDivisor    = 8
 	rateDecrease   = 0.75
 	rateIncrease   = 1.08
-	// pacerResetDelay without a change restores the initial rate.
-	pacerResetDelay = 10 * time.Second
+	// rateResetDelay without a change restores the initial rate.
+	rateResetDelay = 10 * time.Second
 )
 
-// changePacer limits the rate at which copies and moves of primaries start. Started all at once, the thousands of a
-// rack's repair delay calls, beacons and failovers (journal/repair-pacing.md). Its measure of spare capacity is the
+// changeRateController limits the rate at which copies and moves of primaries start. Started all at once, the thousands of a
+// rack's repair delay calls, peer heartbeats and failovers (journal/repair-pacing.md). Its measure of spare capacity is the
 // duration of planned reconfigurations, each of which waits for the manager, the network and the disks of a quorum.
-type changePacer struct {
+type changeRateController struct {
 	// rate is in credits a second.
 	rate, credit          float64
 	refillTime, spendTime time.Duration
@@ -40,10 +40,10 @@ type changePacer struct {
 	wasExhausted           bool
 }
 
-func (c *changePacer) refillCredit(now time.Duration, nodeCount int) {
+func (c *changeRateController) refillCredit(now time.Duration, nodeCount int) {
 	minRate := float64(max(minChangeRate, nodeCount/nodesPerMinRate))
-	if c.rate == 0 || now >= c.spendTime+pacerResetDelay {
-		*c = changePacer{rate: 2 * minRate, refillTime: now, spendTime: never}
+	if c.rate == 0 || now >= c.spendTime+rateResetDelay {
+		*c = changeRateController{rate: 2 * minRate, refillTime: now, spendTime: never}
 		c.credit = c.getBurstCredit()
 	}
 	if now >= c.periodEnd && c.sampleCount >= minSampleCount {
@@ -57,19 +57,19 @@ func (c *changePacer) refillCredit(now time.Duration, nodeCount int) {
 	c.credit, c.refillTime = min(c.credit+c.rate*(now-c.refillTime).Seconds(), c.getBurstCredit()), now
 }
 
-func (c *changePacer) getBurstCredit() float64 {
+func (c *changeRateController) getBurstCredit() float64 {
 	return max(minBurstCredit, c.rate*burstDuration.Seconds())
 }
 
-func (c *changePacer) hasCredit() bool { return c.credit >= 1 }
+func (c *changeRateController) hasCredit() bool { return c.credit >= 1 }
 
-func (c *changePacer) spendCredit(now time.Duration, credit float64) {
+func (c *changeRateController) spendCredit(now time.Duration, credit float64) {
 	c.credit, c.spendTime = c.credit-credit, now
 	c.wasExhausted = c.wasExhausted || !c.hasCredit()
 }
 
 // recordDuration records the duration of a planned reconfiguration.
-func (c *changePacer) recordDuration(duration time.Duration) {
+func (c *changeRateController) recordDuration(duration time.Duration) {
 	if c.fastestDuration == 0 || duration < c.fastestDuration {
 		c.fastestDuration = duration
 	}

@@ -19,10 +19,10 @@ const (
 	minDiskBlockRate, diskReadPeriod = 2000, time.Second
 )
 
-// pacer sets the interval of the batch loops and the share of background work while the node is short of CPU time. With
+// rate controller sets the interval of the batch loops and the share of background work while the node is short of CPU time. With
 // many clients and partitions most of that time goes to packets, wake-ups and syncs, which a larger batch shares. Below
 // half of lowUtilization there is no delay and no limit. journal/batch-loop.md has the measurements.
-type pacer struct {
+type rateController struct {
 	coreCount int
 	// startTime is the origin of the monotonic time.
 	startTime time.Time
@@ -40,7 +40,7 @@ type pacer struct {
 }
 
 // getDelay returns the interval of the batch loops. It samples on demand, so an idle node has no timer for it.
-func (p *pacer) getDelay(now time.Duration) time.Duration {
+func (p *rateController) getDelay(now time.Duration) time.Duration {
 	if p.mutex.TryLock() {
 		if now-p.sampleTime >= paceSampleInterval {
 			p.takeSample(now)
@@ -50,10 +50,12 @@ func (p *pacer) getDelay(now time.Duration) time.Duration {
 	return time.Duration(p.delay.Load())
 }
 
-func (p *pacer) isReadingDisk(now time.Duration) bool { return int64(now) < p.diskReadEnd.Load() }
+func (p *rateController) isReadingDisk(now time.Duration) bool {
+	return int64(now) < p.diskReadEnd.Load()
+}
 
 // getBackgroundCores limits the store's background work while the node is short of CPU time.
-func (p *pacer) getBackgroundCores() float64 {
+func (p *rateController) getBackgroundCores() float64 {
 	if p.getDelay(time.Since(p.startTime)) == 0 {
 		return 0
 	}
@@ -61,7 +63,7 @@ func (p *pacer) getBackgroundCores() float64 {
 }
 
 // recordCycle gives background work the time that the batch loops do not need.
-func (p *pacer) recordCycle(duration time.Duration) {
+func (p *rateController) recordCycle(duration time.Duration) {
 	change := int64(2)
 	if duration > maxCycleTime {
 		change = -int64(duration / (maxCycleTime / 10))
@@ -69,7 +71,7 @@ func (p *pacer) recordCycle(duration time.Duration) {
 	p.backgroundShare.Store(min(max(p.backgroundShare.Load()+change, minBackgroundShare), maxBackgroundShare))
 }
 
-func (p *pacer) takeSample(now time.Duration) {
+func (p *rateController) takeSample(now time.Duration) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	cpuTime, elapsed := time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), now-p.sampleTime

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// HandleCommand executes an order of the manager and takes ownership of it. command.proto defines the commands.
+func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
+	partitionID, replicaID := id.Partition(command.Partition), id.Replica(command.ReplicaId)
+	r := h.replicas[partitionID]
+	if command.Type == wire.CommandType_COMMAND_TYPE_DELETE || command.Type == wire.CommandType_COMMAND_TYPE_DROP {
+		if r == nil {
+			r = h.addReplica(partitionID)
+		}
+		r.handleDelete(command)
+		return
+	}
+	if r == nil && command.Type == wire.CommandType_COMMAND_TYPE_SEAL && replicaID.IsInitial() && command.Configuration.GetTable() != nil {
+		r = h.addReplica(partitionID)
+		r.id, r.promised = replicaID, id.InitialNumber
+		r.replaceLog(&wire.LogBase{Index: 1, Number: uint64(id.InitialNumber), Configuration: command.Configuration})
+	}
+	switch {
+	case r == nil:
+		h.environment.SendResponse(&wire.ReplicaResponse{Type: wire.ResponseType_RESPONSE_TYPE_ABSENT, Partition: command.Partition, Number: command.Number})
+	case r.isTombstone || r.id != replicaID:
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
+	case command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
+		r.handleSeal(id.ConfigurationNumber(command.Number))
+	case command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE:
+		r.handlePromote(command)
+	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT:
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))
+	case r.primary == nil || r.promised != id.ConfigurationNumber(command.Number):
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, id.ConfigurationNumber(command.Number))
+	case command.Type == wire.CommandType_COMMAND_TYPE_FINALIZE:
+		r.primary.finalizeConfiguration()
+	case command.Type == wire.CommandType_COMMAND_TYPE_SET_LEARNERS:
+		r.primary.setLearners(command.Learners)
+	}
+}
+
+// ListReplicas returns a STATUS response for every replica and an ABSENT report for every tombstone.
+func (h *Host) ListReplicas() []*wire.ReplicaResponse {
+	replicaResponses := make([]*wire.ReplicaResponse, 0, len(h.replicas))
+	for _, r := range h.listReplicas() {
+		responseType := wire.ResponseType_RESPONSE_TYPE_STATUS
+		if r.isTombstone {
+			responseType = wire.ResponseType_RESPONSE_TYPE_ABSENT
+		}
+		replicaResponses = append(replicaResponses, r.makeResponse(responseType, r.promised))
+	}
+	return replicaResponses
+}
+
+func (r *replica) handleSeal(number id.ConfigurationNumber) {
+	if number < r.promised {
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
+		return
+	}
+	if number > r.promised {
+		r.raisePromise(number)
+		r.promotable = number
+	}
+	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, number)
+}
+
+func (r *replica) handlePromote(command *wire.ReplicaCommand) {
+	number := id.ConfigurationNumber(command.Number)
+	if number == r.promised && (r.fetch != nil || r.primary != nil) {
+		if r.primary != nil {
+			r.primary.respondReady()
+		}
+		return
+	}
+	// A second term under one number could write a different entry at an index that the first term has sent.
+	if number != r.promotable || r.copy != nil || !listsReplica(command.Configuration.GetNewVoters(), r.id) {
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
+		return
+	}
+	r.promotable = 0
+	r.fetch = &fetch{command: command, cursor: r.commit}
+	r.continueFetch()
+}
+
+func (r *replica) handleDelete(command *wire.ReplicaCommand) {
+	configuration, replicaID := command.Configuration, id.Replica(command.ReplicaId)
+	isVacant := r.isTombstone || r.id == 0
+	switch {
+	case r.isTableDropped:
+	case command.Type == wire.CommandType_COMMAND_TYPE_DROP:
+		r.isTableDropped = true
+		r.becomeTombstone(r.getConfiguration())
+	case isVacant && replicaID > r.id, !isVacant && replicaID == r.id && r.promised <= id.ConfigurationNumber(configuration.GetNumber()):
+		r.id, r.promised = replicaID, max(r.promised, id.ConfigurationNumber(configuration.GetNumber()))
+		r.becomeTombstone(configuration)
+	case !isVacant && replicaID == r.id:
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))
+		return
+	case !isVacant:
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
+		return
+	}
+	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
+}
+
+// becomeTombstone deletes the data after the tombstone is durable.
+func (r *replica) becomeTombstone(configuration *wire.Configuration) {
+	r.leaveTerm()
+	if table := r.log.base.Configuration.GetTable(); table != nil {
+		// Recovery needs the table to find the data.
+		configuration.Table = table
+		r.needsDrop = true
+	}
+	r.isTombstone = true
+	r.replaceLog(&wire.LogBase{Configuration: configuration})
+}
+
+func listsReplica(members []*wire.Member, replicaID id.Replica) bool {
+	return slices.ContainsFunc(members, func(member *wire.Member) bool { return id.Replica(member.ReplicaId) == replicaID })
+}
+
+func (r *replica) sendResponse(responseType wire.ResponseType, number id.ConfigurationNumber) {
+	r.host.environment.SendResponse(r.makeResponse(responseType, number))
+}
+
+// respondWhenDurable sends the replica's present state after every record written so far is durable.
+func (r *replica) respondWhenDurable(responseType wire.ResponseType, number id.ConfigurationNumber) {
+	r.pendingResponse, r.pendingResponseEnd = r.makeResponse(responseType, number), r.writtenEnd
+	r.sendPendingResponse()
+}
+
+func (r *replica) sendPendingResponse() {
+	if r.pendingResponse != nil && r.pendingResponseEnd <= r.host.durable {
+		r.host.environment.SendResponse(r.pendingResponse)
+		r.pendingResponse = nil
+	}
+}
+
+func (r *replica) makeResponse(responseType wire.ResponseType, number id.ConfigurationNumber) *wire.ReplicaResponse {
+	last := r.log.getLastIndex()
+	response := &wire.ReplicaResponse{
+		Type: responseType, Partition: uint64(r.partition), Number: uint64(number), ReplicaId: uint64(r.id), Promised: uint64(r.promised),
+		LastNumber: uint64(r.log.findRun(last).number), LastIndex: uint64(last), BaseIndex: r.log.base.Index,
+		Consistent: r.copy == nil && !r.isTombstone, Promotable: number != 0 && r.promotable == number,
+		Tombstone: r.isTombstone, TableDropped: r.isTableDropped,
+		Primary: r.primary != nil, Finalized: r.primary != nil && r.primary.isFinalized(),
+	}
+	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS
+	if isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_SEALED || responseType == wire.ResponseType_RESPONSE_TYPE_ABSENT {
+		response.Configuration = r.getConfiguration()
+	}
+	if r.primary != nil && (isStatus || responseType == wire.ResponseType_RESPONSE_TYPE_STALLED) {
+		response.Followers = r.primary.describeFollowers()
+	}
+	if isStatus && r.copy != nil {
+		response.TotalBytes, response.CopiedBytes = r.copy.totalBytes, r.progress.CopiedBytes
+	} else if isStatus {
+		response.TotalBytes = r.host.config.Store.EstimateSize(r.keyRange)
+	}
+	return response
+}
