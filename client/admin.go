@@ -88,6 +88,11 @@ func (a Admin) ForceRecover(ctx context.Context, request *keelsonv1.ForceRecover
 	return invokeMethod[keelsonv1.ForceRecoverResponse](ctx, a.client, destination{}, "ForceRecover", request)
 }
 
+// InitCluster calls AdminService.InitCluster.
+func (a Admin) InitCluster(ctx context.Context, request *keelsonv1.InitClusterRequest) (*keelsonv1.InitClusterResponse, error) {
+	return invokeMethod[keelsonv1.InitClusterResponse](ctx, a.client, destination{}, "InitCluster", request)
+}
+
 // ListManagers calls AdminService.ListManagers.
 func (a Admin) ListManagers(ctx context.Context, request *keelsonv1.ListManagersRequest) (*keelsonv1.ListManagersResponse, error) {
 	return invokeMethod[keelsonv1.ListManagersResponse](ctx, a.client, destination{}, "ListManagers", request)

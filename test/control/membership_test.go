@@ -97,6 +97,7 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 		cluster.WipeData(process)
 		cluster.StartProcesses(process)
 	}
+	runCommand(t, cluster, "cluster", "init", "--timeout", "60s")
 	cluster.FindManagerLeader()
 	cluster.StartProcesses(nodes[1])
 	nodes[1].AllowExit()

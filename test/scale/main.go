@@ -99,6 +99,9 @@ func runScenario(ctx context.Context, o options) (err error) {
 		return err
 	}
 	defer s.cluster.Close()
+	if err := s.cluster.InitCluster(ctx); err != nil {
+		return err
+	}
 	s.admin = keelsonv1connect.NewAdminServiceClient(&http.Client{Transport: &http.Transport{}}, "http://"+s.getAdminNode().HTTPAddress)
 	if err := s.waitUntilHealthy(ctx, 1); err != nil {
 		return err

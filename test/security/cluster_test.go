@@ -88,6 +88,9 @@ func startSecuredCluster(t *testing.T, prepare func(*securedCluster)) *securedCl
 	admin := c.newClient(t, c.issueCertificate(t, "setup", "--grant", "admin")).GetAdmin()
 	testutil.WaitUntil(t, harness.RecoveryTimeout, "every partition has a primary", func() bool {
 		status, err := admin.GetStatus(t.Context(), &keelsonv1.GetStatusRequest{})
+		if status.GetInitRequired() {
+			_, err = admin.InitCluster(t.Context(), &keelsonv1.InitClusterRequest{})
+		}
 		return err == nil && status.PartitionCount != 0 && status.PartitionsWithoutPrimary == 0
 	})
 	return c

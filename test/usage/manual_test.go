@@ -97,7 +97,7 @@ func TestDeploymentGuide(t *testing.T) {
 	for index := 1; index <= 3; index++ {
 		startScript(t, directory, fmt.Sprintf("index=%d\n%s wait", index, getScript("2. Start the servers")))
 	}
-	check := getScript("3. Check the cluster")
+	check := getScript("3. Create and check the cluster")
 	requireContains(t, runScript(t, directory, check).requireSuccess(t), "0 without a primary, 0 under-replicated", "\nloaded")
 	runScript(t, directory, "keelson get shipment-42 status --endpoints 127.0.1.10:7410 --tls-ca certs/ca.crt").requireFailure(t, 1, "unauthenticated")
 

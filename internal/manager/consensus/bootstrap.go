@@ -17,8 +17,7 @@ import (
 const (
 	// newClusterDelay exceeds the interval at which a node without a leader contacts every member, so that a running
 	// node of an existing cluster is heard before a new cluster is created.
-	newClusterDelay     = 300 * time.Millisecond
-	maxInitialNodeCount = 16
+	newClusterDelay = 300 * time.Millisecond
 	// rebuildDelay gives every reachable node time to report its generation.
 	rebuildDelay = time.Second
 	// rebuildRetryWindow is the time after a rebuild in which a repeated request succeeds without a second rebuild.
@@ -31,7 +30,6 @@ var ErrRebuildRequired = errors.New("the manager's state is lost; run 'keelson m
 // creation is the state from which a group is created. Only the peer with the lowest address creates one, and only while
 // every configured peer is reachable and has no group: any of them could otherwise be part of a live quorum.
 type creation struct {
-	newNodes []id.Node
 	// lostGroup holds the cluster and the highest generation that nodes have reported.
 	lostGroup *wire.Group
 	// joined is true if this process went from no group to a group, at joinTime.
@@ -39,27 +37,12 @@ type creation struct {
 	joinTime time.Duration
 }
 
-// ObserveNode records the cluster of a node that has contacted the member. Members with empty disks create a cluster
-// when only new nodes do; a node of an existing cluster proves that the manager's state was lost.
-func (m *Member) ObserveNode(now time.Duration, node id.Node, clusterID uint64, generation id.Generation) {
-	m.now = now
-	if clusterID == 0 {
-		if m.CountMissingNodes() > 0 && !slices.Contains(m.creation.newNodes, node) {
-			m.creation.newNodes = append(m.creation.newNodes, node)
-		}
-	} else if m.creation.lostGroup == nil || uint64(generation) > m.creation.lostGroup.Generation {
+// ObserveNode records the cluster of a node that has contacted the member. For members with empty disks, a node of an
+// existing cluster proves that the manager's state was lost.
+func (m *Member) ObserveNode(clusterID uint64, generation id.Generation) {
+	if clusterID != 0 && (m.creation.lostGroup == nil || uint64(generation) > m.creation.lostGroup.Generation) {
 		m.creation.lostGroup = &wire.Group{ClusterId: clusterID, Generation: uint64(generation)}
 	}
-	m.maybeCreateGroup()
-}
-
-// CountMissingNodes returns the number of new nodes for which the creation of a cluster still waits. A few nodes with
-// replaced disks must not start a second cluster while the other nodes of the first one are unreachable.
-func (m *Member) CountMissingNodes() int {
-	if m.group != nil {
-		return 0
-	}
-	return min(max(m.config.InitialNodeCount, 1), maxInitialNodeCount) - len(m.creation.newNodes)
 }
 
 func (m *Member) isCoordinator() bool { return m.config.Address == slices.Min(m.config.Peers) }
@@ -86,18 +69,6 @@ func (m *Member) listConfiguredPeers() ([]*peer, error) {
 func (m *Member) isStateLost() bool {
 	return m.creation.lostGroup != nil ||
 		slices.ContainsFunc(m.peers, func(other *peer) bool { return other.status.GetLostGroup() != nil })
-}
-
-func (m *Member) maybeCreateGroup() {
-	if m.group != nil || m.err != nil || m.check != nil || !m.isCoordinator() || m.CountMissingNodes() > 0 ||
-		m.now < m.startTime+newClusterDelay || m.isStateLost() ||
-		slices.ContainsFunc(m.peers, func(other *peer) bool { return other.group != nil }) {
-		return
-	}
-	if peers, err := m.listConfiguredPeers(); err == nil {
-		generation := id.Generation(0).MakeNext(m.config.Random.Uint64())
-		m.createGroup(&wire.Group{ClusterId: m.config.Random.Uint64() | 1, Generation: uint64(generation)}, peers)
-	}
 }
 
 // createGroup writes the first snapshot. The other members receive it from this one after they have elected it.
@@ -229,7 +200,7 @@ func (m *Member) isQuorumLost() bool {
 	return 2*lostCount >= voterCount
 }
 
-// CheckReady returns nil if the member has a leader or waits only for the first nodes of a new cluster.
+// CheckReady returns nil if the member has a leader or waits only for CreateCluster.
 func (m *Member) CheckReady() error {
 	switch {
 	case m.check != nil:

@@ -37,6 +37,8 @@ type testCluster struct {
 	nodeGroup   *wire.Group
 	nodeMarks   highwater.Set
 	nodesSilent bool
+	// isInitRequested makes the nodes forward InitCluster until they have joined a cluster.
+	isInitRequested bool
 
 	histories map[uint64][]string
 	leaders   map[string]string
@@ -74,6 +76,7 @@ type testDisk struct {
 
 func newTestCluster(t *testing.T, seed uint64, memberCount int) *testCluster {
 	c := &testCluster{t: t, random: rand.New(rand.NewPCG(seed, 1)), histories: map[uint64][]string{}, leaders: map[string]string{}}
+	c.isInitRequested = true
 	var peers []string
 	for index := range memberCount {
 		peers = append(peers, fmt.Sprintf("manager-%d:1", index))
@@ -260,7 +263,11 @@ func (p *testProcess) runStep() {
 
 func (p *testProcess) exchangeWithNodes() {
 	c := p.cluster
-	p.member.ObserveNode(c.now, 1, c.nodeGroup.GetClusterId(), id.Generation(c.nodeGroup.GetGeneration()))
+	p.member.ObserveNode(c.nodeGroup.GetClusterId(), id.Generation(c.nodeGroup.GetGeneration()))
+	if c.isInitRequested && c.nodeGroup == nil {
+		// The call is in progress until a member leads.
+		_ = p.member.CreateCluster(0)
+	}
 	if p.leading {
 		c.nodeGroup = p.group
 		c.nodeMarks.Merge(p.member.GetMarks()...)

@@ -105,7 +105,6 @@ func (m *Member) Tick(now time.Duration) {
 			m.requestStatus(address)
 		}
 		m.maybeFinishCheck()
-		m.maybeCreateGroup()
 	}
 }
 

@@ -73,8 +73,6 @@ type Config struct {
 	Address string
 	// Peers lists the members of a new group. Later it is only a list of addresses to ask.
 	Peers []string
-	// InitialNodeCount is the number of new nodes for which the creation of a cluster waits, from 1 to 16.
-	InitialNodeCount int
 	// CheckpointBytes is the least log growth between checkpoints. 0 means 16 MiB.
 	CheckpointBytes int
 

@@ -24,16 +24,16 @@ func TestNewClusterElectsLeader(t *testing.T) {
 	}
 }
 
-func TestNewClusterNeedsANodeAndEveryPeer(t *testing.T) {
+func TestNewClusterNeedsInitAndEveryPeer(t *testing.T) {
 	c := newTestCluster(t, 1, 3)
-	c.nodesSilent = true
+	c.isInitRequested = false
 	c.runFor(2 * time.Second)
 	if err := c.processes[0].member.CheckReady(); err != nil || c.findLeader() != nil {
-		t.Fatalf("without nodes: readiness %v, leader %v; expected readiness and no leader", err, c.findLeader())
+		t.Fatalf("without CreateCluster: readiness %v, leader %v; expected readiness and no leader", err, c.findLeader())
 	}
 	c.processes[2].killMember()
 	c.runFor(2 * time.Second)
-	c.nodesSilent = false
+	c.isInitRequested = true
 	c.runFor(2 * time.Second)
 	if c.findLeader() != nil {
 		t.Fatal("a group was created without one of its peers")

@@ -244,5 +244,4 @@ func (m *Member) handleStatus(from *peer, status *wire.MemberStatus) {
 	}
 	m.checkOwnRetirement(status.Membership)
 	m.maybeFinishCheck()
-	m.maybeCreateGroup()
 }

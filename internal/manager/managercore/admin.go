@@ -18,6 +18,9 @@ const (
 	// memberCallTimeout ends the wait for a membership change or a rebuild. Both are idempotent, so the client retries.
 	memberCallTimeout  = 2500 * time.Millisecond
 	maxMemberCallCount = 64
+
+	initWarning = "The manager members are empty. For a new cluster, run `keelson cluster init`. " +
+		"If a cluster existed, do not: mount the members' volumes, or start the nodes that hold its data."
 )
 
 type adminResult interface{ MarshalVT() ([]byte, error) }
@@ -38,6 +41,8 @@ func (m *Member) handleAdmin(node id.Node, clusterID uint64, request *wire.Admin
 	call := &adminCall{respond: respond, deadline: m.now + memberCallTimeout, needsLeader: true}
 	var err error
 	switch method := request.Invocation.GetMethod(); {
+	case method == "InitCluster":
+		call.needsLeader, call.attempt = false, func() (adminResult, error) { return m.initCluster(clusterID) }
 	case method == "RebuildManager":
 		call.needsLeader, call.attempt = false, func() (adminResult, error) { return m.rebuildManager(clusterID) }
 	case m.term == nil && method == "GetStatus":
@@ -45,10 +50,8 @@ func (m *Member) handleAdmin(node id.Node, clusterID uint64, request *wire.Admin
 			respond(encodeResult(&keelsonv1.GetStatusResponse{
 				ClusterId: fmt.Sprintf("%016x", clusterID), RebuildRequired: true, Warnings: []string{reason.Error()},
 			}))
-		} else if count := m.consensus.CountMissingNodes(); reason == nil && count > 0 {
-			respond(encodeResult(&keelsonv1.GetStatusResponse{
-				Warnings: []string{fmt.Sprintf("The cluster is created when %d more of its initial nodes have started.", count)},
-			}))
+		} else if reason == nil && m.consensus.GetGroup() == nil && clusterID == 0 {
+			respond(encodeResult(&keelsonv1.GetStatusResponse{InitRequired: true, Warnings: []string{initWarning}}))
 		}
 		return
 	case m.term == nil:
@@ -101,6 +104,13 @@ func encodeResult(result adminResult) *wire.Response {
 		panic(fmt.Sprintf("serialize %T: %v", result, err))
 	}
 	return &wire.Response{Body: body}
+}
+
+func (m *Member) initCluster(callerClusterID uint64) (adminResult, error) {
+	if err := m.consensus.CreateCluster(callerClusterID); err != nil {
+		return nil, err
+	}
+	return &keelsonv1.InitClusterResponse{ClusterId: fmt.Sprintf("%016x", m.consensus.GetGroup().ClusterId)}, nil
 }
 
 func (m *Member) rebuildManager(clusterID uint64) (adminResult, error) {

@@ -72,16 +72,9 @@ func New(now time.Duration, config Config, recovery *consensus.Recovery, end id.
 	var err error
 	m.consensus, err = consensus.New(now, consensus.Config{
 		Address: config.Address, Peers: config.Peers, CheckpointBytes: config.CheckpointBytes, Application: application{m},
-		InitialNodeCount: countInitialNodes(config.Options), Disk: config.Disk, Network: config.Network, Random: config.Random, Logger: config.Logger,
+		Disk: config.Disk, Network: config.Network, Random: config.Random, Logger: config.Logger,
 	}, recovery, end)
 	return m, err
-}
-
-func countInitialNodes(options manager.Options) int {
-	if options.BootstrapPartitionCount == 0 {
-		return options.BootstrapNodeCount
-	}
-	return cmp.Or(options.BootstrapNodeCount, options.BootstrapReplicaCount)
 }
 
 // GetConsensus returns the Raft member, for its queries, its checkpoints and Resign.
@@ -156,7 +149,7 @@ func (m *Member) HandleControl(now time.Duration, message *wire.ControlMessage) 
 }
 
 func (m *Member) handleHeartbeat(node id.Node, heartbeat *wire.Heartbeat) {
-	m.consensus.ObserveNode(m.now, node, heartbeat.ClusterId, id.Generation(heartbeat.Generation))
+	m.consensus.ObserveNode(heartbeat.ClusterId, id.Generation(heartbeat.Generation))
 	if term := m.term; term != nil {
 		term.leader.HandleHeartbeat(m.now, heartbeat, func(response *wire.HeartbeatResponse) {
 			assignment := m.makeAssignment(term, node)

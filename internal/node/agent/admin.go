@@ -15,6 +15,7 @@ const (
 	// leaderlessAdminTimeout bounds the wait for members that may have nothing to say.
 	leaderlessAdminTimeout = 300 * time.Millisecond
 	rebuildMethod          = "RebuildManager"
+	initMethod             = "InitCluster"
 	statusMethod           = "GetStatus"
 )
 
@@ -41,7 +42,7 @@ func (a *Agent) ForwardAdmin(now time.Duration, request *wire.Request, respond f
 	case len(a.admin.calls) == maxAdminCallCount:
 		call.respondWithError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("the node already forwards %d admin calls", maxAdminCallCount))
 		return
-	case method == rebuildMethod:
+	case method == rebuildMethod || method == initMethod:
 		call.broadcast, timeout = true, min(timeout, 10*leaderlessAdminTimeout)
 	case a.HasLeader():
 	case method == statusMethod:

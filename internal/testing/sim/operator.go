@@ -19,13 +19,15 @@ type operator struct {
 	statusTime time.Duration
 	// removalTime is the time of the latest request to remove a manager member, or 0.
 	removalTime time.Duration
+	// hasSeenCluster is true once a status has named a cluster. The operator never initializes a second one.
+	hasSeenCluster bool
 }
 
 // callAdmin makes one attempt, and passes the body of a successful response to receive if that is not nil.
 func (o *operator) callAdmin(method string, request interface{ MarshalVT() ([]byte, error) }, receive func(body []byte)) {
 	w := o.world
 	entry := chooseValue(w.random, w.nodes...)
-	if !entry.isRunning() || entry.clusterID == 0 {
+	if !entry.isRunning() {
 		return
 	}
 	invocation := &wire.Request{Admin: &wire.Invocation{Method: method, Body: mustMarshal(request)}, TimeoutMs: 3000}
@@ -56,6 +58,10 @@ func (o *operator) pollStatus() {
 		if o.removalTime != 0 {
 			o.addMissingManagers()
 		}
+		if o.status.InitRequired && !o.hasSeenCluster {
+			o.callAdmin("InitCluster", &keelsonv1.InitClusterRequest{}, nil)
+		}
+		o.hasSeenCluster = o.hasSeenCluster || o.status.ClusterId != ""
 		if o.status.RebuildRequired {
 			o.callAdmin("RebuildManager", &keelsonv1.RebuildManagerRequest{}, nil)
 		}

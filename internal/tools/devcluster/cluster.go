@@ -29,7 +29,8 @@ type Cluster struct {
 	locks []io.Closer
 }
 
-// Start starts every process and returns at once; WaitReady waits for the table. It reopens an existing directory.
+// Start starts every process and returns at once; WaitReady creates the cluster and waits for the table. It reopens
+// an existing directory.
 func Start(options Options) (*Cluster, error) {
 	cluster, err := New(options)
 	if err != nil {
@@ -81,7 +82,8 @@ func (c *Cluster) defineInitialProcesses() error {
 	if err := c.removeClusterFile(); err != nil {
 		return err
 	}
-	if err := c.loadLayout(); err != nil {
+	isInitPending, err := c.loadLayout()
+	if err != nil {
 		return err
 	}
 	if _, err := c.defineProcesses(RoleManager, c.options.ManagerCount); err != nil {
@@ -96,7 +98,7 @@ func (c *Cluster) defineInitialProcesses() error {
 	if err := c.checkPortsFree(); err != nil {
 		return err
 	}
-	return writeJSON(filepath.Join(c.options.Directory, layoutFileName), layout{c.options.Shape, c.reservedPorts})
+	return writeJSON(filepath.Join(c.options.Directory, layoutFileName), layout{c.options.Shape, c.reservedPorts, isInitPending})
 }
 
 // checkPortsFree prevents new nodes from joining the managers of another cluster with the same base port.

@@ -45,6 +45,8 @@ func (c *Cluster) WriteClusterFile() error {
 type layout struct {
 	Shape
 	ReservedPorts map[string][2]int `json:"reserved_ports,omitempty"`
+	// InitPending is true from the creation of the directory until its cluster has been initialized.
+	InitPending bool `json:"init_pending,omitempty"`
 }
 
 func readLayout(directory string) (stored layout, found bool, err error) {
@@ -62,21 +64,21 @@ func ReadShape(directory string) (shape Shape, found bool, err error) {
 }
 
 // loadLayout adopts the ports of an existing directory. It refuses a shape that would orphan or misplace its data.
-func (c *Cluster) loadLayout() error {
+func (c *Cluster) loadLayout() (isInitPending bool, err error) {
 	stored, found, err := readLayout(c.options.Directory)
 	if !found {
-		return err
+		return true, err
 	}
 	expected := stored.Shape
 	expected.WorkerCount = c.options.WorkerCount
 	expected.NodeCount = max(stored.NodeCount, c.options.NodeCount)
 	if c.options.Shape != expected {
-		return fmt.Errorf("%s holds a cluster with %d managers, %d nodes, %d racks, %d partitions, %d replicas and base "+
+		return false, fmt.Errorf("%s holds a cluster with %d managers, %d nodes, %d racks, %d partitions, %d replicas and base "+
 			"port %d; only the worker count can change and the node count can rise", c.options.Directory, stored.ManagerCount,
 			stored.NodeCount, stored.RackCount, stored.PartitionCount, stored.ReplicaCount, stored.BasePort)
 	}
 	maps.Copy(c.reservedPorts, stored.ReservedPorts)
-	return nil
+	return stored.InitPending, nil
 }
 
 func readJSON(path string, value any) error {

@@ -16,23 +16,36 @@ const (
 	logTailLineCount  = 10
 )
 
-// WaitReady waits until every node is up and every partition has a primary, and then writes cluster.json. It fails
-// with the end of a process's log if that process is not running.
+// WaitReady initializes a new cluster, waits until every node is up and every partition has a primary, and then writes
+// cluster.json. It fails with the end of a process's log if that process is not running.
 func (c *Cluster) WaitReady(ctx context.Context) error {
+	if err := c.InitCluster(ctx, c.options.ClientOptions...); err != nil {
+		return err
+	}
 	connected, err := client.New(c.ListEndpoints(), c.options.ClientOptions...)
 	if err != nil {
 		return err
 	}
 	defer connected.Close()
+	if err := c.pollUntilSuccess(ctx, func(ctx context.Context) error { return c.checkReady(ctx, connected) }); err != nil {
+		return err
+	}
+	return c.WriteClusterFile()
+}
+
+// pollUntilSuccess repeats attempt until it succeeds, ctx ends or a process exits.
+func (c *Cluster) pollUntilSuccess(ctx context.Context, attempt func(context.Context) error) error {
 	for {
 		for _, process := range c.ListProcesses() {
 			if !process.IsRunning() {
 				return fmt.Errorf("%s is not running; end of %s:\n%s", process.Name, process.LogPath, process.ReadLogTail(logTailLineCount))
 			}
 		}
-		err := c.checkReady(ctx, connected)
+		attemptContext, cancel := context.WithTimeout(ctx, readyCheckTimeout)
+		err := attempt(attemptContext)
+		cancel()
 		if err == nil {
-			return c.WriteClusterFile()
+			return nil
 		}
 		if !wait.Sleep(ctx, readyPollInterval) {
 			return fmt.Errorf("cluster in %s is not ready: %w: %w", c.options.Directory, err, ctx.Err())
@@ -41,8 +54,6 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 }
 
 func (c *Cluster) checkReady(ctx context.Context, connected *client.Client) error {
-	ctx, cancel := context.WithTimeout(ctx, readyCheckTimeout)
-	defer cancel()
 	listed, err := connected.GetAdmin().ListNodes(ctx, &keelsonv1.ListNodesRequest{})
 	if err != nil {
 		return err

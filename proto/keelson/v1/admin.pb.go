@@ -154,8 +154,10 @@ type GetStatusResponse struct {
 	SecondsSinceFailover float64 `protobuf:"fixed64,21,opt,name=seconds_since_failover,json=secondsSinceFailover,proto3" json:"seconds_since_failover,omitempty"`
 	// How often a node was declared down in this generation.
 	NodeFailuresTotal uint64 `protobuf:"varint,22,opt,name=node_failures_total,json=nodeFailuresTotal,proto3" json:"node_failures_total,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The manager members are empty, and no node of an existing cluster has contacted them. See InitCluster.
+	InitRequired  bool `protobuf:"varint,30,opt,name=init_required,json=initRequired,proto3" json:"init_required,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -340,6 +342,13 @@ func (x *GetStatusResponse) GetNodeFailuresTotal() uint64 {
 		return x.NodeFailuresTotal
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetInitRequired() bool {
+	if x != nil {
+		return x.InitRequired
+	}
+	return false
 }
 
 type GetPartitionMapRequest struct {
@@ -2450,6 +2459,87 @@ func (x *ForceRecoverResponse) GetStarted() bool {
 	return false
 }
 
+type InitClusterRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitClusterRequest) Reset() {
+	*x = InitClusterRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitClusterRequest) ProtoMessage() {}
+
+func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
+func (*InitClusterRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+type InitClusterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hexadecimal.
+	ClusterId     string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitClusterResponse) Reset() {
+	*x = InitClusterResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitClusterResponse) ProtoMessage() {}
+
+func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
+func (*InitClusterResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *InitClusterResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type ManagerInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -2463,7 +2553,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2565,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2578,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ManagerInfo) GetAddress() string {
@@ -2534,7 +2624,7 @@ type ListManagersRequest struct {
 
 func (x *ListManagersRequest) Reset() {
 	*x = ListManagersRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2636,7 @@ func (x *ListManagersRequest) String() string {
 func (*ListManagersRequest) ProtoMessage() {}
 
 func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2649,7 @@ func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersRequest.ProtoReflect.Descriptor instead.
 func (*ListManagersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type ListManagersResponse struct {
@@ -2571,7 +2661,7 @@ type ListManagersResponse struct {
 
 func (x *ListManagersResponse) Reset() {
 	*x = ListManagersResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2583,7 +2673,7 @@ func (x *ListManagersResponse) String() string {
 func (*ListManagersResponse) ProtoMessage() {}
 
 func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2596,7 +2686,7 @@ func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListManagersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListManagersResponse) GetManagers() []*ManagerInfo {
@@ -2615,7 +2705,7 @@ type AddManagerRequest struct {
 
 func (x *AddManagerRequest) Reset() {
 	*x = AddManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2717,7 @@ func (x *AddManagerRequest) String() string {
 func (*AddManagerRequest) ProtoMessage() {}
 
 func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2730,7 @@ func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerRequest.ProtoReflect.Descriptor instead.
 func (*AddManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AddManagerRequest) GetAddress() string {
@@ -2658,7 +2748,7 @@ type AddManagerResponse struct {
 
 func (x *AddManagerResponse) Reset() {
 	*x = AddManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2760,7 @@ func (x *AddManagerResponse) String() string {
 func (*AddManagerResponse) ProtoMessage() {}
 
 func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2773,7 @@ func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerResponse.ProtoReflect.Descriptor instead.
 func (*AddManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type RemoveManagerRequest struct {
@@ -2695,7 +2785,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2797,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2810,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveManagerRequest) GetAddress() string {
@@ -2738,7 +2828,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2840,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2853,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type RebuildManagerRequest struct {
@@ -2774,7 +2864,7 @@ type RebuildManagerRequest struct {
 
 func (x *RebuildManagerRequest) Reset() {
 	*x = RebuildManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2876,7 @@ func (x *RebuildManagerRequest) String() string {
 func (*RebuildManagerRequest) ProtoMessage() {}
 
 func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2889,7 @@ func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerRequest.ProtoReflect.Descriptor instead.
 func (*RebuildManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type RebuildManagerResponse struct {
@@ -2813,7 +2903,7 @@ type RebuildManagerResponse struct {
 
 func (x *RebuildManagerResponse) Reset() {
 	*x = RebuildManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2915,7 @@ func (x *RebuildManagerResponse) String() string {
 func (*RebuildManagerResponse) ProtoMessage() {}
 
 func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2928,7 @@ func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerResponse.ProtoReflect.Descriptor instead.
 func (*RebuildManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RebuildManagerResponse) GetGeneration() string {
@@ -2861,7 +2951,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xb7\a\n" +
+	"\x10GetStatusRequest\"\xdc\a\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -2891,7 +2981,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x12!\n" +
 	"\fcopies_total\x18\x14 \x01(\x04R\vcopiesTotal\x124\n" +
 	"\x16seconds_since_failover\x18\x15 \x01(\x01R\x14secondsSinceFailover\x12.\n" +
-	"\x13node_failures_total\x18\x16 \x01(\x04R\x11nodeFailuresTotal\".\n" +
+	"\x13node_failures_total\x18\x16 \x01(\x04R\x11nodeFailuresTotal\x12#\n" +
+	"\rinit_required\x18\x1e \x01(\bR\finitRequired\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +
 	"\x17GetPartitionMapResponse\x12\x16\n" +
@@ -3046,7 +3137,11 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\tR\awarning\x12\x18\n" +
-	"\astarted\x18\x05 \x01(\bR\astarted\"\x90\x01\n" +
+	"\astarted\x18\x05 \x01(\bR\astarted\"\x14\n" +
+	"\x12InitClusterRequest\"4\n" +
+	"\x13InitClusterResponse\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x90\x01\n" +
 	"\vManagerInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\tR\bmemberId\x12\x14\n" +
@@ -3075,7 +3170,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\x99\f\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xe9\f\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
@@ -3093,7 +3188,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\vPlanUpgrade\x12\x1e.keelson.v1.PlanUpgradeRequest\x1a\x1f.keelson.v1.PlanUpgradeResponse\x12`\n" +
 	"\x11DescribePartition\x12$.keelson.v1.DescribePartitionRequest\x1a%.keelson.v1.DescribePartitionResponse\x12N\n" +
 	"\vMovePrimary\x12\x1e.keelson.v1.MovePrimaryRequest\x1a\x1f.keelson.v1.MovePrimaryResponse\x12Q\n" +
-	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12Q\n" +
+	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12N\n" +
+	"\vInitCluster\x12\x1e.keelson.v1.InitClusterRequest\x1a\x1f.keelson.v1.InitClusterResponse\x12Q\n" +
 	"\fListManagers\x12\x1f.keelson.v1.ListManagersRequest\x1a .keelson.v1.ListManagersResponse\x12K\n" +
 	"\n" +
 	"AddManager\x12\x1d.keelson.v1.AddManagerRequest\x1a\x1e.keelson.v1.AddManagerResponse\x12T\n" +
@@ -3113,7 +3209,7 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
@@ -3152,15 +3248,17 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*MovePrimaryResponse)(nil),       // 34: keelson.v1.MovePrimaryResponse
 	(*ForceRecoverRequest)(nil),       // 35: keelson.v1.ForceRecoverRequest
 	(*ForceRecoverResponse)(nil),      // 36: keelson.v1.ForceRecoverResponse
-	(*ManagerInfo)(nil),               // 37: keelson.v1.ManagerInfo
-	(*ListManagersRequest)(nil),       // 38: keelson.v1.ListManagersRequest
-	(*ListManagersResponse)(nil),      // 39: keelson.v1.ListManagersResponse
-	(*AddManagerRequest)(nil),         // 40: keelson.v1.AddManagerRequest
-	(*AddManagerResponse)(nil),        // 41: keelson.v1.AddManagerResponse
-	(*RemoveManagerRequest)(nil),      // 42: keelson.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),     // 43: keelson.v1.RemoveManagerResponse
-	(*RebuildManagerRequest)(nil),     // 44: keelson.v1.RebuildManagerRequest
-	(*RebuildManagerResponse)(nil),    // 45: keelson.v1.RebuildManagerResponse
+	(*InitClusterRequest)(nil),        // 37: keelson.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),       // 38: keelson.v1.InitClusterResponse
+	(*ManagerInfo)(nil),               // 39: keelson.v1.ManagerInfo
+	(*ListManagersRequest)(nil),       // 40: keelson.v1.ListManagersRequest
+	(*ListManagersResponse)(nil),      // 41: keelson.v1.ListManagersResponse
+	(*AddManagerRequest)(nil),         // 42: keelson.v1.AddManagerRequest
+	(*AddManagerResponse)(nil),        // 43: keelson.v1.AddManagerResponse
+	(*RemoveManagerRequest)(nil),      // 44: keelson.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),     // 45: keelson.v1.RemoveManagerResponse
+	(*RebuildManagerRequest)(nil),     // 46: keelson.v1.RebuildManagerRequest
+	(*RebuildManagerResponse)(nil),    // 47: keelson.v1.RebuildManagerResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
@@ -3174,7 +3272,7 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	31, // 8: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
 	7,  // 9: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
 	8,  // 10: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	37, // 11: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	39, // 11: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
 	1,  // 12: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
 	3,  // 13: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
 	5,  // 14: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
@@ -3190,31 +3288,33 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	30, // 24: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
 	33, // 25: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
 	35, // 26: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	38, // 27: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	40, // 28: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	42, // 29: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	44, // 30: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	2,  // 31: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 32: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 33: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 34: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 35: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 36: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 37: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	20, // 38: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	22, // 39: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	24, // 40: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	26, // 41: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	29, // 42: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	32, // 43: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	34, // 44: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	36, // 45: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	39, // 46: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	41, // 47: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	43, // 48: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	45, // 49: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	31, // [31:50] is the sub-list for method output_type
-	12, // [12:31] is the sub-list for method input_type
+	37, // 27: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	40, // 28: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	42, // 29: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	44, // 30: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	46, // 31: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	2,  // 32: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	4,  // 33: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 34: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 35: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 36: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 37: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 38: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	20, // 39: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	22, // 40: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	24, // 41: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	26, // 42: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	29, // 43: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	32, // 44: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	34, // 45: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	36, // 46: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	38, // 47: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	41, // 48: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	43, // 49: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	45, // 50: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	47, // 51: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	32, // [32:52] is the sub-list for method output_type
+	12, // [12:32] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -3231,7 +3331,7 @@ func file_keelson_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -72,6 +72,9 @@ const (
 	// AdminServiceForceRecoverProcedure is the fully-qualified name of the AdminService's ForceRecover
 	// RPC.
 	AdminServiceForceRecoverProcedure = "/keelson.v1.AdminService/ForceRecover"
+	// AdminServiceInitClusterProcedure is the fully-qualified name of the AdminService's InitCluster
+	// RPC.
+	AdminServiceInitClusterProcedure = "/keelson.v1.AdminService/InitCluster"
 	// AdminServiceListManagersProcedure is the fully-qualified name of the AdminService's ListManagers
 	// RPC.
 	AdminServiceListManagersProcedure = "/keelson.v1.AdminService/ListManagers"
@@ -111,6 +114,9 @@ type AdminServiceClient interface {
 	// ForceRecover restarts a partition that has lost its quorum from its surviving replicas. It can lose
 	// acknowledged writes.
 	ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error)
+	// InitCluster creates a new cluster on empty manager members. It changes nothing if they already hold a cluster, and
+	// fails if a running node belongs to one whose manager state is lost.
+	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
 	ListManagers(context.Context, *v1.ListManagersRequest) (*v1.ListManagersResponse, error)
 	AddManager(context.Context, *v1.AddManagerRequest) (*v1.AddManagerResponse, error)
 	RemoveManager(context.Context, *v1.RemoveManagerRequest) (*v1.RemoveManagerResponse, error)
@@ -220,6 +226,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ForceRecover")),
 			connect.WithClientOptions(opts...),
 		),
+		initCluster: connect.NewClient[v1.InitClusterRequest, v1.InitClusterResponse](
+			httpClient,
+			baseURL+AdminServiceInitClusterProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("InitCluster")),
+			connect.WithClientOptions(opts...),
+		),
 		listManagers: connect.NewClient[v1.ListManagersRequest, v1.ListManagersResponse](
 			httpClient,
 			baseURL+AdminServiceListManagersProcedure,
@@ -264,6 +276,7 @@ type adminServiceClient struct {
 	describePartition *connect.Client[v1.DescribePartitionRequest, v1.DescribePartitionResponse]
 	movePrimary       *connect.Client[v1.MovePrimaryRequest, v1.MovePrimaryResponse]
 	forceRecover      *connect.Client[v1.ForceRecoverRequest, v1.ForceRecoverResponse]
+	initCluster       *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
 	listManagers      *connect.Client[v1.ListManagersRequest, v1.ListManagersResponse]
 	addManager        *connect.Client[v1.AddManagerRequest, v1.AddManagerResponse]
 	removeManager     *connect.Client[v1.RemoveManagerRequest, v1.RemoveManagerResponse]
@@ -405,6 +418,15 @@ func (c *adminServiceClient) ForceRecover(ctx context.Context, req *v1.ForceReco
 	return nil, err
 }
 
+// InitCluster calls keelson.v1.AdminService.InitCluster.
+func (c *adminServiceClient) InitCluster(ctx context.Context, req *v1.InitClusterRequest) (*v1.InitClusterResponse, error) {
+	response, err := c.initCluster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListManagers calls keelson.v1.AdminService.ListManagers.
 func (c *adminServiceClient) ListManagers(ctx context.Context, req *v1.ListManagersRequest) (*v1.ListManagersResponse, error) {
 	response, err := c.listManagers.CallUnary(ctx, connect.NewRequest(req))
@@ -467,6 +489,9 @@ type AdminServiceHandler interface {
 	// ForceRecover restarts a partition that has lost its quorum from its surviving replicas. It can lose
 	// acknowledged writes.
 	ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error)
+	// InitCluster creates a new cluster on empty manager members. It changes nothing if they already hold a cluster, and
+	// fails if a running node belongs to one whose manager state is lost.
+	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
 	ListManagers(context.Context, *v1.ListManagersRequest) (*v1.ListManagersResponse, error)
 	AddManager(context.Context, *v1.AddManagerRequest) (*v1.AddManagerResponse, error)
 	RemoveManager(context.Context, *v1.RemoveManagerRequest) (*v1.RemoveManagerResponse, error)
@@ -572,6 +597,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ForceRecover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceInitClusterHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceInitClusterProcedure,
+		svc.InitCluster,
+		connect.WithSchema(adminServiceMethods.ByName("InitCluster")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceListManagersHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceListManagersProcedure,
 		svc.ListManagers,
@@ -628,6 +659,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceMovePrimaryHandler.ServeHTTP(w, r)
 		case AdminServiceForceRecoverProcedure:
 			adminServiceForceRecoverHandler.ServeHTTP(w, r)
+		case AdminServiceInitClusterProcedure:
+			adminServiceInitClusterHandler.ServeHTTP(w, r)
 		case AdminServiceListManagersProcedure:
 			adminServiceListManagersHandler.ServeHTTP(w, r)
 		case AdminServiceAddManagerProcedure:
@@ -703,6 +736,10 @@ func (UnimplementedAdminServiceHandler) MovePrimary(context.Context, *v1.MovePri
 
 func (UnimplementedAdminServiceHandler) ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.ForceRecover is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.InitCluster is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListManagers(context.Context, *v1.ListManagersRequest) (*v1.ListManagersResponse, error) {

@@ -1,0 +1,41 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// ErrClusterExists means that a new cluster would hide the data of an existing one.
+var ErrClusterExists = errors.New("a node belongs to an existing cluster, so no new one is created; " +
+	"restore the manager members' data directories, or run 'keelson manager rebuild'")
+
+// CreateCluster creates the group of a new cluster. It is the only way to a new cluster ID: empty members and empty
+// nodes look the same whether they are new or have lost their disks, and only the operator knows which.
+//
+// It returns nil once the member belongs to a group with a leader, so a repeated call changes nothing. callerClusterID
+// is that of the forwarding node, or 0. Every member may be asked; all but the coordinator only check.
+func (m *Member) CreateCluster(callerClusterID uint64) error {
+	switch {
+	case m.group != nil && m.hasLeader():
+		return nil
+	case m.group != nil || slices.ContainsFunc(m.peers, func(other *peer) bool { return other.group != nil }):
+		return fmt.Errorf("%w: a member holds the state of a cluster, and no leader is known", ErrInProgress)
+	case callerClusterID != 0 || m.isStateLost():
+		return ErrClusterExists
+	case m.err != nil || m.check != nil || m.now < m.startTime+newClusterDelay:
+		return ErrInProgress
+	}
+	peers, err := m.listConfiguredPeers()
+	if err != nil {
+		return fmt.Errorf("%w: %w; a new cluster needs every member in the --managers list", ErrInProgress, err)
+	}
+	if m.isCoordinator() {
+		generation := id.Generation(0).MakeNext(m.config.Random.Uint64())
+		m.createGroup(&wire.Group{ClusterId: m.config.Random.Uint64() | 1, Generation: uint64(generation)}, peers)
+	}
+	return ErrInProgress
+}
