@@ -68,6 +68,11 @@ func (a Admin) RemoveNode(ctx context.Context, request *keelsonv1.RemoveNodeRequ
 	return invokeMethod[keelsonv1.RemoveNodeResponse](ctx, a.client, destination{}, "RemoveNode", request)
 }
 
+// FinalizeUpgrade calls AdminService.FinalizeUpgrade.
+func (a Admin) FinalizeUpgrade(ctx context.Context, request *keelsonv1.FinalizeUpgradeRequest) (*keelsonv1.FinalizeUpgradeResponse, error) {
+	return invokeMethod[keelsonv1.FinalizeUpgradeResponse](ctx, a.client, destination{}, "FinalizeUpgrade", request)
+}
+
 // PlanUpgrade calls AdminService.PlanUpgrade.
 func (a Admin) PlanUpgrade(ctx context.Context, request *keelsonv1.PlanUpgradeRequest) (*keelsonv1.PlanUpgradeResponse, error) {
 	return invokeMethod[keelsonv1.PlanUpgradeResponse](ctx, a.client, destination{}, "PlanUpgrade", request)

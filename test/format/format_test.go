@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -86,14 +86,14 @@ func writeFixture(t *testing.T) {
 	var archive bytes.Buffer
 	writer := zip.NewWriter(&archive)
 	testutil.RequireNoError(t, errors.Join(writer.AddFS(os.DirFS(directory)), writer.Close()))
-	testutil.RequireNoError(t, os.WriteFile(fmt.Sprintf("testdata/v%d.zip", datadir.FormatVersion), archive.Bytes(), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(fmt.Sprintf("testdata/v%d.zip", id.NewestClusterVersion), archive.Bytes(), 0o600))
 }
 
 func TestEveryFormatVersionIsReadable(t *testing.T) {
 	if *writesFixture {
 		writeFixture(t)
 	}
-	for version := 1; version <= datadir.FormatVersion; version++ {
+	for version := id.ClusterVersion1; version <= id.NewestClusterVersion; version++ {
 		archive, err := zip.OpenReader(fmt.Sprintf("testdata/v%d.zip", version))
 		testutil.RequireNoError(t, err)
 		directory := t.TempDir()

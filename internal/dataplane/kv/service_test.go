@@ -38,6 +38,7 @@ func (p *fakePrimary) GetNextVersion() uint64               { return p.version +
 func (p *fakePrimary) GetTime() id.Time                     { return p.now }
 func (p *fakePrimary) Confirm(done partition.Completion)    { done(true) }
 func (p *fakePrimary) AddBarrier(done partition.Completion) { done(true) }
+func (p *fakePrimary) GetClusterVersion() id.ClusterVersion { return id.NewestClusterVersion }
 func (p *fakePrimary) CheckCapacity() (wire.Code, string)   { return wire.Code_CODE_OK, "" }
 
 func (p *fakePrimary) Get(key []byte) ([]byte, bool) {

@@ -51,6 +51,8 @@ type Primary interface {
 	GetTable() *wire.Table
 	GetRange() keys.Range
 	GetNumber() id.ConfigurationNumber
+	// GetClusterVersion returns the version whose formats a batch may use. It can rise during a term.
+	GetClusterVersion() id.ClusterVersion
 	// GetNextVersion returns the version of the next proposed batch. Versions rise across all primaries of the
 	// partition. The bits above VersionIndexBits count forced recoveries.
 	GetNextVersion() uint64

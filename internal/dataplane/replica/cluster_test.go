@@ -148,6 +148,7 @@ func (n *testNode) ReadRecord(start id.Position) *wire.LogRecord {
 }
 
 func (n *testNode) GetDiskState() DiskState                { return DiskReady }
+func (n *testNode) GetClusterVersion() id.ClusterVersion   { return id.NewestClusterVersion }
 func (n *testNode) GetSyncDuration() time.Duration         { return 0 }
 func (n *testNode) ReserveCopyBandwidth(int) time.Duration { return 10 * time.Millisecond }
 func (n *testNode) RaisePeerMark(id.Store, id.Position)    {}

@@ -39,6 +39,8 @@ type Environment interface {
 	// ReadRecord returns the WAL record at start. A failed read stops the process.
 	ReadRecord(start id.Position) *wire.LogRecord
 	GetDiskState() DiskState
+	// GetClusterVersion returns the version that the node's directory has durably stored.
+	GetClusterVersion() id.ClusterVersion
 	// GetSyncDuration returns the duration of a recent sync, for the timeouts that must allow for a slow disk.
 	GetSyncDuration() time.Duration
 	// ReserveCopyBandwidth accounts for a received chunk and returns the delay before the next request.
@@ -225,7 +227,7 @@ func (h *Host) GetStatistics() Statistics {
 	return statistics
 }
 
-// listReplicas returns the replicas and tombstones in a deterministic command.
+// listReplicas returns the replicas and tombstones in a deterministic order.
 func (h *Host) listReplicas() []*replica {
 	replicas := make([]*replica, 0, len(h.replicas))
 	for _, partitionID := range slices.Sorted(maps.Keys(h.replicas)) {

@@ -11,6 +11,10 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 	if id.Store(message.ToStore) != h.config.StoreID {
 		return
 	}
+	// An earlier release can still open this directory, so it must not get newer data. The sender repeats the message.
+	if id.ClusterVersion(message.ClusterVersion) > h.environment.GetClusterVersion() {
+		return
+	}
 	if message.DurablePosition != 0 {
 		h.environment.RaisePeerMark(peer.Store, id.Position(message.DurablePosition))
 	}

@@ -129,6 +129,7 @@ func (r *replica) makeMessage(messageType wire.PeerMessageType, to address, numb
 	r.host.message = wire.PeerMessage{
 		Type: messageType, Partition: uint64(r.partition), Number: uint64(number),
 		FromReplica: uint64(r.id), ToReplica: uint64(to.replica), ToStore: uint64(to.Store),
+		ClusterVersion: r.host.environment.GetClusterVersion().EncodeField(),
 	}
 	return &r.host.message
 }

@@ -75,6 +75,11 @@ func (p *Primary) AddBarrier(done partition.Completion) {
 	})
 }
 
+// GetClusterVersion implements partition.Primary.
+func (p *Primary) GetClusterVersion() id.ClusterVersion {
+	return p.host.environment.GetClusterVersion()
+}
+
 // CheckCapacity implements partition.Primary.
 func (p *Primary) CheckCapacity() (wire.Code, string) {
 	h := p.host

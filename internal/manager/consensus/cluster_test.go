@@ -106,7 +106,8 @@ func (p *testProcess) startMember() {
 	p.group, p.commands, p.leading, p.paused, p.syncAt = nil, nil, false, false, 0
 	var err error
 	p.member, err = New(c.now, Config{
-		Address: p.address, Peers: p.peers, CheckpointBytes: 20 * recordSize, Application: p, Disk: p, Network: p, Random: c.random,
+		Versions: &MemoryVersionStore{},
+		Address:  p.address, Peers: p.peers, CheckpointBytes: 20 * recordSize, Application: p, Disk: p, Network: p, Random: c.random,
 		Logger: slog.New(slog.DiscardHandler),
 	}, &recovery, id.Position(p.disk.durable)*recordSize)
 	if err != nil {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,6 +36,7 @@ func (m *Member) CreateCluster(callerClusterID uint64) error {
 	}
 	if m.isCoordinator() {
 		generation := id.Generation(0).MakeNext(m.config.Random.Uint64())
+		m.RaiseClusterVersion(cmp.Or(m.config.CreationVersion, id.NewestClusterVersion))
 		m.createGroup(&wire.Group{ClusterId: m.config.Random.Uint64() | 1, Generation: uint64(generation)}, peers)
 	}
 	return ErrInProgress

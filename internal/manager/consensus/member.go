@@ -69,6 +69,9 @@ type Application interface {
 
 // Config configures a Member.
 type Config struct {
+	Versions VersionStore
+	// CreationVersion is the version of a cluster that this member creates. 0 selects the newest.
+	CreationVersion id.ClusterVersion
 	// Address is the member's own entry in Peers.
 	Address string
 	// Peers lists the members of a new group. Later it is only a list of addresses to ask.

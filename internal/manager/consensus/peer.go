@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -28,6 +29,8 @@ type peer struct {
 	group          *wire.Group
 	nodesReachable bool
 	contactUntil   time.Duration
+	// maxClusterVersion is the highest version that the process at address supports.
+	maxClusterVersion id.ClusterVersion
 	// status answers a request of this incarnation that was sent after changeTime. It therefore comes from the current
 	// process at address, and is not a delayed message of an earlier one.
 	changeTime  time.Duration
@@ -91,6 +94,8 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	}
 	from.memberID, from.group, from.nodesReachable = message.MemberId, cmp.Or(message.Group, from.group), message.NodesReachable
 	from.contactUntil = now + reachableTimeout
+	from.maxClusterVersion = id.DecodeClusterVersion(message.MaxClusterVersion)
+	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
 	m.mergeMarks(message.Marks, "member "+message.Address)
 	sameGroup := m.compareGroup(message)
 	if request := message.Status.GetRequest(); request != nil && request.Incarnation == m.incarnation && time.Duration(request.Time) >= from.changeTime {
@@ -161,6 +166,7 @@ func (m *Member) newMessage() *wire.ConsensusMessage {
 	message := &wire.ConsensusMessage{
 		Address: m.config.Address, MemberId: m.id, Group: m.group, Marks: m.GetMarks(),
 		NodesReachable: m.election.nodesReachable,
+		ClusterVersion: m.GetClusterVersion().EncodeField(), MaxClusterVersion: uint32(id.NewestClusterVersion),
 	}
 	if status := m.raft.BasicStatus(); status.RaftState == raft.StateLeader {
 		message.LeaderTerm = status.GetTerm()

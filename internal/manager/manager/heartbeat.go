@@ -155,6 +155,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	}
 	n.isStalled, n.isFull, n.usedBytes = heartbeat.DiskStalled, heartbeat.DiskFull, heartbeat.UsedBytes
 	n.warnings = heartbeat.Warnings
+	n.maxClusterVersion = id.DecodeClusterVersion(heartbeat.MaxClusterVersion)
 	n.softwareVersion, n.heartbeatTime, n.hasHeartbeat = heartbeat.SoftwareVersion, l.now, true
 	if !isNewProcess {
 		n.claim.registeredHeartbeatCount++

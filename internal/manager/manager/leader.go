@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -49,6 +50,8 @@ type Leader struct {
 	failoverTime time.Duration
 
 	isBootstrapped bool
+	// proposedClusterVersion runs ahead of State.clusterVersion, which alone permits a format.
+	proposedClusterVersion id.ClusterVersion
 	// highestGeneration is the highest generation that a node has reported.
 	highestGeneration id.Generation
 	// isOutdated is true once a replica has proved that the records are not the latest of this generation: the Leader
@@ -89,7 +92,7 @@ func NewLeader(now time.Duration, state *State, options Options, output Output, 
 		commands:  commandLog{leaderID: random.Uint64() | 1},
 		nodesByID: map[id.Node]*node{}, tablesByID: map[id.Table]*table{},
 	}
-	l.commands.getOpen()
+	l.RaiseClusterVersion(cmp.Or(options.ClusterVersion, id.NewestClusterVersion))
 	l.commands.runAfterCommit(l.loadState)
 	return l
 }

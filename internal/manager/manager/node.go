@@ -42,6 +42,7 @@ type node struct {
 	usedBytes                               uint64
 	warnings                                []string
 	softwareVersion                         string
+	maxClusterVersion                       id.ClusterVersion
 	heartbeatTime, stoppingSince            time.Duration
 	// claim is a process that contradicts the record; see isClaimConfirmed.
 	claim claim
@@ -51,7 +52,7 @@ type node struct {
 	condition        condition
 	reachableSince   time.Duration
 	unreachableSince time.Duration
-	// leavingRank commands the leaving nodes by when they began to leave.
+	// leavingRank orders the leaving nodes by when they began to leave.
 	leavingRank   int
 	flaps, stalls flapBackoff
 	// readyTime is the time of the node's latest READY or SEALED response.

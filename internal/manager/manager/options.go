@@ -25,6 +25,8 @@ type Identity struct {
 
 // Options configures a Leader. A zero field selects its default.
 type Options struct {
+	// ClusterVersion is the version in the member's directory, which the first command commits. It defaults to the newest.
+	ClusterVersion id.ClusterVersion
 	// BootstrapPartitionCount, if not 0, creates the table "default" once BootstrapNodeCount nodes are up.
 	BootstrapPartitionCount int
 	// BootstrapReplicaCount defaults to 3.

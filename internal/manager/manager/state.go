@@ -24,6 +24,7 @@ type State struct {
 	leaderID uint64
 	sequence uint64
 
+	clusterVersion       id.ClusterVersion
 	isBootstrapped       bool
 	reconfigurationCount uint64
 	copyCount            uint64
@@ -45,7 +46,7 @@ type tableState struct {
 func NewState(identity Identity) *State {
 	return &State{
 		identity: identity, nodes: map[id.Node]*wire.NodeRecord{}, tables: map[id.Table]*tableState{},
-		droppedTables: map[id.Table]bool{}, routing: routing.New(),
+		droppedTables: map[id.Table]bool{}, routing: routing.New(), clusterVersion: id.ClusterVersion1,
 	}
 }
 
@@ -66,6 +67,7 @@ func (s *State) Apply(command []byte) error {
 
 func (s *State) applyCommand(command *wire.ManagerCommand) error {
 	s.leaderID, s.sequence = command.LeaderId, command.Sequence
+	s.clusterVersion = max(s.clusterVersion, id.ClusterVersion(command.ClusterVersion))
 	s.isBootstrapped = s.isBootstrapped || command.Bootstrapped
 	s.reconfigurationCount += command.ReconfigurationCount
 	s.copyCount += command.CopyCount
@@ -155,6 +157,7 @@ func (s *State) Capture() Snapshot {
 	command := &wire.ManagerCommand{
 		LeaderId: s.leaderID, Sequence: s.sequence, Bootstrapped: s.isBootstrapped, RoutingVersion: s.routing.GetVersion(),
 		ReconfigurationCount: s.reconfigurationCount, CopyCount: s.copyCount, NodeFailureCount: s.nodeFailureCount,
+		ClusterVersion: s.clusterVersion.EncodeField(),
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.nodes)) {
 		command.Nodes = append(command.Nodes, proto.CloneOf(s.nodes[node]))

@@ -30,6 +30,7 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 		TableCount: uint32(len(l.tables)), ReconfigurationsTotal: l.state.reconfigurationCount, CopiesTotal: l.state.copyCount,
 		CopiesQueued: uint32(l.repairs.countQueued()), PartitionsRebuilding: uint32(l.countRebuilding()), NodeFailuresTotal: l.state.nodeFailureCount,
 		RebuildRequired: l.isOutdated || l.highestGeneration > l.getGeneration(), SecondsSinceFailover: (now - max(l.failoverTime, l.loadTime)).Seconds(),
+		ClusterVersion: uint32(l.state.clusterVersion),
 	}
 	for _, n := range l.nodes {
 		if n.record.Removed || !n.isRegistered() && len(n.partitions) == 0 {
@@ -78,7 +79,7 @@ func (l *Leader) summarizeOperations(status *keelsonv1.GetStatusResponse) {
 }
 
 func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
-	var warnings []string
+	warnings := l.listUpgradeWarnings()
 	if l.isOutdated {
 		warnings = append(warnings, "The manager's state is older than the replicas', so it reconfigures nothing. "+
 			"Stop all manager members, start them with empty data directories, and run `keelson manager rebuild`.")

@@ -59,6 +59,8 @@ func (m *Member) handleAdmin(node id.Node, clusterID uint64, request *wire.Admin
 		return
 	case method == "ListManagers":
 		call.attempt = m.listManagers
+	case method == "FinalizeUpgrade":
+		call.attempt = m.finalizeUpgrade
 	case method == "AddManager":
 		call.attempt, err = m.prepareAdd(request.Invocation.Body)
 	case method == "RemoveManager":

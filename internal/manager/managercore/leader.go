@@ -49,7 +49,9 @@ type leadership struct {
 func (m *Member) startLeading(number uint64) {
 	m.hasNewInput = true
 	m.term = &leadership{number: number, startTime: m.now, relays: map[string]id.Node{}, announceAt: m.now + announceInterval}
-	m.term.leader = manager.NewLeader(m.now, m.state, m.config.Options, leaderOutput{m}, m.config.Random)
+	options := m.config.Options
+	options.ClusterVersion = m.consensus.GetClusterVersion()
+	m.term.leader = manager.NewLeader(m.now, m.state, options, leaderOutput{m}, m.config.Random)
 	nodes := m.getNodes().sorted
 	m.detector.StartLeading(m.now, func(yield func(id.Node, bool) bool) {
 		for _, node := range nodes {
@@ -96,6 +98,7 @@ func (m *Member) flushLeader() time.Duration {
 	if m.now < term.flushAt {
 		return term.flushAt
 	}
+	term.leader.RaiseClusterVersion(m.consensus.GetClusterVersion())
 	deadline := term.leader.Flush(m.now)
 	if deadline > m.now {
 		term.flushAt = m.now + min(time.Duration(term.leader.CountAttempts())*flushIntervalPerAttempt, maxFlushInterval)

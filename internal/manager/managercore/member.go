@@ -38,9 +38,13 @@ type Config struct {
 	CheckpointBytes int
 	Options         manager.Options
 
-	Disk    consensus.Disk
-	Network Network
-	Random  *rand.Rand
+	// CreationVersion is as in consensus.Config.
+	CreationVersion id.ClusterVersion
+
+	Versions consensus.VersionStore
+	Disk     consensus.Disk
+	Network  Network
+	Random   *rand.Rand
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -72,6 +76,7 @@ func New(now time.Duration, config Config, recovery *consensus.Recovery, end id.
 	var err error
 	m.consensus, err = consensus.New(now, consensus.Config{
 		Address: config.Address, Peers: config.Peers, CheckpointBytes: config.CheckpointBytes, Application: application{m},
+		Versions: config.Versions, CreationVersion: config.CreationVersion,
 		Disk: config.Disk, Network: config.Network, Random: config.Random, Logger: config.Logger,
 	}, recovery, end)
 	return m, err
@@ -130,6 +135,8 @@ func (m *Member) HandleControl(now time.Duration, message *wire.ControlMessage) 
 		m.sendToNode(node, &wire.ControlMessage{})
 		return
 	}
+	// A rebuilt manager takes the highest version of any node.
+	m.consensus.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
 	m.detector.HandleContact(now, node)
 	switch {
 	case message.Heartbeat != nil:
@@ -200,6 +207,7 @@ func (m *Member) Flush(now time.Duration) time.Duration {
 func (m *Member) sendToNode(node id.Node, message *wire.ControlMessage) {
 	group := m.consensus.GetGroup()
 	message.ClusterId = group.GetClusterId()
+	message.ClusterVersion = m.consensus.GetClusterVersion().EncodeField()
 	message.Manager = &wire.ManagerHeader{Address: m.config.Address, Generation: group.GetGeneration(), Marks: m.consensus.GetMarks()}
 	if m.term != nil {
 		message.Manager.LeaderTerm = m.term.number

@@ -74,7 +74,8 @@ func (s *server) servePorts(ctx context.Context) error {
 	}
 	transportConfig := transport.Config{
 		Hello: func() *wire.Hello {
-			return &wire.Hello{Role: wire.Role_ROLE_MANAGER, ClusterId: s.clusterID.Load(), Address: s.config.AdvertiseAddress}
+			return &wire.Hello{Role: wire.Role_ROLE_MANAGER, ClusterId: s.clusterID.Load(), Address: s.config.AdvertiseAddress,
+				ClusterVersion: uint32(s.GetClusterVersion())}
 		},
 		Security: s.config.Security, Logger: s.config.Logger, Registerer: s.registry,
 	}
@@ -139,7 +140,7 @@ func (s *server) runMember(ctx context.Context) error {
 	defer disk.closeLog()
 	member, err := managercore.New(s.getTime(), managercore.Config{
 		Address: s.config.AdvertiseAddress, Peers: s.config.Peers, Options: s.config.getOptions(), Disk: disk, Network: s.network,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: s.config.Logger,
+		Versions: s, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: s.config.Logger,
 	}, &recovery, log.GetEnd())
 	if err != nil {
 		return err

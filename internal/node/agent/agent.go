@@ -28,7 +28,9 @@ type Identity struct {
 	// ClusterID and Generation are the values of the last SaveCluster, or 0.
 	ClusterID  uint64
 	Generation id.Generation
-	Store      id.Store
+	// ClusterVersion is the value of the last SaveClusterVersion.
+	ClusterVersion id.ClusterVersion
+	Store          id.Store
 	// RecoveredPosition is the end of the WAL when this process opened it.
 	RecoveredPosition id.Position
 	RetiredStores     []id.Store
@@ -60,6 +62,8 @@ type Host interface {
 
 	// SaveCluster durably records the cluster and the highest generation.
 	SaveCluster(clusterID uint64, generation id.Generation)
+	// SaveClusterVersion durably records a higher cluster version. The data plane may use it from then on.
+	SaveClusterVersion(version id.ClusterVersion)
 	// Activate starts the data plane, and then calls Agent.HandleActivated.
 	Activate()
 	// HandleCommands executes commands.ReplicaCommands. For a commands.InventoryId it then calls Agent.SendResponses with all replicas.
@@ -127,7 +131,10 @@ func (a *Agent) HandleMessage(now time.Duration, message *wire.ControlMessage) {
 	if a.admission.phase == phaseStopped ||
 		message.ClusterId != 0 && a.identity.ClusterID != 0 && message.ClusterId != a.identity.ClusterID {
 		a.handleForeignMessage(message)
-	} else if message.Manager != nil {
+		return
+	}
+	a.adoptClusterVersion(message)
+	if message.Manager != nil {
 		a.handleManagerMessage(message)
 	} else {
 		a.handleNodeMessage(id.Node(message.NodeId), message)
@@ -200,6 +207,7 @@ func newMarkResponse(request *wire.MarkRequest, position id.Position) *wire.Mark
 
 func (a *Agent) setSender(message *wire.ControlMessage) *wire.ControlMessage {
 	message.ClusterId, message.NodeId = a.identity.ClusterID, uint64(a.node)
+	message.ClusterVersion = a.identity.ClusterVersion.EncodeField()
 	return message
 }
 

@@ -60,6 +60,9 @@ func (h *testHost) Activate()                        { h.calls = append(h.calls,
 func (h *testHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	h.calls = append(h.calls, fmt.Sprint("commands ", replicaCommands.Generation))
 }
+func (h *testHost) SaveClusterVersion(version id.ClusterVersion) {
+	h.calls = append(h.calls, fmt.Sprint("save version ", version))
+}
 func (h *testHost) SaveCluster(_ uint64, saved id.Generation) {
 	h.calls = append(h.calls, fmt.Sprint("save ", saved))
 }

@@ -45,6 +45,7 @@ type DataPlane interface {
 type Disk interface {
 	// SaveCluster durably records the cluster ID and the highest manager generation.
 	SaveCluster(clusterID uint64, generation id.Generation) error
+	SaveClusterVersion(version id.ClusterVersion) error
 	DeleteRetiredStore(store id.Store) error
 }
 

@@ -43,6 +43,10 @@ func (h host) SaveCluster(clusterID uint64, generation id.Generation) {
 	h.enqueueTask(func() error { return h.config.Disk.SaveCluster(clusterID, generation) })
 }
 
+func (h host) SaveClusterVersion(version id.ClusterVersion) {
+	h.enqueueTask(func() error { return h.config.Disk.SaveClusterVersion(version) })
+}
+
 func (h host) Activate() {
 	h.enqueueTask(func() error {
 		h.config.DataPlane.Activate()

@@ -58,6 +58,14 @@ func (a controlAdapter) SaveCluster(clusterID uint64, generation id.Generation) 
 	return nil
 }
 
+func (a controlAdapter) SaveClusterVersion(version id.ClusterVersion) error {
+	if err := a.directory.RaiseFormatVersion(version); err != nil {
+		return err
+	}
+	a.clusterVersion.Store(uint32(version))
+	return nil
+}
+
 func (a controlAdapter) DeleteRetiredStore(store id.Store) error {
 	return a.directory.DeleteRetiredStore(store)
 }

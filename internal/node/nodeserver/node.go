@@ -54,9 +54,11 @@ type node struct {
 	id        id.Node
 	storeID   id.Store
 	clusterID atomic.Uint64
-	logger    *slog.Logger
-	registry  *prometheus.Registry
-	metrics   *metrics
+	// clusterVersion is the id.ClusterVersion that the directory has stored.
+	clusterVersion atomic.Uint32
+	logger         *slog.Logger
+	registry       *prometheus.Registry
+	metrics        *metrics
 	// startTime is the origin of the monotonic time.
 	startTime time.Time
 
@@ -130,6 +132,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 	}
 	n.dispatcher.node, n.dispatcher.wakeups = n, make(chan struct{}, maxShardCount)
 	n.clusterID.Store(identity.ClusterID)
+	n.clusterVersion.Store(uint32(identity.FormatVersion))
 	n.metrics = newMetrics(n)
 	return n
 }
@@ -240,7 +243,7 @@ func (n *node) connectControlPlane() (transport.Config, error) {
 		Identity: agent.Identity{
 			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
 			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses,
-			ClusterID: identity.ClusterID, Generation: identity.Generation, Store: n.storeID,
+			ClusterID: identity.ClusterID, Generation: identity.Generation, ClusterVersion: identity.FormatVersion, Store: n.storeID,
 			RecoveredPosition: n.log.GetEnd(), RetiredStores: retiredStores,
 		},
 		DataPlane: adapter, Disk: adapter, Network: adapter, Logger: n.logger,
@@ -249,6 +252,7 @@ func (n *node) connectControlPlane() (transport.Config, error) {
 		Hello: func() *wire.Hello {
 			return &wire.Hello{
 				Role: wire.Role_ROLE_NODE, ClusterId: n.clusterID.Load(), NodeId: uint64(n.id), StoreId: uint64(n.storeID), Address: n.config.Address,
+				ClusterVersion: n.clusterVersion.Load(),
 			}
 		},
 		Security: n.config.Security, Poller: n.batchLoop.poller, Logger: n.logger, Registerer: n.registry,

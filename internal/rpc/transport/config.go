@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -22,7 +23,7 @@ import (
 // The range of wire versions that this build speaks.
 const (
 	MinWireVersion = 1
-	MaxWireVersion = 1
+	MaxWireVersion = uint32(id.NewestClusterVersion)
 )
 
 // Payload size limits, by the role of the sender.

@@ -62,6 +62,9 @@ func checkCompatibility(dialler, acceptor *wire.Hello) error {
 		return fmt.Errorf("no common wire version: the dialling end supports %d to %d, the accepting end %d to %d",
 			dialler.MinVersion, dialler.MaxVersion, acceptor.MinVersion, acceptor.MaxVersion)
 	}
+	if err := errors.Join(checkServerVersion(dialler, acceptor), checkServerVersion(acceptor, dialler)); err != nil {
+		return err
+	}
 	if dialler.ClusterId != 0 && acceptor.ClusterId != 0 && dialler.ClusterId != acceptor.ClusterId {
 		return fmt.Errorf("cluster ID mismatch: the dialling end belongs to cluster %016x, the accepting end to %016x",
 			dialler.ClusterId, acceptor.ClusterId)
@@ -71,6 +74,17 @@ func checkCompatibility(dialler, acceptor *wire.Hello) error {
 	}
 	if _, known := wire.TrafficClass_name[int32(dialler.TrafficClass)]; !known {
 		return fmt.Errorf("traffic class %v of the dialling end is invalid", dialler.TrafficClass)
+	}
+	return nil
+}
+
+// checkServerVersion refuses a server that cannot read the formats of the other end's cluster version. Clients and
+// workers of any wire version remain compatible.
+func checkServerVersion(checked, other *wire.Hello) error {
+	isServer := checked.Role == wire.Role_ROLE_NODE || checked.Role == wire.Role_ROLE_MANAGER
+	if isServer && checked.MaxVersion < other.ClusterVersion {
+		return fmt.Errorf("the cluster has version %d, but the server at %s supports versions up to %d; install a newer release there",
+			other.ClusterVersion, checked.Address, checked.MaxVersion)
 	}
 	return nil
 }

@@ -20,9 +20,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// FormatVersion is the version of the directory layout and of the records in it.
-const FormatVersion = 1
-
 const (
 	lockName      = "LOCK"
 	identityName  = "identity.json"
@@ -51,9 +48,10 @@ var (
 
 // Identity is the durable description of a directory.
 type Identity struct {
-	FormatVersion int    `json:"format_version"`
-	Role          Role   `json:"role"`
-	Name          string `json:"name"`
+	// FormatVersion is the cluster version. A new directory has version 1 until it joins a cluster.
+	FormatVersion id.ClusterVersion `json:"format_version"`
+	Role          Role              `json:"role"`
+	Name          string            `json:"name"`
 	// ClusterID is 0 until the process has joined a cluster.
 	ClusterID uint64   `json:"cluster_id,string"`
 	StoreID   id.Store `json:"store_id,string"`
@@ -104,7 +102,7 @@ func Open(path string, role Role, name string) (*Directory, error) {
 }
 
 func (d *Directory) loadIdentity(role Role, name string) error {
-	d.identity = Identity{FormatVersion: FormatVersion, Role: role, Name: name}
+	d.identity = Identity{FormatVersion: id.ClusterVersion1, Role: role, Name: name}
 	data, err := os.ReadFile(filepath.Join(d.path, identityName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -114,9 +112,9 @@ func (d *Directory) loadIdentity(role Role, name string) error {
 	// The byte order mark of an editor is not damage, and must not retire the store.
 	err = json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &saved)
 	switch {
-	case saved.FormatVersion > FormatVersion:
-		return fmt.Errorf("%w: %s has format version %d, and this release reads version %d",
-			ErrUnsupportedFormat, d.path, saved.FormatVersion, FormatVersion)
+	case saved.FormatVersion > id.NewestClusterVersion:
+		return fmt.Errorf("%w: %s has format version %d, and this release reads versions up to %d",
+			ErrUnsupportedFormat, d.path, saved.FormatVersion, id.NewestClusterVersion)
 	case err != nil || saved.Checksum != saved.computeChecksum():
 		return d.RetireStore()
 	case saved.Role != role || saved.Name != name:
@@ -153,6 +151,19 @@ func (d *Directory) JoinCluster(clusterID uint64, generation id.Generation) erro
 		return nil
 	}
 	identity.ClusterID, identity.Generation = clusterID, max(identity.Generation, generation)
+	return d.saveIdentity(identity)
+}
+
+// RaiseFormatVersion durably records version if it is higher than the recorded one. Earlier releases then refuse the
+// directory.
+func (d *Directory) RaiseFormatVersion(version id.ClusterVersion) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	identity := d.GetIdentity()
+	if identity.FormatVersion >= version {
+		return nil
+	}
+	identity.FormatVersion = version
 	return d.saveIdentity(identity)
 }
 

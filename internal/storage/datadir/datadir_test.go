@@ -35,7 +35,9 @@ func TestIdentitySurvivesReopening(t *testing.T) {
 	directory := openNodeDirectory(t, path)
 	testutil.RequireNoError(t, directory.JoinCluster(7, 9))
 	testutil.RequireNoError(t, directory.JoinCluster(7, 3))
-	expected := Identity{FormatVersion, RoleNode, "node-0", 7, directory.GetIdentity().StoreID, 9}
+	testutil.RequireNoError(t, directory.RaiseFormatVersion(id.ClusterVersion2))
+	testutil.RequireNoError(t, directory.RaiseFormatVersion(id.ClusterVersion1))
+	expected := Identity{id.ClusterVersion2, RoleNode, "node-0", 7, directory.GetIdentity().StoreID, 9}
 	testutil.RequireNoError(t, directory.Close())
 	if actual := openNodeDirectory(t, path).GetIdentity(); actual != expected || actual.StoreID == 0 {
 		t.Fatalf("identity %+v, expected %+v", actual, expected)
@@ -74,9 +76,9 @@ func TestOtherOwnersAreRefused(t *testing.T) {
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	path := t.TempDir()
-	testutil.RequireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), []byte(`{"format_version": 2, "name": []}`)))
-	if _, err := Open(path, RoleNode, "node-0"); !errors.Is(err, ErrUnsupportedFormat) || !strings.Contains(err.Error(), "version 2") {
-		t.Fatalf("error %v, expected ErrUnsupportedFormat that names version 2", err)
+	testutil.RequireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), []byte(`{"format_version": 9, "name": []}`)))
+	if _, err := Open(path, RoleNode, "node-0"); !errors.Is(err, ErrUnsupportedFormat) || !strings.Contains(err.Error(), "version 9") {
+		t.Fatalf("error %v, expected ErrUnsupportedFormat that names version 9", err)
 	}
 }
 

@@ -3,6 +3,7 @@
 package memprimary
 
 import (
+	"cmp"
 	"github.com/google/btree"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -69,6 +70,8 @@ type Primary struct {
 	Time id.Time
 	// Capacity is the result of CheckCapacity.
 	Capacity wire.Code
+	// ClusterVersion is the result of GetClusterVersion. 0 selects the newest.
+	ClusterVersion id.ClusterVersion
 
 	table                         *wire.Table
 	number                        id.ConfigurationNumber
@@ -161,3 +164,8 @@ func (p *Primary) AddBarrier(done partition.Completion) {
 
 // CheckCapacity implements partition.Primary.
 func (p *Primary) CheckCapacity() (wire.Code, string) { return p.Capacity, "" }
+
+// GetClusterVersion implements partition.Primary.
+func (p *Primary) GetClusterVersion() id.ClusterVersion {
+	return cmp.Or(p.ClusterVersion, id.NewestClusterVersion)
+}

@@ -100,3 +100,7 @@ func (h agentHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 		h.agent.SendResponses(h.process.getTime(), replicaResponses, replicaCommands.InventoryId)
 	})
 }
+
+func (h agentHost) SaveClusterVersion(version id.ClusterVersion) {
+	h.enqueueTask(h.world.syncDelay, func() { h.clusterVersion = version })
+}

@@ -90,3 +90,7 @@ func (e replicaEnvironment) RaisePeerMark(store id.Store, position id.Position) 
 func (e replicaEnvironment) HandleDivergence(partitionID id.Partition) {
 	e.world.reportViolation("a scrub found that partition %v on %s has diverged", partitionID, e.name)
 }
+
+func (e replicaEnvironment) GetClusterVersion() id.ClusterVersion {
+	return max(e.clusterVersion, id.ClusterVersion1)
+}

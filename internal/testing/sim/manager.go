@@ -16,6 +16,7 @@ import (
 
 // managerMachine replaces internal/manager/managerserver: it connects a manager member to the simulated I/O.
 type managerMachine struct {
+	versions consensus.MemoryVersionStore
 	*machine
 	address string
 	device  logDevice
@@ -93,7 +94,7 @@ func (m *managerMachine) startProcess(started *process) {
 			BootstrapPartitionCount: w.partitionCount, BootstrapReplicaCount: w.replicaCount,
 			ReplaceDelay: w.replaceDelay, BalanceDelay: w.balanceDelay,
 		},
-		Disk: managerDisk{m}, Network: managerNetwork{m}, Random: w.random, Logger: m.newLogger(),
+		Versions: &m.versions, Disk: managerDisk{m}, Network: managerNetwork{m}, Random: w.random, Logger: m.newLogger(),
 	}, &recovery, m.device.log.GetEnd())
 	m.handleError(err, false)
 }

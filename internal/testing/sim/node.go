@@ -19,11 +19,12 @@ const diskStallTimeout = time.Second
 
 // nodeDisk is the content of a node's data directory apart from the WAL.
 type nodeDisk struct {
-	clusterID     uint64
-	generation    id.Generation
-	storeID       id.Store
-	retiredStores []id.Store
-	data          *memoryStore
+	clusterID      uint64
+	generation     id.Generation
+	clusterVersion id.ClusterVersion
+	storeID        id.Store
+	retiredStores  []id.Store
+	data           *memoryStore
 }
 
 // node replaces internal/node/nodeserver and internal/node/controlclient: it connects the shards and the agent to the simulated I/O.
@@ -134,7 +135,7 @@ func (n *node) startProcess(started *process) {
 	}
 	n.agent = agent.New(started.getTime(), agent.Identity{
 		Name: n.name, Rack: n.rack, Address: n.name + ":1", HTTPAddress: n.name + ":2", ManagerAddresses: w.listManagerAddresses(),
-		ClusterID: n.clusterID, Generation: n.generation, Store: n.storeID, RecoveredPosition: log.GetEnd(), RetiredStores: n.retiredStores,
+		ClusterID: n.clusterID, Generation: n.generation, ClusterVersion: n.clusterVersion, Store: n.storeID, RecoveredPosition: log.GetEnd(), RetiredStores: n.retiredStores,
 	}, agentHost{n}, w.random, n.newLogger())
 }
 

@@ -154,6 +154,8 @@ type GetStatusResponse struct {
 	SecondsSinceFailover float64 `protobuf:"fixed64,21,opt,name=seconds_since_failover,json=secondsSinceFailover,proto3" json:"seconds_since_failover,omitempty"`
 	// How often a node was declared down in this generation.
 	NodeFailuresTotal uint64 `protobuf:"varint,22,opt,name=node_failures_total,json=nodeFailuresTotal,proto3" json:"node_failures_total,omitempty"`
+	// The version of the formats that the cluster writes. FinalizeUpgrade raises it.
+	ClusterVersion uint32 `protobuf:"varint,23,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The manager members are empty, and no node of an existing cluster has contacted them. See InitCluster.
 	InitRequired  bool `protobuf:"varint,30,opt,name=init_required,json=initRequired,proto3" json:"init_required,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -340,6 +342,13 @@ func (x *GetStatusResponse) GetSecondsSinceFailover() float64 {
 func (x *GetStatusResponse) GetNodeFailuresTotal() uint64 {
 	if x != nil {
 		return x.NodeFailuresTotal
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1738,6 +1747,86 @@ func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+type FinalizeUpgradeResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterVersion uint32                 `protobuf:"varint,1,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 type PlanUpgradeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Maximum size of a batch as a percentage of the nodes. 0 means 5. A batch has at least one node.
@@ -1750,7 +1839,7 @@ type PlanUpgradeRequest struct {
 
 func (x *PlanUpgradeRequest) Reset() {
 	*x = PlanUpgradeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1851,7 @@ func (x *PlanUpgradeRequest) String() string {
 func (*PlanUpgradeRequest) ProtoMessage() {}
 
 func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1864,7 @@ func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PlanUpgradeRequest) GetBatchPercent() uint32 {
@@ -1801,7 +1890,7 @@ type UpgradeBatch struct {
 
 func (x *UpgradeBatch) Reset() {
 	*x = UpgradeBatch{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1902,7 @@ func (x *UpgradeBatch) String() string {
 func (*UpgradeBatch) ProtoMessage() {}
 
 func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1915,7 @@ func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeBatch.ProtoReflect.Descriptor instead.
 func (*UpgradeBatch) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UpgradeBatch) GetNodes() []string {
@@ -1848,7 +1937,7 @@ type PlanUpgradeResponse struct {
 
 func (x *PlanUpgradeResponse) Reset() {
 	*x = PlanUpgradeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1949,7 @@ func (x *PlanUpgradeResponse) String() string {
 func (*PlanUpgradeResponse) ProtoMessage() {}
 
 func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1962,7 @@ func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlanUpgradeResponse) GetBatches() []*UpgradeBatch {
@@ -1902,7 +1991,7 @@ type DescribePartitionRequest struct {
 
 func (x *DescribePartitionRequest) Reset() {
 	*x = DescribePartitionRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2003,7 @@ func (x *DescribePartitionRequest) String() string {
 func (*DescribePartitionRequest) ProtoMessage() {}
 
 func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2016,7 @@ func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DescribePartitionRequest) GetTable() string {
@@ -1974,7 +2063,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2075,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2088,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReplicaInfo) GetNode() string {
@@ -2101,7 +2190,7 @@ type DescribePartitionResponse struct {
 
 func (x *DescribePartitionResponse) Reset() {
 	*x = DescribePartitionResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2202,7 @@ func (x *DescribePartitionResponse) String() string {
 func (*DescribePartitionResponse) ProtoMessage() {}
 
 func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2215,7 @@ func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionResponse.ProtoReflect.Descriptor instead.
 func (*DescribePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DescribePartitionResponse) GetTable() string {
@@ -2218,7 +2307,7 @@ type MovePrimaryRequest struct {
 
 func (x *MovePrimaryRequest) Reset() {
 	*x = MovePrimaryRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2319,7 @@ func (x *MovePrimaryRequest) String() string {
 func (*MovePrimaryRequest) ProtoMessage() {}
 
 func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2332,7 @@ func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryRequest.ProtoReflect.Descriptor instead.
 func (*MovePrimaryRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MovePrimaryRequest) GetTable() string {
@@ -2276,7 +2365,7 @@ type MovePrimaryResponse struct {
 
 func (x *MovePrimaryResponse) Reset() {
 	*x = MovePrimaryResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2377,7 @@ func (x *MovePrimaryResponse) String() string {
 func (*MovePrimaryResponse) ProtoMessage() {}
 
 func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2390,7 @@ func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryResponse.ProtoReflect.Descriptor instead.
 func (*MovePrimaryResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MovePrimaryResponse) GetNumber() string {
@@ -2325,7 +2414,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2426,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2439,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ForceRecoverRequest) GetTable() string {
@@ -2396,7 +2485,7 @@ type ForceRecoverResponse struct {
 
 func (x *ForceRecoverResponse) Reset() {
 	*x = ForceRecoverResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2497,7 @@ func (x *ForceRecoverResponse) String() string {
 func (*ForceRecoverResponse) ProtoMessage() {}
 
 func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2510,7 @@ func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ForceRecoverResponse) GetSurvivingNodes() []string {
@@ -2467,7 +2556,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2568,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2581,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type InitClusterResponse struct {
@@ -2505,7 +2594,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2606,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2619,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -2553,7 +2642,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2654,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2667,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ManagerInfo) GetAddress() string {
@@ -2624,7 +2713,7 @@ type ListManagersRequest struct {
 
 func (x *ListManagersRequest) Reset() {
 	*x = ListManagersRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2725,7 @@ func (x *ListManagersRequest) String() string {
 func (*ListManagersRequest) ProtoMessage() {}
 
 func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2738,7 @@ func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersRequest.ProtoReflect.Descriptor instead.
 func (*ListManagersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type ListManagersResponse struct {
@@ -2661,7 +2750,7 @@ type ListManagersResponse struct {
 
 func (x *ListManagersResponse) Reset() {
 	*x = ListManagersResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2762,7 @@ func (x *ListManagersResponse) String() string {
 func (*ListManagersResponse) ProtoMessage() {}
 
 func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2775,7 @@ func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListManagersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListManagersResponse) GetManagers() []*ManagerInfo {
@@ -2705,7 +2794,7 @@ type AddManagerRequest struct {
 
 func (x *AddManagerRequest) Reset() {
 	*x = AddManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2806,7 @@ func (x *AddManagerRequest) String() string {
 func (*AddManagerRequest) ProtoMessage() {}
 
 func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2819,7 @@ func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerRequest.ProtoReflect.Descriptor instead.
 func (*AddManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AddManagerRequest) GetAddress() string {
@@ -2748,7 +2837,7 @@ type AddManagerResponse struct {
 
 func (x *AddManagerResponse) Reset() {
 	*x = AddManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2849,7 @@ func (x *AddManagerResponse) String() string {
 func (*AddManagerResponse) ProtoMessage() {}
 
 func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2862,7 @@ func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerResponse.ProtoReflect.Descriptor instead.
 func (*AddManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type RemoveManagerRequest struct {
@@ -2785,7 +2874,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2886,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2899,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RemoveManagerRequest) GetAddress() string {
@@ -2828,7 +2917,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2929,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2942,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type RebuildManagerRequest struct {
@@ -2864,7 +2953,7 @@ type RebuildManagerRequest struct {
 
 func (x *RebuildManagerRequest) Reset() {
 	*x = RebuildManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +2965,7 @@ func (x *RebuildManagerRequest) String() string {
 func (*RebuildManagerRequest) ProtoMessage() {}
 
 func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +2978,7 @@ func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerRequest.ProtoReflect.Descriptor instead.
 func (*RebuildManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type RebuildManagerResponse struct {
@@ -2903,7 +2992,7 @@ type RebuildManagerResponse struct {
 
 func (x *RebuildManagerResponse) Reset() {
 	*x = RebuildManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2915,7 +3004,7 @@ func (x *RebuildManagerResponse) String() string {
 func (*RebuildManagerResponse) ProtoMessage() {}
 
 func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2928,7 +3017,7 @@ func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerResponse.ProtoReflect.Descriptor instead.
 func (*RebuildManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RebuildManagerResponse) GetGeneration() string {
@@ -2951,7 +3040,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xdc\a\n" +
+	"\x10GetStatusRequest\"\x85\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -2981,7 +3070,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x12!\n" +
 	"\fcopies_total\x18\x14 \x01(\x04R\vcopiesTotal\x124\n" +
 	"\x16seconds_since_failover\x18\x15 \x01(\x01R\x14secondsSinceFailover\x12.\n" +
-	"\x13node_failures_total\x18\x16 \x01(\x04R\x11nodeFailuresTotal\x12#\n" +
+	"\x13node_failures_total\x18\x16 \x01(\x04R\x11nodeFailuresTotal\x12'\n" +
+	"\x0fcluster_version\x18\x17 \x01(\rR\x0eclusterVersion\x12#\n" +
 	"\rinit_required\x18\x1e \x01(\bR\finitRequired\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +
@@ -3075,7 +3165,10 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +
-	"\x12RemoveNodeResponse\"`\n" +
+	"\x12RemoveNodeResponse\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"B\n" +
+	"\x17FinalizeUpgradeResponse\x12'\n" +
+	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"`\n" +
 	"\x12PlanUpgradeRequest\x12#\n" +
 	"\rbatch_percent\x18\x01 \x01(\rR\fbatchPercent\x12%\n" +
 	"\x0etarget_version\x18\x02 \x01(\tR\rtargetVersion\"$\n" +
@@ -3170,7 +3263,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xe9\f\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xc5\r\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
@@ -3185,7 +3278,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\vUndrainNode\x12\x1e.keelson.v1.UndrainNodeRequest\x1a\x1f.keelson.v1.UndrainNodeResponse\x12K\n" +
 	"\n" +
 	"RemoveNode\x12\x1d.keelson.v1.RemoveNodeRequest\x1a\x1e.keelson.v1.RemoveNodeResponse\x12N\n" +
-	"\vPlanUpgrade\x12\x1e.keelson.v1.PlanUpgradeRequest\x1a\x1f.keelson.v1.PlanUpgradeResponse\x12`\n" +
+	"\vPlanUpgrade\x12\x1e.keelson.v1.PlanUpgradeRequest\x1a\x1f.keelson.v1.PlanUpgradeResponse\x12Z\n" +
+	"\x0fFinalizeUpgrade\x12\".keelson.v1.FinalizeUpgradeRequest\x1a#.keelson.v1.FinalizeUpgradeResponse\x12`\n" +
 	"\x11DescribePartition\x12$.keelson.v1.DescribePartitionRequest\x1a%.keelson.v1.DescribePartitionResponse\x12N\n" +
 	"\vMovePrimary\x12\x1e.keelson.v1.MovePrimaryRequest\x1a\x1f.keelson.v1.MovePrimaryResponse\x12Q\n" +
 	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12N\n" +
@@ -3209,7 +3303,7 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
@@ -3238,27 +3332,29 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*UndrainNodeResponse)(nil),       // 24: keelson.v1.UndrainNodeResponse
 	(*RemoveNodeRequest)(nil),         // 25: keelson.v1.RemoveNodeRequest
 	(*RemoveNodeResponse)(nil),        // 26: keelson.v1.RemoveNodeResponse
-	(*PlanUpgradeRequest)(nil),        // 27: keelson.v1.PlanUpgradeRequest
-	(*UpgradeBatch)(nil),              // 28: keelson.v1.UpgradeBatch
-	(*PlanUpgradeResponse)(nil),       // 29: keelson.v1.PlanUpgradeResponse
-	(*DescribePartitionRequest)(nil),  // 30: keelson.v1.DescribePartitionRequest
-	(*ReplicaInfo)(nil),               // 31: keelson.v1.ReplicaInfo
-	(*DescribePartitionResponse)(nil), // 32: keelson.v1.DescribePartitionResponse
-	(*MovePrimaryRequest)(nil),        // 33: keelson.v1.MovePrimaryRequest
-	(*MovePrimaryResponse)(nil),       // 34: keelson.v1.MovePrimaryResponse
-	(*ForceRecoverRequest)(nil),       // 35: keelson.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),      // 36: keelson.v1.ForceRecoverResponse
-	(*InitClusterRequest)(nil),        // 37: keelson.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),       // 38: keelson.v1.InitClusterResponse
-	(*ManagerInfo)(nil),               // 39: keelson.v1.ManagerInfo
-	(*ListManagersRequest)(nil),       // 40: keelson.v1.ListManagersRequest
-	(*ListManagersResponse)(nil),      // 41: keelson.v1.ListManagersResponse
-	(*AddManagerRequest)(nil),         // 42: keelson.v1.AddManagerRequest
-	(*AddManagerResponse)(nil),        // 43: keelson.v1.AddManagerResponse
-	(*RemoveManagerRequest)(nil),      // 44: keelson.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),     // 45: keelson.v1.RemoveManagerResponse
-	(*RebuildManagerRequest)(nil),     // 46: keelson.v1.RebuildManagerRequest
-	(*RebuildManagerResponse)(nil),    // 47: keelson.v1.RebuildManagerResponse
+	(*FinalizeUpgradeRequest)(nil),    // 27: keelson.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 28: keelson.v1.FinalizeUpgradeResponse
+	(*PlanUpgradeRequest)(nil),        // 29: keelson.v1.PlanUpgradeRequest
+	(*UpgradeBatch)(nil),              // 30: keelson.v1.UpgradeBatch
+	(*PlanUpgradeResponse)(nil),       // 31: keelson.v1.PlanUpgradeResponse
+	(*DescribePartitionRequest)(nil),  // 32: keelson.v1.DescribePartitionRequest
+	(*ReplicaInfo)(nil),               // 33: keelson.v1.ReplicaInfo
+	(*DescribePartitionResponse)(nil), // 34: keelson.v1.DescribePartitionResponse
+	(*MovePrimaryRequest)(nil),        // 35: keelson.v1.MovePrimaryRequest
+	(*MovePrimaryResponse)(nil),       // 36: keelson.v1.MovePrimaryResponse
+	(*ForceRecoverRequest)(nil),       // 37: keelson.v1.ForceRecoverRequest
+	(*ForceRecoverResponse)(nil),      // 38: keelson.v1.ForceRecoverResponse
+	(*InitClusterRequest)(nil),        // 39: keelson.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),       // 40: keelson.v1.InitClusterResponse
+	(*ManagerInfo)(nil),               // 41: keelson.v1.ManagerInfo
+	(*ListManagersRequest)(nil),       // 42: keelson.v1.ListManagersRequest
+	(*ListManagersResponse)(nil),      // 43: keelson.v1.ListManagersResponse
+	(*AddManagerRequest)(nil),         // 44: keelson.v1.AddManagerRequest
+	(*AddManagerResponse)(nil),        // 45: keelson.v1.AddManagerResponse
+	(*RemoveManagerRequest)(nil),      // 46: keelson.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),     // 47: keelson.v1.RemoveManagerResponse
+	(*RebuildManagerRequest)(nil),     // 48: keelson.v1.RebuildManagerRequest
+	(*RebuildManagerResponse)(nil),    // 49: keelson.v1.RebuildManagerResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
@@ -3267,12 +3363,12 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	9,  // 3: keelson.v1.ListTablesResponse.tables:type_name -> keelson.v1.TableInfo
 	9,  // 4: keelson.v1.SetReplicasResponse.table:type_name -> keelson.v1.TableInfo
 	18, // 5: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
-	28, // 6: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
+	30, // 6: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
 	0,  // 7: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
-	31, // 8: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
+	33, // 8: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
 	7,  // 9: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
 	8,  // 10: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	39, // 11: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	41, // 11: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
 	1,  // 12: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
 	3,  // 13: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
 	5,  // 14: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
@@ -3284,37 +3380,39 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	21, // 20: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
 	23, // 21: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
 	25, // 22: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	27, // 23: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	30, // 24: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	33, // 25: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	35, // 26: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	37, // 27: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	40, // 28: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	42, // 29: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	44, // 30: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	46, // 31: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	2,  // 32: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 33: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 34: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 35: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 36: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 37: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 38: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	20, // 39: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	22, // 40: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	24, // 41: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	26, // 42: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	29, // 43: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	32, // 44: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	34, // 45: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	36, // 46: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	38, // 47: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	41, // 48: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	43, // 49: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	45, // 50: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	47, // 51: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	32, // [32:52] is the sub-list for method output_type
-	12, // [12:32] is the sub-list for method input_type
+	29, // 23: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	27, // 24: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	32, // 25: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	35, // 26: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	37, // 27: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	39, // 28: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	42, // 29: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	44, // 30: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	46, // 31: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	48, // 32: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	2,  // 33: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	4,  // 34: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 35: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 36: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 37: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 38: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 39: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	20, // 40: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	22, // 41: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	24, // 42: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	26, // 43: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	31, // 44: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	28, // 45: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	34, // 46: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	36, // 47: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	38, // 48: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	40, // 49: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	43, // 50: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	45, // 51: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	47, // 52: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	49, // 53: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	33, // [33:54] is the sub-list for method output_type
+	12, // [12:33] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -3331,7 +3429,7 @@ func file_keelson_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

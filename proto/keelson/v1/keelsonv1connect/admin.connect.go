@@ -63,6 +63,9 @@ const (
 	// AdminServicePlanUpgradeProcedure is the fully-qualified name of the AdminService's PlanUpgrade
 	// RPC.
 	AdminServicePlanUpgradeProcedure = "/keelson.v1.AdminService/PlanUpgrade"
+	// AdminServiceFinalizeUpgradeProcedure is the fully-qualified name of the AdminService's
+	// FinalizeUpgrade RPC.
+	AdminServiceFinalizeUpgradeProcedure = "/keelson.v1.AdminService/FinalizeUpgrade"
 	// AdminServiceDescribePartitionProcedure is the fully-qualified name of the AdminService's
 	// DescribePartition RPC.
 	AdminServiceDescribePartitionProcedure = "/keelson.v1.AdminService/DescribePartition"
@@ -108,6 +111,8 @@ type AdminServiceClient interface {
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	// PlanUpgrade divides the nodes into batches that can restart together without the loss of a quorum.
 	PlanUpgrade(context.Context, *v1.PlanUpgradeRequest) (*v1.PlanUpgradeResponse, error)
+	// FinalizeUpgrade raises the cluster version to the newest one. No earlier release can be installed afterwards.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
 	DescribePartition(context.Context, *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error)
 	// MovePrimary returns once the node is the primary.
 	MovePrimary(context.Context, *v1.MovePrimaryRequest) (*v1.MovePrimaryResponse, error)
@@ -208,6 +213,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("PlanUpgrade")),
 			connect.WithClientOptions(opts...),
 		),
+		finalizeUpgrade: connect.NewClient[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse](
+			httpClient,
+			baseURL+AdminServiceFinalizeUpgradeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
 		describePartition: connect.NewClient[v1.DescribePartitionRequest, v1.DescribePartitionResponse](
 			httpClient,
 			baseURL+AdminServiceDescribePartitionProcedure,
@@ -273,6 +284,7 @@ type adminServiceClient struct {
 	undrainNode       *connect.Client[v1.UndrainNodeRequest, v1.UndrainNodeResponse]
 	removeNode        *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	planUpgrade       *connect.Client[v1.PlanUpgradeRequest, v1.PlanUpgradeResponse]
+	finalizeUpgrade   *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
 	describePartition *connect.Client[v1.DescribePartitionRequest, v1.DescribePartitionResponse]
 	movePrimary       *connect.Client[v1.MovePrimaryRequest, v1.MovePrimaryResponse]
 	forceRecover      *connect.Client[v1.ForceRecoverRequest, v1.ForceRecoverResponse]
@@ -391,6 +403,15 @@ func (c *adminServiceClient) PlanUpgrade(ctx context.Context, req *v1.PlanUpgrad
 	return nil, err
 }
 
+// FinalizeUpgrade calls keelson.v1.AdminService.FinalizeUpgrade.
+func (c *adminServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
+	response, err := c.finalizeUpgrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DescribePartition calls keelson.v1.AdminService.DescribePartition.
 func (c *adminServiceClient) DescribePartition(ctx context.Context, req *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error) {
 	response, err := c.describePartition.CallUnary(ctx, connect.NewRequest(req))
@@ -483,6 +504,8 @@ type AdminServiceHandler interface {
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	// PlanUpgrade divides the nodes into batches that can restart together without the loss of a quorum.
 	PlanUpgrade(context.Context, *v1.PlanUpgradeRequest) (*v1.PlanUpgradeResponse, error)
+	// FinalizeUpgrade raises the cluster version to the newest one. No earlier release can be installed afterwards.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
 	DescribePartition(context.Context, *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error)
 	// MovePrimary returns once the node is the primary.
 	MovePrimary(context.Context, *v1.MovePrimaryRequest) (*v1.MovePrimaryResponse, error)
@@ -579,6 +602,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("PlanUpgrade")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceFinalizeUpgradeHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceFinalizeUpgradeProcedure,
+		svc.FinalizeUpgrade,
+		connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceDescribePartitionHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceDescribePartitionProcedure,
 		svc.DescribePartition,
@@ -653,6 +682,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRemoveNodeHandler.ServeHTTP(w, r)
 		case AdminServicePlanUpgradeProcedure:
 			adminServicePlanUpgradeHandler.ServeHTTP(w, r)
+		case AdminServiceFinalizeUpgradeProcedure:
+			adminServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
 		case AdminServiceDescribePartitionProcedure:
 			adminServiceDescribePartitionHandler.ServeHTTP(w, r)
 		case AdminServiceMovePrimaryProcedure:
@@ -724,6 +755,10 @@ func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *v1.RemoveNo
 
 func (UnimplementedAdminServiceHandler) PlanUpgrade(context.Context, *v1.PlanUpgradeRequest) (*v1.PlanUpgradeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.PlanUpgrade is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.FinalizeUpgrade is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) DescribePartition(context.Context, *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error) {

@@ -484,8 +484,11 @@ type ConsensusMessage struct {
 	Status        *MemberStatus  `protobuf:"bytes,10,opt,name=status,proto3" json:"status,omitempty"`
 	// A rebuild asks the member with this ID to discard its disk. It does so only if it has no leader.
 	DiscardMemberId uint64 `protobuf:"fixed64,11,opt,name=discard_member_id,json=discardMemberId,proto3" json:"discard_member_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version in the sender's directory, and the highest one that its process supports.
+	ClusterVersion    uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	MaxClusterVersion uint32 `protobuf:"varint,13,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ConsensusMessage) Reset() {
@@ -584,6 +587,20 @@ func (x *ConsensusMessage) GetStatus() *MemberStatus {
 func (x *ConsensusMessage) GetDiscardMemberId() uint64 {
 	if x != nil {
 		return x.DiscardMemberId
+	}
+	return 0
+}
+
+func (x *ConsensusMessage) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *ConsensusMessage) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -760,7 +777,7 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xc7\x03\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xa0\x04\n" +
 	"\x10ConsensusMessage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12,\n" +
@@ -773,7 +790,9 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x0estatus_request\x18\t \x01(\v2\x1e.keelson.wire.v1.StatusRequestR\rstatusRequest\x125\n" +
 	"\x06status\x18\n" +
 	" \x01(\v2\x1d.keelson.wire.v1.MemberStatusR\x06status\x12*\n" +
-	"\x11discard_member_id\x18\v \x01(\x06R\x0fdiscardMemberId\"E\n" +
+	"\x11discard_member_id\x18\v \x01(\x06R\x0fdiscardMemberId\x12'\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12.\n" +
+	"\x13max_cluster_version\x18\r \x01(\rR\x11maxClusterVersion\"E\n" +
 	"\rStatusRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"\xfa\x01\n" +

@@ -216,9 +216,11 @@ type Hello struct {
 	// The refusal is due to load, so a later dial may succeed.
 	Temporary bool `protobuf:"varint,11,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	// "keelson\n". The line feed makes an HTTP server that was dialled by mistake answer at once instead of timing out.
-	Protocol      string `protobuf:"bytes,12,opt,name=protocol,proto3" json:"protocol,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Protocol string `protobuf:"bytes,12,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	// Set by servers. A server whose max_version is below the other end's cluster_version is refused.
+	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -335,11 +337,18 @@ func (x *Hello) GetProtocol() string {
 	return ""
 }
 
+func (x *Hello) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_frame_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/frame.proto\x12\x0fkeelson.wire.v1\"\x8b\x03\n" +
+	"\x1bkeelson/wire/v1/frame.proto\x12\x0fkeelson.wire.v1\"\xb4\x03\n" +
 	"\x05Hello\x12\x1f\n" +
 	"\vmin_version\x18\x01 \x01(\rR\n" +
 	"minVersion\x12\x1f\n" +
@@ -356,7 +365,8 @@ const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\x05error\x18\n" +
 	" \x01(\tR\x05error\x12\x1c\n" +
 	"\ttemporary\x18\v \x01(\bR\ttemporary\x12\x1a\n" +
-	"\bprotocol\x18\f \x01(\tR\bprotocol*\xcc\x01\n" +
+	"\bprotocol\x18\f \x01(\tR\bprotocol\x12'\n" +
+	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion*\xcc\x01\n" +
 	"\tFrameType\x12\x1a\n" +
 	"\x16FRAME_TYPE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10FRAME_TYPE_HELLO\x10\x01\x12\x16\n" +

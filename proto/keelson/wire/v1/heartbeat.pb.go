@@ -106,9 +106,11 @@ type Heartbeat struct {
 	RetiredStores   []uint64 `protobuf:"fixed64,17,rep,packed,name=retired_stores,json=retiredStores,proto3" json:"retired_stores,omitempty"`
 	SoftwareVersion string   `protobuf:"bytes,18,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	// Conditions on the node that the status should show, one sentence each.
-	Warnings      []string `protobuf:"bytes,19,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []string `protobuf:"bytes,19,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The highest cluster version that the process supports.
+	MaxClusterVersion uint32 `protobuf:"varint,20,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -274,6 +276,13 @@ func (x *Heartbeat) GetWarnings() []string {
 	return nil
 }
 
+func (x *Heartbeat) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -373,7 +382,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\"\xe0\x04\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\"\x90\x05\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -398,7 +407,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"used_bytes\x18\x10 \x01(\x04R\tusedBytes\x12%\n" +
 	"\x0eretired_stores\x18\x11 \x03(\x06R\rretiredStores\x12)\n" +
 	"\x10software_version\x18\x12 \x01(\tR\x0fsoftwareVersion\x12\x1a\n" +
-	"\bwarnings\x18\x13 \x03(\tR\bwarnings\"\x9c\x02\n" +
+	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x12.\n" +
+	"\x13max_cluster_version\x18\x14 \x01(\rR\x11maxClusterVersion\"\x9c\x02\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

@@ -89,6 +89,8 @@ type ManagerCommand struct {
 	ReconfigurationCount uint64 `protobuf:"varint,9,opt,name=reconfiguration_count,json=reconfigurationCount,proto3" json:"reconfiguration_count,omitempty"`
 	CopyCount            uint64 `protobuf:"varint,10,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
 	NodeFailureCount     uint64 `protobuf:"varint,12,opt,name=node_failure_count,json=nodeFailureCount,proto3" json:"node_failure_count,omitempty"`
+	// Raises the cluster version.
+	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// In a snapshot only.
 	RoutingVersion uint64 `protobuf:"varint,11,opt,name=routing_version,json=routingVersion,proto3" json:"routing_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -198,6 +200,13 @@ func (x *ManagerCommand) GetCopyCount() uint64 {
 func (x *ManagerCommand) GetNodeFailureCount() uint64 {
 	if x != nil {
 		return x.NodeFailureCount
+	}
+	return 0
+}
+
+func (x *ManagerCommand) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -616,7 +625,7 @@ var File_keelson_wire_v1_manager_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x9c\x04\n" +
+	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xc5\x04\n" +
 	"\x0eManagerCommand\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
@@ -633,6 +642,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"copy_count\x18\n" +
 	" \x01(\x04R\tcopyCount\x12,\n" +
 	"\x12node_failure_count\x18\f \x01(\x04R\x10nodeFailureCount\x12'\n" +
+	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\"\x8c\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +

@@ -813,9 +813,11 @@ type PeerMessage struct {
 	// APPEND: the receiver answers even if its matching index is unchanged.
 	Probe bool `protobuf:"varint,22,opt,name=probe,proto3" json:"probe,omitempty"`
 	// APPEND_ACCEPTED: the sender's disk is nearly full.
-	DiskFull      bool `protobuf:"varint,23,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskFull bool `protobuf:"varint,23,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The version in the sender's directory. A receiver that has not stored it yet drops the message.
+	ClusterVersion uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -1009,6 +1011,13 @@ func (x *PeerMessage) GetDiskFull() bool {
 	return false
 }
 
+func (x *PeerMessage) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 // Chunk is the content of the key range [start_key, end_key) at one applied index.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1147,7 +1156,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"copy_index\x18\x04 \x01(\x04R\tcopyIndex\x12!\n" +
 	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12!\n" +
-	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\"\x82\x06\n" +
+	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\"\xab\x06\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1174,7 +1183,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x05chunk\x18\x14 \x01(\v2\x16.keelson.wire.v1.ChunkR\x05chunk\x12\x16\n" +
 	"\x06digest\x18\x15 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05probe\x18\x16 \x01(\bR\x05probe\x12\x1b\n" +
-	"\tdisk_full\x18\x17 \x01(\bR\bdiskFull\"\x8f\x01\n" +
+	"\tdisk_full\x18\x17 \x01(\bR\bdiskFull\x12'\n" +
+	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\"\x8f\x01\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +

@@ -1,0 +1,27 @@
+package id
+
+// ClusterVersion selects the disk formats and the server protocols that a cluster uses. It never decreases. It is also
+// the format version of a data directory, and the lowest wire version that a server must support.
+type ClusterVersion uint32
+
+// The cluster versions.
+const (
+	// ClusterVersion1 is that of release 0.1.0, which can be reinstalled while a cluster has it.
+	ClusterVersion1 ClusterVersion = 1
+	ClusterVersion2 ClusterVersion = 2
+
+	NewestClusterVersion = ClusterVersion2
+)
+
+// DecodeClusterVersion returns the version in a protobuf field. Release 0.1.0 sets no such field.
+func DecodeClusterVersion(field uint32) ClusterVersion {
+	return max(ClusterVersion(field), ClusterVersion1)
+}
+
+// EncodeField returns the value of a protobuf field for v. Version 1 leaves the field unset.
+func (v ClusterVersion) EncodeField() uint32 {
+	if v <= ClusterVersion1 {
+		return 0
+	}
+	return uint32(v)
+}

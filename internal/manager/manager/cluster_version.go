@@ -1,0 +1,43 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// GetClusterVersion returns the committed cluster version.
+func (s *State) GetClusterVersion() id.ClusterVersion { return s.clusterVersion }
+
+// RaiseClusterVersion commits version, which the member's directory has stored, if it is higher than the last one.
+func (l *Leader) RaiseClusterVersion(version id.ClusterVersion) {
+	if version > l.proposedClusterVersion {
+		l.proposedClusterVersion = version
+		l.commands.getOpen().message.ClusterVersion = version.EncodeField()
+	}
+}
+
+// ListNodesBelow returns the names of the running nodes that do not support version. isKnown is false until each
+// running node has sent a heartbeat to this Leader.
+func (l *Leader) ListNodesBelow(version id.ClusterVersion) (names []string, isKnown bool) {
+	for _, n := range l.nodes {
+		switch {
+		case !n.isRegistered() || n.record.Down:
+		case !n.hasHeartbeat:
+			return nil, false
+		case n.maxClusterVersion < version:
+			names = append(names, n.getName())
+		}
+	}
+	slices.Sort(names)
+	return names, l.isLoaded && !l.isRebuildStarting()
+}
+
+func (l *Leader) listUpgradeWarnings() []string {
+	if l.state.clusterVersion >= id.NewestClusterVersion {
+		return nil
+	}
+	return []string{fmt.Sprintf("The upgrade is not finalized: the cluster has version %d, and lacks the protections that need version %d. "+
+		"Run `keelson cluster finalize-upgrade` once every server runs this release.", l.state.clusterVersion, id.NewestClusterVersion)}
+}
