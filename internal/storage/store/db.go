@@ -131,7 +131,10 @@ func (db *DB) Close() error {
 // misses an index costs twice as much. It returns the size of Pebble's files. It takes Pebble's mutex, so it is not for a
 // hot path.
 func (db *DB) RebalanceMemory() (diskBytes uint64) {
-	diskBytes = db.pebble.Metrics().DiskSpaceUsage()
+	db.read(func(instance *pebble.DB) error {
+		diskBytes = instance.Metrics().DiskSpaceUsage()
+		return nil
+	})
 	minBytes, maxBytes := db.options.MemoryBytes*minRowCachePercent/100, db.options.MemoryBytes*maxRowCachePercent/100
 	db.mutex.Lock()
 	defer db.mutex.Unlock()

@@ -185,7 +185,7 @@ func (s *Shard) runCommitter() {
 	for job := range s.jobs {
 		start := time.Now()
 		if job.sequence != 0 {
-			s.db.failOnError("commit", job.commitBatch(s.db.pebble))
+			s.db.failOnError("commit", s.db.write(job.commitBatch))
 		}
 		// An idle shard collects the job late, so it must not keep the data.
 		job.log, job.chunk, job.rows = nil, nil, nil
