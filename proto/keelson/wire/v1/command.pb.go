@@ -632,8 +632,10 @@ type ReplicaResponses struct {
 	InventoryId uint64 `protobuf:"varint,4,opt,name=inventory_id,json=inventoryId,proto3" json:"inventory_id,omitempty"`
 	// The durable WAL position when the message was sent. It makes the manager a witness of the reported promises.
 	DurablePosition uint64 `protobuf:"varint,5,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Part of an inventory: the other stores in the node's directory that it has scanned.
+	QuarantinedStores []*QuarantinedStore `protobuf:"bytes,40,rep,name=quarantined_stores,json=quarantinedStores,proto3" json:"quarantined_stores,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaResponses) Reset() {
@@ -701,6 +703,84 @@ func (x *ReplicaResponses) GetDurablePosition() uint64 {
 	return 0
 }
 
+func (x *ReplicaResponses) GetQuarantinedStores() []*QuarantinedStore {
+	if x != nil {
+		return x.QuarantinedStores
+	}
+	return nil
+}
+
+// QuarantinedStore describes a store that its directory has set aside.
+type QuarantinedStore struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// A STATUS for each replica in the store's WAL, without tombstones.
+	Replicas []*ReplicaResponse `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// A part of the WAL is unreadable, so the store may hold further replicas and later entries.
+	Incomplete    bool   `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantinedStore) Reset() {
+	*x = QuarantinedStore{}
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantinedStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantinedStore) ProtoMessage() {}
+
+func (x *QuarantinedStore) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantinedStore.ProtoReflect.Descriptor instead.
+func (*QuarantinedStore) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *QuarantinedStore) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *QuarantinedStore) GetReplicas() []*ReplicaResponse {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *QuarantinedStore) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+func (x *QuarantinedStore) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
@@ -764,13 +844,22 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"generation\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12J\n" +
 	"\x10replica_commands\x18\x03 \x03(\v2\x1f.keelson.wire.v1.ReplicaCommandR\x0freplicaCommands\x12!\n" +
-	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\"\xe3\x01\n" +
+	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\"\xb5\x02\n" +
 	"\x10ReplicaResponses\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12M\n" +
 	"\x11replica_responses\x18\x03 \x03(\v2 .keelson.wire.v1.ReplicaResponseR\x10replicaResponses\x12!\n" +
 	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\x12)\n" +
-	"\x10durable_position\x18\x05 \x01(\x04R\x0fdurablePosition*\xe0\x01\n" +
+	"\x10durable_position\x18\x05 \x01(\x04R\x0fdurablePosition\x12P\n" +
+	"\x12quarantined_stores\x18( \x03(\v2!.keelson.wire.v1.QuarantinedStoreR\x11quarantinedStores\"\xaa\x01\n" +
+	"\x10QuarantinedStore\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12<\n" +
+	"\breplicas\x18\x02 \x03(\v2 .keelson.wire.v1.ReplicaResponseR\breplicas\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x03 \x01(\bR\n" +
+	"incomplete\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes*\xe0\x01\n" +
 	"\vCommandType\x12\x1c\n" +
 	"\x18COMMAND_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COMMAND_TYPE_SEAL\x10\x01\x12\x18\n" +
@@ -802,7 +891,7 @@ func file_keelson_wire_v1_command_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_wire_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_keelson_wire_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_keelson_wire_v1_command_proto_goTypes = []any{
 	(CommandType)(0),         // 0: keelson.wire.v1.CommandType
 	(ResponseType)(0),        // 1: keelson.wire.v1.ResponseType
@@ -811,25 +900,28 @@ var file_keelson_wire_v1_command_proto_goTypes = []any{
 	(*FollowerStatus)(nil),   // 4: keelson.wire.v1.FollowerStatus
 	(*ReplicaCommands)(nil),  // 5: keelson.wire.v1.ReplicaCommands
 	(*ReplicaResponses)(nil), // 6: keelson.wire.v1.ReplicaResponses
-	(*Configuration)(nil),    // 7: keelson.wire.v1.Configuration
-	(*Member)(nil),           // 8: keelson.wire.v1.Member
+	(*QuarantinedStore)(nil), // 7: keelson.wire.v1.QuarantinedStore
+	(*Configuration)(nil),    // 8: keelson.wire.v1.Configuration
+	(*Member)(nil),           // 9: keelson.wire.v1.Member
 }
 var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	0,  // 0: keelson.wire.v1.ReplicaCommand.type:type_name -> keelson.wire.v1.CommandType
-	7,  // 1: keelson.wire.v1.ReplicaCommand.configuration:type_name -> keelson.wire.v1.Configuration
-	8,  // 2: keelson.wire.v1.ReplicaCommand.source:type_name -> keelson.wire.v1.Member
-	8,  // 3: keelson.wire.v1.ReplicaCommand.learners:type_name -> keelson.wire.v1.Member
+	8,  // 1: keelson.wire.v1.ReplicaCommand.configuration:type_name -> keelson.wire.v1.Configuration
+	9,  // 2: keelson.wire.v1.ReplicaCommand.source:type_name -> keelson.wire.v1.Member
+	9,  // 3: keelson.wire.v1.ReplicaCommand.learners:type_name -> keelson.wire.v1.Member
 	1,  // 4: keelson.wire.v1.ReplicaResponse.type:type_name -> keelson.wire.v1.ResponseType
-	7,  // 5: keelson.wire.v1.ReplicaResponse.configuration:type_name -> keelson.wire.v1.Configuration
+	8,  // 5: keelson.wire.v1.ReplicaResponse.configuration:type_name -> keelson.wire.v1.Configuration
 	4,  // 6: keelson.wire.v1.ReplicaResponse.followers:type_name -> keelson.wire.v1.FollowerStatus
-	8,  // 7: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
+	9,  // 7: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
 	2,  // 8: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
 	3,  // 9: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 10: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
+	3,  // 11: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_command_proto_init() }
@@ -844,7 +936,7 @@ func file_keelson_wire_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_command_proto_rawDesc), len(file_keelson_wire_v1_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

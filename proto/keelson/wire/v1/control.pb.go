@@ -31,6 +31,9 @@ type ControlMessage struct {
 	NodeId uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Set if the sender is a manager member.
 	Manager *ManagerHeader `protobuf:"bytes,3,opt,name=manager,proto3" json:"manager,omitempty"`
+	// Between a node and a member: the node's process that sends the message or is to receive it. A copied directory
+	// gives two processes one node ID. 0 if it is unknown.
+	Incarnation uint64 `protobuf:"fixed64,40,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The version that the sender knows. The receiver stores a higher one before it acts on the message.
 	ClusterVersion uint32 `protobuf:"varint,30,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Node to manager.
@@ -107,6 +110,13 @@ func (x *ControlMessage) GetManager() *ManagerHeader {
 		return x.Manager
 	}
 	return nil
+}
+
+func (x *ControlMessage) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 func (x *ControlMessage) GetClusterVersion() uint32 {
@@ -652,12 +662,13 @@ var File_keelson_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/command.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xec\b\n" +
+	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/command.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x8e\t\n" +
 	"\x0eControlMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x128\n" +
-	"\amanager\x18\x03 \x01(\v2\x1e.keelson.wire.v1.ManagerHeaderR\amanager\x12'\n" +
+	"\amanager\x18\x03 \x01(\v2\x1e.keelson.wire.v1.ManagerHeaderR\amanager\x12 \n" +
+	"\vincarnation\x18( \x01(\x06R\vincarnation\x12'\n" +
 	"\x0fcluster_version\x18\x1e \x01(\rR\x0eclusterVersion\x128\n" +
 	"\theartbeat\x18\x04 \x01(\v2\x1a.keelson.wire.v1.HeartbeatR\theartbeat\x12N\n" +
 	"\x11replica_responses\x18\x05 \x01(\v2!.keelson.wire.v1.ReplicaResponsesR\x10replicaResponses\x128\n" +

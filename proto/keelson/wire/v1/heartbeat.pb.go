@@ -107,6 +107,14 @@ type Heartbeat struct {
 	SoftwareVersion string   `protobuf:"bytes,18,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	// Conditions on the node that the status should show, one sentence each.
 	Warnings []string `protobuf:"bytes,19,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The latest processes that were activated on this directory's store. Empty if the store does not record them.
+	ActivatedIncarnations []uint64 `protobuf:"fixed64,40,rep,packed,name=activated_incarnations,json=activatedIncarnations,proto3" json:"activated_incarnations,omitempty"`
+	// Rises with each heartbeat of the process.
+	Sequence uint64 `protobuf:"varint,41,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The node has not been ready in this process, and needs HeartbeatResponse.unready_reason.
+	AwaitsReadiness bool `protobuf:"varint,42,opt,name=awaits_readiness,json=awaitsReadiness,proto3" json:"awaits_readiness,omitempty"`
+	// A stopping node on which a quorum depends also waits for voters that are down.
+	AwaitsDownVoters bool `protobuf:"varint,43,opt,name=awaits_down_voters,json=awaitsDownVoters,proto3" json:"awaits_down_voters,omitempty"`
 	// The highest cluster version that the process supports.
 	MaxClusterVersion uint32 `protobuf:"varint,20,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -276,6 +284,34 @@ func (x *Heartbeat) GetWarnings() []string {
 	return nil
 }
 
+func (x *Heartbeat) GetActivatedIncarnations() []uint64 {
+	if x != nil {
+		return x.ActivatedIncarnations
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetAwaitsReadiness() bool {
+	if x != nil {
+		return x.AwaitsReadiness
+	}
+	return false
+}
+
+func (x *Heartbeat) GetAwaitsDownVoters() bool {
+	if x != nil {
+		return x.AwaitsDownVoters
+	}
+	return false
+}
+
 func (x *Heartbeat) GetMaxClusterVersion() uint32 {
 	if x != nil {
 		return x.MaxClusterVersion
@@ -291,12 +327,20 @@ type HeartbeatResponse struct {
 	Incarnation uint64    `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Admission   Admission `protobuf:"varint,4,opt,name=admission,proto3,enum=keelson.wire.v1.Admission" json:"admission,omitempty"`
 	Error       string    `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	// Retired stores that no configuration lists any longer. The node deletes their data.
+	// Sent by release 0.1.0, which does not check that the data is redundant. The node ignores it.
 	DeletableStores []uint64 `protobuf:"fixed64,6,rep,packed,name=deletable_stores,json=deletableStores,proto3" json:"deletable_stores,omitempty"`
 	// A stopping node may exit: it is the primary of nothing that can move.
 	HandoverComplete bool `protobuf:"varint,7,opt,name=handover_complete,json=handoverComplete,proto3" json:"handover_complete,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sequence of the Heartbeat that this answers.
+	Sequence uint64 `protobuf:"varint,40,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Quarantined stores to delete. The node ignores them unless this answers its latest heartbeat.
+	ObsoleteStores []uint64 `protobuf:"fixed64,41,rep,packed,name=obsolete_stores,json=obsoleteStores,proto3" json:"obsolete_stores,omitempty"`
+	// Why no other node may be stopped yet on account of this one, or empty.
+	UnreadyReason string `protobuf:"bytes,42,opt,name=unready_reason,json=unreadyReason,proto3" json:"unready_reason,omitempty"`
+	// Why a quorum needs this stopping node, or empty.
+	StopBlocker   string `protobuf:"bytes,43,opt,name=stop_blocker,json=stopBlocker,proto3" json:"stop_blocker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -378,11 +422,39 @@ func (x *HeartbeatResponse) GetHandoverComplete() bool {
 	return false
 }
 
+func (x *HeartbeatResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetObsoleteStores() []uint64 {
+	if x != nil {
+		return x.ObsoleteStores
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetUnreadyReason() string {
+	if x != nil {
+		return x.UnreadyReason
+	}
+	return ""
+}
+
+func (x *HeartbeatResponse) GetStopBlocker() string {
+	if x != nil {
+		return x.StopBlocker
+	}
+	return ""
+}
+
 var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\"\x90\x05\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\"\xbc\x06\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -407,8 +479,12 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"used_bytes\x18\x10 \x01(\x04R\tusedBytes\x12%\n" +
 	"\x0eretired_stores\x18\x11 \x03(\x06R\rretiredStores\x12)\n" +
 	"\x10software_version\x18\x12 \x01(\tR\x0fsoftwareVersion\x12\x1a\n" +
-	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x12.\n" +
-	"\x13max_cluster_version\x18\x14 \x01(\rR\x11maxClusterVersion\"\x9c\x02\n" +
+	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x125\n" +
+	"\x16activated_incarnations\x18( \x03(\x06R\x15activatedIncarnations\x12\x1a\n" +
+	"\bsequence\x18) \x01(\x04R\bsequence\x12)\n" +
+	"\x10awaits_readiness\x18* \x01(\bR\x0fawaitsReadiness\x12,\n" +
+	"\x12awaits_down_voters\x18+ \x01(\bR\x10awaitsDownVoters\x12.\n" +
+	"\x13max_cluster_version\x18\x14 \x01(\rR\x11maxClusterVersion\"\xab\x03\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -419,7 +495,11 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\tadmission\x18\x04 \x01(\x0e2\x1a.keelson.wire.v1.AdmissionR\tadmission\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12)\n" +
 	"\x10deletable_stores\x18\x06 \x03(\x06R\x0fdeletableStores\x12+\n" +
-	"\x11handover_complete\x18\a \x01(\bR\x10handoverComplete*n\n" +
+	"\x11handover_complete\x18\a \x01(\bR\x10handoverComplete\x12\x1a\n" +
+	"\bsequence\x18( \x01(\x04R\bsequence\x12'\n" +
+	"\x0fobsolete_stores\x18) \x03(\x06R\x0eobsoleteStores\x12%\n" +
+	"\x0eunready_reason\x18* \x01(\tR\runreadyReason\x12!\n" +
+	"\fstop_blocker\x18+ \x01(\tR\vstopBlocker*n\n" +
 	"\tAdmission\x12\x15\n" +
 	"\x11ADMISSION_PENDING\x10\x00\x12\x16\n" +
 	"\x12ADMISSION_ADMITTED\x10\x01\x12\x1b\n" +

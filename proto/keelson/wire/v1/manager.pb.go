@@ -235,8 +235,11 @@ type NodeRecord struct {
 	Down          bool      `protobuf:"varint,12,opt,name=down,proto3" json:"down,omitempty"`
 	// The latest processes that were admitted before incarnation.
 	EarlierIncarnations []uint64 `protobuf:"fixed64,13,rep,packed,name=earlier_incarnations,json=earlierIncarnations,proto3" json:"earlier_incarnations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The current store and the former ones that may return. retired_stores lists the former ones too; one without a
+	// history cannot be compared with its high-water mark, and is never admitted again.
+	StoreHistories []*StoreHistory `protobuf:"bytes,40,rep,name=store_histories,json=storeHistories,proto3" json:"store_histories,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -360,6 +363,93 @@ func (x *NodeRecord) GetEarlierIncarnations() []uint64 {
 	return nil
 }
 
+func (x *NodeRecord) GetStoreHistories() []*StoreHistory {
+	if x != nil {
+		return x.StoreHistories
+	}
+	return nil
+}
+
+// StoreHistory is what a directory must hold to continue under a store ID.
+type StoreHistory struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The latest process that was active on the store, and its address. Positions alone cannot order two copies of a
+	// directory that have both been written.
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Address     string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// Another store has taken over the node's name, when this one's high-water mark was final_mark.
+	Former        bool   `protobuf:"varint,4,opt,name=former,proto3" json:"former,omitempty"`
+	FinalMark     uint64 `protobuf:"varint,5,opt,name=final_mark,json=finalMark,proto3" json:"final_mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreHistory) Reset() {
+	*x = StoreHistory{}
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreHistory) ProtoMessage() {}
+
+func (x *StoreHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreHistory.ProtoReflect.Descriptor instead.
+func (*StoreHistory) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoreHistory) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *StoreHistory) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *StoreHistory) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *StoreHistory) GetFormer() bool {
+	if x != nil {
+		return x.Former
+	}
+	return false
+}
+
+func (x *StoreHistory) GetFinalMark() uint64 {
+	if x != nil {
+		return x.FinalMark
+	}
+	return 0
+}
+
 type StoreMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -371,7 +461,7 @@ type StoreMark struct {
 
 func (x *StoreMark) Reset() {
 	*x = StoreMark{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +473,7 @@ func (x *StoreMark) String() string {
 func (*StoreMark) ProtoMessage() {}
 
 func (x *StoreMark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +486,7 @@ func (x *StoreMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreMark.ProtoReflect.Descriptor instead.
 func (*StoreMark) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreMark) GetNodeId() uint64 {
@@ -432,7 +522,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +534,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +547,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TableRecord) GetTable() *Table {
@@ -502,7 +592,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +604,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +617,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionRecord) GetPartition() uint64 {
@@ -643,7 +733,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	" \x01(\x04R\tcopyCount\x12,\n" +
 	"\x12node_failure_count\x18\f \x01(\x04R\x10nodeFailureCount\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
-	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\"\x8c\x03\n" +
+	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\"\xd4\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -659,7 +749,15 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	" \x01(\x0e2\x1a.keelson.wire.v1.DrainModeR\x05drain\x12\x18\n" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x12\n" +
 	"\x04down\x18\f \x01(\bR\x04down\x121\n" +
-	"\x14earlier_incarnations\x18\r \x03(\x06R\x13earlierIncarnations\"[\n" +
+	"\x14earlier_incarnations\x18\r \x03(\x06R\x13earlierIncarnations\x12F\n" +
+	"\x0fstore_histories\x18( \x03(\v2\x1d.keelson.wire.v1.StoreHistoryR\x0estoreHistories\"\x9c\x01\n" +
+	"\fStoreHistory\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06former\x18\x04 \x01(\bR\x06former\x12\x1d\n" +
+	"\n" +
+	"final_mark\x18\x05 \x01(\x04R\tfinalMark\"[\n" +
 	"\tStoreMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
@@ -702,32 +800,34 @@ func file_keelson_wire_v1_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(DrainMode)(0),          // 0: keelson.wire.v1.DrainMode
 	(*ManagerCommand)(nil),  // 1: keelson.wire.v1.ManagerCommand
 	(*NodeRecord)(nil),      // 2: keelson.wire.v1.NodeRecord
-	(*StoreMark)(nil),       // 3: keelson.wire.v1.StoreMark
-	(*TableRecord)(nil),     // 4: keelson.wire.v1.TableRecord
-	(*PartitionRecord)(nil), // 5: keelson.wire.v1.PartitionRecord
-	(*Table)(nil),           // 6: keelson.wire.v1.Table
-	(*Member)(nil),          // 7: keelson.wire.v1.Member
+	(*StoreHistory)(nil),    // 3: keelson.wire.v1.StoreHistory
+	(*StoreMark)(nil),       // 4: keelson.wire.v1.StoreMark
+	(*TableRecord)(nil),     // 5: keelson.wire.v1.TableRecord
+	(*PartitionRecord)(nil), // 6: keelson.wire.v1.PartitionRecord
+	(*Table)(nil),           // 7: keelson.wire.v1.Table
+	(*Member)(nil),          // 8: keelson.wire.v1.Member
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
-	2, // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
-	3, // 1: keelson.wire.v1.ManagerCommand.marks:type_name -> keelson.wire.v1.StoreMark
-	4, // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
-	5, // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
-	0, // 4: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
-	6, // 5: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	7, // 6: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	7, // 7: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	7, // 8: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
+	4,  // 1: keelson.wire.v1.ManagerCommand.marks:type_name -> keelson.wire.v1.StoreMark
+	5,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
+	6,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
+	0,  // 4: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
+	3,  // 5: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
+	7,  // 6: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	8,  // 7: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	8,  // 8: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	8,  // 9: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -743,7 +843,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_manager_proto_rawDesc), len(file_keelson_wire_v1_manager_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
