@@ -68,6 +68,11 @@ func (a Admin) RemoveNode(ctx context.Context, request *keelsonv1.RemoveNodeRequ
 	return invokeMethod[keelsonv1.RemoveNodeResponse](ctx, a.client, destination{}, "RemoveNode", request)
 }
 
+// AcceptTime calls AdminService.AcceptTime.
+func (a Admin) AcceptTime(ctx context.Context, request *keelsonv1.AcceptTimeRequest) (*keelsonv1.AcceptTimeResponse, error) {
+	return invokeMethod[keelsonv1.AcceptTimeResponse](ctx, a.client, destination{}, "AcceptTime", request)
+}
+
 // FinalizeUpgrade calls AdminService.FinalizeUpgrade.
 func (a Admin) FinalizeUpgrade(ctx context.Context, request *keelsonv1.FinalizeUpgradeRequest) (*keelsonv1.FinalizeUpgradeResponse, error) {
 	return invokeMethod[keelsonv1.FinalizeUpgradeResponse](ctx, a.client, destination{}, "FinalizeUpgrade", request)

@@ -66,9 +66,14 @@ func (c *Client) RetryWorkflow(ctx context.Context, request *keelsonv1.RetryRequ
 	return invokeMethod[keelsonv1.RetryResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "Retry", request)
 }
 
-// CancelWorkflow fences a workflow's activation and discards its inbox and timers.
+// CancelWorkflow fences a workflow's activation, discards its timers and turns its pending messages into dead letters.
 func (c *Client) CancelWorkflow(ctx context.Context, request *keelsonv1.CancelRequest) (*keelsonv1.CancelResponse, error) {
 	return invokeMethod[keelsonv1.CancelResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "Cancel", request)
+}
+
+// DeleteDeadLetters deletes dead letters that DescribeWorkflow has listed.
+func (c *Client) DeleteDeadLetters(ctx context.Context, request *keelsonv1.DeleteDeadLettersRequest) (*keelsonv1.DeleteDeadLettersResponse, error) {
+	return invokeMethod[keelsonv1.DeleteDeadLettersResponse](ctx, c, c.locateWorkflow(request.Table, request.Id), "DeleteDeadLetters", request)
 }
 
 // ListWorkflows returns one page of a table's workflows. It visits partitions until the page has request.Limit

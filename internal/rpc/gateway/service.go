@@ -190,3 +190,7 @@ func (g *gateway) Retry(ctx context.Context, request *keelsonv1.RetryRequest) (*
 func (g *gateway) Cancel(ctx context.Context, request *keelsonv1.CancelRequest) (*keelsonv1.CancelResponse, error) {
 	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Cancel", request.Table), request, (*client.Client).CancelWorkflow)
 }
+
+func (g *gateway) DeleteDeadLetters(ctx context.Context, request *keelsonv1.DeleteDeadLettersRequest) (*keelsonv1.DeleteDeadLettersResponse, error) {
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "DeleteDeadLetters", request.Table), request, (*client.Client).DeleteDeadLetters)
+}

@@ -157,9 +157,13 @@ type GetStatusResponse struct {
 	// The version of the formats that the cluster writes. FinalizeUpgrade raises it.
 	ClusterVersion uint32 `protobuf:"varint,23,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The manager members are empty, and no node of an existing cluster has contacted them. See InitCluster.
-	InitRequired  bool `protobuf:"varint,30,opt,name=init_required,json=initRequired,proto3" json:"init_required,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InitRequired bool `protobuf:"varint,30,opt,name=init_required,json=initRequired,proto3" json:"init_required,omitempty"`
+	// Unix microseconds. 0 while a majority of the nodes have yet to report a clock.
+	ClusterTime int64 `protobuf:"varint,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	// The median of the nodes' wall clocks minus the cluster's time, while that step waits to be accepted. Otherwise 0.
+	PendingClockStepSeconds float64 `protobuf:"fixed64,41,opt,name=pending_clock_step_seconds,json=pendingClockStepSeconds,proto3" json:"pending_clock_step_seconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -358,6 +362,20 @@ func (x *GetStatusResponse) GetInitRequired() bool {
 		return x.InitRequired
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetClusterTime() int64 {
+	if x != nil {
+		return x.ClusterTime
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetPendingClockStepSeconds() float64 {
+	if x != nil {
+		return x.PendingClockStepSeconds
+	}
+	return 0
 }
 
 type GetPartitionMapRequest struct {
@@ -1747,6 +1765,87 @@ func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
+type AcceptTimeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptTimeRequest) Reset() {
+	*x = AcceptTimeRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptTimeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptTimeRequest) ProtoMessage() {}
+
+func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptTimeRequest.ProtoReflect.Descriptor instead.
+func (*AcceptTimeRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+type AcceptTimeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The change of the cluster's time. Negative if it moved back.
+	StepSeconds   float64 `protobuf:"fixed64,1,opt,name=step_seconds,json=stepSeconds,proto3" json:"step_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptTimeResponse) Reset() {
+	*x = AcceptTimeResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptTimeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptTimeResponse) ProtoMessage() {}
+
+func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptTimeResponse.ProtoReflect.Descriptor instead.
+func (*AcceptTimeResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AcceptTimeResponse) GetStepSeconds() float64 {
+	if x != nil {
+		return x.StepSeconds
+	}
+	return 0
+}
+
 type FinalizeUpgradeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1755,7 +1854,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1866,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1879,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -1792,7 +1891,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1903,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1916,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -1839,7 +1938,7 @@ type PlanUpgradeRequest struct {
 
 func (x *PlanUpgradeRequest) Reset() {
 	*x = PlanUpgradeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1950,7 @@ func (x *PlanUpgradeRequest) String() string {
 func (*PlanUpgradeRequest) ProtoMessage() {}
 
 func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1963,7 @@ func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PlanUpgradeRequest) GetBatchPercent() uint32 {
@@ -1890,7 +1989,7 @@ type UpgradeBatch struct {
 
 func (x *UpgradeBatch) Reset() {
 	*x = UpgradeBatch{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2001,7 @@ func (x *UpgradeBatch) String() string {
 func (*UpgradeBatch) ProtoMessage() {}
 
 func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2014,7 @@ func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeBatch.ProtoReflect.Descriptor instead.
 func (*UpgradeBatch) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UpgradeBatch) GetNodes() []string {
@@ -1937,7 +2036,7 @@ type PlanUpgradeResponse struct {
 
 func (x *PlanUpgradeResponse) Reset() {
 	*x = PlanUpgradeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2048,7 @@ func (x *PlanUpgradeResponse) String() string {
 func (*PlanUpgradeResponse) ProtoMessage() {}
 
 func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2061,7 @@ func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PlanUpgradeResponse) GetBatches() []*UpgradeBatch {
@@ -1991,7 +2090,7 @@ type DescribePartitionRequest struct {
 
 func (x *DescribePartitionRequest) Reset() {
 	*x = DescribePartitionRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2102,7 @@ func (x *DescribePartitionRequest) String() string {
 func (*DescribePartitionRequest) ProtoMessage() {}
 
 func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2115,7 @@ func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DescribePartitionRequest) GetTable() string {
@@ -2063,7 +2162,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2174,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2187,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplicaInfo) GetNode() string {
@@ -2190,7 +2289,7 @@ type DescribePartitionResponse struct {
 
 func (x *DescribePartitionResponse) Reset() {
 	*x = DescribePartitionResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2301,7 @@ func (x *DescribePartitionResponse) String() string {
 func (*DescribePartitionResponse) ProtoMessage() {}
 
 func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2314,7 @@ func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionResponse.ProtoReflect.Descriptor instead.
 func (*DescribePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DescribePartitionResponse) GetTable() string {
@@ -2307,7 +2406,7 @@ type MovePrimaryRequest struct {
 
 func (x *MovePrimaryRequest) Reset() {
 	*x = MovePrimaryRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2418,7 @@ func (x *MovePrimaryRequest) String() string {
 func (*MovePrimaryRequest) ProtoMessage() {}
 
 func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2431,7 @@ func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryRequest.ProtoReflect.Descriptor instead.
 func (*MovePrimaryRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MovePrimaryRequest) GetTable() string {
@@ -2365,7 +2464,7 @@ type MovePrimaryResponse struct {
 
 func (x *MovePrimaryResponse) Reset() {
 	*x = MovePrimaryResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2476,7 @@ func (x *MovePrimaryResponse) String() string {
 func (*MovePrimaryResponse) ProtoMessage() {}
 
 func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2489,7 @@ func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryResponse.ProtoReflect.Descriptor instead.
 func (*MovePrimaryResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MovePrimaryResponse) GetNumber() string {
@@ -2414,7 +2513,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2525,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2538,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ForceRecoverRequest) GetTable() string {
@@ -2485,7 +2584,7 @@ type ForceRecoverResponse struct {
 
 func (x *ForceRecoverResponse) Reset() {
 	*x = ForceRecoverResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2596,7 @@ func (x *ForceRecoverResponse) String() string {
 func (*ForceRecoverResponse) ProtoMessage() {}
 
 func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2609,7 @@ func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ForceRecoverResponse) GetSurvivingNodes() []string {
@@ -2556,7 +2655,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2667,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2680,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type InitClusterResponse struct {
@@ -2594,7 +2693,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2705,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2718,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -2642,7 +2741,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2753,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2766,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ManagerInfo) GetAddress() string {
@@ -2713,7 +2812,7 @@ type ListManagersRequest struct {
 
 func (x *ListManagersRequest) Reset() {
 	*x = ListManagersRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2824,7 @@ func (x *ListManagersRequest) String() string {
 func (*ListManagersRequest) ProtoMessage() {}
 
 func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2837,7 @@ func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersRequest.ProtoReflect.Descriptor instead.
 func (*ListManagersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type ListManagersResponse struct {
@@ -2750,7 +2849,7 @@ type ListManagersResponse struct {
 
 func (x *ListManagersResponse) Reset() {
 	*x = ListManagersResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +2861,7 @@ func (x *ListManagersResponse) String() string {
 func (*ListManagersResponse) ProtoMessage() {}
 
 func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +2874,7 @@ func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListManagersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListManagersResponse) GetManagers() []*ManagerInfo {
@@ -2794,7 +2893,7 @@ type AddManagerRequest struct {
 
 func (x *AddManagerRequest) Reset() {
 	*x = AddManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2905,7 @@ func (x *AddManagerRequest) String() string {
 func (*AddManagerRequest) ProtoMessage() {}
 
 func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2918,7 @@ func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerRequest.ProtoReflect.Descriptor instead.
 func (*AddManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AddManagerRequest) GetAddress() string {
@@ -2837,7 +2936,7 @@ type AddManagerResponse struct {
 
 func (x *AddManagerResponse) Reset() {
 	*x = AddManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2948,7 @@ func (x *AddManagerResponse) String() string {
 func (*AddManagerResponse) ProtoMessage() {}
 
 func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2961,7 @@ func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerResponse.ProtoReflect.Descriptor instead.
 func (*AddManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type RemoveManagerRequest struct {
@@ -2874,7 +2973,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +2985,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +2998,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveManagerRequest) GetAddress() string {
@@ -2917,7 +3016,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3028,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3041,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type RebuildManagerRequest struct {
@@ -2953,7 +3052,7 @@ type RebuildManagerRequest struct {
 
 func (x *RebuildManagerRequest) Reset() {
 	*x = RebuildManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3064,7 @@ func (x *RebuildManagerRequest) String() string {
 func (*RebuildManagerRequest) ProtoMessage() {}
 
 func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3077,7 @@ func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerRequest.ProtoReflect.Descriptor instead.
 func (*RebuildManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 type RebuildManagerResponse struct {
@@ -2992,7 +3091,7 @@ type RebuildManagerResponse struct {
 
 func (x *RebuildManagerResponse) Reset() {
 	*x = RebuildManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3103,7 @@ func (x *RebuildManagerResponse) String() string {
 func (*RebuildManagerResponse) ProtoMessage() {}
 
 func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3116,7 @@ func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerResponse.ProtoReflect.Descriptor instead.
 func (*RebuildManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RebuildManagerResponse) GetGeneration() string {
@@ -3040,7 +3139,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\x85\b\n" +
+	"\x10GetStatusRequest\"\xe5\b\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -3072,7 +3171,9 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x16seconds_since_failover\x18\x15 \x01(\x01R\x14secondsSinceFailover\x12.\n" +
 	"\x13node_failures_total\x18\x16 \x01(\x04R\x11nodeFailuresTotal\x12'\n" +
 	"\x0fcluster_version\x18\x17 \x01(\rR\x0eclusterVersion\x12#\n" +
-	"\rinit_required\x18\x1e \x01(\bR\finitRequired\".\n" +
+	"\rinit_required\x18\x1e \x01(\bR\finitRequired\x12!\n" +
+	"\fcluster_time\x18( \x01(\x03R\vclusterTime\x12;\n" +
+	"\x1apending_clock_step_seconds\x18) \x01(\x01R\x17pendingClockStepSeconds\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +
 	"\x17GetPartitionMapResponse\x12\x16\n" +
@@ -3165,7 +3266,10 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x14\n" +
-	"\x12RemoveNodeResponse\"\x18\n" +
+	"\x12RemoveNodeResponse\"\x13\n" +
+	"\x11AcceptTimeRequest\"7\n" +
+	"\x12AcceptTimeResponse\x12!\n" +
+	"\fstep_seconds\x18\x01 \x01(\x01R\vstepSeconds\"\x18\n" +
 	"\x16FinalizeUpgradeRequest\"B\n" +
 	"\x17FinalizeUpgradeResponse\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\"`\n" +
@@ -3263,7 +3367,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xc5\r\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\x92\x0e\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
@@ -3279,7 +3383,9 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"RemoveNode\x12\x1d.keelson.v1.RemoveNodeRequest\x1a\x1e.keelson.v1.RemoveNodeResponse\x12N\n" +
 	"\vPlanUpgrade\x12\x1e.keelson.v1.PlanUpgradeRequest\x1a\x1f.keelson.v1.PlanUpgradeResponse\x12Z\n" +
-	"\x0fFinalizeUpgrade\x12\".keelson.v1.FinalizeUpgradeRequest\x1a#.keelson.v1.FinalizeUpgradeResponse\x12`\n" +
+	"\x0fFinalizeUpgrade\x12\".keelson.v1.FinalizeUpgradeRequest\x1a#.keelson.v1.FinalizeUpgradeResponse\x12K\n" +
+	"\n" +
+	"AcceptTime\x12\x1d.keelson.v1.AcceptTimeRequest\x1a\x1e.keelson.v1.AcceptTimeResponse\x12`\n" +
 	"\x11DescribePartition\x12$.keelson.v1.DescribePartitionRequest\x1a%.keelson.v1.DescribePartitionResponse\x12N\n" +
 	"\vMovePrimary\x12\x1e.keelson.v1.MovePrimaryRequest\x1a\x1f.keelson.v1.MovePrimaryResponse\x12Q\n" +
 	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12N\n" +
@@ -3303,7 +3409,7 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
@@ -3332,29 +3438,31 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*UndrainNodeResponse)(nil),       // 24: keelson.v1.UndrainNodeResponse
 	(*RemoveNodeRequest)(nil),         // 25: keelson.v1.RemoveNodeRequest
 	(*RemoveNodeResponse)(nil),        // 26: keelson.v1.RemoveNodeResponse
-	(*FinalizeUpgradeRequest)(nil),    // 27: keelson.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 28: keelson.v1.FinalizeUpgradeResponse
-	(*PlanUpgradeRequest)(nil),        // 29: keelson.v1.PlanUpgradeRequest
-	(*UpgradeBatch)(nil),              // 30: keelson.v1.UpgradeBatch
-	(*PlanUpgradeResponse)(nil),       // 31: keelson.v1.PlanUpgradeResponse
-	(*DescribePartitionRequest)(nil),  // 32: keelson.v1.DescribePartitionRequest
-	(*ReplicaInfo)(nil),               // 33: keelson.v1.ReplicaInfo
-	(*DescribePartitionResponse)(nil), // 34: keelson.v1.DescribePartitionResponse
-	(*MovePrimaryRequest)(nil),        // 35: keelson.v1.MovePrimaryRequest
-	(*MovePrimaryResponse)(nil),       // 36: keelson.v1.MovePrimaryResponse
-	(*ForceRecoverRequest)(nil),       // 37: keelson.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),      // 38: keelson.v1.ForceRecoverResponse
-	(*InitClusterRequest)(nil),        // 39: keelson.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),       // 40: keelson.v1.InitClusterResponse
-	(*ManagerInfo)(nil),               // 41: keelson.v1.ManagerInfo
-	(*ListManagersRequest)(nil),       // 42: keelson.v1.ListManagersRequest
-	(*ListManagersResponse)(nil),      // 43: keelson.v1.ListManagersResponse
-	(*AddManagerRequest)(nil),         // 44: keelson.v1.AddManagerRequest
-	(*AddManagerResponse)(nil),        // 45: keelson.v1.AddManagerResponse
-	(*RemoveManagerRequest)(nil),      // 46: keelson.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),     // 47: keelson.v1.RemoveManagerResponse
-	(*RebuildManagerRequest)(nil),     // 48: keelson.v1.RebuildManagerRequest
-	(*RebuildManagerResponse)(nil),    // 49: keelson.v1.RebuildManagerResponse
+	(*AcceptTimeRequest)(nil),         // 27: keelson.v1.AcceptTimeRequest
+	(*AcceptTimeResponse)(nil),        // 28: keelson.v1.AcceptTimeResponse
+	(*FinalizeUpgradeRequest)(nil),    // 29: keelson.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 30: keelson.v1.FinalizeUpgradeResponse
+	(*PlanUpgradeRequest)(nil),        // 31: keelson.v1.PlanUpgradeRequest
+	(*UpgradeBatch)(nil),              // 32: keelson.v1.UpgradeBatch
+	(*PlanUpgradeResponse)(nil),       // 33: keelson.v1.PlanUpgradeResponse
+	(*DescribePartitionRequest)(nil),  // 34: keelson.v1.DescribePartitionRequest
+	(*ReplicaInfo)(nil),               // 35: keelson.v1.ReplicaInfo
+	(*DescribePartitionResponse)(nil), // 36: keelson.v1.DescribePartitionResponse
+	(*MovePrimaryRequest)(nil),        // 37: keelson.v1.MovePrimaryRequest
+	(*MovePrimaryResponse)(nil),       // 38: keelson.v1.MovePrimaryResponse
+	(*ForceRecoverRequest)(nil),       // 39: keelson.v1.ForceRecoverRequest
+	(*ForceRecoverResponse)(nil),      // 40: keelson.v1.ForceRecoverResponse
+	(*InitClusterRequest)(nil),        // 41: keelson.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),       // 42: keelson.v1.InitClusterResponse
+	(*ManagerInfo)(nil),               // 43: keelson.v1.ManagerInfo
+	(*ListManagersRequest)(nil),       // 44: keelson.v1.ListManagersRequest
+	(*ListManagersResponse)(nil),      // 45: keelson.v1.ListManagersResponse
+	(*AddManagerRequest)(nil),         // 46: keelson.v1.AddManagerRequest
+	(*AddManagerResponse)(nil),        // 47: keelson.v1.AddManagerResponse
+	(*RemoveManagerRequest)(nil),      // 48: keelson.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),     // 49: keelson.v1.RemoveManagerResponse
+	(*RebuildManagerRequest)(nil),     // 50: keelson.v1.RebuildManagerRequest
+	(*RebuildManagerResponse)(nil),    // 51: keelson.v1.RebuildManagerResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
@@ -3363,12 +3471,12 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	9,  // 3: keelson.v1.ListTablesResponse.tables:type_name -> keelson.v1.TableInfo
 	9,  // 4: keelson.v1.SetReplicasResponse.table:type_name -> keelson.v1.TableInfo
 	18, // 5: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
-	30, // 6: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
+	32, // 6: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
 	0,  // 7: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
-	33, // 8: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
+	35, // 8: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
 	7,  // 9: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
 	8,  // 10: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	41, // 11: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	43, // 11: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
 	1,  // 12: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
 	3,  // 13: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
 	5,  // 14: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
@@ -3380,39 +3488,41 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	21, // 20: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
 	23, // 21: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
 	25, // 22: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	29, // 23: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	27, // 24: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	32, // 25: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	35, // 26: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	37, // 27: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	39, // 28: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	42, // 29: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	44, // 30: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	46, // 31: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	48, // 32: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	2,  // 33: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 34: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 35: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 36: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 37: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 38: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 39: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	20, // 40: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	22, // 41: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	24, // 42: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	26, // 43: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	31, // 44: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	28, // 45: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	34, // 46: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	36, // 47: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	38, // 48: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	40, // 49: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	43, // 50: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	45, // 51: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	47, // 52: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	49, // 53: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	33, // [33:54] is the sub-list for method output_type
-	12, // [12:33] is the sub-list for method input_type
+	31, // 23: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	29, // 24: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	27, // 25: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	34, // 26: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	37, // 27: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	39, // 28: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	41, // 29: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	44, // 30: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	46, // 31: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	48, // 32: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	50, // 33: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	2,  // 34: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	4,  // 35: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 36: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 37: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 38: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 39: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 40: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	20, // 41: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	22, // 42: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	24, // 43: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	26, // 44: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	33, // 45: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	30, // 46: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	28, // 47: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	36, // 48: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	38, // 49: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	40, // 50: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	42, // 51: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	45, // 52: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	47, // 53: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	49, // 54: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	51, // 55: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	34, // [34:56] is the sub-list for method output_type
+	12, // [12:34] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -3429,7 +3539,7 @@ func file_keelson_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -77,7 +77,7 @@ type Disposition int32
 
 const (
 	Disposition_DISPOSITION_CONTINUE Disposition = 0
-	// Keeps the state, discards the timers and the inbox, and refuses later changes.
+	// Keeps the state, discards the timers, turns pending messages into dead letters, and refuses later changes.
 	Disposition_DISPOSITION_COMPLETE Disposition = 1
 	// Deletes the state and the timers. A later message creates the workflow again.
 	Disposition_DISPOSITION_DELETE Disposition = 2
@@ -637,14 +637,16 @@ type Task struct {
 	State []byte `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
 	// The number of earlier steps that changed something.
 	StepCount uint64 `protobuf:"varint,9,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
-	// The partition time in Unix microseconds.
+	// The cluster's time in Unix microseconds.
 	Time int64 `protobuf:"fixed64,10,opt,name=time,proto3" json:"time,omitempty"`
 	// The number of consecutive failed attempts before this one.
 	FailureCount  uint32 `protobuf:"varint,11,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	StepRequestId uint64 `protobuf:"varint,12,opt,name=step_request_id,json=stepRequestId,proto3" json:"step_request_id,omitempty"`
 	Table         string `protobuf:"bytes,13,opt,name=table,proto3" json:"table,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node applies Effect.business_key. Otherwise the worker must fail a step that sets one.
+	AcceptsBusinessKeys bool `protobuf:"varint,14,opt,name=accepts_business_keys,json=acceptsBusinessKeys,proto3" json:"accepts_business_keys,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -768,6 +770,13 @@ func (x *Task) GetTable() string {
 	return ""
 }
 
+func (x *Task) GetAcceptsBusinessKeys() bool {
+	if x != nil {
+		return x.AcceptsBusinessKeys
+	}
+	return false
+}
+
 // TaskResult is committed as one log entry, or not at all.
 type TaskResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -886,7 +895,7 @@ type TimerChange struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Cancel bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	// The partition time in Unix microseconds.
+	// The cluster's time in Unix microseconds.
 	DueTime       int64  `protobuf:"fixed64,3,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
 	Method        string `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
 	Input         []byte `protobuf:"bytes,5,opt,name=input,proto3" json:"input,omitempty"`
@@ -961,13 +970,15 @@ func (x *TimerChange) GetInput() []byte {
 
 // Effect is a payload for a sink, or, if sink is empty, a message for a workflow in the same table.
 type Effect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sink          string                 `protobuf:"bytes,1,opt,name=sink,proto3" json:"sink,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	WorkflowType  string                 `protobuf:"bytes,3,opt,name=workflow_type,json=workflowType,proto3" json:"workflow_type,omitempty"`
-	WorkflowId    string                 `protobuf:"bytes,4,opt,name=workflow_id,json=workflowId,proto3" json:"workflow_id,omitempty"`
-	Method        string                 `protobuf:"bytes,5,opt,name=method,proto3" json:"method,omitempty"`
-	DelayMs       uint64                 `protobuf:"varint,6,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Sink         string                 `protobuf:"bytes,1,opt,name=sink,proto3" json:"sink,omitempty"`
+	Payload      []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	WorkflowType string                 `protobuf:"bytes,3,opt,name=workflow_type,json=workflowType,proto3" json:"workflow_type,omitempty"`
+	WorkflowId   string                 `protobuf:"bytes,4,opt,name=workflow_id,json=workflowId,proto3" json:"workflow_id,omitempty"`
+	Method       string                 `protobuf:"bytes,5,opt,name=method,proto3" json:"method,omitempty"`
+	DelayMs      uint64                 `protobuf:"varint,6,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// Optional, for a sink only. All effects of one workflow with one sink and business key have one idempotency key.
+	BusinessKey   string `protobuf:"bytes,7,opt,name=business_key,json=businessKey,proto3" json:"business_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1042,6 +1053,13 @@ func (x *Effect) GetDelayMs() uint64 {
 		return x.DelayMs
 	}
 	return 0
+}
+
+func (x *Effect) GetBusinessKey() string {
+	if x != nil {
+		return x.BusinessKey
+	}
+	return ""
 }
 
 // ItemRead reads items under the workflow ID for a running task. The node ignores table and partition_key. It does
@@ -1550,7 +1568,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelson.v1.NodeAddressR\x05nodes\"J\n" +
 	"\vNodeAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xfc\x02\n" +
+	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xb0\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.keelson.v1.TaskKindR\x04kind\x12\x12\n" +
@@ -1567,7 +1585,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	" \x01(\x10R\x04time\x12#\n" +
 	"\rfailure_count\x18\v \x01(\rR\ffailureCount\x12&\n" +
 	"\x0fstep_request_id\x18\f \x01(\x04R\rstepRequestId\x12\x14\n" +
-	"\x05table\x18\r \x01(\tR\x05table\"\xf4\x02\n" +
+	"\x05table\x18\r \x01(\tR\x05table\x122\n" +
+	"\x15accepts_business_keys\x18\x0e \x01(\bR\x13acceptsBusinessKeys\"\xf4\x02\n" +
 	"\n" +
 	"TaskResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1587,7 +1606,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x19\n" +
 	"\bdue_time\x18\x03 \x01(\x10R\adueTime\x12\x16\n" +
 	"\x06method\x18\x04 \x01(\tR\x06method\x12\x14\n" +
-	"\x05input\x18\x05 \x01(\fR\x05input\"\xaf\x01\n" +
+	"\x05input\x18\x05 \x01(\fR\x05input\"\xd2\x01\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x04sink\x18\x01 \x01(\tR\x04sink\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12#\n" +
@@ -1595,7 +1614,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\vworkflow_id\x18\x04 \x01(\tR\n" +
 	"workflowId\x12\x16\n" +
 	"\x06method\x18\x05 \x01(\tR\x06method\x12\x19\n" +
-	"\bdelay_ms\x18\x06 \x01(\x04R\adelayMs\"\x8a\x01\n" +
+	"\bdelay_ms\x18\x06 \x01(\x04R\adelayMs\x12!\n" +
+	"\fbusiness_key\x18\a \x01(\tR\vbusinessKey\"\x8a\x01\n" +
 	"\bItemRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\atask_id\x18\x02 \x01(\x04R\x06taskId\x12(\n" +

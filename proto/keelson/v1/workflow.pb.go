@@ -344,12 +344,14 @@ func (*SendResponse) Descriptor() ([]byte, []int) {
 }
 
 type DescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Table         string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	// Lists the dead letters that follow the one with this ID.
+	AfterDeadLetterId string `protobuf:"bytes,4,opt,name=after_dead_letter_id,json=afterDeadLetterId,proto3" json:"after_dead_letter_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *DescribeRequest) Reset() {
@@ -403,7 +405,14 @@ func (x *DescribeRequest) GetTable() string {
 	return ""
 }
 
-// DescribeResponse lists at most 100 inbox messages, timers and outboxes each.
+func (x *DescribeRequest) GetAfterDeadLetterId() string {
+	if x != nil {
+		return x.AfterDeadLetterId
+	}
+	return ""
+}
+
+// DescribeResponse lists at most 100 inbox messages, timers, outboxes and dead letters each.
 type DescribeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status WorkflowStatus         `protobuf:"varint,1,opt,name=status,proto3,enum=keelson.v1.WorkflowStatus" json:"status,omitempty"`
@@ -426,7 +435,10 @@ type DescribeResponse struct {
 	// Consecutive failed attempts.
 	FailureCount uint32 `protobuf:"varint,14,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	// The method of the handler that is running now.
-	RunningMethod string `protobuf:"bytes,15,opt,name=running_method,json=runningMethod,proto3" json:"running_method,omitempty"`
+	RunningMethod   string `protobuf:"bytes,15,opt,name=running_method,json=runningMethod,proto3" json:"running_method,omitempty"`
+	DeadLetterCount uint64 `protobuf:"varint,16,opt,name=dead_letter_count,json=deadLetterCount,proto3" json:"dead_letter_count,omitempty"`
+	// The list also ends after 1 MiB of inputs.
+	DeadLetters   []*DeadLetter `protobuf:"bytes,17,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +578,91 @@ func (x *DescribeResponse) GetRunningMethod() string {
 	return ""
 }
 
+func (x *DescribeResponse) GetDeadLetterCount() uint64 {
+	if x != nil {
+		return x.DeadLetterCount
+	}
+	return 0
+}
+
+func (x *DescribeResponse) GetDeadLetters() []*DeadLetter {
+	if x != nil {
+		return x.DeadLetters
+	}
+	return nil
+}
+
+// DeadLetter is an acknowledged message that no handler will receive: its workflow has ended, or an operator skipped it.
+type DeadLetter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Opaque, and unique in the workflow.
+	Id     string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Method string `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
+	Input  []byte `protobuf:"bytes,3,opt,name=input,proto3" json:"input,omitempty"`
+	// The arrival time, or the due time of a delayed message or a timer.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadLetter) Reset() {
+	*x = DeadLetter{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadLetter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadLetter) ProtoMessage() {}
+
+func (x *DeadLetter) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
+func (*DeadLetter) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DeadLetter) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DeadLetter) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *DeadLetter) GetInput() []byte {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+func (x *DeadLetter) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 type PendingMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty unless the message is a timer.
@@ -579,7 +676,7 @@ type PendingMessage struct {
 
 func (x *PendingMessage) Reset() {
 	*x = PendingMessage{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +688,7 @@ func (x *PendingMessage) String() string {
 func (*PendingMessage) ProtoMessage() {}
 
 func (x *PendingMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[6]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +701,7 @@ func (x *PendingMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMessage.ProtoReflect.Descriptor instead.
 func (*PendingMessage) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingMessage) GetTimerName() string {
@@ -643,7 +740,7 @@ type OutboxSummary struct {
 
 func (x *OutboxSummary) Reset() {
 	*x = OutboxSummary{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +752,7 @@ func (x *OutboxSummary) String() string {
 func (*OutboxSummary) ProtoMessage() {}
 
 func (x *OutboxSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[7]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +765,7 @@ func (x *OutboxSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxSummary.ProtoReflect.Descriptor instead.
 func (*OutboxSummary) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutboxSummary) GetSink() string {
@@ -729,7 +826,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +838,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[8]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +851,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRequest) GetTable() string {
@@ -803,7 +900,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +912,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[9]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +925,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListResponse) GetWorkflows() []*WorkflowSummary {
@@ -856,7 +953,7 @@ type WorkflowSummary struct {
 
 func (x *WorkflowSummary) Reset() {
 	*x = WorkflowSummary{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +965,7 @@ func (x *WorkflowSummary) String() string {
 func (*WorkflowSummary) ProtoMessage() {}
 
 func (x *WorkflowSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[10]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +978,7 @@ func (x *WorkflowSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkflowSummary.ProtoReflect.Descriptor instead.
 func (*WorkflowSummary) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WorkflowSummary) GetType() string {
@@ -910,7 +1007,7 @@ type RetryRequest struct {
 	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
-	// Discards the message or timer that failed before the workflow resumes.
+	// Turns the message or timer that failed into a dead letter before the workflow resumes.
 	SkipMessage   bool `protobuf:"varint,4,opt,name=skip_message,json=skipMessage,proto3" json:"skip_message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -918,7 +1015,7 @@ type RetryRequest struct {
 
 func (x *RetryRequest) Reset() {
 	*x = RetryRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1027,7 @@ func (x *RetryRequest) String() string {
 func (*RetryRequest) ProtoMessage() {}
 
 func (x *RetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[11]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1040,7 @@ func (x *RetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
 func (*RetryRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetryRequest) GetType() string {
@@ -982,7 +1079,7 @@ type RetryResponse struct {
 
 func (x *RetryResponse) Reset() {
 	*x = RetryResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1091,7 @@ func (x *RetryResponse) String() string {
 func (*RetryResponse) ProtoMessage() {}
 
 func (x *RetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[12]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1104,7 @@ func (x *RetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
 func (*RetryResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{12}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{13}
 }
 
 type CancelRequest struct {
@@ -1023,7 +1120,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1132,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[13]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1145,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelRequest) GetType() string {
@@ -1087,7 +1184,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1196,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_workflow_proto_msgTypes[14]
+	mi := &file_keelson_v1_workflow_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1209,112 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{15}
+}
+
+type DeleteDeadLettersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Type  string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	// 1 to 100 values of DeadLetter.id. If one does not exist, the call deletes nothing and fails with failed_precondition.
+	DeadLetterIds []string `protobuf:"bytes,4,rep,name=dead_letter_ids,json=deadLetterIds,proto3" json:"dead_letter_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteDeadLettersRequest) Reset() {
+	*x = DeleteDeadLettersRequest{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteDeadLettersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteDeadLettersRequest) ProtoMessage() {}
+
+func (x *DeleteDeadLettersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteDeadLettersRequest.ProtoReflect.Descriptor instead.
+func (*DeleteDeadLettersRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DeleteDeadLettersRequest) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *DeleteDeadLettersRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DeleteDeadLettersRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DeleteDeadLettersRequest) GetDeadLetterIds() []string {
+	if x != nil {
+		return x.DeadLetterIds
+	}
+	return nil
+}
+
+type DeleteDeadLettersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteDeadLettersResponse) Reset() {
+	*x = DeleteDeadLettersResponse{}
+	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteDeadLettersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteDeadLettersResponse) ProtoMessage() {}
+
+func (x *DeleteDeadLettersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_workflow_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteDeadLettersResponse.ProtoReflect.Descriptor instead.
+func (*DeleteDeadLettersResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_workflow_proto_rawDescGZIP(), []int{17}
 }
 
 var File_keelson_v1_workflow_proto protoreflect.FileDescriptor
@@ -1141,11 +1343,12 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12\x14\n" +
 	"\x05table\x18\x06 \x01(\tR\x05table\x12/\n" +
 	"\x05delay\x18\a \x01(\v2\x19.google.protobuf.DurationR\x05delay\"\x0e\n" +
-	"\fSendResponse\"K\n" +
+	"\fSendResponse\"|\n" +
 	"\x0fDescribeRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
-	"\x05table\x18\x03 \x01(\tR\x05table\"\xe0\x04\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12/\n" +
+	"\x14after_dead_letter_id\x18\x04 \x01(\tR\x11afterDeadLetterId\"\xc7\x05\n" +
 	"\x10DescribeResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12+\n" +
 	"\x11activation_number\x18\x02 \x01(\x04R\x10activationNumber\x12\x16\n" +
@@ -1166,7 +1369,15 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\r \x01(\tR\tlastError\x12#\n" +
 	"\rfailure_count\x18\x0e \x01(\rR\ffailureCount\x12%\n" +
-	"\x0erunning_method\x18\x0f \x01(\tR\rrunningMethod\"w\n" +
+	"\x0erunning_method\x18\x0f \x01(\tR\rrunningMethod\x12*\n" +
+	"\x11dead_letter_count\x18\x10 \x01(\x04R\x0fdeadLetterCount\x129\n" +
+	"\fdead_letters\x18\x11 \x03(\v2\x16.keelson.v1.DeadLetterR\vdeadLetters\"z\n" +
+	"\n" +
+	"DeadLetter\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\tR\x06method\x12\x14\n" +
+	"\x05input\x18\x03 \x01(\fR\x05input\x12.\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"w\n" +
 	"\x0ePendingMessage\x12\x1d\n" +
 	"\n" +
 	"timer_name\x18\x01 \x01(\tR\ttimerName\x12\x16\n" +
@@ -1206,20 +1417,27 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\tR\x05table\x12\x16\n" +
 	"\x06delete\x18\x04 \x01(\bR\x06delete\"\x10\n" +
-	"\x0eCancelResponse*\xa8\x01\n" +
+	"\x0eCancelResponse\"|\n" +
+	"\x18DeleteDeadLettersRequest\x12\x12\n" +
+	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12&\n" +
+	"\x0fdead_letter_ids\x18\x04 \x03(\tR\rdeadLetterIds\"\x1b\n" +
+	"\x19DeleteDeadLettersResponse*\xa8\x01\n" +
 	"\x0eWorkflowStatus\x12\x1f\n" +
 	"\x1bWORKFLOW_STATUS_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17WORKFLOW_STATUS_RUNNING\x10\x01\x12\x1a\n" +
 	"\x16WORKFLOW_STATUS_PARKED\x10\x02\x12\x1d\n" +
 	"\x19WORKFLOW_STATUS_COMPLETED\x10\x03\x12\x1d\n" +
-	"\x19WORKFLOW_STATUS_CANCELLED\x10\x042\x88\x03\n" +
+	"\x19WORKFLOW_STATUS_CANCELLED\x10\x042\xea\x03\n" +
 	"\x0fWorkflowService\x129\n" +
 	"\x04Call\x12\x17.keelson.v1.CallRequest\x1a\x18.keelson.v1.CallResponse\x129\n" +
 	"\x04Send\x12\x17.keelson.v1.SendRequest\x1a\x18.keelson.v1.SendResponse\x12E\n" +
 	"\bDescribe\x12\x1b.keelson.v1.DescribeRequest\x1a\x1c.keelson.v1.DescribeResponse\x129\n" +
 	"\x04List\x12\x17.keelson.v1.ListRequest\x1a\x18.keelson.v1.ListResponse\x12<\n" +
 	"\x05Retry\x12\x18.keelson.v1.RetryRequest\x1a\x19.keelson.v1.RetryResponse\x12?\n" +
-	"\x06Cancel\x12\x19.keelson.v1.CancelRequest\x1a\x1a.keelson.v1.CancelResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
+	"\x06Cancel\x12\x19.keelson.v1.CancelRequest\x1a\x1a.keelson.v1.CancelResponse\x12`\n" +
+	"\x11DeleteDeadLetters\x12$.keelson.v1.DeleteDeadLettersRequest\x1a%.keelson.v1.DeleteDeadLettersResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
 
 var (
 	file_keelson_v1_workflow_proto_rawDescOnce sync.Once
@@ -1234,54 +1452,61 @@ func file_keelson_v1_workflow_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_workflow_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_keelson_v1_workflow_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_keelson_v1_workflow_proto_goTypes = []any{
-	(WorkflowStatus)(0),           // 0: keelson.v1.WorkflowStatus
-	(*CallRequest)(nil),           // 1: keelson.v1.CallRequest
-	(*CallResponse)(nil),          // 2: keelson.v1.CallResponse
-	(*SendRequest)(nil),           // 3: keelson.v1.SendRequest
-	(*SendResponse)(nil),          // 4: keelson.v1.SendResponse
-	(*DescribeRequest)(nil),       // 5: keelson.v1.DescribeRequest
-	(*DescribeResponse)(nil),      // 6: keelson.v1.DescribeResponse
-	(*PendingMessage)(nil),        // 7: keelson.v1.PendingMessage
-	(*OutboxSummary)(nil),         // 8: keelson.v1.OutboxSummary
-	(*ListRequest)(nil),           // 9: keelson.v1.ListRequest
-	(*ListResponse)(nil),          // 10: keelson.v1.ListResponse
-	(*WorkflowSummary)(nil),       // 11: keelson.v1.WorkflowSummary
-	(*RetryRequest)(nil),          // 12: keelson.v1.RetryRequest
-	(*RetryResponse)(nil),         // 13: keelson.v1.RetryResponse
-	(*CancelRequest)(nil),         // 14: keelson.v1.CancelRequest
-	(*CancelResponse)(nil),        // 15: keelson.v1.CancelResponse
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(WorkflowStatus)(0),               // 0: keelson.v1.WorkflowStatus
+	(*CallRequest)(nil),               // 1: keelson.v1.CallRequest
+	(*CallResponse)(nil),              // 2: keelson.v1.CallResponse
+	(*SendRequest)(nil),               // 3: keelson.v1.SendRequest
+	(*SendResponse)(nil),              // 4: keelson.v1.SendResponse
+	(*DescribeRequest)(nil),           // 5: keelson.v1.DescribeRequest
+	(*DescribeResponse)(nil),          // 6: keelson.v1.DescribeResponse
+	(*DeadLetter)(nil),                // 7: keelson.v1.DeadLetter
+	(*PendingMessage)(nil),            // 8: keelson.v1.PendingMessage
+	(*OutboxSummary)(nil),             // 9: keelson.v1.OutboxSummary
+	(*ListRequest)(nil),               // 10: keelson.v1.ListRequest
+	(*ListResponse)(nil),              // 11: keelson.v1.ListResponse
+	(*WorkflowSummary)(nil),           // 12: keelson.v1.WorkflowSummary
+	(*RetryRequest)(nil),              // 13: keelson.v1.RetryRequest
+	(*RetryResponse)(nil),             // 14: keelson.v1.RetryResponse
+	(*CancelRequest)(nil),             // 15: keelson.v1.CancelRequest
+	(*CancelResponse)(nil),            // 16: keelson.v1.CancelResponse
+	(*DeleteDeadLettersRequest)(nil),  // 17: keelson.v1.DeleteDeadLettersRequest
+	(*DeleteDeadLettersResponse)(nil), // 18: keelson.v1.DeleteDeadLettersResponse
+	(*durationpb.Duration)(nil),       // 19: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 20: google.protobuf.Timestamp
 }
 var file_keelson_v1_workflow_proto_depIdxs = []int32{
-	16, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
+	19, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
 	0,  // 1: keelson.v1.DescribeResponse.status:type_name -> keelson.v1.WorkflowStatus
-	7,  // 2: keelson.v1.DescribeResponse.inbox:type_name -> keelson.v1.PendingMessage
-	7,  // 3: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
-	8,  // 4: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
-	17, // 5: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
-	0,  // 6: keelson.v1.ListRequest.status:type_name -> keelson.v1.WorkflowStatus
-	11, // 7: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
-	0,  // 8: keelson.v1.WorkflowSummary.status:type_name -> keelson.v1.WorkflowStatus
-	1,  // 9: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
-	3,  // 10: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
-	5,  // 11: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
-	9,  // 12: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
-	12, // 13: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
-	14, // 14: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
-	2,  // 15: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
-	4,  // 16: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
-	6,  // 17: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
-	10, // 18: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
-	13, // 19: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
-	15, // 20: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 2: keelson.v1.DescribeResponse.inbox:type_name -> keelson.v1.PendingMessage
+	8,  // 3: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
+	9,  // 4: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
+	7,  // 5: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter
+	20, // 6: keelson.v1.DeadLetter.time:type_name -> google.protobuf.Timestamp
+	20, // 7: keelson.v1.PendingMessage.time:type_name -> google.protobuf.Timestamp
+	0,  // 8: keelson.v1.ListRequest.status:type_name -> keelson.v1.WorkflowStatus
+	12, // 9: keelson.v1.ListResponse.workflows:type_name -> keelson.v1.WorkflowSummary
+	0,  // 10: keelson.v1.WorkflowSummary.status:type_name -> keelson.v1.WorkflowStatus
+	1,  // 11: keelson.v1.WorkflowService.Call:input_type -> keelson.v1.CallRequest
+	3,  // 12: keelson.v1.WorkflowService.Send:input_type -> keelson.v1.SendRequest
+	5,  // 13: keelson.v1.WorkflowService.Describe:input_type -> keelson.v1.DescribeRequest
+	10, // 14: keelson.v1.WorkflowService.List:input_type -> keelson.v1.ListRequest
+	13, // 15: keelson.v1.WorkflowService.Retry:input_type -> keelson.v1.RetryRequest
+	15, // 16: keelson.v1.WorkflowService.Cancel:input_type -> keelson.v1.CancelRequest
+	17, // 17: keelson.v1.WorkflowService.DeleteDeadLetters:input_type -> keelson.v1.DeleteDeadLettersRequest
+	2,  // 18: keelson.v1.WorkflowService.Call:output_type -> keelson.v1.CallResponse
+	4,  // 19: keelson.v1.WorkflowService.Send:output_type -> keelson.v1.SendResponse
+	6,  // 20: keelson.v1.WorkflowService.Describe:output_type -> keelson.v1.DescribeResponse
+	11, // 21: keelson.v1.WorkflowService.List:output_type -> keelson.v1.ListResponse
+	14, // 22: keelson.v1.WorkflowService.Retry:output_type -> keelson.v1.RetryResponse
+	16, // 23: keelson.v1.WorkflowService.Cancel:output_type -> keelson.v1.CancelResponse
+	18, // 24: keelson.v1.WorkflowService.DeleteDeadLetters:output_type -> keelson.v1.DeleteDeadLettersResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_workflow_proto_init() }
@@ -1295,7 +1520,7 @@ func file_keelson_v1_workflow_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_workflow_proto_rawDesc), len(file_keelson_v1_workflow_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

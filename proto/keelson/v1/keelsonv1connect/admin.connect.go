@@ -66,6 +66,8 @@ const (
 	// AdminServiceFinalizeUpgradeProcedure is the fully-qualified name of the AdminService's
 	// FinalizeUpgrade RPC.
 	AdminServiceFinalizeUpgradeProcedure = "/keelson.v1.AdminService/FinalizeUpgrade"
+	// AdminServiceAcceptTimeProcedure is the fully-qualified name of the AdminService's AcceptTime RPC.
+	AdminServiceAcceptTimeProcedure = "/keelson.v1.AdminService/AcceptTime"
 	// AdminServiceDescribePartitionProcedure is the fully-qualified name of the AdminService's
 	// DescribePartition RPC.
 	AdminServiceDescribePartitionProcedure = "/keelson.v1.AdminService/DescribePartition"
@@ -113,6 +115,8 @@ type AdminServiceClient interface {
 	PlanUpgrade(context.Context, *v1.PlanUpgradeRequest) (*v1.PlanUpgradeResponse, error)
 	// FinalizeUpgrade raises the cluster version to the newest one. No earlier release can be installed afterwards.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
+	// AcceptTime sets the cluster's time to the median of the nodes' wall clocks, without the delay that a step otherwise has.
+	AcceptTime(context.Context, *v1.AcceptTimeRequest) (*v1.AcceptTimeResponse, error)
 	DescribePartition(context.Context, *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error)
 	// MovePrimary returns once the node is the primary.
 	MovePrimary(context.Context, *v1.MovePrimaryRequest) (*v1.MovePrimaryResponse, error)
@@ -219,6 +223,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
 			connect.WithClientOptions(opts...),
 		),
+		acceptTime: connect.NewClient[v1.AcceptTimeRequest, v1.AcceptTimeResponse](
+			httpClient,
+			baseURL+AdminServiceAcceptTimeProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("AcceptTime")),
+			connect.WithClientOptions(opts...),
+		),
 		describePartition: connect.NewClient[v1.DescribePartitionRequest, v1.DescribePartitionResponse](
 			httpClient,
 			baseURL+AdminServiceDescribePartitionProcedure,
@@ -285,6 +295,7 @@ type adminServiceClient struct {
 	removeNode        *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 	planUpgrade       *connect.Client[v1.PlanUpgradeRequest, v1.PlanUpgradeResponse]
 	finalizeUpgrade   *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
+	acceptTime        *connect.Client[v1.AcceptTimeRequest, v1.AcceptTimeResponse]
 	describePartition *connect.Client[v1.DescribePartitionRequest, v1.DescribePartitionResponse]
 	movePrimary       *connect.Client[v1.MovePrimaryRequest, v1.MovePrimaryResponse]
 	forceRecover      *connect.Client[v1.ForceRecoverRequest, v1.ForceRecoverResponse]
@@ -412,6 +423,15 @@ func (c *adminServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.Finali
 	return nil, err
 }
 
+// AcceptTime calls keelson.v1.AdminService.AcceptTime.
+func (c *adminServiceClient) AcceptTime(ctx context.Context, req *v1.AcceptTimeRequest) (*v1.AcceptTimeResponse, error) {
+	response, err := c.acceptTime.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DescribePartition calls keelson.v1.AdminService.DescribePartition.
 func (c *adminServiceClient) DescribePartition(ctx context.Context, req *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error) {
 	response, err := c.describePartition.CallUnary(ctx, connect.NewRequest(req))
@@ -506,6 +526,8 @@ type AdminServiceHandler interface {
 	PlanUpgrade(context.Context, *v1.PlanUpgradeRequest) (*v1.PlanUpgradeResponse, error)
 	// FinalizeUpgrade raises the cluster version to the newest one. No earlier release can be installed afterwards.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
+	// AcceptTime sets the cluster's time to the median of the nodes' wall clocks, without the delay that a step otherwise has.
+	AcceptTime(context.Context, *v1.AcceptTimeRequest) (*v1.AcceptTimeResponse, error)
 	DescribePartition(context.Context, *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error)
 	// MovePrimary returns once the node is the primary.
 	MovePrimary(context.Context, *v1.MovePrimaryRequest) (*v1.MovePrimaryResponse, error)
@@ -608,6 +630,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("FinalizeUpgrade")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceAcceptTimeHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceAcceptTimeProcedure,
+		svc.AcceptTime,
+		connect.WithSchema(adminServiceMethods.ByName("AcceptTime")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceDescribePartitionHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceDescribePartitionProcedure,
 		svc.DescribePartition,
@@ -684,6 +712,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServicePlanUpgradeHandler.ServeHTTP(w, r)
 		case AdminServiceFinalizeUpgradeProcedure:
 			adminServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
+		case AdminServiceAcceptTimeProcedure:
+			adminServiceAcceptTimeHandler.ServeHTTP(w, r)
 		case AdminServiceDescribePartitionProcedure:
 			adminServiceDescribePartitionHandler.ServeHTTP(w, r)
 		case AdminServiceMovePrimaryProcedure:
@@ -759,6 +789,10 @@ func (UnimplementedAdminServiceHandler) PlanUpgrade(context.Context, *v1.PlanUpg
 
 func (UnimplementedAdminServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.FinalizeUpgrade is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) AcceptTime(context.Context, *v1.AcceptTimeRequest) (*v1.AcceptTimeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.AcceptTime is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) DescribePartition(context.Context, *v1.DescribePartitionRequest) (*v1.DescribePartitionResponse, error) {

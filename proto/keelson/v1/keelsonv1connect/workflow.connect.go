@@ -46,6 +46,9 @@ const (
 	WorkflowServiceRetryProcedure = "/keelson.v1.WorkflowService/Retry"
 	// WorkflowServiceCancelProcedure is the fully-qualified name of the WorkflowService's Cancel RPC.
 	WorkflowServiceCancelProcedure = "/keelson.v1.WorkflowService/Cancel"
+	// WorkflowServiceDeleteDeadLettersProcedure is the fully-qualified name of the WorkflowService's
+	// DeleteDeadLetters RPC.
+	WorkflowServiceDeleteDeadLettersProcedure = "/keelson.v1.WorkflowService/DeleteDeadLetters"
 )
 
 // WorkflowServiceClient is a client for the keelson.v1.WorkflowService service.
@@ -60,8 +63,11 @@ type WorkflowServiceClient interface {
 	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
 	// Retry resumes a parked workflow, and ends the backoff of its messages and effects.
 	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
-	// Cancel fences the activation and discards the inbox and the timers. Committed effects are still delivered.
+	// Cancel fences the activation, discards the timers and turns pending messages into dead letters. Committed effects
+	// are still delivered.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// DeleteDeadLetters deletes dead letters that Describe has listed.
+	DeleteDeadLetters(context.Context, *v1.DeleteDeadLettersRequest) (*v1.DeleteDeadLettersResponse, error)
 }
 
 // NewWorkflowServiceClient constructs a client for the keelson.v1.WorkflowService service. By
@@ -111,17 +117,24 @@ func NewWorkflowServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(workflowServiceMethods.ByName("Cancel")),
 			connect.WithClientOptions(opts...),
 		),
+		deleteDeadLetters: connect.NewClient[v1.DeleteDeadLettersRequest, v1.DeleteDeadLettersResponse](
+			httpClient,
+			baseURL+WorkflowServiceDeleteDeadLettersProcedure,
+			connect.WithSchema(workflowServiceMethods.ByName("DeleteDeadLetters")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // workflowServiceClient implements WorkflowServiceClient.
 type workflowServiceClient struct {
-	call     *connect.Client[v1.CallRequest, v1.CallResponse]
-	send     *connect.Client[v1.SendRequest, v1.SendResponse]
-	describe *connect.Client[v1.DescribeRequest, v1.DescribeResponse]
-	list     *connect.Client[v1.ListRequest, v1.ListResponse]
-	retry    *connect.Client[v1.RetryRequest, v1.RetryResponse]
-	cancel   *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	call              *connect.Client[v1.CallRequest, v1.CallResponse]
+	send              *connect.Client[v1.SendRequest, v1.SendResponse]
+	describe          *connect.Client[v1.DescribeRequest, v1.DescribeResponse]
+	list              *connect.Client[v1.ListRequest, v1.ListResponse]
+	retry             *connect.Client[v1.RetryRequest, v1.RetryResponse]
+	cancel            *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	deleteDeadLetters *connect.Client[v1.DeleteDeadLettersRequest, v1.DeleteDeadLettersResponse]
 }
 
 // Call calls keelson.v1.WorkflowService.Call.
@@ -178,6 +191,15 @@ func (c *workflowServiceClient) Cancel(ctx context.Context, req *v1.CancelReques
 	return nil, err
 }
 
+// DeleteDeadLetters calls keelson.v1.WorkflowService.DeleteDeadLetters.
+func (c *workflowServiceClient) DeleteDeadLetters(ctx context.Context, req *v1.DeleteDeadLettersRequest) (*v1.DeleteDeadLettersResponse, error) {
+	response, err := c.deleteDeadLetters.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // WorkflowServiceHandler is an implementation of the keelson.v1.WorkflowService service.
 type WorkflowServiceHandler interface {
 	// Call runs one step and returns its output after the step has committed.
@@ -190,8 +212,11 @@ type WorkflowServiceHandler interface {
 	List(context.Context, *v1.ListRequest) (*v1.ListResponse, error)
 	// Retry resumes a parked workflow, and ends the backoff of its messages and effects.
 	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
-	// Cancel fences the activation and discards the inbox and the timers. Committed effects are still delivered.
+	// Cancel fences the activation, discards the timers and turns pending messages into dead letters. Committed effects
+	// are still delivered.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// DeleteDeadLetters deletes dead letters that Describe has listed.
+	DeleteDeadLetters(context.Context, *v1.DeleteDeadLettersRequest) (*v1.DeleteDeadLettersResponse, error)
 }
 
 // NewWorkflowServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -237,6 +262,12 @@ func NewWorkflowServiceHandler(svc WorkflowServiceHandler, opts ...connect.Handl
 		connect.WithSchema(workflowServiceMethods.ByName("Cancel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	workflowServiceDeleteDeadLettersHandler := connect.NewUnaryHandlerSimple(
+		WorkflowServiceDeleteDeadLettersProcedure,
+		svc.DeleteDeadLetters,
+		connect.WithSchema(workflowServiceMethods.ByName("DeleteDeadLetters")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.WorkflowService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case WorkflowServiceCallProcedure:
@@ -251,6 +282,8 @@ func NewWorkflowServiceHandler(svc WorkflowServiceHandler, opts ...connect.Handl
 			workflowServiceRetryHandler.ServeHTTP(w, r)
 		case WorkflowServiceCancelProcedure:
 			workflowServiceCancelHandler.ServeHTTP(w, r)
+		case WorkflowServiceDeleteDeadLettersProcedure:
+			workflowServiceDeleteDeadLettersHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -282,4 +315,8 @@ func (UnimplementedWorkflowServiceHandler) Retry(context.Context, *v1.RetryReque
 
 func (UnimplementedWorkflowServiceHandler) Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.Cancel is not implemented"))
+}
+
+func (UnimplementedWorkflowServiceHandler) DeleteDeadLetters(context.Context, *v1.DeleteDeadLettersRequest) (*v1.DeleteDeadLettersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.WorkflowService.DeleteDeadLetters is not implemented"))
 }

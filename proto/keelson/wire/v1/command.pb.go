@@ -560,7 +560,9 @@ type ReplicaCommands struct {
 	StoreId         uint64            `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	ReplicaCommands []*ReplicaCommand `protobuf:"bytes,3,rep,name=replica_commands,json=replicaCommands,proto3" json:"replica_commands,omitempty"`
 	// If not 0, requests a ReplicaResponses message with this inventory_id.
-	InventoryId   uint64 `protobuf:"varint,4,opt,name=inventory_id,json=inventoryId,proto3" json:"inventory_id,omitempty"`
+	InventoryId uint64 `protobuf:"varint,4,opt,name=inventory_id,json=inventoryId,proto3" json:"inventory_id,omitempty"`
+	// Keeps the time of a promoted replica from being below that of its predecessor.
+	ClusterTime   *ClusterTime `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +623,13 @@ func (x *ReplicaCommands) GetInventoryId() uint64 {
 		return x.InventoryId
 	}
 	return 0
+}
+
+func (x *ReplicaCommands) GetClusterTime() *ClusterTime {
+	if x != nil {
+		return x.ClusterTime
+	}
+	return nil
 }
 
 type ReplicaResponses struct {
@@ -785,7 +794,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\"\x83\x03\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\"\x83\x03\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -837,14 +846,15 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"consistent\x18\x04 \x01(\bR\n" +
 	"consistent\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\"\n" +
-	"\funresponsive\x18\x06 \x01(\bR\funresponsive\"\xbb\x01\n" +
+	"\funresponsive\x18\x06 \x01(\bR\funresponsive\"\xfc\x01\n" +
 	"\x0fReplicaCommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12J\n" +
 	"\x10replica_commands\x18\x03 \x03(\v2\x1f.keelson.wire.v1.ReplicaCommandR\x0freplicaCommands\x12!\n" +
-	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\"\xb5\x02\n" +
+	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\x12?\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xb5\x02\n" +
 	"\x10ReplicaResponses\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12M\n" +
@@ -903,6 +913,7 @@ var file_keelson_wire_v1_command_proto_goTypes = []any{
 	(*QuarantinedStore)(nil), // 7: keelson.wire.v1.QuarantinedStore
 	(*Configuration)(nil),    // 8: keelson.wire.v1.Configuration
 	(*Member)(nil),           // 9: keelson.wire.v1.Member
+	(*ClusterTime)(nil),      // 10: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	0,  // 0: keelson.wire.v1.ReplicaCommand.type:type_name -> keelson.wire.v1.CommandType
@@ -914,14 +925,15 @@ var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	4,  // 6: keelson.wire.v1.ReplicaResponse.followers:type_name -> keelson.wire.v1.FollowerStatus
 	9,  // 7: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
 	2,  // 8: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
-	3,  // 9: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
-	7,  // 10: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
-	3,  // 11: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 9: keelson.wire.v1.ReplicaCommands.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	3,  // 10: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
+	7,  // 11: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
+	3,  // 12: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_command_proto_init() }
@@ -929,6 +941,7 @@ func file_keelson_wire_v1_command_proto_init() {
 	if File_keelson_wire_v1_command_proto != nil {
 		return
 	}
+	file_keelson_wire_v1_clock_proto_init()
 	file_keelson_wire_v1_replica_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -116,7 +116,8 @@ type Heartbeat struct {
 	// A stopping node on which a quorum depends also waits for voters that are down.
 	AwaitsDownVoters bool `protobuf:"varint,43,opt,name=awaits_down_voters,json=awaitsDownVoters,proto3" json:"awaits_down_voters,omitempty"`
 	// The highest cluster version that the process supports.
-	MaxClusterVersion uint32 `protobuf:"varint,20,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	MaxClusterVersion uint32       `protobuf:"varint,20,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	Clock             *ClockSample `protobuf:"bytes,57,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -319,6 +320,13 @@ func (x *Heartbeat) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetClock() *ClockSample {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -338,7 +346,11 @@ type HeartbeatResponse struct {
 	// Why no other node may be stopped yet on account of this one, or empty.
 	UnreadyReason string `protobuf:"bytes,42,opt,name=unready_reason,json=unreadyReason,proto3" json:"unready_reason,omitempty"`
 	// Why a quorum needs this stopping node, or empty.
-	StopBlocker   string `protobuf:"bytes,43,opt,name=stop_blocker,json=stopBlocker,proto3" json:"stop_blocker,omitempty"`
+	StopBlocker string `protobuf:"bytes,43,opt,name=stop_blocker,json=stopBlocker,proto3" json:"stop_blocker,omitempty"`
+	// Unset if the manager does not know the cluster's time.
+	ClusterTime *ClusterTime `protobuf:"bytes,57,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	// The clock.monotonic_time of the Heartbeat that this answers.
+	HeartbeatTime int64 `protobuf:"varint,58,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -450,11 +462,25 @@ func (x *HeartbeatResponse) GetStopBlocker() string {
 	return ""
 }
 
+func (x *HeartbeatResponse) GetClusterTime() *ClusterTime {
+	if x != nil {
+		return x.ClusterTime
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetHeartbeatTime() int64 {
+	if x != nil {
+		return x.HeartbeatTime
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\"\xbc\x06\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\"\xf0\x06\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -484,7 +510,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\bsequence\x18) \x01(\x04R\bsequence\x12)\n" +
 	"\x10awaits_readiness\x18* \x01(\bR\x0fawaitsReadiness\x12,\n" +
 	"\x12awaits_down_voters\x18+ \x01(\bR\x10awaitsDownVoters\x12.\n" +
-	"\x13max_cluster_version\x18\x14 \x01(\rR\x11maxClusterVersion\"\xab\x03\n" +
+	"\x13max_cluster_version\x18\x14 \x01(\rR\x11maxClusterVersion\x122\n" +
+	"\x05clock\x189 \x01(\v2\x1c.keelson.wire.v1.ClockSampleR\x05clock\"\x93\x04\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -499,7 +526,9 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\bsequence\x18( \x01(\x04R\bsequence\x12'\n" +
 	"\x0fobsolete_stores\x18) \x03(\x06R\x0eobsoleteStores\x12%\n" +
 	"\x0eunready_reason\x18* \x01(\tR\runreadyReason\x12!\n" +
-	"\fstop_blocker\x18+ \x01(\tR\vstopBlocker*n\n" +
+	"\fstop_blocker\x18+ \x01(\tR\vstopBlocker\x12?\n" +
+	"\fcluster_time\x189 \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\x12%\n" +
+	"\x0eheartbeat_time\x18: \x01(\x03R\rheartbeatTime*n\n" +
 	"\tAdmission\x12\x15\n" +
 	"\x11ADMISSION_PENDING\x10\x00\x12\x16\n" +
 	"\x12ADMISSION_ADMITTED\x10\x01\x12\x1b\n" +
@@ -524,14 +553,18 @@ var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(Admission)(0),            // 0: keelson.wire.v1.Admission
 	(*Heartbeat)(nil),         // 1: keelson.wire.v1.Heartbeat
 	(*HeartbeatResponse)(nil), // 2: keelson.wire.v1.HeartbeatResponse
+	(*ClockSample)(nil),       // 3: keelson.wire.v1.ClockSample
+	(*ClusterTime)(nil),       // 4: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
-	0, // 0: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
+	0, // 1: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
+	4, // 2: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }
@@ -539,6 +572,7 @@ func file_keelson_wire_v1_heartbeat_proto_init() {
 	if File_keelson_wire_v1_heartbeat_proto != nil {
 		return
 	}
+	file_keelson_wire_v1_clock_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

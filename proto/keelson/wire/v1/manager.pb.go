@@ -93,8 +93,10 @@ type ManagerCommand struct {
 	ClusterVersion uint32 `protobuf:"varint,13,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// In a snapshot only.
 	RoutingVersion uint64 `protobuf:"varint,11,opt,name=routing_version,json=routingVersion,proto3" json:"routing_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A cold start resumes from the latest one.
+	ClusterTime   *ClusterTime `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ManagerCommand) Reset() {
@@ -216,6 +218,13 @@ func (x *ManagerCommand) GetRoutingVersion() uint64 {
 		return x.RoutingVersion
 	}
 	return 0
+}
+
+func (x *ManagerCommand) GetClusterTime() *ClusterTime {
+	if x != nil {
+		return x.ClusterTime
+	}
+	return nil
 }
 
 type NodeRecord struct {
@@ -715,7 +724,7 @@ var File_keelson_wire_v1_manager_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xc5\x04\n" +
+	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x86\x05\n" +
 	"\x0eManagerCommand\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
@@ -733,7 +742,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	" \x01(\x04R\tcopyCount\x12,\n" +
 	"\x12node_failure_count\x18\f \x01(\x04R\x10nodeFailureCount\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
-	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\"\xd4\x03\n" +
+	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\x12?\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xd4\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -809,25 +819,27 @@ var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(*StoreMark)(nil),       // 4: keelson.wire.v1.StoreMark
 	(*TableRecord)(nil),     // 5: keelson.wire.v1.TableRecord
 	(*PartitionRecord)(nil), // 6: keelson.wire.v1.PartitionRecord
-	(*Table)(nil),           // 7: keelson.wire.v1.Table
-	(*Member)(nil),          // 8: keelson.wire.v1.Member
+	(*ClusterTime)(nil),     // 7: keelson.wire.v1.ClusterTime
+	(*Table)(nil),           // 8: keelson.wire.v1.Table
+	(*Member)(nil),          // 9: keelson.wire.v1.Member
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
 	4,  // 1: keelson.wire.v1.ManagerCommand.marks:type_name -> keelson.wire.v1.StoreMark
 	5,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
 	6,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
-	0,  // 4: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
-	3,  // 5: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
-	7,  // 6: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	8,  // 7: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	8,  // 8: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	8,  // 9: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	0,  // 5: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
+	3,  // 6: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
+	8,  // 7: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	9,  // 8: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	9,  // 9: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	9,  // 10: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -835,6 +847,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 	if File_keelson_wire_v1_manager_proto != nil {
 		return
 	}
+	file_keelson_wire_v1_clock_proto_init()
 	file_keelson_wire_v1_replica_proto_init()
 	file_keelson_wire_v1_routing_proto_init()
 	type x struct{}

@@ -324,7 +324,8 @@ type Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
 	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// Partition time in Unix microseconds.
+	// The partition's age in microseconds. Along a log it never decreases, and never rises faster than real time.
+	// Release 0.1.0 also raised it to the wall clocks of a quorum.
 	Time          int64     `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
 	Kind          EntryKind `protobuf:"varint,4,opt,name=kind,proto3,enum=keelson.wire.v1.EntryKind" json:"kind,omitempty"`
 	Payload       []byte    `protobuf:"bytes,5,opt,name=payload,proto3" json:"payload,omitempty"`
@@ -523,8 +524,10 @@ type LogRecord struct {
 	// Set in each entry of a checkpoint's copy of a whole log, to the index of its last entry. The copy takes effect only
 	// with that entry.
 	RewriteLastIndex uint64 `protobuf:"varint,6,opt,name=rewrite_last_index,json=rewriteLastIndex,proto3" json:"rewrite_last_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set in every state record, and in about one entry record a second. A restarted node resumes from the last one.
+	ClusterTime   *ClusterTime `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -597,6 +600,13 @@ func (x *LogRecord) GetRewriteLastIndex() uint64 {
 		return x.RewriteLastIndex
 	}
 	return 0
+}
+
+func (x *LogRecord) GetClusterTime() *ClusterTime {
+	if x != nil {
+		return x.ClusterTime
+	}
+	return nil
 }
 
 // ReplicaState is the durable state of a replica apart from its entries and its applied data.
@@ -798,7 +808,7 @@ type PeerMessage struct {
 	Round uint64 `protobuf:"varint,13,opt,name=round,proto3" json:"round,omitempty"`
 	// APPEND, APPEND_ACCEPTED: the sender's durable WAL position, for the detection of disk rollbacks.
 	DurablePosition uint64 `protobuf:"varint,14,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
-	// APPEND_ACCEPTED: the sender's wall clock in Unix microseconds.
+	// APPEND_ACCEPTED, at cluster version 1: the sender's wall clock in Unix microseconds.
 	WallTime int64 `protobuf:"fixed64,15,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// APPEND_ACCEPTED: the sender's copy is incomplete.
 	Copying bool `protobuf:"varint,16,opt,name=copying,proto3" json:"copying,omitempty"`
@@ -1102,7 +1112,7 @@ var File_keelson_wire_v1_replica_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/replica.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/routing.proto\"[\n" +
+	"\x1dkeelson/wire/v1/replica.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/routing.proto\"[\n" +
 	"\x06Member\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
@@ -1130,14 +1140,15 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x06R\x06number\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12D\n" +
-	"\rconfiguration\x18\x04 \x01(\v2\x1e.keelson.wire.v1.ConfigurationR\rconfiguration\"\xfa\x01\n" +
+	"\rconfiguration\x18\x04 \x01(\v2\x1e.keelson.wire.v1.ConfigurationR\rconfiguration\"\xbb\x02\n" +
 	"\tLogRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12,\n" +
 	"\x05entry\x18\x02 \x01(\v2\x16.keelson.wire.v1.EntryR\x05entry\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x123\n" +
 	"\x05state\x18\x04 \x01(\v2\x1d.keelson.wire.v1.ReplicaStateR\x05state\x12\x1b\n" +
 	"\tclear_log\x18\x05 \x01(\bR\bclearLog\x12,\n" +
-	"\x12rewrite_last_index\x18\x06 \x01(\x04R\x10rewriteLastIndex\"\xd9\x01\n" +
+	"\x12rewrite_last_index\x18\x06 \x01(\x04R\x10rewriteLastIndex\x12?\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xd9\x01\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +
@@ -1245,6 +1256,7 @@ var file_keelson_wire_v1_replica_proto_goTypes = []any{
 	(*PeerMessage)(nil),   // 10: keelson.wire.v1.PeerMessage
 	(*Chunk)(nil),         // 11: keelson.wire.v1.Chunk
 	(*Table)(nil),         // 12: keelson.wire.v1.Table
+	(*ClusterTime)(nil),   // 13: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.Configuration.old_voters:type_name -> keelson.wire.v1.Member
@@ -1254,16 +1266,17 @@ var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
 	3,  // 4: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
 	4,  // 5: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
 	8,  // 6: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
-	6,  // 7: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
-	1,  // 8: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
-	4,  // 9: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
-	6,  // 10: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
-	11, // 11: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 7: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	6,  // 8: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
+	1,  // 9: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
+	4,  // 10: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
+	6,  // 11: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
+	11, // 12: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_replica_proto_init() }
@@ -1271,6 +1284,7 @@ func file_keelson_wire_v1_replica_proto_init() {
 	if File_keelson_wire_v1_replica_proto != nil {
 		return
 	}
+	file_keelson_wire_v1_clock_proto_init()
 	file_keelson_wire_v1_routing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

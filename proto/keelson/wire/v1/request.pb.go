@@ -405,9 +405,11 @@ type Response struct {
 	Call          *v1.CallResponse  `protobuf:"bytes,10,opt,name=call,proto3" json:"call,omitempty"`
 	Routing       *RoutingUpdate    `protobuf:"bytes,11,opt,name=routing,proto3" json:"routing,omitempty"`
 	// The serialized response of an Invocation.
-	Body          []byte `protobuf:"bytes,12,opt,name=body,proto3" json:"body,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Body []byte `protobuf:"bytes,12,opt,name=body,proto3" json:"body,omitempty"`
+	// CODE_CLOCK_SKEW: the part of partition_time by which this partition's session clock is ahead of the cluster's time.
+	PartitionTimeLead int64 `protobuf:"varint,40,opt,name=partition_time_lead,json=partitionTimeLead,proto3" json:"partition_time_lead,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -524,6 +526,13 @@ func (x *Response) GetBody() []byte {
 	return nil
 }
 
+func (x *Response) GetPartitionTimeLead() int64 {
+	if x != nil {
+		return x.PartitionTimeLead
+	}
+	return 0
+}
+
 // PrimaryHint is the latest primary that a replica knows. A higher number replaces a lower one.
 type PrimaryHint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -607,7 +616,7 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
 	"Invocation\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\"\xdc\x03\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\"\x8c\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x15.keelson.wire.v1.CodeR\x04code\x12\x18\n" +
@@ -621,7 +630,8 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x04call\x18\n" +
 	" \x01(\v2\x18.keelson.v1.CallResponseR\x04call\x128\n" +
 	"\arouting\x18\v \x01(\v2\x1e.keelson.wire.v1.RoutingUpdateR\arouting\x12\x12\n" +
-	"\x04body\x18\f \x01(\fR\x04body\">\n" +
+	"\x04body\x18\f \x01(\fR\x04body\x12.\n" +
+	"\x13partition_time_lead\x18( \x01(\x03R\x11partitionTimeLead\">\n" +
 	"\vPrimaryHint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId*\xd1\x02\n" +

@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// WorkflowControl is the stored record of a workflow apart from its state. Times are partition times.
+// WorkflowControl is the stored record of a workflow apart from its state.
 type WorkflowControl struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Status   v1.WorkflowStatus      `protobuf:"varint,1,opt,name=status,proto3,enum=keelson.v1.WorkflowStatus" json:"status,omitempty"`
@@ -31,14 +31,19 @@ type WorkflowControl struct {
 	InboxHead  uint64 `protobuf:"varint,3,opt,name=inbox_head,json=inboxHead,proto3" json:"inbox_head,omitempty"`
 	InboxTail  uint64 `protobuf:"varint,4,opt,name=inbox_tail,json=inboxTail,proto3" json:"inbox_tail,omitempty"`
 	TimerCount uint32 `protobuf:"varint,5,opt,name=timer_count,json=timerCount,proto3" json:"timer_count,omitempty"`
-	// The time of the workflow's entry in the schedule; 0 if it has none.
+	// The age at which the workflow's entry in the schedule is due; 0 if it has none.
 	WakeTime     int64  `protobuf:"varint,6,opt,name=wake_time,json=wakeTime,proto3" json:"wake_time,omitempty"`
 	FailureCount uint32 `protobuf:"varint,7,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	LastError    string `protobuf:"bytes,8,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
 	// failure_count counts failures of the Run function, not of a message.
-	RunFailed     bool `protobuf:"varint,9,opt,name=run_failed,json=runFailed,proto3" json:"run_failed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunFailed bool `protobuf:"varint,9,opt,name=run_failed,json=runFailed,proto3" json:"run_failed,omitempty"`
+	// The key of an inbox message holds its sequence number plus inbox_base. Inbox records below it are dead letters.
+	InboxBase uint64 `protobuf:"varint,10,opt,name=inbox_base,json=inboxBase,proto3" json:"inbox_base,omitempty"`
+	// The delayed messages that were stored below this version are dead letters.
+	DeadLetterVersion uint64 `protobuf:"varint,11,opt,name=dead_letter_version,json=deadLetterVersion,proto3" json:"dead_letter_version,omitempty"`
+	DeadLetterCount   uint64 `protobuf:"varint,12,opt,name=dead_letter_count,json=deadLetterCount,proto3" json:"dead_letter_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WorkflowControl) Reset() {
@@ -134,6 +139,27 @@ func (x *WorkflowControl) GetRunFailed() bool {
 	return false
 }
 
+func (x *WorkflowControl) GetInboxBase() uint64 {
+	if x != nil {
+		return x.InboxBase
+	}
+	return 0
+}
+
+func (x *WorkflowControl) GetDeadLetterVersion() uint64 {
+	if x != nil {
+		return x.DeadLetterVersion
+	}
+	return 0
+}
+
+func (x *WorkflowControl) GetDeadLetterCount() uint64 {
+	if x != nil {
+		return x.DeadLetterCount
+	}
+	return 0
+}
+
 // StoredMessage is an inbox message, a timer or an outbox entry.
 type StoredMessage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -142,9 +168,17 @@ type StoredMessage struct {
 	// The arrival time of an inbox message, or the due time of a timer.
 	Time int64 `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`
 	// The version of the log entry that stored the message. With effect_index it is the sender's sequence number.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	EffectIndex   uint32 `protobuf:"varint,5,opt,name=effect_index,json=effectIndex,proto3" json:"effect_index,omitempty"`
-	DelayMs       uint64 `protobuf:"varint,6,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	Version     uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	EffectIndex uint32 `protobuf:"varint,5,opt,name=effect_index,json=effectIndex,proto3" json:"effect_index,omitempty"`
+	DelayMs     uint64 `protobuf:"varint,6,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// 16 bytes, from which the step that handles the message derives its idempotency keys. Empty at cluster version 1.
+	Cause []byte `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	// 16 bytes, for an effect for a sink. Empty at cluster version 1, where the key is made of version and effect_index.
+	IdempotencyKey []byte `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Set for a timer whose due time was computed while the cluster's time may have been behind. The timer is due once the
+	// partition's age has reached min_age, or the cluster's time has reached latest_time.
+	MinAge        int64 `protobuf:"varint,9,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
+	LatestTime    int64 `protobuf:"varint,10,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,13 +255,41 @@ func (x *StoredMessage) GetDelayMs() uint64 {
 	return 0
 }
 
+func (x *StoredMessage) GetCause() []byte {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
+func (x *StoredMessage) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *StoredMessage) GetMinAge() int64 {
+	if x != nil {
+		return x.MinAge
+	}
+	return 0
+}
+
+func (x *StoredMessage) GetLatestTime() int64 {
+	if x != nil {
+		return x.LatestTime
+	}
+	return 0
+}
+
 // OutboxControl is the stored record of a workflow's undelivered effects for one destination.
 type OutboxControl struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The outbox holds the sequence numbers in [head, tail).
 	Head uint64 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
 	Tail uint64 `protobuf:"varint,2,opt,name=tail,proto3" json:"tail,omitempty"`
-	// The time of the outbox's entry in the schedule.
+	// The age at which the outbox's entry in the schedule is due.
 	WakeTime      int64  `protobuf:"varint,3,opt,name=wake_time,json=wakeTime,proto3" json:"wake_time,omitempty"`
 	FailureCount  uint32 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
 	LastError     string `protobuf:"bytes,5,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
@@ -576,7 +638,7 @@ var File_keelson_wire_v1_workflow_record_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
-	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xc0\x02\n" +
+	"%keelson/wire/v1/workflow_record.proto\x12\x0fkeelson.wire.v1\x1a\x19keelson/v1/workflow.proto\"\xbb\x03\n" +
 	"\x0fWorkflowControl\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12\x1a\n" +
 	"\bresident\x18\x02 \x01(\bR\bresident\x12\x1d\n" +
@@ -591,14 +653,25 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\b \x01(\tR\tlastError\x12\x1d\n" +
 	"\n" +
-	"run_failed\x18\t \x01(\bR\trunFailed\"\xad\x01\n" +
+	"run_failed\x18\t \x01(\bR\trunFailed\x12\x1d\n" +
+	"\n" +
+	"inbox_base\x18\n" +
+	" \x01(\x04R\tinboxBase\x12.\n" +
+	"\x13dead_letter_version\x18\v \x01(\x04R\x11deadLetterVersion\x12*\n" +
+	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\"\xa6\x02\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12!\n" +
 	"\feffect_index\x18\x05 \x01(\rR\veffectIndex\x12\x19\n" +
-	"\bdelay_ms\x18\x06 \x01(\x04R\adelayMs\"\x98\x01\n" +
+	"\bdelay_ms\x18\x06 \x01(\x04R\adelayMs\x12\x14\n" +
+	"\x05cause\x18\a \x01(\fR\x05cause\x12'\n" +
+	"\x0fidempotency_key\x18\b \x01(\fR\x0eidempotencyKey\x12\x17\n" +
+	"\amin_age\x18\t \x01(\x03R\x06minAge\x12\x1f\n" +
+	"\vlatest_time\x18\n" +
+	" \x01(\x03R\n" +
+	"latestTime\"\x98\x01\n" +
 	"\rOutboxControl\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\x04R\x04tail\x12\x1b\n" +
