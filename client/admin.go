@@ -98,6 +98,16 @@ func (a Admin) ForceRecover(ctx context.Context, request *keelsonv1.ForceRecover
 	return invokeMethod[keelsonv1.ForceRecoverResponse](ctx, a.client, destination{}, "ForceRecover", request)
 }
 
+// ListQuarantine calls AdminService.ListQuarantine.
+func (a Admin) ListQuarantine(ctx context.Context, request *keelsonv1.ListQuarantineRequest) (*keelsonv1.ListQuarantineResponse, error) {
+	return invokeMethod[keelsonv1.ListQuarantineResponse](ctx, a.client, destination{}, "ListQuarantine", request)
+}
+
+// DeleteQuarantine calls AdminService.DeleteQuarantine.
+func (a Admin) DeleteQuarantine(ctx context.Context, request *keelsonv1.DeleteQuarantineRequest) (*keelsonv1.DeleteQuarantineResponse, error) {
+	return invokeMethod[keelsonv1.DeleteQuarantineResponse](ctx, a.client, destination{}, "DeleteQuarantine", request)
+}
+
 // InitCluster calls AdminService.InitCluster.
 func (a Admin) InitCluster(ctx context.Context, request *keelsonv1.InitClusterRequest) (*keelsonv1.InitClusterResponse, error) {
 	return invokeMethod[keelsonv1.InitClusterResponse](ctx, a.client, destination{}, "InitCluster", request)

@@ -162,8 +162,10 @@ type GetStatusResponse struct {
 	ClusterTime int64 `protobuf:"varint,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The median of the nodes' wall clocks minus the cluster's time, while that step waits to be accepted. Otherwise 0.
 	PendingClockStepSeconds float64 `protobuf:"fixed64,41,opt,name=pending_clock_step_seconds,json=pendingClockStepSeconds,proto3" json:"pending_clock_step_seconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Quarantined replicas, stores and files. ListQuarantine describes them.
+	QuarantinedCount uint32 `protobuf:"varint,42,opt,name=quarantined_count,json=quarantinedCount,proto3" json:"quarantined_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -374,6 +376,13 @@ func (x *GetStatusResponse) GetClusterTime() int64 {
 func (x *GetStatusResponse) GetPendingClockStepSeconds() float64 {
 	if x != nil {
 		return x.PendingClockStepSeconds
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetQuarantinedCount() uint32 {
+	if x != nil {
+		return x.QuarantinedCount
 	}
 	return 0
 }
@@ -2506,7 +2515,10 @@ type ForceRecoverRequest struct {
 	// Without it the call changes nothing and only describes the recovery.
 	Confirm bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// Allows the recovery of a partition with no surviving replica, as an empty partition.
-	AllowEmpty    bool `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	AllowEmpty bool `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// If set, the partition restarts from this one copy: the ID of quarantined data, or the name of a surviving node.
+	// With quarantined data, the partition need not have lost its quorum.
+	Source        string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2569,6 +2581,13 @@ func (x *ForceRecoverRequest) GetAllowEmpty() bool {
 	return false
 }
 
+func (x *ForceRecoverRequest) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 type ForceRecoverResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SurvivingNodes []string               `protobuf:"bytes,1,rep,name=surviving_nodes,json=survivingNodes,proto3" json:"surviving_nodes,omitempty"`
@@ -2576,8 +2595,10 @@ type ForceRecoverResponse struct {
 	// The highest log index of any survivor.
 	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// What may be lost.
-	Warning       string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
-	Started       bool   `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
+	Warning string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
+	Started bool   `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
+	// The source is a quarantined store, whose node is still reading it. Repeat the call until started is set.
+	Importing     bool `protobuf:"varint,6,opt,name=importing,proto3" json:"importing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2643,6 +2664,13 @@ func (x *ForceRecoverResponse) GetWarning() string {
 func (x *ForceRecoverResponse) GetStarted() bool {
 	if x != nil {
 		return x.Started
+	}
+	return false
+}
+
+func (x *ForceRecoverResponse) GetImporting() bool {
+	if x != nil {
+		return x.Importing
 	}
 	return false
 }
@@ -2728,6 +2756,299 @@ func (x *InitClusterResponse) GetClusterId() string {
 	return ""
 }
 
+// QuarantineInfo describes one partition of a quarantined store, one quarantined replica, or quarantined files.
+type QuarantineInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the data in DeleteQuarantine and ForceRecover. The partitions of a store share one ID.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// "replica", "store" or "files".
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// False if the node did not answer, so that this is its last report.
+	Confirmed bool `protobuf:"varint,4,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// Empty if the data belongs to no known partition.
+	Table     string `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
+	Partition uint32 `protobuf:"varint,6,opt,name=partition,proto3" json:"partition,omitempty"`
+	Reason    string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The copy is complete, so ForceRecover can use it.
+	Consistent bool   `protobuf:"varint,9,opt,name=consistent,proto3" json:"consistent,omitempty"`
+	SizeBytes  uint64 `protobuf:"varint,10,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The partition lacks a replica, and only this data keeps the node from taking it.
+	BlocksRepair  bool `protobuf:"varint,11,opt,name=blocks_repair,json=blocksRepair,proto3" json:"blocks_repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantineInfo) Reset() {
+	*x = QuarantineInfo{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantineInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantineInfo) ProtoMessage() {}
+
+func (x *QuarantineInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantineInfo.ProtoReflect.Descriptor instead.
+func (*QuarantineInfo) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *QuarantineInfo) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *QuarantineInfo) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *QuarantineInfo) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *QuarantineInfo) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
+func (x *QuarantineInfo) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *QuarantineInfo) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *QuarantineInfo) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *QuarantineInfo) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *QuarantineInfo) GetConsistent() bool {
+	if x != nil {
+		return x.Consistent
+	}
+	return false
+}
+
+func (x *QuarantineInfo) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *QuarantineInfo) GetBlocksRepair() bool {
+	if x != nil {
+		return x.BlocksRepair
+	}
+	return false
+}
+
+type ListQuarantineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuarantineRequest) Reset() {
+	*x = ListQuarantineRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuarantineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuarantineRequest) ProtoMessage() {}
+
+func (x *ListQuarantineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuarantineRequest.ProtoReflect.Descriptor instead.
+func (*ListQuarantineRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+}
+
+type ListQuarantineResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by node and ID.
+	Entries       []*QuarantineInfo `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListQuarantineResponse) Reset() {
+	*x = ListQuarantineResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListQuarantineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListQuarantineResponse) ProtoMessage() {}
+
+func (x *ListQuarantineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListQuarantineResponse.ProtoReflect.Descriptor instead.
+func (*ListQuarantineResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ListQuarantineResponse) GetEntries() []*QuarantineInfo {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type DeleteQuarantineRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A QuarantineInfo.id.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteQuarantineRequest) Reset() {
+	*x = DeleteQuarantineRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteQuarantineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteQuarantineRequest) ProtoMessage() {}
+
+func (x *DeleteQuarantineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteQuarantineRequest.ProtoReflect.Descriptor instead.
+func (*DeleteQuarantineRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *DeleteQuarantineRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type DeleteQuarantineResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteQuarantineResponse) Reset() {
+	*x = DeleteQuarantineResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteQuarantineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteQuarantineResponse) ProtoMessage() {}
+
+func (x *DeleteQuarantineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteQuarantineResponse.ProtoReflect.Descriptor instead.
+func (*DeleteQuarantineResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
+}
+
 type ManagerInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -2741,7 +3062,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +3074,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +3087,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ManagerInfo) GetAddress() string {
@@ -2812,7 +3133,7 @@ type ListManagersRequest struct {
 
 func (x *ListManagersRequest) Reset() {
 	*x = ListManagersRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +3145,7 @@ func (x *ListManagersRequest) String() string {
 func (*ListManagersRequest) ProtoMessage() {}
 
 func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +3158,7 @@ func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersRequest.ProtoReflect.Descriptor instead.
 func (*ListManagersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type ListManagersResponse struct {
@@ -2849,7 +3170,7 @@ type ListManagersResponse struct {
 
 func (x *ListManagersResponse) Reset() {
 	*x = ListManagersResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +3182,7 @@ func (x *ListManagersResponse) String() string {
 func (*ListManagersResponse) ProtoMessage() {}
 
 func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +3195,7 @@ func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListManagersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListManagersResponse) GetManagers() []*ManagerInfo {
@@ -2893,7 +3214,7 @@ type AddManagerRequest struct {
 
 func (x *AddManagerRequest) Reset() {
 	*x = AddManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3226,7 @@ func (x *AddManagerRequest) String() string {
 func (*AddManagerRequest) ProtoMessage() {}
 
 func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3239,7 @@ func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerRequest.ProtoReflect.Descriptor instead.
 func (*AddManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AddManagerRequest) GetAddress() string {
@@ -2936,7 +3257,7 @@ type AddManagerResponse struct {
 
 func (x *AddManagerResponse) Reset() {
 	*x = AddManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3269,7 @@ func (x *AddManagerResponse) String() string {
 func (*AddManagerResponse) ProtoMessage() {}
 
 func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3282,7 @@ func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerResponse.ProtoReflect.Descriptor instead.
 func (*AddManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 type RemoveManagerRequest struct {
@@ -2973,7 +3294,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3306,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3319,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RemoveManagerRequest) GetAddress() string {
@@ -3016,7 +3337,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3349,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3362,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type RebuildManagerRequest struct {
@@ -3052,7 +3373,7 @@ type RebuildManagerRequest struct {
 
 func (x *RebuildManagerRequest) Reset() {
 	*x = RebuildManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3385,7 @@ func (x *RebuildManagerRequest) String() string {
 func (*RebuildManagerRequest) ProtoMessage() {}
 
 func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3398,7 @@ func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerRequest.ProtoReflect.Descriptor instead.
 func (*RebuildManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 type RebuildManagerResponse struct {
@@ -3091,7 +3412,7 @@ type RebuildManagerResponse struct {
 
 func (x *RebuildManagerResponse) Reset() {
 	*x = RebuildManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3424,7 @@ func (x *RebuildManagerResponse) String() string {
 func (*RebuildManagerResponse) ProtoMessage() {}
 
 func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3437,7 @@ func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerResponse.ProtoReflect.Descriptor instead.
 func (*RebuildManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RebuildManagerResponse) GetGeneration() string {
@@ -3139,7 +3460,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xe5\b\n" +
+	"\x10GetStatusRequest\"\x92\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -3173,7 +3494,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x17 \x01(\rR\x0eclusterVersion\x12#\n" +
 	"\rinit_required\x18\x1e \x01(\bR\finitRequired\x12!\n" +
 	"\fcluster_time\x18( \x01(\x03R\vclusterTime\x12;\n" +
-	"\x1apending_clock_step_seconds\x18) \x01(\x01R\x17pendingClockStepSeconds\".\n" +
+	"\x1apending_clock_step_seconds\x18) \x01(\x01R\x17pendingClockStepSeconds\x12+\n" +
+	"\x11quarantined_count\x18* \x01(\rR\x10quarantinedCount\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +
 	"\x17GetPartitionMapResponse\x12\x16\n" +
@@ -3321,24 +3643,49 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\"-\n" +
 	"\x13MovePrimaryResponse\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\tR\x06number\"\x84\x01\n" +
+	"\x06number\x18\x01 \x01(\tR\x06number\"\x9c\x01\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12\x1f\n" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
-	"allowEmpty\"\xbb\x01\n" +
+	"allowEmpty\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\"\xd9\x01\n" +
 	"\x14ForceRecoverResponse\x12'\n" +
 	"\x0fsurviving_nodes\x18\x01 \x03(\tR\x0esurvivingNodes\x12'\n" +
 	"\x0fabandoned_nodes\x18\x02 \x03(\tR\x0eabandonedNodes\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\tR\awarning\x12\x18\n" +
-	"\astarted\x18\x05 \x01(\bR\astarted\"\x14\n" +
+	"\astarted\x18\x05 \x01(\bR\astarted\x12\x1c\n" +
+	"\timporting\x18\x06 \x01(\bR\timporting\"\x14\n" +
 	"\x12InitClusterRequest\"4\n" +
 	"\x13InitClusterResponse\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x90\x01\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\xb5\x02\n" +
+	"\x0eQuarantineInfo\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x1c\n" +
+	"\tconfirmed\x18\x04 \x01(\bR\tconfirmed\x12\x14\n" +
+	"\x05table\x18\x05 \x01(\tR\x05table\x12\x1c\n" +
+	"\tpartition\x18\x06 \x01(\rR\tpartition\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\b \x01(\x04R\tlastIndex\x12\x1e\n" +
+	"\n" +
+	"consistent\x18\t \x01(\bR\n" +
+	"consistent\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\n" +
+	" \x01(\x04R\tsizeBytes\x12#\n" +
+	"\rblocks_repair\x18\v \x01(\bR\fblocksRepair\"\x17\n" +
+	"\x15ListQuarantineRequest\"N\n" +
+	"\x16ListQuarantineResponse\x124\n" +
+	"\aentries\x18\x01 \x03(\v2\x1a.keelson.v1.QuarantineInfoR\aentries\")\n" +
+	"\x17DeleteQuarantineRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x1a\n" +
+	"\x18DeleteQuarantineResponse\"\x90\x01\n" +
 	"\vManagerInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\tR\bmemberId\x12\x14\n" +
@@ -3367,7 +3714,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\x92\x0e\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xca\x0f\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
@@ -3388,7 +3735,9 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"AcceptTime\x12\x1d.keelson.v1.AcceptTimeRequest\x1a\x1e.keelson.v1.AcceptTimeResponse\x12`\n" +
 	"\x11DescribePartition\x12$.keelson.v1.DescribePartitionRequest\x1a%.keelson.v1.DescribePartitionResponse\x12N\n" +
 	"\vMovePrimary\x12\x1e.keelson.v1.MovePrimaryRequest\x1a\x1f.keelson.v1.MovePrimaryResponse\x12Q\n" +
-	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12N\n" +
+	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12W\n" +
+	"\x0eListQuarantine\x12!.keelson.v1.ListQuarantineRequest\x1a\".keelson.v1.ListQuarantineResponse\x12]\n" +
+	"\x10DeleteQuarantine\x12#.keelson.v1.DeleteQuarantineRequest\x1a$.keelson.v1.DeleteQuarantineResponse\x12N\n" +
 	"\vInitCluster\x12\x1e.keelson.v1.InitClusterRequest\x1a\x1f.keelson.v1.InitClusterResponse\x12Q\n" +
 	"\fListManagers\x12\x1f.keelson.v1.ListManagersRequest\x1a .keelson.v1.ListManagersResponse\x12K\n" +
 	"\n" +
@@ -3409,7 +3758,7 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
@@ -3454,15 +3803,20 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*ForceRecoverResponse)(nil),      // 40: keelson.v1.ForceRecoverResponse
 	(*InitClusterRequest)(nil),        // 41: keelson.v1.InitClusterRequest
 	(*InitClusterResponse)(nil),       // 42: keelson.v1.InitClusterResponse
-	(*ManagerInfo)(nil),               // 43: keelson.v1.ManagerInfo
-	(*ListManagersRequest)(nil),       // 44: keelson.v1.ListManagersRequest
-	(*ListManagersResponse)(nil),      // 45: keelson.v1.ListManagersResponse
-	(*AddManagerRequest)(nil),         // 46: keelson.v1.AddManagerRequest
-	(*AddManagerResponse)(nil),        // 47: keelson.v1.AddManagerResponse
-	(*RemoveManagerRequest)(nil),      // 48: keelson.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),     // 49: keelson.v1.RemoveManagerResponse
-	(*RebuildManagerRequest)(nil),     // 50: keelson.v1.RebuildManagerRequest
-	(*RebuildManagerResponse)(nil),    // 51: keelson.v1.RebuildManagerResponse
+	(*QuarantineInfo)(nil),            // 43: keelson.v1.QuarantineInfo
+	(*ListQuarantineRequest)(nil),     // 44: keelson.v1.ListQuarantineRequest
+	(*ListQuarantineResponse)(nil),    // 45: keelson.v1.ListQuarantineResponse
+	(*DeleteQuarantineRequest)(nil),   // 46: keelson.v1.DeleteQuarantineRequest
+	(*DeleteQuarantineResponse)(nil),  // 47: keelson.v1.DeleteQuarantineResponse
+	(*ManagerInfo)(nil),               // 48: keelson.v1.ManagerInfo
+	(*ListManagersRequest)(nil),       // 49: keelson.v1.ListManagersRequest
+	(*ListManagersResponse)(nil),      // 50: keelson.v1.ListManagersResponse
+	(*AddManagerRequest)(nil),         // 51: keelson.v1.AddManagerRequest
+	(*AddManagerResponse)(nil),        // 52: keelson.v1.AddManagerResponse
+	(*RemoveManagerRequest)(nil),      // 53: keelson.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),     // 54: keelson.v1.RemoveManagerResponse
+	(*RebuildManagerRequest)(nil),     // 55: keelson.v1.RebuildManagerRequest
+	(*RebuildManagerResponse)(nil),    // 56: keelson.v1.RebuildManagerResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
@@ -3476,56 +3830,61 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	35, // 8: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
 	7,  // 9: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
 	8,  // 10: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	43, // 11: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
-	1,  // 12: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	3,  // 13: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
-	5,  // 14: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
-	10, // 15: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
-	12, // 16: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	14, // 17: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
-	16, // 18: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
-	19, // 19: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
-	21, // 20: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
-	23, // 21: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
-	25, // 22: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	31, // 23: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	29, // 24: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	27, // 25: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
-	34, // 26: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	37, // 27: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	39, // 28: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	41, // 29: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	44, // 30: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	46, // 31: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	48, // 32: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	50, // 33: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	2,  // 34: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 35: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 36: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 37: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 38: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 39: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 40: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	20, // 41: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	22, // 42: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	24, // 43: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	26, // 44: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	33, // 45: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	30, // 46: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	28, // 47: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	36, // 48: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	38, // 49: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	40, // 50: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	42, // 51: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	45, // 52: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	47, // 53: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	49, // 54: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	51, // 55: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	34, // [34:56] is the sub-list for method output_type
-	12, // [12:34] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	43, // 11: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
+	48, // 12: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	1,  // 13: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	3,  // 14: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
+	5,  // 15: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
+	10, // 16: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
+	12, // 17: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	14, // 18: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
+	16, // 19: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
+	19, // 20: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
+	21, // 21: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
+	23, // 22: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
+	25, // 23: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
+	31, // 24: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	29, // 25: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	27, // 26: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	34, // 27: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	37, // 28: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	39, // 29: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	44, // 30: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	46, // 31: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	41, // 32: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	49, // 33: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	51, // 34: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	53, // 35: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	55, // 36: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	2,  // 37: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	4,  // 38: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 39: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 40: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 41: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 42: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 43: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	20, // 44: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	22, // 45: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	24, // 46: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	26, // 47: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	33, // 48: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	30, // 49: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	28, // 50: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	36, // 51: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	38, // 52: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	40, // 53: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	45, // 54: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	47, // 55: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	42, // 56: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	50, // 57: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	52, // 58: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	54, // 59: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	56, // 60: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	37, // [37:61] is the sub-list for method output_type
+	13, // [13:37] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_admin_proto_init() }
@@ -3539,7 +3898,7 @@ func file_keelson_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

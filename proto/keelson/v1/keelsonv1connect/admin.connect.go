@@ -77,6 +77,12 @@ const (
 	// AdminServiceForceRecoverProcedure is the fully-qualified name of the AdminService's ForceRecover
 	// RPC.
 	AdminServiceForceRecoverProcedure = "/keelson.v1.AdminService/ForceRecover"
+	// AdminServiceListQuarantineProcedure is the fully-qualified name of the AdminService's
+	// ListQuarantine RPC.
+	AdminServiceListQuarantineProcedure = "/keelson.v1.AdminService/ListQuarantine"
+	// AdminServiceDeleteQuarantineProcedure is the fully-qualified name of the AdminService's
+	// DeleteQuarantine RPC.
+	AdminServiceDeleteQuarantineProcedure = "/keelson.v1.AdminService/DeleteQuarantine"
 	// AdminServiceInitClusterProcedure is the fully-qualified name of the AdminService's InitCluster
 	// RPC.
 	AdminServiceInitClusterProcedure = "/keelson.v1.AdminService/InitCluster"
@@ -123,6 +129,10 @@ type AdminServiceClient interface {
 	// ForceRecover restarts a partition that has lost its quorum from its surviving replicas. It can lose
 	// acknowledged writes.
 	ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error)
+	// ListQuarantine returns the data that nodes have set aside. It asks the reachable nodes that hold any.
+	ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error)
+	// DeleteQuarantine returns once the node has deleted the data.
+	DeleteQuarantine(context.Context, *v1.DeleteQuarantineRequest) (*v1.DeleteQuarantineResponse, error)
 	// InitCluster creates a new cluster on empty manager members. It changes nothing if they already hold a cluster, and
 	// fails if a running node belongs to one whose manager state is lost.
 	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
@@ -247,6 +257,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ForceRecover")),
 			connect.WithClientOptions(opts...),
 		),
+		listQuarantine: connect.NewClient[v1.ListQuarantineRequest, v1.ListQuarantineResponse](
+			httpClient,
+			baseURL+AdminServiceListQuarantineProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListQuarantine")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteQuarantine: connect.NewClient[v1.DeleteQuarantineRequest, v1.DeleteQuarantineResponse](
+			httpClient,
+			baseURL+AdminServiceDeleteQuarantineProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("DeleteQuarantine")),
+			connect.WithClientOptions(opts...),
+		),
 		initCluster: connect.NewClient[v1.InitClusterRequest, v1.InitClusterResponse](
 			httpClient,
 			baseURL+AdminServiceInitClusterProcedure,
@@ -299,6 +321,8 @@ type adminServiceClient struct {
 	describePartition *connect.Client[v1.DescribePartitionRequest, v1.DescribePartitionResponse]
 	movePrimary       *connect.Client[v1.MovePrimaryRequest, v1.MovePrimaryResponse]
 	forceRecover      *connect.Client[v1.ForceRecoverRequest, v1.ForceRecoverResponse]
+	listQuarantine    *connect.Client[v1.ListQuarantineRequest, v1.ListQuarantineResponse]
+	deleteQuarantine  *connect.Client[v1.DeleteQuarantineRequest, v1.DeleteQuarantineResponse]
 	initCluster       *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
 	listManagers      *connect.Client[v1.ListManagersRequest, v1.ListManagersResponse]
 	addManager        *connect.Client[v1.AddManagerRequest, v1.AddManagerResponse]
@@ -459,6 +483,24 @@ func (c *adminServiceClient) ForceRecover(ctx context.Context, req *v1.ForceReco
 	return nil, err
 }
 
+// ListQuarantine calls keelson.v1.AdminService.ListQuarantine.
+func (c *adminServiceClient) ListQuarantine(ctx context.Context, req *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error) {
+	response, err := c.listQuarantine.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteQuarantine calls keelson.v1.AdminService.DeleteQuarantine.
+func (c *adminServiceClient) DeleteQuarantine(ctx context.Context, req *v1.DeleteQuarantineRequest) (*v1.DeleteQuarantineResponse, error) {
+	response, err := c.deleteQuarantine.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // InitCluster calls keelson.v1.AdminService.InitCluster.
 func (c *adminServiceClient) InitCluster(ctx context.Context, req *v1.InitClusterRequest) (*v1.InitClusterResponse, error) {
 	response, err := c.initCluster.CallUnary(ctx, connect.NewRequest(req))
@@ -534,6 +576,10 @@ type AdminServiceHandler interface {
 	// ForceRecover restarts a partition that has lost its quorum from its surviving replicas. It can lose
 	// acknowledged writes.
 	ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error)
+	// ListQuarantine returns the data that nodes have set aside. It asks the reachable nodes that hold any.
+	ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error)
+	// DeleteQuarantine returns once the node has deleted the data.
+	DeleteQuarantine(context.Context, *v1.DeleteQuarantineRequest) (*v1.DeleteQuarantineResponse, error)
 	// InitCluster creates a new cluster on empty manager members. It changes nothing if they already hold a cluster, and
 	// fails if a running node belongs to one whose manager state is lost.
 	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
@@ -654,6 +700,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ForceRecover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListQuarantineHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListQuarantineProcedure,
+		svc.ListQuarantine,
+		connect.WithSchema(adminServiceMethods.ByName("ListQuarantine")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceDeleteQuarantineHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceDeleteQuarantineProcedure,
+		svc.DeleteQuarantine,
+		connect.WithSchema(adminServiceMethods.ByName("DeleteQuarantine")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceInitClusterHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceInitClusterProcedure,
 		svc.InitCluster,
@@ -720,6 +778,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceMovePrimaryHandler.ServeHTTP(w, r)
 		case AdminServiceForceRecoverProcedure:
 			adminServiceForceRecoverHandler.ServeHTTP(w, r)
+		case AdminServiceListQuarantineProcedure:
+			adminServiceListQuarantineHandler.ServeHTTP(w, r)
+		case AdminServiceDeleteQuarantineProcedure:
+			adminServiceDeleteQuarantineHandler.ServeHTTP(w, r)
 		case AdminServiceInitClusterProcedure:
 			adminServiceInitClusterHandler.ServeHTTP(w, r)
 		case AdminServiceListManagersProcedure:
@@ -805,6 +867,14 @@ func (UnimplementedAdminServiceHandler) MovePrimary(context.Context, *v1.MovePri
 
 func (UnimplementedAdminServiceHandler) ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.ForceRecover is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.ListQuarantine is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) DeleteQuarantine(context.Context, *v1.DeleteQuarantineRequest) (*v1.DeleteQuarantineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.DeleteQuarantine is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error) {

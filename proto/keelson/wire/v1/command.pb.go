@@ -47,6 +47,12 @@ const (
 	CommandType_COMMAND_TYPE_DROP CommandType = 6
 	// Answer: STATUS or ABSENT.
 	CommandType_COMMAND_TYPE_INSPECT CommandType = 7
+	// Copies the partition from the quarantined store source.store_id into a quarantined replica with the ID replica_id.
+	// Ignored while such a copy runs. Answer: ABSENT with quarantine set, once the copy is consistent.
+	CommandType_COMMAND_TYPE_IMPORT CommandType = 8
+	// Deletes the quarantined replica that has promised number, for the operator. Answer: ABSENT. With partition 0, it
+	// deletes the quarantined files called name.
+	CommandType_COMMAND_TYPE_DELETE_QUARANTINED CommandType = 9
 )
 
 // Enum value maps for CommandType.
@@ -60,16 +66,20 @@ var (
 		5: "COMMAND_TYPE_DELETE",
 		6: "COMMAND_TYPE_DROP",
 		7: "COMMAND_TYPE_INSPECT",
+		8: "COMMAND_TYPE_IMPORT",
+		9: "COMMAND_TYPE_DELETE_QUARANTINED",
 	}
 	CommandType_value = map[string]int32{
-		"COMMAND_TYPE_UNSPECIFIED":  0,
-		"COMMAND_TYPE_SEAL":         1,
-		"COMMAND_TYPE_PROMOTE":      2,
-		"COMMAND_TYPE_FINALIZE":     3,
-		"COMMAND_TYPE_SET_LEARNERS": 4,
-		"COMMAND_TYPE_DELETE":       5,
-		"COMMAND_TYPE_DROP":         6,
-		"COMMAND_TYPE_INSPECT":      7,
+		"COMMAND_TYPE_UNSPECIFIED":        0,
+		"COMMAND_TYPE_SEAL":               1,
+		"COMMAND_TYPE_PROMOTE":            2,
+		"COMMAND_TYPE_FINALIZE":           3,
+		"COMMAND_TYPE_SET_LEARNERS":       4,
+		"COMMAND_TYPE_DELETE":             5,
+		"COMMAND_TYPE_DROP":               6,
+		"COMMAND_TYPE_INSPECT":            7,
+		"COMMAND_TYPE_IMPORT":             8,
+		"COMMAND_TYPE_DELETE_QUARANTINED": 9,
 	}
 )
 
@@ -178,6 +188,16 @@ type ReplicaCommand struct {
 	LastNumber    uint64                 `protobuf:"fixed64,7,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Learners      []*Member              `protobuf:"bytes,9,rep,name=learners,proto3" json:"learners,omitempty"`
+	// SEAL: the recovery count of the partition. A SEAL with a count above Quarantine.recovery_count releases
+	// the replica from quarantine.
+	RecoveryCount uint32 `protobuf:"varint,10,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// SEAL: a forced recovery has abandoned the replica, which is to be quarantined. Answer: ABSENT.
+	Abandon bool `protobuf:"varint,11,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	// PROMOTE: the log of source may lack committed entries, so the primary records a Fork.
+	Unverified bool `protobuf:"varint,12,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	// PROMOTE: that of source. DELETE: that of the primary. A replica that it contradicts is quarantined instead.
+	Lineage       *Lineage `protobuf:"bytes,13,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Name          string   `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +295,41 @@ func (x *ReplicaCommand) GetLearners() []*Member {
 	return nil
 }
 
+func (x *ReplicaCommand) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
+func (x *ReplicaCommand) GetAbandon() bool {
+	if x != nil {
+		return x.Abandon
+	}
+	return false
+}
+
+func (x *ReplicaCommand) GetUnverified() bool {
+	if x != nil {
+		return x.Unverified
+	}
+	return false
+}
+
+func (x *ReplicaCommand) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *ReplicaCommand) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type ReplicaResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Type      ResponseType           `protobuf:"varint,1,opt,name=type,proto3,enum=keelson.wire.v1.ResponseType" json:"type,omitempty"`
@@ -304,8 +359,12 @@ type ReplicaResponse struct {
 	// STATUS and STALLED from a primary: the other voters and the learners.
 	Followers []*FollowerStatus `protobuf:"bytes,16,rep,name=followers,proto3" json:"followers,omitempty"`
 	// STATUS: the estimated size of the data, or of the source's data during a copy.
-	TotalBytes    uint64 `protobuf:"varint,17,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	CopiedBytes   uint64 `protobuf:"varint,18,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	TotalBytes  uint64 `protobuf:"varint,17,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	CopiedBytes uint64 `protobuf:"varint,18,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// The process has restarted, and the log may lack entries that an earlier process acknowledged.
+	InDoubt bool `protobuf:"varint,19,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Set in ABSENT, with the other fields as in STATUS. A quarantined replica answers every command with ABSENT.
+	Quarantine    *Quarantine `protobuf:"bytes,20,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +525,20 @@ func (x *ReplicaResponse) GetCopiedBytes() uint64 {
 	return 0
 }
 
+func (x *ReplicaResponse) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
+}
+
+func (x *ReplicaResponse) GetQuarantine() *Quarantine {
+	if x != nil {
+		return x.Quarantine
+	}
+	return nil
+}
+
 type FollowerStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Member     *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -475,7 +548,9 @@ type FollowerStatus struct {
 	// Consistent, and close enough to the primary's last entry to become a voter or the primary.
 	CaughtUp bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// A message to it has been unanswered for longer than the stall timeout.
-	Unresponsive  bool `protobuf:"varint,6,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	Unresponsive bool `protobuf:"varint,6,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// Its node has no usable replica with its ID: the replica is quarantined, deleted or lost in a rollback.
+	Missing       bool `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +623,13 @@ func (x *FollowerStatus) GetCaughtUp() bool {
 func (x *FollowerStatus) GetUnresponsive() bool {
 	if x != nil {
 		return x.Unresponsive
+	}
+	return false
+}
+
+func (x *FollowerStatus) GetMissing() bool {
+	if x != nil {
+		return x.Missing
 	}
 	return false
 }
@@ -794,7 +876,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\"\x83\x03\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\"\xac\x04\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -807,7 +889,15 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"lastNumber\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\b \x01(\x04R\tlastIndex\x123\n" +
-	"\blearners\x18\t \x03(\v2\x17.keelson.wire.v1.MemberR\blearners\"\x98\x05\n" +
+	"\blearners\x18\t \x03(\v2\x17.keelson.wire.v1.MemberR\blearners\x12%\n" +
+	"\x0erecovery_count\x18\n" +
+	" \x01(\rR\rrecoveryCount\x12\x18\n" +
+	"\aabandon\x18\v \x01(\bR\aabandon\x12\x1e\n" +
+	"\n" +
+	"unverified\x18\f \x01(\bR\n" +
+	"unverified\x122\n" +
+	"\alineage\x18\r \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x12\n" +
+	"\x04name\x18\x0e \x01(\tR\x04name\"\xf0\x05\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -836,7 +926,11 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\tfollowers\x18\x10 \x03(\v2\x1f.keelson.wire.v1.FollowerStatusR\tfollowers\x12\x1f\n" +
 	"\vtotal_bytes\x18\x11 \x01(\x04R\n" +
 	"totalBytes\x12!\n" +
-	"\fcopied_bytes\x18\x12 \x01(\x04R\vcopiedBytes\"\xdd\x01\n" +
+	"\fcopied_bytes\x18\x12 \x01(\x04R\vcopiedBytes\x12\x19\n" +
+	"\bin_doubt\x18\x13 \x01(\bR\ainDoubt\x12;\n" +
+	"\n" +
+	"quarantine\x18\x14 \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
+	"quarantine\"\xf7\x01\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +
@@ -846,7 +940,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"consistent\x18\x04 \x01(\bR\n" +
 	"consistent\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\"\n" +
-	"\funresponsive\x18\x06 \x01(\bR\funresponsive\"\xfc\x01\n" +
+	"\funresponsive\x18\x06 \x01(\bR\funresponsive\x12\x18\n" +
+	"\amissing\x18\a \x01(\bR\amissing\"\xfc\x01\n" +
 	"\x0fReplicaCommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -869,7 +964,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"incomplete\x18\x03 \x01(\bR\n" +
 	"incomplete\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes*\xe0\x01\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes*\x9e\x02\n" +
 	"\vCommandType\x12\x1c\n" +
 	"\x18COMMAND_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COMMAND_TYPE_SEAL\x10\x01\x12\x18\n" +
@@ -878,7 +973,9 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x19COMMAND_TYPE_SET_LEARNERS\x10\x04\x12\x17\n" +
 	"\x13COMMAND_TYPE_DELETE\x10\x05\x12\x15\n" +
 	"\x11COMMAND_TYPE_DROP\x10\x06\x12\x18\n" +
-	"\x14COMMAND_TYPE_INSPECT\x10\a*\xca\x01\n" +
+	"\x14COMMAND_TYPE_INSPECT\x10\a\x12\x17\n" +
+	"\x13COMMAND_TYPE_IMPORT\x10\b\x12#\n" +
+	"\x1fCOMMAND_TYPE_DELETE_QUARANTINED\x10\t*\xca\x01\n" +
 	"\fResponseType\x12\x1d\n" +
 	"\x19RESPONSE_TYPE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14RESPONSE_TYPE_SEALED\x10\x01\x12\x17\n" +
@@ -913,27 +1010,31 @@ var file_keelson_wire_v1_command_proto_goTypes = []any{
 	(*QuarantinedStore)(nil), // 7: keelson.wire.v1.QuarantinedStore
 	(*Configuration)(nil),    // 8: keelson.wire.v1.Configuration
 	(*Member)(nil),           // 9: keelson.wire.v1.Member
-	(*ClusterTime)(nil),      // 10: keelson.wire.v1.ClusterTime
+	(*Lineage)(nil),          // 10: keelson.wire.v1.Lineage
+	(*Quarantine)(nil),       // 11: keelson.wire.v1.Quarantine
+	(*ClusterTime)(nil),      // 12: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	0,  // 0: keelson.wire.v1.ReplicaCommand.type:type_name -> keelson.wire.v1.CommandType
 	8,  // 1: keelson.wire.v1.ReplicaCommand.configuration:type_name -> keelson.wire.v1.Configuration
 	9,  // 2: keelson.wire.v1.ReplicaCommand.source:type_name -> keelson.wire.v1.Member
 	9,  // 3: keelson.wire.v1.ReplicaCommand.learners:type_name -> keelson.wire.v1.Member
-	1,  // 4: keelson.wire.v1.ReplicaResponse.type:type_name -> keelson.wire.v1.ResponseType
-	8,  // 5: keelson.wire.v1.ReplicaResponse.configuration:type_name -> keelson.wire.v1.Configuration
-	4,  // 6: keelson.wire.v1.ReplicaResponse.followers:type_name -> keelson.wire.v1.FollowerStatus
-	9,  // 7: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
-	2,  // 8: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
-	10, // 9: keelson.wire.v1.ReplicaCommands.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	3,  // 10: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
-	7,  // 11: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
-	3,  // 12: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 4: keelson.wire.v1.ReplicaCommand.lineage:type_name -> keelson.wire.v1.Lineage
+	1,  // 5: keelson.wire.v1.ReplicaResponse.type:type_name -> keelson.wire.v1.ResponseType
+	8,  // 6: keelson.wire.v1.ReplicaResponse.configuration:type_name -> keelson.wire.v1.Configuration
+	4,  // 7: keelson.wire.v1.ReplicaResponse.followers:type_name -> keelson.wire.v1.FollowerStatus
+	11, // 8: keelson.wire.v1.ReplicaResponse.quarantine:type_name -> keelson.wire.v1.Quarantine
+	9,  // 9: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
+	2,  // 10: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
+	12, // 11: keelson.wire.v1.ReplicaCommands.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	3,  // 12: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
+	7,  // 13: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
+	3,  // 14: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_command_proto_init() }

@@ -23,9 +23,11 @@ const (
 
 // Mark is the highest durable WAL position that a witness has seen from a store or a manager member.
 type Mark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The process that wrote the position. 0 if it is unknown.
+	Incarnation   uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +72,13 @@ func (x *Mark) GetId() uint64 {
 func (x *Mark) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *Mark) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -324,8 +333,10 @@ type ConsensusRecord struct {
 	// raftpb.HardState
 	HardState []byte `protobuf:"bytes,3,opt,name=hard_state,json=hardState,proto3" json:"hard_state,omitempty"`
 	// raftpb.Entry
-	Entries       [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	Marks         []*Mark  `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
+	Entries [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	Marks   []*Mark  `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
+	// If not empty, the latest processes that wrote the log, oldest first, each with the position at which it began.
+	Incarnations  []*Mark `protobuf:"bytes,6,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +402,13 @@ func (x *ConsensusRecord) GetEntries() [][]byte {
 func (x *ConsensusRecord) GetMarks() []*Mark {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *ConsensusRecord) GetIncarnations() []*Mark {
+	if x != nil {
+		return x.Incarnations
 	}
 	return nil
 }
@@ -740,10 +758,11 @@ var File_keelson_wire_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/consensus.proto\x12\x0fkeelson.wire.v1\"2\n" +
+	"\x1fkeelson/wire/v1/consensus.proto\x12\x0fkeelson.wire.v1\"T\n" +
 	"\x04Mark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"`\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"`\n" +
 	"\x05Group\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -765,14 +784,15 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1b.keelson.wire.v1.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\fR\x05state\"\xb0\x01\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\"\xeb\x01\n" +
 	"\x0fConsensusRecord\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"hard_state\x18\x03 \x01(\fR\thardState\x12\x18\n" +
 	"\aentries\x18\x04 \x03(\fR\aentries\x12+\n" +
-	"\x05marks\x18\x05 \x03(\v2\x15.keelson.wire.v1.MarkR\x05marks\"f\n" +
+	"\x05marks\x18\x05 \x03(\v2\x15.keelson.wire.v1.MarkR\x05marks\x129\n" +
+	"\fincarnations\x18\x06 \x03(\v2\x15.keelson.wire.v1.MarkR\fincarnations\"f\n" +
 	"\bFragment\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
@@ -838,19 +858,20 @@ var file_keelson_wire_v1_consensus_proto_depIdxs = []int32{
 	1,  // 1: keelson.wire.v1.ConsensusSnapshot.group:type_name -> keelson.wire.v1.Group
 	2,  // 2: keelson.wire.v1.ConsensusSnapshot.membership:type_name -> keelson.wire.v1.Membership
 	0,  // 3: keelson.wire.v1.ConsensusRecord.marks:type_name -> keelson.wire.v1.Mark
-	1,  // 4: keelson.wire.v1.ConsensusMessage.group:type_name -> keelson.wire.v1.Group
-	0,  // 5: keelson.wire.v1.ConsensusMessage.marks:type_name -> keelson.wire.v1.Mark
-	6,  // 6: keelson.wire.v1.ConsensusMessage.raft:type_name -> keelson.wire.v1.Fragment
-	8,  // 7: keelson.wire.v1.ConsensusMessage.status_request:type_name -> keelson.wire.v1.StatusRequest
-	9,  // 8: keelson.wire.v1.ConsensusMessage.status:type_name -> keelson.wire.v1.MemberStatus
-	8,  // 9: keelson.wire.v1.MemberStatus.request:type_name -> keelson.wire.v1.StatusRequest
-	2,  // 10: keelson.wire.v1.MemberStatus.membership:type_name -> keelson.wire.v1.Membership
-	1,  // 11: keelson.wire.v1.MemberStatus.lost_group:type_name -> keelson.wire.v1.Group
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 4: keelson.wire.v1.ConsensusRecord.incarnations:type_name -> keelson.wire.v1.Mark
+	1,  // 5: keelson.wire.v1.ConsensusMessage.group:type_name -> keelson.wire.v1.Group
+	0,  // 6: keelson.wire.v1.ConsensusMessage.marks:type_name -> keelson.wire.v1.Mark
+	6,  // 7: keelson.wire.v1.ConsensusMessage.raft:type_name -> keelson.wire.v1.Fragment
+	8,  // 8: keelson.wire.v1.ConsensusMessage.status_request:type_name -> keelson.wire.v1.StatusRequest
+	9,  // 9: keelson.wire.v1.ConsensusMessage.status:type_name -> keelson.wire.v1.MemberStatus
+	8,  // 10: keelson.wire.v1.MemberStatus.request:type_name -> keelson.wire.v1.StatusRequest
+	2,  // 11: keelson.wire.v1.MemberStatus.membership:type_name -> keelson.wire.v1.Membership
+	1,  // 12: keelson.wire.v1.MemberStatus.lost_group:type_name -> keelson.wire.v1.Group
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_consensus_proto_init() }

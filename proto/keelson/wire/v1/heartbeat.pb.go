@@ -118,8 +118,12 @@ type Heartbeat struct {
 	// The highest cluster version that the process supports.
 	MaxClusterVersion uint32       `protobuf:"varint,20,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	Clock             *ClockSample `protobuf:"bytes,57,opt,name=clock,proto3" json:"clock,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The process has stopped its replicas for good, and durable_position covers all that they have acknowledged.
+	CleanStop *CleanStop `protobuf:"bytes,58,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
+	// The complete list of the files that the node has set aside.
+	Quarantined   []*QuarantinedData `protobuf:"bytes,59,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -327,6 +331,20 @@ func (x *Heartbeat) GetClock() *ClockSample {
 	return nil
 }
 
+func (x *Heartbeat) GetCleanStop() *CleanStop {
+	if x != nil {
+		return x.CleanStop
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetQuarantined() []*QuarantinedData {
+	if x != nil {
+		return x.Quarantined
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -351,8 +369,12 @@ type HeartbeatResponse struct {
 	ClusterTime *ClusterTime `protobuf:"bytes,57,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The clock.monotonic_time of the Heartbeat that this answers.
 	HeartbeatTime int64 `protobuf:"varint,58,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Answers an inactive node that is admitted. Unset if the leader runs release 0.1.0.
+	ReplicaAdmission *ReplicaAdmission `protobuf:"bytes,59,opt,name=replica_admission,json=replicaAdmission,proto3" json:"replica_admission,omitempty"`
+	// Heartbeat.clean_stop is committed.
+	CleanStopCommitted bool `protobuf:"varint,60,opt,name=clean_stop_committed,json=cleanStopCommitted,proto3" json:"clean_stop_committed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -476,11 +498,223 @@ func (x *HeartbeatResponse) GetHeartbeatTime() int64 {
 	return 0
 }
 
+func (x *HeartbeatResponse) GetReplicaAdmission() *ReplicaAdmission {
+	if x != nil {
+		return x.ReplicaAdmission
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetCleanStopCommitted() bool {
+	if x != nil {
+		return x.CleanStopCommitted
+	}
+	return false
+}
+
+// CleanStop proves that a store's high-water mark is final, so that the replicas of its next process are not in doubt.
+type CleanStop struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The process that stopped.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The replicas that were still in doubt. They remain so.
+	DoubtedPartitions []uint64 `protobuf:"fixed64,2,rep,packed,name=doubted_partitions,json=doubtedPartitions,proto3" json:"doubted_partitions,omitempty"`
+	// In a NodeRecord: the first process that was admitted afterwards.
+	NextIncarnation uint64 `protobuf:"fixed64,3,opt,name=next_incarnation,json=nextIncarnation,proto3" json:"next_incarnation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CleanStop) Reset() {
+	*x = CleanStop{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CleanStop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CleanStop) ProtoMessage() {}
+
+func (x *CleanStop) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
+func (*CleanStop) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CleanStop) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *CleanStop) GetDoubtedPartitions() []uint64 {
+	if x != nil {
+		return x.DoubtedPartitions
+	}
+	return nil
+}
+
+func (x *CleanStop) GetNextIncarnation() uint64 {
+	if x != nil {
+		return x.NextIncarnation
+	}
+	return 0
+}
+
+// ReplicaAdmission restores what a rolled-back disk may have forgotten.
+type ReplicaAdmission struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partitions of which the store is a member, and the highest number that the manager has issued for each.
+	Partitions []uint64 `protobuf:"fixed64,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	Numbers    []uint64 `protobuf:"fixed64,2,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// Set if the previous process stopped cleanly.
+	CleanStop *CleanStop `protobuf:"bytes,3,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
+	// A manager rebuild has not recovered every configuration, so the store may be a member of other partitions.
+	Incomplete    bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaAdmission) Reset() {
+	*x = ReplicaAdmission{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaAdmission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaAdmission) ProtoMessage() {}
+
+func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaAdmission.ProtoReflect.Descriptor instead.
+func (*ReplicaAdmission) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicaAdmission) GetPartitions() []uint64 {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *ReplicaAdmission) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *ReplicaAdmission) GetCleanStop() *CleanStop {
+	if x != nil {
+		return x.CleanStop
+	}
+	return nil
+}
+
+func (x *ReplicaAdmission) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+// QuarantinedData describes files that a node has set aside.
+type QuarantinedData struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unique on the node.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	SizeBytes     uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantinedData) Reset() {
+	*x = QuarantinedData{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantinedData) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantinedData) ProtoMessage() {}
+
+func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantinedData.ProtoReflect.Descriptor instead.
+func (*QuarantinedData) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *QuarantinedData) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *QuarantinedData) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *QuarantinedData) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\"\xf0\x06\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\"\xef\a\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -511,7 +745,10 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x10awaits_readiness\x18* \x01(\bR\x0fawaitsReadiness\x12,\n" +
 	"\x12awaits_down_voters\x18+ \x01(\bR\x10awaitsDownVoters\x12.\n" +
 	"\x13max_cluster_version\x18\x14 \x01(\rR\x11maxClusterVersion\x122\n" +
-	"\x05clock\x189 \x01(\v2\x1c.keelson.wire.v1.ClockSampleR\x05clock\"\x93\x04\n" +
+	"\x05clock\x189 \x01(\v2\x1c.keelson.wire.v1.ClockSampleR\x05clock\x129\n" +
+	"\n" +
+	"clean_stop\x18: \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12B\n" +
+	"\vquarantined\x18; \x03(\v2 .keelson.wire.v1.QuarantinedDataR\vquarantined\"\x95\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -528,7 +765,28 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x0eunready_reason\x18* \x01(\tR\runreadyReason\x12!\n" +
 	"\fstop_blocker\x18+ \x01(\tR\vstopBlocker\x12?\n" +
 	"\fcluster_time\x189 \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\x12%\n" +
-	"\x0eheartbeat_time\x18: \x01(\x03R\rheartbeatTime*n\n" +
+	"\x0eheartbeat_time\x18: \x01(\x03R\rheartbeatTime\x12N\n" +
+	"\x11replica_admission\x18; \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x10replicaAdmission\x120\n" +
+	"\x14clean_stop_committed\x18< \x01(\bR\x12cleanStopCommitted\"\x87\x01\n" +
+	"\tCleanStop\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
+	"\x12doubted_partitions\x18\x02 \x03(\x06R\x11doubtedPartitions\x12)\n" +
+	"\x10next_incarnation\x18\x03 \x01(\x06R\x0fnextIncarnation\"\xa7\x01\n" +
+	"\x10ReplicaAdmission\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\x06R\n" +
+	"partitions\x12\x18\n" +
+	"\anumbers\x18\x02 \x03(\x06R\anumbers\x129\n" +
+	"\n" +
+	"clean_stop\x18\x03 \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x04 \x01(\bR\n" +
+	"incomplete\"\\\n" +
+	"\x0fQuarantinedData\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes*n\n" +
 	"\tAdmission\x12\x15\n" +
 	"\x11ADMISSION_PENDING\x10\x00\x12\x16\n" +
 	"\x12ADMISSION_ADMITTED\x10\x01\x12\x1b\n" +
@@ -548,23 +806,30 @@ func file_keelson_wire_v1_heartbeat_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_heartbeat_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(Admission)(0),            // 0: keelson.wire.v1.Admission
 	(*Heartbeat)(nil),         // 1: keelson.wire.v1.Heartbeat
 	(*HeartbeatResponse)(nil), // 2: keelson.wire.v1.HeartbeatResponse
-	(*ClockSample)(nil),       // 3: keelson.wire.v1.ClockSample
-	(*ClusterTime)(nil),       // 4: keelson.wire.v1.ClusterTime
+	(*CleanStop)(nil),         // 3: keelson.wire.v1.CleanStop
+	(*ReplicaAdmission)(nil),  // 4: keelson.wire.v1.ReplicaAdmission
+	(*QuarantinedData)(nil),   // 5: keelson.wire.v1.QuarantinedData
+	(*ClockSample)(nil),       // 6: keelson.wire.v1.ClockSample
+	(*ClusterTime)(nil),       // 7: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
-	3, // 0: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
-	0, // 1: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
-	4, // 2: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 0: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
+	3, // 1: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	5, // 2: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
+	0, // 3: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
+	7, // 4: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	4, // 5: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	3, // 6: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }
@@ -579,7 +844,7 @@ func file_keelson_wire_v1_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_heartbeat_proto_rawDesc), len(file_keelson_wire_v1_heartbeat_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -247,8 +247,10 @@ type NodeRecord struct {
 	// The current store and the former ones that may return. retired_stores lists the former ones too; one without a
 	// history cannot be compared with its high-water mark, and is never admitted again.
 	StoreHistories []*StoreHistory `protobuf:"bytes,40,rep,name=store_histories,json=storeHistories,proto3" json:"store_histories,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest clean stop of the store.
+	CleanStop     *CleanStop `protobuf:"bytes,41,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -375,6 +377,13 @@ func (x *NodeRecord) GetEarlierIncarnations() []uint64 {
 func (x *NodeRecord) GetStoreHistories() []*StoreHistory {
 	if x != nil {
 		return x.StoreHistories
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetCleanStop() *CleanStop {
+	if x != nil {
+		return x.CleanStop
 	}
 	return nil
 }
@@ -724,7 +733,7 @@ var File_keelson_wire_v1_manager_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x86\x05\n" +
+	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x86\x05\n" +
 	"\x0eManagerCommand\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
@@ -743,7 +752,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x12node_failure_count\x18\f \x01(\x04R\x10nodeFailureCount\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\x12?\n" +
-	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xd4\x03\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\x8f\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -760,7 +769,9 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x12\n" +
 	"\x04down\x18\f \x01(\bR\x04down\x121\n" +
 	"\x14earlier_incarnations\x18\r \x03(\x06R\x13earlierIncarnations\x12F\n" +
-	"\x0fstore_histories\x18( \x03(\v2\x1d.keelson.wire.v1.StoreHistoryR\x0estoreHistories\"\x9c\x01\n" +
+	"\x0fstore_histories\x18( \x03(\v2\x1d.keelson.wire.v1.StoreHistoryR\x0estoreHistories\x129\n" +
+	"\n" +
+	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\"\x9c\x01\n" +
 	"\fStoreHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -820,8 +831,9 @@ var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(*TableRecord)(nil),     // 5: keelson.wire.v1.TableRecord
 	(*PartitionRecord)(nil), // 6: keelson.wire.v1.PartitionRecord
 	(*ClusterTime)(nil),     // 7: keelson.wire.v1.ClusterTime
-	(*Table)(nil),           // 8: keelson.wire.v1.Table
-	(*Member)(nil),          // 9: keelson.wire.v1.Member
+	(*CleanStop)(nil),       // 8: keelson.wire.v1.CleanStop
+	(*Table)(nil),           // 9: keelson.wire.v1.Table
+	(*Member)(nil),          // 10: keelson.wire.v1.Member
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
@@ -831,15 +843,16 @@ var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	7,  // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
 	0,  // 5: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
 	3,  // 6: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
-	8,  // 7: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	9,  // 8: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	9,  // 9: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	9,  // 10: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 7: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	9,  // 8: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	10, // 9: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	10, // 10: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	10, // 11: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -848,6 +861,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 		return
 	}
 	file_keelson_wire_v1_clock_proto_init()
+	file_keelson_wire_v1_heartbeat_proto_init()
 	file_keelson_wire_v1_replica_proto_init()
 	file_keelson_wire_v1_routing_proto_init()
 	type x struct{}

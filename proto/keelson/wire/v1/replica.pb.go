@@ -21,6 +21,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type QuarantineReason int32
+
+const (
+	QuarantineReason_QUARANTINE_REASON_UNSPECIFIED QuarantineReason = 0
+	// The log holds entries that may have been committed and that the winning history lacks.
+	QuarantineReason_QUARANTINE_REASON_CONFLICT QuarantineReason = 1
+	// A forced recovery or a manager rebuild chose another history.
+	QuarantineReason_QUARANTINE_REASON_ABANDONED QuarantineReason = 2
+	// The data was read from a quarantined store, as the source of a forced recovery.
+	QuarantineReason_QUARANTINE_REASON_IMPORTED QuarantineReason = 3
+)
+
+// Enum value maps for QuarantineReason.
+var (
+	QuarantineReason_name = map[int32]string{
+		0: "QUARANTINE_REASON_UNSPECIFIED",
+		1: "QUARANTINE_REASON_CONFLICT",
+		2: "QUARANTINE_REASON_ABANDONED",
+		3: "QUARANTINE_REASON_IMPORTED",
+	}
+	QuarantineReason_value = map[string]int32{
+		"QUARANTINE_REASON_UNSPECIFIED": 0,
+		"QUARANTINE_REASON_CONFLICT":    1,
+		"QUARANTINE_REASON_ABANDONED":   2,
+		"QUARANTINE_REASON_IMPORTED":    3,
+	}
+)
+
+func (x QuarantineReason) Enum() *QuarantineReason {
+	p := new(QuarantineReason)
+	*p = x
+	return p
+}
+
+func (x QuarantineReason) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (QuarantineReason) Descriptor() protoreflect.EnumDescriptor {
+	return file_keelson_wire_v1_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (QuarantineReason) Type() protoreflect.EnumType {
+	return &file_keelson_wire_v1_replica_proto_enumTypes[0]
+}
+
+func (x QuarantineReason) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use QuarantineReason.Descriptor instead.
+func (QuarantineReason) EnumDescriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{0}
+}
+
 type EntryKind int32
 
 const (
@@ -60,11 +115,11 @@ func (x EntryKind) String() string {
 }
 
 func (EntryKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_keelson_wire_v1_replica_proto_enumTypes[0].Descriptor()
+	return file_keelson_wire_v1_replica_proto_enumTypes[1].Descriptor()
 }
 
 func (EntryKind) Type() protoreflect.EnumType {
-	return &file_keelson_wire_v1_replica_proto_enumTypes[0]
+	return &file_keelson_wire_v1_replica_proto_enumTypes[1]
 }
 
 func (x EntryKind) Number() protoreflect.EnumNumber {
@@ -73,7 +128,7 @@ func (x EntryKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use EntryKind.Descriptor instead.
 func (EntryKind) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{0}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{1}
 }
 
 type PeerMessageType int32
@@ -157,11 +212,11 @@ func (x PeerMessageType) String() string {
 }
 
 func (PeerMessageType) Descriptor() protoreflect.EnumDescriptor {
-	return file_keelson_wire_v1_replica_proto_enumTypes[1].Descriptor()
+	return file_keelson_wire_v1_replica_proto_enumTypes[2].Descriptor()
 }
 
 func (PeerMessageType) Type() protoreflect.EnumType {
-	return &file_keelson_wire_v1_replica_proto_enumTypes[1]
+	return &file_keelson_wire_v1_replica_proto_enumTypes[2]
 }
 
 func (x PeerMessageType) Number() protoreflect.EnumNumber {
@@ -170,7 +225,7 @@ func (x PeerMessageType) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PeerMessageType.Descriptor instead.
 func (PeerMessageType) EnumDescriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{2}
 }
 
 type Member struct {
@@ -244,6 +299,8 @@ type Configuration struct {
 	Table         *Table    `protobuf:"bytes,5,opt,name=table,proto3" json:"table,omitempty"`
 	// Rises with each forced recovery. It is the high part of every version and activation number.
 	RecoveryCount uint32 `protobuf:"varint,6,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// Inherited by every later configuration, oldest first.
+	Forks         []*Fork `protobuf:"bytes,7,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +377,182 @@ func (x *Configuration) GetRecoveryCount() uint32 {
 	return 0
 }
 
+func (x *Configuration) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+// Fork records a promotion whose log may lack committed entries: a forced recovery, or a failover that rested on
+// replicas in doubt. A log whose last entry is above (last_number, last_index) and below number may hold such entries.
+type Fork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	LastNumber    uint64                 `protobuf:"fixed64,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fork) Reset() {
+	*x = Fork{}
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fork) ProtoMessage() {}
+
+func (x *Fork) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
+func (*Fork) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fork) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Fork) GetLastNumber() uint64 {
+	if x != nil {
+		return x.LastNumber
+	}
+	return 0
+}
+
+func (x *Fork) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+// Lineage holds the fields of a Configuration from which a replica tells whether its log belongs to another history.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RecoveryCount uint32                 `protobuf:"varint,1,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	Forks         []*Fork                `protobuf:"bytes,2,rep,name=forks,proto3" json:"forks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Lineage) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
+func (x *Lineage) GetForks() []*Fork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+// Quarantine marks a replica that takes no part in its partition and keeps its log and data unchanged.
+type Quarantine struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason QuarantineReason       `protobuf:"varint,1,opt,name=reason,proto3,enum=keelson.wire.v1.QuarantineReason" json:"reason,omitempty"`
+	// The highest recovery count that the replica had seen. Only a later forced recovery releases it.
+	RecoveryCount uint32 `protobuf:"varint,2,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quarantine) Reset() {
+	*x = Quarantine{}
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quarantine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quarantine) ProtoMessage() {}
+
+func (x *Quarantine) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
+func (*Quarantine) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Quarantine) GetReason() QuarantineReason {
+	if x != nil {
+		return x.Reason
+	}
+	return QuarantineReason_QUARANTINE_REASON_UNSPECIFIED
+}
+
+func (x *Quarantine) GetRecoveryCount() uint32 {
+	if x != nil {
+		return x.RecoveryCount
+	}
+	return 0
+}
+
 type Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -335,7 +568,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +580,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +593,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetNumber() uint64 {
@@ -407,7 +640,7 @@ type ScrubRange struct {
 
 func (x *ScrubRange) Reset() {
 	*x = ScrubRange{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +652,7 @@ func (x *ScrubRange) String() string {
 func (*ScrubRange) ProtoMessage() {}
 
 func (x *ScrubRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +665,7 @@ func (x *ScrubRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRange.ProtoReflect.Descriptor instead.
 func (*ScrubRange) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScrubRange) GetStartKey() []byte {
@@ -456,7 +689,7 @@ type LogBase struct {
 
 func (x *LogBase) Reset() {
 	*x = LogBase{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +701,7 @@ func (x *LogBase) String() string {
 func (*LogBase) ProtoMessage() {}
 
 func (x *LogBase) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +714,7 @@ func (x *LogBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBase.ProtoReflect.Descriptor instead.
 func (*LogBase) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogBase) GetIndex() uint64 {
@@ -532,7 +765,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +777,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +790,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogRecord) GetPartition() uint64 {
@@ -618,15 +851,16 @@ type ReplicaState struct {
 	// Rises each time the data is discarded for a copy. 0 for a replica that has applied the whole log.
 	CopyEpoch uint64 `protobuf:"varint,4,opt,name=copy_epoch,json=copyEpoch,proto3" json:"copy_epoch,omitempty"`
 	// For a tombstone, base.configuration is the configuration that removed the replica.
-	Tombstone     bool `protobuf:"varint,5,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
-	TableDropped  bool `protobuf:"varint,6,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"`
+	Tombstone     bool        `protobuf:"varint,5,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	TableDropped  bool        `protobuf:"varint,6,opt,name=table_dropped,json=tableDropped,proto3" json:"table_dropped,omitempty"`
+	Quarantine    *Quarantine `protobuf:"bytes,7,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +872,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +885,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaState) GetReplicaId() uint64 {
@@ -696,6 +930,13 @@ func (x *ReplicaState) GetTableDropped() bool {
 	return false
 }
 
+func (x *ReplicaState) GetQuarantine() *Quarantine {
+	if x != nil {
+		return x.Quarantine
+	}
+	return nil
+}
+
 // Progress is stored atomically with a replica's data.
 type Progress struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -714,7 +955,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +967,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +980,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetCopyEpoch() uint64 {
@@ -826,13 +1067,18 @@ type PeerMessage struct {
 	DiskFull bool `protobuf:"varint,23,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The version in the sender's directory. A receiver that has not stored it yet drops the message.
 	ClusterVersion uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// APPEND, RESET: set until the receiver has acknowledged the term's ConfigChange entry.
+	Lineage *Lineage `protobuf:"bytes,25,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// COMMIT_REQUEST: identifies the process of a sender that is in doubt; index and index_number are its last entry.
+	// The APPEND that answers repeats it, with the primary's last index in hint_index.
+	DoubtToken    uint64 `protobuf:"fixed64,26,opt,name=doubt_token,json=doubtToken,proto3" json:"doubt_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +1090,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +1103,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerMessage) GetType() PeerMessageType {
@@ -1028,6 +1274,20 @@ func (x *PeerMessage) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *PeerMessage) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetDoubtToken() uint64 {
+	if x != nil {
+		return x.DoubtToken
+	}
+	return 0
+}
+
 // Chunk is the content of the key range [start_key, end_key) at one applied index.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1045,7 +1305,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1317,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1330,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Chunk) GetStartKey() []byte {
@@ -1117,7 +1377,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\x94\x02\n" +
+	"replica_id\x18\x03 \x01(\x04R\treplicaId\"\xc1\x02\n" +
 	"\rConfiguration\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x126\n" +
 	"\n" +
@@ -1126,7 +1386,21 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"new_voters\x18\x03 \x03(\v2\x17.keelson.wire.v1.MemberR\tnewVoters\x12&\n" +
 	"\x0fprimary_node_id\x18\x04 \x01(\x06R\rprimaryNodeId\x12,\n" +
 	"\x05table\x18\x05 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12%\n" +
-	"\x0erecovery_count\x18\x06 \x01(\rR\rrecoveryCount\"\x93\x01\n" +
+	"\x0erecovery_count\x18\x06 \x01(\rR\rrecoveryCount\x12+\n" +
+	"\x05forks\x18\a \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"^\n" +
+	"\x04Fork\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x1f\n" +
+	"\vlast_number\x18\x02 \x01(\x06R\n" +
+	"lastNumber\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"]\n" +
+	"\aLineage\x12%\n" +
+	"\x0erecovery_count\x18\x01 \x01(\rR\rrecoveryCount\x12+\n" +
+	"\x05forks\x18\x02 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"n\n" +
+	"\n" +
+	"Quarantine\x129\n" +
+	"\x06reason\x18\x01 \x01(\x0e2!.keelson.wire.v1.QuarantineReasonR\x06reason\x12%\n" +
+	"\x0erecovery_count\x18\x02 \x01(\rR\rrecoveryCount\"\x93\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1148,7 +1422,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\v2\x1d.keelson.wire.v1.ReplicaStateR\x05state\x12\x1b\n" +
 	"\tclear_log\x18\x05 \x01(\bR\bclearLog\x12,\n" +
 	"\x12rewrite_last_index\x18\x06 \x01(\x04R\x10rewriteLastIndex\x12?\n" +
-	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xd9\x01\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\x96\x02\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +
@@ -1157,7 +1431,10 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"copy_epoch\x18\x04 \x01(\x04R\tcopyEpoch\x12\x1c\n" +
 	"\ttombstone\x18\x05 \x01(\bR\ttombstone\x12#\n" +
-	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\"\xd4\x01\n" +
+	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\x12;\n" +
+	"\n" +
+	"quarantine\x18\a \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
+	"quarantine\"\xd4\x01\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -1167,7 +1444,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"copy_index\x18\x04 \x01(\x04R\tcopyIndex\x12!\n" +
 	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12!\n" +
-	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\"\xab\x06\n" +
+	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\"\x80\a\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1195,14 +1472,22 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x06digest\x18\x15 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05probe\x18\x16 \x01(\bR\x05probe\x12\x1b\n" +
 	"\tdisk_full\x18\x17 \x01(\bR\bdiskFull\x12'\n" +
-	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\"\x8f\x01\n" +
+	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\x122\n" +
+	"\alineage\x18\x19 \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x1f\n" +
+	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
+	"doubtToken\"\x8f\x01\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes*r\n" +
+	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes*\x96\x01\n" +
+	"\x10QuarantineReason\x12!\n" +
+	"\x1dQUARANTINE_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
+	"\x1aQUARANTINE_REASON_CONFLICT\x10\x01\x12\x1f\n" +
+	"\x1bQUARANTINE_REASON_ABANDONED\x10\x02\x12\x1e\n" +
+	"\x1aQUARANTINE_REASON_IMPORTED\x10\x03*r\n" +
 	"\tEntryKind\x12\x14\n" +
 	"\x10ENTRY_KIND_WRITE\x10\x00\x12\x1c\n" +
 	"\x18ENTRY_KIND_CONFIG_CHANGE\x10\x01\x12\x1b\n" +
@@ -1240,43 +1525,52 @@ func file_keelson_wire_v1_replica_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_replica_proto_rawDescData
 }
 
-var file_keelson_wire_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_wire_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_keelson_wire_v1_replica_proto_goTypes = []any{
-	(EntryKind)(0),        // 0: keelson.wire.v1.EntryKind
-	(PeerMessageType)(0),  // 1: keelson.wire.v1.PeerMessageType
-	(*Member)(nil),        // 2: keelson.wire.v1.Member
-	(*Configuration)(nil), // 3: keelson.wire.v1.Configuration
-	(*Entry)(nil),         // 4: keelson.wire.v1.Entry
-	(*ScrubRange)(nil),    // 5: keelson.wire.v1.ScrubRange
-	(*LogBase)(nil),       // 6: keelson.wire.v1.LogBase
-	(*LogRecord)(nil),     // 7: keelson.wire.v1.LogRecord
-	(*ReplicaState)(nil),  // 8: keelson.wire.v1.ReplicaState
-	(*Progress)(nil),      // 9: keelson.wire.v1.Progress
-	(*PeerMessage)(nil),   // 10: keelson.wire.v1.PeerMessage
-	(*Chunk)(nil),         // 11: keelson.wire.v1.Chunk
-	(*Table)(nil),         // 12: keelson.wire.v1.Table
-	(*ClusterTime)(nil),   // 13: keelson.wire.v1.ClusterTime
+	(QuarantineReason)(0), // 0: keelson.wire.v1.QuarantineReason
+	(EntryKind)(0),        // 1: keelson.wire.v1.EntryKind
+	(PeerMessageType)(0),  // 2: keelson.wire.v1.PeerMessageType
+	(*Member)(nil),        // 3: keelson.wire.v1.Member
+	(*Configuration)(nil), // 4: keelson.wire.v1.Configuration
+	(*Fork)(nil),          // 5: keelson.wire.v1.Fork
+	(*Lineage)(nil),       // 6: keelson.wire.v1.Lineage
+	(*Quarantine)(nil),    // 7: keelson.wire.v1.Quarantine
+	(*Entry)(nil),         // 8: keelson.wire.v1.Entry
+	(*ScrubRange)(nil),    // 9: keelson.wire.v1.ScrubRange
+	(*LogBase)(nil),       // 10: keelson.wire.v1.LogBase
+	(*LogRecord)(nil),     // 11: keelson.wire.v1.LogRecord
+	(*ReplicaState)(nil),  // 12: keelson.wire.v1.ReplicaState
+	(*Progress)(nil),      // 13: keelson.wire.v1.Progress
+	(*PeerMessage)(nil),   // 14: keelson.wire.v1.PeerMessage
+	(*Chunk)(nil),         // 15: keelson.wire.v1.Chunk
+	(*Table)(nil),         // 16: keelson.wire.v1.Table
+	(*ClusterTime)(nil),   // 17: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
-	2,  // 0: keelson.wire.v1.Configuration.old_voters:type_name -> keelson.wire.v1.Member
-	2,  // 1: keelson.wire.v1.Configuration.new_voters:type_name -> keelson.wire.v1.Member
-	12, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
-	0,  // 3: keelson.wire.v1.Entry.kind:type_name -> keelson.wire.v1.EntryKind
-	3,  // 4: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
-	4,  // 5: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
-	8,  // 6: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
-	13, // 7: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	6,  // 8: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
-	1,  // 9: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
-	4,  // 10: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
-	6,  // 11: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
-	11, // 12: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: keelson.wire.v1.Configuration.old_voters:type_name -> keelson.wire.v1.Member
+	3,  // 1: keelson.wire.v1.Configuration.new_voters:type_name -> keelson.wire.v1.Member
+	16, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
+	5,  // 3: keelson.wire.v1.Configuration.forks:type_name -> keelson.wire.v1.Fork
+	5,  // 4: keelson.wire.v1.Lineage.forks:type_name -> keelson.wire.v1.Fork
+	0,  // 5: keelson.wire.v1.Quarantine.reason:type_name -> keelson.wire.v1.QuarantineReason
+	1,  // 6: keelson.wire.v1.Entry.kind:type_name -> keelson.wire.v1.EntryKind
+	4,  // 7: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
+	8,  // 8: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
+	12, // 9: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
+	17, // 10: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	10, // 11: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
+	7,  // 12: keelson.wire.v1.ReplicaState.quarantine:type_name -> keelson.wire.v1.Quarantine
+	2,  // 13: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
+	8,  // 14: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
+	10, // 15: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
+	15, // 16: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
+	6,  // 17: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_replica_proto_init() }
@@ -1291,8 +1585,8 @@ func file_keelson_wire_v1_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_replica_proto_rawDesc), len(file_keelson_wire_v1_replica_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   10,
+			NumEnums:      3,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
