@@ -17,9 +17,6 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// tableWait is how long an operation waits for an unknown table, whose creation may not have reached the nodes' routing.
-const tableWait = 500 * time.Millisecond
-
 // destination says where an operation runs.
 type destination struct {
 	// table is empty for an operation that any node can serve.
@@ -233,38 +230,11 @@ func (o *operation) selectServer() *peer {
 	return servers[0]
 }
 
-// waitForTable refreshes the routing until it has the table. It returns nil if the next attempt should decide.
-func (o *operation) waitForTable() error {
-	var notFoundTime time.Time
-	for ctx := o.getBoundedContext(); ctx.Err() == nil; {
-		err := o.cluster.refreshRouting(ctx)
-		switch {
-		case errors.Is(err, transport.ErrRefused):
-			return o.makeError(ErrUnauthenticated, err.Error())
-		case err != nil:
-			if ctx.Err() == nil || o.lastFailure == nil {
-				o.lastFailure = err
-			}
-		case o.cluster.findTable(o.destination.table) != nil:
-			return nil
-		case notFoundTime.IsZero():
-			notFoundTime = time.Now().Add(min(tableWait, time.Until(o.deadline)/2))
-			o.lastFailure = fmt.Errorf("table %q does not exist", o.destination.table)
-		case time.Now().After(notFoundTime):
-			return o.makeError(ErrNotFound, fmt.Sprintf("table %q does not exist", o.destination.table))
-		}
-	}
-	return nil
-}
-
 // handleFailure acts on a response with a code other than CODE_OK.
 func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 	o.lastFailure = describeResponse(target, &o.response)
 	switch o.retry.HandleResponse(&o.response, id.Time(time.Now().UnixMicro())) {
 	case retry.Finish:
-		if o.response.Code == wire.Code_CODE_NOT_FOUND && o.wasTableReplaced() {
-			return false, nil
-		}
 		return true, &Error{Code: codesByWireCode[o.response.Code], Message: o.response.Message}
 	case retry.FinishUnknown:
 		return true, o.makeError(ErrUnavailable, o.lastFailure.Error())
@@ -281,15 +251,6 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 		o.cluster.clockOffset.Store(int64(o.retry.GetClockOffset()))
 	}
 	return false, nil
-}
-
-// wasTableReplaced reports whether the table's name now has another ID than the one that the last attempt used.
-func (o *operation) wasTableReplaced() bool {
-	if o.partition == 0 || o.response.Logged || o.cluster.refreshRouting(o.getBoundedContext()) != nil {
-		return false
-	}
-	cache := o.cluster.findTable(o.destination.table)
-	return cache != nil && id.Table(cache.table.Id) != o.partition.GetTable()
 }
 
 // makeError returns an error with code, or ErrUnavailable if an attempt may have been applied.

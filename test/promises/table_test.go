@@ -40,7 +40,7 @@ func checkMessageOfDroppedTableMissesItsSuccessor(t *testing.T) {
 	_, err := applyToAccount.Call(t.Context(), table, sender, command{Receiver: receiver})
 	f.requireNoError(err)
 	f.WaitForStatus(recoveryLimit, "the node is down", func(status *keelsonv1.GetStatusResponse) bool { return status.PartitionsWithoutPrimary > 0 })
-	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.DropTable, &keelsonv1.DropTableRequest{Table: tableName})
+	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.DropTable, &keelsonv1.DropTableRequest{Table: tableName, Force: true})
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable, creation)
 	time.Sleep(transferTime)
 

@@ -13,11 +13,17 @@ import (
 // maxCallCount bounds the admin calls in progress.
 const maxCallCount = 1024
 
+var monitoringMethods = []string{"GetStatus", "GetPartitionMap", "ListOperations"}
+
 type encodable interface{ MarshalVT() ([]byte, error) }
 
 // adminCall is a call of AdminService that has not been answered.
 type adminCall struct {
 	leader *Leader
+	// session is nil for a call that changes nothing.
+	session *wire.Session
+	// isMonitoring is true if the answer may be out of date, so that it needs no quorum of the manager.
+	isMonitoring bool
 	// respond is nil once the call is answered.
 	respond partition.Responder
 	// poll, if set, is called by each Flush until the call has a result.
@@ -34,7 +40,7 @@ func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, res
 		respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: fmt.Sprintf("the manager has %d admin calls in progress", maxCallCount)})
 		return
 	}
-	call := &adminCall{leader: l, respond: respond}
+	call := &adminCall{leader: l, session: invocation.Session, isMonitoring: slices.Contains(monitoringMethods, invocation.Method), respond: respond}
 	l.calls = append(l.calls, call)
 	if l.isLoaded {
 		l.dispatchInvocation(call, invocation)
@@ -46,6 +52,10 @@ func (l *Leader) HandleAdmin(now time.Duration, invocation *wire.Invocation, res
 
 func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation) {
 	l.reconcileDirty()
+	if record := l.adminCalls.findRecord(call.session); record.GetComplete() {
+		call.finishCall(&wire.Response{Body: record.Body})
+		return
+	}
 	body := invocation.Body
 	switch invocation.Method {
 	case "GetStatus":
@@ -57,7 +67,7 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 	case "CreateTable":
 		invokeHandler(call, body, l.handleCreateTable)
 	case "ListTables":
-		call.respondWithResult(l.listTables())
+		l.handleListTables(call)
 	case "SetReplicas":
 		invokeHandler(call, body, l.handleSetReplicas)
 	case "DropTable":
@@ -100,6 +110,7 @@ func (c *adminCall) respondWithResult(result encodable) {
 	if err != nil {
 		panic("encode admin response: " + err.Error())
 	}
+	c.leader.recordCall(c, &wire.AdminCallRecord{Complete: true, Body: body})
 	c.finishCall(&wire.Response{Body: body})
 }
 
@@ -107,9 +118,13 @@ func (c *adminCall) respondWithError(code wire.Code, format string, arguments ..
 	c.finishCall(&wire.Response{Code: code, Message: fmt.Sprintf(format, arguments...)})
 }
 
-// finishCall answers the call once every change that the answer may reflect is committed.
+// finishCall answers the call once every change that the answer may reflect is committed. A command that is proposed
+// after the call began proves that no other Leader had committed anything by then.
 func (c *adminCall) finishCall(response *wire.Response) {
 	c.poll = nil
+	if !c.isMonitoring || response.Code != wire.Code_CODE_OK {
+		c.leader.commands.getOpen()
+	}
 	c.leader.commands.runAfterCommit(func() { c.sendResponse(response) })
 }
 
@@ -138,6 +153,8 @@ func (c *adminCall) requireTable(name string) *table {
 	t := c.leader.findTable(name)
 	switch {
 	case t != nil:
+	case c.leader.findDrop(name) != nil:
+		c.respondWithError(wire.Code_CODE_UNAVAILABLE, "table %q is being dropped", routing.ResolveTableName(name))
 	case c.leader.isRebuildStarting():
 		c.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
 	default:

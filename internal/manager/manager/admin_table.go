@@ -50,6 +50,8 @@ func (l *Leader) handleCreateTable(call *adminCall, request *keelsonv1.CreateTab
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", shapeErr)
 	case l.isRebuildStarting():
 		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+	case l.findDrop(request.Name) != nil:
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "table %q is being dropped", request.Name)
 	case l.findTable(request.Name) != nil:
 		call.respondWithError(wire.Code_CODE_ALREADY_EXISTS, "table %q already exists", request.Name)
 	case nodeCount < replicaCount:
@@ -66,10 +68,21 @@ func (l *Leader) handleCreateTable(call *adminCall, request *keelsonv1.CreateTab
 	}
 }
 
+func (l *Leader) handleListTables(call *adminCall) {
+	if l.isRebuildStarting() {
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+		return
+	}
+	call.respondWithResult(l.listTables())
+}
+
 func (l *Leader) listTables() *keelsonv1.ListTablesResponse {
 	response := &keelsonv1.ListTablesResponse{}
 	for _, t := range l.tables {
 		response.Tables = append(response.Tables, t.describeTable())
+	}
+	for _, drop := range l.drops {
+		response.Tables = append(response.Tables, drop.table.describeTable())
 	}
 	slices.SortFunc(response.Tables, func(a, b *keelsonv1.TableInfo) int { return cmp.Compare(a.Name, b.Name) })
 	return response
@@ -92,13 +105,4 @@ func (l *Leader) handleSetReplicas(call *adminCall, request *keelsonv1.SetReplic
 		l.setReplicaCount(t, request.ReplicaCount, l.makeRevision())
 	}
 	call.respondWithResult(&keelsonv1.SetReplicasResponse{Table: t.describeTable()})
-}
-
-func (l *Leader) handleDropTable(call *adminCall, request *keelsonv1.DropTableRequest) {
-	if request.Table == "" {
-		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "the name of the table to drop is empty")
-	} else if t := call.requireTable(request.Table); t != nil {
-		l.dropTable(id.Table(t.info.Id))
-		call.respondWithResult(&keelsonv1.DropTableResponse{})
-	}
 }

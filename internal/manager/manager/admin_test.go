@@ -26,7 +26,7 @@ func TestInvalidCallsNameCauseAndChangeNothing(t *testing.T) {
 	c := startCluster(t, 4, 4, 1, Options{})
 	const invalid, missing, refused = wire.Code_CODE_INVALID_ARGUMENT, wire.Code_CODE_NOT_FOUND, wire.Code_CODE_FAILED_PRECONDITION
 	voter, other := c.listVoters(0)[1].heartbeat.Name, c.listOthers(c.listVoters(0)...)[0].heartbeat.Name
-	sequence := c.state.sequence
+	before := encodeWithoutSequence(t, c.state)
 	for _, test := range []struct {
 		request proto.Message
 		code    wire.Code
@@ -54,7 +54,16 @@ func TestInvalidCallsNameCauseAndChangeNothing(t *testing.T) {
 		testutil.RequireValue(t, "the code of "+method, response.Code, test.code)
 		requireText(t, response.Message, test.text)
 	}
-	testutil.RequireValue(t, "the command sequence", c.state.sequence, sequence)
+	testutil.RequireValue(t, "the state", encodeWithoutSequence(t, c.state), before)
+}
+
+// encodeWithoutSequence leaves out the command sequence, which the empty command that confirms an answer raises.
+func encodeWithoutSequence(t *testing.T, state *State) string {
+	snapshot := state.Capture()
+	snapshot.command.Sequence = 0
+	encoded, err := snapshot.Encode()
+	testutil.RequireNoError(t, err)
+	return string(encoded)
 }
 
 func TestStopInterruptsUncommittedCall(t *testing.T) {

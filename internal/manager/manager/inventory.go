@@ -77,7 +77,12 @@ func (l *Leader) handleInventory(n *node, replicaResponses *wire.ReplicaResponse
 	if len(dropCommands) > 0 || l.countRebuilding() > 0 {
 		interval = recheckInterval
 	}
-	n.inventory = inventory{nextTime: l.now + interval, isReceived: true}
+	// A manager rebuild frees the name of a dropped table, so it waits until no node holds a replica of one.
+	isDropPending := len(dropCommands) > 0 && l.isRebuildStarting()
+	if isDropPending {
+		interval = dropRetryInterval
+	}
+	n.inventory = inventory{nextTime: l.now + interval, isReceived: !isDropPending}
 }
 
 // checkReplica compares an inventory's report with the record. The response may be old, so it only starts a check with

@@ -64,6 +64,8 @@ type Leader struct {
 	tablesByID    map[id.Table]*table
 	tables        []*table
 	droppedTables map[id.Table]bool
+	drops         []*tableDrop
+	adminCalls    adminCallLog
 	// tableRevision is the highest revision of any table.
 	tableRevision uint64
 
@@ -100,6 +102,7 @@ func NewLeader(now time.Duration, state *State, options Options, output Output, 
 // loadState copies the nodes and tables of State.
 func (l *Leader) loadState() {
 	l.loadTime = l.now
+	l.adminCalls = l.state.adminCalls.cloneLog()
 	l.isBootstrapped, l.droppedTables = l.state.isBootstrapped, maps.Clone(l.state.droppedTables)
 	for _, nodeID := range slices.Sorted(maps.Keys(l.state.nodes)) {
 		n := l.getNode(nodeID)
@@ -136,6 +139,7 @@ func (l *Leader) loadPartitions() {
 			}
 		}
 	}
+	l.resumeRecordedDrops()
 	l.isLoaded = true
 	for _, input := range l.deferred {
 		input()
@@ -181,6 +185,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		for _, t := range l.tables {
 			l.placePartitions(t)
 		}
+		l.advanceDrops()
 		l.completeHandovers()
 		l.pollCalls()
 		deadline = min(l.nextTick, l.repairs.getDeadline(l.nextTick))

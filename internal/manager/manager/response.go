@@ -21,6 +21,7 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 	}
 	// The mark rises first, so that a disk that later lacks one of these promises is retired.
 	n.record.Mark = max(n.record.Mark, replicaResponses.DurablePosition)
+	l.handleDropEvidence(n, replicaResponses.ReplicaResponses)
 	if replicaResponses.InventoryId != 0 {
 		l.handleInventory(n, replicaResponses)
 		return

@@ -33,6 +33,8 @@ type State struct {
 	tables               map[id.Table]*tableState
 	droppedTables        map[id.Table]bool
 
+	adminCalls adminCallLog
+
 	routing     *routing.Table
 	nodeVersion uint64
 }
@@ -74,6 +76,9 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 	s.nodeFailureCount += command.NodeFailureCount
 	update := &wire.RoutingUpdate{
 		Generation: uint64(s.identity.Generation), BaseVersion: s.routing.GetVersion(), Version: s.routing.GetVersion() + 1,
+	}
+	for _, call := range command.AdminCalls {
+		s.adminCalls.addRecord(call)
 	}
 	s.applyNodes(command, update)
 	s.applyTables(command, update)
@@ -157,7 +162,7 @@ func (s *State) Capture() Snapshot {
 	command := &wire.ManagerCommand{
 		LeaderId: s.leaderID, Sequence: s.sequence, Bootstrapped: s.isBootstrapped, RoutingVersion: s.routing.GetVersion(),
 		ReconfigurationCount: s.reconfigurationCount, CopyCount: s.copyCount, NodeFailureCount: s.nodeFailureCount,
-		ClusterVersion: s.clusterVersion.EncodeField(),
+		ClusterVersion: s.clusterVersion.EncodeField(), AdminCalls: s.adminCalls.listRecords(),
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.nodes)) {
 		command.Nodes = append(command.Nodes, proto.CloneOf(s.nodes[node]))

@@ -79,7 +79,7 @@ func (l *Leader) summarizeOperations(status *keelsonv1.GetStatusResponse) {
 }
 
 func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
-	warnings := l.listUpgradeWarnings()
+	warnings := slices.Concat(l.listUpgradeWarnings(), l.listDropWarnings())
 	if l.isOutdated {
 		warnings = append(warnings, "The manager's state is older than the replicas', so it reconfigures nothing. "+
 			"Stop all manager members, start them with empty data directories, and run `keelson manager rebuild`.")

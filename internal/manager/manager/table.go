@@ -19,7 +19,7 @@ const (
 
 // table is the Leader's view of a table.
 type table struct {
-	// info is shared with commands and commands, so it is replaced and never modified.
+	// info is shared with log entries and replica commands, so it is replaced and never modified.
 	info         *wire.Table
 	isDiscovered bool
 	isDropped    bool
@@ -94,7 +94,7 @@ func (l *Leader) bootstrapCluster() {
 		}
 	case o.BootstrapPartitionCount == 0 || l.countEligibleNodes() < max(o.BootstrapNodeCount, o.BootstrapReplicaCount):
 		return
-	case l.findTable(routing.DefaultTableName) == nil:
+	case l.findTable(routing.DefaultTableName) == nil && l.findDrop(routing.DefaultTableName) == nil:
 		l.createTable(routing.DefaultTableName, uint32(o.BootstrapPartitionCount), uint32(o.BootstrapReplicaCount))
 	}
 	l.isBootstrapped, l.commands.getOpen().message.Bootstrapped = true, true
@@ -165,18 +165,20 @@ func (l *Leader) markTableDirty(t *table) {
 	}
 }
 
-// dropTable forgets a table. The inventories that it requests find the replicas to delete.
+// dropTable frees the name of a table whose partitions are fenced, or will be before a manager rebuild ends.
 func (l *Leader) dropTable(tableID id.Table) {
 	l.droppedTables[tableID] = true
 	message := l.commands.getOpen().message
 	message.DroppedTables = append(message.DroppedTables, uint64(tableID))
-	t := l.tablesByID[tableID]
-	if t == nil {
-		return
+	if t := l.tablesByID[tableID]; t != nil {
+		l.forgetTable(t)
 	}
-	l.options.Logger.Info("table dropped", "table", t.info.Name)
+}
+
+// forgetTable ends all work on a table. The inventories that it requests find the replicas that no record names.
+func (l *Leader) forgetTable(t *table) {
 	t.isDropped = true
-	delete(l.tablesByID, tableID)
+	delete(l.tablesByID, id.Table(t.info.Id))
 	l.tables = slices.DeleteFunc(l.tables, func(other *table) bool { return other == t })
 	for _, n := range l.nodes {
 		n.partitions = slices.DeleteFunc(n.partitions, func(p *partitionState) bool { return p.table == t })
@@ -194,6 +196,6 @@ func (t *table) describeTable() *keelsonv1.TableInfo {
 	return &keelsonv1.TableInfo{
 		Name: t.info.Name, Id: fmt.Sprintf("%010x", t.info.Id), PartitionCount: t.info.PartitionCount, ReplicaCount: t.info.ReplicaCount,
 		PartitionsWithoutPrimary: uint32(t.unavailableCount), PartitionsUnderReplicated: uint32(t.underReplicatedCount),
-		PartitionsResizing: uint32(t.resizingCount),
+		PartitionsResizing: uint32(t.resizingCount), Dropping: t.isDropped,
 	}
 }

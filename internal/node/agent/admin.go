@@ -54,7 +54,8 @@ func (a *Agent) ForwardAdmin(now time.Duration, request *wire.Request, respond f
 	}
 	call.deadline = now + timeout
 	a.admin.lastID, a.admin.calls = call.id, append(a.admin.calls, call)
-	message := &wire.ControlMessage{AdminRequest: &wire.AdminRequest{Id: call.id, Invocation: request.Admin}}
+	invocation := &wire.Invocation{Method: method, Body: request.Admin.GetBody(), Session: request.Session}
+	message := &wire.ControlMessage{AdminRequest: &wire.AdminRequest{Id: call.id, Invocation: invocation}}
 	if call.broadcast {
 		a.sendToAllManagers(message)
 	} else {

@@ -85,6 +85,7 @@ type Agent struct {
 	watcher   *liveness.Watcher
 	routing   routingState
 	admin     adminState
+	lookups   tableLookups
 	stalls    stallBatch
 	// memberMarks makes the node a witness of the manager members' disks.
 	memberMarks highwater.Set
@@ -123,6 +124,7 @@ func (a *Agent) Tick(now time.Duration) {
 	a.retryRouting()
 	a.advancePeerCheck()
 	a.expireAdminCalls()
+	a.startTableLookups()
 }
 
 // HandleMessage handles a message from a node or a manager member. It retains message.

@@ -50,6 +50,13 @@ func (c *Control) ServeRouting(request *wire.RoutingRequest) *wire.Response {
 	return &wire.Response{Routing: c.lastUpdate.update}
 }
 
+// ResolveTable asks the manager whether a table exists. respond is called as by ForwardAdmin.
+func (c *Control) ResolveTable(name string, respond func(*wire.Response)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.agent.ResolveTable(c.getTime(), name, respond)
+}
+
 // ListNodes returns the nodes of the routing table in ID command. The caller must not modify them.
 func (c *Control) ListNodes() (nodes []*wire.NodeRoute) {
 	c.ReadRouting(func(table *routing.Table) { nodes = table.ListNodes() })

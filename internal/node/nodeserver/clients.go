@@ -41,7 +41,7 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 			c.conn.CloseWithError(err)
 			break
 		}
-		if r.request.Routing != nil || r.request.Admin != nil {
+		if r.request.Routing != nil || r.request.Admin != nil || r.request.ResolveTable != "" {
 			c.handleControlRequest(r.request)
 			r.releaseToPool()
 		} else {
@@ -73,7 +73,9 @@ func (c *clientConnection) handleControlRequest(request *wire.Request) {
 		c.conn.Respond(response)
 		c.conn.Flush()
 	}
-	if request.Admin == nil {
+	if request.ResolveTable != "" {
+		n.control.ResolveTable(request.ResolveTable, respond)
+	} else if request.Admin == nil {
 		respond(n.control.ServeRouting(request.Routing))
 	} else if err := security.AuditAdmin(n.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin); err != nil {
 		respond(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))

@@ -140,6 +140,13 @@ func (c *Cluster) answerRequest(node int, request *wire.Request) *wire.Response 
 	case request.Locate:
 		c.LocateCount.Add(1)
 		return &wire.Response{Primary: c.Hint.Load()}
+	case request.ResolveTable != "":
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.table.FindTable(request.ResolveTable) == nil {
+			return &wire.Response{Code: wire.Code_CODE_NOT_FOUND}
+		}
+		return &wire.Response{}
 	case request.Routing != nil:
 		c.RoutingCount.Add(1)
 		if request.Routing.Version == 0 {

@@ -81,7 +81,11 @@ func newTableListCommand(connection *connectionFlags) *cobra.Command {
 			}
 			rows := [][]any{{"NAME", "PARTITIONS", "REPLICAS", "WITHOUT PRIMARY", "UNDER-REPLICATED", "RESIZING"}}
 			for _, table := range response.Tables {
-				rows = append(rows, []any{table.Name, table.PartitionCount, table.ReplicaCount, table.PartitionsWithoutPrimary,
+				name := table.Name
+				if table.Dropping {
+					name += " (being dropped)"
+				}
+				rows = append(rows, []any{name, table.PartitionCount, table.ReplicaCount, table.PartitionsWithoutPrimary,
 					table.PartitionsUnderReplicated, table.PartitionsResizing})
 			}
 			return s.printTable(response, rows)
@@ -138,6 +142,7 @@ func newTableDropCommand(connection *connectionFlags) *cobra.Command {
 		Args:              requireArguments,
 		ValidArgsFunction: connection.completeNames(listTableNames),
 	}
+	isForced := command.Flags().Bool("force", false, "skip partitions that have lost their quorum; their nodes must be stopped")
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *session, arguments []string) error {
 		table, err := s.findTable(arguments[0])
@@ -147,7 +152,7 @@ func newTableDropCommand(connection *connectionFlags) *cobra.Command {
 		if err := confirm(fmt.Sprintf("This deletes table %q with all its items and workflows. It cannot be undone.", table.Name)); err != nil {
 			return err
 		}
-		response, err := invokeMethod(s, s.admin.DropTable, &keelsonv1.DropTableRequest{Table: table.Name})
+		response, err := invokeMethod(s, s.admin.DropTable, &keelsonv1.DropTableRequest{Table: table.Name, TableId: table.Id, Force: *isForced})
 		if err != nil {
 			return err
 		}

@@ -796,8 +796,10 @@ type TableInfo struct {
 	PartitionsUnderReplicated uint32                 `protobuf:"varint,6,opt,name=partitions_under_replicated,json=partitionsUnderReplicated,proto3" json:"partitions_under_replicated,omitempty"`
 	// Partitions whose number of voters differs from replica_count.
 	PartitionsResizing uint32 `protobuf:"varint,7,opt,name=partitions_resizing,json=partitionsResizing,proto3" json:"partitions_resizing,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A drop has begun and is not complete.
+	Dropping      bool `protobuf:"varint,8,opt,name=dropping,proto3" json:"dropping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableInfo) Reset() {
@@ -877,6 +879,13 @@ func (x *TableInfo) GetPartitionsResizing() uint32 {
 		return x.PartitionsResizing
 	}
 	return 0
+}
+
+func (x *TableInfo) GetDropping() bool {
+	if x != nil {
+		return x.Dropping
+	}
+	return false
 }
 
 type CreateTableRequest struct {
@@ -1163,7 +1172,11 @@ func (x *SetReplicasResponse) GetTable() *TableInfo {
 type DropTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
-	Table         string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Table string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// If set, the call drops the table only if it has this TableInfo.id. A caller that repeats the call sets it.
+	TableId string `protobuf:"bytes,2,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// Skips partitions that have lost their quorum. If their nodes are only cut off, they serve until they reconnect.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1216,20 @@ func (x *DropTableRequest) GetTable() string {
 		return x.Table
 	}
 	return ""
+}
+
+func (x *DropTableRequest) GetTableId() string {
+	if x != nil {
+		return x.TableId
+	}
+	return ""
+}
+
+func (x *DropTableRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type DropTableResponse struct {
@@ -3526,7 +3553,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\a \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
 	"\x0felapsed_seconds\x18\b \x01(\x01R\x0eelapsedSeconds\x12!\n" +
-	"\fseconds_left\x18\t \x01(\x01R\vsecondsLeft\"\xac\x02\n" +
+	"\fseconds_left\x18\t \x01(\x01R\vsecondsLeft\"\xc8\x02\n" +
 	"\tTableInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
@@ -3534,7 +3561,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12<\n" +
 	"\x1apartitions_without_primary\x18\x05 \x01(\rR\x18partitionsWithoutPrimary\x12>\n" +
 	"\x1bpartitions_under_replicated\x18\x06 \x01(\rR\x19partitionsUnderReplicated\x12/\n" +
-	"\x13partitions_resizing\x18\a \x01(\rR\x12partitionsResizing\"v\n" +
+	"\x13partitions_resizing\x18\a \x01(\rR\x12partitionsResizing\x12\x1a\n" +
+	"\bdropping\x18\b \x01(\bR\bdropping\"v\n" +
 	"\x12CreateTableRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12#\n" +
@@ -3548,9 +3576,11 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"B\n" +
 	"\x13SetReplicasResponse\x12+\n" +
-	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"(\n" +
+	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"Y\n" +
 	"\x10DropTableRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\"\x13\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
+	"\btable_id\x18\x02 \x01(\tR\atableId\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\x13\n" +
 	"\x11DropTableResponse\"\xd1\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -110,6 +110,7 @@ type AdminServiceClient interface {
 	CreateTable(context.Context, *v1.CreateTableRequest) (*v1.CreateTableResponse, error)
 	ListTables(context.Context, *v1.ListTablesRequest) (*v1.ListTablesResponse, error)
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
+	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// DrainNode starts a drain and returns its progress. Repeat the call until the drain is complete.
@@ -557,6 +558,7 @@ type AdminServiceHandler interface {
 	CreateTable(context.Context, *v1.CreateTableRequest) (*v1.CreateTableResponse, error)
 	ListTables(context.Context, *v1.ListTablesRequest) (*v1.ListTablesResponse, error)
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
+	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// DrainNode starts a drain and returns its progress. Repeat the call until the drain is complete.

@@ -94,7 +94,8 @@ type ManagerCommand struct {
 	// In a snapshot only.
 	RoutingVersion uint64 `protobuf:"varint,11,opt,name=routing_version,json=routingVersion,proto3" json:"routing_version,omitempty"`
 	// A cold start resumes from the latest one.
-	ClusterTime   *ClusterTime `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	ClusterTime   *ClusterTime       `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	AdminCalls    []*AdminCallRecord `protobuf:"bytes,41,rep,name=admin_calls,json=adminCalls,proto3" json:"admin_calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +224,13 @@ func (x *ManagerCommand) GetRoutingVersion() uint64 {
 func (x *ManagerCommand) GetClusterTime() *ClusterTime {
 	if x != nil {
 		return x.ClusterTime
+	}
+	return nil
+}
+
+func (x *ManagerCommand) GetAdminCalls() []*AdminCallRecord {
+	if x != nil {
+		return x.AdminCalls
 	}
 	return nil
 }
@@ -533,7 +541,9 @@ type TableRecord struct {
 	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// A manager rebuild found the table. Its partitions without voters have an unknown configuration; those of any
 	// other table have not been placed yet.
-	Discovered    bool `protobuf:"varint,2,opt,name=discovered,proto3" json:"discovered,omitempty"`
+	Discovered bool `protobuf:"varint,2,opt,name=discovered,proto3" json:"discovered,omitempty"`
+	// A drop has begun. It completes without a further call.
+	Dropping      bool `protobuf:"varint,3,opt,name=dropping,proto3" json:"dropping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +588,13 @@ func (x *TableRecord) GetTable() *Table {
 func (x *TableRecord) GetDiscovered() bool {
 	if x != nil {
 		return x.Discovered
+	}
+	return false
+}
+
+func (x *TableRecord) GetDropping() bool {
+	if x != nil {
+		return x.Dropping
 	}
 	return false
 }
@@ -729,11 +746,90 @@ func (x *PartitionRecord) GetBalancing() bool {
 	return false
 }
 
+// AdminCallRecord makes the attempts of one admin call take effect once.
+type AdminCallRecord struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"fixed64,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	Sequence  uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The table that a DropTable call resolved.
+	TableId  uint64 `protobuf:"varint,3,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Complete bool   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
+	// The serialized response of a complete call.
+	Body          []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminCallRecord) Reset() {
+	*x = AdminCallRecord{}
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminCallRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminCallRecord) ProtoMessage() {}
+
+func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminCallRecord.ProtoReflect.Descriptor instead.
+func (*AdminCallRecord) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AdminCallRecord) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *AdminCallRecord) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AdminCallRecord) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *AdminCallRecord) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
+}
+
+func (x *AdminCallRecord) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
 var File_keelson_wire_v1_manager_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x86\x05\n" +
+	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xc9\x05\n" +
 	"\x0eManagerCommand\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
@@ -752,7 +848,9 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x12node_failure_count\x18\f \x01(\x04R\x10nodeFailureCount\x12'\n" +
 	"\x0fcluster_version\x18\r \x01(\rR\x0eclusterVersion\x12'\n" +
 	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\x12?\n" +
-	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\x8f\x04\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\x12A\n" +
+	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
+	"adminCalls\"\x8f\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -782,12 +880,13 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\tStoreMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"[\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"w\n" +
 	"\vTableRecord\x12,\n" +
 	"\x05table\x18\x01 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12\x1e\n" +
 	"\n" +
 	"discovered\x18\x02 \x01(\bR\n" +
-	"discovered\"\x8b\x04\n" +
+	"discovered\x12\x1a\n" +
+	"\bdropping\x18\x03 \x01(\bR\bdropping\"\x8b\x04\n" +
 	"\x0fPartitionRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\rR\acounter\x12\x16\n" +
@@ -802,7 +901,14 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	" \x01(\bR\x05joint\x121\n" +
 	"\alearner\x18\v \x01(\v2\x17.keelson.wire.v1.MemberR\alearner\x12)\n" +
 	"\x10replaced_replica\x18\f \x01(\x04R\x0freplacedReplica\x12\x1c\n" +
-	"\tbalancing\x18\r \x01(\bR\tbalancing*S\n" +
+	"\tbalancing\x18\r \x01(\bR\tbalancing\"\x97\x01\n" +
+	"\x0fAdminCallRecord\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x19\n" +
+	"\btable_id\x18\x03 \x01(\x04R\atableId\x12\x1a\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\x12\x12\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body*S\n" +
 	"\tDrainMode\x12\x13\n" +
 	"\x0fDRAIN_MODE_NONE\x10\x00\x12\x18\n" +
 	"\x14DRAIN_MODE_PRIMARIES\x10\x01\x12\x17\n" +
@@ -821,7 +927,7 @@ func file_keelson_wire_v1_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(DrainMode)(0),          // 0: keelson.wire.v1.DrainMode
 	(*ManagerCommand)(nil),  // 1: keelson.wire.v1.ManagerCommand
@@ -830,29 +936,31 @@ var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(*StoreMark)(nil),       // 4: keelson.wire.v1.StoreMark
 	(*TableRecord)(nil),     // 5: keelson.wire.v1.TableRecord
 	(*PartitionRecord)(nil), // 6: keelson.wire.v1.PartitionRecord
-	(*ClusterTime)(nil),     // 7: keelson.wire.v1.ClusterTime
-	(*CleanStop)(nil),       // 8: keelson.wire.v1.CleanStop
-	(*Table)(nil),           // 9: keelson.wire.v1.Table
-	(*Member)(nil),          // 10: keelson.wire.v1.Member
+	(*AdminCallRecord)(nil), // 7: keelson.wire.v1.AdminCallRecord
+	(*ClusterTime)(nil),     // 8: keelson.wire.v1.ClusterTime
+	(*CleanStop)(nil),       // 9: keelson.wire.v1.CleanStop
+	(*Table)(nil),           // 10: keelson.wire.v1.Table
+	(*Member)(nil),          // 11: keelson.wire.v1.Member
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
 	4,  // 1: keelson.wire.v1.ManagerCommand.marks:type_name -> keelson.wire.v1.StoreMark
 	5,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
 	6,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
-	7,  // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	0,  // 5: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
-	3,  // 6: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
-	8,  // 7: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	9,  // 8: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	10, // 9: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	10, // 10: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	10, // 11: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	7,  // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
+	0,  // 6: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
+	3,  // 7: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
+	9,  // 8: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	10, // 9: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	11, // 10: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	11, // 11: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	11, // 12: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -870,7 +978,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_manager_proto_rawDesc), len(file_keelson_wire_v1_manager_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

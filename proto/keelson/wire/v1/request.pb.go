@@ -139,7 +139,10 @@ type Request struct {
 	// A method of keelson.v1.AdminService, which the node forwards to the manager leader.
 	Admin *Invocation `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
 	// Any other workflow operation on the partition's primary.
-	Workflow      *Invocation `protobuf:"bytes,14,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Workflow *Invocation `protobuf:"bytes,14,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	// Asks whether a table exists, by an answer of the manager that is newer than this request. The response has CODE_OK,
+	// CODE_NOT_FOUND or, without such an answer, another code.
+	ResolveTable  string `protobuf:"bytes,15,opt,name=resolve_table,json=resolveTable,proto3" json:"resolve_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +275,13 @@ func (x *Request) GetWorkflow() *Invocation {
 	return nil
 }
 
+func (x *Request) GetResolveTable() string {
+	if x != nil {
+		return x.ResolveTable
+	}
+	return ""
+}
+
 // Session identifies an operation. All of its attempts carry the same values.
 type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -339,9 +349,11 @@ func (x *Session) GetIssueTime() int64 {
 
 // Invocation is a method name with its serialized request.
 type Invocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Method        string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
-	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Method string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
+	Body   []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	// Set by the node that forwards an admin call. It identifies the call across its attempts.
+	Session       *Session `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +398,13 @@ func (x *Invocation) GetMethod() string {
 func (x *Invocation) GetBody() []byte {
 	if x != nil {
 		return x.Body
+	}
+	return nil
+}
+
+func (x *Invocation) GetSession() *Session {
+	if x != nil {
+		return x.Session
 	}
 	return nil
 }
@@ -590,7 +609,7 @@ var File_keelson_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/request.proto\x12\x0fkeelson.wire.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xc0\x04\n" +
+	"\x1dkeelson/wire/v1/request.proto\x12\x0fkeelson.wire.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xe5\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x122\n" +
@@ -607,16 +626,18 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x06locate\x18\v \x01(\bR\x06locate\x129\n" +
 	"\arouting\x18\f \x01(\v2\x1f.keelson.wire.v1.RoutingRequestR\arouting\x121\n" +
 	"\x05admin\x18\r \x01(\v2\x1b.keelson.wire.v1.InvocationR\x05admin\x127\n" +
-	"\bworkflow\x18\x0e \x01(\v2\x1b.keelson.wire.v1.InvocationR\bworkflow\"T\n" +
+	"\bworkflow\x18\x0e \x01(\v2\x1b.keelson.wire.v1.InvocationR\bworkflow\x12#\n" +
+	"\rresolve_table\x18\x0f \x01(\tR\fresolveTable\"T\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
-	"issue_time\x18\x03 \x01(\x03R\tissueTime\"8\n" +
+	"issue_time\x18\x03 \x01(\x03R\tissueTime\"l\n" +
 	"\n" +
 	"Invocation\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04body\"\x8c\x04\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x122\n" +
+	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\x8c\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x15.keelson.wire.v1.CodeR\x04code\x12\x18\n" +
@@ -695,18 +716,19 @@ var file_keelson_wire_v1_request_proto_depIdxs = []int32{
 	11, // 6: keelson.wire.v1.Request.routing:type_name -> keelson.wire.v1.RoutingRequest
 	3,  // 7: keelson.wire.v1.Request.admin:type_name -> keelson.wire.v1.Invocation
 	3,  // 8: keelson.wire.v1.Request.workflow:type_name -> keelson.wire.v1.Invocation
-	0,  // 9: keelson.wire.v1.Response.code:type_name -> keelson.wire.v1.Code
-	5,  // 10: keelson.wire.v1.Response.primary:type_name -> keelson.wire.v1.PrimaryHint
-	12, // 11: keelson.wire.v1.Response.get:type_name -> keelson.v1.GetResponse
-	13, // 12: keelson.wire.v1.Response.scan:type_name -> keelson.v1.ScanResponse
-	14, // 13: keelson.wire.v1.Response.write:type_name -> keelson.v1.WriteResponse
-	15, // 14: keelson.wire.v1.Response.call:type_name -> keelson.v1.CallResponse
-	16, // 15: keelson.wire.v1.Response.routing:type_name -> keelson.wire.v1.RoutingUpdate
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 9: keelson.wire.v1.Invocation.session:type_name -> keelson.wire.v1.Session
+	0,  // 10: keelson.wire.v1.Response.code:type_name -> keelson.wire.v1.Code
+	5,  // 11: keelson.wire.v1.Response.primary:type_name -> keelson.wire.v1.PrimaryHint
+	12, // 12: keelson.wire.v1.Response.get:type_name -> keelson.v1.GetResponse
+	13, // 13: keelson.wire.v1.Response.scan:type_name -> keelson.v1.ScanResponse
+	14, // 14: keelson.wire.v1.Response.write:type_name -> keelson.v1.WriteResponse
+	15, // 15: keelson.wire.v1.Response.call:type_name -> keelson.v1.CallResponse
+	16, // 16: keelson.wire.v1.Response.routing:type_name -> keelson.wire.v1.RoutingUpdate
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_request_proto_init() }

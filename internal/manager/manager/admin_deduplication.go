@@ -1,0 +1,67 @@
+package manager
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// maxAdminRecordCount bounds the admin calls that the manager remembers.
+const maxAdminRecordCount = 4096
+
+type adminCallID struct{ sessionID, sequence uint64 }
+
+// adminCallLog remembers the latest admin calls that changed something. A client repeats a call through another node
+// when one is silent, and that node can still forward the first attempt after the client has made further calls.
+type adminCallLog struct {
+	records map[adminCallID]*wire.AdminCallRecord
+	// ids lists the keys of records, oldest first.
+	ids []adminCallID
+}
+
+func (c *adminCallLog) findRecord(session *wire.Session) *wire.AdminCallRecord {
+	return c.records[adminCallID{session.GetId(), session.GetSequence()}]
+}
+
+func (c *adminCallLog) addRecord(record *wire.AdminCallRecord) {
+	callID := adminCallID{record.SessionId, record.Sequence}
+	if c.records == nil {
+		c.records = map[adminCallID]*wire.AdminCallRecord{}
+	}
+	if c.records[callID] == nil {
+		c.ids = append(c.ids, callID)
+	}
+	c.records[callID] = record
+	if len(c.ids) > maxAdminRecordCount {
+		delete(c.records, c.ids[0])
+		c.ids = c.ids[1:]
+	}
+}
+
+func (c *adminCallLog) listRecords() []*wire.AdminCallRecord {
+	var records []*wire.AdminCallRecord
+	for _, callID := range c.ids {
+		records = append(records, c.records[callID])
+	}
+	return records
+}
+
+func (c *adminCallLog) cloneLog() adminCallLog {
+	return adminCallLog{maps.Clone(c.records), slices.Clone(c.ids)}
+}
+
+// recordCall stores record for call, in the command that holds the call's changes. At version 1 only this Leader has it.
+func (l *Leader) recordCall(call *adminCall, record *wire.AdminCallRecord) {
+	if call.session == nil {
+		return
+	}
+	record.SessionId = call.session.Id
+	record.Sequence = call.session.Sequence
+	l.adminCalls.addRecord(record)
+	if l.state.clusterVersion >= id.ClusterVersion2 {
+		message := l.commands.getOpen().message
+		message.AdminCalls = append(message.AdminCalls, record)
+	}
+}
