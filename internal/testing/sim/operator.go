@@ -110,7 +110,7 @@ func (o *operator) dropExtraTables() {
 		mustSucceed(response.UnmarshalVT(body))
 		for _, table := range response.Tables {
 			if table.Name != routing.DefaultTableName {
-				o.callAdmin("DropTable", &keelsonv1.DropTableRequest{Table: table.Name}, nil)
+				o.callAdmin("DropTable", &keelsonv1.DropTableRequest{Table: table.Name, Force: true}, nil)
 			}
 		}
 	})
