@@ -75,6 +75,8 @@ type Peer struct {
 type Statistics struct {
 	Replicas, Primaries, Copying                int
 	CopiesStarted, CopiedBytes, ScrubbedEntries uint64
+	// UnreadableMessages counts the messages that were dropped for an unknown entry kind or operation.
+	UnreadableMessages uint64
 }
 
 // Host holds the replicas of one shard of a node. It is not safe for concurrent use. The driver calls SetTime, then
@@ -102,6 +104,9 @@ type Host struct {
 
 	// meanRoundTime is a moving average of the time for which a primary waits for a confirmation.
 	meanRoundTime time.Duration
+
+	// replayError describes the first WAL record that Replay could not interpret.
+	replayError error
 
 	needsCheckpoint bool
 	lastScrubbed    id.Partition

@@ -15,6 +15,10 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 	if id.ClusterVersion(message.ClusterVersion) > h.environment.GetClusterVersion() {
 		return
 	}
+	if err := validateMessage(message); err != nil {
+		h.statistics.UnreadableMessages++
+		return
+	}
 	if message.DurablePosition != 0 {
 		h.environment.RaisePeerMark(peer.Store, id.Position(message.DurablePosition))
 	}

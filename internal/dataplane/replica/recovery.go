@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -11,11 +12,15 @@ import (
 // ErrInconsistent means that the WAL and the store do not belong to one history. The disk must be retired.
 var ErrInconsistent = errors.New("the WAL and the store are inconsistent")
 
-// Replay restores one WAL record, in WAL command. It keeps no reference to the entry's payload.
+// Replay restores one WAL record, in WAL order. It keeps no reference to the entry's payload.
 //
 // The WAL is any suffix that starts at or before the position of the last checkpoint. A replica's entries can
 // therefore precede its first state record, and its log can have a gap until a rewritten tail closes it.
 func (h *Host) Replay(position id.Position, record *wire.LogRecord) {
+	if err := validateRecord(record); err != nil {
+		h.replayError = cmp.Or(h.replayError, fmt.Errorf("%w: position %d, partition %v: %w", ErrUnsupportedFormat, position, id.Partition(record.Partition), err))
+		return
+	}
 	r := h.replicas[id.Partition(record.Partition)]
 	if r == nil {
 		r = h.addReplica(id.Partition(record.Partition))
@@ -83,8 +88,11 @@ func (r *replica) replayEntry(position id.Position, entry *wire.Entry) {
 }
 
 // Recover joins the replayed WAL, which ends at walEnd and is durable, with the store. It writes nothing to the WAL.
-// An error wraps ErrInconsistent.
+// An error wraps ErrInconsistent or ErrUnsupportedFormat.
 func (h *Host) Recover(walEnd id.Position) error {
+	if h.replayError != nil {
+		return h.replayError
+	}
 	h.durable = walEnd
 	for _, r := range h.listReplicas() {
 		if err := r.recoverState(); err != nil {

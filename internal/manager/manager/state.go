@@ -68,6 +68,9 @@ func (s *State) Apply(command []byte) error {
 }
 
 func (s *State) applyCommand(command *wire.ManagerCommand) error {
+	if unknown := command.ProtoReflect().GetUnknown(); len(unknown) > 0 {
+		return fmt.Errorf("manager command %d has %d bytes of fields that this release does not know", command.Sequence, len(unknown))
+	}
 	s.leaderID, s.sequence = command.LeaderId, command.Sequence
 	s.clusterVersion = max(s.clusterVersion, id.ClusterVersion(command.ClusterVersion))
 	s.isBootstrapped = s.isBootstrapped || command.Bootstrapped

@@ -9,5 +9,6 @@ func (s *server) GetClusterVersion() id.ClusterVersion {
 
 // SaveClusterVersion implements consensus.VersionStore.
 func (s *server) SaveClusterVersion(version id.ClusterVersion) error {
+	s.network.mesh.RequireWireVersion(uint32(version))
 	return s.directory.RaiseFormatVersion(version)
 }

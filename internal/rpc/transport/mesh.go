@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,8 @@ type Mesh struct {
 	lifetime  context.Context // It ends the dials and connections that the Mesh owns.
 	cancel    context.CancelFunc
 
+	minWireVersion atomic.Uint32
+
 	mutex    sync.RWMutex
 	links    map[Peer]*Link
 	diallers sync.WaitGroup
@@ -90,6 +93,28 @@ func (m *Mesh) Serve(conn *Conn) {
 		peer = Peer{Node: id.Node(conn.remote.NodeId), TrafficClass: conn.remote.TrafficClass}
 	}
 	m.GetLink(peer).serveConnection(conn, false)
+}
+
+// RequireWireVersion closes the connections of peers that do not support version. The handshake refuses new ones, but
+// a process that was paused during an upgrade still has its old ones.
+func (m *Mesh) RequireWireVersion(version uint32) {
+	m.minWireVersion.Store(version)
+	m.mutex.RLock()
+	links := slices.Collect(maps.Values(m.links))
+	m.mutex.RUnlock()
+	for _, link := range links {
+		link.mutex.Lock()
+		for _, conn := range link.connections {
+			m.closeIfOutdated(conn)
+		}
+		link.mutex.Unlock()
+	}
+}
+
+func (m *Mesh) closeIfOutdated(conn *Conn) {
+	if required := m.minWireVersion.Load(); conn.version < required {
+		conn.CloseWithError(fmt.Errorf("%w: the peer has wire version %d, and the cluster needs %d", ErrRefused, conn.version, required))
+	}
 }
 
 // Close closes all connections, and waits for the goroutines of the dialled ones.
@@ -223,6 +248,7 @@ func (l *Link) addConnection(conn *Conn, dialled bool) {
 		l.dialling = false
 	}
 	l.redialDelay, l.redialTime = 0, time.Time{}
+	l.mesh.closeIfOutdated(conn)
 	l.connections = append(l.connections, conn)
 	if l.current.Load() == nil || isPreferredDirection || time.Since(l.connectTime) > simultaneousDialWindow {
 		conn.prependQueue(&l.dialQueue)
