@@ -29,8 +29,14 @@ var purePackages = []string{
 	"cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
 	"dataplane/activation", "dataplane/kv", "dataplane/partition", "dataplane/replica", "dataplane/shard",
 	"manager/consensus", "manager/manager", "manager/managercore", "manager/placement",
-	"node/agent",
+	"node/agent", "node/nodecore",
 }
+
+// concurrentPackage is pure, but the server runs it on several goroutines, so it may use locks and atomics.
+const concurrentPackage = "nodecore"
+
+// storagePackages perform I/O. concurrentPackage may use their types, constants and errors, but not their functions.
+var storagePackages = []string{"storage/datadir", "storage/store", "storage/wal"}
 
 // impureImports are forbidden in pure packages, with their subpackages.
 var impureImports = []string{
@@ -110,7 +116,8 @@ func findImpurities(files *token.FileSet, file *ast.File) []string {
 	for _, spec := range file.Imports {
 		importPath, _ := strconv.Unquote(spec.Path.Value)
 		name, isInternal := strings.CutPrefix(importPath, modulePath+"/internal/")
-		if hasPathPrefix(importPath, impureImports...) || isInternal && !slices.Contains(purePackages, name) {
+		isExempt := file.Name.Name == concurrentPackage && (hasPathPrefix(importPath, "sync") || slices.Contains(storagePackages, name))
+		if !isExempt && (hasPathPrefix(importPath, impureImports...) || isInternal && !slices.Contains(purePackages, name)) {
 			report(spec, "imports "+importPath)
 		}
 		importPath = strings.TrimSuffix(importPath, "/v2")
@@ -124,6 +131,10 @@ func findImpurities(files *token.FileSet, file *ast.File) []string {
 		switch node := node.(type) {
 		case *ast.GoStmt:
 			report(node, "starts a goroutine")
+		case *ast.CallExpr:
+			if slices.Contains(storagePackages, strings.TrimPrefix(importPaths[getQualifier(node.Fun)], modulePath+"/internal/")) {
+				report(node, "calls a storage function")
+			}
 		case *ast.ChanType:
 			report(node, "uses a channel")
 		case *ast.SelectorExpr:
@@ -141,6 +152,16 @@ func findImpurities(files *token.FileSet, file *ast.File) []string {
 		return true
 	})
 	return findings
+}
+
+// getQualifier returns x for the expression x.y, and "" for any other.
+func getQualifier(expression ast.Expr) string {
+	if selector, ok := expression.(*ast.SelectorExpr); ok {
+		if qualifier, ok := selector.X.(*ast.Ident); ok {
+			return qualifier.Name
+		}
+	}
+	return ""
 }
 
 func TestPurePackagesAreDeterministic(t *testing.T) {
@@ -167,6 +188,13 @@ func TestPurityCheckDetectsEachViolation(t *testing.T) {
 		if len(findings) != 1 || !strings.Contains(findings[0], expected) {
 			t.Errorf("findings for %q are %q, expected one with %q", source, findings, expected)
 		}
+	}
+}
+
+func TestPurityCheckDetectsStorageCallInNodeCore(t *testing.T) {
+	source := `package nodecore; import "` + modulePath + `/internal/storage/wal"; var _ = wal.ErrCorrupt; var _, _ = wal.Open()`
+	if findings := findImpurities(parseFile(t, "example.go", source)); len(findings) != 1 || !strings.Contains(findings[0], "calls a storage function") {
+		t.Errorf("findings are %q, expected one for the call of wal.Open", findings)
 	}
 }
 

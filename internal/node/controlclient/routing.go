@@ -1,7 +1,10 @@
 package controlclient
 
 import (
+	"time"
+
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/node/agent"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -15,32 +18,30 @@ type cachedUpdate struct {
 func (c *Control) ReadRouting(read func(table *routing.Table)) {
 	c.routingMutex.RLock()
 	defer c.routingMutex.RUnlock()
-	read(c.agent.GetRouting())
+	read(c.core.GetAgent().GetRouting())
 }
 
 func (c *Control) handleRoutingUpdate(message *wire.ControlMessage) {
-	table := c.agent.GetRouting()
-	c.mutex.Lock()
-	generation, version := table.GetGeneration(), table.GetVersion()
-	c.routingMutex.Lock()
-	c.agent.HandleMessage(c.getTime(), message)
-	c.routingMutex.Unlock()
-	changed := table.IsNewerThan(generation, version)
-	if changed {
-		c.lastUpdate = cachedUpdate{}
-	}
-	c.mutex.Unlock()
-	if changed && c.config.OnRoutingChange != nil {
-		c.config.OnRoutingChange()
-	}
+	c.core.RunOnAgent(func(a *agent.Agent, now time.Duration) {
+		table := a.GetRouting()
+		generation, version := table.GetGeneration(), table.GetVersion()
+		c.routingMutex.Lock()
+		a.HandleMessage(now, message)
+		c.routingMutex.Unlock()
+		if table.IsNewerThan(generation, version) {
+			c.lastUpdate = cachedUpdate{}
+		}
+	})
 }
 
 // ServeRouting returns the response to request, without its ID.
-func (c *Control) ServeRouting(request *wire.RoutingRequest) *wire.Response {
+func (c *Control) ServeRouting(request *wire.RoutingRequest) (response *wire.Response) {
+	c.core.RunOnAgent(func(a *agent.Agent, _ time.Duration) { response = c.makeRoutingResponse(a.GetRouting(), request) })
+	return response
+}
+
+func (c *Control) makeRoutingResponse(table *routing.Table, request *wire.RoutingRequest) *wire.Response {
 	generation, version := request.GetGeneration(), request.GetVersion()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	table := c.agent.GetRouting()
 	if table.GetVersion() == 0 {
 		return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: "the node has not received the routing table from the manager"}
 	}
@@ -52,12 +53,10 @@ func (c *Control) ServeRouting(request *wire.RoutingRequest) *wire.Response {
 
 // ResolveTable asks the manager whether a table exists. respond is called as by ForwardAdmin.
 func (c *Control) ResolveTable(name string, respond func(*wire.Response)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.agent.ResolveTable(c.getTime(), name, respond)
+	c.core.RunOnAgent(func(a *agent.Agent, now time.Duration) { a.ResolveTable(now, name, respond) })
 }
 
-// ListNodes returns the nodes of the routing table in ID command. The caller must not modify them.
+// ListNodes returns the nodes of the routing table in ID order. The caller must not modify them.
 func (c *Control) ListNodes() (nodes []*wire.NodeRoute) {
 	c.ReadRouting(func(table *routing.Table) { nodes = table.ListNodes() })
 	return nodes

@@ -2,7 +2,6 @@ package nodeserver
 
 import (
 	"context"
-	"errors"
 	"net"
 	"sync"
 
@@ -56,17 +55,6 @@ func (n *node) serveGateway(ctx context.Context, listener net.Listener) error {
 	return gateway.Serve(ctx, listener, gateway.Config{
 		Security: n.config.Security, Logger: n.logger, Gatherer: n.registry, Registerer: n.registry,
 		AllowedHosts: append([]string{n.config.HTTPAddress}, n.config.AllowedHosts...),
-		CheckReady:   n.checkReady, GetClient: n.getClient, Dashboard: dashboard.NewHandler(), Worker: n.hub,
+		CheckReady:   n.core.CheckReady, GetClient: n.getClient, Dashboard: dashboard.NewHandler(), Worker: n.hub,
 	})
-}
-
-func (n *node) checkReady() error {
-	switch {
-	case !n.isActive.Load():
-		return errors.New("the manager has not admitted the node")
-	case n.isDiskStalled():
-		return errors.New("the disk is stalled")
-	default:
-		return nil
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -25,7 +26,7 @@ func isWaitingForInbox() bool {
 // A message arrives after a goroutine has taken the shard's lock, and before it has taken the inbox's actions.
 func TestShardTimeIsNotBeforeArrivalOfPostedAction(t *testing.T) {
 	n := &node{startTime: time.Now().Add(-time.Second)}
-	runner := &shardRunner{node: n, shard: shard.New(shard.Config{})}
+	runner := &shardRunner{node: n, shard: &nodecore.Shard{Shard: shard.New(shard.Config{})}}
 	n.shards = []*shardRunner{runner}
 	testutil.RequireValue(t, "the result of tryPost", runner.inbox.tryPost(func(*shardRunner) {}), true)
 

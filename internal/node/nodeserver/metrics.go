@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -15,7 +16,7 @@ const latencySampleInterval = 16
 type metrics struct {
 	get, scan, write, call, send prometheus.Observer
 	syncDuration                 prometheus.Observer
-	shedRequests, checkpoints    prometheus.Counter
+	shedRequests                 prometheus.Counter
 	batchCycles, blockedCycles   prometheus.Counter
 }
 
@@ -31,9 +32,9 @@ func newMetrics(n *node) *metrics {
 	addCounter := func(name, help string, getValue func() float64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, getValue)
 	}
-	addGauge("keelson_disk_full", "1 if the node refuses writes for lack of space.", func() float64 { return countTrue(n.disk.isFull.Load()) })
-	addGauge("keelson_disk_stalled", "1 if a disk operation has run for over a second.", func() float64 { return countTrue(n.isDiskStalled()) })
-	addGauge("keelson_wal_bytes", "Size of the retained WAL.", func() float64 { return float64(n.log.GetEnd() - n.log.GetFirst()) })
+	addGauge("keelson_disk_full", "1 if the node refuses writes for lack of space.", func() float64 { return countTrue(n.core.IsDiskFull()) })
+	addGauge("keelson_disk_stalled", "1 if a disk operation has run for over a second.", func() float64 { return countTrue(n.core.IsDiskStalled()) })
+	addGauge("keelson_wal_bytes", "Size of the retained WAL.", func() float64 { return float64(n.core.GetLogBytes()) })
 	addGauge("keelson_retired_stores", "Stores that were retired as old or corrupt and whose replicas are not replaced yet.", func() float64 {
 		stores, _ := n.directory.ListRetiredStores() // A directory that cannot be read stops the node elsewhere.
 		return float64(len(stores))
@@ -47,12 +48,12 @@ func newMetrics(n *node) *metrics {
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.CopiedBytes }))
 	addCounter("keelson_scrubbed_ranges_total", "Key ranges that were read and compared with the other replicas.",
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.ScrubbedEntries }))
+	addCounter("keelson_checkpoints_total", "Store flushes followed by WAL recycling.", func() float64 { return float64(n.core.CountCheckpoints()) })
 	return &metrics{
 		get: latency.WithLabelValues("get"), scan: latency.WithLabelValues("scan"), write: latency.WithLabelValues("write"),
 		call: latency.WithLabelValues("call"), send: latency.WithLabelValues("send"),
 		syncDuration:  factory.NewHistogram(prometheus.HistogramOpts{Name: "keelson_wal_sync_duration_seconds", Help: "Duration of a group commit.", Buckets: buckets}),
 		shedRequests:  factory.NewCounter(prometheus.CounterOpts{Name: "keelson_requests_shed_total", Help: "Requests refused because of overload."}),
-		checkpoints:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_checkpoints_total", Help: "Store flushes followed by WAL recycling."}),
 		batchCycles:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_batch_cycles_total", Help: "Cycles in which a busy node served all connections together."}),
 		blockedCycles: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_blocked_cycles_total", Help: "Batch cycles that blocked, so that the node stopped batching."}),
 	}
@@ -69,7 +70,7 @@ func countTrue(condition bool) float64 {
 func sumStatistic[T int | uint64](n *node, getValue func(replica.Statistics) T) func() float64 {
 	return func() (sum float64) {
 		for _, runner := range n.shards {
-			if !runner.isLockedSince(diskStallTimeout) {
+			if !runner.isLockedSince(nodecore.DiskStallTimeout) {
 				runner.runAction(func() { sum += float64(getValue(runner.shard.GetStatistics())) })
 			}
 		}

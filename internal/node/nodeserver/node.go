@@ -1,5 +1,5 @@
-// Package nodeserver runs a storage node: it connects the pure shards to the WAL, the store, the network, the manager
-// and the gateway.
+// Package nodeserver runs a storage node: it gives package nodecore its goroutines, its disk and its network, and
+// serves clients, workers and the gateway.
 //
 // A node has a few shards, each under a mutex. The goroutine that receives a peer's message or completes a sync runs
 // the shard inline, or leaves that to the holder of the mutex. Only client requests are queued, so that they yield to
@@ -12,24 +12,23 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/version"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	"github.com/dilworth-freight/keelson/internal/node/controlclient"
+	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
@@ -44,28 +43,24 @@ const (
 	// minProcessorCount applies even on one core. A sync, a compaction and the garbage collector each keep a processor
 	// for up to 10 ms, and the kernel switches between threads much sooner.
 	minProcessorCount = 4
-)
 
-var errDiverged = errors.New("a quorum of replicas holds other data")
+	minShardCount, maxShardCount = 4, 16
+)
 
 // node is a running node.
 type node struct {
-	config    Config
-	id        id.Node
-	storeID   id.Store
-	clusterID atomic.Uint64
-	// clusterVersion is the id.ClusterVersion that the directory has stored.
-	clusterVersion atomic.Uint32
-	logger         *slog.Logger
-	registry       *prometheus.Registry
-	metrics        *metrics
+	config   Config
+	id       id.Node
+	core     *nodecore.Node
+	logger   *slog.Logger
+	registry *prometheus.Registry
+	metrics  *metrics
 	// startTime is the origin of the monotonic time.
 	startTime time.Time
 
 	directory *datadir.Directory
 	log       *wal.Log
 	database  *store.DB
-	disk      diskStatus
 
 	shards         []*shardRunner
 	dispatcher     dispatcher
@@ -76,12 +71,9 @@ type node struct {
 	control        *controlclient.Control
 	hub            *workerhub.Hub
 	getClient      func() (*client.Client, error)
-	// isActive is set once the disk has been checked. Until then the node answers no peer and appends nothing.
-	isActive    atomic.Bool
-	copyLimiter *rate.Limiter
 
-	// Each signal wakes one goroutine.
-	syncSignal, maintenanceSignal wait.Signal
+	queues     [nodecore.QueueCount]taskQueue
+	syncSignal wait.Signal
 	// failure receives the first error that stops the node.
 	failure chan error
 }
@@ -113,28 +105,50 @@ func Run(ctx context.Context, config Config) error {
 	}
 	// A failed disk read blocks its goroutine forever, so this goroutine only waits for the result.
 	go func() { n.reportResult(n.servePorts(ctx)) }()
-	if err = <-n.failure; requiresNewStore(err) {
-		return n.restartWithNewStore(err)
+	cause := <-n.failure
+	if cause == nil || n.core == nil {
+		return cause
 	}
-	return err
+	if err := n.core.HandleStop(cause); err != nil {
+		return err
+	}
+	return errors.Join(cause, reexecuteProcess())
 }
 
 func newNode(config Config, directory *datadir.Directory) *node {
-	identity := directory.GetIdentity()
 	n := &node{
-		config: config, id: id.HashNodeName(config.Name), storeID: identity.StoreID, logger: config.Logger, directory: directory,
+		config: config, id: id.HashNodeName(config.Name), logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
-		syncSignal: wait.NewSignal(), maintenanceSignal: wait.NewSignal(),
-		copyLimiter: rate.NewLimiter(rate.Inf, 0), prefetches: make(chan prefetch, maxQueuedPrefetches),
+		syncSignal: wait.NewSignal(), prefetches: make(chan prefetch, maxQueuedPrefetches),
 	}
-	if config.CopyBytesPerSecond > 0 {
-		n.copyLimiter = rate.NewLimiter(rate.Limit(config.CopyBytesPerSecond), 2*replica.MaxChunkGrowth*n.getChunkBytes())
+	for queue := range n.queues {
+		n.queues[queue].signal = wait.NewSignal()
 	}
 	n.dispatcher.node, n.dispatcher.wakeups = n, make(chan struct{}, maxShardCount)
-	n.clusterID.Store(identity.ClusterID)
-	n.clusterVersion.Store(uint32(identity.FormatVersion))
 	n.metrics = newMetrics(n)
 	return n
+}
+
+func (n *node) getShardCount() int {
+	return min(max(2*n.rateController.coreCount, minShardCount), maxShardCount)
+}
+
+// recoverCore creates the core, once the node's addresses are known.
+func (n *node) recoverCore() error {
+	directory, err := n.newNodeDirectory()
+	if err != nil {
+		return err
+	}
+	n.core = nodecore.New(nodecore.Config{
+		Identity: agent.Identity{
+			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
+			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses,
+		},
+		ShardCount: n.getShardCount(), Driver: coreDriver{n}, Directory: directory, Logger: n.logger,
+		Limits: nodecore.ComputeLimits(n.id, uint64(n.config.MemoryBytes), directory.retentionBytes, n.config.CopyBytesPerSecond),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	return n.core.Recover()
 }
 
 func (n *node) reportResult(err error) {
@@ -150,20 +164,6 @@ func (n *node) failProcess(err error) {
 	select {}
 }
 
-func requiresNewStore(err error) bool {
-	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrInconsistent) ||
-		errors.Is(err, controlclient.ErrStoreRetired) || errors.Is(err, errDiverged)
-}
-
-// restartWithNewStore keeps the process ID, so that neither a supervisor nor an operator has to act.
-func (n *node) restartWithNewStore(cause error) error {
-	n.logger.Error("retiring the store and restarting with an empty one", "store", fmt.Sprintf("%016x", n.storeID), "cause", cause)
-	if err := n.directory.RetireStore(); err != nil {
-		return errors.Join(cause, err)
-	}
-	return errors.Join(cause, reexecuteProcess())
-}
-
 func (n *node) servePorts(ctx context.Context) error {
 	var listenConfig net.ListenConfig
 	listener, err := listenConfig.Listen(ctx, "tcp", n.config.ListenAddress)
@@ -177,14 +177,11 @@ func (n *node) servePorts(ctx context.Context) error {
 	n.config.Address = cmp.Or(n.config.Address, listener.Addr().String())
 	n.config.HTTPAddress = cmp.Or(n.config.HTTPAddress, httpListener.Addr().String())
 	n.createFrontEnds()
-	if err := n.openStorage(); err != nil {
+	if err := n.recoverCore(); err != nil {
 		return err
 	}
-	transportConfig, err := n.connectControlPlane()
-	if err != nil {
-		return err
-	}
-	n.logger.Info("node started", "name", n.config.Name, "address", n.config.Address, "store", fmt.Sprintf("%016x", n.storeID))
+	transportConfig := n.connectControlPlane()
+	n.logger.Info("node started", "name", n.config.Name, "address", n.config.Address, "store", fmt.Sprintf("%016x", n.core.GetStoreID()))
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -202,8 +199,10 @@ func (n *node) servePorts(ctx context.Context) error {
 		go runTask(n.runPrefetcher)
 	}
 	go runTask(n.batchLoop.runSupervisor)
-	go runTask(n.runMaintenance)
-	go runTask(n.runDiskMonitor)
+	for queue := range n.queues {
+		go runTask(n.queues[queue].runTasks)
+	}
+	go runTask(n.runMemoryMonitor)
 	go runTask(n.control.Run)
 	go runTask(n.hub.Run)
 	go runTask(func(ctx context.Context) error {
@@ -222,7 +221,7 @@ func (n *node) servePorts(ctx context.Context) error {
 }
 
 func (n *node) handOverPrimaries(ctx context.Context) {
-	if !n.isActive.Load() {
+	if !n.core.IsActive() {
 		return
 	}
 	n.logger.Info("handing primaries over")
@@ -233,26 +232,13 @@ func (n *node) handOverPrimaries(ctx context.Context) {
 	}
 }
 
-func (n *node) connectControlPlane() (transport.Config, error) {
-	retiredStores, err := n.directory.ListRetiredStores()
-	if err != nil {
-		return transport.Config{}, err
-	}
-	identity, adapter := n.directory.GetIdentity(), controlAdapter{n}
-	n.control = controlclient.New(controlclient.Config{
-		Identity: agent.Identity{
-			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
-			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses,
-			ClusterID: identity.ClusterID, Generation: identity.Generation, ClusterVersion: identity.FormatVersion, Store: n.storeID,
-			RecoveredPosition: n.log.GetEnd(), RetiredStores: retiredStores,
-		},
-		DataPlane: adapter, Disk: adapter, Network: adapter, Logger: n.logger,
-	})
+func (n *node) connectControlPlane() transport.Config {
+	n.control = controlclient.New(n.core, n.logger)
 	config := transport.Config{
 		Hello: func() *wire.Hello {
 			return &wire.Hello{
-				Role: wire.Role_ROLE_NODE, ClusterId: n.clusterID.Load(), NodeId: uint64(n.id), StoreId: uint64(n.storeID), Address: n.config.Address,
-				ClusterVersion: n.clusterVersion.Load(),
+				Role: wire.Role_ROLE_NODE, ClusterId: n.core.GetClusterID(), NodeId: uint64(n.id), StoreId: uint64(n.core.GetStoreID()), Address: n.config.Address,
+				ClusterVersion: uint32(n.core.GetClusterVersion()),
 			}
 		},
 		Security: n.config.Security, Poller: n.batchLoop.poller, Logger: n.logger, Registerer: n.registry,
@@ -261,7 +247,7 @@ func (n *node) connectControlPlane() (transport.Config, error) {
 	n.mesh = transport.NewMesh(transport.MeshConfig{
 		Config: config, Resolve: n.control.LookupAddress, OnFrames: n.handlePeerFrames, OnDisconnect: n.handleDisconnect,
 	})
-	return config, nil
+	return config
 }
 
 // getMonotonicTime returns the positive monotonic time of the shards.

@@ -59,7 +59,7 @@ func (o *output) flushMessages() {
 		target.Flush()
 	}
 	if len(o.replicaResponses) > 0 {
-		n.control.SendResponses(o.replicaResponses)
+		n.core.SendResponses(o.replicaResponses)
 	}
 	clear(o.flushers)
 	*o = output{node: n, flushers: o.flushers[:0], links: o.links[:0]}

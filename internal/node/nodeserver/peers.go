@@ -12,9 +12,6 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// peerMark is the highest durable WAL position that a peer's store has acknowledged.
-type peerMark struct{ atomic.Uint64 }
-
 // peerBatch holds the decoded messages of one read, by shard. Its messages are reused.
 type peerBatch struct {
 	byShard [maxShardCount][]*wire.PeerMessage
@@ -71,7 +68,7 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 			err = n.hub.HandleRecruit(frame.Payload)
 		case frame.Type != wire.FrameType_FRAME_TYPE_PEER:
 			err = transport.ErrProtocol
-		case n.isActive.Load():
+		case n.core.IsActive():
 			message := batch.takeMessage()
 			err = message.UnmarshalVT(frame.Payload)
 			index := n.findShard(message.Partition).index
@@ -87,22 +84,9 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 	n.postToShards(shards, batch.deliverToShard)
 }
 
-// RaisePeerMark implements replica.Environment.
-func (r *shardRunner) RaisePeerMark(store id.Store, position id.Position) {
-	n := r.node
-	stored, found := n.disk.peerMarks.Load(store)
-	if !found {
-		stored, _ = n.disk.peerMarks.LoadOrStore(store, &peerMark{})
-	}
-	mark := stored.(*peerMark)
-	for old := mark.Load(); old < uint64(position) && !mark.CompareAndSwap(old, uint64(position)); {
-		old = mark.Load()
-	}
-}
-
 func (n *node) handleDisconnect(peer transport.Peer, reason error) {
 	n.control.HandleDisconnect(peer, reason)
-	if peer.Node != 0 && n.isActive.Load() {
-		n.runOnShards(allShards, func(runner *shardRunner) { runner.shard.HandleDisconnect(peer.Node) })
+	if peer.Node != 0 {
+		n.core.DisconnectShards(peer.Node)
 	}
 }

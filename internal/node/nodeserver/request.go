@@ -139,8 +139,7 @@ func (r *clientRequest) executeOnShard() {
 // The caller would repeat such a write, so it would only take bandwidth from those that can succeed.
 func (r *clientRequest) wouldMissDeadline() bool {
 	timeout := time.Duration(r.request.TimeoutMs) * time.Millisecond
-	return timeout != 0 && timeout < 2*r.runner.GetSyncDuration() &&
-		r.runner.writtenEnd.Load() > r.runner.node.disk.durable.Load()+busyBacklogBytes
+	return timeout != 0 && timeout < 2*r.runner.node.core.GetSyncDuration() && r.runner.shard.IsBacklogAbove(busyBacklogBytes)
 }
 
 // authorizeCaller checks the request against the table of its partition. Without a primary the request is only redirected.

@@ -1,7 +1,6 @@
 package nodeserver
 
 import (
-	"fmt"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -10,12 +9,13 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// shardRunner serializes the events of one shard and implements its replica.Environment.
+// shardRunner serializes the events of one shard and implements its nodecore.ShardOutput.
 type shardRunner struct {
 	node  *node
 	index int
@@ -24,12 +24,9 @@ type shardRunner struct {
 	lockTime atomic.Int64
 	queue    requestQueue
 	inbox    shardInbox
-	// writtenEnd and handledDurable tell the sync loop whether the shard waits for a sync.
-	writtenEnd     atomic.Uint64
-	handledDurable id.Position
 
 	mutex sync.Mutex
-	shard *shard.Shard
+	shard *nodecore.Shard
 	store *store.Shard
 	// output collects the I/O of the holder of mutex.
 	output *output
@@ -39,15 +36,12 @@ type shardRunner struct {
 	timerDeadline time.Duration
 }
 
-func (n *node) newShardRunner(index, shardCount int) *shardRunner {
-	runner := &shardRunner{node: n, index: index, store: n.database.NewShard(), links: map[transport.Peer]*transport.Link{}}
-	runner.shard = shard.New(shard.Config{
-		Host: replica.Config{
-			Node: n.id, StoreID: n.storeID, Environment: runner, Store: runner.store,
-			ChunkBytes: n.getChunkBytes(), MaxLagBytes: n.disk.retentionBytes / 2,
-		},
-		Workflows: n.configureWorkflows(runner, shardCount), OnPrimaryStart: n.logPrimaryStart,
-	})
+func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *shardRunner {
+	runner := &shardRunner{
+		node: n, index: attached.GetIndex(), shard: attached, store: attached.GetStore().(*store.Shard), links: map[transport.Peer]*transport.Link{},
+	}
+	config.Workflows = n.configureWorkflows(runner, n.getShardCount())
+	config.OnPrimaryStart = n.logPrimaryStart
 	runner.timer = time.AfterFunc(time.Hour, runner.handleTimer)
 	runner.timer.Stop()
 	return runner
@@ -59,15 +53,6 @@ func (n *node) logPrimaryStart(primary *replica.Primary) {
 		voters[index] = voter.NodeId
 	}
 	n.logger.Debug("primary started", "partition", primary.GetID().String(), "number", primary.GetNumber().String(), "voters", voters)
-}
-
-// getChunkBytes sizes a chunk of a copy so that it holds a shard's lock briefly if copies are throttled.
-func (n *node) getChunkBytes() int {
-	const minBytes, maxBytes, chunksPerSecond = 16 << 10, 4 << 20, 500
-	if n.config.CopyBytesPerSecond == 0 {
-		return maxBytes
-	}
-	return int(min(max(n.config.CopyBytesPerSecond/chunksPerSecond, minBytes), maxBytes))
 }
 
 func (n *node) findShard(partition uint64) *shardRunner {
@@ -129,7 +114,7 @@ func (r *shardRunner) enterShard(out *output) {
 	monotonic := now.Sub(r.node.startTime)
 	r.lockTime.Store(int64(monotonic))
 	r.output = out
-	r.shard.SetTime(monotonic, id.Time(now.UnixMicro()))
+	r.shard.BeginEvents(monotonic, id.Time(now.UnixMicro()))
 	for _, action := range posted {
 		action(r)
 	}
@@ -151,13 +136,10 @@ func (r *shardRunner) flushAndUnlock() {
 }
 
 func (r *shardRunner) leaveShard() {
-	r.shard.Flush()
-	if deadline := r.shard.GetDeadline(); deadline != 0 && (r.timerDeadline == 0 || deadline < r.timerDeadline) && r.node.isActive.Load() {
+	deadline := r.shard.FinishEvents()
+	if deadline != 0 && (r.timerDeadline == 0 || deadline < r.timerDeadline) {
 		r.timerDeadline = deadline
 		r.timer.Reset(deadline - time.Duration(r.lockTime.Load()))
-	}
-	if r.shard.NeedsCheckpoint() && !r.node.disk.needsCheckpoint.Swap(true) {
-		r.node.maintenanceSignal.Notify()
 	}
 	r.output = nil
 	r.lockTime.Store(0)
@@ -176,7 +158,7 @@ func (r *shardRunner) isLockedSince(duration time.Duration) bool {
 	return lockTime != 0 && r.node.getMonotonicTime()-lockTime > duration
 }
 
-// Send implements replica.Environment.
+// Send implements nodecore.ShardOutput.
 func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *wire.PeerMessage) bool {
 	peer := transport.Peer{Node: to, TrafficClass: trafficClass}
 	link := r.links[peer]
@@ -192,67 +174,10 @@ func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *
 	return link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, message)
 }
 
-// ReplicaResponse implements replica.Environment.
+// SendResponse implements nodecore.ShardOutput.
 func (r *shardRunner) SendResponse(response *wire.ReplicaResponse) {
 	r.output.replicaResponses = append(r.output.replicaResponses, response)
 }
 
-// AppendRecord implements replica.Environment.
-func (r *shardRunner) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
-	// The sync loop must see the shard as waiting before it can sync the record.
-	r.writtenEnd.Store(^uint64(0))
-	start, end = r.node.log.Append(record)
-	r.writtenEnd.Store(uint64(end))
-	r.output.wakesSyncLoop = true
-	return start, end
-}
-
-// ReadRecord implements replica.Environment.
-func (r *shardRunner) ReadRecord(start id.Position) *wire.LogRecord {
-	record := &wire.LogRecord{}
-	data, err := r.node.log.Read(start)
-	if err == nil {
-		err = record.UnmarshalVT(data)
-	}
-	if err != nil {
-		r.node.failProcess(fmt.Errorf("read the WAL record at position %d: %w", start, err))
-	}
-	return record
-}
-
-// GetDiskState implements replica.Environment.
-func (r *shardRunner) GetDiskState() replica.DiskState {
-	disk := &r.node.disk
-	switch {
-	case r.writtenEnd.Load() > disk.durable.Load()+uint64(r.node.config.MemoryBytes/16):
-		return replica.DiskBacklogged
-	case disk.isFull.Load():
-		return replica.DiskFull
-	case r.store.IsOverloaded():
-		return replica.DiskBacklogged
-	case r.writtenEnd.Load() > disk.admissionEnd.Load():
-		return replica.DiskCongested
-	default:
-		return replica.DiskReady
-	}
-}
-
-// GetSyncDuration implements replica.Environment.
-func (r *shardRunner) GetSyncDuration() time.Duration {
-	return time.Duration(r.node.disk.syncDuration.Load())
-}
-
-// ReserveCopyBandwidth implements replica.Environment.
-func (r *shardRunner) ReserveCopyBandwidth(byteCount int) (delay time.Duration) {
-	limiter, now := r.node.copyLimiter, time.Now()
-	// A chunk exceeds the burst by up to one item.
-	for ; byteCount > 0 && limiter.Burst() > 0; byteCount -= limiter.Burst() {
-		delay = limiter.ReserveN(now, min(byteCount, limiter.Burst())).DelayFrom(now)
-	}
-	return delay
-}
-
-// HandleDivergence implements replica.Environment.
-func (r *shardRunner) HandleDivergence(partition id.Partition) {
-	r.node.failProcess(fmt.Errorf("scrub of partition %v: %w", partition, errDiverged))
-}
+// RequestSync implements nodecore.ShardOutput.
+func (r *shardRunner) RequestSync() { r.output.wakesSyncLoop = true }

@@ -23,12 +23,10 @@ type logDevice struct {
 	files   *memdisk.Disk
 	// log is nil while the machine is down.
 	log *wal.Log
-	// onSynced runs in the process, at or after the end of a sync.
+	// onSynced, which only a manager member has, runs in the process at or after the end of a sync.
 	onSynced func(durable id.Position)
 	// syncStart is the simulated time at which the running sync was requested, or 0.
 	syncStart time.Duration
-	// syncDuration is that of the last completed sync, with any stall.
-	syncDuration time.Duration
 	// Faults last until these simulated times.
 	stalledUntil, fullUntil time.Duration
 	// lastBatchStart is the position of the latest durable batch or a lower one.
@@ -37,7 +35,8 @@ type logDevice struct {
 
 // openLog returns an error that wraps wal.ErrCorrupt, or ends the process if the disk fails.
 func (d *logDevice) openLog(visit func(start id.Position, record []byte) error) (err error) {
-	d.syncStart, d.syncDuration, d.lastBatchStart = 0, 0, 0
+	d.syncStart = 0
+	d.lastBatchStart = 0
 	d.log, err = wal.Open(walDirectory, wal.Options{FS: d.files, SegmentSize: segmentSize}, visit)
 	if err != nil && !errors.Is(err, wal.ErrCorrupt) {
 		d.exitOnError(err)
@@ -68,7 +67,7 @@ func (d *logDevice) runAfterIO(mean time.Duration, action func()) {
 	})
 }
 
-// requestSync makes every appended record durable after a delay.
+// requestSync makes, for a manager member, every appended record durable after a delay.
 func (d *logDevice) requestSync() {
 	if d.syncStart == 0 {
 		d.syncStart = d.machine.world.now + 1
@@ -76,15 +75,27 @@ func (d *logDevice) requestSync() {
 	}
 }
 
-func (d *logDevice) finishSync() {
-	w, owner, previous := d.machine.world, d.machine.process, d.log.GetDurable()
+// runSync calls sync, a method of the log, under the disk's present faults.
+func (d *logDevice) runSync(sync func() (id.Position, error)) (id.Position, error) {
+	w, previous := d.machine.world, d.log.GetDurable()
 	// A full disk usually has its reserve left, so only some allocations fail.
 	d.files.Full = d.isFull() && w.drawChance(0.5)
-	durable, err := d.log.Sync()
-	d.syncDuration = max(w.now-d.syncStart, 0)
-	d.syncStart, d.files.Full = 0, false
+	durable, err := sync()
+	d.syncStart = 0
+	d.files.Full = false
 	if errors.Is(err, wal.ErrDiskFull) {
 		w.counters["path: sync retried on a full disk"]++
+	}
+	if durable != previous {
+		d.lastBatchStart = previous
+	}
+	return durable, err
+}
+
+func (d *logDevice) finishSync() {
+	w, owner, previous := d.machine.world, d.machine.process, d.log.GetDurable()
+	durable, err := d.runSync(d.log.Sync)
+	if errors.Is(err, wal.ErrDiskFull) {
 		owner.runAfter(diskFullRetryDelay, d.requestSync)
 	} else {
 		d.exitOnError(err)
@@ -92,7 +103,6 @@ func (d *logDevice) finishSync() {
 	if durable == previous {
 		return
 	}
-	d.lastBatchStart = previous
 	if w.drawChance(0.2) {
 		owner.runAfter(w.drawDelay(w.syncDelay/4), func() { d.onSynced(durable) })
 	} else {

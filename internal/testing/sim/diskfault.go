@@ -14,6 +14,24 @@ import (
 // rollbackCheckTimeout bounds the wait for the verdict on a disk that was rolled back.
 const rollbackCheckTimeout = 30 * time.Second
 
+var _ = registerFamily(family{name: "disk", faults: []fault{
+	{"disk stall", 1, (*injector).stallDisk},
+	{"disk full", 1, (*injector).fillDisk},
+	{"I/O error", 1, (*injector).failDiskOperation},
+	{"scrub", 1, runOnNode(func(n *node) { n.setTime(chooseValue(n.world.random, n.shards...)).StartScrub() })},
+}})
+
+var _ = registerFamily(family{name: "node-disk-loss", faults: []fault{
+	{"empty node disk", 1, (*injector).eraseNodeDisk},
+	{"old node disk", 2, (*injector).rollBackNodeDisk},
+	{"corrupt node WAL", 1, (*injector).corruptNodeDisk},
+}})
+
+var _ = registerFamily(family{name: "manager-disk-loss", faults: []fault{
+	{"empty, old or corrupt manager disk", 2, (*injector).damageManagerDisk},
+	{"all manager disks erased", 1, (*injector).eraseManager},
+}})
+
 func (w *world) listDevices() (devices []*logDevice) {
 	for _, listed := range w.nodes {
 		devices = append(devices, &listed.device)

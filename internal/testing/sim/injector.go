@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -26,70 +25,54 @@ type injector struct {
 	nextTriggerTime time.Duration
 }
 
-type fault struct {
-	name   string
-	weight int
-	// inject returns false if the fault is not possible now.
-	inject func(i *injector) bool
-}
-
-func listFaults() []fault {
-	withServer := func(inject func(*injector, *machine)) func(*injector) bool {
-		return func(i *injector) bool {
-			inject(i, i.chooseFaultTarget())
-			return true
-		}
-	}
-	always := func(inject func(*world)) func(*injector) bool {
-		return func(i *injector) bool {
-			inject(i.world)
-			return true
-		}
-	}
-	return []fault{
-		{"process killed", 3, withServer((*injector).killProcess)},
-		{"power loss", 3, withServer((*injector).cutPower)},
-		{"pause", 2, withServer((*injector).pauseProcess)},
-		{"machine isolated", 2, withServer((*injector).isolateMachine)},
-		{"one-way isolation", 1, withServer((*injector).isolateOneWay)},
-		{"network split", 2, always(splitNetwork)},
-		{"partial partition", 2, always(cutRandomLinks)},
-		{"power loss on all machines", 1, always(cutAllPower)},
-		{"clock jump", 1, always(stepClock)},
-		{"handover and restart", 1, (*injector).restartGracefully},
-		{"disk stall", 1, (*injector).stallDisk},
-		{"disk full", 1, (*injector).fillDisk},
-		{"I/O error", 1, (*injector).failDiskOperation},
-		{"empty node disk", 1, (*injector).eraseNodeDisk},
-		{"old node disk", 2, (*injector).rollBackNodeDisk},
-		{"corrupt node WAL", 1, (*injector).corruptNodeDisk},
-		{"empty, old or corrupt manager disk", 2, (*injector).damageManagerDisk},
-		{"all manager disks erased", 1, (*injector).eraseManager},
-		{"primary moved", 2, always(func(w *world) { w.operator.movePrimary() })},
-		{"replica count changed", 3, always(func(w *world) { w.operator.changeReplicaCount() })},
-		{"node drained", 4, always(func(w *world) { w.operator.drainNode() })},
-		{"node removed", 1, func(i *injector) bool { return i.world.operator.replaceNode() }},
-		{"manager member removed", 1, func(i *injector) bool { return i.world.operator.removeManager() }},
-		{"table created and dropped", 1, func(i *injector) bool { return i.world.operator.createExtraTable() }},
-		{"leadership transferred", 1, (*injector).transferLeadership},
-		{"scrub", 1, runOnNode(func(n *node) { n.setTime(chooseValue(n.world.random, n.shards...)).StartScrub() })},
-		{"worker drained", 1, runOnNode((*node).drainWorker)},
+// injectOnServer returns a fault that always applies, to any machine but a client.
+func injectOnServer(inject func(*injector, *machine)) func(*injector) bool {
+	return func(i *injector) bool {
+		inject(i, i.chooseFaultTarget())
+		return true
 	}
 }
 
-// startFaults enables a random subset of the faults.
+// injectAlways returns a fault that always applies.
+func injectAlways(inject func(*world)) func(*injector) bool {
+	return func(i *injector) bool {
+		inject(i.world)
+		return true
+	}
+}
+
+var _ = registerFamily(family{name: "process", faults: []fault{
+	{"process killed", 3, injectOnServer((*injector).killProcess)},
+	{"power loss", 3, injectOnServer((*injector).cutPower)},
+	{"pause", 2, injectOnServer((*injector).pauseProcess)},
+	{"power loss on all machines", 1, injectAlways(cutAllPower)},
+	{"handover and restart", 1, (*injector).restartGracefully},
+	{"leadership transferred", 1, (*injector).transferLeadership},
+	{"worker drained", 1, runOnNode((*node).drainWorker)},
+}})
+
+var _ = registerFamily(family{name: "network", faults: []fault{
+	{"machine isolated", 2, injectOnServer((*injector).isolateMachine)},
+	{"one-way isolation", 1, injectOnServer((*injector).isolateOneWay)},
+	{"network split", 2, injectAlways(splitNetwork)},
+	{"partial partition", 2, injectAlways(cutRandomLinks)},
+}})
+
+var _ = registerFamily(family{name: "clock", faults: []fault{{"clock jump", 1, injectAlways(stepClock)}}})
+
+// startFaults enables a random subset of the faults. The selected families may have none.
 func (i *injector) startFaults() {
+	const maxDrawCount = 20
 	w := i.world
-	for len(i.faults) == 0 {
-		share := chooseValue(w.random, 0.3, 0.6, 1)
-		for _, candidate := range listFaults() {
-			if w.drawChance(share) {
-				i.faults = append(i.faults, slices.Repeat([]fault{candidate}, candidate.weight)...)
-			}
-		}
+	for drawCount := 0; len(i.faults) == 0 && drawCount < maxDrawCount; drawCount++ {
+		i.faults = w.drawFaults()
 	}
-	i.isEnabled, w.network.isUnreliable = true, true
-	i.injectFaults()
+	i.isEnabled = true
+	w.network.isUnreliable = true
+	w.hooks.onFaultsStart.notify(w)
+	if len(i.faults) > 0 {
+		i.injectFaults()
+	}
 }
 
 func (i *injector) isActive() bool { return i.isEnabled && i.suspensionCount == 0 }
@@ -264,6 +247,7 @@ func (i *injector) triggerFault(faultTarget *machine) {
 func (w *world) healAll() {
 	w.writeTrace("HEAL")
 	w.healNetwork()
+	w.hooks.onHeal.notify(w)
 	for _, device := range w.listDevices() {
 		device.stalledUntil, device.fullUntil = 0, 0
 		device.files.FailOperation(0)

@@ -89,7 +89,7 @@ func (m *managerMachine) startProcess(started *process) {
 	m.handleError(m.device.openLog(recovery.VisitRecord), true)
 	var err error
 	m.member, err = managercore.New(started.getTime(), managercore.Config{
-		Address: m.address, Peers: w.listManagerAddresses(), CheckpointBytes: w.managerCheckpointBytes,
+		Address: m.address, Peers: w.listManagerAddresses(), CheckpointBytes: w.managerCheckpointBytes, CreationVersion: w.creationVersion,
 		Options: manager.Options{
 			BootstrapPartitionCount: w.partitionCount, BootstrapReplicaCount: w.replicaCount,
 			ReplaceDelay: w.replaceDelay, BalanceDelay: w.balanceDelay,
@@ -183,6 +183,7 @@ func (n managerNetwork) SendToNode(to id.Node, _ string, message *wire.ControlMe
 		w.counters[commandCounterNames[int32(command.Type)]]++
 		w.oracle.observeCommand(command)
 		w.injector.observeCommand(n.managerMachine, receiver, command)
+		w.hooks.onCommand.notify(commandEvent{n.managerMachine, receiver, command})
 	}
 	sendMessage(n.machine, receiver.machine, deliverUnreliably, message, receiver.receiveControl)
 }

@@ -194,11 +194,6 @@ func (s *memoryStore) EstimateSize(keyRange keys.Range) uint64 {
 	return typicalRowBytes * uint64(len(s.findRange(keyRange.Start, keyRange.End)))
 }
 
-// flushThrough makes the calls up to sequence durable.
-func (s *memoryStore) flushThrough(sequence int) {
-	s.unflushed = slices.DeleteFunc(s.unflushed, func(call unflushedCall) bool { return call.sequence <= sequence })
-}
-
 // loseUnflushedCalls undoes a random suffix of each partition's unflushed calls.
 func (s *memoryStore) loseUnflushedCalls(random *rand.Rand) {
 	firstLost := map[id.Partition]int{}

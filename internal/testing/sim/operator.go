@@ -23,6 +23,15 @@ type operator struct {
 	hasSeenCluster bool
 }
 
+var _ = registerFamily(family{name: "admin", faults: []fault{
+	{"primary moved", 2, injectAlways(func(w *world) { w.operator.movePrimary() })},
+	{"replica count changed", 3, injectAlways(func(w *world) { w.operator.changeReplicaCount() })},
+	{"node drained", 4, injectAlways(func(w *world) { w.operator.drainNode() })},
+	{"node removed", 1, func(i *injector) bool { return i.world.operator.replaceNode() }},
+	{"manager member removed", 1, func(i *injector) bool { return i.world.operator.removeManager() }},
+	{"table created and dropped", 1, func(i *injector) bool { return i.world.operator.createExtraTable() }},
+}})
+
 // callAdmin makes one attempt, and passes the body of a successful response to receive if that is not nil.
 func (o *operator) callAdmin(method string, request interface{ MarshalVT() ([]byte, error) }, receive func(body []byte)) {
 	w := o.world
@@ -52,6 +61,7 @@ func (o *operator) pollStatus() {
 		o.status, o.statusTime = &keelsonv1.GetStatusResponse{}, requestTime
 		mustSucceed(o.status.UnmarshalVT(body))
 		w.writeTrace("status: %v", o.status)
+		w.hooks.onStatus.notify(o.status)
 		if o.status.TableCount > 1 {
 			o.dropExtraTables()
 		}

@@ -87,7 +87,9 @@ func (w *world) checkLivenessWithMajority() {
 		})
 	}
 	findOverdue := func() int {
-		return slices.IndexFunc(waiting, func(record *partitionRecord) bool { return w.hasQuorumIn(record, majority) })
+		return slices.IndexFunc(waiting, func(record *partitionRecord) bool {
+			return w.hasQuorumIn(record, majority) && !w.hooks.waivesLiveness.isAnyTrue(livenessQuery{record, majority})
+		})
 	}
 	if !w.runUntil(primaryTimeout, func() bool { return findOverdue() < 0 }) {
 		w.reportViolation("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v", waiting[findOverdue()].id, primaryTimeout)
@@ -161,6 +163,7 @@ func (w *world) checkFinalState() {
 	for _, healed := range w.machines {
 		healed.isHeldDown = false
 	}
+	w.hooks.onFinalHeal.notify(w)
 	w.healAll()
 	w.waitForRepair()
 	if !w.runUntil(2*operationTimeout, w.areClientsIdle) {
@@ -179,6 +182,7 @@ func (w *world) checkFinalState() {
 	if err := checker.Check(&w.history, checker.Options{}).Err(); err != nil {
 		w.reportViolation("history: %v", err)
 	}
+	w.hooks.onFinalCheck.notify(w)
 }
 
 func (w *world) areClientsIdle() bool {
@@ -196,7 +200,8 @@ func (w *world) waitForRepair() {
 			}
 		}
 		return operator.statusTime > start && int(status.PartitionCount) == w.partitionCount && !status.RebuildRequired &&
-			status.NodesDown+status.PartitionsWithoutPrimary+status.PartitionsUnderReplicated+status.PartitionsRebuilding == 0
+			status.NodesDown+status.PartitionsWithoutPrimary+status.PartitionsUnderReplicated+status.PartitionsRebuilding == 0 &&
+			!w.hooks.delaysFinalReads.isAnyTrue(w)
 	}) {
 		w.reportViolation("liveness: the healed cluster is not fully replicated after %v; its status at %v was {%v}", repairTimeout, operator.statusTime, operator.status)
 	}

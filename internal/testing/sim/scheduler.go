@@ -7,7 +7,7 @@ const maxEventCount = 5_000_000
 
 type event struct {
 	time time.Duration
-	// sequence commands the events of one time by their creation.
+	// sequence orders the events of one time by their creation.
 	sequence uint64
 	// process, if it is not nil, must be running for action to run.
 	process *process

@@ -23,8 +23,14 @@ type script struct {
 }
 
 func runScript(t *testing.T, nodeCount int, steps func(s *script)) {
+	runScriptWith(t, nodeCount, func(*parameters) {}, steps)
+}
+
+// runScriptWith is runScript with parameters that configure has changed.
+func runScriptWith(t *testing.T, nodeCount int, configure func(p *parameters), steps func(s *script)) {
 	t.Parallel()
 	s := &script{world: newWorld(0, nil)}
+	s.isScripted = true
 	if *tracesScripts {
 		s.trace = os.Stdout
 	}
@@ -33,6 +39,7 @@ func runScript(t *testing.T, nodeCount int, steps func(s *script)) {
 		chunkBytes: 1 << 20, checkpointBytes: 1 << 30, retentionBytes: 1 << 30, replaceDelay: time.Hour, balanceDelay: time.Hour,
 		networkDelay: 100 * time.Microsecond, syncDelay: 100 * time.Microsecond,
 	}
+	configure(&s.parameters)
 	s.workload.isStopped = true
 	result := s.runScenario(func() {
 		s.waitForTable()

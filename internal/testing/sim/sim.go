@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"reflect"
 	"runtime/debug"
 	"time"
 
@@ -28,8 +29,9 @@ type Result struct {
 }
 
 // Run simulates one seed. If trace is not nil, it receives a line for each fault, message and log record.
-func Run(seed uint64, trace io.Writer) Result {
+func Run(seed uint64, selection Selection, trace io.Writer) Result {
 	w := newWorld(seed, trace)
+	w.selection = selection
 	return w.runScenario(w.runPhases)
 }
 
@@ -48,7 +50,10 @@ type parameters struct {
 	// triggerRate is the probability that a step of a reconfiguration causes a fault.
 	triggerRate float64
 	// largeValueRate is the probability that a blind put exceeds the size of one APPEND.
-	largeValueRate float64
+	largeValueRate     float64
+	copyBytesPerSecond int64
+	// creationVersion is the version of the new cluster, or 0 for the newest.
+	creationVersion id.ClusterVersion
 }
 
 func chooseValue[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -74,6 +79,7 @@ func drawParameters(random *rand.Rand) parameters {
 		delayRate:              chooseValue(random, 0, 0.005, 0.05),
 		triggerRate:            chooseValue(random, 0, 0.03, 0.15, 0.5),
 		largeValueRate:         chooseValue(random, 0, 0, 0, 0, 0, 0.03),
+		copyBytesPerSecond:     chooseValue[int64](random, 0, 512<<10, 4<<20),
 	}
 	p.replicaCount = min(chooseValue(random, 3, 3, 3, 4, 5), p.nodeCount)
 	p.rackCount = chooseValue(random, 3, 4, p.nodeCount)
@@ -88,6 +94,12 @@ type world struct {
 	seed   uint64
 	random *rand.Rand
 	trace  io.Writer
+
+	selection  Selection
+	isScripted bool
+	hooks      hooks
+	// states holds the values of getState.
+	states map[reflect.Type]any
 
 	machines []*machine
 	nodes    []*node
@@ -113,15 +125,20 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	random := rand.New(rand.NewPCG(seed, 0x6b65656c736f6e))
 	return &world{
 		parameters: drawParameters(random), seed: seed, random: random, trace: trace, counters: map[string]int{},
-		nodesByID: map[id.Node]*node{}, managersByAddress: map[string]*managerMachine{},
+		nodesByID: map[id.Node]*node{}, managersByAddress: map[string]*managerMachine{}, states: map[reflect.Type]any{},
 	}
 }
 
 // startCluster creates and starts every machine.
 func (w *world) startCluster() {
-	w.writeTrace("parameters %+v", w.parameters)
 	w.oracle = newOracle(w)
 	w.injector.world, w.operator.world, w.workload.world = w, w, w
+	for _, listed := range families {
+		if listed.setUp != nil {
+			listed.setUp(w)
+		}
+	}
+	w.writeTrace("parameters %+v", w.parameters)
 	for index := range w.managerCount {
 		w.managers = append(w.managers, newManagerMachine(w, index))
 	}
@@ -173,7 +190,7 @@ func (w *world) drawDelay(mean time.Duration) time.Duration {
 	return 1 + time.Duration(w.random.Int64N(int64(2*mean)))
 }
 
-// drawTailDelay returns a duration up to maximum whose logarithm is roughly uniform over three decimal commands.
+// drawTailDelay returns a duration up to maximum whose logarithm is roughly uniform over three orders of magnitude.
 func (w *world) drawTailDelay(maximum time.Duration) time.Duration {
 	return w.drawDelay(maximum / 2 >> w.random.IntN(10))
 }

@@ -12,7 +12,7 @@ func TestQuickSeeds(t *testing.T) {
 	for seed := range uint64(quickSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if err := Run(seed, nil).Violation; err != nil {
+			if err := Run(seed, Selection{}, nil).Violation; err != nil {
 				t.Fatalf("%v\nreplay: go run ./internal/testing/sim/simulate -trace -seed %d", err, seed)
 			}
 		})
@@ -22,7 +22,7 @@ func TestQuickSeeds(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(15) {
-		if first, second := Run(seed, nil), Run(seed, nil); first.Digest != second.Digest || first.EventCount != second.EventCount {
+		if first, second := Run(seed, Selection{}, nil), Run(seed, Selection{}, nil); first.Digest != second.Digest || first.EventCount != second.EventCount {
 			t.Errorf("seed %d: digests %x and %x after %d and %d events", seed, first.Digest, second.Digest, first.EventCount, second.EventCount)
 		}
 	}

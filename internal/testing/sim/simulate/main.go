@@ -21,6 +21,7 @@ import (
 
 type options struct {
 	firstSeed, seedCount                  uint64
+	selection                             sim.Selection
 	maxViolations                         int
 	printsTrace, printsPaths, checkReplay bool
 }
@@ -33,6 +34,14 @@ func main() {
 	flag.BoolVar(&o.printsTrace, "trace", false, "run only the first seed and print each of its events")
 	flag.BoolVar(&o.printsPaths, "paths", false, "print the count of each fault and protocol path")
 	flag.BoolVar(&o.checkReplay, "check-replay", false, "run each seed twice and compare all messages")
+	flag.Func("families", "draw only the faults of these comma-separated families: "+strings.Join(sim.ListFamilies(), ","), func(names string) error {
+		o.selection.Families = strings.Split(names, ",")
+		return o.selection.Validate()
+	})
+	flag.Func("focus", "enable every fault of these comma-separated families in each seed, with a higher weight", func(names string) error {
+		o.selection.Focus = strings.Split(names, ",")
+		return o.selection.Validate()
+	})
 	flag.Parse()
 	// The live heap is small, so the default setting would collect continuously.
 	debug.SetGCPercent(-1)
@@ -49,7 +58,7 @@ func main() {
 
 func traceSeed(o options) error {
 	output := bufio.NewWriter(os.Stdout)
-	return errors.Join(sim.Run(o.firstSeed, output).Violation, output.Flush())
+	return errors.Join(sim.Run(o.firstSeed, o.selection, output).Violation, output.Flush())
 }
 
 // summary adds up the results of the seeds.
@@ -83,8 +92,8 @@ func runSeeds(o options) error {
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
 			for offset := nextOffset.Add(1) - 1; offset < o.seedCount; offset = nextOffset.Add(1) - 1 {
-				result := sim.Run(o.firstSeed+offset, nil)
-				if o.checkReplay && result.Violation == nil && sim.Run(result.Seed, nil).Digest != result.Digest {
+				result := sim.Run(o.firstSeed+offset, o.selection, nil)
+				if o.checkReplay && result.Violation == nil && sim.Run(result.Seed, o.selection, nil).Digest != result.Digest {
 					result.Violation = fmt.Errorf("seed %d: two runs sent different messages", result.Seed)
 				}
 				mutex.Lock()
@@ -105,7 +114,7 @@ func runSeeds(o options) error {
 	fmt.Printf("%d seeds, %v of simulated time and %d events in %v\n",
 		total.seedCount, total.simulatedTime.Round(time.Second), total.eventCount, time.Since(start).Round(time.Millisecond))
 	if total.violationCount > 0 {
-		return fmt.Errorf("%d violations; replay one with -trace -seed SEED", total.violationCount)
+		return fmt.Errorf("%d violations; replay one with -trace -seed SEED and the same -families and -focus", total.violationCount)
 	}
 	return nil
 }

@@ -1,0 +1,73 @@
+package nodecore
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/node/agent"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// agentHost is a Node as an agent.Host. Its methods run under the agent's lock, so they schedule whatever can block.
+type agentHost struct{ *Node }
+
+func (h agentHost) SendToNode(node id.Node, message *wire.ControlMessage) {
+	h.driver.SendToNode(node, message)
+}
+
+func (h agentHost) SendToManager(address string, message *wire.ControlMessage) {
+	h.driver.SendToManager(address, message)
+}
+
+func (h agentHost) SetNodeAddress(node id.Node, address string) {
+	h.driver.SetNodeAddress(node, address)
+}
+
+func (h agentHost) GetHealth() agent.Health {
+	return agent.Health{
+		DurablePosition: h.log.GetDurable(), Stalled: h.IsDiskStalled(), Full: h.IsDiskFull(), UsedBytes: h.space.usedBytes.Load(),
+		Warnings: h.driver.ListWarnings(),
+	}
+}
+
+func (h agentHost) GetPeerMark(store id.Store) id.Position {
+	if mark, found := h.peerMarks.Load(store); found {
+		return id.Position(mark.(*atomic.Uint64).Load())
+	}
+	return 0
+}
+
+func (h agentHost) Stop(err error) { h.driver.StopNode(err) }
+
+func (h agentHost) DeleteRetiredStore(store id.Store) {
+	h.driver.ScheduleTask(QueueCleanup, 0, func() error {
+		if err := h.directory.DeleteRetiredStore(store); err != nil {
+			h.logger.Error("deleting a retired store failed", "store", fmt.Sprintf("%016x", uint64(store)), "error", err)
+		}
+		return nil
+	})
+}
+
+func (h agentHost) SaveCluster(clusterID uint64, generation id.Generation) {
+	h.scheduleControlTask(func() error { return h.saveCluster(clusterID, generation) })
+}
+
+func (h agentHost) SaveClusterVersion(version id.ClusterVersion) {
+	h.scheduleControlTask(func() error { return h.saveClusterVersion(version) })
+}
+
+func (h agentHost) Activate() { h.scheduleControlTask(h.activateShards) }
+
+func (h agentHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
+	if h.control.taskCount.Load() >= maxControlTaskCount/2 {
+		return
+	}
+	h.scheduleControlTask(func() error {
+		h.executeCommands(replicaCommands.ReplicaCommands)
+		if replicaCommands.InventoryId != 0 {
+			h.sendInventory(replicaCommands.InventoryId)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,93 @@
+package nodecore
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+)
+
+const (
+	// DiskStallTimeout is the duration of one sync, or of one event of a shard, after which the disk counts as stalled.
+	DiskStallTimeout   = time.Second
+	spaceCheckInterval = time.Second
+	// maxBacklogDelay bounds the expected duration of the syncs that wait behind the running one.
+	maxBacklogDelay = 200 * time.Millisecond
+)
+
+// spaceState is what the node knows about its free space.
+type spaceState struct {
+	// mutex serializes the measurements.
+	mutex sync.Mutex
+	// nextCheckPosition is the WAL position at which the free space is measured again, so that fast writes cannot use
+	// up the reserve between two periodic checks.
+	nextCheckPosition atomic.Uint64
+	isFull            atomic.Bool
+	usedBytes         atomic.Uint64
+}
+
+// setAdmissionEnd bounds the WAL's backlog in time. end is the position through which the next sync is asked to write.
+// All partitions share the WAL, so one partition's burst on a slow disk would otherwise make the others look stalled.
+func (n *Node) setAdmissionEnd(end id.Position) {
+	batchBytes := n.config.Limits.BatchBytes
+	// A batch needs room for the last admitted write and for the records of other shards.
+	admittedBatchBytes := batchBytes * 7 / 8
+	batchCount := uint64(max(maxBacklogDelay/max(n.GetSyncDuration(), 1), 1))
+	n.commit.admissionEnd.Store(min(uint64(end), n.commit.durable.Load()+batchBytes) + batchCount*admittedBatchBytes)
+}
+
+// IsBacklogAbove reports whether the shard's latest record ends more than byteCount after the durable position.
+func (s *Shard) IsBacklogAbove(byteCount uint64) bool {
+	return s.writtenEnd.Load() > s.node.commit.durable.Load()+byteCount
+}
+
+func (s *Shard) getDiskState() replica.DiskState {
+	n := s.node
+	switch {
+	case s.IsBacklogAbove(n.config.Limits.BacklogBytes):
+		return replica.DiskBacklogged
+	case n.IsDiskFull():
+		return replica.DiskFull
+	case s.store.IsOverloaded():
+		return replica.DiskBacklogged
+	case s.writtenEnd.Load() > n.commit.admissionEnd.Load():
+		return replica.DiskCongested
+	default:
+		return replica.DiskReady
+	}
+}
+
+// IsDiskStalled reports whether a disk operation has been running for too long. It does not block.
+func (n *Node) IsDiskStalled() bool {
+	// After a slow sync, a somewhat slower one is no stall, and a failover would only add load.
+	timeout := DiskStallTimeout + min(2*n.GetSyncDuration(), DiskStallTimeout)
+	start := time.Duration(n.commit.syncStart.Load())
+	return start != 0 && n.driver.GetTime()-start > timeout || n.driver.IsShardBlocked(DiskStallTimeout)
+}
+
+// IsDiskFull reports whether the node refuses writes for lack of space.
+func (n *Node) IsDiskFull() bool { return n.space.isFull.Load() }
+
+func (n *Node) checkSpace() error {
+	n.space.mutex.Lock()
+	defer n.space.mutex.Unlock()
+	space, err := n.directory.CheckSpace()
+	if err != nil {
+		return err
+	}
+	n.space.nextCheckPosition.Store(n.commit.durable.Load() + space.ReserveBytes/8)
+	wasFull := n.space.isFull.Swap(space.Full)
+	if wasFull != space.Full {
+		n.logger.Warn("disk space changed", "full", space.Full, "available_bytes", space.AvailableBytes)
+	}
+	return nil
+}
+
+func (n *Node) scheduleSpaceCheck() {
+	n.driver.ScheduleTask(QueueMonitor, spaceCheckInterval, func() error {
+		defer n.scheduleSpaceCheck()
+		return n.checkSpace()
+	})
+}

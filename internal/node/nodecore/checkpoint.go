@@ -1,0 +1,147 @@
+package nodecore
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// checkpointer decides when a checkpoint starts. A checkpoint flushes the store and recycles the WAL segments that no
+// replica needs afterwards. Each step is a task of QueueMaintenance, and the shards handle other events between steps.
+type checkpointer struct {
+	// position is the WAL position from which the growth towards the next checkpoint is measured.
+	position atomic.Uint64
+	// isRequested asks for a checkpoint regardless of the WAL's growth.
+	isRequested atomic.Bool
+	// isBusy is set from the scheduling of a review until the end of that review or of its checkpoint.
+	isBusy         atomic.Bool
+	completedCount atomic.Uint64
+}
+
+// checkpoint is one running checkpoint.
+type checkpoint struct {
+	node *Node
+	// start is the end of the WAL before any shard began the checkpoint.
+	start id.Position
+}
+
+// CountCheckpoints returns the number of checkpoints that this process has completed.
+func (n *Node) CountCheckpoints() uint64 { return n.checkpoints.completedCount.Load() }
+
+// GetLogBytes returns the size of the retained WAL.
+func (n *Node) GetLogBytes() uint64 {
+	first := n.log.GetFirst()
+	return uint64(n.log.GetEnd() - first)
+}
+
+func (n *Node) isCheckpointDue(end id.Position) bool {
+	state := &n.checkpoints
+	return state.isRequested.Load() || end >= id.Position(state.position.Load())+n.config.Limits.CheckpointBytes
+}
+
+// requestCheckpoint causes a checkpoint to start after the call.
+func (n *Node) requestCheckpoint() {
+	n.checkpoints.isRequested.Store(true)
+	n.requestCheckpointReview()
+}
+
+// requestCheckpointReview starts a checkpoint if one is due. A running one repeats the review when it ends.
+func (n *Node) requestCheckpointReview() {
+	if !n.IsActive() {
+		return
+	}
+	wasBusy := n.checkpoints.isBusy.Swap(true)
+	if !wasBusy {
+		n.driver.ScheduleTask(QueueMaintenance, 0, n.reviewCheckpoint)
+	}
+}
+
+func (n *Node) reviewCheckpoint() error {
+	start := n.log.GetEnd()
+	if !n.isCheckpointDue(start) {
+		n.leaveCheckpoint()
+		return nil
+	}
+	n.checkpoints.position.Store(uint64(start))
+	n.checkpoints.isRequested.Store(false)
+	return checkpoint{n, start}.beginShard(0)
+}
+
+// leaveCheckpoint looks for a request that arrived while isBusy was set.
+func (n *Node) leaveCheckpoint() {
+	n.checkpoints.isBusy.Store(false)
+	if n.isCheckpointDue(n.log.GetEnd()) {
+		n.requestCheckpointReview()
+	}
+}
+
+func (c checkpoint) scheduleStep(step func() error) {
+	c.node.driver.ScheduleTask(QueueMaintenance, 0, step)
+}
+
+// beginShard notes the applied indexes of a shard, and then writes its data back.
+func (c checkpoint) beginShard(index int) error {
+	if index == len(c.node.shards) {
+		return c.flushDatabase()
+	}
+	s := c.node.shards[index]
+	var dirtyCount int
+	s.runAction(func() {
+		s.BeginCheckpoint()
+		dirtyCount = s.store.CountDirtyPartitions()
+	})
+	c.scheduleStep(func() error { return c.writeBackShard(s, dirtyCount) })
+	return nil
+}
+
+// writeBackShard hands the shard's data to the database one partition at a time, so that requests meet neither a long
+// hold of the lock nor a burst of background work.
+func (c checkpoint) writeBackShard(s *Shard, dirtyCount int) error {
+	var waitForWriteBack func()
+	if dirtyCount > 0 {
+		s.runAction(func() { waitForWriteBack = s.store.WriteBackOldest() })
+	}
+	if waitForWriteBack == nil {
+		return c.beginShard(s.index + 1)
+	}
+	waitForWriteBack()
+	c.scheduleStep(func() error { return c.writeBackShard(s, dirtyCount-1) })
+	return nil
+}
+
+func (c checkpoint) flushDatabase() error {
+	if err := c.node.database.Flush(); err != nil {
+		return fmt.Errorf("checkpoint: %w", err)
+	}
+	c.scheduleStep(c.truncateLogs)
+	return nil
+}
+
+// truncateLogs lets the replicas drop the entries that the flush has covered, and rewrite what they keep in old segments.
+func (c checkpoint) truncateLogs() error {
+	n, limits := c.node, c.node.config.Limits
+	// Recent entries stay for a learner whose new primary has not been told of it yet.
+	oldPosition := c.start - min(c.start, limits.CheckpointBytes/8)
+	limitPosition := c.start - min(c.start, limits.RetentionBytes)
+	flushEnd := n.log.GetEnd()
+	needed := c.start
+	for _, s := range n.shards {
+		s.runAction(func() { needed = min(needed, s.FinishCheckpoint(oldPosition, limitPosition)) })
+	}
+	// Rewritten entries must not count towards the next checkpoint, which would rewrite them again.
+	end := n.log.GetEnd()
+	n.checkpoints.position.Store(uint64(c.start + end - flushEnd))
+	// Until the rewritten records are durable, the old segments hold their only copy.
+	n.scheduleWhenDurable(end, QueueMaintenance, func() error { return c.releaseLog(needed) })
+	return nil
+}
+
+func (c checkpoint) releaseLog(needed id.Position) error {
+	if err := c.node.log.Release(needed); err != nil {
+		return fmt.Errorf("checkpoint: %w", err)
+	}
+	c.node.checkpoints.completedCount.Add(1)
+	c.node.leaveCheckpoint()
+	return nil
+}

@@ -1,0 +1,117 @@
+package nodecore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+)
+
+const diskFullRetryDelay = 100 * time.Millisecond
+
+// groupCommit is the state of the WAL's syncs. Each sync covers the records that all shards appended during the previous one.
+type groupCommit struct {
+	// durable is the position that the latest FinishSync has seen.
+	durable atomic.Uint64
+	// admissionEnd is the WAL position above which a shard sheds writes.
+	admissionEnd atomic.Uint64
+	// syncStart is the monotonic time at which the running sync began, or 0.
+	syncStart atomic.Int64
+	// syncDuration is that of the last sync that made progress.
+	syncDuration atomic.Int64
+	// requestedEnd is the end of the WAL at BeginSync. It belongs to the caller of BeginSync.
+	requestedEnd id.Position
+
+	mutex   sync.Mutex
+	waiters []durabilityWaiter
+}
+
+// durabilityWaiter is a task that waits until the WAL is durable up to position.
+type durabilityWaiter struct {
+	position id.Position
+	queue    Queue
+	task     func() error
+}
+
+// BeginSync precedes a call of SyncBatch on the WAL. Syncs do not overlap.
+func (n *Node) BeginSync() {
+	n.commit.requestedEnd = n.log.GetEnd()
+	n.setAdmissionEnd(n.commit.requestedEnd)
+	n.commit.syncStart.Store(int64(n.driver.GetTime()))
+}
+
+// FinishSync takes the results of SyncBatch. An error stops the node.
+func (n *Node) FinishSync(durable id.Position, syncErr error) error {
+	commit := &n.commit
+	start := time.Duration(commit.syncStart.Swap(0))
+	switch {
+	case errors.Is(syncErr, wal.ErrDiskFull):
+		n.space.isFull.Store(true)
+		n.driver.ScheduleTask(QueueMonitor, diskFullRetryDelay, func() error {
+			n.driver.RequestSync()
+			return nil
+		})
+	case syncErr != nil:
+		return fmt.Errorf("sync the WAL: %w", syncErr)
+	case durable < commit.requestedEnd:
+		n.driver.RequestSync()
+	}
+	if uint64(durable) == commit.durable.Load() {
+		return nil
+	}
+	commit.durable.Store(uint64(durable))
+	commit.syncDuration.Store(int64(n.driver.GetTime() - start))
+	n.setAdmissionEnd(durable)
+	n.announceDurable(durable)
+	n.scheduleDurableWaiters()
+	if n.isCheckpointDue(durable) {
+		n.requestCheckpointReview()
+	}
+	if uint64(durable) >= n.space.nextCheckPosition.Load() {
+		return n.checkSpace()
+	}
+	return nil
+}
+
+// GetSyncDuration returns the duration of the last sync that made progress.
+func (n *Node) GetSyncDuration() time.Duration { return time.Duration(n.commit.syncDuration.Load()) }
+
+// announceDurable visits only the shards that wait for a sync.
+func (n *Node) announceDurable(durable id.Position) {
+	var shards ShardSet
+	for _, s := range n.shards {
+		if id.Position(s.writtenEnd.Load()) > s.announcedDurable {
+			s.announcedDurable = durable
+			shards |= 1 << s.index
+		}
+	}
+	n.driver.PostToShards(shards, func(s *Shard) { s.HandleDurable(durable) })
+}
+
+// scheduleWhenDurable appends task to queue once every WAL record before position is durable.
+func (n *Node) scheduleWhenDurable(position id.Position, queue Queue, task func() error) {
+	n.commit.mutex.Lock()
+	n.commit.waiters = append(n.commit.waiters, durabilityWaiter{position, queue, task})
+	n.commit.mutex.Unlock()
+	n.scheduleDurableWaiters()
+	n.driver.RequestSync()
+}
+
+func (n *Node) scheduleDurableWaiters() {
+	commit := &n.commit
+	commit.mutex.Lock()
+	defer commit.mutex.Unlock()
+	durable := id.Position(commit.durable.Load())
+	isDurable := func(waiter durabilityWaiter) bool { return waiter.position <= durable }
+	for _, waiter := range commit.waiters {
+		if isDurable(waiter) {
+			n.driver.ScheduleTask(waiter.queue, 0, waiter.task)
+		}
+	}
+	commit.waiters = slices.DeleteFunc(commit.waiters, isDurable)
+}

@@ -1,0 +1,127 @@
+package nodecore
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Queue names a sequence of tasks that run one at a time. A task may block on the disk, which delays only its queue.
+type Queue int
+
+// The queues.
+const (
+	// QueueControl executes the agent's effects, so that neither the shards nor the disk can delay a heartbeat.
+	QueueControl Queue = iota
+	// QueueMaintenance runs the steps of checkpoints and starts scrubs.
+	QueueMaintenance
+	// QueueMonitor measures the free space.
+	QueueMonitor
+	// QueueCleanup deletes files.
+	QueueCleanup
+	// QueueCount is the number of queues.
+	QueueCount
+)
+
+// ShardSet has a bit for each shard's index.
+type ShardSet uint64
+
+// AllShards selects every shard.
+const AllShards = ^ShardSet(0)
+
+// Driver is the scheduler, the clock and the network of a Node.
+type Driver interface {
+	// GetTime returns the monotonic time, which is positive.
+	GetTime() time.Duration
+	// ScheduleTask appends task to queue after delay, without blocking. Tasks without a delay keep their order. An
+	// error of task stops the node.
+	ScheduleTask(queue Queue, delay time.Duration, task func() error)
+	// RequestSync makes the driver call BeginSync, Log.SyncBatch and FinishSync, after any sync that is running.
+	RequestSync()
+	// StopNode ends the process with Node.HandleStop. It may return first.
+	StopNode(cause error)
+	// FailProcess is StopNode that never returns, so that the caller uses no result of the failed operation.
+	FailProcess(cause error)
+
+	// AttachShard is called once for each shard, in order, before its replicas exist. The driver adds its part to config.
+	AttachShard(attached *Shard, config *shard.Config) ShardOutput
+	// RunOnShards runs action on each shard in shards, one at a time, between BeginEvents and FinishEvents. The caller
+	// is not in a shard and does not hold the agent's lock.
+	RunOnShards(shards ShardSet, action func(*Shard))
+	// PostToShards is RunOnShards, except that action may run after the call has returned, and on several shards at once.
+	PostToShards(shards ShardSet, action func(*Shard))
+	// RunOnShardsInParallel is RunOnShards for long actions, which may run on several shards at once.
+	RunOnShardsInParallel(shards ShardSet, action func(*Shard))
+	// IsShardBlocked reports whether one event of a shard has been running for longer than timeout.
+	IsShardBlocked(timeout time.Duration) bool
+
+	// The following methods run under the agent's lock and must not block. See agent.Host.
+
+	SendToNode(node id.Node, message *wire.ControlMessage)
+	SendToManager(address string, message *wire.ControlMessage)
+	SetNodeAddress(node id.Node, address string)
+	// ListWarnings returns the driver's part of agent.Health.Warnings.
+	ListWarnings() []string
+
+	// HandleActivation is called on QueueControl before the node becomes active.
+	HandleActivation()
+}
+
+// ShardOutput takes the I/O of one shard. Its methods run in that shard and do not block.
+type ShardOutput interface {
+	// Send is replica.Environment.Send.
+	Send(to id.Node, trafficClass wire.TrafficClass, message *wire.PeerMessage) bool
+	// SendResponse takes ownership of response, and passes it to Node.SendResponses after it has left the shard.
+	SendResponse(response *wire.ReplicaResponse)
+	// RequestSync is Driver.RequestSync, which may be deferred until the driver has left the shard.
+	RequestSync()
+}
+
+// Directory is the node's data directory. Its methods may block, except for GetIdentity. See datadir.Directory.
+type Directory interface {
+	GetIdentity() datadir.Identity
+	JoinCluster(clusterID uint64, generation id.Generation) error
+	RaiseFormatVersion(version id.ClusterVersion) error
+	RetireStore() error
+	ListRetiredStores() ([]id.Store, error)
+	DeleteRetiredStore(store id.Store) error
+	// CheckSpace measures the free space. Calls do not overlap.
+	CheckSpace() (datadir.Space, error)
+	// OpenDatabase opens the applied data of the current store.
+	OpenDatabase() (Database, error)
+	// OpenLog opens the WAL of the current store and passes each record to visit.
+	OpenLog(visit func(start id.Position, data []byte) error) (Log, error)
+}
+
+// Log is the node's WAL. See wal.Log.
+type Log interface {
+	Append(record wal.Record) (start, end id.Position)
+	Read(start id.Position) ([]byte, error)
+	Release(before id.Position) error
+	GetFirst() id.Position
+	GetDurable() id.Position
+	GetEnd() id.Position
+}
+
+// Database holds the applied data of all shards. See store.DB.
+type Database interface {
+	// NewShardStore returns the store of the next shard.
+	NewShardStore() ShardStore
+	// Flush makes the data that has been written back durable.
+	Flush() error
+	// RebalanceMemory adapts the caches to the data, and returns its size on disk.
+	RebalanceMemory() (diskBytes uint64)
+}
+
+// ShardStore is one shard's part of a Database. See store.Shard.
+type ShardStore interface {
+	partition.Store
+	IsOverloaded() bool
+	CountDirtyPartitions() int
+	WriteBackOldest() (wait func())
+}

@@ -1,0 +1,82 @@
+package nodecore
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// replicaEnvironment is a Shard as a replica.Environment. Its methods run in that shard.
+type replicaEnvironment struct{ shard *Shard }
+
+func (e replicaEnvironment) Send(to id.Node, trafficClass wire.TrafficClass, message *wire.PeerMessage) bool {
+	return e.shard.output.Send(to, trafficClass, message)
+}
+
+func (e replicaEnvironment) SendResponse(response *wire.ReplicaResponse) {
+	e.shard.output.SendResponse(response)
+}
+
+func (e replicaEnvironment) AppendRecord(record *wire.LogRecord) (start, end id.Position) {
+	s := e.shard
+	// FinishSync must see the shard as waiting before the record can be synced.
+	s.writtenEnd.Store(math.MaxUint64)
+	start, end = s.node.log.Append(record)
+	s.writtenEnd.Store(uint64(end))
+	s.output.RequestSync()
+	return start, end
+}
+
+func (e replicaEnvironment) ReadRecord(start id.Position) *wire.LogRecord {
+	n := e.shard.node
+	record := &wire.LogRecord{}
+	data, err := n.log.Read(start)
+	if err == nil {
+		err = record.UnmarshalVT(data)
+	}
+	if err != nil {
+		n.driver.FailProcess(fmt.Errorf("read the WAL record at position %d: %w", start, err))
+	}
+	return record
+}
+
+func (e replicaEnvironment) GetDiskState() replica.DiskState { return e.shard.getDiskState() }
+
+func (e replicaEnvironment) GetClusterVersion() id.ClusterVersion {
+	return e.shard.node.GetClusterVersion()
+}
+
+func (e replicaEnvironment) GetSyncDuration() time.Duration { return e.shard.node.GetSyncDuration() }
+
+func (e replicaEnvironment) ReserveCopyBandwidth(byteCount int) (delay time.Duration) {
+	limiter := e.shard.node.copyLimiter
+	now := time.Unix(0, int64(e.shard.node.driver.GetTime()))
+	// A chunk exceeds the burst by up to one item.
+	for ; byteCount > 0 && limiter.Burst() > 0; byteCount -= limiter.Burst() {
+		delay = limiter.ReserveN(now, min(byteCount, limiter.Burst())).DelayFrom(now)
+	}
+	return delay
+}
+
+func (e replicaEnvironment) RaisePeerMark(store id.Store, position id.Position) {
+	marks := &e.shard.node.peerMarks
+	stored, found := marks.Load(store)
+	if !found {
+		stored, _ = marks.LoadOrStore(store, &atomic.Uint64{})
+	}
+	mark := stored.(*atomic.Uint64)
+	for old := mark.Load(); old < uint64(position); old = mark.Load() {
+		if mark.CompareAndSwap(old, uint64(position)) {
+			return
+		}
+	}
+}
+
+func (e replicaEnvironment) HandleDivergence(partitionID id.Partition) {
+	e.shard.node.driver.FailProcess(fmt.Errorf("scrub of partition %v: %w", partitionID, ErrDiverged))
+}

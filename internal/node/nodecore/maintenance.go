@@ -1,0 +1,49 @@
+package nodecore
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+)
+
+const (
+	maintenanceInterval = 10 * time.Second
+	// scrubPeriod is the time in which the primaries of a node compare all their data once.
+	scrubPeriod = 14 * 24 * time.Hour
+	// minScrubInterval limits the rate of scrub entries on a very large store.
+	minScrubInterval = 20 * time.Millisecond
+	// maxScrubInterval applies to a small store. A scrub can force a write-back, so it is not free on an idle node.
+	maxScrubInterval = 5 * time.Minute
+)
+
+func (n *Node) startMaintenance() {
+	n.driver.ScheduleTask(QueueMaintenance, maintenanceInterval, n.measureStore)
+	n.scheduleScrub(0, maintenanceInterval)
+}
+
+// measureStore also frees what it can of the WAL on a full disk, where no write would cause a checkpoint.
+func (n *Node) measureStore() error {
+	n.driver.ScheduleTask(QueueMaintenance, maintenanceInterval, n.measureStore)
+	n.space.usedBytes.Store(n.database.RebalanceMemory() + n.GetLogBytes())
+	if n.IsDiskFull() && n.GetLogBytes() > uint64(n.config.Limits.CheckpointBytes) {
+		n.requestCheckpoint()
+	} else {
+		n.requestCheckpointReview()
+	}
+	return nil
+}
+
+func (n *Node) scheduleScrub(shardIndex int, delay time.Duration) {
+	n.driver.ScheduleTask(QueueMaintenance, delay, func() error {
+		s := n.shards[shardIndex]
+		s.runAction(s.StartScrub)
+		n.scheduleScrub((shardIndex+1)%len(n.shards), n.getScrubInterval())
+		return nil
+	})
+}
+
+// getScrubInterval assumes that the node is the primary of a third of its data.
+func (n *Node) getScrubInterval() time.Duration {
+	entryCount := n.space.usedBytes.Load()/3/replica.ScrubBytes + 1
+	return min(max(scrubPeriod/time.Duration(entryCount), minScrubInterval), maxScrubInterval)
+}

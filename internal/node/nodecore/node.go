@@ -1,0 +1,136 @@
+// Package nodecore is the logic of a storage node: recovery, group commit, backpressure, checkpoints, admission, and the
+// wiring of the agent and the shards. The server and the simulator both run it.
+//
+// It starts no goroutine and reads no clock: a Driver schedules its work, and a Directory performs its disk I/O. The
+// server runs shards and queues in parallel, so the state that they share is atomic or has a mutex.
+package nodecore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/node/agent"
+	"github.com/dilworth-freight/keelson/internal/storage/store"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+)
+
+// ErrDiverged means that a scrub found that a quorum of replicas disagrees with the local one.
+var ErrDiverged = errors.New("a quorum of replicas holds other data")
+
+// Config holds the dependencies of a Node.
+type Config struct {
+	// Identity describes the process. The Node sets the fields that describe the disk.
+	Identity   agent.Identity
+	ShardCount int
+	Limits     Limits
+	Driver     Driver
+	Directory  Directory
+	// Random is used only under the agent's lock.
+	Random *rand.Rand
+	Logger *slog.Logger
+}
+
+// Node is the state of one node process. Its methods are safe for concurrent use unless they say otherwise.
+type Node struct {
+	config    Config
+	driver    Driver
+	directory Directory
+	logger    *slog.Logger
+	id        id.Node
+	storeID   id.Store
+	clusterID atomic.Uint64
+	// clusterVersion is the id.ClusterVersion that the directory has stored.
+	clusterVersion atomic.Uint32
+
+	// Recover sets these fields.
+	log      Log
+	database Database
+	shards   []*Shard
+
+	// isActive is set once the disk has been checked. Until then the node answers no peer and appends nothing.
+	isActive    atomic.Bool
+	commit      groupCommit
+	space       spaceState
+	checkpoints checkpointer
+	control     controlState
+	// peerMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
+	peerMarks   sync.Map
+	copyLimiter *rate.Limiter
+}
+
+// New returns a Node that does nothing until Recover.
+func New(config Config) *Node {
+	identity := config.Directory.GetIdentity()
+	n := &Node{
+		config: config, driver: config.Driver, directory: config.Directory, logger: config.Logger,
+		id: id.HashNodeName(config.Identity.Name), storeID: identity.StoreID, copyLimiter: newCopyLimiter(config.Limits),
+	}
+	n.clusterID.Store(identity.ClusterID)
+	n.clusterVersion.Store(uint32(identity.FormatVersion))
+	return n
+}
+
+// GetStoreID returns the ID of the store that this process runs on.
+func (n *Node) GetStoreID() id.Store { return n.storeID }
+
+// GetClusterID returns the durable cluster ID, or 0 before the node has joined a cluster.
+func (n *Node) GetClusterID() uint64 { return n.clusterID.Load() }
+
+// GetClusterVersion returns the version that the directory has durably stored.
+func (n *Node) GetClusterVersion() id.ClusterVersion {
+	return id.ClusterVersion(n.clusterVersion.Load())
+}
+
+// IsActive reports whether the node is admitted. Until then the driver must not tick a shard or pass it a peer's message.
+func (n *Node) IsActive() bool { return n.isActive.Load() }
+
+// GetTime returns the monotonic time of the shards and the agent.
+func (n *Node) GetTime() time.Duration { return n.driver.GetTime() }
+
+// StopNode ends the process because of cause. It may return first.
+func (n *Node) StopNode(cause error) { n.driver.StopNode(cause) }
+
+// FindShard returns the shard that holds a partition.
+func (n *Node) FindShard(partitionID id.Partition) *Shard {
+	return n.shards[shard.FindIndex(partitionID, len(n.shards))]
+}
+
+// CheckReady returns the reason why the node cannot serve, or nil.
+func (n *Node) CheckReady() error {
+	switch {
+	case !n.IsActive():
+		return errors.New("the manager has not admitted the node")
+	case n.IsDiskStalled():
+		return errors.New("the disk is stalled")
+	default:
+		return nil
+	}
+}
+
+// HandleStop prepares the directory for the next process, after cause has stopped this one. If it returns nil, the
+// driver restarts the process, so that neither a supervisor nor an operator has to act. Otherwise the process exits.
+func (n *Node) HandleStop(cause error) error {
+	if !requiresNewStore(cause) {
+		return cause
+	}
+	n.logger.Error("retiring the store and restarting with an empty one", "store", fmt.Sprintf("%016x", n.storeID), "cause", cause)
+	if err := n.directory.RetireStore(); err != nil {
+		return errors.Join(cause, err)
+	}
+	return nil
+}
+
+func requiresNewStore(err error) bool {
+	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrInconsistent) ||
+		errors.Is(err, agent.ErrStoreRetired) || errors.Is(err, ErrDiverged)
+}

@@ -1,0 +1,65 @@
+package nodecore
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+)
+
+// Shard is a shard.Shard with its share of the node. The driver serializes its events: it calls BeginEvents, then any
+// number of handlers, then FinishEvents.
+type Shard struct {
+	*shard.Shard
+	node   *Node
+	index  int
+	store  ShardStore
+	output ShardOutput
+	// writtenEnd is the end of the shard's latest WAL record.
+	writtenEnd atomic.Uint64
+	// announcedDurable is the latest durable position that the shard was sent. It belongs to the caller of FinishSync.
+	announcedDurable id.Position
+}
+
+func (n *Node) newShard(index int) *Shard {
+	s := &Shard{node: n, index: index, store: n.database.NewShardStore()}
+	config := shard.Config{
+		Host: replica.Config{
+			Node: n.id, StoreID: n.storeID, Environment: replicaEnvironment{s}, Store: s.store,
+			ChunkBytes: n.config.Limits.ChunkBytes, MaxLagBytes: n.config.Limits.RetentionBytes / 2,
+		},
+		Workflows: activation.Config{ShardIndex: uint8(index)},
+	}
+	s.output = n.driver.AttachShard(s, &config)
+	s.Shard = shard.New(config)
+	return s
+}
+
+// GetIndex returns the shard's index in its node.
+func (s *Shard) GetIndex() int { return s.index }
+
+// GetStore returns the value that Database.NewShardStore returned for this shard.
+func (s *Shard) GetStore() ShardStore { return s.store }
+
+// BeginEvents sets the monotonic time and the wall-clock time of the following events.
+func (s *Shard) BeginEvents(now time.Duration, wallTime id.Time) { s.SetTime(now, wallTime) }
+
+// FinishEvents sends the messages that the events have caused. It returns the monotonic time of the next Tick, or 0.
+func (s *Shard) FinishEvents() (deadline time.Duration) {
+	s.Flush()
+	if s.NeedsCheckpoint() {
+		s.node.requestCheckpoint()
+	}
+	deadline = s.GetDeadline()
+	if deadline == 0 || !s.node.IsActive() {
+		return 0
+	}
+	return deadline
+}
+
+func (s *Shard) runAction(action func()) {
+	s.node.driver.RunOnShards(1<<s.index, func(*Shard) { action() })
+}

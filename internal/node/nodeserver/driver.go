@@ -1,0 +1,71 @@
+package nodeserver
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/node/nodecore"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// coreDriver is the node as a nodecore.Driver.
+type coreDriver struct{ *node }
+
+func (d coreDriver) GetTime() time.Duration { return d.getMonotonicTime() }
+
+func (d coreDriver) ScheduleTask(queue nodecore.Queue, delay time.Duration, task func() error) {
+	if delay == 0 {
+		d.queues[queue].addTask(task)
+		return
+	}
+	time.AfterFunc(delay, func() { d.queues[queue].addTask(task) })
+}
+
+func (d coreDriver) RequestSync()            { d.syncSignal.Notify() }
+func (d coreDriver) StopNode(cause error)    { d.reportResult(cause) }
+func (d coreDriver) FailProcess(cause error) { d.failProcess(cause) }
+
+func (d coreDriver) AttachShard(attached *nodecore.Shard, config *shard.Config) nodecore.ShardOutput {
+	runner := d.newShardRunner(attached, config)
+	d.shards = append(d.shards, runner)
+	return runner
+}
+
+func (d coreDriver) RunOnShards(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
+	d.runOnShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) })
+}
+
+func (d coreDriver) PostToShards(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
+	d.postToShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) })
+}
+
+func (d coreDriver) RunOnShardsInParallel(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
+	var group sync.WaitGroup
+	for index := range d.shards {
+		group.Go(func() { d.RunOnShards(shards&(1<<index), action) })
+	}
+	group.Wait()
+}
+
+func (d coreDriver) IsShardBlocked(timeout time.Duration) bool {
+	return slices.ContainsFunc(d.shards, func(runner *shardRunner) bool { return runner.isLockedSince(timeout) })
+}
+
+func (d coreDriver) SendToNode(node id.Node, message *wire.ControlMessage) {
+	d.mesh.GetLink(transport.Peer{Node: node}).Send(wire.FrameType_FRAME_TYPE_CONTROL, message)
+}
+
+func (d coreDriver) SendToManager(address string, message *wire.ControlMessage) {
+	d.mesh.GetLink(transport.Peer{Address: address}).Send(wire.FrameType_FRAME_TYPE_CONTROL, message)
+}
+
+func (d coreDriver) SetNodeAddress(node id.Node, address string) { d.control.SetAddress(node, address) }
+
+func (d coreDriver) ListWarnings() []string { return d.hub.ListStuckHandlers() }
+
+// HandleActivation does nothing, because the server asks the core whether it is active.
+func (d coreDriver) HandleActivation() {}

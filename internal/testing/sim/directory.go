@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/node/nodecore"
+	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// nodeDisk is the content of a node's data directory apart from the WAL.
+type nodeDisk struct {
+	clusterID      uint64
+	generation     id.Generation
+	clusterVersion id.ClusterVersion
+	storeID        id.Store
+	retiredStores  []id.Store
+	data           *memoryStore
+}
+
+func (n *node) createStore() {
+	w := n.world
+	// The IDs are short enough to read in a trace, and their low bits make them unique.
+	w.storeCount++
+	n.storeID = id.Store(w.random.IntN(1<<12)<<12 | w.storeCount)
+	n.data = newMemoryStore()
+	n.device.files = memdisk.New()
+	n.device.log = nil
+	w.writeTrace("%s has the new store %d", n.name, n.storeID)
+}
+
+func (n *node) eraseDisk() {
+	n.world.oracle.getStore(n.storeID).isDamaged = true
+	n.nodeDisk = nodeDisk{}
+	n.createStore()
+}
+
+// nodeDirectory is the node's disk as a nodecore.Directory. Each update is atomic and durable at once.
+type nodeDirectory struct{ *node }
+
+func (d nodeDirectory) GetIdentity() datadir.Identity {
+	return datadir.Identity{
+		FormatVersion: max(d.clusterVersion, id.ClusterVersion1), Role: datadir.RoleNode, Name: d.name,
+		ClusterID: d.clusterID, StoreID: d.storeID, Generation: d.generation,
+	}
+}
+
+func (d nodeDirectory) JoinCluster(clusterID uint64, generation id.Generation) error {
+	d.clusterID = clusterID
+	d.generation = max(d.generation, generation)
+	return nil
+}
+
+func (d nodeDirectory) RaiseFormatVersion(version id.ClusterVersion) error {
+	d.clusterVersion = max(d.clusterVersion, version)
+	return nil
+}
+
+func (d nodeDirectory) RetireStore() error {
+	w := d.world
+	w.writeTrace("%s retires store %d", d.name, d.storeID)
+	w.counters["path: store retired"]++
+	w.oracle.checkRetirement(d.node, d.stopCause)
+	w.oracle.getStore(d.storeID).isDamaged = true
+	d.retiredStores = append(d.retiredStores, d.storeID)
+	d.createStore()
+	return nil
+}
+
+func (d nodeDirectory) ListRetiredStores() ([]id.Store, error) {
+	return slices.Clone(d.retiredStores), nil
+}
+
+func (d nodeDirectory) DeleteRetiredStore(store id.Store) error {
+	d.world.counters["path: retired store deleted"]++
+	d.retiredStores = slices.DeleteFunc(slices.Clone(d.retiredStores), func(retired id.Store) bool { return retired == store })
+	return nil
+}
+
+func (d nodeDirectory) CheckSpace() (datadir.Space, error) {
+	return datadir.Space{ReserveBytes: 2 * segmentSize, Full: d.device.isFull()}, nil
+}
+
+func (d nodeDirectory) OpenDatabase() (nodecore.Database, error) {
+	d.data.onWrite = func(partitionID id.Partition, stored storedPartition, batch partition.Batch, isEntry bool) {
+		d.world.oracle.checkWrite(d.node, partitionID, stored, batch, isEntry)
+	}
+	return &nodeDatabase{node: d.node, writtenBack: map[id.Partition]int{}}, nil
+}
+
+func (d nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (nodecore.Log, error) {
+	if err := d.device.openLog(visit); err != nil {
+		return nil, err
+	}
+	d.syncLoop = syncLoop{recoveredEnd: d.device.log.GetEnd(), durableEnds: map[id.Partition]id.Position{}}
+	d.world.oracle.observeDurable(d.node)
+	return observedLog{d.device.log, d.node}, nil
+}
+
+// observedLog shows the oracle what a node does with its WAL.
+type observedLog struct {
+	*wal.Log
+	node *node
+}
+
+func (l observedLog) Append(appended wal.Record) (start, end id.Position) {
+	n, record := l.node, appended.(*wire.LogRecord)
+	if !n.isActive {
+		n.world.reportViolation("%s appended a record before its activation: %v", n.name, record)
+	}
+	start, end = l.Log.Append(record)
+	n.syncLoop.unreported = append(n.syncLoop.unreported, appendedRecord{id.Partition(record.Partition), end})
+	n.world.oracle.observeRecord(n, record, end)
+	n.world.hooks.onRecord.notify(recordEvent{n, record, end})
+	return start, end
+}
+
+func (l observedLog) Read(start id.Position) ([]byte, error) {
+	l.node.world.counters["path: entry read from the WAL"]++
+	return l.Log.Read(start)
+}
+
+func (l observedLog) Release(before id.Position) error {
+	w := l.node.world
+	w.writeTrace("%s ends a checkpoint and releases the WAL before %d", l.node.name, before)
+	w.counters["path: checkpoint"]++
+	defer w.hooks.onLogRelease.notify(l.node)
+	return l.Log.Release(before)
+}

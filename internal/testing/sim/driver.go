@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/node/nodecore"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// nodeDriver is the node as a nodecore.Driver and as the nodecore.ShardOutput of each shard.
+type nodeDriver struct{ *node }
+
+// taskQueue holds the tasks of one nodecore.Queue. The first one is running.
+type taskQueue []func() error
+
+func (d nodeDriver) GetTime() time.Duration  { return d.process.getTime() }
+func (d nodeDriver) StopNode(cause error)    { d.stopOnError(cause) }
+func (d nodeDriver) FailProcess(cause error) { d.stopOnError(cause) }
+func (d nodeDriver) RequestSync()            { d.requestSync() }
+func (d nodeDriver) ListWarnings() []string  { return nil }
+
+// IsShardBlocked returns false, because an event takes no simulated time.
+func (d nodeDriver) IsShardBlocked(time.Duration) bool { return false }
+
+// SetNodeAddress does nothing, because the simulated network routes by ID.
+func (d nodeDriver) SetNodeAddress(id.Node, string) {}
+
+func (d nodeDriver) ScheduleTask(queue nodecore.Queue, delay time.Duration, task func() error) {
+	if delay > 0 {
+		d.process.runAfter(delay, func() { d.ScheduleTask(queue, 0, task) })
+		return
+	}
+	d.queues[queue] = append(d.queues[queue], task)
+	if len(d.queues[queue]) == 1 {
+		d.startTask(queue)
+	}
+}
+
+// startTask runs the queue's first task at the end of its simulated duration, so that other events fall between tasks.
+func (d nodeDriver) startTask(queue nodecore.Queue) {
+	const controlTaskDuration = 20 * time.Microsecond
+	w := d.world
+	finishTask := func() {
+		d.stopOnError(d.queues[queue][0]())
+		d.queues[queue] = d.queues[queue][1:]
+		if len(d.queues[queue]) > 0 {
+			d.startTask(queue)
+		}
+	}
+	switch {
+	case queue != nodecore.QueueControl && queue != nodecore.QueueMonitor:
+		d.device.runAfterIO(w.syncDelay, finishTask)
+	case !d.isActive || w.drawChance(0.05):
+		d.process.runAfter(w.drawDelay(w.syncDelay), finishTask)
+	default:
+		d.process.runAfter(w.drawDelay(controlTaskDuration), finishTask)
+	}
+}
+
+func (d nodeDriver) AttachShard(attached *nodecore.Shard, config *shard.Config) nodecore.ShardOutput {
+	d.shards = append(d.shards, attached)
+	config.Workflows.Output = workflowOutput(d)
+	config.Workflows.IdleTimeout = time.Second
+	config.Workflows.MaxIdleActivations = 2
+	config.OnPrimaryStart = func(primary *replica.Primary) { d.world.oracle.observePrimary(d.node, primary) }
+	return d
+}
+
+func (d nodeDriver) RunOnShards(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
+	for index, target := range d.shards {
+		if shards>>index&1 != 0 {
+			action(d.setTime(target))
+		}
+	}
+}
+
+func (d nodeDriver) PostToShards(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
+	d.RunOnShards(shards, action)
+}
+
+func (d nodeDriver) RunOnShardsInParallel(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
+	d.RunOnShards(shards, action)
+}
+
+func (d nodeDriver) HandleActivation() {
+	w := d.world
+	w.oracle.checkActivation(d.node)
+	w.hooks.onActivation.notify(d.node)
+	d.isActive = true
+	for _, connected := range w.workers {
+		d.process.runAfter(0, func() { d.connectWorker(connected) })
+	}
+}
+
+func (d nodeDriver) SendToNode(to id.Node, message *wire.ControlMessage) {
+	if receiver := d.world.nodesByID[to]; receiver != nil {
+		sendMessage(d.machine, receiver.machine, deliverUnreliably, message, receiver.receiveControl)
+	}
+}
+
+func (d nodeDriver) SendToManager(address string, message *wire.ControlMessage) {
+	receiver := d.world.managersByAddress[address]
+	sendMessage(d.machine, receiver.machine, deliverUnreliably, message, func(message *wire.ControlMessage) {
+		receiver.member.HandleControl(receiver.process.getTime(), message)
+	})
+}
+
+func (d nodeDriver) Send(to id.Node, _ wire.TrafficClass, message *wire.PeerMessage) bool {
+	w := d.world
+	if !d.isActive {
+		w.reportViolation("%s sent a peer message before its activation: %v", d.name, message)
+	}
+	if w.network.isUnreliable && w.drawChance(w.lossRate/4) {
+		w.counters["fault: send queue full"]++
+		return false
+	}
+	w.counters[messageCounterNames[int32(message.Type)]]++
+	receiver := w.nodesByID[to]
+	sender := replica.Peer{Node: d.id, Store: d.storeID}
+	position := d.syncLoop.getDurableEnd(id.Partition(message.Partition))
+	sendMessage(d.machine, receiver.machine, deliverUnreliably, message, func(message *wire.PeerMessage) {
+		if !receiver.isActive {
+			return
+		}
+		if id.Store(message.ToStore) == receiver.storeID && (message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND ||
+			message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED) {
+			receiver.witnessedPositions[sender.Store] = max(receiver.witnessedPositions[sender.Store], position)
+		}
+		receiver.findShard(message.Partition).HandleMessage(sender, message)
+	})
+	return true
+}
+
+func (d nodeDriver) SendResponse(response *wire.ReplicaResponse) {
+	w := d.world
+	w.counters[replicaResponseCounterNames[int32(response.Type)]]++
+	w.oracle.observeResponse(d.node, response)
+	w.injector.observeResponse(d.node, response)
+	w.hooks.onResponse.notify(responseEvent{d.node, response})
+	d.replicaResponses = append(d.replicaResponses, response)
+}

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// hooks are the events of a run to which a family can subscribe. A subscriber that runs within an event of a process
+// must not stop that process; it schedules that with world.runAfter. It must not retain a message or a record.
+type hooks struct {
+	// onNodeStart follows a node's recovery, and onActivation precedes its first work.
+	onNodeStart, onActivation hook[*node]
+	// onLogRelease follows the last step of a checkpoint.
+	onLogRelease hook[*node]
+	onRecord     hook[recordEvent]
+	onCommand    hook[commandEvent]
+	onResponse   hook[responseEvent]
+	// onStatus passes each status to the simulated operator.
+	onStatus hook[*keelsonv1.GetStatusResponse]
+	// onFaultsStart begins the phase of faults. onHeal ends temporary faults, and can occur several times.
+	onFaultsStart, onHeal hook[*world]
+	// onFinalHeal precedes the start of every machine for the last time, and onFinalCheck follows all other checks.
+	onFinalHeal, onFinalCheck hook[*world]
+
+	// explainsNodeExit is true if a fault justifies the error with which a node exits. The node then restarts, unless
+	// the subscriber has set isHeldDown.
+	explainsNodeExit predicateHook[nodeExit]
+	// waivesLiveness is true if a partition needs an operator or a machine outside the healed majority. It applies
+	// only to the check with a bare majority. No hook waives a safety check or the final repair.
+	waivesLiveness predicateHook[livenessQuery]
+	// delaysFinalReads is true while the healed cluster still has a repair or an operator's action to complete.
+	delaysFinalReads predicateHook[*world]
+}
+
+type recordEvent struct {
+	node   *node
+	record *wire.LogRecord
+	end    id.Position
+}
+
+type commandEvent struct {
+	leader   *managerMachine
+	receiver *node
+	command  *wire.ReplicaCommand
+}
+
+type responseEvent struct {
+	sender   *node
+	response *wire.ReplicaResponse
+}
+
+type nodeExit struct {
+	node  *node
+	cause error
+}
+
+type livenessQuery struct {
+	partition *partitionRecord
+	majority  []*machine
+}
+
+type hook[T any] []func(T)
+
+func (h *hook[T]) subscribe(subscriber func(T)) { *h = append(*h, subscriber) }
+
+func (h *hook[T]) notify(event T) {
+	for _, subscriber := range *h {
+		subscriber(event)
+	}
+}
+
+type predicateHook[T any] []func(T) bool
+
+func (h *predicateHook[T]) subscribe(subscriber func(T) bool) { *h = append(*h, subscriber) }
+
+func (h *predicateHook[T]) isAnyTrue(query T) bool {
+	return slices.ContainsFunc(*h, func(subscriber func(T) bool) bool { return subscriber(query) })
+}

@@ -1,0 +1,83 @@
+package main
+
+// These mutants remove the rules of replication and reconfiguration.
+var _ = registerMutants([]mutant{
+	{name: "select-by-index", edits: []edit{{
+		"manager/manager/promotion.go", "cmp.Compare(a.LastNumber, b.LastNumber), ", "",
+	}}},
+	{name: "seal-not-durable", edits: []edit{{
+		"dataplane/replica/commands.go", "r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED", "r.sendResponse(wire.ResponseType_RESPONSE_TYPE_SEALED",
+	}}},
+	{name: "skip-old-quorum", edits: []edit{{
+		"dataplane/replica/primary.go", "p.quorum.Old = addMembers(", "addMembers(",
+	}}},
+	{name: "skip-new-quorum", edits: []edit{{
+		"dataplane/replica/primary.go", "p.quorum.Old = addMembers(", "p.quorum.New = addMembers(",
+	}}},
+	{name: "commit-before-config-entry", test: "TestEarlierEntryDoesNotCommitBeforeConfigChange", edits: []edit{{
+		"dataplane/replica/primary.go", "if agreed < p.changeIndex {", "if false {",
+	}}},
+	{name: "read-without-confirm", edits: []edit{{
+		"dataplane/replica/confirm.go", "uint64 { return f.confirmedRound }", "uint64 { return c.round }",
+	}}},
+	{name: "finalize-superseded", test: "TestSupersededChangeIsNeverFinalized", edits: []edit{
+		{"manager/manager/partition.go", "type task struct {", "type task struct {\nsuperseded *attempt\nsupersededRecord record"},
+		{"manager/manager/reconfigure.go", "number := l.takeNumber(&next)", `number := l.takeNumber(&next)
+			if t := l.getTask(p); t.attempt != nil && t.attempt.primary.replica != 0 { t.superseded, t.supersededRecord = t.attempt, p.record }`},
+		{"manager/manager/response.go", "case number != p.number:", `case response.Type == wire.ResponseType_RESPONSE_TYPE_READY && p.task != nil &&
+				p.task.superseded != nil && number == p.task.supersededRecord.pendingNumber && number != p.number:
+				p.task.supersededRecord.counter = p.counter
+				l.writeRecord(p, p.task.supersededRecord)
+				p.task.attempt, p.task.superseded = p.task.superseded, nil
+				p.task.attempt.isReady = true
+			case number != p.number:`},
+	}},
+	{name: "promote-twice", test: "TestRestartedPrimaryRefusesRepeatedPromotion", edits: []edit{{
+		"dataplane/replica/commands.go", "if number != r.promotable ||", "if number != r.promised ||",
+	}}},
+	{name: "tombstone-votes", test: "TestTombstoneAndStaleReplicaAreNoQuorum", edits: []edit{{
+		"dataplane/replica/commands.go", "case r.isTombstone || r.id != replicaID:",
+		`case r.isTombstone && r.id == replicaID && command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
+			r.handleSeal(id.ConfigurationNumber(command.Number))
+		case r.isTombstone || r.id != replicaID:`,
+	}}},
+	{name: "rebuild-old-only", test: "TestRebuildNeedsQuorumOfNewVoters", edits: []edit{
+		{"manager/manager/rebuild.go", "(joint == nil || hasMajority(joint, matches))", "len(joint) >= 0"},
+		{"manager/manager/partition.go", " && (!p.isJoint || hasMajority(p.pendingVoters, matches))", ""},
+	}},
+	{name: "rebuild-forgets-new", test: "TestRebuildCompletesInterruptedChange", edits: []edit{{
+		"manager/manager/rebuild.go", "next.voters, c.pendingVoters = getRequiredVoters(", "next.voters, _ = getRequiredVoters(",
+	}}},
+	{name: "generation-without-nonce", test: "TestRebuildsThatHearDifferentNodesReuseNoNumber", edits: []edit{{
+		"base/id/id.go", " | Generation(nonce&(1<<NonceBits-1))", "",
+	}}},
+	{name: "acknowledge-before-sync", edits: []edit{
+		{"dataplane/replica/secondary.go", "index := min(r.matched, r.durableIndex)", "index := r.matched"},
+		{"dataplane/replica/secondary.go", "min(r.matched, r.durableIndex) > r.acknowledged", "r.matched > r.acknowledged"},
+	}},
+	{name: "no-activation-check", edits: []edit{{
+		"dataplane/activation/step.go", "if finished.number != workflow.number {",
+		// The result of a fenced activation is committed as the workflow's current step.
+		`if finished.number != workflow.number && workflow.step != nil {
+			finished = workflow.step
+			s.forgetTask(finished)
+		}
+		if finished.number != workflow.number {`,
+	}}},
+	{name: "no-deduplication", edits: []edit{{
+		"dataplane/kv/deduplicate.go", "primary.Get(s.makeRecordKey(primary, operation))", "[]byte(nil), false",
+	}}},
+	{name: "no-old-disk-check", edits: []edit{
+		{"node/agent/admission.go", "position > a.identity.RecoveredPosition", "false"},
+		{"manager/manager/heartbeat.go", "heartbeat.RecoveredPosition < n.record.Mark", "false"},
+	}},
+	{name: "no-peer-mark-check", edits: []edit{{
+		"node/agent/admission.go", "position > a.identity.RecoveredPosition", "false",
+	}}},
+	{name: "no-mark-of-primary", edits: []edit{{
+		"dataplane/replica/follower.go", "message.DurablePosition = uint64(p.host.durable)", "",
+	}}},
+	{name: "no-range-replacement", edits: []edit{{
+		"dataplane/replica/copy.go", "keys.Range{Start: chunk.StartKey, End: chunk.EndKey}", "keys.Range{Start: chunk.StartKey, End: chunk.StartKey}",
+	}}},
+})
