@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ func TestUnreadableEntryIsNotAcknowledged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
 			c.nodes[0].onSend = func(message *wire.PeerMessage) {
+				message.Entries = slices.Clone(message.Entries)
 				for index, entry := range message.Entries {
 					message.Entries[index] = proto.CloneOf(entry)
 					changeEntry(message.Entries[index])
