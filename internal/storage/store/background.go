@@ -106,6 +106,11 @@ func (db *DB) chargeBackground(start time.Time) (resumeTime time.Time) {
 }
 
 func (db *DB) measureSlack() float64 {
+	// A reopening holds the mutex while it waits for the compaction that calls this.
+	if !db.access.readMutex.TryRLock() {
+		return 0
+	}
+	defer db.access.readMutex.RUnlock()
 	metrics := db.pebble.Metrics()
 	if metrics.MemTable.Count > maxPausedMemTables {
 		return 0

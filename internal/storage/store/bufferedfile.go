@@ -25,6 +25,9 @@ func newBufferedFile(file vfs.File, db *DB) vfs.File {
 }
 
 func (f *bufferedFile) Write(data []byte) (int, error) {
+	if f.db.access.isReopening.Load() {
+		return 0, errReopening
+	}
 	if time.Since(f.busySince) >= minBusyTime {
 		f.db.background.pauseUntil(f.db.chargeBackground(f.busySince))
 		f.busySince = time.Now()

@@ -10,13 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 	metadataDivisor = 100
 )
 
-// ErrCorrupt means that stored data is damaged or missing. The store must be retired.
+// ErrCorrupt means that stored data is wrong although its checksums match, so that no file or range can be blamed.
 var ErrCorrupt = errors.New("store is corrupt")
 
 // Options configures a DB.
@@ -38,6 +39,8 @@ type Options struct {
 	// OnFailure receives an error after which the store must not be used; errors.Is(err, ErrCorrupt) identifies
 	// corruption. It can run on any goroutine and must not return or call the store. The default panics.
 	OnFailure func(error)
+	// OnDamage, which may be nil, runs on a goroutine of the store when Shard.GetDamage has a new result.
+	OnDamage func()
 	// GetBackgroundCores, which may be nil, returns the number of cores that write-backs, flushes and compactions may
 	// use together, or 0 for no limit. The store exceeds it while Pebble is behind.
 	GetBackgroundCores func() float64
@@ -49,7 +52,14 @@ type Options struct {
 
 // DB is the store of a node. Its methods are safe for concurrent use.
 type DB struct {
-	pebble     *pebble.DB
+	directory string
+	// pebble is used only through read and write.
+	pebble        *pebble.DB
+	access        pebbleAccess
+	damage        damageLog
+	damageHandler sync.WaitGroup
+	// waitingFS is options.FS with writes that wait while the disk is full.
+	waitingFS  vfs.FS
 	blockCache *pebble.Cache
 	options    Options
 	// shardBudget is the row cache size of each shard, in bytes.
@@ -66,7 +76,8 @@ type DB struct {
 	releaseReservation func()
 }
 
-// Open opens or creates the store in directory. It returns ErrCorrupt if the store is damaged.
+// Open opens or creates the store in directory. It also owns the files whose paths start with directory and a dot.
+// Damaged files are salvaged or quarantined, and Shard.GetDamage returns the keys that are lost.
 func Open(directory string, options Options) (*DB, error) {
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, DefaultMemoryBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
@@ -74,18 +85,21 @@ func Open(directory string, options Options) (*DB, error) {
 	if options.OnFailure == nil {
 		options.OnFailure = func(err error) { panic(err) }
 	}
-	db := &DB{options: options, blockCache: pebble.NewCache(options.MemoryBytes * (100 - minRowCachePercent) / 100), releaseReservation: func() {}}
-	defer db.blockCache.Unref() // Pebble has its own reference until it closes.
-	var err error
-	if db.pebble, err = pebble.Open(directory, db.makePebbleOptions(directory)); err != nil {
-		// Pebble does not mark every failure to parse its metadata as corruption, and has no error value for a newer format.
-		isNewer := strings.Contains(err.Error(), "unknown format major version")
-		if errno := syscall.Errno(0); !isNewer && (!errors.As(err, &errno) || errno == syscall.ENOENT) {
-			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-		}
+	if options.OnDamage == nil {
+		options.OnDamage = func() {}
+	}
+	db := &DB{
+		directory: filepath.Clean(directory), options: options, releaseReservation: func() {},
+		blockCache: pebble.NewCache(options.MemoryBytes * (100 - minRowCachePercent) / 100),
+		access:     pebbleAccess{reopened: make(chan struct{}), signal: wait.NewSignal(), suspects: map[string]error{}},
+	}
+	db.waitingFS = db.makeWaitingFS()
+	if err := db.openFiles(); err != nil {
+		db.blockCache.Unref()
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
 	db.isOpen.Store(true)
+	db.damageHandler.Go(db.runDamageHandler)
 	db.RebalanceMemory()
 	return db, nil
 }
@@ -112,7 +126,7 @@ func (db *DB) Flush() error {
 		shard.jobs <- barrier
 		<-barrier.done
 	}
-	return db.pebble.Flush()
+	return db.write((*pebble.DB).Flush)
 }
 
 // Close stops the store without flushing it. No other call may be in progress or follow.
@@ -123,7 +137,10 @@ func (db *DB) Close() error {
 		close(shard.jobs)
 	}
 	db.committers.Wait()
+	db.access.signal.Notify()
+	db.damageHandler.Wait()
 	db.releaseReservation()
+	defer db.blockCache.Unref()
 	return db.pebble.Close()
 }
 
@@ -131,10 +148,7 @@ func (db *DB) Close() error {
 // misses an index costs twice as much. It returns the size of Pebble's files. It takes Pebble's mutex, so it is not for a
 // hot path.
 func (db *DB) RebalanceMemory() (diskBytes uint64) {
-	db.read(func(instance *pebble.DB) error {
-		diskBytes = instance.Metrics().DiskSpaceUsage()
-		return nil
-	})
+	diskBytes = db.getMetrics().DiskSpaceUsage()
 	minBytes, maxBytes := db.options.MemoryBytes*minRowCachePercent/100, db.options.MemoryBytes*maxRowCachePercent/100
 	db.mutex.Lock()
 	defer db.mutex.Unlock()

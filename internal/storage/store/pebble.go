@@ -3,8 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
-	"strings"
 	"syscall"
 	"time"
 
@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	pebbleFormat       = pebble.FormatTableFormatV6
 	minMemTableSize    = 1 << 20
 	maxMemTableSize    = 64 << 20
 	maxMemTableCount   = 4
@@ -31,20 +32,20 @@ const (
 	minTableSpace = 6 << 20
 )
 
-func (db *DB) makePebbleOptions(directory string) *pebble.Options {
+func (db *DB) makePebbleOptions() *pebble.Options {
 	// Pebble charges its memtables to the block cache.
 	cacheSize := db.options.MemoryBytes * (100 - maxRowCachePercent) / 100
 	memTableSize := min(max(cacheSize/(2*maxMemTableCount), minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		FS:                          db.makeDiskFullFS(directory),
+		FormatMajorVersion:          pebbleFormat,
+		FS:                          monitoredFS{db.makeDiskFullFS(), db},
 		Logger:                      pebbleLogger{db},
 		Cache:                       db.blockCache,
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       8,
-		L0StopWritesThreshold:       32,
+		L0StopWritesThreshold:       math.MaxInt32, // See waitForCompactions.
 		LBaseMaxBytes:               max(8*memTableSize, 64<<20),
 		MaxOpenFiles:                maxOpenFiles,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/2) },
@@ -52,9 +53,8 @@ func (db *DB) makePebbleOptions(directory string) *pebble.Options {
 			BackgroundError: db.handleBackgroundError,
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.background.stall.setActive(true) },
 			WriteStallEnd:   func() { db.background.stall.setActive(false) },
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				db.failOnError("read "+info.Path, fmt.Errorf("%w: %w", ErrCorrupt, info.Details))
-			},
+			FlushEnd:        func(pebble.FlushInfo) { db.access.hasFlushed.Store(true) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.suspectTable(info.Path, info.Details) },
 		},
 	}
 	// Reads must not trigger compactions: they would compete with requests for the CPU.
@@ -82,6 +82,9 @@ func (db *DB) makePebbleOptions(directory string) *pebble.Options {
 }
 
 func (db *DB) handleBackgroundError(err error) {
+	if errors.Is(err, errReopening) || pebble.IsCorruptionError(err) && db.hasSuspects() {
+		return
+	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, pebble.ErrCancelledCompaction) {
 		db.options.Logger.Warn("Pebble will retry a flush or compaction", "error", err)
 		return
@@ -97,8 +100,9 @@ type diskFullFS struct {
 	db      *DB
 }
 
-func (db *DB) makeDiskFullFS(directory string) vfs.FS {
-	waitForSpace := func() {
+func (db *DB) makeWaitingFS() vfs.FS {
+	directory := db.options.FS.PathDir(db.directory)
+	return vfs.OnDiskFull(db.options.FS, func() {
 		db.options.Logger.Warn("the disk is full; Pebble waits for space", "directory", directory)
 		for !db.closing.Load() {
 			time.Sleep(diskFullRetryDelay)
@@ -106,16 +110,19 @@ func (db *DB) makeDiskFullFS(directory string) vfs.FS {
 				return
 			}
 		}
-	}
+	})
+}
+
+func (db *DB) makeDiskFullFS() vfs.FS {
 	return diskFullFS{
 		db:      db,
-		FS:      vfs.OnDiskFull(db.options.FS, waitForSpace),
+		FS:      db.waitingFS,
 		tableFS: vfs.OnDiskFull(db.options.FS, func() { time.Sleep(diskFullRetryDelay) }),
 	}
 }
 
 func (fs diskFullFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if !strings.HasSuffix(name, ".sst") {
+	if !isTableName(name) {
 		return fs.FS.Create(name, category)
 	}
 	if usage, err := fs.GetDiskUsage(fs.PathDir(name)); err == nil && usage.AvailBytes < minTableSpace {

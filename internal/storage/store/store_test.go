@@ -263,33 +263,6 @@ func TestDropRemovesDataAndProgress(t *testing.T) {
 	testutil.RequireNoError(t, db.Close())
 }
 
-func TestDamagedTableIsReportedAsCorruption(t *testing.T) {
-	directory, failures := t.TempDir(), make(chan error, 1)
-	options := Options{OnFailure: func(err error) {
-		failures <- err
-		select {}
-	}}
-	db, err := Open(directory, options)
-	testutil.RequireNoError(t, err)
-	key := writeFlushedItem(t, db.NewShard(), newPartitionModel(0))
-	testutil.RequireNoError(t, db.Close())
-	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
-	testutil.RequireNoError(t, err)
-	data, err := os.ReadFile(paths[0])
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, os.WriteFile(paths[0], bytes.Replace(data, []byte("value"), []byte("valve"), 1), 0o600))
-
-	db, err = Open(directory, options)
-	testutil.RequireNoError(t, err)
-	go func() {
-		value, _ := db.NewShard().GetReader(newPartitionModel(0).id).Get(key)
-		failures <- fmt.Errorf("Get returned %q", value)
-	}()
-	if err := <-failures; !errors.Is(err, ErrCorrupt) {
-		t.Fatalf("error %v, expected ErrCorrupt", err)
-	}
-}
-
 func TestNewerPebbleFormatIsRefusedButIsNoCorruption(t *testing.T) {
 	directory := t.TempDir()
 	db, err := Open(directory, Options{})

@@ -1,0 +1,108 @@
+package keys
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// MakeFullRange returns the range of all storage keys.
+func MakeFullRange() Range {
+	return Range{Start: []byte{0}, End: bytes.Repeat([]byte{0xff}, rangePrefixLength+1)}
+}
+
+// MakeKeyRange returns the range that contains only key.
+func MakeKeyRange(key []byte) Range { return Range{Start: key, End: append(slices.Clip(key), 0)} }
+
+// MakeProgressKey returns the key, in table 0, under which a store saves the progress of a partition.
+func MakeProgressKey(partition id.Partition) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 8, 17), 'P'), uint64(partition))
+}
+
+// IsEmpty reports whether r contains no key.
+func (r Range) IsEmpty() bool { return bytes.Compare(r.Start, r.End) >= 0 }
+
+// Contains reports whether key is in r.
+func (r Range) Contains(key []byte) bool {
+	return bytes.Compare(key, r.Start) >= 0 && bytes.Compare(key, r.End) < 0
+}
+
+// Intersect returns the keys that are in both r and other. The result may be empty.
+func (r Range) Intersect(other Range) Range {
+	if bytes.Compare(other.Start, r.Start) > 0 {
+		r.Start = other.Start
+	}
+	if bytes.Compare(other.End, r.End) < 0 {
+		r.End = other.End
+	}
+	return r
+}
+
+// String returns the bounds in hexadecimal.
+func (r Range) String() string { return fmt.Sprintf("%x-%x", r.Start, r.End) }
+
+// RangeSet is an immutable set of keys: non-empty ranges in key order that neither overlap nor touch.
+type RangeSet []Range
+
+// Add returns the union of s and added. It copies the bounds of added.
+func (s RangeSet) Add(added Range) RangeSet {
+	if added.IsEmpty() {
+		return s
+	}
+	merged := Range{Start: bytes.Clone(added.Start), End: bytes.Clone(added.End)}
+	var before, after RangeSet
+	for _, existing := range s {
+		switch {
+		case bytes.Compare(existing.End, merged.Start) < 0:
+			before = append(before, existing)
+		case bytes.Compare(existing.Start, merged.End) > 0:
+			after = append(after, existing)
+		default:
+			merged.Start = slices.MinFunc([][]byte{existing.Start, merged.Start}, bytes.Compare)
+			merged.End = slices.MaxFunc([][]byte{existing.End, merged.End}, bytes.Compare)
+		}
+	}
+	return append(append(before, merged), after...)
+}
+
+// Remove returns the keys of s that are not in removed. It copies the bounds of removed.
+func (s RangeSet) Remove(removed Range) RangeSet {
+	var rest RangeSet
+	for _, existing := range s {
+		if existing.Intersect(removed).IsEmpty() {
+			rest = append(rest, existing)
+			continue
+		}
+		if bytes.Compare(existing.Start, removed.Start) < 0 {
+			rest = append(rest, Range{Start: existing.Start, End: bytes.Clone(removed.Start)})
+		}
+		if bytes.Compare(existing.End, removed.End) > 0 {
+			rest = append(rest, Range{Start: bytes.Clone(removed.End), End: existing.End})
+		}
+	}
+	return rest
+}
+
+// FindOverlap returns the lowest range of keys that are in both s and keyRange.
+func (s RangeSet) FindOverlap(keyRange Range) (overlap Range, found bool) {
+	for _, existing := range s {
+		if overlap = existing.Intersect(keyRange); !overlap.IsEmpty() {
+			return overlap, true
+		}
+	}
+	return Range{}, false
+}
+
+// Contains reports whether key is in s.
+func (s RangeSet) Contains(key []byte) bool {
+	return slices.ContainsFunc(s, func(existing Range) bool { return existing.Contains(key) })
+}
+
+// Covers reports whether every key of keyRange is in s.
+func (s RangeSet) Covers(keyRange Range) bool {
+	overlap, found := s.FindOverlap(keyRange)
+	return found && bytes.Equal(overlap.Start, keyRange.Start) && bytes.Equal(overlap.End, keyRange.End)
+}

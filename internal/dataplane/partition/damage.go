@@ -1,0 +1,17 @@
+package partition
+
+import "github.com/dilworth-freight/keelson/internal/base/keys"
+
+// DamageLog is the record of the key ranges that a Store has lost. A read of such a range succeeds with arbitrary rows,
+// but only after GetDamage returns the range. The log hands the ranges over to the replicas, which save them in their
+// progress until they are repaired.
+type DamageLog interface {
+	// GetDamage returns the ranges that were lost after the given sequence number, and the latest sequence number. The
+	// numbers start at 1 in each process. If the ranges contain keys.MakeProgressKey of a partition, its saved
+	// progress is arbitrary too.
+	GetDamage(after uint64) (ranges keys.RangeSet, sequence uint64)
+	// AcknowledgeDamage reports that the durable progress of every partition accounts for the damage up to sequence, so
+	// that the next process need not see it again. isRepaired adds that the durable data of all partitions is complete,
+	// so that the quarantined files are no longer needed.
+	AcknowledgeDamage(sequence uint64, isRepaired bool)
+}

@@ -1,0 +1,396 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	damagedDirectory = "store/pebble"
+	damageItemCount  = 1500
+)
+
+// damageFixture is a closed store with three overlapping tables, and its rows.
+type damageFixture struct {
+	disk *vfs.MemFS
+	rows map[string]string
+}
+
+func openDamaged(t *testing.T, disk vfs.FS) (*DB, *Shard) {
+	t.Helper()
+	db, err := Open(damagedDirectory, Options{FS: disk, MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler)})
+	testutil.RequireNoError(t, err)
+	return db, db.NewShard()
+}
+
+func newDamageFixture(t *testing.T) *damageFixture {
+	t.Helper()
+	fixture, random := &damageFixture{disk: vfs.NewCrashableMem()}, rand.New(rand.NewPCG(1, 1))
+	db, shard := openDamaged(t, fixture.disk)
+	partitionID := id.MakePartition(testTable, 0)
+	sessionPrefix := keys.AppendPartitionPrefix(nil, keys.MakePartitionRange(partitionID, 1), keys.KindSession)
+	for layer := range 3 {
+		var batch partition.Batch
+		for index := range damageItemCount {
+			key := keys.AppendKeyPrefix(nil, testTable, fmt.Sprint("item", index), keys.KindItem)
+			switch choice := random.IntN(4); {
+			case layer == 0 || choice == 0:
+				batch.Put(key, fmt.Appendf(nil, "%0100x", random.Uint64()))
+			case choice == 1:
+				batch.Delete(key)
+			default:
+				batch.Put(append(bytes.Clone(sessionPrefix), 0, 0, 0, 0, 0, byte(index), byte(layer), byte(index>>8)), make([]byte, 30))
+			}
+		}
+		if layer == 1 {
+			deleted := keys.MakePartitionRange(id.MakePartition(testTable, 5), 8)
+			batch.DeleteRange(deleted.Start, deleted.End)
+		}
+		shard.Apply(partitionID, batch, &wire.Progress{AppliedIndex: uint64(layer + 2)})
+		shard.WriteBack()
+		testutil.RequireNoError(t, db.Flush())
+	}
+	fixture.rows = readAllRows(db)
+	testutil.RequireNoError(t, db.Close())
+	return fixture
+}
+
+func readAllRows(db *DB) (rows map[string]string) {
+	db.read(func(instance *pebble.DB) error {
+		rows = map[string]string{}
+		iterator, err := instance.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			if !isSessionKey(iterator.Key()) {
+				rows[string(iterator.Key())] = string(iterator.Value())
+				continue
+			}
+			for _, row := range unpackBucket(iterator.Key(), iterator.Value(), keys.MakeFullRange()) {
+				rows[string(row.Key)] = string(row.Value)
+			}
+		}
+		return iterator.Close()
+	})
+	return rows
+}
+
+func (f *damageFixture) cloneDisk() *vfs.MemFS {
+	return f.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+}
+
+func listFiles(t *testing.T, disk vfs.FS, directory string) (paths []string) {
+	t.Helper()
+	names, err := disk.List(directory)
+	testutil.RequireNoError(t, err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		path := disk.PathJoin(directory, name)
+		if info, err := disk.Stat(path); err == nil && info.IsDir() {
+			paths = append(paths, listFiles(t, disk, path)...)
+		} else {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func readWholeFile(t *testing.T, disk vfs.FS, path string) []byte {
+	t.Helper()
+	file, err := disk.Open(path)
+	testutil.RequireNoError(t, err)
+	data, err := io.ReadAll(file)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.Close())
+	return data
+}
+
+func writeWholeFile(t *testing.T, disk vfs.FS, path string, data []byte) {
+	t.Helper()
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	testutil.RequireNoError(t, err)
+	_, err = file.Write(bytes.Clone(data))
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, file.Sync())
+	testutil.RequireNoError(t, file.Close())
+}
+
+// requireIntactRows opens the store twice, and requires each time that every key outside the reported damage has its
+// expected row. It returns the number of items inside the damage.
+func (f *damageFixture) requireIntactRows(t *testing.T, disk vfs.FS, fault string) (lostCount int) {
+	t.Helper()
+	for range 2 {
+		db, shard := openDamaged(t, disk)
+		rows := readAllRows(db)
+		damage, _ := shard.GetDamage(0)
+		testutil.RequireNoError(t, db.Close())
+		expected := maps.Clone(f.rows)
+		isLost := func(key, _ string) bool { return damage.Contains([]byte(key)) }
+		maps.DeleteFunc(rows, isLost)
+		maps.DeleteFunc(expected, isLost)
+		if !maps.Equal(rows, expected) {
+			t.Fatalf("%s: the %d rows outside the damage %v differ from the %d expected ones", fault, len(rows), damage, len(expected))
+		}
+		lostCount = countItems(f.rows) - countItems(expected)
+	}
+	return lostCount
+}
+
+func countItems(rows map[string]string) (itemCount int) {
+	for key := range rows {
+		if keys.FindItemPrefix([]byte(key)) != nil {
+			itemCount++
+		}
+	}
+	return itemCount
+}
+
+// requireContainedDamage is requireIntactRows that also requires that no table is deleted.
+func (f *damageFixture) requireContainedDamage(t *testing.T, disk vfs.FS, fault string) (lostCount int) {
+	t.Helper()
+	tables := slices.DeleteFunc(listFiles(t, disk, "store"), func(path string) bool { return !isTableName(path) })
+	lostCount = f.requireIntactRows(t, disk, fault)
+	remaining := listFiles(t, disk, "store")
+	for _, table := range tables {
+		if !slices.ContainsFunc(remaining, func(path string) bool { return strings.HasSuffix(path, disk.PathBase(table)) }) {
+			t.Fatalf("%s: %s was deleted", fault, table)
+		}
+	}
+	return lostCount
+}
+
+func TestBitFlipInAnyFileLosesOnlyReportedKeys(t *testing.T) {
+	t.Parallel()
+	fixture, random := newDamageFixture(t), rand.New(rand.NewPCG(2, 2))
+	for _, path := range listFiles(t, fixture.disk, "store") {
+		data := readWholeFile(t, fixture.disk, path)
+		// The steps are small at the end of a table, which holds its index, filter, range deletions, properties and footer.
+		for distance := 1; distance <= len(data); distance += 5 + distance/12 {
+			offset, disk := len(data)-distance, fixture.cloneDisk()
+			damaged := bytes.Clone(data)
+			damaged[offset] ^= 1 << random.IntN(8)
+			writeWholeFile(t, disk, path, damaged)
+			fault := fmt.Sprintf("bit flip at offset %d of %s", offset, path)
+			lostCount := fixture.requireContainedDamage(t, disk, fault)
+			switch {
+			case isTableName(path) && offset < len(data)*3/4 && lostCount > damageItemCount/4:
+				t.Errorf("%s: a data block cost %d of %d items", fault, lostCount, damageItemCount)
+			case !isTableName(path) && !strings.Contains(path, manifestPrefix) && lostCount != 0:
+				t.Errorf("%s cost %d items, expected 0", fault, lostCount)
+			}
+		}
+	}
+}
+
+func TestTruncatedOrMissingFileLosesOnlyReportedKeys(t *testing.T) {
+	t.Parallel()
+	fixture := newDamageFixture(t)
+	for _, path := range listFiles(t, fixture.disk, "store") {
+		disk := fixture.cloneDisk()
+		testutil.RequireNoError(t, disk.Remove(path))
+		lostCount := fixture.requireContainedDamage(t, disk, "removal of "+path)
+		if holdsData := isTableName(path) || strings.Contains(path, "/"+manifestPrefix); !holdsData && lostCount != 0 {
+			t.Errorf("the removal of %s cost %d items, expected 0", path, lostCount)
+		}
+		data := readWholeFile(t, fixture.disk, path)
+		step := len(data)/5 + 1
+		if strings.Contains(path, "/"+manifestPrefix) {
+			step = 1 // A MANIFEST that ends at a record boundary is well formed.
+		}
+		for size := 0; size < len(data); size += step {
+			disk = fixture.cloneDisk()
+			writeWholeFile(t, disk, path, data[:size])
+			fixture.requireContainedDamage(t, disk, fmt.Sprintf("truncation of %s to %d bytes", path, size))
+		}
+	}
+	disk := fixture.cloneDisk()
+	testutil.RequireNoError(t, disk.RemoveAll(damagedDirectory))
+	fixture.requireContainedDamage(t, disk, "removal of the directory")
+}
+
+func TestIntactBlocksBetweenDamagedOnesSurvive(t *testing.T) {
+	t.Parallel()
+	fixture := newDamageFixture(t)
+	disk, path := fixture.cloneDisk(), findFirstTable(t, fixture.disk)
+	data := readWholeFile(t, disk, path)
+	for _, offset := range []int{len(data) / 8, len(data) / 2, len(data)/2 + blockSize, len(data) * 7 / 8} {
+		data[offset] ^= 1
+	}
+	writeWholeFile(t, disk, path, data)
+	if lostCount := fixture.requireContainedDamage(t, disk, "four bit flips"); lostCount == 0 || lostCount > damageItemCount/4 {
+		t.Errorf("four blocks cost %d of %d items", lostCount, damageItemCount)
+	}
+}
+
+func findFirstTable(t *testing.T, disk vfs.FS) string {
+	t.Helper()
+	paths := listFiles(t, disk, damagedDirectory)
+	return paths[slices.IndexFunc(paths, isTableName)]
+}
+
+// injectUnreadableSector fails the reads of one sector until the file at path is renamed.
+func injectUnreadableSector(disk vfs.FS, path string, offset int64) vfs.FS {
+	return &unreadableFS{FS: disk, path: path, offset: offset}
+}
+
+type unreadableFS struct {
+	vfs.FS
+	mutex  sync.Mutex
+	path   string
+	offset int64
+}
+
+func (u *unreadableFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	file, err := u.FS.Open(path, options...)
+	if err == nil && path == u.path {
+		file = unreadableFile{file, u.offset}
+	}
+	return file, err
+}
+
+func (u *unreadableFS) Rename(oldPath, newPath string) error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if strings.HasPrefix(u.path, oldPath) {
+		u.path = ""
+	}
+	return u.FS.Rename(oldPath, newPath)
+}
+
+type unreadableFile struct {
+	vfs.File
+	offset int64
+}
+
+func (unreadableFile) Read([]byte) (int, error) { return 0, syscall.EIO }
+
+func (f unreadableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < f.offset+512 && offset+int64(len(buffer)) > f.offset {
+		return 0, &os.PathError{Op: "read", Err: syscall.EIO}
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestUnreadableSectorInAnyFileLosesOnlyReportedKeys(t *testing.T) {
+	t.Parallel()
+	fixture := newDamageFixture(t)
+	for _, path := range listFiles(t, fixture.disk, "store") {
+		size := int64(len(readWholeFile(t, fixture.disk, path)))
+		for _, offset := range []int64{0, size / 2, size - 1} {
+			disk := injectUnreadableSector(fixture.cloneDisk(), path, offset)
+			fault := fmt.Sprintf("unreadable sector at offset %d of %s", offset, path)
+			if lostCount := fixture.requireContainedDamage(t, disk, fault); isTableName(path) && offset == size/2 && lostCount > damageItemCount/4 {
+				t.Errorf("%s cost %d of %d items", fault, lostCount, damageItemCount)
+			}
+		}
+	}
+}
+
+func TestCrashDuringSalvageLosesOnlyReportedKeys(t *testing.T) {
+	t.Parallel()
+	fixture := newDamageFixture(t)
+	disk, path := fixture.cloneDisk(), findFirstTable(t, fixture.disk)
+	data := readWholeFile(t, disk, path)
+	data[len(data)/2] ^= 1
+	writeWholeFile(t, disk, path, data)
+	var mutex sync.Mutex
+	var crashes []*vfs.MemFS
+	random := rand.New(rand.NewPCG(3, 3))
+	db, _ := openDamaged(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			// A clone with a part of the unsynced entries could undo half of a rename, which no file system does.
+			for _, percent := range []int{0, 100} {
+				crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+			}
+		}
+		return nil
+	})))
+	readAllRows(db)
+	testutil.RequireNoError(t, db.Close())
+	for index, crashed := range crashes {
+		if lostCount := fixture.requireContainedDamage(t, crashed, fmt.Sprint("crash ", index)); lostCount > damageItemCount/4 {
+			t.Errorf("crash %d cost %d of %d items", index, lostCount, damageItemCount)
+		}
+	}
+}
+
+func TestCompactionFindsDamageAndWritesContinue(t *testing.T) {
+	t.Parallel()
+	fixture := newDamageFixture(t)
+	disk, path := fixture.cloneDisk(), findFirstTable(t, fixture.disk)
+	data := readWholeFile(t, disk, path)
+	data[len(data)/2] ^= 1
+	writeWholeFile(t, disk, path, data)
+	db, shard := openDamaged(t, disk)
+	key := keys.AppendKeyPrefix(nil, testTable, "new", keys.KindItem)
+	// Each flush adds a sublevel, so the last ones need the compaction of the damaged table.
+	for index := range 2 * maxSublevels {
+		var batch partition.Batch
+		batch.Put(append(key, byte(index)), []byte("value"))
+		shard.Apply(id.MakePartition(testTable, 0), batch, &wire.Progress{AppliedIndex: 4})
+		shard.WriteBack()
+		testutil.RequireNoError(t, db.Flush())
+		fixture.rows[string(append(key, byte(index)))] = "value"
+	}
+	damage, sequence := shard.GetDamage(0)
+	if len(damage) != 1 || db.GetDamageStatistics().QuarantinePath == "" {
+		t.Fatalf("damage %v and statistics %+v, expected one range and a quarantined file", damage, db.GetDamageStatistics())
+	}
+	fixture.requireIntactRows(t, disk.CrashClone(vfs.CrashCloneCfg{}), "bit flip in the input of a compaction")
+
+	shard.AcknowledgeDamage(sequence, true)
+	for deadline := time.Now().Add(time.Minute); db.GetDamageStatistics().QuarantinePath != ""; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the quarantined file was not deleted after the repair")
+		}
+	}
+	testutil.RequireNoError(t, db.Close())
+	db, shard = openDamaged(t, disk)
+	if damage, _ = shard.GetDamage(0); len(damage) != 0 {
+		t.Errorf("the acknowledged damage %v is reported again", damage)
+	}
+	testutil.RequireNoError(t, db.Close())
+}
+
+func TestDamagedManifestOfUnknownSizeDeletesNoTable(t *testing.T) {
+	t.Parallel()
+	fixture := newDamageFixture(t)
+	paths := listFiles(t, fixture.disk, damagedDirectory)
+	path := paths[slices.IndexFunc(paths, func(path string) bool { return strings.Contains(path, "/"+manifestPrefix) })]
+	disk := fixture.cloneDisk()
+	testutil.RequireNoError(t, disk.Remove(damagedDirectory+manifestSizeSuffix))
+	data := readWholeFile(t, disk, path)
+	data[len(data)/2] ^= 1
+	writeWholeFile(t, disk, path, data)
+	db, _ := openDamaged(t, disk)
+	testutil.RequireNoError(t, db.Close())
+	tables := slices.DeleteFunc(listFiles(t, disk, "store"), func(path string) bool { return !isTableName(path) })
+	if len(tables) != 3 || db.GetDamageStatistics().FileCount != 1 {
+		t.Errorf("tables %v and statistics %+v, expected 3 tables and 1 damaged file", tables, db.GetDamageStatistics())
+	}
+}

@@ -1,0 +1,256 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// The suffixes of the files next to Pebble's directory.
+const (
+	// lostRangesSuffix names the file with the lost ranges that the replicas have not acknowledged.
+	lostRangesSuffix = ".lost-ranges"
+	quarantineSuffix = ".quarantine"
+	checksumBytes    = 8
+)
+
+// errUnreadable means that a small file fails its checksum or cannot be read.
+var errUnreadable = errors.New("the file is damaged")
+
+// damageLog implements partition.DamageLog for all shards. Only Open and runDamageHandler change it and its files, apart
+// from the acknowledgements.
+type damageLog struct {
+	// sequence is len(events). Readers check it without the mutex.
+	sequence atomic.Uint64
+	// fileCount is the number of damaged files that this process has found.
+	fileCount     atomic.Uint64
+	hasQuarantine atomic.Bool
+	// released is the number of events that the file no longer holds.
+	released uint64
+
+	// mutex is never held during I/O.
+	mutex sync.Mutex
+	// events[i] holds the ranges of sequence number i+1.
+	events           []keys.RangeSet
+	acknowledgements map[*Shard]damageAcknowledgement
+}
+
+type damageAcknowledgement struct {
+	sequence   uint64
+	isRepaired bool
+}
+
+// DamageStatistics describes the damage that a store has found.
+type DamageStatistics struct {
+	// FileCount is the number of damaged or missing files since the process started.
+	FileCount uint64
+	// QuarantinePath is the directory of the quarantined files, or empty if there are none.
+	QuarantinePath string
+}
+
+// GetDamageStatistics returns the current statistics. It does no I/O.
+func (db *DB) GetDamageStatistics() DamageStatistics {
+	statistics := DamageStatistics{FileCount: db.damage.fileCount.Load()}
+	if db.damage.hasQuarantine.Load() {
+		statistics.QuarantinePath = db.directory + quarantineSuffix
+	}
+	return statistics
+}
+
+// GetDamage implements partition.DamageLog.
+func (s *Shard) GetDamage(after uint64) (keys.RangeSet, uint64) { return s.db.damage.getRanges(after) }
+
+func (l *damageLog) getRanges(after uint64) (ranges keys.RangeSet, sequence uint64) {
+	if l.sequence.Load() == after {
+		return nil, after
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, event := range l.events[after:] {
+		for _, lost := range event {
+			ranges = ranges.Add(lost)
+		}
+	}
+	return ranges, uint64(len(l.events))
+}
+
+// AcknowledgeDamage implements partition.DamageLog.
+func (s *Shard) AcknowledgeDamage(sequence uint64, isRepaired bool) {
+	log := &s.db.damage
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.acknowledgements[s] = damageAcknowledgement{sequence, isRepaired}
+	s.db.access.signal.Notify()
+}
+
+func (l *damageLog) addEvent(ranges keys.RangeSet) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.events = append(l.events, ranges)
+	l.sequence.Add(1)
+}
+
+// loadDamage restores what an earlier process has left.
+func (db *DB) loadDamage() error {
+	db.damage.acknowledgements = map[*Shard]damageAcknowledgement{}
+	_, err := db.options.FS.Stat(db.directory + quarantineSuffix)
+	db.damage.hasQuarantine.Store(err == nil)
+	data, err := db.readCheckedFile(db.directory + lostRangesSuffix)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, errUnreadable):
+		return db.recordDamage(db.directory+lostRangesSuffix, err, keys.RangeSet{keys.MakeFullRange()})
+	case err != nil:
+		return err
+	}
+	var ranges keys.RangeSet
+	for mutation := range partition.Batch(data).IterateMutations() {
+		ranges = ranges.Add(keys.Range{Start: mutation.Key, End: mutation.Value})
+	}
+	db.damage.addEvent(ranges)
+	return nil
+}
+
+// recordDamage logs a damaged file and durably adds its lost ranges, which may be none. It precedes every change that
+// hides the damage from a reader.
+func (db *DB) recordDamage(path string, cause error, lost keys.RangeSet) error {
+	db.options.Logger.Error("found a damaged file", "path", path, "cause", cause.Error(), "lost_ranges", fmt.Sprint(lost))
+	db.damage.fileCount.Add(1)
+	db.damage.addEvent(lost)
+	unacknowledged, _ := db.damage.getRanges(db.damage.released)
+	var data partition.Batch
+	for _, keyRange := range unacknowledged {
+		data.DeleteRange(keyRange.Start, keyRange.End)
+	}
+	return db.writeFileAtomically(db.directory+lostRangesSuffix, appendChecksum(data))
+}
+
+// releaseDamage deletes the lost ranges once every shard has acknowledged them, and the quarantined files once every
+// shard is repaired too.
+func (db *DB) releaseDamage() error {
+	log, fileSystem := &db.damage, db.options.FS
+	db.mutex.Lock()
+	shards := db.shards
+	db.mutex.Unlock()
+	sequence := log.sequence.Load()
+	isAcknowledged, isRepaired := len(shards) > 0, true
+	log.mutex.Lock()
+	for _, shard := range shards {
+		isAcknowledged = isAcknowledged && log.acknowledgements[shard].sequence == sequence
+		isRepaired = isRepaired && log.acknowledgements[shard].isRepaired
+	}
+	log.mutex.Unlock()
+	if isAcknowledged && log.released < sequence {
+		if err := errors.Join(fileSystem.RemoveAll(db.directory+lostRangesSuffix), db.syncDirectory(fileSystem.PathDir(db.directory))); err != nil {
+			return err
+		}
+		log.released = sequence
+	}
+	if isAcknowledged && isRepaired && log.hasQuarantine.Load() {
+		if err := fileSystem.RemoveAll(db.directory + quarantineSuffix); err != nil {
+			return err
+		}
+		log.hasQuarantine.Store(false)
+		db.options.Logger.Info("all damage is repaired; deleted the quarantined files", "path", db.directory+quarantineSuffix)
+	}
+	return nil
+}
+
+// quarantineFile moves a file or a directory, if it exists, to the quarantine directory.
+func (db *DB) quarantineFile(path string) error {
+	fileSystem, directory := db.waitingFS, db.directory+quarantineSuffix
+	if _, err := fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	db.damage.hasQuarantine.Store(true)
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return err
+	}
+	// The prefixes keep the names distinct when one file is damaged repeatedly.
+	name := fmt.Sprintf("%d-%d-%s", time.Now().Unix(), len(names), fileSystem.PathBase(path))
+	if err := fileSystem.Rename(path, fileSystem.PathJoin(directory, name)); err != nil {
+		return err
+	}
+	return errors.Join(db.syncDirectory(directory), db.syncDirectory(fileSystem.PathDir(directory)), db.syncDirectory(fileSystem.PathDir(path)))
+}
+
+func appendChecksum(data []byte) []byte { return binary.BigEndian.AppendUint64(data, xxh3.Hash(data)) }
+
+// isMediumError reports whether err means that the disk cannot return a part of a file. Linux file systems report a
+// failed checksum of their own as EIO, EBADMSG or EUCLEAN, and the block layer a medium error as ENODATA.
+func isMediumError(err error) bool {
+	const structureNeedsCleaning = syscall.Errno(117)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA) || errors.Is(err, structureNeedsCleaning)
+}
+
+// readFile returns errUnreadable for a medium error.
+func (db *DB) readFile(path string) ([]byte, error) {
+	file, err := db.options.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	if isMediumError(err) {
+		err = fmt.Errorf("%w: %w", errUnreadable, err)
+	}
+	return data, errors.Join(err, file.Close())
+}
+
+// readCheckedFile returns the content of a file before its checksum.
+func (db *DB) readCheckedFile(path string) ([]byte, error) {
+	data, err := db.readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	length := len(data) - checksumBytes
+	if length < 0 || binary.BigEndian.Uint64(data[length:]) != xxh3.Hash(data[:length]) {
+		return nil, fmt.Errorf("%w: checksum mismatch", errUnreadable)
+	}
+	return data[:length], nil
+}
+
+// writeFileAtomically waits while the disk is full.
+func (db *DB) writeFileAtomically(path string, data []byte) error {
+	temporaryPath := path + ".new"
+	file, err := db.waitingFS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return db.renameFile(temporaryPath, path)
+}
+
+func (db *DB) renameFile(oldPath, newPath string) error {
+	if err := db.waitingFS.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return db.syncDirectory(db.waitingFS.PathDir(newPath))
+}
+
+func (db *DB) syncDirectory(path string) error {
+	directory, err := db.options.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,324 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	pebblerecord "github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+)
+
+const (
+	manifestMarkerName = "manifest"
+	formatMarkerName   = "format-version"
+	optionsPrefix      = "OPTIONS-"
+)
+
+// errTablesUnknown means that the store cannot tell which tables hold its data.
+var errTablesUnknown = errors.New("the list of tables is lost")
+
+// openFiles also finds any damage to the progress records, so that it is known before the first replica loads one.
+func (db *DB) openFiles() error {
+	if err := db.loadDamage(); err != nil {
+		return err
+	}
+	if err := db.openPebble(); err != nil {
+		return err
+	}
+	for {
+		err := db.readProgressRecords()
+		if err == nil {
+			return nil
+		}
+		if !db.hasSuspects() {
+			return errors.Join(err, db.pebble.Close())
+		}
+		if err := db.reopenPebble(); err != nil {
+			return err
+		}
+	}
+}
+
+// openPebble checks Pebble's files and then opens it. The order matters: Pebble takes a damaged MANIFEST for one that a
+// crash has cut short, and deletes every table that the remainder does not list.
+func (db *DB) openPebble() error {
+	if err := db.waitingFS.MkdirAll(db.directory, 0o700); err != nil {
+		return err
+	}
+	err := db.checkFiles(db.takeSuspects())
+	if errors.Is(err, errTablesUnknown) {
+		err = db.quarantineDirectory(err)
+	}
+	if err != nil {
+		return err
+	}
+	db.pebble, err = pebble.Open(db.directory, db.makePebbleOptions())
+	return err
+}
+
+// quarantineDirectory continues with an empty store, of which all keys are lost.
+func (db *DB) quarantineDirectory(cause error) error {
+	if err := db.recordDamage(db.directory, cause, keys.RangeSet{keys.MakeFullRange()}); err != nil {
+		return err
+	}
+	if err := db.quarantineFile(db.directory); err != nil {
+		return err
+	}
+	return db.quarantineFile(db.directory + manifestSizeSuffix)
+}
+
+// checkFiles repairs what it can while Pebble is closed. suspects are tables whose reads have failed.
+func (db *DB) checkFiles(suspects map[string]error) error {
+	names, err := db.options.FS.List(db.directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	format, err := db.readFormatMarker()
+	if err != nil {
+		return err
+	}
+	state, err := db.checkManifest(names)
+	if err != nil || state == manifestAbsent {
+		return err
+	}
+	if format == "" && slices.ContainsFunc(names, isTableName) {
+		if err := db.restoreMarker(formatMarkerName, pebbleFormat.String()); err != nil {
+			return err
+		}
+	}
+	if err := db.checkOptionsFiles(names); err != nil {
+		return err
+	}
+	tables, err := db.listTables()
+	if err != nil {
+		return err
+	}
+	return db.checkTables(tables, names, suspects, state)
+}
+
+func isTableName(name string) bool { return strings.HasSuffix(name, tableSuffix) }
+
+// readFormatMarker refuses the files of a newer release, which the other checks would take for damaged.
+func (db *DB) readFormatMarker() (string, error) {
+	format, err := atomicfs.ReadMarker(db.options.FS, db.directory, formatMarkerName)
+	if err != nil {
+		return "", classifyMetadataError(err)
+	}
+	if version, err := strconv.ParseUint(format, 10, 64); err == nil && version > uint64(pebble.FormatNewest) {
+		return "", fmt.Errorf("unknown format major version %d: a newer release wrote the store", version)
+	}
+	return format, nil
+}
+
+// classifyMetadataError wraps errTablesUnknown, unless err is a condition such as a missing permission. Pebble does not
+// mark every failure to parse its metadata as corruption.
+func classifyMetadataError(err error) error {
+	if errno := syscall.Errno(0); errors.As(err, &errno) && errno != syscall.ENOENT && !isMediumError(errno) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errTablesUnknown, err)
+}
+
+// restoreMarker recreates a missing marker. A marker is an empty file whose name holds its value.
+func (db *DB) restoreMarker(name, value string) error {
+	if err := db.recordDamage(db.options.FS.PathJoin(db.directory, "marker."+name), fs.ErrNotExist, nil); err != nil {
+		return err
+	}
+	marker, _, err := atomicfs.LocateMarker(db.waitingFS, db.directory, name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Move(value), marker.Close())
+}
+
+type manifestState int
+
+const (
+	// manifestAbsent is the state of a new store.
+	manifestAbsent manifestState = iota
+	// manifestVerified means that every synced edit is intact.
+	manifestVerified
+	// manifestUnverified means that the synced size is unknown, so edits may be missing at the end.
+	manifestUnverified
+	// manifestTorn is manifestUnverified with an invalid record, which a crash or damage has caused.
+	manifestTorn
+)
+
+func (db *DB) checkManifest(names []string) (manifestState, error) {
+	syncedName, syncedSize, err := db.loadManifestSize()
+	if err != nil {
+		return 0, err
+	}
+	marked, err := atomicfs.ReadMarker(db.options.FS, db.directory, manifestMarkerName)
+	if err != nil {
+		return 0, classifyMetadataError(err)
+	}
+	name, hasTables := marked, slices.ContainsFunc(names, isTableName)
+	switch {
+	case marked != "":
+	case syncedName != "":
+		name = syncedName
+	case hasTables:
+		return 0, fmt.Errorf("%w: the marker of the MANIFEST is missing", errTablesUnknown)
+	default:
+		return manifestAbsent, nil
+	}
+	data, err := db.readFile(db.options.FS.PathJoin(db.directory, name))
+	if err != nil {
+		return 0, classifyMetadataError(err)
+	}
+	validSize, isTorn := measureValidRecords(data)
+	switch {
+	case name == syncedName && validSize < syncedSize:
+		return 0, fmt.Errorf("%w: %s is valid up to offset %d, but %d bytes were synced", errTablesUnknown, name, validSize, syncedSize)
+	case marked == "":
+		return manifestVerified, db.restoreMarker(manifestMarkerName, name)
+	case name == syncedName:
+		return manifestVerified, nil
+	case isTorn:
+		return manifestTorn, nil
+	default:
+		return manifestUnverified, nil
+	}
+}
+
+// measureValidRecords returns the end of the last record that Pebble will accept, and whether an invalid one follows.
+func measureValidRecords(manifest []byte) (validSize int64, isTorn bool) {
+	records := pebblerecord.NewReader(bytes.NewReader(manifest), 0)
+	for {
+		content, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, content)
+		}
+		if err != nil {
+			return validSize, !errors.Is(err, io.EOF)
+		}
+		validSize = records.Offset()
+	}
+}
+
+// checkOptionsFiles quarantines those that Pebble would refuse. It writes a new one at each start, and needs no old one.
+func (db *DB) checkOptionsFiles(names []string) error {
+	options := db.makeOfflineOptions()
+	for _, name := range names {
+		if !strings.HasPrefix(name, optionsPrefix) {
+			continue
+		}
+		path := db.options.FS.PathJoin(db.directory, name)
+		data, err := db.readFile(path)
+		if err != nil && !errors.Is(err, errUnreadable) {
+			return err
+		}
+		if err == nil {
+			err = options.CheckCompatibility(db.directory, string(data))
+		}
+		if err == nil {
+			continue
+		}
+		if err := errors.Join(db.recordDamage(path, err, nil), db.quarantineFile(path)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// makeOfflineOptions returns options with which Pebble changes no file and reads no table.
+func (db *DB) makeOfflineOptions() *pebble.Options {
+	options := db.makePebbleOptions()
+	options.ReadOnly = true
+	options.DisableConsistencyCheck = true
+	options.DisableTableStats = true
+	options.EnsureDefaults()
+	return options
+}
+
+func (db *DB) listTables() ([]pebble.SSTableInfo, error) {
+	instance, err := pebble.Open(db.directory, db.makeOfflineOptions())
+	if err != nil {
+		return nil, classifyMetadataError(err)
+	}
+	// DB.SSTables fails if a table is missing.
+	var tables []pebble.SSTableInfo
+	for _, level := range instance.DebugCurrentVersion().Levels {
+		for table := range level.All() {
+			tables = append(tables, pebble.SSTableInfo{TableInfo: table.TableInfo(), Virtual: table.Virtual, BackingSSTNum: table.TableBacking.DiskFileNum})
+		}
+	}
+	return tables, instance.Close()
+}
+
+// checkTables salvages the listed tables that are suspects, are missing or have another size.
+func (db *DB) checkTables(tables []pebble.SSTableInfo, names []string, suspects map[string]error, state manifestState) error {
+	files := map[string]tableFile{}
+	for index := range tables {
+		table := &tables[index]
+		name := table.BackingSSTNum.String() + tableSuffix
+		if table.Virtual {
+			return fmt.Errorf("table %s is virtual, and no release creates such a table", name)
+		}
+		files[name] = makeTableFile(db.options.FS.PathJoin(db.directory, name), table)
+	}
+	causes := map[string]error{}
+	for name, file := range files {
+		cause, err := db.checkTableFile(file)
+		switch {
+		case err != nil:
+			return err
+		case errors.Is(cause, fs.ErrNotExist) && state != manifestVerified:
+			// The lost edits may have replaced the table by others.
+			return fmt.Errorf("%w: the MANIFEST may be incomplete and lists the missing table %s", errTablesUnknown, name)
+		case cause != nil:
+			causes[name] = cause
+		case suspects[name] != nil:
+			causes[name] = suspects[name]
+		}
+	}
+	for name, cause := range causes {
+		if err := db.salvageTable(files[name], cause); err != nil {
+			return fmt.Errorf("salvage %s: %w", name, err)
+		}
+	}
+	if state == manifestVerified {
+		return nil
+	}
+	return db.quarantineUnlistedTables(names, files, state)
+}
+
+// quarantineUnlistedTables keeps the tables that lost edits may have added. The store is then as it was at an earlier
+// time, and a replica whose log no longer reaches back that far is rebuilt.
+func (db *DB) quarantineUnlistedTables(names []string, listed map[string]tableFile, state manifestState) error {
+	var err error
+	if state == manifestTorn {
+		err = db.recordDamage(db.directory, errors.New("the MANIFEST has an invalid record"), nil)
+	}
+	for _, name := range names {
+		if _, isListed := listed[name]; isTableName(name) && !isListed {
+			db.options.Logger.Warn("quarantining a table that the MANIFEST does not list", "name", name)
+			err = errors.Join(err, db.quarantineFile(db.options.FS.PathJoin(db.directory, name)))
+		}
+	}
+	return err
+}
+
+// readProgressRecords reads the keys of table 0.
+func (db *DB) readProgressRecords() error {
+	iterator, err := db.pebble.NewIter(&pebble.IterOptions{UpperBound: keys.MakePrefixEnd(make([]byte, 8))})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; {
+		isValid = iterator.Next()
+	}
+	return iterator.Close()
+}
