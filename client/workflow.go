@@ -18,7 +18,7 @@ type Message struct {
 	Input            []byte
 	// RequestID is optional. For 24 hours, a message with the same RequestID and ID returns the first result.
 	RequestID string
-	// Delay postpones the delivery. Only Send uses it.
+	// Delay postpones the delivery. Call refuses it.
 	Delay time.Duration
 }
 
@@ -31,6 +31,9 @@ type CallResult struct {
 // Call runs one step of a workflow at most once, and returns its output after the step has committed. If the handler
 // returns an error, the error is ErrHandlerFailed.
 func (c *Client) Call(ctx context.Context, message Message) (CallResult, error) {
+	if message.Delay != 0 {
+		return CallResult{}, &Error{Code: ErrInvalidArgument, Message: "a call cannot have the delay " + message.Delay.String() + "; use Send"}
+	}
 	o := c.cluster.newOperation(destination{table: c.table, key: message.ID})
 	defer o.releaseToPool()
 	o.request.Call = &keelsonv1.CallRequest{

@@ -1,13 +1,12 @@
 package workflow
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/workflow/internal/codec"
 )
 
 // Method names a method of a workflow type, with input I and output O. Callers and workers can share it.
@@ -53,11 +52,14 @@ func (m Method[I, O]) Call(ctx context.Context, caller Caller, workflowID string
 	if err != nil {
 		return output, err
 	}
+	if err := codec.For[O]().CheckEncoding(); err != nil {
+		return output, fmt.Errorf("output of method %q: %w", m.name, err)
+	}
 	result, err := caller.Call(ctx, request)
 	if err != nil {
 		return output, err
 	}
-	if err := decodeValue(result.Output, &output); err != nil {
+	if err := codec.For[O]().DecodeKnownFields(result.Output, &output); err != nil {
 		return output, fmt.Errorf("method %q has committed, but its output cannot be decoded: %w", m.name, err)
 	}
 	return output, nil
@@ -81,33 +83,9 @@ type Message struct {
 
 // With returns the message that invokes the method with input.
 func (m Method[I, O]) With(input I) Message {
-	encoded, err := encodeValue(&input)
+	encoded, err := codec.For[I]().Encode(&input)
 	if err != nil {
 		err = fmt.Errorf("encode the input of method %q: %w", m.name, err)
 	}
 	return Message{m.workflowType, m.name, encoded, err}
-}
-
-// encodeValue returns a non-nil encoding of value.
-func encodeValue(value any) ([]byte, error) {
-	switch raw := value.(type) {
-	case *[]byte:
-		return append([]byte{}, *raw...), nil
-	case []byte:
-		return append([]byte{}, raw...), nil
-	default:
-		return json.Marshal(value)
-	}
-}
-
-// decodeValue leaves the value unchanged if data is empty.
-func decodeValue(data []byte, pointer any) error {
-	if len(data) == 0 {
-		return nil
-	}
-	if raw, isRaw := pointer.(*[]byte); isRaw {
-		*raw = data
-		return nil
-	}
-	return json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), pointer) // Some editors start a file with a byte order mark.
 }

@@ -10,7 +10,11 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/workflow/internal/codec"
 )
+
+// maxTimerDistance is the limit of a delay on the nodes.
+const maxTimerDistance = 100 * 365 * 24 * time.Hour
 
 // Step is one run of a handler. It is not goroutine-safe, and is valid until the handler returns.
 type Step[S any] struct {
@@ -46,7 +50,7 @@ func (s *StepContext) GetTime() time.Time { return time.UnixMicro(s.execution.ta
 
 // Emit queues an effect. After the step commits, a sink gets it at least once, in order, with one idempotency key.
 func (s *StepContext) Emit(sink string, payload any) {
-	encoded, err := encodeValue(payload)
+	encoded, err := codec.EncodeAny(payload)
 	if err != nil {
 		s.err = errors.Join(s.err, fmt.Errorf("encode the payload for sink %q: %w", sink, err))
 	} else if sink == "" {
@@ -73,9 +77,13 @@ func (s *StepContext) SetTimer(name string, delay time.Duration, message Message
 	s.SetTimerAt(name, s.GetTime().Add(delay), message)
 }
 
-// SetTimerAt is SetTimer with a due time.
+// SetTimerAt is SetTimer with a due time. A time in the past is due at once. One that is more than 100 years from
+// GetTime, such as the zero time, fails the step.
 func (s *StepContext) SetTimerAt(name string, dueTime time.Time, message Message) {
 	s.err = errors.Join(s.err, message.err)
+	if dueTime.Sub(s.GetTime()).Abs() > maxTimerDistance {
+		s.err = errors.Join(s.err, fmt.Errorf("timer %q is due at %v; the limit is 100 years from the step's time", name, dueTime.UTC()))
+	}
 	if message.workflowType != s.execution.task.Type {
 		s.err = errors.Join(s.err, fmt.Errorf("timer %q has a method of type %q, not %q", name, message.workflowType, s.execution.task.Type))
 	}

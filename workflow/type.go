@@ -18,11 +18,12 @@
 //
 // A handler may run more than once for one message, and only one of those runs commits. It must therefore reach the
 // outside world through Step.Emit. State, inputs, outputs and payloads are encoded as JSON, except that a []byte is
-// passed unchanged.
+// passed unchanged. A value that JSON would drop or alter is an error, and stored fields that the state's type lacks are
+// kept.
 package workflow
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -31,6 +32,7 @@ import (
 	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/workflow/internal/codec"
 )
 
 // Type is a workflow type whose state is an S. Configure it completely before Worker.Register.
@@ -45,28 +47,33 @@ type Type[S any] struct {
 	handlers    map[string]stepFunction
 	run         func(context.Context, *Resident[S]) error
 	residentIDs []string
-	// initialState is the encoding of the zero S. A step that leaves it unchanged does not create the workflow.
-	initialState []byte
+	stateCodec  *codec.Codec
+	// initialState holds the zero S. A step that leaves it unchanged does not create the workflow.
+	initialState codec.StoredState
 }
 
 // stepFunction runs a handler and fills in the execution's result.
 type stepFunction func(*execution) error
 
-// NewType returns a type without methods. The state of a new workflow is the zero S. It panics if S cannot be encoded.
+// NewType returns a type without methods. The state of a new workflow is the zero S. It panics if JSON would not
+// preserve an S, as with an unexported field.
 func NewType[S any](name string) *Type[S] {
-	initialState, err := encodeValue(new(S))
-	if err != nil {
+	stateCodec := codec.For[S]()
+	zeroEncoding, err := stateCodec.Encode(new(S))
+	if err = cmp.Or(stateCodec.CheckRoundTrip(), err); err != nil {
 		panic(fmt.Sprintf("workflow: state of type %q: %v", name, err))
 	}
-	return &Type[S]{name: name, handlers: map[string]stepFunction{}, initialState: initialState}
+	return &Type[S]{name: name, handlers: map[string]stepFunction{}, stateCodec: stateCodec, initialState: stateCodec.NewState(zeroEncoding)}
 }
 
 // Handle sets the handler of a method. If the handler returns an error or panics, its step changes nothing: a caller
-// gets the error, and a message or a timer is retried. Handle panics if the method has a handler or another type.
+// gets the error, and a message or a timer is retried. Handle panics if the method has a handler or another type,
+// or if JSON would not preserve its input or output.
 func Handle[S, I, O any](workflowType *Type[S], method Method[I, O], handler func(step *Step[S], input I) (O, error)) {
+	codecs := method.mustGetCodecs()
 	workflowType.addHandler(method.workflowType, method.name, func(current *execution) error {
 		return workflowType.runStep(current, func(step *Step[S]) error {
-			return callHandler(current, func(input I) (O, error) { return handler(step, input) })
+			return callHandler(current, codecs, func(input I) (O, error) { return handler(step, input) })
 		})
 	})
 }
@@ -74,25 +81,39 @@ func Handle[S, I, O any](workflowType *Type[S], method Method[I, O], handler fun
 // HandleQuery sets the handler of a method that only reads the state. It never writes, even if this worker would
 // encode the state differently from the worker that saved it.
 func HandleQuery[S, I, O any](workflowType *Type[S], method Method[I, O], handler func(state S, input I) (O, error)) {
+	codecs := method.mustGetCodecs()
 	workflowType.addHandler(method.workflowType, method.name, func(current *execution) error {
 		var state S
-		if err := decodeValue(current.task.State, &state); err != nil {
-			return fmt.Errorf("decode the state: %w", err)
+		if len(current.task.State) > 0 {
+			if err := workflowType.stateCodec.DecodeKnownFields(current.task.State, &state); err != nil {
+				return fmt.Errorf("decode the state: %w", err)
+			}
 		}
-		return callHandler(current, func(input I) (O, error) { return handler(state, input) })
+		return callHandler(current, codecs, func(input I) (O, error) { return handler(state, input) })
 	})
 }
 
-func callHandler[I, O any](current *execution, handler func(I) (O, error)) error {
+type methodCodecs struct{ input, output *codec.Codec }
+
+func (m Method[I, O]) mustGetCodecs() methodCodecs {
+	codecs := methodCodecs{input: codec.For[I](), output: codec.For[O]()}
+	if err := cmp.Or(codecs.input.CheckRoundTrip(), codecs.output.CheckEncoding()); err != nil {
+		panic(fmt.Sprintf("workflow: method %q of type %q: %v", m.name, m.workflowType, err))
+	}
+	return codecs
+}
+
+func callHandler[I, O any](current *execution, codecs methodCodecs, handler func(I) (O, error)) error {
 	var input I
-	if err := decodeValue(current.task.Input, &input); err != nil {
+	if err := codecs.input.DecodeInput(current.task.Input, &input); err != nil {
 		return fmt.Errorf("decode the input: %w", err)
 	}
 	output, err := handler(input)
 	if err != nil {
 		return err
 	}
-	if current.result.Output, err = encodeValue(&output); err != nil {
+	current.result.Output, err = codecs.output.Encode(&output)
+	if err != nil {
 		return fmt.Errorf("encode the output: %w", err)
 	}
 	return nil
@@ -111,14 +132,13 @@ func (t *Type[S]) addHandler(workflowType, method string, handler stepFunction) 
 // runStep decodes the state, runs body, and puts the state into the result if it has changed.
 func (t *Type[S]) runStep(current *execution, body func(*Step[S]) error) error {
 	step := &Step[S]{StepContext: StepContext{execution: current}}
-	if err := decodeValue(current.task.State, &step.State); err != nil {
-		return fmt.Errorf("decode the state: %w", err)
-	}
-	previous := current.task.State
-	if len(previous) == 0 {
-		previous = t.initialState
-	} else if _, isRaw := any(&step.State).(*[]byte); isRaw {
-		previous = bytes.Clone(previous) // The handler can modify the state in place.
+	stored := t.initialState
+	var err error
+	if len(current.task.State) > 0 {
+		stored, err = t.stateCodec.DecodeState(current.task.State, &step.State)
+		if err != nil {
+			return fmt.Errorf("decode the state: %w", err)
+		}
 	}
 	if err := body(step); err != nil {
 		return err
@@ -126,12 +146,9 @@ func (t *Type[S]) runStep(current *execution, body func(*Step[S]) error) error {
 	if step.err != nil {
 		return step.err
 	}
-	state, err := encodeValue(&step.State)
+	current.result.State, err = stored.EncodeChange(&step.State)
 	if err != nil {
 		return fmt.Errorf("encode the state: %w", err)
-	}
-	if !bytes.Equal(state, previous) {
-		current.result.State = state
 	}
 	return nil
 }
@@ -143,10 +160,15 @@ type Definition interface {
 }
 
 func (t *Type[S]) describeType() *keelsonv1.WorkflowType {
+	const maxHandlerTimeout = math.MaxUint32 * time.Millisecond
+	if t.HandlerTimeout < 0 || t.HandlerTimeout > maxHandlerTimeout || t.MaxAttempts < 0 {
+		panic(fmt.Sprintf("workflow: type %q has HandlerTimeout %v and MaxAttempts %d; neither may be negative, and the limit of the timeout is %v",
+			t.name, t.HandlerTimeout, t.MaxAttempts, maxHandlerTimeout))
+	}
 	return &keelsonv1.WorkflowType{
 		Name: t.name, Methods: slices.Sorted(maps.Keys(t.handlers)), Resident: t.run != nil, ResidentIds: t.residentIDs,
-		HandlerTimeoutMs: uint32(min(max(convertToMilliseconds(t.HandlerTimeout), 0), math.MaxUint32)),
-		MaxAttempts:      uint32(min(max(t.MaxAttempts, 0), math.MaxInt32)),
+		HandlerTimeoutMs: uint32(convertToMilliseconds(t.HandlerTimeout)),
+		MaxAttempts:      uint32(min(t.MaxAttempts, math.MaxInt32)),
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/workflow/internal/codec"
 )
 
 // Config configures a Worker.
@@ -47,8 +48,8 @@ type Effect struct {
 	Payload                 []byte
 }
 
-// Decode decodes the payload into the value that pointer points to.
-func (e Effect) Decode(pointer any) error { return decodeValue(e.Payload, pointer) }
+// Decode decodes the payload into the value that pointer points to. A field that the value lacks is an error.
+func (e Effect) Decode(pointer any) error { return codec.DecodeAny(e.Payload, pointer) }
 
 // Sink passes an effect to an outside system. After an error the effect is retried, and the workflow's later effects
 // for this sink wait. It is called concurrently for different workflows.

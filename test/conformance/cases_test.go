@@ -21,6 +21,8 @@ var independentCases = map[string]func(s suite, workflowID string){
 	"state": checkState, "errors": checkErrors, "items": checkItems, "timers": checkTimers, "messages": checkMessages,
 	"effects": checkEffects, "parking": checkParking, "timeout": checkTimeout, "lifecycle": checkLifecycle,
 	"concurrency": checkConcurrency, "client": checkClient,
+	"unknown fields": checkUnknownFields, "defaults": checkDefaults, "inputs": checkInputs, "lossy state": checkLossyState,
+	"timer range": checkTimerRange,
 }
 
 func makeAppend(value string) action { return action{Op: "append", Value: value} }

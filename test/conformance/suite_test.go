@@ -76,6 +76,7 @@ func runSuite(t *testing.T, command []string) {
 	cluster.AddProcesses(devcluster.RoleWorker, 2)
 	shared := suite{t, cluster, cluster.NewClient(), directory}
 	shared.waitForWorkers(2)
+	shared.startStateWriter()
 	t.Run("cases", func(t *testing.T) {
 		for name, check := range independentCases {
 			t.Run(name, func(t *testing.T) {

@@ -75,7 +75,7 @@ func runGoWorker(transport string) (err error) {
 	resident := workflow.NewType[state]("conformance_resident")
 	resident.SetRun(g.runResident, "singleton")
 	worker := workflow.NewWorker(workflow.Config{Endpoints: endpoints, Name: g.name})
-	worker.Register(interpreter, resident)
+	worker.Register(interpreter, resident, newValuesType())
 	worker.RegisterSink("conformance", g.deliverEffect)
 	if transport == "native" {
 		return worker.Run(ctx)

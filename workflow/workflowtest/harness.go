@@ -131,6 +131,9 @@ func (h *Harness) executeRequest(ctx context.Context, request *wire.Request) (*w
 
 // Call is client.Client.Call. Call Settle to wait for the step's effects and messages.
 func (h *Harness) Call(ctx context.Context, message client.Message) (client.CallResult, error) {
+	if message.Delay != 0 {
+		return client.CallResult{}, &client.Error{Code: client.ErrInvalidArgument, Message: "a call cannot have a delay; use Send"}
+	}
 	response, err := h.executeRequest(ctx, &wire.Request{Call: &keelsonv1.CallRequest{
 		Type: message.Type, Id: message.ID, Method: message.Method, Input: message.Input, RequestId: message.RequestID,
 	}})

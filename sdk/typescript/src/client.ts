@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { durationFromMs } from "@bufbuild/protobuf/wkt";
 import { type CallOptions, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { Connection, type ConnectionOptions, getEndpoints } from "./connection.js";
-import { decodeJson, encodeJson, type Value } from "./encoding.js";
+import { checkDelay, checkString, checkStrings, type Value } from "./encoding.js";
 import { type Item, StoreService } from "./gen/keelson/v1/store_pb.js";
 import {
   type DescribeResponse,
@@ -11,7 +11,15 @@ import {
   type WorkflowStatus,
   type WorkflowSummary,
 } from "./gen/keelson/v1/workflow_pb.js";
-import { type Condition, encodeMutation, type Mutation, type ScanOptions, scanPages } from "./items.js";
+import {
+  type Condition,
+  encodeCondition,
+  encodeMutation,
+  type Mutation,
+  type ScanOptions,
+  scanPages,
+} from "./items.js";
+import { decodeJson, encodeJson } from "./json.js";
 import type { InputOf, MethodName, OutputOf, WorkflowReference } from "./workflow.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -58,6 +66,10 @@ export class OutcomeUnknownError extends ConnectError {
   }
 }
 
+function selectRequestId({ requestId }: { requestId?: string }): string {
+  return checkString("requestId", requestId ?? "") || randomUUID();
+}
+
 function createStubs(connection: Connection) {
   return {
     connection,
@@ -94,6 +106,7 @@ export class Client {
 
   /** Returns undefined if the item is absent. */
   async get(partitionKey: string, sortKey: string, options: RequestOptions = {}): Promise<Item | undefined> {
+    checkStrings({ partitionKey, sortKey });
     return (
       await this.#invoke(options, ({ store }, call) => store.get({ table: this.#table, partitionKey, sortKey }, call))
     ).item;
@@ -101,23 +114,24 @@ export class Client {
 
   /** Yields items in sort key order. Each page of 1,000 items is one snapshot. */
   scan(partitionKey: string, options: ScanOptions & RequestOptions = {}): AsyncGenerator<Item> {
+    checkStrings({ partitionKey });
     return scanPages(options, (page) =>
       this.#invoke(options, ({ store }, call) => store.scan({ ...page, table: this.#table, partitionKey }, call)),
     );
   }
 
   /** Applies mutations atomically and in order if every condition holds. */
-  write(
+  async write(
     partitionKey: string,
     mutations: Mutation[],
     options: WriteOptions = {},
   ): Promise<{ version: bigint; counters: bigint[] }> {
-    const requestId = options.requestId || randomUUID();
+    const requestId = selectRequestId(options);
     const request = {
       table: this.#table,
-      partitionKey,
+      ...checkStrings({ partitionKey }),
       requestId,
-      conditions: options.conditions,
+      conditions: options.conditions?.map(encodeCondition),
       mutations: mutations.map(encodeMutation),
     };
     return this.#invoke(options, ({ store }, call) => store.write(request, call), {
@@ -153,9 +167,15 @@ export class Client {
     input: InputOf<W, M>,
     options: Omit<WriteOptions, "conditions"> = {},
   ): Promise<OutputOf<W, M>> {
-    const requestId = options.requestId || randomUUID();
-    const request = { table: this.#table, type: workflow.name, id, method, input: encodeJson(input), requestId };
+    const requestId = selectRequestId(options);
+    const request = {
+      table: this.#table,
+      ...checkStrings({ type: workflow.name, id, method }),
+      input: encodeJson("input", input),
+      requestId,
+    };
     return decodeJson(
+      "the output of the committed step",
       (await this.#invoke(options, ({ workflows }, call) => workflows.call(request, call), { requestId })).output,
     );
   }
@@ -168,20 +188,19 @@ export class Client {
     input: InputOf<W, M>,
     options: Omit<WriteOptions, "conditions"> & { delayMs?: number } = {},
   ): Promise<void> {
-    const requestId = options.requestId || randomUUID();
+    const requestId = selectRequestId(options);
     const request = {
       table: this.#table,
-      type: workflow.name,
-      id,
-      method,
-      input: encodeJson(input),
+      ...checkStrings({ type: workflow.name, id, method }),
+      input: encodeJson("input", input),
       requestId,
-      delay: durationFromMs(options.delayMs ?? 0),
+      delay: durationFromMs(checkDelay(options.delayMs ?? 0)),
     };
     await this.#invoke(options, ({ workflows }, call) => workflows.send(request, call), { requestId });
   }
 
-  describeWorkflow(type: string, id: string, options: RequestOptions = {}): Promise<DescribeResponse> {
+  async describeWorkflow(type: string, id: string, options: RequestOptions = {}): Promise<DescribeResponse> {
+    checkStrings({ type, id });
     return this.#invoke(options, ({ workflows }, call) => workflows.describe({ table: this.#table, type, id }, call));
   }
 
@@ -206,6 +225,7 @@ export class Client {
     id: string,
     { skipMessage, ...options }: { skipMessage?: boolean } & RequestOptions = {},
   ): Promise<void> {
+    checkStrings({ type, id });
     await this.#getPreferredStubs().workflows.retry(
       { table: this.#table, type, id, skipMessage },
       { timeoutMs: this.#timeoutMs, ...options },
@@ -218,6 +238,7 @@ export class Client {
     id: string,
     { deleteState, ...options }: { deleteState?: boolean } & RequestOptions = {},
   ): Promise<void> {
+    checkStrings({ type, id });
     await this.#getPreferredStubs().workflows.cancel(
       { table: this.#table, type, id, delete: deleteState },
       { timeoutMs: this.#timeoutMs, ...options },

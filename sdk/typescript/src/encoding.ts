@@ -1,24 +1,46 @@
 /** A string is stored as UTF-8. */
 export type Value = Uint8Array | string;
 
+/** The limit of a delay, and of the distance between a timer and its step: 100 years. */
+export const MAX_DELAY_MS = 100 * 365 * 24 * 3_600_000;
+
 const encoder = new TextEncoder();
-const decoder = new TextDecoder("utf-8", { fatal: true });
 
+/** Returns a copy, so that the caller can reuse its buffer before the value is sent. */
 export function encodeValue(value: Value): Uint8Array {
-  return typeof value === "string" ? encoder.encode(value) : value;
+  if (ArrayBuffer.isView(value) && value[Symbol.toStringTag] === "Uint8Array") return new Uint8Array(value);
+  return encoder.encode(checkString("value", value));
 }
 
-/** Encodes undefined as no bytes. */
-export function encodeJson(value: unknown): Uint8Array {
-  return encoder.encode(JSON.stringify(value));
+/** Returns text. UTF-8 would replace an unpaired surrogate, so that different keys would become one. */
+export function checkString(name: string, text: unknown): string {
+  if (typeof text !== "string") throw new TypeError(`${name} has type ${typeof text}, expected a string`);
+  if (!text.isWellFormed())
+    throw new TypeError(`${name} ${JSON.stringify(text.slice(0, 64))} has an unpaired surrogate`);
+  return text;
 }
 
-/** Decodes no bytes as undefined. The caller asserts the type. */
-export function decodeJson<T>(bytes: Uint8Array): T {
-  return (bytes.length > 0 ? JSON.parse(decoder.decode(bytes)) : undefined) as T;
+/** Checks each of the named values with checkString. Protobuf would send undefined as the empty string. */
+export function checkStrings<Texts extends Record<string, string>>(texts: Texts): Texts {
+  for (const name in texts) checkString(name, texts[name]);
+  return texts;
+}
+
+/** Returns value as a bigint. A number beyond 2^53 is refused, because it may already have been rounded. */
+export function checkInteger(name: string, value: bigint | number, minimum: bigint, maximum: bigint): bigint {
+  if ((typeof value !== "bigint" && !Number.isSafeInteger(value)) || value < minimum || value > maximum)
+    throw new RangeError(`${name} is ${value}; it must be a bigint or a safe integer from ${minimum} to ${maximum}`);
+  return BigInt(value);
+}
+
+/** Returns the delay in whole milliseconds, rounded up. */
+export function checkDelay(delayMs: number): number {
+  if (!(typeof delayMs === "number" && delayMs >= 0 && delayMs <= MAX_DELAY_MS))
+    throw new RangeError(`delayMs is ${delayMs}; it must be a number from 0 to ${MAX_DELAY_MS} (100 years)`);
+  return Math.ceil(delayMs);
 }
 
 /** Returns a message that is not empty, because an empty error field means success, and that is valid UTF-8. */
 export function formatError(error: unknown): string {
-  return decoder.decode(encoder.encode((error instanceof Error && error.message) || String(error) || "unknown error"));
+  return String((error instanceof Error && error.message) || String(error) || "unknown error").toWellFormed();
 }

@@ -1,5 +1,5 @@
 import { create, toBinary } from "@bufbuild/protobuf";
-import { decodeJson, formatError } from "./encoding.js";
+import { formatError } from "./encoding.js";
 import {
   type Delivery,
   type ItemReadResult,
@@ -10,6 +10,7 @@ import {
   type TaskResult,
   TaskResultSchema,
 } from "./gen/keelson/v1/worker_pb.js";
+import { decodeInput, decodeJson } from "./json.js";
 import { type ItemReader, Step } from "./step.js";
 import type { Stream } from "./stream.js";
 import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
@@ -98,7 +99,10 @@ export class Executor {
     // A method name comes from a caller, and must not select an inherited property such as "constructor".
     const handler = Object.hasOwn(workflow.methods, task.method) ? workflow.methods[task.method] : undefined;
     if (!handler) throw new Error(`workflow type "${task.type}" has no method "${task.method}"`);
-    return (step) => handler(step, decodeJson<never>(task.input));
+    // A parameter with a default value does not count in length.
+    if (task.input.length === 0 && handler.length > 1)
+      throw new TypeError(`the input is empty, but method "${task.method}" requires a JSON value`);
+    return (step) => handler(step, decodeInput<never>(task.input));
   }
 
   #createResident(task: Task, signal: AbortSignal): Resident<unknown> {
@@ -155,7 +159,7 @@ export class Executor {
             workflowType: delivery.type,
             workflowId: delivery.workflowId,
             table: delivery.table,
-            payload: decodeJson<never>(payload),
+            payload: decodeJson<never>("payload", payload),
           },
           signal,
         );

@@ -1,6 +1,6 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
-import { decodeJson, encodeJson, type Value } from "./encoding.js";
-import { ConditionSchema, type Item } from "./gen/keelson/v1/store_pb.js";
+import { checkDelay, checkString, checkStrings, MAX_DELAY_MS, type Value } from "./encoding.js";
+import type { Item } from "./gen/keelson/v1/store_pb.js";
 import {
   Disposition,
   EffectSchema,
@@ -11,7 +11,9 @@ import {
   TaskResultSchema,
   TimerChangeSchema,
 } from "./gen/keelson/v1/worker_pb.js";
-import { encodeMutation, type ScanOptions, scanPages } from "./items.js";
+import { encodeCondition, encodeMutation, type ScanOptions, scanPages } from "./items.js";
+import { encodeJson } from "./json.js";
+import { StoredState } from "./state.js";
 import type { InputOf, MethodName, WorkflowReference } from "./workflow.js";
 
 export type ItemReader = (
@@ -25,15 +27,16 @@ export class Step<State> {
   readonly #task: Task;
   readonly #result: TaskResult;
   readonly #readItems: ItemReader;
+  #hasEnded = false;
 
   private constructor(
     task: Task,
-    createState: () => State,
+    state: State,
     readItems: ItemReader,
     /** Aborts when the node will reject this step. */
     readonly signal: AbortSignal,
   ) {
-    this.state = task.state.length > 0 ? decodeJson(task.state) : createState();
+    this.state = state;
     this.#task = task;
     this.#result = create(TaskResultSchema, { id: task.id });
     this.#readItems = readItems;
@@ -47,12 +50,24 @@ export class Step<State> {
     signal: AbortSignal,
     handler: (step: Step<State>) => unknown,
   ): Promise<TaskResult> {
-    const step = new Step(task, createState, readItems, signal);
-    const stateBefore = encodeJson(step.state);
-    step.#result.output = encodeJson(await handler(step));
-    const stateAfter = encodeJson(step.state);
-    if (Buffer.compare(stateBefore, stateAfter) !== 0) step.#result.state = stateAfter;
-    return step.#result;
+    const stored = new StoredState(task.state, createState);
+    const step = new Step(task, stored.value, readItems, signal);
+    const result = step.#result;
+    try {
+      result.output = encodeJson("output", await handler(step));
+    } finally {
+      step.#hasEnded = true;
+    }
+    const changeCount = result.mutations.length + result.timers.length + result.effects.length;
+    result.state = stored.encodeChange(step.state, changeCount > 0 || result.disposition === Disposition.COMPLETE);
+    return result;
+  }
+
+  /** A change after the handler has returned, as after a missing await, would never commit. */
+  get #openResult(): TaskResult {
+    if (this.#hasEnded)
+      throw new Error(`the step of workflow "${this.id}" has ended; await all work before the handler returns`);
+    return this.#result;
   }
 
   get id(): string {
@@ -80,7 +95,7 @@ export class Step<State> {
 
   /** Reads an item whose partition key is the workflow ID. It does not show this step's own writes. */
   async getItem(sortKey: string): Promise<Item | undefined> {
-    return (await this.#readItems({ get: { sortKey } })).get?.item;
+    return (await this.#readItems({ get: checkStrings({ sortKey }) })).get?.item;
   }
 
   /** Reads the items whose partition key is the workflow ID. It does not show this step's own writes. */
@@ -89,26 +104,26 @@ export class Step<State> {
   }
 
   putItem(sortKey: string, value: Value): void {
-    this.#result.mutations.push(encodeMutation({ put: sortKey, value }));
+    this.#openResult.mutations.push(encodeMutation({ put: sortKey, value }));
   }
 
   deleteItem(sortKey: string): void {
-    this.#result.mutations.push(encodeMutation({ delete: sortKey }));
+    this.#openResult.mutations.push(encodeMutation({ delete: sortKey }));
   }
 
   incrementItem(sortKey: string, delta: bigint | number = 1): void {
-    this.#result.mutations.push(encodeMutation({ increment: sortKey, delta }));
+    this.#openResult.mutations.push(encodeMutation({ increment: sortKey, delta }));
   }
 
   /** Commits the step only if the item has version. Version 0 requires it to be absent. */
   requireVersion(sortKey: string, version: bigint): void {
-    this.#result.conditions.push(create(ConditionSchema, { sortKey, version }));
+    this.#openResult.conditions.push(encodeCondition({ sortKey, version }));
   }
 
   /** Delivers payload to a sink after the step has committed. */
   emit(sink: string, payload: unknown): void {
-    if (!sink) throw new TypeError("sink is empty");
-    this.#result.effects.push(create(EffectSchema, { sink, payload: encodeJson(payload) }));
+    if (!checkString("sink", sink)) throw new TypeError("sink is empty");
+    this.#openResult.effects.push(create(EffectSchema, { sink, payload: encodeJson("payload", payload) }));
   }
 
   /** Sends a message to a workflow in the same table, exactly once and in order. */
@@ -119,37 +134,39 @@ export class Step<State> {
     input: InputOf<W, M>,
     { delayMs = 0 } = {},
   ): void {
-    if (!(delayMs >= 0 && delayMs <= Number.MAX_SAFE_INTEGER))
-      throw new RangeError(`delayMs ${delayMs} is negative or too large`);
-    this.#result.effects.push(
+    this.#openResult.effects.push(
       create(EffectSchema, {
-        workflowType: workflow.name,
-        workflowId: id,
-        method,
-        payload: encodeJson(input),
-        delayMs: BigInt(Math.ceil(delayMs)),
+        ...checkStrings({ workflowType: workflow.name, workflowId: id, method }),
+        payload: encodeJson("input", input),
+        delayMs: BigInt(checkDelay(delayMs)),
       }),
     );
   }
 
   /** Sets or moves the timer with a name. It invokes method at a time, or after a delay in milliseconds. */
   setTimer(name: string, due: Date | number, method: string, input?: unknown): void {
+    checkStrings({ name, method });
+    const delayMs = due instanceof Date ? due.getTime() - this.time.getTime() : due;
+    if (!(typeof delayMs === "number" && Math.abs(delayMs) <= MAX_DELAY_MS))
+      throw new RangeError(`timer "${name}" has the due time ${due}; the limit is 100 years from the step's time`);
     const dueTime =
       due instanceof Date ? BigInt(due.getTime()) * 1000n : this.#task.time + BigInt(Math.ceil(due * 1000));
-    this.#result.timers.push(create(TimerChangeSchema, { name, dueTime, method, input: encodeJson(input) }));
+    this.#openResult.timers.push(
+      create(TimerChangeSchema, { name, dueTime, method, input: encodeJson("input", input) }),
+    );
   }
 
   cancelTimer(name: string): void {
-    this.#result.timers.push(create(TimerChangeSchema, { name, cancel: true }));
+    this.#openResult.timers.push(create(TimerChangeSchema, { name: checkString("name", name), cancel: true }));
   }
 
   /** Keeps the state, discards the timers and the inbox, and refuses later changes. */
   completeWorkflow(): void {
-    this.#result.disposition = Disposition.COMPLETE;
+    this.#openResult.disposition = Disposition.COMPLETE;
   }
 
   /** Deletes the state and the timers. A later message creates the workflow again. */
   deleteWorkflow(): void {
-    this.#result.disposition = Disposition.DELETE;
+    this.#openResult.disposition = Disposition.DELETE;
   }
 }

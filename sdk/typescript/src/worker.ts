@@ -4,9 +4,10 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { type ConnectionOptions, getEndpoints } from "./connection.js";
-import { formatError } from "./encoding.js";
+import { checkInteger, checkString, formatError } from "./encoding.js";
 import { Executor, type Registry } from "./executor.js";
 import { type NodeBatch, type Registration, RegistrationSchema } from "./gen/keelson/v1/worker_pb.js";
+import { getDefaults } from "./state.js";
 import { RegistrationError, Stream } from "./stream.js";
 import type { AnyWorkflow, Sink } from "./workflow.js";
 
@@ -33,6 +34,20 @@ export async function runWorker(options: WorkerOptions): Promise<void> {
   await new Worker(options).run();
 }
 
+function checkWorkflow({
+  name,
+  createState,
+  handlerTimeoutMs = 0,
+  maxAttempts = 0,
+  residentIds = [],
+}: AnyWorkflow): void {
+  checkString("name", name);
+  getDefaults(createState);
+  checkInteger("handlerTimeoutMs", handlerTimeoutMs, 0n, 2n ** 32n - 1n);
+  checkInteger("maxAttempts", maxAttempts, 0n, 2n ** 32n - 1n);
+  for (const residentId of residentIds) checkString("residentIds", residentId);
+}
+
 class Worker {
   readonly #registry: Registry;
   readonly #registration: Registration;
@@ -53,6 +68,7 @@ class Worker {
       sinks: new Map(Object.entries(sinks)),
     };
     if (this.#registry.workflows.size < workflows.length) throw new TypeError("two workflows have the same name");
+    for (const workflow of workflows) checkWorkflow(workflow);
     this.#registration = create(RegistrationSchema, {
       workerName: options.name ?? `${hostname()}-${randomUUID().slice(0, 8)}`,
       tables: options.tables,

@@ -21,7 +21,10 @@ export interface Resident<State> {
 export interface Workflow<State, Methods extends Handlers<State> = Handlers<State>> {
   /** The workflow type. */
   name: string;
-  /** Returns the state of a new workflow. State, inputs and outputs are JSON. */
+  /**
+   * Returns the state of a new workflow, and so the default of each field that a stored state lacks. It runs for every
+   * step. List optional fields too, as undefined. State, inputs and outputs are JSON.
+   */
   createState: () => State;
   methods: Methods;
   /** The node fences a handler after this time. The default is 30,000. */

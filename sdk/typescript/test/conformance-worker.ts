@@ -117,6 +117,28 @@ const resident = defineWorkflow({
   },
 });
 
+const values = defineWorkflow({
+  name: "conformance_values",
+  createState: () => ({ cents: 0, owner: { name: "", visits: 0 }, parcels: [] as { id: string; visits: number }[] }),
+  methods: {
+    visit(step, input: { cents: number; name?: string }) {
+      const { cents, owner, parcels } = step.state;
+      for (const parcel of parcels) parcel.visits++;
+      step.state = {
+        cents: cents + input.cents,
+        owner: { name: input.name ?? owner.name, visits: owner.visits + 1 },
+        parcels,
+      };
+    },
+    store_lossy_value(step) {
+      Object.assign(step.state.owner, { name: new Set(["lost"]) });
+    },
+    schedule(step, year: number) {
+      step.setTimer("due", new Date(Date.UTC(year, 0)), "visit", { cents: 1 });
+    },
+  },
+});
+
 function recordDelivery({ workflowId, idempotencyKey, payload }: SinkEffect<string>): void {
   if (existsSync(join(directory, "sink-down"))) throw new Error("the sink is down");
   recordEvent("delivered", workflowId, idempotencyKey, payload);
@@ -127,7 +149,7 @@ process.once("SIGTERM", () => shutdown.abort());
 await runWorker({
   endpoints,
   name,
-  workflows: [conformance, resident],
+  workflows: [conformance, resident, values],
   sinks: { conformance: recordDelivery },
   signal: shutdown.signal,
 });

@@ -1,0 +1,125 @@
+// JSON without silent loss: wherever JSON.stringify or JSON.parse would drop or alter a value, these functions throw.
+
+const encoder = new TextEncoder();
+const decoder = new TextDecoder("utf-8", { fatal: true });
+
+export type JsonObject = Record<string, unknown>;
+
+export function isPlainObject(value: unknown): value is JsonObject {
+  if (typeof value !== "object" || value === null) return false;
+  const prototype = Object.getPrototypeOf(value);
+  // Test runners load code into several realms, and each has its own Object.prototype.
+  return prototype === Object.prototype || prototype === null || Object.getPrototypeOf(prototype) === null;
+}
+
+/** A part of a value that JSON cannot represent. */
+interface Loss {
+  path: string;
+  description: string;
+}
+
+const MAX_DEPTH = 1000;
+
+function findLoss(value: unknown, allowsToJson: boolean, depth: number): Loss | undefined {
+  let description: string | undefined;
+  if (typeof value === "string") {
+    if (!value.isWellFormed()) description = "a string with an unpaired surrogate";
+  } else if (typeof value === "number") {
+    if (!Number.isFinite(value)) description = String(value);
+  } else if (typeof value !== "object") {
+    if (typeof value !== "boolean") description = value === undefined ? "undefined" : `a ${typeof value}`;
+  } else if (depth === MAX_DEPTH) {
+    throw new TypeError(`the value is circular, or has more than ${MAX_DEPTH} levels`);
+  } else if (value !== null) {
+    return findLossInObject(value, allowsToJson, depth + 1);
+  }
+  return description === undefined ? undefined : { path: "", description };
+}
+
+function findLossInObject(value: object, allowsToJson: boolean, depth: number): Loss | undefined {
+  if (Array.isArray(value)) {
+    for (let index = 0; index < value.length; index++) {
+      const loss = findLoss(value[index], allowsToJson, depth);
+      if (loss) return { ...loss, path: `[${index}]${loss.path}` };
+    }
+    return undefined;
+  }
+  if (allowsToJson && "toJSON" in value && typeof value.toJSON === "function") {
+    if (value instanceof Date && Number.isNaN(value.getTime())) return { path: "", description: "an invalid Date" };
+    return findLoss(value.toJSON(), allowsToJson, depth);
+  }
+  if (!isPlainObject(value)) return { path: "", description: `an instance of ${value.constructor?.name}` };
+  for (const name in value) {
+    // An absent field also reads as undefined.
+    if (value[name] === undefined) continue;
+    const loss = findLoss(name, false, 0) ?? findLoss(value[name], allowsToJson, depth);
+    if (loss) return { ...loss, path: `.${name}${loss.path}` };
+  }
+  return undefined;
+}
+
+/** Throws unless JSON restores value. With allowsToJson, an object may choose another form through its toJSON method. */
+export function checkJson(role: string, value: unknown, allowsToJson: boolean): void {
+  const loss = findLoss(value, allowsToJson, 0);
+  if (loss) throw new TypeError(`${role}${loss.path} is ${loss.description}, which JSON does not preserve`);
+}
+
+/** Encodes undefined as no bytes. role names the value in an error. */
+export function encodeJson(role: string, value: unknown): Uint8Array {
+  if (value !== undefined) checkJson(role, value, true);
+  return encoder.encode(JSON.stringify(value));
+}
+
+/** Matches at the start of a number that has 16 digits or an exponent of 3, and also in some strings. */
+const LARGE_NUMBER = /(?:^|[\s:,[])-?(?:\d{16}|[\d.]+[eE]\+?\d{3})/;
+const TOKEN = /"[^"\\]*(?:\\.[^"\\]*)*"(\s*:)?|-?\d[\d.eE+-]*|[{}]/g;
+
+function checkNumbers(role: string, text: string): void {
+  for (const [token] of text.matchAll(TOKEN)) {
+    if (!/^[-\d]/.test(token)) continue;
+    const number = Number(token);
+    const isRounded = /^-?\d+$/.test(token) && !Number.isSafeInteger(number) && String(number) !== token;
+    if (!Number.isFinite(number) || isRounded)
+      throw new RangeError(`${role} has the number ${token}, which JavaScript rounds to ${number}; use a string`);
+  }
+}
+
+function checkFieldNames(role: string, text: string): void {
+  const openObjects: Set<string>[] = [];
+  for (const [token, colon] of text.matchAll(TOKEN)) {
+    if (token === "{") openObjects.push(new Set());
+    if (token === "}") openObjects.pop();
+    if (!colon) continue;
+    const name = token.includes("\\") ? JSON.parse(token.slice(0, -colon.length)) : token.slice(1, -1 - colon.length);
+    if (openObjects.at(-1)?.has(name)) throw new SyntaxError(`${role} has the duplicate field ${JSON.stringify(name)}`);
+    openObjects.at(-1)?.add(name);
+  }
+}
+
+export function decodeText(role: string, bytes: Uint8Array): string {
+  try {
+    return decoder.decode(bytes);
+  } catch (cause) {
+    throw new TypeError(`${role} has invalid UTF-8`, { cause });
+  }
+}
+
+export function parseJson(role: string, text: string): unknown {
+  const value = JSON.parse(text);
+  if (LARGE_NUMBER.test(text)) checkNumbers(role, text);
+  return value;
+}
+
+/** Decodes no bytes as undefined. The caller asserts the type. */
+export function decodeJson<T>(role: string, bytes: Uint8Array): T {
+  return (bytes.length > 0 ? parseJson(role, decodeText(role, bytes)) : undefined) as T;
+}
+
+/** Is decodeJson for text that a person may have written. */
+export function decodeInput<T>(bytes: Uint8Array): T {
+  if (bytes.length === 0) return undefined as T;
+  const text = decodeText("input", bytes);
+  const value = parseJson("input", text);
+  if (text.includes(",")) checkFieldNames("input", text);
+  return value as T;
+}

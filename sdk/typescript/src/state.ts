@@ -1,0 +1,172 @@
+import { checkJson, decodeText, isPlainObject, type JsonObject, parseJson } from "./json.js";
+
+/**
+ * Lists the fields of createState that a handler has removed, as JSON Pointers. Without it they would look like new
+ * fields, and get their defaults again. Handlers do not see it.
+ */
+const REMOVED_FIELDS = "$removed";
+
+const encoder = new TextEncoder();
+
+/** Returns a checked result of createState, which callers must not modify: createState may return a shared object. */
+export function getDefaults(createState: () => unknown): unknown {
+  const defaults = createState();
+  if (defaults !== undefined) checkJson("createState()", defaults, false);
+  return defaults;
+}
+
+function appendToPointer(pointer: string, name: string): string {
+  return `${pointer}/${name.replaceAll("~", "~0").replaceAll("/", "~1")}`;
+}
+
+function getField(object: JsonObject, name: string): unknown {
+  return Object.hasOwn(object, name) ? object[name] : undefined;
+}
+
+/** Unlike an assignment, it also works for the name "__proto__". */
+function setField(object: JsonObject, name: string, value: unknown): void {
+  Object.defineProperty(object, name, { value, enumerable: true, writable: true, configurable: true });
+}
+
+function isAbsent(root: unknown, pointer: string): boolean {
+  let current = root;
+  for (const name of pointer.split("/").slice(1)) {
+    if (!isPlainObject(current)) return false;
+    current = getField(current, name.replaceAll("~1", "/").replaceAll("~0", "~"));
+  }
+  return current === undefined;
+}
+
+/** Calls visit for each field of defaults that value lacks, in nested objects too. */
+function visitMissingFields(
+  value: unknown,
+  defaults: unknown,
+  getPointer: () => string,
+  visit: (pointer: string, owner: JsonObject, name: string, defaultValue: unknown) => void,
+): void {
+  if (!isPlainObject(value) || !isPlainObject(defaults)) return;
+  for (const name in defaults) {
+    const field = getField(value, name);
+    if (field === undefined && defaults[name] !== undefined)
+      visit(appendToPointer(getPointer(), name), value, name, defaults[name]);
+    else if (typeof field === "object")
+      visitMissingFields(field, defaults[name], () => appendToPointer(getPointer(), name), visit);
+  }
+}
+
+/** An object of the state before the step, at a path where createState has an object with fields. */
+interface DeclaredObject {
+  path: string[];
+  object: JsonObject;
+  defaults: JsonObject;
+}
+
+function hasAllFields(object: JsonObject, defaults: JsonObject): boolean {
+  return Object.keys(defaults).every((name) => defaults[name] === undefined || Object.hasOwn(object, name));
+}
+
+/** Appends the objects that have a field which createState does not declare. */
+function findUnknownFields(object: unknown, defaults: unknown, path: string[], found: DeclaredObject[]): void {
+  if (!isPlainObject(object) || !isPlainObject(defaults)) return;
+  // An empty object is a dictionary, whose keys are data.
+  if (Object.keys(defaults).length === 0) return;
+  let hasUnknownField = false;
+  for (const name in object) {
+    if (!Object.hasOwn(defaults, name)) hasUnknownField = true;
+    else if (typeof object[name] === "object") findUnknownFields(object[name], defaults[name], [...path, name], found);
+  }
+  // An object that lacks a declared field is another variant of a union.
+  if (hasUnknownField && (path.length === 0 || hasAllFields(object, defaults))) found.push({ path, object, defaults });
+}
+
+/** The state that a step begins with. */
+export class StoredState<State> {
+  readonly value: State;
+  readonly #defaults: unknown;
+  readonly #removedPointers: string[] = [];
+  readonly #objectsWithUnknownFields: DeclaredObject[] = [];
+  /** The JSON of value before the step. */
+  readonly #text: string | undefined;
+  /** Whether value has parts that came from createState, and are not stored. */
+  #hasUnstoredDefaults = false;
+
+  constructor(stored: Uint8Array, createState: () => State) {
+    this.#defaults = getDefaults(createState);
+    if (stored.length === 0) {
+      this.#text = JSON.stringify(this.#defaults);
+      this.value = this.#text === undefined ? (undefined as State) : JSON.parse(this.#text);
+      this.#hasUnstoredDefaults = true;
+      return;
+    }
+    this.#text = decodeText("state", stored);
+    const value = parseJson("state", this.#text);
+    if (isPlainObject(value) && Array.isArray(value[REMOVED_FIELDS])) {
+      this.#removedPointers = value[REMOVED_FIELDS];
+      delete value[REMOVED_FIELDS];
+    }
+    visitMissingFields(
+      value,
+      this.#defaults,
+      () => "",
+      (pointer, owner, name, defaultValue) => {
+        if (this.#removedPointers.includes(pointer)) return;
+        setField(owner, name, JSON.parse(JSON.stringify(defaultValue)));
+        this.#hasUnstoredDefaults = true;
+      },
+    );
+    findUnknownFields(value, this.#defaults, [], this.#objectsWithUnknownFields);
+    if (this.#hasUnstoredDefaults || this.#removedPointers.length > 0) this.#text = JSON.stringify(value);
+    this.value = value as State;
+  }
+
+  /**
+   * Returns the bytes to store, or undefined if the stored state stays. A step with other changes also stores the
+   * defaults that it saw, because createState may return other values next time.
+   */
+  encodeChange(state: State, hasOtherChanges: boolean): Uint8Array | undefined {
+    if (state === undefined && this.#text === undefined) return undefined;
+    checkJson("state", state, false);
+    if (isPlainObject(state) && Object.hasOwn(state, REMOVED_FIELDS))
+      throw new TypeError(`state has the field "${REMOVED_FIELDS}", which is reserved`);
+    const complete = this.#objectsWithUnknownFields.reduce(restoreUnknownFields, state);
+    const text = JSON.stringify(complete);
+    if (!(hasOtherChanges && this.#hasUnstoredDefaults) && this.#isUnchanged(text)) return undefined;
+    const removedPointers = new Set(this.#removedPointers.filter((pointer) => isAbsent(complete, pointer)));
+    visitMissingFields(
+      complete,
+      this.#defaults,
+      () => "",
+      (pointer) => removedPointers.add(pointer),
+    );
+    if (removedPointers.size === 0) return encoder.encode(text);
+    return encoder.encode(JSON.stringify({ ...(complete as JsonObject), [REMOVED_FIELDS]: [...removedPointers] }));
+  }
+
+  #isUnchanged(text: string): boolean {
+    if (text === this.#text) return true;
+    // Another SDK may have stored the same value with other escapes, spaces or number formats.
+    return (
+      this.#text !== undefined &&
+      /[\\\s]|\d[.eE]|"\d+":/.test(this.#text) &&
+      text === JSON.stringify(JSON.parse(this.#text))
+    );
+  }
+}
+
+/**
+ * Returns root with the unknown fields of an object that the handler has replaced. Code that builds a new object cannot
+ * copy the fields that only newer code knows. It modifies nothing, because the handler may still use its objects.
+ */
+function restoreUnknownFields(root: unknown, { path, object, defaults }: DeclaredObject): unknown {
+  const restoreAt = (current: unknown, depth: number): unknown => {
+    if (!isPlainObject(current)) return current;
+    const name = path[depth];
+    if (name !== undefined) return { ...current, [name]: restoreAt(getField(current, name), depth + 1) };
+    if (current === object || (depth > 0 && !hasAllFields(current, defaults))) return current;
+    const unknownFields = Object.entries(object).filter(
+      ([field]) => !Object.hasOwn(defaults, field) && !Object.hasOwn(current, field),
+    );
+    return { ...current, ...Object.fromEntries(unknownFields) };
+  };
+  return restoreAt(root, 0);
+}

@@ -1,0 +1,163 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { TaskSchema } from "../src/gen/keelson/v1/worker_pb.js";
+import { Client, declareWorkflow, runWorker } from "../src/index.js";
+import { Step } from "../src/step.js";
+
+/** Runs one step, and returns the state that it stores. */
+async function runStep<State>(
+  stored: string | undefined,
+  createState: () => State,
+  handler: (step: Step<State>) => unknown,
+): Promise<string | undefined> {
+  const task = create(TaskSchema, { state: new TextEncoder().encode(stored), time: BigInt(Date.now()) * 1000n });
+  const { state } = await Step.execute(task, createState, () => assert.fail(), new AbortController().signal, handler);
+  return state && new TextDecoder().decode(state);
+}
+
+test("a value that JSON does not preserve fails the step", async () => {
+  class Money {
+    cents = 1;
+  }
+  const circular: unknown[] = [];
+  circular.push(circular);
+  const lossyValues = [new Map([[1, 2]]), new Set([1]), new Money(), Number.NaN, Infinity, 1n, [undefined], Array(1)];
+  for (const value of [...lossyValues, () => 1, Symbol(), "\ud800", { "\ud800": 1 }, new Date(Number.NaN), circular]) {
+    for (const handler of [
+      (step: Step<object>) => void Object.assign(step.state, { nested: [{ value }] }),
+      (step: Step<object>) => step.emit("sink", { nested: [{ value }] }),
+      (step: Step<object>) => step.setTimer("timer", 1, "method", { nested: [{ value }] }),
+      () => ({ nested: [{ value }] }),
+    ])
+      await assert.rejects(
+        runStep(undefined, () => ({}), handler),
+        /nested\[0\]\.value.* JSON does not preserve|circular/s,
+      );
+  }
+});
+
+test("a Date is a valid payload, but not a valid state", async () => {
+  await runStep(
+    "{}",
+    () => ({}),
+    (step) => step.emit("sink", new Date()),
+  );
+  await assert.rejects(
+    runStep(
+      "{}",
+      () => ({}),
+      (step) => Object.assign(step.state, { due: new Date() }),
+    ),
+    /state\.due is an instance of Date/,
+  );
+});
+
+test("a worker refuses a lossy createState at registration", async () => {
+  const workflows = [{ name: "lossy", createState: () => ({ seen: new Set() }), methods: {} }];
+  await assert.rejects(
+    runWorker({ endpoints: ["127.0.0.1:0"], workflows, signal: AbortSignal.abort() }),
+    /createState\(\)\.seen/,
+  );
+});
+
+test("a new field gets its default, and a removed one stays removed", async () => {
+  const createState = () => ({ count: 0, stock: { apples: 1 } as Record<string, number>, duty: 7 });
+  const removed = await runStep(
+    '{"count":1,"stock":{"apples":3}}',
+    createState,
+    (step) => delete step.state.stock.apples,
+  );
+  assert.equal(removed, '{"count":1,"stock":{},"duty":7,"$removed":["/stock/apples"]}');
+  assert.equal(
+    await runStep(removed, createState, (step) => assert.deepEqual(step.state, { count: 1, stock: {}, duty: 7 })),
+    undefined,
+  );
+  const byOlderCode = await runStep(
+    removed,
+    () => ({ count: 0 }),
+    (step) => step.state.count++,
+  );
+  assert.equal(byOlderCode, removed?.replace("1", "2"));
+  const restored = await runStep(removed, createState, (step) => Object.assign(step.state.stock, { apples: 2 }));
+  assert.equal(restored, '{"count":1,"stock":{"apples":2},"duty":7}');
+});
+
+test("unknown fields survive a replacement, but not a deletion", async () => {
+  type State = { count: number; phase: { draft: string } | { sent: true }; note?: string; added?: number };
+  const createState = (): State => ({ count: 0, phase: { draft: "" }, note: undefined });
+  const stored = '{"count":1,"phase":{"draft":"a","added":1},"note":"n","added":2}';
+  for (const [handler, expected] of [
+    [(step) => Object.assign(step, { state: createState() }), '{"count":0,"phase":{"draft":"","added":1},"added":2}'],
+    [(step) => delete step.state.added, '{"count":1,"phase":{"draft":"a","added":1},"note":"n"}'],
+    [
+      (step) => Object.assign(step.state, { phase: { sent: true } }),
+      '{"count":1,"phase":{"sent":true},"note":"n","added":2,"$removed":["/phase/draft"]}',
+    ],
+  ] satisfies [(step: Step<State>) => unknown, string][])
+    assert.equal(await runStep(stored, createState, (step) => void handler(step)), expected);
+});
+
+test("workflows do not share the result of createState", async () => {
+  const shared = { log: [] as string[] };
+  for (const stored of [undefined, "{}", undefined])
+    assert.equal(
+      await runStep(
+        stored,
+        () => shared,
+        (step) => step.state.log.push("a"),
+      ),
+      '{"log":["a"]}',
+    );
+});
+
+test("a step stores the defaults that its effects may depend on", async () => {
+  const createState = () => ({ reference: "random" });
+  assert.equal(
+    await runStep(undefined, createState, (step) => step.emit("sink", step.state)),
+    '{"reference":"random"}',
+  );
+  assert.equal(await runStep(undefined, createState, () => {}), undefined);
+});
+
+test("another encoding of the same state is no change", async () => {
+  assert.equal(
+    await runStep(
+      '{"text":"\\u003c", "ratio":1.0}',
+      () => ({}),
+      () => {},
+    ),
+    undefined,
+  );
+});
+
+test("a change after the handler has returned is an error", async () => {
+  let leaked: Step<object> | undefined;
+  await runStep(
+    undefined,
+    () => ({}),
+    (step) => {
+      leaked = step;
+    },
+  );
+  assert.throws(() => leaked?.emit("sink", 1), /has ended/);
+});
+
+test("the client refuses arguments that protobuf would alter", async () => {
+  const client = new Client({ endpoints: ["127.0.0.1:0"], timeoutMs: 100 });
+  const workflow = declareWorkflow<{ run(input: unknown): void }>("type");
+  await assert.rejects(client.put("key\ud800", "", ""), /partitionKey .* unpaired surrogate/);
+  await assert.rejects(client.put("key", "", "\ud800"), /value .* unpaired surrogate/);
+  await assert.rejects(client.delete("key", undefined as never), /sortKey has type undefined/);
+  await assert.rejects(client.put("key", "", undefined as never), /value has type undefined/);
+  await assert.rejects(
+    client.put("key", "", "", { conditions: [{ sortKey: "", version: undefined as never }] }),
+    /version is undefined/,
+  );
+  await assert.rejects(client.increment("key", "", 2 ** 53), /delta is 9007199254740992/);
+  await assert.rejects(client.increment("key", "", 2n ** 63n), /delta is 9223372036854775808/);
+  await assert.rejects(client.scan("key", { limit: Number.NaN }).next(), /limit is NaN/);
+  await assert.rejects(client.send(workflow, "id", "run", 1, { delayMs: Number.NaN }), /delayMs is NaN/);
+  await assert.rejects(client.call(workflow, "id", "run", new Map()), /input is an instance of Map/);
+  client.close();
+});

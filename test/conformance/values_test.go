@@ -1,0 +1,168 @@
+package conformance
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"reflect"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/dilworth-freight/keelson/client"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/workflow"
+)
+
+const valuesType = "conformance_values"
+
+type valuesState struct {
+	Cents int64 `json:"cents"`
+	Owner struct {
+		Name   string `json:"name"`
+		Visits int    `json:"visits"`
+	} `json:"owner"`
+	Parcels []struct {
+		ID     string `json:"id"`
+		Visits int    `json:"visits"`
+	} `json:"parcels"`
+}
+
+type visitInput struct {
+	Cents int64   `json:"cents"`
+	Name  *string `json:"name,omitempty"`
+}
+
+// newValuesType returns the Go version of the type in README.md.
+func newValuesType() *workflow.Type[valuesState] {
+	type step = workflow.Step[valuesState]
+	values := workflow.NewType[valuesState](valuesType)
+	visit := workflow.NewMethod[visitInput, struct{}](valuesType, "visit")
+	workflow.Handle(values, visit, func(step *step, input visitInput) (struct{}, error) {
+		step.State.Cents += input.Cents
+		step.State.Owner.Visits++
+		if input.Name != nil {
+			step.State.Owner.Name = *input.Name
+		}
+		for index := range step.State.Parcels {
+			step.State.Parcels[index].Visits++
+		}
+		return struct{}{}, nil
+	})
+	workflow.Handle(values, workflow.NewMethod[struct{}, struct{}](valuesType, "store_lossy_value"), func(step *step, _ struct{}) (struct{}, error) {
+		step.State.Owner.Name = "Z\xfcrich"
+		return struct{}{}, nil
+	})
+	workflow.Handle(values, workflow.NewMethod[int, struct{}](valuesType, "schedule"), func(step *step, year int) (struct{}, error) {
+		step.SetTimerAt("due", time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC), visit.With(visitInput{Cents: 1}))
+		return struct{}{}, nil
+	})
+	return values
+}
+
+var replaceState = workflow.NewMethod[[]byte, struct{}](valuesType, "replace_state")
+
+// startStateWriter runs a third worker, which stands for another version of the code: it stores any state.
+func (s suite) startStateWriter() {
+	raw := workflow.NewType[[]byte](valuesType)
+	workflow.Handle(raw, replaceState, func(step *workflow.Step[[]byte], state []byte) (struct{}, error) {
+		step.State = state
+		return struct{}{}, nil
+	})
+	worker := workflow.NewWorker(workflow.Config{Endpoints: s.cluster.ListEndpoints(), Logger: slog.New(slog.DiscardHandler)})
+	worker.Register(raw)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := worker.Run(s.Context()); err != nil {
+			s.Error(err)
+		}
+	})
+	s.Cleanup(running.Wait)
+	s.waitForWorkers(3)
+}
+
+func (s suite) callValues(workflowID, method, input string) error {
+	_, err := s.client.Call(context.Background(), client.Message{Type: valuesType, ID: workflowID, Method: method, Input: []byte(input)})
+	return err
+}
+
+func (s suite) mustCallValues(workflowID, method, input string) {
+	s.Helper()
+	if err := s.callValues(workflowID, method, input); err != nil {
+		s.Fatalf("call of %s with input %q: %v", method, input, err)
+	}
+}
+
+func (s suite) expectRefusal(workflowID, method, input, expectedText string) {
+	s.Helper()
+	if err := s.callValues(workflowID, method, input); !errors.Is(err, client.ErrHandlerFailed) || !strings.Contains(err.Error(), expectedText) {
+		s.Errorf("call of %s with input %q returned %v, expected a handler error with %q", method, input, err, expectedText)
+	}
+}
+
+func (s suite) expectState(workflowID, expected string) {
+	s.Helper()
+	parseJSON := func(text string) (value any) {
+		decoder := json.NewDecoder(strings.NewReader(text))
+		decoder.UseNumber()
+		if err := decoder.Decode(&value); err != nil {
+			s.Fatalf("state %q: %v", text, err)
+		}
+		return value
+	}
+	stored := s.waitForDescription(valuesType, workflowID, func(*keelsonv1.DescribeResponse) bool { return true }).State
+	if !reflect.DeepEqual(parseJSON(string(stored)), parseJSON(expected)) {
+		s.Fatalf("the state is %s, expected %s", stored, expected)
+	}
+}
+
+func checkUnknownFields(s suite, workflowID string) {
+	const template = `{"cents":N,"duty_billed":true,"owner":{"name":"ada","visits":N,"tags":["a",{"b":null}]},
+		"parcels":[{"id":"p1","visits":N,"duty_billed":true},{"id":"p2","visits":N}]}`
+	s.mustCallValues(workflowID, "replace_state", strings.ReplaceAll(template, "N", "1"))
+	s.mustCallValues(workflowID, "visit", `{"cents":1}`)
+	s.expectState(workflowID, strings.ReplaceAll(template, "N", "2"))
+
+	// An SDK whose numbers cannot hold this one must fail the step.
+	large := `{"cents":N,"owner":{"name":"","visits":N},"parcels":[],"account":9007199254740993}`
+	s.mustCallValues(workflowID, "replace_state", strings.ReplaceAll(large, "N", "1"))
+	expectedCount := "2"
+	if err := s.callValues(workflowID, "visit", `{"cents":1}`); errors.Is(err, client.ErrHandlerFailed) {
+		expectedCount = "1"
+	}
+	s.expectState(workflowID, strings.ReplaceAll(large, "N", expectedCount))
+}
+
+func checkDefaults(s suite, workflowID string) {
+	s.mustCallValues(workflowID, "replace_state", `{"owner":{"name":"ada"},"parcels":[]}`)
+	s.mustCallValues(workflowID, "visit", `{"cents":5}`)
+	s.expectState(workflowID, `{"cents":5,"owner":{"name":"ada","visits":1},"parcels":[]}`)
+}
+
+func checkInputs(s suite, workflowID string) {
+	s.mustCallValues(workflowID, "replace_state", `{"parcels":[]}`)
+	s.mustCallValues(workflowID, "visit", "\ufeff"+`{"cents":5,"name":"Zürich"}`)
+	for input, expectedText := range map[string]string{
+		``: "empty", `null`: "null", `{"amount_cents":500}`: "cents", `{"cents":1,"cents":2}`: "duplicate", `{"cents":1e999}`: "1e999",
+		`{"cents":1,"name":"\ud800"}`: "surrogate", "{\"cents\":1,\"name\":\"Z\xfcrich\"}": "UTF-8",
+	} {
+		s.expectRefusal(workflowID, "visit", input, expectedText)
+	}
+	s.expectState(workflowID, `{"cents":5,"owner":{"name":"Zürich","visits":1},"parcels":[]}`)
+}
+
+func checkLossyState(s suite, workflowID string) {
+	s.expectRefusal(workflowID, "store_lossy_value", "", "name")
+}
+
+func checkTimerRange(s suite, workflowID string) {
+	for _, year := range []string{"9999", "270000", "300000", "-270000"} {
+		s.expectRefusal(workflowID, "schedule", year, "100 years")
+	}
+	s.mustCallValues(workflowID, "schedule", "2100")
+	timers := s.waitForDescription(valuesType, workflowID, func(*keelsonv1.DescribeResponse) bool { return true }).Timers
+	if expected := time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC); len(timers) != 1 || !timers[0].Time.AsTime().Equal(expected) {
+		s.Fatalf("the timers are %v, expected one at %v", timers, expected)
+	}
+}
