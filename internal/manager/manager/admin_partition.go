@@ -123,6 +123,9 @@ func (l *Leader) explainHealth(p *partitionState) (problem, remedy string) {
 		problem = fmt.Sprintf("A quorum needs %d of %d voters: %s.", quorum.CountMajority(len(voters)), len(voters), l.describeVoters(p))
 		down := slices.DeleteFunc(slices.Clone(voters), func(m member) bool { return l.isReachable(m) || l.isLost(m) })
 		if len(down) < missingCount {
+			if absent := l.describeAbsentStores(p); absent != "" {
+				return problem, absent + "If too many of its stores are lost for good, " + forceRecover + "."
+			}
 			return problem, "Too many of its stores are lost for a quorum to return; " + forceRecover + "."
 		}
 		return problem, fmt.Sprintf("Start %d of these nodes with their disks: %s. If they are gone for good, %s.",

@@ -83,7 +83,10 @@ func (c *fakeCluster) SendCommands(node id.Node, replicaCommands *wire.ReplicaCo
 		}
 		n.heartbeat.Generation = replicaCommands.Generation
 		if replicaCommands.InventoryId != 0 {
-			c.leader.HandleResponses(c.now, &wire.ReplicaResponses{NodeId: uint64(node), StoreId: replicaCommands.StoreId, InventoryId: replicaCommands.InventoryId, ReplicaResponses: n.listInventory()})
+			c.leader.HandleResponses(c.now, &wire.ReplicaResponses{
+				NodeId: uint64(node), StoreId: replicaCommands.StoreId, InventoryId: replicaCommands.InventoryId,
+				ReplicaResponses: n.listInventory(), QuarantinedStores: n.quarantinedStores,
+			})
 		}
 		for _, command := range replicaCommands.ReplicaCommands {
 			if c.dropsCommand != nil && c.dropsCommand(n, command) {

@@ -18,8 +18,9 @@ type fakeNode struct {
 	// A muted node neither gets commands nor sends heartbeats, and the detector does not notice.
 	isMuted bool
 	// A cut-off node exchanges nothing with other nodes.
-	isCutOff bool
-	replicas map[id.Partition]*fakeReplica
+	isCutOff          bool
+	replicas          map[id.Partition]*fakeReplica
+	quarantinedStores []*wire.QuarantinedStore
 }
 
 type fakeEntry struct {

@@ -21,7 +21,6 @@ func (c *fakeCluster) requestAdmission(heartbeat *wire.Heartbeat) wire.Admission
 func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	c := startCluster(t, 3, 3, 4, Options{})
 	n := c.nodes[0]
-	oldStore := n.heartbeat.StoreId
 	n.heartbeat.DurablePosition = 5000
 	c.runFor(3 * time.Second)
 	c.killNodes(n)
@@ -34,17 +33,15 @@ func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	c.holdsCopies = true
 	c.killNodes(n)
 	retired := proto.CloneOf(n.heartbeat)
-	c.wipeNode(n)
-	n.heartbeat.RetiredStores, n.heartbeat.DurablePosition = []uint64{oldStore}, 0
+	c.quarantineStore(n)
 	c.startNodes(n)
 	c.runFor(3 * time.Second)
 	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesActive, 4)
-	testutil.RequireValue(t, "the deletable store count during the copies", len(n.response.DeletableStores), 0)
+	testutil.RequireValue(t, "the deletable store count during the copies", len(n.response.ObsoleteStores), 0)
 	for _, r := range n.replicas {
 		r.isCopying = false
 	}
-	c.runUntilIdle()
-	testutil.RequireValue(t, "the deletable store count", len(n.response.DeletableStores), 1)
+	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(n.response.ObsoleteStores) == 1 })
 	testutil.RequireValue(t, "the admission of the retired store", c.requestAdmission(retired), wire.Admission_ADMISSION_STORE_RETIRED)
 }
 

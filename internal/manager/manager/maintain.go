@@ -221,23 +221,12 @@ func (l *Leader) listLoads(nodes []*placement.Node, members []member) []*placeme
 	return nodes
 }
 
-// deleteObsoleteReplicas requires a finalized primary. It forgets the replicas of unreachable nodes, which the next inventory
-// finds again.
-func (l *Leader) deleteObsoleteReplicas(p *partitionState) {
-	t := p.task
-	t.obsoleteReplicas = slices.DeleteFunc(t.obsoleteReplicas, func(m member) bool { return !l.isReachable(m) || slices.Contains(p.listMembers(), m) })
-	if len(t.obsoleteReplicas) == 0 || l.waitUntil(p, t.deleteTime+pollInterval) {
-		return
-	}
-	t.deleteTime = l.now
-	l.wakeAt(p, l.now+pollInterval)
-	for _, m := range t.obsoleteReplicas {
-		l.sendCommand(p, m, &wire.ReplicaCommand{
-			Type: wire.CommandType_COMMAND_TYPE_DELETE, Number: uint64(p.number),
-			Configuration: &wire.Configuration{
-				Number: uint64(p.number), NewVoters: encodeMembers(p.voters), PrimaryNodeId: uint64(p.primary),
-				Table: p.table.info, RecoveryCount: p.recoveryCount,
-			},
-		})
-	}
+func (l *Leader) sendDeleteCommand(p *partitionState, m member) {
+	l.sendCommand(p, m, &wire.ReplicaCommand{
+		Type: wire.CommandType_COMMAND_TYPE_DELETE, Number: uint64(p.number),
+		Configuration: &wire.Configuration{
+			Number: uint64(p.number), NewVoters: encodeMembers(p.voters), PrimaryNodeId: uint64(p.primary),
+			Table: p.table.info, RecoveryCount: p.recoveryCount,
+		},
+	})
 }

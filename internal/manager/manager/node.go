@@ -44,8 +44,12 @@ type node struct {
 	softwareVersion                         string
 	maxClusterVersion                       id.ClusterVersion
 	heartbeatTime, stoppingSince            time.Duration
-	// claim is a process that contradicts the record; see isClaimConfirmed.
-	claim claim
+	// claims are the processes that contradict the record; see decideClaim.
+	claims []*claim
+	// quarantinedStores are those of the current process that an inventory has described.
+	quarantinedStores []*quarantinedStore
+	// awaitsDownVoters is as in the heartbeat. mayExit is true once the stopping process has been told so.
+	awaitsDownVoters, mayExit bool
 	// respondToHandover answers the latest heartbeat of a stopping node.
 	respondToHandover HeartbeatResponder
 
@@ -227,7 +231,7 @@ func (l *Leader) isReachable(m member) bool {
 	return c.isReachable && c.store == m.store
 }
 
-// isLost reports whether the replica m can never return.
+// isLost reports whether the node of the replica m is removed or runs on another store. See also mayReturn.
 func (l *Leader) isLost(m member) bool {
 	c := &l.getNode(m.node).condition
 	return c.isRemoved || c.store != 0 && c.store != m.store

@@ -24,6 +24,7 @@ type partitionState struct {
 	// countedPrimary is the node whose PrimaryCount includes this partition: its primary, or the intended one.
 	countedPrimary *node
 	health         health
+	redundancy     redundancy
 	isDirty        bool
 	// These are true while the partition is in attemptWindow.waiting and in stallLimiter.waiting.
 	isWaiting, isStallWaiting bool
@@ -63,6 +64,7 @@ type task struct {
 	copyingVoters []member
 	// obsoleteReplicas lists replicas that the record no longer names.
 	obsoleteReplicas []member
+	cancelledLearner member
 	deleteTime       time.Duration
 	copy             copyProgress
 	// silentLearner is the node of a recent learner that the primary could not reach.
@@ -180,6 +182,7 @@ func (l *Leader) writeRecord(p *partitionState, next record) {
 
 // replaceRecord changes the record of p and everything that is derived from it.
 func (l *Leader) replaceRecord(p *partitionState, next record) {
+	p.redundancy = redundancy{}
 	if slices.Equal(p.voters, next.voters) && slices.Equal(p.pendingVoters, next.pendingVoters) &&
 		p.learner == next.learner && p.replaced == next.replaced {
 		p.record = next

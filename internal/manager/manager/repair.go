@@ -184,7 +184,8 @@ func (l *Leader) canStartCopy(p *partitionState) bool {
 
 // chooseRepairTarget returns the node for a replica of p that replaces the voter replaced, or nil.
 func (l *Leader) chooseRepairTarget(p *partitionState, replaced member, copyLimit int) *placement.Node {
-	var kept, excluded []*placement.Node
+	var kept []*placement.Node
+	excluded := l.listUninspectedNodes(p)
 	for _, m := range p.voters {
 		if n := l.getNode(m.node); m != replaced && !l.isLost(m) {
 			kept = append(kept, &n.Node)
@@ -258,6 +259,7 @@ func (l *Leader) cancelLearner(p *partitionState) {
 		t.silentLearner = p.learner.node
 	}
 	t.obsoleteReplicas, t.copy, t.needsStatus, t.pollTime, t.status = append(t.obsoleteReplicas, p.learner), copyProgress{}, true, never, nil
+	t.cancelledLearner = p.learner
 	next.clearLearner()
 	l.writeRecord(p, next)
 }

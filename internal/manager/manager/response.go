@@ -23,6 +23,9 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 	n.record.Mark = max(n.record.Mark, replicaResponses.DurablePosition)
 	l.handleDropEvidence(n, replicaResponses.ReplicaResponses)
 	if replicaResponses.InventoryId != 0 {
+		if replicaResponses.InventoryId == n.inventory.requestID {
+			n.recordQuarantinedStores(replicaResponses.QuarantinedStores)
+		}
 		l.handleInventory(n, replicaResponses)
 		return
 	}
@@ -114,6 +117,9 @@ func (l *Leader) handlePrimaryResponse(p *partitionState, response *wire.Replica
 			if f.MatchIndex != 0 {
 				l.recordConsistency(p, decodeMember(f.Member), f.Consistent)
 			}
+		}
+		if response.Primary && response.Finalized {
+			l.recordRedundancy(p, response)
 		}
 	}
 }

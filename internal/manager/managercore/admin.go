@@ -33,10 +33,10 @@ type adminCall struct {
 	needsLeader bool
 }
 
-func (m *Member) handleAdmin(node id.Node, clusterID uint64, request *wire.AdminRequest) {
+func (m *Member) handleAdmin(node id.Node, incarnation, clusterID uint64, request *wire.AdminRequest) {
 	respond := func(response *wire.Response) {
 		response.Id = request.Id
-		m.sendToNode(node, &wire.ControlMessage{AdminResponse: response})
+		m.sendToNode(node, &wire.ControlMessage{Incarnation: incarnation, AdminResponse: response})
 	}
 	call := &adminCall{respond: respond, deadline: m.now + memberCallTimeout, needsLeader: true}
 	var err error

@@ -130,24 +130,30 @@ func (m *Member) HandleNodeDisconnect(now time.Duration, node id.Node) {
 func (m *Member) HandleControl(now time.Duration, message *wire.ControlMessage) {
 	m.now = now
 	node := id.Node(message.NodeId)
+	incarnation := message.GetSenderIncarnation()
 	if group := m.consensus.GetGroup(); group != nil && message.ClusterId != 0 && message.ClusterId != group.ClusterId {
 		// The answer tells the node which cluster it has reached.
-		m.sendToNode(node, &wire.ControlMessage{})
+		m.sendToNode(node, &wire.ControlMessage{Incarnation: incarnation})
 		return
 	}
 	// A rebuilt manager takes the highest version of any node.
 	m.consensus.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
-	m.detector.HandleContact(now, node)
-	switch {
-	case message.Heartbeat != nil:
+	if message.Heartbeat != nil {
 		m.handleHeartbeat(node, message.Heartbeat)
+	}
+	// A second process under the node's name must not hide the death of the admitted one, or answer for it.
+	isOtherProcess := m.isOtherProcess(node, incarnation)
+	if !isOtherProcess {
+		m.detector.HandleContact(now, node)
+	}
+	switch {
 	case message.Suspicion != nil:
 		m.detector.HandleSuspicion(now, message.Suspicion)
 	case message.MarkResponse != nil:
 		m.consensus.HandleMarkResponse(now, node, message.MarkResponse)
 	case message.AdminRequest != nil:
-		m.handleAdmin(node, message.ClusterId, message.AdminRequest)
-	case m.term == nil:
+		m.handleAdmin(node, incarnation, message.ClusterId, message.AdminRequest)
+	case m.term == nil || isOtherProcess:
 	case message.ReplicaResponses != nil:
 		m.term.leader.HandleResponses(now, message.ReplicaResponses)
 	case message.RoutingRequest != nil:
@@ -155,10 +161,34 @@ func (m *Member) HandleControl(now time.Duration, message *wire.ControlMessage) 
 	}
 }
 
+// isOtherProcess reports whether node is registered with another process than incarnation, which is 0 if it is unknown.
+func (m *Member) isOtherProcess(node id.Node, incarnation uint64) bool {
+	registered := m.getIncarnation(node)
+	return incarnation != 0 && registered != 0 && incarnation != registered
+}
+
+// getIncarnation returns the admitted process of node, or 0.
+func (m *Member) getIncarnation(node id.Node) uint64 {
+	switch {
+	case m.term != nil:
+		return m.term.leader.GetIncarnation(node)
+	case m.state != nil:
+		return m.state.GetIncarnation(node)
+	default:
+		return 0
+	}
+}
+
 func (m *Member) handleHeartbeat(node id.Node, heartbeat *wire.Heartbeat) {
 	m.consensus.ObserveNode(heartbeat.ClusterId, id.Generation(heartbeat.Generation))
 	if term := m.term; term != nil {
 		term.leader.HandleHeartbeat(m.now, heartbeat, func(response *wire.HeartbeatResponse) {
+			if response.Admission != wire.Admission_ADMISSION_ADMITTED {
+				// Without a relay and a routing table, the process contacts no other node.
+				assignment := &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses()}
+				m.sendToNode(node, &wire.ControlMessage{Incarnation: heartbeat.Incarnation, HeartbeatResponse: response, Assignment: assignment})
+				return
+			}
 			assignment := m.makeAssignment(term, node)
 			if !heartbeat.Active {
 				// The check of the node's disk needs its current peers.
@@ -166,12 +196,12 @@ func (m *Member) handleHeartbeat(node id.Node, heartbeat *wire.Heartbeat) {
 					assignment.Nodes = m.getNodes().sorted
 				}
 			}
-			m.sendToNode(node, &wire.ControlMessage{HeartbeatResponse: response, Assignment: assignment})
+			m.sendToNode(node, &wire.ControlMessage{Incarnation: heartbeat.Incarnation, HeartbeatResponse: response, Assignment: assignment})
 		})
 	} else if request := m.consensus.GetMarkRequest(); request != nil {
-		m.sendToNode(node, &wire.ControlMessage{MarkRequest: request})
+		m.sendToNode(node, &wire.ControlMessage{Incarnation: heartbeat.Incarnation, MarkRequest: request})
 	} else {
-		m.sendToNode(node, &wire.ControlMessage{Assignment: &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses()}})
+		m.sendToNode(node, &wire.ControlMessage{Incarnation: heartbeat.Incarnation, Assignment: &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses()}})
 	}
 }
 
@@ -207,6 +237,7 @@ func (m *Member) Flush(now time.Duration) time.Duration {
 func (m *Member) sendToNode(node id.Node, message *wire.ControlMessage) {
 	group := m.consensus.GetGroup()
 	message.ClusterId = group.GetClusterId()
+	message.Incarnation = cmp.Or(message.Incarnation, m.getIncarnation(node))
 	message.ClusterVersion = m.consensus.GetClusterVersion().EncodeField()
 	message.Manager = &wire.ManagerHeader{Address: m.config.Address, Generation: group.GetGeneration(), Marks: m.consensus.GetMarks()}
 	if m.term != nil {

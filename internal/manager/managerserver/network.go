@@ -17,12 +17,19 @@ type network struct {
 	mesh   *transport.Mesh
 	// addresses maps id.Node to string, for the goroutines that dial.
 	addresses sync.Map
+	processes processConnections
 	// unflushed belongs to the event loop.
-	unflushed []*transport.Link
+	unflushed []frameSender
+}
+
+// frameSender is a transport.Link or a transport.Conn.
+type frameSender interface {
+	Enqueue(frameType wire.FrameType, message transport.Message) bool
+	Flush()
 }
 
 func newNetwork(s *server, config transport.Config) *network {
-	n := &network{server: s}
+	n := &network{server: s, processes: processConnections{connections: map[uint64]*transport.Conn{}}}
 	n.mesh = transport.NewMesh(transport.MeshConfig{
 		Config: config, Resolve: n.lookupAddress, OnFrames: n.handleFrames, OnDisconnect: n.handleDisconnect,
 	})
@@ -45,18 +52,23 @@ func (n *network) SendToNode(node id.Node, address string, message *wire.Control
 	if link.GetConn() == nil {
 		n.addresses.Store(node, address)
 	}
-	link.Enqueue(wire.FrameType_FRAME_TYPE_CONTROL, message)
+	var sender frameSender = link
+	if conn := n.processes.findConnection(message.Incarnation); conn != nil {
+		sender = conn
+	}
+	sender.Enqueue(wire.FrameType_FRAME_TYPE_CONTROL, message)
 	if message.Probe {
-		link.Flush()
+		sender.Flush()
 	} else {
-		n.unflushed = append(n.unflushed, link)
+		n.unflushed = append(n.unflushed, sender)
 	}
 }
 
 func (n *network) flushLinks() {
-	for _, link := range n.unflushed {
-		link.Flush()
+	for _, sender := range n.unflushed {
+		sender.Flush()
 	}
+	clear(n.unflushed)
 	n.unflushed = n.unflushed[:0]
 }
 
@@ -82,14 +94,14 @@ func (n *network) serveConnection(conn *transport.Conn) {
 
 func (n *network) handleFrames(conn *transport.Conn, frames []transport.Frame) {
 	for _, frame := range frames {
-		if err := n.postFrame(frame); err != nil {
+		if err := n.postFrame(conn, frame); err != nil {
 			conn.CloseWithError(fmt.Errorf("%w: frame of type %v: %w", transport.ErrProtocol, frame.Type, err))
 			return
 		}
 	}
 }
 
-func (n *network) postFrame(frame transport.Frame) error {
+func (n *network) postFrame(conn *transport.Conn, frame transport.Frame) error {
 	s := n.server
 	switch frame.Type {
 	case wire.FrameType_FRAME_TYPE_CONSENSUS:
@@ -103,6 +115,7 @@ func (n *network) postFrame(frame transport.Frame) error {
 		if err := message.UnmarshalVT(frame.Payload); err != nil {
 			return err
 		}
+		n.processes.setConnection(message.GetSenderIncarnation(), conn)
 		queue := s.events
 		if message.ProbeResponse || message.Suspicion != nil {
 			queue = s.urgentEvents

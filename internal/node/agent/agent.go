@@ -24,6 +24,8 @@ type Identity struct {
 	SoftwareVersion      string
 	// ManagerAddresses lists addresses of manager members. The node learns the current list from any of them.
 	ManagerAddresses []string
+	// AwaitsDownVoters makes a stopping node on which a quorum depends wait for voters that are down.
+	AwaitsDownVoters bool
 
 	// ClusterID and Generation are the values of the last SaveCluster, or 0.
 	ClusterID  uint64
@@ -82,6 +84,7 @@ type Agent struct {
 	managers  managerList
 	heartbeat heartbeatState
 	admission admission
+	readiness readiness
 	watcher   *liveness.Watcher
 	routing   routingState
 	admin     adminState
@@ -176,6 +179,13 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 	if !a.acceptLeader(header, message.Assignment) {
 		return
 	}
+	if message.Incarnation != 0 && message.Incarnation != a.incarnation {
+		// The message is for another process of this name. It still tells an unknown process who the leader is.
+		if message.Assignment.GetHeartbeatRequested() {
+			a.handleAssignment(&wire.Assignment{ManagerAddresses: message.Assignment.ManagerAddresses, HeartbeatRequested: true})
+		}
+		return
+	}
 	if message.Assignment != nil {
 		a.handleAssignment(message.Assignment)
 	}
@@ -218,6 +228,7 @@ func (a *Agent) sendToNode(node id.Node, message *wire.ControlMessage) {
 }
 
 func (a *Agent) sendToManager(address string, message *wire.ControlMessage) {
+	message.Incarnation = a.incarnation
 	a.host.SendToManager(address, a.setSender(message))
 }
 
@@ -229,6 +240,7 @@ func (a *Agent) sendToLeader(message *wire.ControlMessage) {
 
 func (a *Agent) sendToAllManagers(message *wire.ControlMessage) {
 	a.setSender(message)
+	message.Incarnation = a.incarnation
 	for _, address := range a.ListManagerAddresses() {
 		a.host.SendToManager(address, message)
 	}

@@ -151,6 +151,9 @@ func (a *Agent) sendHeartbeat() {
 		Active: a.IsActive(), Stopping: a.heartbeat.stopping,
 		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Warnings: health.Warnings,
 	}
+	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
+	heartbeat.AwaitsReadiness = !a.readiness.isRestored
+	heartbeat.AwaitsDownVoters = a.identity.AwaitsDownVoters
 	for _, store := range a.identity.RetiredStores {
 		heartbeat.RetiredStores = append(heartbeat.RetiredStores, uint64(store))
 	}
@@ -176,7 +179,11 @@ func (a *Agent) handleHeartbeatResponse(response *wire.HeartbeatResponse, assign
 	}
 	a.handleAdmission(response, assignment)
 	a.heartbeat.handoverComplete = a.heartbeat.handoverComplete || a.heartbeat.stopping && response.HandoverComplete
-	for _, store := range response.DeletableStores {
+	a.updateReadiness(response)
+	if response.Sequence != uint64(a.heartbeat.count) {
+		return // The partitions may have lost replicas since.
+	}
+	for _, store := range response.ObsoleteStores {
 		if index := slices.Index(a.identity.RetiredStores, id.Store(store)); index >= 0 {
 			a.identity.RetiredStores = slices.Delete(a.identity.RetiredStores, index, index+1)
 			a.host.DeleteRetiredStore(id.Store(store))

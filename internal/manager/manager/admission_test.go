@@ -1,0 +1,191 @@
+package manager
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// fakeDirectory is the data directory of a fakeNode that is down.
+type fakeDirectory struct {
+	heartbeat *wire.Heartbeat
+	replicas  map[id.Partition]*fakeReplica
+}
+
+// unmountDirectory kills n, leaves it an empty directory, and returns the previous one.
+func (c *fakeCluster) unmountDirectory(n *fakeNode) fakeDirectory {
+	c.killNodes(n)
+	directory := fakeDirectory{proto.CloneOf(n.heartbeat), maps.Clone(n.replicas)}
+	c.wipeNode(n)
+	n.heartbeat.RecoveredPosition = 0
+	n.heartbeat.DurablePosition = 0
+	return directory
+}
+
+// restartOnDirectory restarts n on directory, and returns the previous one.
+func (c *fakeCluster) restartOnDirectory(n *fakeNode, directory fakeDirectory) fakeDirectory {
+	previous := c.unmountDirectory(n)
+	n.heartbeat = directory.heartbeat
+	n.replicas = directory.replicas
+	c.startNodes(n)
+	return previous
+}
+
+// quarantineStore gives n a new store in the same directory.
+func (c *fakeCluster) quarantineStore(n *fakeNode) {
+	store := &wire.QuarantinedStore{StoreId: n.heartbeat.StoreId, Replicas: n.listInventory()}
+	c.unmountDirectory(n)
+	n.heartbeat.RetiredStores = append(n.heartbeat.RetiredStores, store.StoreId)
+	n.quarantinedStores = append(n.quarantinedStores, store)
+}
+
+// cloneProcess returns the heartbeat of a new process on another machine, with a copy of the directory of n.
+func (c *fakeCluster) cloneProcess(n *fakeNode) *wire.Heartbeat {
+	clone := proto.CloneOf(n.heartbeat)
+	clone.Address = "clone:7410"
+	clone.Incarnation = c.random.Uint64()
+	clone.Active = false
+	clone.RecoveredPosition = clone.DurablePosition
+	return clone
+}
+
+// awaitVerdict repeats heartbeat until it is no longer pending, for at most timeout.
+func (c *fakeCluster) awaitVerdict(heartbeat *wire.Heartbeat, timeout time.Duration) wire.Admission {
+	for end := c.now + timeout; c.now < end; c.runFor(100 * time.Millisecond) {
+		if admission := c.requestAdmission(heartbeat); admission != wire.Admission_ADMISSION_PENDING {
+			return admission
+		}
+	}
+	return wire.Admission_ADMISSION_PENDING
+}
+
+func TestCopyOfRunningNodeIsRefused(t *testing.T) {
+	for _, writtenBytes := range []uint64{0, 4096} {
+		c := startCluster(t, 3, 3, 4, Options{})
+		clone, before := c.cloneProcess(c.nodes[0]), c.getStatus().ReconfigurationsTotal
+		c.nodes[0].heartbeat.DurablePosition += writtenBytes
+		c.runFor(2 * time.Second)
+		testutil.RequireValue(t, "the admission", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_REFUSED)
+		c.runUntilIdle()
+		testutil.RequireValue(t, "the reconfiguration count", c.getStatus().ReconfigurationsTotal, before)
+	}
+}
+
+func TestOutdatedCopyWaitsForReplaceDelay(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{ReplaceDelay: time.Minute})
+	n := c.nodes[0]
+	clone := c.cloneProcess(n)
+	n.heartbeat.DurablePosition = 4096
+	c.runFor(2 * time.Second)
+	c.killNodes(n)
+	testutil.RequireValue(t, "the admission while the original is down", c.awaitVerdict(clone, 50*time.Second), wire.Admission_ADMISSION_PENDING)
+	c.startNodes(n)
+	testutil.RequireValue(t, "the admission after its return", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_REFUSED)
+	c.killNodes(n)
+	clone.Incarnation++
+	testutil.RequireValue(t, "the admission after the delay", c.awaitVerdict(clone, 2*time.Minute), wire.Admission_ADMISSION_STORE_RETIRED)
+}
+
+func TestLongerLogOfAnotherCopyIsBehind(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	n := c.nodes[0]
+	n.heartbeat.ActivatedIncarnations = []uint64{n.heartbeat.Incarnation}
+	c.runFor(2 * time.Second)
+	c.killNodes(n)
+	original := proto.CloneOf(n.heartbeat)
+	original.Incarnation++
+	original.RecoveredPosition = 8192
+	n.heartbeat.ActivatedIncarnations = append(n.heartbeat.ActivatedIncarnations, n.heartbeat.Incarnation)
+	n.heartbeat.DurablePosition = 4096
+	c.startNodes(n)
+	c.runFor(2 * time.Second)
+	c.killNodes(n)
+	c.replaceLeader()
+	testutil.RequireValue(t, "the admission", c.awaitVerdict(original, time.Minute), wire.Admission_ADMISSION_STORE_RETIRED)
+}
+
+func TestAddressOfRunningNodeIsRefused(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.killNodes(c.nodes[0])
+	c.nodes[0].heartbeat.Address = "node-0:7410"
+	c.startNodes(c.nodes[0])
+	c.runUntilIdle()
+	newcomer := &wire.Heartbeat{NodeId: 9, Name: "new", StoreId: 9, Incarnation: 9, Address: "node-0:7410"}
+	testutil.RequireValue(t, "the admission", c.awaitVerdict(newcomer, time.Minute), wire.Admission_ADMISSION_REFUSED)
+}
+
+func TestFormerStoreReturnsOnlyWithItsWholeHistory(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	c.nodes[0].heartbeat.DurablePosition = 4096
+	c.requireWrite(0)
+	c.runFor(2 * time.Second)
+	first, second := c.unmountDirectory(c.nodes[0]), c.unmountDirectory(c.nodes[1])
+	c.startNodes(c.nodes[0], c.nodes[1])
+	c.runFor(10 * time.Second)
+	c.replaceLeader()
+	c.killNodes(c.nodes[0])
+	outdated := proto.CloneOf(first.heartbeat)
+	outdated.RecoveredPosition--
+	testutil.RequireValue(t, "the admission of an outdated copy", c.awaitVerdict(outdated, time.Minute), wire.Admission_ADMISSION_STORE_RETIRED)
+	c.restartOnDirectory(c.nodes[0], first)
+	c.restartOnDirectory(c.nodes[1], second)
+	c.runUntilIdle()
+	c.requireWrite(0)
+	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesTotal, 0)
+}
+
+func TestStoreWithMoreVotesDisplacesRunningNode(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	c.holdsCopies = true
+	n := c.nodes[0]
+	intact := c.unmountDirectory(n).heartbeat
+	intact.Address = "original:7410"
+	c.startNodes(n)
+	c.runFor(10 * time.Second)
+	testutil.RequireValue(t, "the admission of the voter", c.awaitVerdict(intact, time.Minute), wire.Admission_ADMISSION_ADMITTED)
+	testutil.RequireValue(t, "the admission of the running process", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_REFUSED)
+}
+
+func TestStoreOfRemovedNodeNeverVotesAgain(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	c.holdsCopies = true
+	n := c.nodes[0]
+	removed := c.unmountDirectory(n).heartbeat
+	c.invokeMethod("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: n.heartbeat.Name}, &keelsonv1.RemoveNodeResponse{})
+	c.startNodes(n)
+	c.runFor(5 * time.Second)
+	c.killNodes(n)
+	testutil.RequireValue(t, "the admission", c.awaitVerdict(removed, time.Minute), wire.Admission_ADMISSION_STORE_RETIRED)
+}
+
+// Temporary stores replace every voter, take a write, and are then hidden by the original directories.
+func TestReplacedStoresServeNothingAndLoseNothing(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	var directories []fakeDirectory
+	for _, n := range c.nodes {
+		directories = append(directories, c.unmountDirectory(n))
+		c.startNodes(n)
+		c.runUntilIdle()
+	}
+	c.requireWrite(0)
+	for index, n := range c.nodes {
+		directories[index] = c.restartOnDirectory(n, directories[index])
+	}
+	c.runFor(time.Hour)
+	testutil.RequireValue(t, "the acknowledgement of a write", c.writeEntry(c.getPartition(0).id), false)
+	_, remedy := c.leader.explainHealth(c.getPartition(0))
+	requireText(t, remedy, "mount point")
+	for index, n := range c.nodes {
+		testutil.RequireValue(t, "the obsolete replica count", n.countReplicas(), 1)
+		c.restartOnDirectory(n, directories[index])
+	}
+	c.runUntilIdle()
+	c.requireWrite(0)
+}

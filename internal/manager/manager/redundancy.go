@@ -1,0 +1,111 @@
+package manager
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Every automatic deletion of a partition's data rests on this file. The record alone is no evidence: a new Leader
+// does not know which voters are copying, and a voter can be reachable for the manager but not for its primary.
+
+// redundancyLifetime is the time for which a primary's status counts as evidence.
+const redundancyLifetime = 3 * time.Second
+
+// redundancy is what the latest status of a partition's primary showed.
+type redundancy struct {
+	// expiry is 0 without a status under the current configuration.
+	expiry time.Duration
+	// intactCount is the number of voters that were caught up with all their data.
+	intactCount uint8
+}
+
+// recordRedundancy evaluates the status of the finalized primary of the current configuration.
+func (l *Leader) recordRedundancy(p *partitionState, status *wire.ReplicaResponse) {
+	intactCount := countMembers(p.voters, func(m member) bool {
+		return l.isIntact(p, m) && (m == p.getPrimaryMember() || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
+			return decodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
+		}))
+	})
+	p.redundancy = redundancy{expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount)}
+}
+
+// isIntact reports whether the voter m is reachable and has all its data.
+func (l *Leader) isIntact(p *partitionState, m member) bool { return l.isComplete(p, m) }
+
+// mayHaveIntactVoters reports whether p is serving and at least count voters are intact, as far as the Leader knows.
+func (l *Leader) mayHaveIntactVoters(p *partitionState, count int) bool {
+	return !l.isOutdated && p.pendingNumber == 0 && p.sequence <= l.commands.appliedSequence && l.hasPrimary(p) &&
+		countMembers(p.voters, func(m member) bool { return l.isIntact(p, m) }) >= count
+}
+
+// hasIntactVoters is mayHaveIntactVoters, confirmed by a recent status of the primary.
+func (l *Leader) hasIntactVoters(p *partitionState, count int) bool {
+	return l.mayHaveIntactVoters(p, count) && l.now < p.redundancy.expiry && int(p.redundancy.intactCount) >= count
+}
+
+func (p *partitionState) countFullRedundancy() int {
+	return max(int(p.table.info.ReplicaCount), len(p.voters))
+}
+
+// isFullyRedundant reports whether p has all its voters, and a recent status shows each of them intact. If it is false,
+// call requestRedundancy and ask again later.
+func (l *Leader) isFullyRedundant(p *partitionState) bool {
+	return l.hasIntactVoters(p, p.countFullRedundancy())
+}
+
+// requestRedundancy asks the primary for a status if that could make isFullyRedundant true.
+func (l *Leader) requestRedundancy(p *partitionState) {
+	if l.mayHaveIntactVoters(p, p.countFullRedundancy()) && !l.isFullyRedundant(p) {
+		l.getTask(p).needsStatus = true
+		l.markDirty(p)
+	}
+}
+
+// countRequiredVoters returns how many voters must be intact before the obsolete replica m is deleted. A majority
+// suffices for a learner that never voted, and for a replica that occupies the only node on which p can be repaired.
+func (l *Leader) countRequiredVoters(p *partitionState, m member) int {
+	replaced, needsCopy := l.findDeficit(p)
+	blocksRepair := needsCopy && !p.hasLearner() && l.getNode(m.node).Eligible && l.chooseRepairTarget(p, replaced, math.MaxInt) == nil
+	if m == p.task.cancelledLearner || blocksRepair {
+		return len(p.voters)/2 + 1
+	}
+	return p.countFullRedundancy()
+}
+
+// deleteObsoleteReplicas requires a finalized primary. It forgets the replicas of unreachable nodes, which the next
+// inventory finds again.
+func (l *Leader) deleteObsoleteReplicas(p *partitionState) {
+	t := p.task
+	t.obsoleteReplicas = slices.DeleteFunc(t.obsoleteReplicas, func(m member) bool { return !l.isReachable(m) || slices.Contains(p.listMembers(), m) })
+	if len(t.obsoleteReplicas) == 0 || l.waitUntil(p, t.deleteTime+pollInterval) {
+		return
+	}
+	l.wakeAt(p, l.now+pollInterval)
+	for _, m := range t.obsoleteReplicas {
+		switch count := l.countRequiredVoters(p, m); {
+		case l.hasIntactVoters(p, count):
+			t.deleteTime = l.now
+			l.sendDeleteCommand(p, m)
+		case l.mayHaveIntactVoters(p, count):
+			l.pollPrimary(p, pollInterval)
+		}
+	}
+}
+
+// listUninspectedNodes returns the nodes on which a learner of p could overwrite an obsolete replica that no inventory
+// has reported yet and that p may need.
+func (l *Leader) listUninspectedNodes(p *partitionState) (nodes []*placement.Node) {
+	if hasMajority(p.voters, func(m member) bool { return l.isIntact(p, m) }) {
+		return nil
+	}
+	for _, n := range l.nodes {
+		if !n.inventory.isReceived {
+			nodes = append(nodes, &n.Node)
+		}
+	}
+	return nodes
+}

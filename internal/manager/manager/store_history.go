@@ -1,0 +1,163 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// maxRetiredStoreCount bounds the IDs of former stores that a node's record keeps, and maxStoreHistoryCount those
+	// that may return. A store that a configuration names is exempt from both.
+	maxRetiredStoreCount = 256
+	maxStoreHistoryCount = 8
+)
+
+func (n *node) findHistory(store uint64) *wire.StoreHistory {
+	for _, history := range n.record.StoreHistories {
+		if history.StoreId == store {
+			return history
+		}
+	}
+	return nil
+}
+
+// ensureHistory returns the history of the current store.
+func (n *node) ensureHistory() *wire.StoreHistory {
+	r := n.record
+	if n.findHistory(r.StoreId) == nil {
+		r.StoreHistories = append(r.StoreHistories, &wire.StoreHistory{StoreId: r.StoreId})
+	}
+	return n.findHistory(r.StoreId)
+}
+
+// isActiveAddress reports whether address is the one at which the current store was last active. The record's own
+// address may be that of a copy, which the peers' high-water marks exposed only after its admission.
+func (n *node) isActiveAddress(address string) bool {
+	if active := n.findHistory(n.record.StoreId).GetAddress(); active != "" {
+		return address == active
+	}
+	return address == n.record.Address
+}
+
+// explainLag returns what the sender's directory lacks of the history of its store ID, or "" if it is complete.
+func (n *node) explainLag(heartbeat *wire.Heartbeat, c *claim) string {
+	r, history := n.record, n.findHistory(heartbeat.StoreId)
+	mark := history.GetFinalMark()
+	switch {
+	case history.GetIncarnation() == heartbeat.Incarnation:
+		return "" // The high-water mark is the sender's own.
+	case heartbeat.StoreId == r.StoreId && heartbeat.Active:
+		mark = c.mark
+	case heartbeat.StoreId == r.StoreId:
+		mark = r.Mark
+	case !slices.Contains(r.RetiredStores, heartbeat.StoreId):
+		return ""
+	case !history.GetFormer():
+		return "the manager no longer has the high-water mark of the store"
+	}
+	position, activated := heartbeat.RecoveredPosition, heartbeat.ActivatedIncarnations
+	if heartbeat.Active {
+		position = heartbeat.DurablePosition
+	}
+	switch incarnation := history.GetIncarnation(); {
+	case position < mark:
+		return fmt.Sprintf("its WAL ends at position %d, but the manager has seen position %d", position, mark)
+	case incarnation != 0 && len(activated) > 0 && !slices.Contains(activated, incarnation):
+		return fmt.Sprintf("it lacks the writes of process %016x, which ran on another copy of the directory", incarnation)
+	default:
+		return ""
+	}
+}
+
+// recordActivation adds an active process to the history of the current store, and reports whether that has changed.
+func (n *node) recordActivation(heartbeat *wire.Heartbeat) (hasChanged bool) {
+	history := n.ensureHistory()
+	incarnation := history.Incarnation
+	if slices.Contains(heartbeat.ActivatedIncarnations, heartbeat.Incarnation) {
+		incarnation = heartbeat.Incarnation
+	}
+	hasChanged = history.Incarnation != incarnation || history.Address != heartbeat.Address
+	history.Incarnation = incarnation
+	history.Address = heartbeat.Address
+	return hasChanged
+}
+
+// switchStore makes store the current one of n. The previous store stays a member of its configurations until repairs
+// have replaced it, and is a node that was down if it returns with its whole history.
+func (l *Leader) switchStore(n *node, store uint64) {
+	r := n.record
+	if r.StoreId != 0 {
+		l.options.Logger.Warn("node continues with another store", "node", r.Name,
+			"store_id", fmt.Sprintf("%016x", store), "former_store_id", fmt.Sprintf("%016x", r.StoreId))
+		previous := n.ensureHistory()
+		previous.Former = true
+		previous.FinalMark = r.Mark
+		r.RetiredStores = append(r.RetiredStores, r.StoreId)
+	}
+	if r.Removed {
+		// The operator has declared these stores lost, and failovers may have relied on that.
+		r.StoreHistories = nil
+	}
+	r.StoreId = store
+	current := n.ensureHistory()
+	r.Mark = current.FinalMark
+	current.Former = false
+	current.FinalMark = 0
+	r.RetiredStores = slices.DeleteFunc(r.RetiredStores, func(retired uint64) bool { return retired == store })
+	n.replicaCommands = nil
+	l.trimFormerStores(n)
+}
+
+// trimFormerStores forgets the oldest stores that no configuration names.
+func (l *Leader) trimFormerStores(n *node) {
+	r := n.record
+	isRecent := func(store uint64, count int) bool {
+		return slices.Contains(r.RetiredStores[max(0, len(r.RetiredStores)-count):], store)
+	}
+	r.StoreHistories = slices.DeleteFunc(r.StoreHistories, func(history *wire.StoreHistory) bool {
+		return history.StoreId != r.StoreId && !isRecent(history.StoreId, maxStoreHistoryCount) && !n.isMember(id.Store(history.StoreId))
+	})
+	r.RetiredStores = slices.DeleteFunc(slices.Clone(r.RetiredStores), func(store uint64) bool {
+		return !isRecent(store, maxRetiredStoreCount) && !n.isMember(id.Store(store))
+	})
+}
+
+// isMember reports whether any partition's record names a store of n.
+func (n *node) isMember(store id.Store) bool {
+	return slices.ContainsFunc(n.partitions, func(p *partitionState) bool {
+		return slices.ContainsFunc(p.listMembers(), func(m member) bool { return m.node == n.ID && m.store == store })
+	})
+}
+
+// listStores returns the current store of n, and its former ones that a partition's record still names.
+func (l *Leader) listStores(n *node) []id.Store {
+	stores := []id.Store{id.Store(n.record.StoreId)}
+	for _, retired := range n.record.RetiredStores {
+		if n.isMember(id.Store(retired)) {
+			stores = append(stores, id.Store(retired))
+		}
+	}
+	return stores
+}
+
+// mayReturn reports whether the replica m votes again if a directory with the whole history of its store is started.
+func (l *Leader) mayReturn(m member) bool {
+	n := l.getNode(m.node)
+	isRetired := slices.Contains(n.record.RetiredStores, uint64(m.store))
+	return !n.record.Removed && (!isRetired || n.findHistory(uint64(m.store)).GetFormer())
+}
+
+// describeAbsentStores tells the operator which directories would return voters of p, or returns "".
+func (l *Leader) describeAbsentStores(p *partitionState) string {
+	description := ""
+	for _, m := range p.listMembers() {
+		if m != p.learner && l.isLost(m) && l.mayReturn(m) {
+			description += fmt.Sprintf("Node %s runs on another data directory than the one with store-%016x; if that still exists, "+
+				"on a volume that is not mounted or below a mount point, restart the node on it. ", l.getNode(m.node).getName(), uint64(m.store))
+		}
+	}
+	return description
+}
