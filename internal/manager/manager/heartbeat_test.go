@@ -31,7 +31,6 @@ func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	testutil.RequireValue(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_STORE_RETIRED)
 
 	c.holdsCopies = true
-	c.killNodes(n)
 	retired := proto.CloneOf(n.heartbeat)
 	c.quarantineStore(n)
 	c.startNodes(n)

@@ -35,8 +35,11 @@ func TestPendingChangeNeedsOnlyQuorumOfOld(t *testing.T) {
 // finalizeOnMajority lets the primary finalize and take a write that only it and added hold.
 func finalizeOnMajority(c *fakeCluster, kept, removed *fakeNode) {
 	kept.isCutOff, removed.isCutOff = true, true
-	hasDropped := c.dropCommands(wire.CommandType_COMMAND_TYPE_DELETE)
-	c.runUntil(time.Second, "the change is finalized", hasDropped)
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_DELETE)
+	c.runUntil(time.Second, "the change is finalized", func() bool {
+		p := c.getPartition(0)
+		return p.pendingNumber == 0 && c.nodesByID[p.primary].replicas[p.id].isFinalized
+	})
 	c.requireWrite(0)
 	kept.isCutOff, removed.isCutOff, c.dropsCommand = false, false, nil
 }
@@ -91,6 +94,9 @@ func TestRebuildCountsNoTombstone(t *testing.T) {
 	c.startNodes(current[:2]...)
 	c.runUntilAvailable()
 	c.requireWrite(0)
+	c.runFor(5 * time.Second)
+	testutil.RequireValue(t, "the replica count of the stale node while a voter is down", stale.countReplicas(), 1)
+	c.startNodes(current[2])
 	c.runFor(5 * time.Second)
 	testutil.RequireValue(t, "the replica count of the stale node", stale.countReplicas(), 0)
 }

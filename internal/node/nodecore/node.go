@@ -105,16 +105,13 @@ func (n *Node) FindShard(partitionID id.Partition) *Shard {
 	return n.shards[shard.FindIndex(partitionID, len(n.shards))]
 }
 
-// CheckReady returns the reason why the node cannot serve, or nil.
-func (n *Node) CheckReady() error {
-	switch {
-	case !n.IsActive():
-		return errors.New("the manager has not admitted the node")
-	case n.IsDiskStalled():
+// CheckReady returns the reason why the node cannot serve or another node must not stop yet, or nil. It follows Recover.
+func (n *Node) CheckReady() (reason error) {
+	if n.IsDiskStalled() {
 		return errors.New("the disk is stalled")
-	default:
-		return nil
 	}
+	n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { reason = a.CheckReady() })
+	return reason
 }
 
 // HandleStop prepares the directory for the next process, after cause has stopped this one. If it returns nil, the
