@@ -69,7 +69,7 @@ var _ = registerMutants([]mutant{
 	}}},
 	{name: "no-old-disk-check", edits: []edit{
 		{"node/agent/admission.go", "position > a.identity.RecoveredPosition", "false"},
-		{"manager/manager/heartbeat.go", "heartbeat.RecoveredPosition < n.record.Mark", "false"},
+		{"manager/manager/store_history.go", "position < mark", "position < mark && false"},
 	}},
 	{name: "no-peer-mark-check", edits: []edit{{
 		"node/agent/admission.go", "position > a.identity.RecoveredPosition", "false",
