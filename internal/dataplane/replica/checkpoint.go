@@ -69,6 +69,11 @@ func (l *entryLog) findLastIndexBefore(position id.Position) id.Index {
 
 func (r *replica) compactLog(oldPosition, limitPosition id.Position, readBudget *int) {
 	l := &r.log
+	if r.quarantine != nil {
+		// No other replica reads this log.
+		r.stable = r.commit
+		r.retain = r.commit
+	}
 	index := min(r.checkpoint.applied, r.stable, max(min(r.retain, l.findLastIndexBefore(oldPosition)), l.findLastIndexBefore(limitPosition)))
 	isTruncated := index > l.getBaseIndex()
 	if isTruncated {
@@ -112,6 +117,9 @@ func (r *replica) readTail(isForced bool, readBudget *int) []*wire.Entry {
 
 // requestCommit asks an idle primary for the indexes that a lost message or a restart has left this replica without.
 func (r *replica) requestCommit() {
+	if r.quarantine != nil {
+		return
+	}
 	configuration := r.getConfiguration()
 	for _, member := range configuration.NewVoters {
 		if primary := getAddress(member); member.NodeId == configuration.PrimaryNodeId && primary.replica != r.id {

@@ -11,6 +11,13 @@ import (
 func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	partitionID, replicaID := id.Partition(command.Partition), id.Replica(command.ReplicaId)
 	r := h.replicas[partitionID]
+	if h.isStopped {
+		return
+	}
+	if r != nil && r.quarantine != nil && command.Type != wire.CommandType_COMMAND_TYPE_DROP {
+		r.handleQuarantinedCommand(command)
+		return
+	}
 	if command.Type == wire.CommandType_COMMAND_TYPE_DELETE || command.Type == wire.CommandType_COMMAND_TYPE_DROP {
 		if r == nil {
 			r = h.addReplica(partitionID)
@@ -22,17 +29,20 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		r = h.addReplica(partitionID)
 		r.id, r.promised = replicaID, id.InitialNumber
 		r.replaceLog(&wire.LogBase{Index: 1, Number: uint64(id.InitialNumber), Configuration: command.Configuration})
+		r.admitCreatedReplica()
 	}
 	switch {
 	case r == nil:
 		h.environment.SendResponse(&wire.ReplicaResponse{Type: wire.ResponseType_RESPONSE_TYPE_ABSENT, Partition: command.Partition, Number: command.Number})
 	case r.isTombstone || r.id != replicaID:
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_ABSENT, id.ConfigurationNumber(command.Number))
+	case command.Abandon:
+		r.handleAbandon(command)
 	case command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
 		r.handleSeal(id.ConfigurationNumber(command.Number))
 	case command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE:
 		r.handlePromote(command)
-	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT:
+	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT, command.Type == wire.CommandType_COMMAND_TYPE_DELETE_QUARANTINED:
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))
 	case r.primary == nil || r.promised != id.ConfigurationNumber(command.Number):
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, id.ConfigurationNumber(command.Number))
@@ -43,12 +53,13 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	}
 }
 
-// ListReplicas returns a STATUS response for every replica and an ABSENT report for every tombstone.
+// ListReplicas returns a STATUS response for every replica and an ABSENT response for every tombstone and
+// quarantined replica.
 func (h *Host) ListReplicas() []*wire.ReplicaResponse {
 	replicaResponses := make([]*wire.ReplicaResponse, 0, len(h.replicas))
 	for _, r := range h.listReplicas() {
 		responseType := wire.ResponseType_RESPONSE_TYPE_STATUS
-		if r.isTombstone {
+		if r.isTombstone || r.quarantine != nil {
 			responseType = wire.ResponseType_RESPONSE_TYPE_ABSENT
 		}
 		replicaResponses = append(replicaResponses, r.makeResponse(responseType, r.promised))
@@ -64,6 +75,7 @@ func (r *replica) handleSeal(number id.ConfigurationNumber) {
 	if number > r.promised {
 		r.raisePromise(number)
 		r.promotable = number
+		r.liftMinimumNumber()
 	}
 	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, number)
 }
@@ -81,6 +93,10 @@ func (r *replica) handlePromote(command *wire.ReplicaCommand) {
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
 		return
 	}
+	if r.conflictsWith(command.Lineage) {
+		r.quarantineForConflict(command.Lineage)
+		return
+	}
 	r.promotable = 0
 	r.fetch = &fetch{command: command, cursor: r.commit}
 	r.continueFetch()
@@ -96,6 +112,10 @@ func (r *replica) handleDelete(command *wire.ReplicaCommand) {
 		r.becomeTombstone(r.getConfiguration())
 	case isVacant && replicaID > r.id, !isVacant && replicaID == r.id && r.promised <= id.ConfigurationNumber(configuration.GetNumber()):
 		r.id, r.promised = replicaID, max(r.promised, id.ConfigurationNumber(configuration.GetNumber()))
+		if reason := r.findReasonToKeep(configuration, command.Lineage); !isVacant && reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
+			r.enterQuarantine(reason, configuration.GetRecoveryCount())
+			return
+		}
 		r.becomeTombstone(configuration)
 	case !isVacant && replicaID == r.id:
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))
@@ -116,6 +136,8 @@ func (r *replica) becomeTombstone(configuration *wire.Configuration) {
 		r.needsDrop = true
 	}
 	r.isTombstone = true
+	r.quarantine = nil
+	r.doubt = nil
 	r.replaceLog(&wire.LogBase{Configuration: configuration})
 }
 
@@ -146,7 +168,7 @@ func (r *replica) makeResponse(responseType wire.ResponseType, number id.Configu
 		Type: responseType, Partition: uint64(r.partition), Number: uint64(number), ReplicaId: uint64(r.id), Promised: uint64(r.promised),
 		LastNumber: uint64(r.log.findRun(last).number), LastIndex: uint64(last), BaseIndex: r.log.base.Index,
 		Consistent: r.copy == nil && !r.isTombstone, Promotable: number != 0 && r.promotable == number,
-		Tombstone: r.isTombstone, TableDropped: r.isTableDropped,
+		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, InDoubt: r.doubt != nil, Quarantine: r.quarantine,
 		Primary: r.primary != nil, Finalized: r.primary != nil && r.primary.isFinalized(),
 	}
 	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS
@@ -158,7 +180,7 @@ func (r *replica) makeResponse(responseType wire.ResponseType, number id.Configu
 	}
 	if isStatus && r.copy != nil {
 		response.TotalBytes, response.CopiedBytes = r.copy.totalBytes, r.progress.CopiedBytes
-	} else if isStatus {
+	} else if isStatus || r.quarantine != nil {
 		response.TotalBytes = r.host.config.Store.EstimateSize(r.keyRange)
 	}
 	return response

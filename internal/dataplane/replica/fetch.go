@@ -26,7 +26,7 @@ func (r *replica) continueFetch() {
 	command := r.fetch.command
 	if r.log.containsEntry(id.ConfigurationNumber(command.LastNumber), id.Index(command.LastIndex)) {
 		r.fetch = nil
-		r.startPrimary(command.Configuration)
+		r.startPrimary(command)
 	} else {
 		r.sendFetch()
 	}
@@ -82,6 +82,10 @@ func (r *replica) handleFetched(message *wire.PeerMessage) {
 	if previous > r.fetch.cursor && !r.log.containsEntry(id.ConfigurationNumber(message.IndexNumber), previous) {
 		// The source no longer has the entries that this replica lacks.
 		r.abortFetch()
+		return
+	}
+	if r.conflictsWithMessage(message) {
+		r.quarantineForConflict(r.fetch.command.Lineage)
 		return
 	}
 	r.mergeEntries(message.Entries)

@@ -58,6 +58,12 @@ type follower struct {
 	sentCommit, sentStable, sentRetain id.Index
 	lastSendTime                       time.Duration
 
+	// doubtIndex is the last index at the first request of the follower's process that doubtToken identifies.
+	doubtToken uint64
+	doubtIndex id.Index
+	// hasAnsweredMissing is true if the follower's latest answer was MISSING.
+	hasAnsweredMissing bool
+
 	confirmedRound uint64
 	clock          clockSample
 
@@ -96,6 +102,7 @@ func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 	message.CommitIndex, message.StableIndex, message.RetainIndex = uint64(r.commit), uint64(r.stable), uint64(r.retain)
 	// A primary acknowledges nothing to its followers, so only this makes them witnesses of a rollback of its disk.
 	message.DurablePosition = uint64(p.host.durable)
+	message.Lineage = p.getLineage(f)
 	f.sentCommit, f.sentStable, f.sentRetain, f.lastSendTime = r.commit, r.stable, r.retain, p.host.now
 	return message
 }
@@ -168,8 +175,11 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	r, h := p.replica, p.host
 	index := id.Index(message.Index)
 	if index > r.log.getLastIndex() {
-		panic("partition " + r.partition.String() + ": a follower acknowledged an entry that the primary does not have")
+		// The number has had another primary, which takes an undetected rollback of the manager.
+		r.quarantineForConflict(nil)
+		return
 	}
+	f.hasAnsweredMissing = false
 	if index > f.match {
 		f.match, f.deadline, f.lastProgressTime = index, h.now+appendTimeout, h.now
 	}
@@ -206,6 +216,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 }
 
 func (p *Primary) handleRejected(f *follower, message *wire.PeerMessage) {
+	f.hasAnsweredMissing = false
 	rejected := id.Index(message.Index)
 	if rejected <= f.match || (f.isProbing && rejected != f.next-1) {
 		return // The answer to an older message.
@@ -221,10 +232,11 @@ func (p *Primary) handleRejected(f *follower, message *wire.PeerMessage) {
 // handleMissing creates a learner, or an initial member that has missed every Seal.
 func (p *Primary) handleMissing(f *follower) {
 	r := p.replica
+	f.hasAnsweredMissing = true
 	switch {
-	case f.match != 0:
 	case !f.isProbing:
 		p.startProbing(f, f.next-1)
+	case f.match != 0:
 	case p.isLearner(f) && r.stable >= p.finalIndex:
 		p.sendReset(f, r.stable)
 	case f.replica.IsInitial() && r.log.getBaseIndex() == 1:
@@ -232,6 +244,11 @@ func (p *Primary) handleMissing(f *follower) {
 	case f.replica.IsInitial():
 		p.sendReset(f, r.stable)
 	}
+}
+
+// isMissing reports whether f has no replica and could not be created, so that the manager has to replace it.
+func (p *Primary) isMissing(f *follower) bool {
+	return f.hasAnsweredMissing && p.hasExceededStallTimeout(f.waitStart)
 }
 
 // sendReset makes f follow the log from index and copy the data.
@@ -245,6 +262,7 @@ func (p *Primary) sendReset(f *follower, index id.Index) {
 	f.inflight, f.inflightBytes, f.bulkIndex = nil, 0, 0
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.address, r.promised)
 	message.Base, message.Learner = r.log.makeBase(index), p.isLearner(f)
+	message.Lineage = p.getLineage(f)
 	r.sendMessage(f.address, message)
 	p.startWaiting(f)
 }
@@ -296,7 +314,7 @@ func (p *Primary) isLearner(f *follower) bool {
 }
 
 func (p *Primary) isCaughtUp(f *follower) bool {
-	return f.isConsistent() && !f.isProbing && f.match+caughtUpEntryCount >= p.replica.commit
+	return f.isConsistent() && !f.isProbing && f.match >= f.doubtIndex && f.match+caughtUpEntryCount >= p.replica.commit
 }
 
 // isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.
@@ -318,7 +336,7 @@ func (p *Primary) describeFollowers() []*wire.FollowerStatus {
 		statuses[index] = &wire.FollowerStatus{
 			Member:  &wire.Member{NodeId: uint64(f.Node), StoreId: uint64(f.Store), ReplicaId: uint64(f.replica)},
 			Learner: p.isLearner(f), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), CaughtUp: p.isCaughtUp(f),
-			Unresponsive: p.hasExceededStallTimeout(f.waitStart),
+			Unresponsive: p.hasExceededStallTimeout(f.waitStart), Missing: p.isMissing(f),
 		}
 	}
 	return statuses

@@ -74,6 +74,7 @@ type Peer struct {
 // Statistics are the counters and gauges of a Host.
 type Statistics struct {
 	Replicas, Primaries, Copying                int
+	InDoubt, Quarantined                        int
 	CopiesStarted, CopiedBytes, ScrubbedEntries uint64
 	// UnreadableMessages counts the messages that were dropped for an unknown entry kind or operation.
 	UnreadableMessages uint64
@@ -108,6 +109,13 @@ type Host struct {
 	// replayError describes the first WAL record that Replay could not interpret.
 	replayError error
 
+	// doubtToken identifies this process to the primaries.
+	doubtToken uint64
+	// absentNumbers holds the admitted numbers of the partitions that list the store and have no replica here.
+	absentNumbers map[id.Partition]id.ConfigurationNumber
+	// isStopped is set by StopReplicas.
+	isStopped bool
+
 	needsCheckpoint bool
 	lastScrubbed    id.Partition
 	nextRequestID   uint64
@@ -121,10 +129,11 @@ type Host struct {
 // NewHost returns a Host without replicas. The driver passes it the WAL with Replay, then calls SetTime and Recover.
 func NewHost(config Config) *Host {
 	return &Host{
-		config:      config,
-		environment: config.Environment,
-		replicas:    map[id.Partition]*replica{},
-		congested:   map[id.Node]bool{},
+		config:        config,
+		environment:   config.Environment,
+		replicas:      map[id.Partition]*replica{},
+		congested:     map[id.Node]bool{},
+		absentNumbers: map[id.Partition]id.ConfigurationNumber{},
 	}
 }
 
@@ -219,6 +228,13 @@ func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHin
 func (h *Host) GetStatistics() Statistics {
 	statistics := h.statistics
 	for _, r := range h.replicas {
+		if r.quarantine != nil {
+			statistics.Quarantined++
+			continue
+		}
+		if r.doubt != nil {
+			statistics.InDoubt++
+		}
 		if !r.isTombstone {
 			statistics.Replicas++
 		}

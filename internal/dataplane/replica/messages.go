@@ -8,7 +8,7 @@ import (
 // HandleMessage processes a message from another replica. It takes ownership of the message's entries, base and
 // chunk, but not of the message or of its Entries slice.
 func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
-	if id.Store(message.ToStore) != h.config.StoreID {
+	if id.Store(message.ToStore) != h.config.StoreID || h.isStopped {
 		return
 	}
 	// An earlier release can still open this directory, so it must not get newer data. The sender repeats the message.
@@ -24,7 +24,7 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 	}
 	from := address{peer, id.Replica(message.FromReplica)}
 	r := h.replicas[id.Partition(message.Partition)]
-	if r == nil || r.isTombstone || r.id != id.Replica(message.ToReplica) {
+	if r == nil || r.isTombstone || r.quarantine != nil || r.id != id.Replica(message.ToReplica) {
 		h.handleMisaddressed(r, from, message)
 		return
 	}
@@ -43,18 +43,14 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 func (r *replica) handlePrimaryMessage(from address, message *wire.PeerMessage) {
 	number := id.ConfigurationNumber(message.Number)
 	switch {
-	case number < r.promised:
+	case number < max(r.promised, r.minimumNumber):
 		r.sendMessage(from, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED, from, number))
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM:
 		response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED, from, number)
 		response.Round = message.Round
 		r.sendMessage(from, response)
-	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND:
-		r.followPrimary(from, number)
-		r.handleAppend(message)
-	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET:
-		r.followPrimary(from, number)
-		r.handleReset(message.Base)
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET:
+		r.followPrimary(from, message)
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH:
 		r.handleFetch(from, message)
 	default:
@@ -82,7 +78,7 @@ func (r *replica) handleResponse(from address, message *wire.PeerMessage) {
 func (h *Host) handleMisaddressed(existing *replica, from address, message *wire.PeerMessage) {
 	switch message.Type {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET:
-		if canCreate(existing, message) {
+		if canCreate(existing, message) && id.ConfigurationNumber(message.Number) >= h.absentNumbers[id.Partition(message.Partition)] {
 			h.createFollower(existing, from, message)
 		}
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH,
@@ -103,6 +99,7 @@ func canCreate(existing *replica, reset *wire.PeerMessage) bool {
 	if existing == nil {
 		return reset.Learner || replicaID.IsInitial()
 	}
-	return reset.Learner && !existing.isTableDropped && replicaID > existing.id && id.ConfigurationNumber(reset.Number) >= existing.promised &&
+	return reset.Learner && !existing.isTableDropped && existing.quarantine == nil && replicaID > existing.id &&
+		id.ConfigurationNumber(reset.Number) >= existing.promised &&
 		!listsReplica(reset.Base.Configuration.NewVoters, existing.id)
 }

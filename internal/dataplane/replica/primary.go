@@ -58,14 +58,15 @@ type indexedCompletion struct {
 	done  partition.Completion
 }
 
-func (r *replica) startPrimary(command *wire.Configuration) {
+func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	h := r.host
+	command := promotion.Configuration
 	p := &Primary{
 		replica: r, host: h, committed: h.config.Store.GetReader(r.partition),
 		changeIndex: r.log.getLastIndex() + 1, clockOffset: max(r.clockOffset, r.log.time-toPartitionTime(h.now)),
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: command.OldVoters, NewVoters: command.NewVoters, PrimaryNodeId: uint64(h.config.Node),
-			Table: command.Table, RecoveryCount: command.RecoveryCount,
+			Table: command.Table, RecoveryCount: command.RecoveryCount, Forks: r.makeForks(promotion),
 		},
 	}
 	r.primary = p
@@ -244,7 +245,7 @@ func (p *Primary) finalizeConfiguration() {
 		change := p.configuration
 		p.finalIndex = p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL, mustMarshal(&wire.Configuration{
 			Number: change.Number, NewVoters: change.NewVoters, PrimaryNodeId: change.PrimaryNodeId,
-			Table: change.Table, RecoveryCount: change.RecoveryCount,
+			Table: change.Table, RecoveryCount: change.RecoveryCount, Forks: change.Forks,
 		}))
 		p.updateMembers()
 	}
@@ -298,7 +299,7 @@ func (p *Primary) handleTick() {
 		p.nextStallResponse = h.now + stallResponseInterval
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, r.promised)
 	}
-	if p.isFinalized() && h.now >= p.nextReadyResponse && slices.ContainsFunc(p.followers, p.isRebuildingVoter) {
+	if p.isFinalized() && h.now >= p.nextReadyResponse && slices.ContainsFunc(p.followers, p.isIncompleteVoter) {
 		p.nextReadyResponse = h.now + readyResponseInterval
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 	}
@@ -307,8 +308,8 @@ func (p *Primary) handleTick() {
 	}
 }
 
-func (p *Primary) isRebuildingVoter(f *follower) bool {
-	return f.match != 0 && !f.isConsistent() && !p.isLearner(f)
+func (p *Primary) isIncompleteVoter(f *follower) bool {
+	return (f.match != 0 && !f.isConsistent() || p.isMissing(f)) && !p.isLearner(f)
 }
 
 func (p *Primary) areWritesStalled() bool {
@@ -338,7 +339,11 @@ func (p *Primary) handleResponse(from address, message *wire.PeerMessage) {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_SUPERSEDED:
 		p.handleSuperseded(f)
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST:
-		p.sendIndexes(f, false)
+		if message.DoubtToken != 0 {
+			p.answerDoubt(f, message)
+		} else {
+			p.sendIndexes(f, false)
+		}
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_DIGEST:
 		p.countDigest(from, id.Index(message.Index), message.Digest)
 	default:

@@ -42,6 +42,7 @@ func (r *replica) replayState(position id.Position, record *wire.LogRecord) {
 	state := record.State
 	r.id, r.promised, r.copyEpoch = id.Replica(state.ReplicaId), id.ConfigurationNumber(state.Promised), state.CopyEpoch
 	r.isTombstone, r.isTableDropped, r.statePosition = state.Tombstone, state.TableDropped, position
+	r.quarantine = state.Quarantine
 	r.checkpoint.replayedBase = state.Base
 	switch index := id.Index(state.Base.Index); {
 	case record.ClearLog:

@@ -34,6 +34,7 @@ type replica struct {
 	copyEpoch      uint64
 	isTombstone    bool
 	isTableDropped bool
+	quarantine     *wire.Quarantine
 	log            entryLog
 	progress       wire.Progress
 
@@ -56,6 +57,10 @@ type replica struct {
 
 	// promotable is the number of the Seal that raised promised in this process, until a Promote consumes it.
 	promotable id.ConfigurationNumber
+	// doubt is nil unless the replica is in doubt.
+	doubt *doubt
+	// minimumNumber fences a replica that the admission did not list: a forced recovery may have abandoned it.
+	minimumNumber id.ConfigurationNumber
 
 	// The primary of promised, once it has sent a message, and the indexes known to match its log and reported to it.
 	leader                address
@@ -114,7 +119,11 @@ func (r *replica) scheduleMaintenance() {
 }
 
 func (r *replica) handleTick() {
+	if r.doubt != nil && !r.host.isStopped {
+		r.tickDoubt()
+	}
 	switch {
+	case r.quarantine != nil:
 	case r.primary != nil:
 		r.primary.handleTick()
 	case r.fetch != nil:
@@ -155,7 +164,7 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 func (r *replica) writeState(clearLog bool) {
 	r.statePosition = r.writeRecord(nil, &wire.ReplicaState{
 		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.base, CopyEpoch: r.copyEpoch,
-		Tombstone: r.isTombstone, TableDropped: r.isTableDropped,
+		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, Quarantine: r.quarantine,
 	}, clearLog, 0)
 }
 
@@ -174,6 +183,9 @@ func (r *replica) leaveTerm() {
 	}
 	r.fetch, r.promotable, r.pendingResponse = nil, 0, nil
 	r.leader, r.matched, r.acknowledged, r.isProbed = address{}, 0, 0, false
+	if r.doubt != nil {
+		r.doubt.index = 0
+	}
 }
 
 // replaceLog starts a new life of the replica or its tombstone at base. The caller has set the other durable fields.
@@ -203,6 +215,7 @@ func (r *replica) appendEntry(entry *wire.Entry) {
 }
 
 // mergeEntries appends entries of a log that matches this one up to their predecessor, and truncates a conflict.
+// The caller has checked conflictsWithMessage.
 func (r *replica) mergeEntries(entries []*wire.Entry) {
 	for _, entry := range entries {
 		index := id.Index(entry.Index)
@@ -274,6 +287,7 @@ func (r *replica) handleDurable() {
 		r.needsDrop = false
 		h.config.Store.Drop(r.partition, r.keyRange)
 	}
+	r.resolveDoubt()
 	r.sendPendingResponse()
 	if r.primary != nil {
 		r.primary.advanceCommit()

@@ -5,15 +5,26 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// followPrimary records the sender as the primary of number, which is at least the promised number.
-func (r *replica) followPrimary(from address, number id.ConfigurationNumber) {
-	if number > r.promised {
+// followPrimary handles an APPEND or a RESET whose number is at least the promised number.
+func (r *replica) followPrimary(from address, message *wire.PeerMessage) {
+	if number := id.ConfigurationNumber(message.Number); number > r.promised {
 		r.raisePromise(number)
 	}
-	if r.primary != nil || r.fetch != nil {
-		panic("partition " + r.partition.String() + " has two primaries of configuration " + number.String())
+	// One number has two primaries only after an undetected rollback of the manager.
+	if r.primary != nil || r.fetch != nil || r.conflictsWithMessage(message) {
+		r.quarantineForConflict(message.Lineage)
+		return
 	}
 	r.leader = from
+	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET {
+		r.handleReset(message.Base)
+		return
+	}
+	r.handleAppend(message)
+	if r.doubt != nil {
+		r.recordDoubtIndex(message)
+		r.resolveDoubt()
+	}
 }
 
 func (r *replica) handleAppend(message *wire.PeerMessage) {
@@ -74,11 +85,15 @@ func (r *replica) handleReset(base *wire.LogBase) {
 func (h *Host) createFollower(r *replica, from address, reset *wire.PeerMessage) {
 	if r == nil {
 		r = h.addReplica(id.Partition(reset.Partition))
+	} else if reason := r.findReasonToKeep(reset.Base.Configuration, reset.Lineage); !r.isTombstone && reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
+		r.enterQuarantine(reason, reset.Base.Configuration.RecoveryCount)
+		return
 	}
 	r.leaveTerm()
 	r.id, r.promised, r.leader = id.Replica(reset.ToReplica), id.ConfigurationNumber(reset.Number), from
 	r.isTombstone, r.needsDrop = false, false
 	r.restartAt(reset.Base)
+	r.admitCreatedReplica()
 	r.matched, r.isProbed = r.commit, true
 }
 

@@ -584,10 +584,10 @@ type ReplicaAdmission struct {
 	Numbers    []uint64 `protobuf:"fixed64,2,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
 	// Set if the previous process stopped cleanly.
 	CleanStop *CleanStop `protobuf:"bytes,3,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
-	// A manager rebuild has not recovered every configuration, so the store may be a member of other partitions.
-	Incomplete    bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Every other replica ignores primaries below this number until it is sealed.
+	UnlistedNumber uint64 `protobuf:"fixed64,4,opt,name=unlisted_number,json=unlistedNumber,proto3" json:"unlisted_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaAdmission) Reset() {
@@ -641,11 +641,11 @@ func (x *ReplicaAdmission) GetCleanStop() *CleanStop {
 	return nil
 }
 
-func (x *ReplicaAdmission) GetIncomplete() bool {
+func (x *ReplicaAdmission) GetUnlistedNumber() uint64 {
 	if x != nil {
-		return x.Incomplete
+		return x.UnlistedNumber
 	}
-	return false
+	return 0
 }
 
 // QuarantinedData describes files that a node has set aside.
@@ -771,17 +771,15 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\tCleanStop\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12-\n" +
 	"\x12doubted_partitions\x18\x02 \x03(\x06R\x11doubtedPartitions\x12)\n" +
-	"\x10next_incarnation\x18\x03 \x01(\x06R\x0fnextIncarnation\"\xa7\x01\n" +
+	"\x10next_incarnation\x18\x03 \x01(\x06R\x0fnextIncarnation\"\xb0\x01\n" +
 	"\x10ReplicaAdmission\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\x06R\n" +
 	"partitions\x12\x18\n" +
 	"\anumbers\x18\x02 \x03(\x06R\anumbers\x129\n" +
 	"\n" +
-	"clean_stop\x18\x03 \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12\x1e\n" +
-	"\n" +
-	"incomplete\x18\x04 \x01(\bR\n" +
-	"incomplete\"\\\n" +
+	"clean_stop\x18\x03 \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12'\n" +
+	"\x0funlisted_number\x18\x04 \x01(\x06R\x0eunlistedNumber\"\\\n" +
 	"\x0fQuarantinedData\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +

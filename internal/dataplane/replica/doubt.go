@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// doubt is the state of a replica whose disk may have been rolled back without the knowledge of any reachable holder
+// of a high-water mark. The replica acknowledges entries as usual, but the manager rests no failover on its log.
+// journal/replicas-in-doubt.md has the reasoning.
+//
+// The doubt ends when the durable log holds all that an earlier process can have acknowledged: it has an entry of a
+// term above number, or it matches the primary of number up to an index that the primary named to this process.
+type doubt struct {
+	// number is the highest number under which an earlier process can have acknowledged an entry.
+	number id.ConfigurationNumber
+	// index is the last index of the primary of the promised number at some time after this process started, or 0.
+	index id.Index
+	// deadline is the time of the next request for index.
+	deadline     time.Duration
+	requestCount int
+}
+
+// AdmitReplicas applies the manager's admission. The driver calls it once, before any message or command. token is
+// random for each process and not 0. admission is nil if the manager runs release 0.1.0. isLocal selects the
+// partitions of this Host.
+func (h *Host) AdmitReplicas(admission *wire.ReplicaAdmission, token uint64, isLocal func(id.Partition) bool) {
+	h.doubtToken = token
+	numbers := map[id.Partition]id.ConfigurationNumber{}
+	for index, partitionID := range admission.GetPartitions() {
+		if isLocal(id.Partition(partitionID)) {
+			numbers[id.Partition(partitionID)] = id.ConfigurationNumber(admission.Numbers[index])
+		}
+	}
+	cleanStop := admission.GetCleanStop()
+	isTrusted := func(partitionID id.Partition) bool {
+		return cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))
+	}
+	for _, r := range h.listReplicas() {
+		if r.isTombstone {
+			continue
+		}
+		number, isListed := numbers[r.partition]
+		delete(numbers, r.partition)
+		if !isListed {
+			r.minimumNumber = id.ConfigurationNumber(admission.GetUnlistedNumber())
+		}
+		if r.quarantine == nil && !isTrusted(r.partition) {
+			r.startDoubt(number)
+		}
+	}
+	for partitionID, number := range numbers {
+		if !isTrusted(partitionID) {
+			h.absentNumbers[partitionID] = number
+		}
+	}
+}
+
+// admitCreatedReplica puts a new replica in doubt if an earlier process may have held it.
+func (r *replica) admitCreatedReplica() {
+	r.doubt = nil
+	r.minimumNumber = 0
+	if number, isAbsent := r.host.absentNumbers[r.partition]; isAbsent {
+		delete(r.host.absentNumbers, r.partition)
+		r.startDoubt(number)
+	}
+}
+
+// startDoubt repeats any promise up to number that a rollback has undone.
+func (r *replica) startDoubt(number id.ConfigurationNumber) {
+	if number > r.promised {
+		r.raisePromise(number)
+	}
+	r.doubt = &doubt{number: max(r.promised, r.minimumNumber)}
+	r.scheduleTick(r.host.now)
+}
+
+// liftMinimumNumber readmits a replica that the admission did not list and that the manager has now sealed.
+func (r *replica) liftMinimumNumber() {
+	if r.minimumNumber != 0 && r.doubt != nil {
+		r.doubt.number = min(r.doubt.number, r.promised-1)
+	}
+	r.minimumNumber = 0
+}
+
+// tickDoubt asks the primary for its last index. An idle primary would otherwise never contact the replica.
+func (r *replica) tickDoubt() {
+	d := r.doubt
+	if r.minimumNumber > r.promised {
+		return
+	}
+	if r.host.now >= d.deadline {
+		d.deadline = r.host.now + retry.DoubleDelay(maintenanceInterval, d.requestCount, maxProbeInterval)
+		d.requestCount++
+		for _, target := range r.listPossiblePrimaries() {
+			last := r.log.getLastIndex()
+			request := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_COMMIT_REQUEST, target, r.promised)
+			request.DoubtToken = r.host.doubtToken
+			request.CommitIndex = uint64(r.commit)
+			request.Index = uint64(last)
+			request.IndexNumber = uint64(r.log.findRun(last).number)
+			r.sendMessage(target, request)
+		}
+	}
+	r.scheduleTick(d.deadline)
+}
+
+func (r *replica) listPossiblePrimaries() (targets []address) {
+	if r.leader.replica != 0 {
+		return []address{r.leader}
+	}
+	for _, member := range r.getConfiguration().GetNewVoters() {
+		if target := getAddress(member); target.replica != r.id {
+			targets = append(targets, target)
+		}
+	}
+	return targets
+}
+
+// answerDoubt lowers the match index of a follower that has lost entries, and names the index that ends its doubt.
+func (p *Primary) answerDoubt(f *follower, request *wire.PeerMessage) {
+	log := &p.replica.log
+	heldIndex := id.Index(request.CommitIndex)
+	if log.containsEntry(id.ConfigurationNumber(request.IndexNumber), id.Index(request.Index)) {
+		heldIndex = id.Index(request.Index)
+	}
+	if f.match > heldIndex {
+		f.match = heldIndex
+		f.consistentMatch = min(f.consistentMatch, heldIndex)
+		f.resetIndex = 0
+		f.bulkIndex = 0
+		p.startProbing(f, heldIndex)
+	}
+	if f.doubtToken != request.DoubtToken {
+		f.doubtToken = request.DoubtToken
+		f.doubtIndex = log.getLastIndex()
+	}
+	f.next = max(f.next, log.getBaseIndex()+1)
+	answer := p.makeAppend(f)
+	answer.Probe = true
+	answer.DoubtToken = f.doubtToken
+	answer.HintIndex = uint64(f.doubtIndex)
+	p.host.environment.Send(f.Node, f.selectTrafficClass(0), answer)
+}
+
+// recordDoubtIndex takes the index that ends the doubt from an APPEND.
+func (r *replica) recordDoubtIndex(message *wire.PeerMessage) {
+	commit := id.Index(message.CommitIndex)
+	switch {
+	case message.DoubtToken == r.host.doubtToken:
+		r.doubt.index = id.Index(message.HintIndex)
+	case r.doubt.index == 0 && r.host.environment.GetClusterVersion() == id.ClusterVersion1 && r.log.containsEntry(r.promised, commit):
+		// A primary of release 0.1.0 repeats no token. A commit index within its term is the closest substitute.
+		r.doubt.index = commit
+	}
+}
+
+// resolveDoubt ends the doubt if the durable log allows it.
+func (r *replica) resolveDoubt() {
+	d := r.doubt
+	if d == nil || r.resetEnd > r.host.durable {
+		return
+	}
+	hasLaterTerm := r.log.findRun(r.durableIndex).number > d.number
+	if hasLaterTerm || d.index != 0 && min(r.matched, r.durableIndex) >= d.index {
+		r.doubt = nil
+	}
+}
+
+// StopReplicas ends all terms for good, so that nothing is acknowledged or promised beyond the WAL's present durable
+// position. It returns the partitions whose replicas are still in doubt.
+func (h *Host) StopReplicas() (doubted []id.Partition) {
+	h.isStopped = true
+	for _, r := range h.listReplicas() {
+		r.leaveTerm()
+		if r.doubt != nil {
+			doubted = append(doubted, r.partition)
+		}
+	}
+	for partitionID := range h.absentNumbers {
+		doubted = append(doubted, partitionID)
+	}
+	slices.Sort(doubted)
+	return doubted
+}

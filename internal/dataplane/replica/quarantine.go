@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"bytes"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A quarantined replica stays in place, with its log and its key range, so its node takes no other replica of the
+// partition. It sends no message, counts in no quorum and changes no data. Only three commands end that state, each on
+// behalf of the operator: DELETE_QUARANTINED, DROP, and the SEAL of a later forced recovery. journal/quarantine.md has
+// the reasoning.
+
+// enterQuarantine takes the replica out of its partition. recoveryCount is that of the winning history, if known.
+func (r *replica) enterQuarantine(reason wire.QuarantineReason, recoveryCount uint32) {
+	r.leaveTerm()
+	r.doubt = nil
+	if r.copy != nil {
+		r.copy.requestID = 0
+	}
+	r.quarantine = &wire.Quarantine{Reason: reason, RecoveryCount: max(recoveryCount, r.getConfiguration().GetRecoveryCount())}
+	r.writeState(false)
+	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, r.promised)
+}
+
+func (r *replica) quarantineForConflict(lineage *wire.Lineage) {
+	r.enterQuarantine(wire.QuarantineReason_QUARANTINE_REASON_CONFLICT, lineage.GetRecoveryCount())
+}
+
+// handleQuarantinedCommand handles every command but DROP.
+func (r *replica) handleQuarantinedCommand(command *wire.ReplicaCommand) {
+	number := id.ConfigurationNumber(command.Number)
+	isAddressed := id.Replica(command.ReplicaId) == r.id
+	isRelease := command.Type == wire.CommandType_COMMAND_TYPE_SEAL && !command.Abandon && command.RecoveryCount > r.quarantine.RecoveryCount
+	switch {
+	case isAddressed && isRelease && number > r.promised && r.copy == nil:
+		r.quarantine = nil
+		r.stable = r.log.getBaseIndex()
+		r.handleSeal(number)
+		return
+	case isAddressed && command.Type == wire.CommandType_COMMAND_TYPE_DELETE_QUARANTINED && number == r.promised:
+		// A release raises the promised number, so a delayed command cannot delete a later quarantine of this replica.
+		r.becomeTombstone(r.getConfiguration())
+	}
+	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, number)
+}
+
+// handleAbandon quarantines a replica that a forced recovery has left out, unless a later one has sealed it.
+func (r *replica) handleAbandon(command *wire.ReplicaCommand) {
+	number := id.ConfigurationNumber(command.Number)
+	if number < r.promised {
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, number)
+		return
+	}
+	r.promised = number
+	r.enterQuarantine(wire.QuarantineReason_QUARANTINE_REASON_ABANDONED, command.RecoveryCount)
+}
+
+// ImportedChunk is a key range of a partition in a quarantined store.
+type ImportedChunk struct {
+	Partition id.Partition
+	ReplicaID id.Replica
+	// Base is the last entry that the data reflects.
+	Base  *wire.LogBase
+	Range keys.Range
+	// Data holds the puts of Range in key order.
+	Data partition.Batch
+}
+
+// ImportResult tells the driver how to continue an import.
+type ImportResult int
+
+// The results of ImportChunk.
+const (
+	// ImportAccepted asks for the next chunk, if there is one.
+	ImportAccepted ImportResult = iota
+	// ImportPostponed asks for the same chunk again after a short delay.
+	ImportPostponed
+	// ImportRefused ends the import: the store holds other data of the partition, or the import was deleted.
+	ImportRefused
+)
+
+// ImportChunk builds a quarantined replica from chunks that cover the partition in key order. An import that was
+// interrupted starts again with its first chunk. The replica is consistent after the next checkpoint.
+func (h *Host) ImportChunk(chunk *ImportedChunk) ImportResult {
+	r := h.replicas[chunk.Partition]
+	keyRange := keys.MakePartitionRange(chunk.Partition, chunk.Base.Configuration.Table.PartitionCount)
+	if bytes.Equal(chunk.Range.Start, keyRange.Start) && (r == nil || r.canRestartImport()) {
+		r = h.startImport(r, chunk)
+	}
+	switch {
+	case r == nil || !r.isImporting() || r.id != chunk.ReplicaID || !bytes.Equal(chunk.Range.Start, r.progress.CopyCursor):
+		return ImportRefused
+	case r.resetEnd > h.durable || h.environment.GetDiskState() != DiskReady:
+		return ImportPostponed
+	}
+	r.progress.CopyCursor = chunk.Range.End
+	r.progress.CopiedBytes += uint64(len(chunk.Data))
+	if bytes.Equal(chunk.Range.End, keyRange.End) {
+		r.progress.CopyCursor = nil
+	}
+	h.config.Store.ReplaceRange(r.partition, chunk.Range, chunk.Data, &r.progress)
+	r.applyCommitted()
+	return ImportAccepted
+}
+
+func (r *replica) isImporting() bool {
+	return r.quarantine.GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED && !r.hasAllData()
+}
+
+func (r *replica) canRestartImport() bool {
+	return r.isTombstone && !r.isTableDropped || r.isImporting() && !bytes.Equal(r.progress.CopyCursor, r.keyRange.Start)
+}
+
+// startImport replaces r, which may be nil, by an empty quarantined replica.
+func (h *Host) startImport(r *replica, chunk *ImportedChunk) *replica {
+	if r == nil {
+		r = h.addReplica(chunk.Partition)
+	}
+	r.id = chunk.ReplicaID
+	r.promised = max(r.promised, id.ConfigurationNumber(chunk.Base.Number))
+	r.isTombstone = false
+	r.needsDrop = false
+	r.quarantine = &wire.Quarantine{
+		Reason: wire.QuarantineReason_QUARANTINE_REASON_IMPORTED, RecoveryCount: chunk.Base.Configuration.RecoveryCount,
+	}
+	r.copyEpoch++
+	r.replaceLog(chunk.Base)
+	r.progress.CopyCursor = r.keyRange.Start
+	r.startCopy()
+	return r
+}
