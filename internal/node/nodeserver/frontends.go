@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/dashboard"
@@ -25,6 +26,10 @@ func (n *node) createFrontEnds() {
 	})
 	n.hub = workerhub.New(workerhub.Config{
 		Node: n.id, RunOnShards: n.runOnWorkflowServices, Logger: n.logger, Registerer: n.registry,
+		FindTableID: func(name string) (tableID id.Table) {
+			n.control.ReadRouting(func(table *routing.Table) { tableID = id.Table(table.FindTable(name).GetId()) })
+			return tableID
+		},
 		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
 		SendRecruit: func(to id.Node, request *wire.RecruitRequest) {
 			n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)

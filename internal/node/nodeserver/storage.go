@@ -70,3 +70,9 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 		}
 	}
 }
+
+// RaiseFormatVersion also ends the connections of servers that cannot read version.
+func (d *nodeDirectory) RaiseFormatVersion(version id.ClusterVersion) error {
+	d.node.mesh.RequireWireVersion(uint32(version))
+	return d.Directory.RaiseFormatVersion(version)
+}

@@ -32,6 +32,8 @@ type Config struct {
 	RunOnShards func(mask uint64, action func(*activation.Service))
 	// ListNodes returns the nodes of the routing table in ID order.
 	ListNodes func() []*wire.NodeRoute
+	// FindTableID returns the ID that a table name has in the routing table, or 0.
+	FindTableID func(name string) id.Table
 	// SendRecruit sends request to another node in a WORKER frame, whose payload that node passes to HandleRecruit.
 	SendRecruit func(to id.Node, request *wire.RecruitRequest)
 	// Invoke runs an idempotent wire.Request.Workflow invocation on the primary of workflowID, until ctx ends.
@@ -216,8 +218,19 @@ func (h *Hub) runTransfer(transferID uint64, table string, request *wire.Transfe
 	})
 }
 
-// startResidents creates the registered resident workflows, and retries until ctx ends.
+// startResidents creates the registered resident workflows, and again in each later table of the same name, until ctx ends.
 func (h *Hub) startResidents(ctx context.Context, definition *keelsonv1.WorkflowType) {
+	const pollInterval = time.Second
+	for startedTable := id.Table(0); ctx.Err() == nil; wait.Sleep(ctx, pollInterval) {
+		if table := h.config.FindTableID(definition.ResidentTable); table == 0 || table != startedTable {
+			h.createResidents(ctx, definition)
+			startedTable = table
+		}
+	}
+}
+
+// createResidents retries until the residents exist or ctx ends.
+func (h *Hub) createResidents(ctx context.Context, definition *keelsonv1.WorkflowType) {
 	const attemptTimeout, retryInterval = 5 * time.Second, time.Second
 	for _, workflowID := range definition.ResidentIds {
 		for attempt := 0; ; attempt++ {
