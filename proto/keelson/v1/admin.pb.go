@@ -2186,12 +2186,14 @@ type ReplicaInfo struct {
 	State     string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	ReplicaId string `protobuf:"bytes,5,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The fields below are set if the replica answered.
-	Answered      bool   `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`
-	Consistent    bool   `protobuf:"varint,7,opt,name=consistent,proto3" json:"consistent,omitempty"`
-	Promised      string `protobuf:"bytes,8,opt,name=promised,proto3" json:"promised,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	TotalBytes    uint64 `protobuf:"varint,10,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
-	CopiedBytes   uint64 `protobuf:"varint,11,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	Answered    bool   `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`
+	Consistent  bool   `protobuf:"varint,7,opt,name=consistent,proto3" json:"consistent,omitempty"`
+	Promised    string `protobuf:"bytes,8,opt,name=promised,proto3" json:"promised,omitempty"`
+	LastIndex   uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	TotalBytes  uint64 `protobuf:"varint,10,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	CopiedBytes uint64 `protobuf:"varint,11,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// The ranges of storage keys that the replica has yet to repair, each as two hexadecimal bounds.
+	DamagedRanges []string `protobuf:"bytes,20,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2301,6 +2303,13 @@ func (x *ReplicaInfo) GetCopiedBytes() uint64 {
 		return x.CopiedBytes
 	}
 	return 0
+}
+
+func (x *ReplicaInfo) GetDamagedRanges() []string {
+	if x != nil {
+		return x.DamagedRanges
+	}
+	return nil
 }
 
 type DescribePartitionResponse struct {
@@ -2535,6 +2544,128 @@ func (x *MovePrimaryResponse) GetNumber() string {
 	return ""
 }
 
+type DiscardLostRangesRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Without it the call changes nothing and only lists the ranges.
+	Confirm       bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardLostRangesRequest) Reset() {
+	*x = DiscardLostRangesRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardLostRangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardLostRangesRequest) ProtoMessage() {}
+
+func (x *DiscardLostRangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardLostRangesRequest.ProtoReflect.Descriptor instead.
+func (*DiscardLostRangesRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *DiscardLostRangesRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DiscardLostRangesRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *DiscardLostRangesRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
+type DiscardLostRangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ReplicaInfo.damaged_ranges.
+	Ranges        []string `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Discarded     bool     `protobuf:"varint,2,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	Warning       string   `protobuf:"bytes,3,opt,name=warning,proto3" json:"warning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardLostRangesResponse) Reset() {
+	*x = DiscardLostRangesResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardLostRangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardLostRangesResponse) ProtoMessage() {}
+
+func (x *DiscardLostRangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardLostRangesResponse.ProtoReflect.Descriptor instead.
+func (*DiscardLostRangesResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *DiscardLostRangesResponse) GetRanges() []string {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *DiscardLostRangesResponse) GetDiscarded() bool {
+	if x != nil {
+		return x.Discarded
+	}
+	return false
+}
+
+func (x *DiscardLostRangesResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
 type ForceRecoverRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -2552,7 +2683,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2695,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2708,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ForceRecoverRequest) GetTable() string {
@@ -2632,7 +2763,7 @@ type ForceRecoverResponse struct {
 
 func (x *ForceRecoverResponse) Reset() {
 	*x = ForceRecoverResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2775,7 @@ func (x *ForceRecoverResponse) String() string {
 func (*ForceRecoverResponse) ProtoMessage() {}
 
 func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2788,7 @@ func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ForceRecoverResponse) GetSurvivingNodes() []string {
@@ -2710,7 +2841,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2853,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2866,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type InitClusterResponse struct {
@@ -2748,7 +2879,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2891,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2904,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -2809,7 +2940,7 @@ type QuarantineInfo struct {
 
 func (x *QuarantineInfo) Reset() {
 	*x = QuarantineInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2952,7 @@ func (x *QuarantineInfo) String() string {
 func (*QuarantineInfo) ProtoMessage() {}
 
 func (x *QuarantineInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2965,7 @@ func (x *QuarantineInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineInfo.ProtoReflect.Descriptor instead.
 func (*QuarantineInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *QuarantineInfo) GetId() string {
@@ -2922,7 +3053,7 @@ type ListQuarantineRequest struct {
 
 func (x *ListQuarantineRequest) Reset() {
 	*x = ListQuarantineRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3065,7 @@ func (x *ListQuarantineRequest) String() string {
 func (*ListQuarantineRequest) ProtoMessage() {}
 
 func (x *ListQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3078,7 @@ func (x *ListQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*ListQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 type ListQuarantineResponse struct {
@@ -2960,7 +3091,7 @@ type ListQuarantineResponse struct {
 
 func (x *ListQuarantineResponse) Reset() {
 	*x = ListQuarantineResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3103,7 @@ func (x *ListQuarantineResponse) String() string {
 func (*ListQuarantineResponse) ProtoMessage() {}
 
 func (x *ListQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3116,7 @@ func (x *ListQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*ListQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListQuarantineResponse) GetEntries() []*QuarantineInfo {
@@ -3005,7 +3136,7 @@ type DeleteQuarantineRequest struct {
 
 func (x *DeleteQuarantineRequest) Reset() {
 	*x = DeleteQuarantineRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3148,7 @@ func (x *DeleteQuarantineRequest) String() string {
 func (*DeleteQuarantineRequest) ProtoMessage() {}
 
 func (x *DeleteQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3161,7 @@ func (x *DeleteQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*DeleteQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeleteQuarantineRequest) GetId() string {
@@ -3048,7 +3179,7 @@ type DeleteQuarantineResponse struct {
 
 func (x *DeleteQuarantineResponse) Reset() {
 	*x = DeleteQuarantineResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3191,7 @@ func (x *DeleteQuarantineResponse) String() string {
 func (*DeleteQuarantineResponse) ProtoMessage() {}
 
 func (x *DeleteQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3204,7 @@ func (x *DeleteQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*DeleteQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 type ManagerInfo struct {
@@ -3089,7 +3220,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3232,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3245,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ManagerInfo) GetAddress() string {
@@ -3160,7 +3291,7 @@ type ListManagersRequest struct {
 
 func (x *ListManagersRequest) Reset() {
 	*x = ListManagersRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3303,7 @@ func (x *ListManagersRequest) String() string {
 func (*ListManagersRequest) ProtoMessage() {}
 
 func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3316,7 @@ func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersRequest.ProtoReflect.Descriptor instead.
 func (*ListManagersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 type ListManagersResponse struct {
@@ -3197,7 +3328,7 @@ type ListManagersResponse struct {
 
 func (x *ListManagersResponse) Reset() {
 	*x = ListManagersResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3340,7 @@ func (x *ListManagersResponse) String() string {
 func (*ListManagersResponse) ProtoMessage() {}
 
 func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3353,7 @@ func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListManagersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListManagersResponse) GetManagers() []*ManagerInfo {
@@ -3241,7 +3372,7 @@ type AddManagerRequest struct {
 
 func (x *AddManagerRequest) Reset() {
 	*x = AddManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3384,7 @@ func (x *AddManagerRequest) String() string {
 func (*AddManagerRequest) ProtoMessage() {}
 
 func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3397,7 @@ func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerRequest.ProtoReflect.Descriptor instead.
 func (*AddManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AddManagerRequest) GetAddress() string {
@@ -3284,7 +3415,7 @@ type AddManagerResponse struct {
 
 func (x *AddManagerResponse) Reset() {
 	*x = AddManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3427,7 @@ func (x *AddManagerResponse) String() string {
 func (*AddManagerResponse) ProtoMessage() {}
 
 func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3440,7 @@ func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerResponse.ProtoReflect.Descriptor instead.
 func (*AddManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 type RemoveManagerRequest struct {
@@ -3321,7 +3452,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3464,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3477,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RemoveManagerRequest) GetAddress() string {
@@ -3364,7 +3495,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3507,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3520,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 type RebuildManagerRequest struct {
@@ -3400,7 +3531,7 @@ type RebuildManagerRequest struct {
 
 func (x *RebuildManagerRequest) Reset() {
 	*x = RebuildManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3543,7 @@ func (x *RebuildManagerRequest) String() string {
 func (*RebuildManagerRequest) ProtoMessage() {}
 
 func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3556,7 @@ func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerRequest.ProtoReflect.Descriptor instead.
 func (*RebuildManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 type RebuildManagerResponse struct {
@@ -3439,7 +3570,7 @@ type RebuildManagerResponse struct {
 
 func (x *RebuildManagerResponse) Reset() {
 	*x = RebuildManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3582,7 @@ func (x *RebuildManagerResponse) String() string {
 func (*RebuildManagerResponse) ProtoMessage() {}
 
 func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3595,7 @@ func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerResponse.ProtoReflect.Descriptor instead.
 func (*RebuildManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RebuildManagerResponse) GetGeneration() string {
@@ -3636,7 +3767,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x18DescribePartitionRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12#\n" +
-	"\rpartition_key\x18\x03 \x01(\tR\fpartitionKey\"\xb9\x02\n" +
+	"\rpartition_key\x18\x03 \x01(\tR\fpartitionKey\"\xe0\x02\n" +
 	"\vReplicaInfo\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -3654,7 +3785,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\n" +
 	" \x01(\x04R\n" +
 	"totalBytes\x12!\n" +
-	"\fcopied_bytes\x18\v \x01(\x04R\vcopiedBytes\"\xb1\x03\n" +
+	"\fcopied_bytes\x18\v \x01(\x04R\vcopiedBytes\x12%\n" +
+	"\x0edamaged_ranges\x18\x14 \x03(\tR\rdamagedRanges\"\xb1\x03\n" +
 	"\x19DescribePartitionResponse\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x123\n" +
@@ -3673,7 +3805,15 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\"-\n" +
 	"\x13MovePrimaryResponse\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\tR\x06number\"\x9c\x01\n" +
+	"\x06number\x18\x01 \x01(\tR\x06number\"h\n" +
+	"\x18DiscardLostRangesRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
+	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"k\n" +
+	"\x19DiscardLostRangesResponse\x12\x16\n" +
+	"\x06ranges\x18\x01 \x03(\tR\x06ranges\x12\x1c\n" +
+	"\tdiscarded\x18\x02 \x01(\bR\tdiscarded\x12\x18\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\x9c\x01\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
@@ -3744,7 +3884,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xca\x0f\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xac\x10\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
@@ -3765,7 +3905,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"AcceptTime\x12\x1d.keelson.v1.AcceptTimeRequest\x1a\x1e.keelson.v1.AcceptTimeResponse\x12`\n" +
 	"\x11DescribePartition\x12$.keelson.v1.DescribePartitionRequest\x1a%.keelson.v1.DescribePartitionResponse\x12N\n" +
 	"\vMovePrimary\x12\x1e.keelson.v1.MovePrimaryRequest\x1a\x1f.keelson.v1.MovePrimaryResponse\x12Q\n" +
-	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12W\n" +
+	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12`\n" +
+	"\x11DiscardLostRanges\x12$.keelson.v1.DiscardLostRangesRequest\x1a%.keelson.v1.DiscardLostRangesResponse\x12W\n" +
 	"\x0eListQuarantine\x12!.keelson.v1.ListQuarantineRequest\x1a\".keelson.v1.ListQuarantineResponse\x12]\n" +
 	"\x10DeleteQuarantine\x12#.keelson.v1.DeleteQuarantineRequest\x1a$.keelson.v1.DeleteQuarantineResponse\x12N\n" +
 	"\vInitCluster\x12\x1e.keelson.v1.InitClusterRequest\x1a\x1f.keelson.v1.InitClusterResponse\x12Q\n" +
@@ -3788,7 +3929,7 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
@@ -3829,24 +3970,26 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*DescribePartitionResponse)(nil), // 36: keelson.v1.DescribePartitionResponse
 	(*MovePrimaryRequest)(nil),        // 37: keelson.v1.MovePrimaryRequest
 	(*MovePrimaryResponse)(nil),       // 38: keelson.v1.MovePrimaryResponse
-	(*ForceRecoverRequest)(nil),       // 39: keelson.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),      // 40: keelson.v1.ForceRecoverResponse
-	(*InitClusterRequest)(nil),        // 41: keelson.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),       // 42: keelson.v1.InitClusterResponse
-	(*QuarantineInfo)(nil),            // 43: keelson.v1.QuarantineInfo
-	(*ListQuarantineRequest)(nil),     // 44: keelson.v1.ListQuarantineRequest
-	(*ListQuarantineResponse)(nil),    // 45: keelson.v1.ListQuarantineResponse
-	(*DeleteQuarantineRequest)(nil),   // 46: keelson.v1.DeleteQuarantineRequest
-	(*DeleteQuarantineResponse)(nil),  // 47: keelson.v1.DeleteQuarantineResponse
-	(*ManagerInfo)(nil),               // 48: keelson.v1.ManagerInfo
-	(*ListManagersRequest)(nil),       // 49: keelson.v1.ListManagersRequest
-	(*ListManagersResponse)(nil),      // 50: keelson.v1.ListManagersResponse
-	(*AddManagerRequest)(nil),         // 51: keelson.v1.AddManagerRequest
-	(*AddManagerResponse)(nil),        // 52: keelson.v1.AddManagerResponse
-	(*RemoveManagerRequest)(nil),      // 53: keelson.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),     // 54: keelson.v1.RemoveManagerResponse
-	(*RebuildManagerRequest)(nil),     // 55: keelson.v1.RebuildManagerRequest
-	(*RebuildManagerResponse)(nil),    // 56: keelson.v1.RebuildManagerResponse
+	(*DiscardLostRangesRequest)(nil),  // 39: keelson.v1.DiscardLostRangesRequest
+	(*DiscardLostRangesResponse)(nil), // 40: keelson.v1.DiscardLostRangesResponse
+	(*ForceRecoverRequest)(nil),       // 41: keelson.v1.ForceRecoverRequest
+	(*ForceRecoverResponse)(nil),      // 42: keelson.v1.ForceRecoverResponse
+	(*InitClusterRequest)(nil),        // 43: keelson.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),       // 44: keelson.v1.InitClusterResponse
+	(*QuarantineInfo)(nil),            // 45: keelson.v1.QuarantineInfo
+	(*ListQuarantineRequest)(nil),     // 46: keelson.v1.ListQuarantineRequest
+	(*ListQuarantineResponse)(nil),    // 47: keelson.v1.ListQuarantineResponse
+	(*DeleteQuarantineRequest)(nil),   // 48: keelson.v1.DeleteQuarantineRequest
+	(*DeleteQuarantineResponse)(nil),  // 49: keelson.v1.DeleteQuarantineResponse
+	(*ManagerInfo)(nil),               // 50: keelson.v1.ManagerInfo
+	(*ListManagersRequest)(nil),       // 51: keelson.v1.ListManagersRequest
+	(*ListManagersResponse)(nil),      // 52: keelson.v1.ListManagersResponse
+	(*AddManagerRequest)(nil),         // 53: keelson.v1.AddManagerRequest
+	(*AddManagerResponse)(nil),        // 54: keelson.v1.AddManagerResponse
+	(*RemoveManagerRequest)(nil),      // 55: keelson.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),     // 56: keelson.v1.RemoveManagerResponse
+	(*RebuildManagerRequest)(nil),     // 57: keelson.v1.RebuildManagerRequest
+	(*RebuildManagerResponse)(nil),    // 58: keelson.v1.RebuildManagerResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
@@ -3860,8 +4003,8 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	35, // 8: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
 	7,  // 9: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
 	8,  // 10: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	43, // 11: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
-	48, // 12: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	45, // 11: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
+	50, // 12: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
 	1,  // 13: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
 	3,  // 14: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
 	5,  // 15: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
@@ -3878,40 +4021,42 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	27, // 26: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
 	34, // 27: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
 	37, // 28: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	39, // 29: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	44, // 30: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
-	46, // 31: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
-	41, // 32: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	49, // 33: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	51, // 34: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	53, // 35: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	55, // 36: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	2,  // 37: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 38: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 39: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 40: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 41: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 42: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 43: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	20, // 44: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	22, // 45: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	24, // 46: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	26, // 47: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	33, // 48: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	30, // 49: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	28, // 50: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	36, // 51: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	38, // 52: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	40, // 53: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	45, // 54: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	47, // 55: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	42, // 56: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	50, // 57: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	52, // 58: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	54, // 59: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	56, // 60: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	37, // [37:61] is the sub-list for method output_type
-	13, // [13:37] is the sub-list for method input_type
+	41, // 29: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	39, // 30: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
+	46, // 31: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	48, // 32: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	43, // 33: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	51, // 34: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	53, // 35: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	55, // 36: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	57, // 37: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	2,  // 38: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	4,  // 39: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 40: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 41: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 42: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 43: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 44: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	20, // 45: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	22, // 46: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	24, // 47: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	26, // 48: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	33, // 49: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	30, // 50: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	28, // 51: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	36, // 52: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	38, // 53: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	42, // 54: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	40, // 55: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	47, // 56: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	49, // 57: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	44, // 58: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	52, // 59: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	54, // 60: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	56, // 61: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	58, // 62: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	38, // [38:63] is the sub-list for method output_type
+	13, // [13:38] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -3928,7 +4073,7 @@ func file_keelson_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

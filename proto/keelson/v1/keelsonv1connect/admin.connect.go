@@ -77,6 +77,9 @@ const (
 	// AdminServiceForceRecoverProcedure is the fully-qualified name of the AdminService's ForceRecover
 	// RPC.
 	AdminServiceForceRecoverProcedure = "/keelson.v1.AdminService/ForceRecover"
+	// AdminServiceDiscardLostRangesProcedure is the fully-qualified name of the AdminService's
+	// DiscardLostRanges RPC.
+	AdminServiceDiscardLostRangesProcedure = "/keelson.v1.AdminService/DiscardLostRanges"
 	// AdminServiceListQuarantineProcedure is the fully-qualified name of the AdminService's
 	// ListQuarantine RPC.
 	AdminServiceListQuarantineProcedure = "/keelson.v1.AdminService/ListQuarantine"
@@ -130,6 +133,9 @@ type AdminServiceClient interface {
 	// ForceRecover restarts a partition that has lost its quorum from its surviving replicas. It can lose
 	// acknowledged writes.
 	ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error)
+	// DiscardLostRanges deletes the key ranges of a partition that are damaged on every replica, so that they can be
+	// written again. It returns once they are deleted.
+	DiscardLostRanges(context.Context, *v1.DiscardLostRangesRequest) (*v1.DiscardLostRangesResponse, error)
 	// ListQuarantine returns the data that nodes have set aside. It asks the reachable nodes that hold any.
 	ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error)
 	// DeleteQuarantine returns once the node has deleted the data.
@@ -258,6 +264,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("ForceRecover")),
 			connect.WithClientOptions(opts...),
 		),
+		discardLostRanges: connect.NewClient[v1.DiscardLostRangesRequest, v1.DiscardLostRangesResponse](
+			httpClient,
+			baseURL+AdminServiceDiscardLostRangesProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("DiscardLostRanges")),
+			connect.WithClientOptions(opts...),
+		),
 		listQuarantine: connect.NewClient[v1.ListQuarantineRequest, v1.ListQuarantineResponse](
 			httpClient,
 			baseURL+AdminServiceListQuarantineProcedure,
@@ -322,6 +334,7 @@ type adminServiceClient struct {
 	describePartition *connect.Client[v1.DescribePartitionRequest, v1.DescribePartitionResponse]
 	movePrimary       *connect.Client[v1.MovePrimaryRequest, v1.MovePrimaryResponse]
 	forceRecover      *connect.Client[v1.ForceRecoverRequest, v1.ForceRecoverResponse]
+	discardLostRanges *connect.Client[v1.DiscardLostRangesRequest, v1.DiscardLostRangesResponse]
 	listQuarantine    *connect.Client[v1.ListQuarantineRequest, v1.ListQuarantineResponse]
 	deleteQuarantine  *connect.Client[v1.DeleteQuarantineRequest, v1.DeleteQuarantineResponse]
 	initCluster       *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
@@ -484,6 +497,15 @@ func (c *adminServiceClient) ForceRecover(ctx context.Context, req *v1.ForceReco
 	return nil, err
 }
 
+// DiscardLostRanges calls keelson.v1.AdminService.DiscardLostRanges.
+func (c *adminServiceClient) DiscardLostRanges(ctx context.Context, req *v1.DiscardLostRangesRequest) (*v1.DiscardLostRangesResponse, error) {
+	response, err := c.discardLostRanges.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListQuarantine calls keelson.v1.AdminService.ListQuarantine.
 func (c *adminServiceClient) ListQuarantine(ctx context.Context, req *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error) {
 	response, err := c.listQuarantine.CallUnary(ctx, connect.NewRequest(req))
@@ -578,6 +600,9 @@ type AdminServiceHandler interface {
 	// ForceRecover restarts a partition that has lost its quorum from its surviving replicas. It can lose
 	// acknowledged writes.
 	ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error)
+	// DiscardLostRanges deletes the key ranges of a partition that are damaged on every replica, so that they can be
+	// written again. It returns once they are deleted.
+	DiscardLostRanges(context.Context, *v1.DiscardLostRangesRequest) (*v1.DiscardLostRangesResponse, error)
 	// ListQuarantine returns the data that nodes have set aside. It asks the reachable nodes that hold any.
 	ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error)
 	// DeleteQuarantine returns once the node has deleted the data.
@@ -702,6 +727,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("ForceRecover")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceDiscardLostRangesHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceDiscardLostRangesProcedure,
+		svc.DiscardLostRanges,
+		connect.WithSchema(adminServiceMethods.ByName("DiscardLostRanges")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceListQuarantineHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceListQuarantineProcedure,
 		svc.ListQuarantine,
@@ -780,6 +811,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceMovePrimaryHandler.ServeHTTP(w, r)
 		case AdminServiceForceRecoverProcedure:
 			adminServiceForceRecoverHandler.ServeHTTP(w, r)
+		case AdminServiceDiscardLostRangesProcedure:
+			adminServiceDiscardLostRangesHandler.ServeHTTP(w, r)
 		case AdminServiceListQuarantineProcedure:
 			adminServiceListQuarantineHandler.ServeHTTP(w, r)
 		case AdminServiceDeleteQuarantineProcedure:
@@ -869,6 +902,10 @@ func (UnimplementedAdminServiceHandler) MovePrimary(context.Context, *v1.MovePri
 
 func (UnimplementedAdminServiceHandler) ForceRecover(context.Context, *v1.ForceRecoverRequest) (*v1.ForceRecoverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.ForceRecover is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) DiscardLostRanges(context.Context, *v1.DiscardLostRangesRequest) (*v1.DiscardLostRangesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.DiscardLostRanges is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error) {

@@ -53,21 +53,24 @@ const (
 	// Deletes the quarantined replica that has promised number, for the operator. Answer: ABSENT. With partition 0, it
 	// deletes the quarantined files called name.
 	CommandType_COMMAND_TYPE_DELETE_QUARANTINED CommandType = 9
+	// Makes the primary of number delete the parts of key_ranges that are damaged on it, on all replicas. No answer.
+	CommandType_COMMAND_TYPE_DISCARD_RANGES CommandType = 20
 )
 
 // Enum value maps for CommandType.
 var (
 	CommandType_name = map[int32]string{
-		0: "COMMAND_TYPE_UNSPECIFIED",
-		1: "COMMAND_TYPE_SEAL",
-		2: "COMMAND_TYPE_PROMOTE",
-		3: "COMMAND_TYPE_FINALIZE",
-		4: "COMMAND_TYPE_SET_LEARNERS",
-		5: "COMMAND_TYPE_DELETE",
-		6: "COMMAND_TYPE_DROP",
-		7: "COMMAND_TYPE_INSPECT",
-		8: "COMMAND_TYPE_IMPORT",
-		9: "COMMAND_TYPE_DELETE_QUARANTINED",
+		0:  "COMMAND_TYPE_UNSPECIFIED",
+		1:  "COMMAND_TYPE_SEAL",
+		2:  "COMMAND_TYPE_PROMOTE",
+		3:  "COMMAND_TYPE_FINALIZE",
+		4:  "COMMAND_TYPE_SET_LEARNERS",
+		5:  "COMMAND_TYPE_DELETE",
+		6:  "COMMAND_TYPE_DROP",
+		7:  "COMMAND_TYPE_INSPECT",
+		8:  "COMMAND_TYPE_IMPORT",
+		9:  "COMMAND_TYPE_DELETE_QUARANTINED",
+		20: "COMMAND_TYPE_DISCARD_RANGES",
 	}
 	CommandType_value = map[string]int32{
 		"COMMAND_TYPE_UNSPECIFIED":        0,
@@ -80,6 +83,7 @@ var (
 		"COMMAND_TYPE_INSPECT":            7,
 		"COMMAND_TYPE_IMPORT":             8,
 		"COMMAND_TYPE_DELETE_QUARANTINED": 9,
+		"COMMAND_TYPE_DISCARD_RANGES":     20,
 	}
 )
 
@@ -196,8 +200,9 @@ type ReplicaCommand struct {
 	// PROMOTE: the log of source may lack committed entries, so the primary records a Fork.
 	Unverified bool `protobuf:"varint,12,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	// PROMOTE: that of source. DELETE: that of the primary. A replica that it contradicts is quarantined instead.
-	Lineage       *Lineage `protobuf:"bytes,13,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Name          string   `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
+	Lineage       *Lineage    `protobuf:"bytes,13,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Name          string      `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
+	KeyRanges     []*KeyRange `protobuf:"bytes,30,rep,name=key_ranges,json=keyRanges,proto3" json:"key_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +335,13 @@ func (x *ReplicaCommand) GetName() string {
 	return ""
 }
 
+func (x *ReplicaCommand) GetKeyRanges() []*KeyRange {
+	if x != nil {
+		return x.KeyRanges
+	}
+	return nil
+}
+
 type ReplicaResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Type      ResponseType           `protobuf:"varint,1,opt,name=type,proto3,enum=keelson.wire.v1.ResponseType" json:"type,omitempty"`
@@ -364,7 +376,9 @@ type ReplicaResponse struct {
 	// The process has restarted, and the log may lack entries that an earlier process acknowledged.
 	InDoubt bool `protobuf:"varint,19,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Set in ABSENT, with the other fields as in STATUS. A quarantined replica answers every command with ABSENT.
-	Quarantine    *Quarantine `protobuf:"bytes,20,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	Quarantine *Quarantine `protobuf:"bytes,20,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	// STATUS and SEALED: the ranges that the replica has yet to fetch again, or whose repair is not durable yet.
+	DamagedRanges []*KeyRange `protobuf:"bytes,30,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +553,13 @@ func (x *ReplicaResponse) GetQuarantine() *Quarantine {
 	return nil
 }
 
+func (x *ReplicaResponse) GetDamagedRanges() []*KeyRange {
+	if x != nil {
+		return x.DamagedRanges
+	}
+	return nil
+}
+
 type FollowerStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Member     *Member                `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -550,7 +571,9 @@ type FollowerStatus struct {
 	// A message to it has been unanswered for longer than the stall timeout.
 	Unresponsive bool `protobuf:"varint,6,opt,name=unresponsive,proto3" json:"unresponsive,omitempty"`
 	// Its node has no usable replica with its ID: the replica is quarantined, deleted or lost in a rollback.
-	Missing       bool `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`
+	Missing bool `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`
+	// It has a damaged range. A damaged learner is not caught up.
+	Damaged       bool `protobuf:"varint,20,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -630,6 +653,13 @@ func (x *FollowerStatus) GetUnresponsive() bool {
 func (x *FollowerStatus) GetMissing() bool {
 	if x != nil {
 		return x.Missing
+	}
+	return false
+}
+
+func (x *FollowerStatus) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -876,7 +906,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\"\xac\x04\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\"\xe6\x04\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -897,7 +927,9 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"unverified\x18\f \x01(\bR\n" +
 	"unverified\x122\n" +
 	"\alineage\x18\r \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x12\n" +
-	"\x04name\x18\x0e \x01(\tR\x04name\"\xf0\x05\n" +
+	"\x04name\x18\x0e \x01(\tR\x04name\x128\n" +
+	"\n" +
+	"key_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\tkeyRanges\"\xb2\x06\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -930,7 +962,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\bin_doubt\x18\x13 \x01(\bR\ainDoubt\x12;\n" +
 	"\n" +
 	"quarantine\x18\x14 \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
-	"quarantine\"\xf7\x01\n" +
+	"quarantine\x12@\n" +
+	"\x0edamaged_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\"\x91\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +
@@ -941,7 +974,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"consistent\x12\x1b\n" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\"\n" +
 	"\funresponsive\x18\x06 \x01(\bR\funresponsive\x12\x18\n" +
-	"\amissing\x18\a \x01(\bR\amissing\"\xfc\x01\n" +
+	"\amissing\x18\a \x01(\bR\amissing\x12\x18\n" +
+	"\adamaged\x18\x14 \x01(\bR\adamaged\"\xfc\x01\n" +
 	"\x0fReplicaCommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -964,7 +998,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"incomplete\x18\x03 \x01(\bR\n" +
 	"incomplete\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes*\x9e\x02\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes*\xbf\x02\n" +
 	"\vCommandType\x12\x1c\n" +
 	"\x18COMMAND_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COMMAND_TYPE_SEAL\x10\x01\x12\x18\n" +
@@ -975,7 +1009,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\x11COMMAND_TYPE_DROP\x10\x06\x12\x18\n" +
 	"\x14COMMAND_TYPE_INSPECT\x10\a\x12\x17\n" +
 	"\x13COMMAND_TYPE_IMPORT\x10\b\x12#\n" +
-	"\x1fCOMMAND_TYPE_DELETE_QUARANTINED\x10\t*\xca\x01\n" +
+	"\x1fCOMMAND_TYPE_DELETE_QUARANTINED\x10\t\x12\x1f\n" +
+	"\x1bCOMMAND_TYPE_DISCARD_RANGES\x10\x14*\xca\x01\n" +
 	"\fResponseType\x12\x1d\n" +
 	"\x19RESPONSE_TYPE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14RESPONSE_TYPE_SEALED\x10\x01\x12\x17\n" +
@@ -1011,8 +1046,9 @@ var file_keelson_wire_v1_command_proto_goTypes = []any{
 	(*Configuration)(nil),    // 8: keelson.wire.v1.Configuration
 	(*Member)(nil),           // 9: keelson.wire.v1.Member
 	(*Lineage)(nil),          // 10: keelson.wire.v1.Lineage
-	(*Quarantine)(nil),       // 11: keelson.wire.v1.Quarantine
-	(*ClusterTime)(nil),      // 12: keelson.wire.v1.ClusterTime
+	(*KeyRange)(nil),         // 11: keelson.wire.v1.KeyRange
+	(*Quarantine)(nil),       // 12: keelson.wire.v1.Quarantine
+	(*ClusterTime)(nil),      // 13: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	0,  // 0: keelson.wire.v1.ReplicaCommand.type:type_name -> keelson.wire.v1.CommandType
@@ -1020,21 +1056,23 @@ var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	9,  // 2: keelson.wire.v1.ReplicaCommand.source:type_name -> keelson.wire.v1.Member
 	9,  // 3: keelson.wire.v1.ReplicaCommand.learners:type_name -> keelson.wire.v1.Member
 	10, // 4: keelson.wire.v1.ReplicaCommand.lineage:type_name -> keelson.wire.v1.Lineage
-	1,  // 5: keelson.wire.v1.ReplicaResponse.type:type_name -> keelson.wire.v1.ResponseType
-	8,  // 6: keelson.wire.v1.ReplicaResponse.configuration:type_name -> keelson.wire.v1.Configuration
-	4,  // 7: keelson.wire.v1.ReplicaResponse.followers:type_name -> keelson.wire.v1.FollowerStatus
-	11, // 8: keelson.wire.v1.ReplicaResponse.quarantine:type_name -> keelson.wire.v1.Quarantine
-	9,  // 9: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
-	2,  // 10: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
-	12, // 11: keelson.wire.v1.ReplicaCommands.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	3,  // 12: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
-	7,  // 13: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
-	3,  // 14: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 5: keelson.wire.v1.ReplicaCommand.key_ranges:type_name -> keelson.wire.v1.KeyRange
+	1,  // 6: keelson.wire.v1.ReplicaResponse.type:type_name -> keelson.wire.v1.ResponseType
+	8,  // 7: keelson.wire.v1.ReplicaResponse.configuration:type_name -> keelson.wire.v1.Configuration
+	4,  // 8: keelson.wire.v1.ReplicaResponse.followers:type_name -> keelson.wire.v1.FollowerStatus
+	12, // 9: keelson.wire.v1.ReplicaResponse.quarantine:type_name -> keelson.wire.v1.Quarantine
+	11, // 10: keelson.wire.v1.ReplicaResponse.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
+	9,  // 11: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
+	2,  // 12: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
+	13, // 13: keelson.wire.v1.ReplicaCommands.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	3,  // 14: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
+	7,  // 15: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
+	3,  // 16: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_command_proto_init() }

@@ -948,9 +948,13 @@ type Progress struct {
 	CopyIndex   uint64 `protobuf:"varint,4,opt,name=copy_index,json=copyIndex,proto3" json:"copy_index,omitempty"`
 	CopiedBytes uint64 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
 	// The first key of the next scrub entry. Empty means the start of the partition.
-	ScrubCursor   []byte `protobuf:"bytes,6,opt,name=scrub_cursor,json=scrubCursor,proto3" json:"scrub_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScrubCursor []byte `protobuf:"bytes,6,opt,name=scrub_cursor,json=scrubCursor,proto3" json:"scrub_cursor,omitempty"`
+	// The ranges whose rows are arbitrary until they are fetched again. Release 0.1.0 ignores this field, so while it is
+	// set, copy_cursor is the start of the first range, and actual_copy_cursor takes its place.
+	DamagedRanges    []*KeyRange `protobuf:"bytes,20,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
+	ActualCopyCursor []byte      `protobuf:"bytes,21,opt,name=actual_copy_cursor,json=actualCopyCursor,proto3" json:"actual_copy_cursor,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1025,6 +1029,73 @@ func (x *Progress) GetScrubCursor() []byte {
 	return nil
 }
 
+func (x *Progress) GetDamagedRanges() []*KeyRange {
+	if x != nil {
+		return x.DamagedRanges
+	}
+	return nil
+}
+
+func (x *Progress) GetActualCopyCursor() []byte {
+	if x != nil {
+		return x.ActualCopyCursor
+	}
+	return nil
+}
+
+// KeyRange is the range [start_key, end_key) of storage keys.
+type KeyRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey        []byte                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRange) Reset() {
+	*x = KeyRange{}
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRange) ProtoMessage() {}
+
+func (x *KeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
+func (*KeyRange) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeyRange) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *KeyRange) GetEndKey() []byte {
+	if x != nil {
+		return x.EndKey
+	}
+	return nil
+}
+
 // PeerMessage passes between two replicas of a partition. The connection identifies the sender's node and store.
 type PeerMessage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,14 +1142,16 @@ type PeerMessage struct {
 	Lineage *Lineage `protobuf:"bytes,25,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// COMMIT_REQUEST: identifies the process of a sender that is in doubt; index and index_number are its last entry.
 	// The APPEND that answers repeats it, with the primary's last index in hint_index.
-	DoubtToken    uint64 `protobuf:"fixed64,26,opt,name=doubt_token,json=doubtToken,proto3" json:"doubt_token,omitempty"`
+	DoubtToken uint64 `protobuf:"fixed64,26,opt,name=doubt_token,json=doubtToken,proto3" json:"doubt_token,omitempty"`
+	// APPEND_ACCEPTED: the sender has a damaged range. CHUNK_REFUSED: the range of chunk is damaged on the sender.
+	Damaged       bool `protobuf:"varint,27,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1163,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1176,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerMessage) GetType() PeerMessageType {
@@ -1288,6 +1361,13 @@ func (x *PeerMessage) GetDoubtToken() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
 // Chunk is the content of the key range [start_key, end_key) at one applied index.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1305,7 +1385,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1397,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1410,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Chunk) GetStartKey() []byte {
@@ -1434,7 +1514,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\x12;\n" +
 	"\n" +
 	"quarantine\x18\a \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
-	"quarantine\"\xd4\x01\n" +
+	"quarantine\"\xc4\x02\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -1444,7 +1524,12 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"copy_index\x18\x04 \x01(\x04R\tcopyIndex\x12!\n" +
 	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12!\n" +
-	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\"\x80\a\n" +
+	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\x12@\n" +
+	"\x0edamaged_ranges\x18\x14 \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12,\n" +
+	"\x12actual_copy_cursor\x18\x15 \x01(\fR\x10actualCopyCursor\"@\n" +
+	"\bKeyRange\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\x9a\a\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1475,7 +1560,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\x122\n" +
 	"\alineage\x18\x19 \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x1f\n" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
-	"doubtToken\"\x8f\x01\n" +
+	"doubtToken\x12\x18\n" +
+	"\adamaged\x18\x1b \x01(\bR\adamaged\"\x8f\x01\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
@@ -1526,7 +1612,7 @@ func file_keelson_wire_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_keelson_wire_v1_replica_proto_goTypes = []any{
 	(QuarantineReason)(0), // 0: keelson.wire.v1.QuarantineReason
 	(EntryKind)(0),        // 1: keelson.wire.v1.EntryKind
@@ -1542,15 +1628,16 @@ var file_keelson_wire_v1_replica_proto_goTypes = []any{
 	(*LogRecord)(nil),     // 11: keelson.wire.v1.LogRecord
 	(*ReplicaState)(nil),  // 12: keelson.wire.v1.ReplicaState
 	(*Progress)(nil),      // 13: keelson.wire.v1.Progress
-	(*PeerMessage)(nil),   // 14: keelson.wire.v1.PeerMessage
-	(*Chunk)(nil),         // 15: keelson.wire.v1.Chunk
-	(*Table)(nil),         // 16: keelson.wire.v1.Table
-	(*ClusterTime)(nil),   // 17: keelson.wire.v1.ClusterTime
+	(*KeyRange)(nil),      // 14: keelson.wire.v1.KeyRange
+	(*PeerMessage)(nil),   // 15: keelson.wire.v1.PeerMessage
+	(*Chunk)(nil),         // 16: keelson.wire.v1.Chunk
+	(*Table)(nil),         // 17: keelson.wire.v1.Table
+	(*ClusterTime)(nil),   // 18: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
 	3,  // 0: keelson.wire.v1.Configuration.old_voters:type_name -> keelson.wire.v1.Member
 	3,  // 1: keelson.wire.v1.Configuration.new_voters:type_name -> keelson.wire.v1.Member
-	16, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
+	17, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
 	5,  // 3: keelson.wire.v1.Configuration.forks:type_name -> keelson.wire.v1.Fork
 	5,  // 4: keelson.wire.v1.Lineage.forks:type_name -> keelson.wire.v1.Fork
 	0,  // 5: keelson.wire.v1.Quarantine.reason:type_name -> keelson.wire.v1.QuarantineReason
@@ -1558,19 +1645,20 @@ var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
 	4,  // 7: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
 	8,  // 8: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
 	12, // 9: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
-	17, // 10: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	18, // 10: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
 	10, // 11: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
 	7,  // 12: keelson.wire.v1.ReplicaState.quarantine:type_name -> keelson.wire.v1.Quarantine
-	2,  // 13: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
-	8,  // 14: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
-	10, // 15: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
-	15, // 16: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
-	6,  // 17: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 13: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
+	2,  // 14: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
+	8,  // 15: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
+	10, // 16: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
+	16, // 17: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
+	6,  // 18: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_replica_proto_init() }
@@ -1586,7 +1674,7 @@ func file_keelson_wire_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_replica_proto_rawDesc), len(file_keelson_wire_v1_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

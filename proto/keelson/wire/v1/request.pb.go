@@ -50,6 +50,8 @@ const (
 	Code_CODE_HANDLER_FAILED Code = 12
 	// This attempt applied nothing: a dependency (the manager, a worker) is missing. Retry after a backoff.
 	Code_CODE_UNAVAILABLE Code = 13
+	// The request needs a key range that is damaged on every replica.
+	Code_CODE_DATA_LOSS Code = 20
 )
 
 // Enum value maps for Code.
@@ -69,6 +71,7 @@ var (
 		11: "CODE_ALREADY_EXISTS",
 		12: "CODE_HANDLER_FAILED",
 		13: "CODE_UNAVAILABLE",
+		20: "CODE_DATA_LOSS",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -85,6 +88,7 @@ var (
 		"CODE_ALREADY_EXISTS":      11,
 		"CODE_HANDLER_FAILED":      12,
 		"CODE_UNAVAILABLE":         13,
+		"CODE_DATA_LOSS":           20,
 	}
 )
 
@@ -655,7 +659,7 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x13partition_time_lead\x18( \x01(\x03R\x11partitionTimeLead\">\n" +
 	"\vPrimaryHint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x06R\x06nodeId*\xd1\x02\n" +
+	"\anode_id\x18\x02 \x01(\x06R\x06nodeId*\xe5\x02\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x14\n" +
 	"\x10CODE_NOT_PRIMARY\x10\x01\x12\x14\n" +
@@ -671,7 +675,8 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x12\x17\n" +
 	"\x13CODE_ALREADY_EXISTS\x10\v\x12\x17\n" +
 	"\x13CODE_HANDLER_FAILED\x10\f\x12\x14\n" +
-	"\x10CODE_UNAVAILABLE\x10\rB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x10CODE_UNAVAILABLE\x10\r\x12\x12\n" +
+	"\x0eCODE_DATA_LOSS\x10\x14B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_request_proto_rawDescOnce sync.Once
