@@ -132,3 +132,8 @@ func (a Admin) RemoveManager(ctx context.Context, request *keelsonv1.RemoveManag
 func (a Admin) RebuildManager(ctx context.Context, request *keelsonv1.RebuildManagerRequest) (*keelsonv1.RebuildManagerResponse, error) {
 	return invokeMethod[keelsonv1.RebuildManagerResponse](ctx, a.client, destination{}, "RebuildManager", request)
 }
+
+// ContinueRebuild calls AdminService.ContinueRebuild.
+func (a Admin) ContinueRebuild(ctx context.Context, request *keelsonv1.ContinueRebuildRequest) (*keelsonv1.ContinueRebuildResponse, error) {
+	return invokeMethod[keelsonv1.ContinueRebuildResponse](ctx, a.client, destination{}, "ContinueRebuild", request)
+}

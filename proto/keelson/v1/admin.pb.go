@@ -158,6 +158,10 @@ type GetStatusResponse struct {
 	ClusterVersion uint32 `protobuf:"varint,23,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The manager members are empty, and no node of an existing cluster has contacted them. See InitCluster.
 	InitRequired bool `protobuf:"varint,30,opt,name=init_required,json=initRequired,proto3" json:"init_required,omitempty"`
+	// A manager rebuild waits for nodes, and has reconfigured nothing yet. The warnings say why. See ContinueRebuild.
+	RebuildWaiting bool `protobuf:"varint,31,opt,name=rebuild_waiting,json=rebuildWaiting,proto3" json:"rebuild_waiting,omitempty"`
+	// The nodes with a store that has not answered that rebuild.
+	RebuildAwaitedNodes []string `protobuf:"bytes,32,rep,name=rebuild_awaited_nodes,json=rebuildAwaitedNodes,proto3" json:"rebuild_awaited_nodes,omitempty"`
 	// Unix microseconds. 0 while a majority of the nodes have yet to report a clock.
 	ClusterTime int64 `protobuf:"varint,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The median of the nodes' wall clocks minus the cluster's time, while that step waits to be accepted. Otherwise 0.
@@ -364,6 +368,20 @@ func (x *GetStatusResponse) GetInitRequired() bool {
 		return x.InitRequired
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetRebuildWaiting() bool {
+	if x != nil {
+		return x.RebuildWaiting
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetRebuildAwaitedNodes() []string {
+	if x != nil {
+		return x.RebuildAwaitedNodes
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetClusterTime() int64 {
@@ -3612,13 +3630,131 @@ func (x *RebuildManagerResponse) GetNodeCount() uint32 {
 	return 0
 }
 
+type ContinueRebuildRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From RebuildManagerResponse or GetStatusResponse. It keeps a delayed request from affecting a later rebuild.
+	Generation string `protobuf:"bytes,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Nodes whose stores will not answer: they are dead, or their disks were replaced.
+	MissingNodes []string `protobuf:"bytes,2,rep,name=missing_nodes,json=missingNodes,proto3" json:"missing_nodes,omitempty"`
+	// Continues although no majority of the stores has answered. The rebuild can then miss a table, a drop or a forced
+	// recovery.
+	AllowMinority bool `protobuf:"varint,3,opt,name=allow_minority,json=allowMinority,proto3" json:"allow_minority,omitempty"`
+	// The number of nodes that held replicas, including missing_nodes. Required only if no node has a list of the nodes.
+	NodeCount     uint32 `protobuf:"varint,4,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContinueRebuildRequest) Reset() {
+	*x = ContinueRebuildRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContinueRebuildRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContinueRebuildRequest) ProtoMessage() {}
+
+func (x *ContinueRebuildRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContinueRebuildRequest.ProtoReflect.Descriptor instead.
+func (*ContinueRebuildRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *ContinueRebuildRequest) GetGeneration() string {
+	if x != nil {
+		return x.Generation
+	}
+	return ""
+}
+
+func (x *ContinueRebuildRequest) GetMissingNodes() []string {
+	if x != nil {
+		return x.MissingNodes
+	}
+	return nil
+}
+
+func (x *ContinueRebuildRequest) GetAllowMinority() bool {
+	if x != nil {
+		return x.AllowMinority
+	}
+	return false
+}
+
+func (x *ContinueRebuildRequest) GetNodeCount() uint32 {
+	if x != nil {
+		return x.NodeCount
+	}
+	return 0
+}
+
+type ContinueRebuildResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the rebuild still waits, one sentence each. Empty once it continues.
+	Blockers      []string `protobuf:"bytes,1,rep,name=blockers,proto3" json:"blockers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ContinueRebuildResponse) Reset() {
+	*x = ContinueRebuildResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ContinueRebuildResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ContinueRebuildResponse) ProtoMessage() {}
+
+func (x *ContinueRebuildResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ContinueRebuildResponse.ProtoReflect.Descriptor instead.
+func (*ContinueRebuildResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *ContinueRebuildResponse) GetBlockers() []string {
+	if x != nil {
+		return x.Blockers
+	}
+	return nil
+}
+
 var File_keelson_v1_admin_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\x92\t\n" +
+	"\x10GetStatusRequest\"\xef\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -3650,7 +3786,9 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x16seconds_since_failover\x18\x15 \x01(\x01R\x14secondsSinceFailover\x12.\n" +
 	"\x13node_failures_total\x18\x16 \x01(\x04R\x11nodeFailuresTotal\x12'\n" +
 	"\x0fcluster_version\x18\x17 \x01(\rR\x0eclusterVersion\x12#\n" +
-	"\rinit_required\x18\x1e \x01(\bR\finitRequired\x12!\n" +
+	"\rinit_required\x18\x1e \x01(\bR\finitRequired\x12'\n" +
+	"\x0frebuild_waiting\x18\x1f \x01(\bR\x0erebuildWaiting\x122\n" +
+	"\x15rebuild_awaited_nodes\x18  \x03(\tR\x13rebuildAwaitedNodes\x12!\n" +
 	"\fcluster_time\x18( \x01(\x03R\vclusterTime\x12;\n" +
 	"\x1apending_clock_step_seconds\x18) \x01(\x01R\x17pendingClockStepSeconds\x12+\n" +
 	"\x11quarantined_count\x18* \x01(\rR\x10quarantinedCount\".\n" +
@@ -3877,14 +4015,24 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\tR\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x02 \x01(\rR\tnodeCount*\xd6\x01\n" +
+	"node_count\x18\x02 \x01(\rR\tnodeCount\"\xa3\x01\n" +
+	"\x16ContinueRebuildRequest\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\tR\n" +
+	"generation\x12#\n" +
+	"\rmissing_nodes\x18\x02 \x03(\tR\fmissingNodes\x12%\n" +
+	"\x0eallow_minority\x18\x03 \x01(\bR\rallowMinority\x12\x1d\n" +
+	"\n" +
+	"node_count\x18\x04 \x01(\rR\tnodeCount\"5\n" +
+	"\x17ContinueRebuildResponse\x12\x1a\n" +
+	"\bblockers\x18\x01 \x03(\tR\bblockers*\xd6\x01\n" +
 	"\x0fPartitionHealth\x12 \n" +
 	"\x1cPARTITION_HEALTH_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PARTITION_HEALTH_HEALTHY\x10\x01\x12\x1b\n" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xac\x10\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\x88\x11\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
@@ -3914,7 +4062,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"AddManager\x12\x1d.keelson.v1.AddManagerRequest\x1a\x1e.keelson.v1.AddManagerResponse\x12T\n" +
 	"\rRemoveManager\x12 .keelson.v1.RemoveManagerRequest\x1a!.keelson.v1.RemoveManagerResponse\x12W\n" +
-	"\x0eRebuildManager\x12!.keelson.v1.RebuildManagerRequest\x1a\".keelson.v1.RebuildManagerResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
+	"\x0eRebuildManager\x12!.keelson.v1.RebuildManagerRequest\x1a\".keelson.v1.RebuildManagerResponse\x12Z\n" +
+	"\x0fContinueRebuild\x12\".keelson.v1.ContinueRebuildRequest\x1a#.keelson.v1.ContinueRebuildResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
 
 var (
 	file_keelson_v1_admin_proto_rawDescOnce sync.Once
@@ -3929,7 +4078,7 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
@@ -3990,6 +4139,8 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*RemoveManagerResponse)(nil),     // 56: keelson.v1.RemoveManagerResponse
 	(*RebuildManagerRequest)(nil),     // 57: keelson.v1.RebuildManagerRequest
 	(*RebuildManagerResponse)(nil),    // 58: keelson.v1.RebuildManagerResponse
+	(*ContinueRebuildRequest)(nil),    // 59: keelson.v1.ContinueRebuildRequest
+	(*ContinueRebuildResponse)(nil),   // 60: keelson.v1.ContinueRebuildResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
@@ -4030,33 +4181,35 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	53, // 35: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
 	55, // 36: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
 	57, // 37: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	2,  // 38: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 39: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 40: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 41: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 42: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 43: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 44: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	20, // 45: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	22, // 46: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	24, // 47: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	26, // 48: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	33, // 49: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	30, // 50: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	28, // 51: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	36, // 52: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	38, // 53: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	42, // 54: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	40, // 55: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
-	47, // 56: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	49, // 57: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	44, // 58: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	52, // 59: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	54, // 60: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	56, // 61: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	58, // 62: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	38, // [38:63] is the sub-list for method output_type
-	13, // [13:38] is the sub-list for method input_type
+	59, // 38: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
+	2,  // 39: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	4,  // 40: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 41: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 42: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 43: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 44: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 45: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	20, // 46: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	22, // 47: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	24, // 48: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	26, // 49: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	33, // 50: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	30, // 51: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	28, // 52: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	36, // 53: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	38, // 54: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	42, // 55: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	40, // 56: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	47, // 57: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	49, // 58: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	44, // 59: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	52, // 60: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	54, // 61: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	56, // 62: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	58, // 63: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	60, // 64: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
+	39, // [39:65] is the sub-list for method output_type
+	13, // [13:39] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -4073,7 +4226,7 @@ func file_keelson_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

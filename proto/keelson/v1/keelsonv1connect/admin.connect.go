@@ -100,6 +100,9 @@ const (
 	// AdminServiceRebuildManagerProcedure is the fully-qualified name of the AdminService's
 	// RebuildManager RPC.
 	AdminServiceRebuildManagerProcedure = "/keelson.v1.AdminService/RebuildManager"
+	// AdminServiceContinueRebuildProcedure is the fully-qualified name of the AdminService's
+	// ContinueRebuild RPC.
+	AdminServiceContinueRebuildProcedure = "/keelson.v1.AdminService/ContinueRebuild"
 )
 
 // AdminServiceClient is a client for the keelson.v1.AdminService service.
@@ -149,6 +152,9 @@ type AdminServiceClient interface {
 	// RebuildManager starts a new generation and recovers tables and configurations from the nodes. GetStatus shows
 	// its progress.
 	RebuildManager(context.Context, *v1.RebuildManagerRequest) (*v1.RebuildManagerResponse, error)
+	// ContinueRebuild ends a rebuild's wait for nodes if the request accounts for all that have not answered. Otherwise
+	// it changes nothing, and returns the reasons.
+	ContinueRebuild(context.Context, *v1.ContinueRebuildRequest) (*v1.ContinueRebuildResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the keelson.v1.AdminService service. By default, it
@@ -312,6 +318,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RebuildManager")),
 			connect.WithClientOptions(opts...),
 		),
+		continueRebuild: connect.NewClient[v1.ContinueRebuildRequest, v1.ContinueRebuildResponse](
+			httpClient,
+			baseURL+AdminServiceContinueRebuildProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ContinueRebuild")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -342,6 +354,7 @@ type adminServiceClient struct {
 	addManager        *connect.Client[v1.AddManagerRequest, v1.AddManagerResponse]
 	removeManager     *connect.Client[v1.RemoveManagerRequest, v1.RemoveManagerResponse]
 	rebuildManager    *connect.Client[v1.RebuildManagerRequest, v1.RebuildManagerResponse]
+	continueRebuild   *connect.Client[v1.ContinueRebuildRequest, v1.ContinueRebuildResponse]
 }
 
 // GetStatus calls keelson.v1.AdminService.GetStatus.
@@ -569,6 +582,15 @@ func (c *adminServiceClient) RebuildManager(ctx context.Context, req *v1.Rebuild
 	return nil, err
 }
 
+// ContinueRebuild calls keelson.v1.AdminService.ContinueRebuild.
+func (c *adminServiceClient) ContinueRebuild(ctx context.Context, req *v1.ContinueRebuildRequest) (*v1.ContinueRebuildResponse, error) {
+	response, err := c.continueRebuild.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminServiceHandler is an implementation of the keelson.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
@@ -616,6 +638,9 @@ type AdminServiceHandler interface {
 	// RebuildManager starts a new generation and recovers tables and configurations from the nodes. GetStatus shows
 	// its progress.
 	RebuildManager(context.Context, *v1.RebuildManagerRequest) (*v1.RebuildManagerResponse, error)
+	// ContinueRebuild ends a rebuild's wait for nodes if the request accounts for all that have not answered. Otherwise
+	// it changes nothing, and returns the reasons.
+	ContinueRebuild(context.Context, *v1.ContinueRebuildRequest) (*v1.ContinueRebuildResponse, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -775,6 +800,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RebuildManager")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceContinueRebuildHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceContinueRebuildProcedure,
+		svc.ContinueRebuild,
+		connect.WithSchema(adminServiceMethods.ByName("ContinueRebuild")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
@@ -827,6 +858,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceRemoveManagerHandler.ServeHTTP(w, r)
 		case AdminServiceRebuildManagerProcedure:
 			adminServiceRebuildManagerHandler.ServeHTTP(w, r)
+		case AdminServiceContinueRebuildProcedure:
+			adminServiceContinueRebuildHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -934,4 +967,8 @@ func (UnimplementedAdminServiceHandler) RemoveManager(context.Context, *v1.Remov
 
 func (UnimplementedAdminServiceHandler) RebuildManager(context.Context, *v1.RebuildManagerRequest) (*v1.RebuildManagerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.RebuildManager is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ContinueRebuild(context.Context, *v1.ContinueRebuildRequest) (*v1.ContinueRebuildResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.ContinueRebuild is not implemented"))
 }

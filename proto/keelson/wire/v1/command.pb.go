@@ -674,9 +674,13 @@ type ReplicaCommands struct {
 	// If not 0, requests a ReplicaResponses message with this inventory_id.
 	InventoryId uint64 `protobuf:"varint,4,opt,name=inventory_id,json=inventoryId,proto3" json:"inventory_id,omitempty"`
 	// Keeps the time of a promoted replica from being below that of its predecessor.
-	ClusterTime   *ClusterTime `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterTime *ClusterTime `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	// The node stores it if it is newer than its own, and then sends a heartbeat.
+	StoreList *StoreList `protobuf:"bytes,30,opt,name=store_list,json=storeList,proto3" json:"store_list,omitempty"`
+	// The inventory is to carry a membership_report.
+	MembershipRequested bool `protobuf:"varint,31,opt,name=membership_requested,json=membershipRequested,proto3" json:"membership_requested,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaCommands) Reset() {
@@ -744,6 +748,20 @@ func (x *ReplicaCommands) GetClusterTime() *ClusterTime {
 	return nil
 }
 
+func (x *ReplicaCommands) GetStoreList() *StoreList {
+	if x != nil {
+		return x.StoreList
+	}
+	return nil
+}
+
+func (x *ReplicaCommands) GetMembershipRequested() bool {
+	if x != nil {
+		return x.MembershipRequested
+	}
+	return false
+}
+
 type ReplicaResponses struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	NodeId           uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -755,6 +773,7 @@ type ReplicaResponses struct {
 	DurablePosition uint64 `protobuf:"varint,5,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
 	// Part of an inventory: the other stores in the node's directory that it has scanned.
 	QuarantinedStores []*QuarantinedStore `protobuf:"bytes,40,rep,name=quarantined_stores,json=quarantinedStores,proto3" json:"quarantined_stores,omitempty"`
+	MembershipReport  *MembershipReport   `protobuf:"bytes,30,opt,name=membership_report,json=membershipReport,proto3" json:"membership_report,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -827,6 +846,13 @@ func (x *ReplicaResponses) GetDurablePosition() uint64 {
 func (x *ReplicaResponses) GetQuarantinedStores() []*QuarantinedStore {
 	if x != nil {
 		return x.QuarantinedStores
+	}
+	return nil
+}
+
+func (x *ReplicaResponses) GetMembershipReport() *MembershipReport {
+	if x != nil {
+		return x.MembershipReport
 	}
 	return nil
 }
@@ -906,7 +932,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\"\xe6\x04\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xe6\x04\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -975,7 +1001,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\"\n" +
 	"\funresponsive\x18\x06 \x01(\bR\funresponsive\x12\x18\n" +
 	"\amissing\x18\a \x01(\bR\amissing\x12\x18\n" +
-	"\adamaged\x18\x14 \x01(\bR\adamaged\"\xfc\x01\n" +
+	"\adamaged\x18\x14 \x01(\bR\adamaged\"\xea\x02\n" +
 	"\x0fReplicaCommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -983,14 +1009,18 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12J\n" +
 	"\x10replica_commands\x18\x03 \x03(\v2\x1f.keelson.wire.v1.ReplicaCommandR\x0freplicaCommands\x12!\n" +
 	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\x12?\n" +
-	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\"\xb5\x02\n" +
+	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\x129\n" +
+	"\n" +
+	"store_list\x18\x1e \x01(\v2\x1a.keelson.wire.v1.StoreListR\tstoreList\x121\n" +
+	"\x14membership_requested\x18\x1f \x01(\bR\x13membershipRequested\"\x85\x03\n" +
 	"\x10ReplicaResponses\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12M\n" +
 	"\x11replica_responses\x18\x03 \x03(\v2 .keelson.wire.v1.ReplicaResponseR\x10replicaResponses\x12!\n" +
 	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\x12)\n" +
 	"\x10durable_position\x18\x05 \x01(\x04R\x0fdurablePosition\x12P\n" +
-	"\x12quarantined_stores\x18( \x03(\v2!.keelson.wire.v1.QuarantinedStoreR\x11quarantinedStores\"\xaa\x01\n" +
+	"\x12quarantined_stores\x18( \x03(\v2!.keelson.wire.v1.QuarantinedStoreR\x11quarantinedStores\x12N\n" +
+	"\x11membership_report\x18\x1e \x01(\v2!.keelson.wire.v1.MembershipReportR\x10membershipReport\"\xaa\x01\n" +
 	"\x10QuarantinedStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12<\n" +
 	"\breplicas\x18\x02 \x03(\v2 .keelson.wire.v1.ReplicaResponseR\breplicas\x12\x1e\n" +
@@ -1049,6 +1079,8 @@ var file_keelson_wire_v1_command_proto_goTypes = []any{
 	(*KeyRange)(nil),         // 11: keelson.wire.v1.KeyRange
 	(*Quarantine)(nil),       // 12: keelson.wire.v1.Quarantine
 	(*ClusterTime)(nil),      // 13: keelson.wire.v1.ClusterTime
+	(*StoreList)(nil),        // 14: keelson.wire.v1.StoreList
+	(*MembershipReport)(nil), // 15: keelson.wire.v1.MembershipReport
 }
 var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	0,  // 0: keelson.wire.v1.ReplicaCommand.type:type_name -> keelson.wire.v1.CommandType
@@ -1065,14 +1097,16 @@ var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	9,  // 11: keelson.wire.v1.FollowerStatus.member:type_name -> keelson.wire.v1.Member
 	2,  // 12: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
 	13, // 13: keelson.wire.v1.ReplicaCommands.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	3,  // 14: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
-	7,  // 15: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
-	3,  // 16: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 14: keelson.wire.v1.ReplicaCommands.store_list:type_name -> keelson.wire.v1.StoreList
+	3,  // 15: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
+	7,  // 16: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
+	15, // 17: keelson.wire.v1.ReplicaResponses.membership_report:type_name -> keelson.wire.v1.MembershipReport
+	3,  // 18: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_command_proto_init() }
@@ -1082,6 +1116,7 @@ func file_keelson_wire_v1_command_proto_init() {
 	}
 	file_keelson_wire_v1_clock_proto_init()
 	file_keelson_wire_v1_replica_proto_init()
+	file_keelson_wire_v1_store_list_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

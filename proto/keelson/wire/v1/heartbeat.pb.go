@@ -121,9 +121,11 @@ type Heartbeat struct {
 	// The process has stopped its replicas for good, and durable_position covers all that they have acknowledged.
 	CleanStop *CleanStop `protobuf:"bytes,58,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
 	// The complete list of the files that the node has set aside.
-	Quarantined   []*QuarantinedData `protobuf:"bytes,59,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Quarantined []*QuarantinedData `protobuf:"bytes,59,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// The list in the node's directory; empty if it has none. Unset if the node runs release 0.1.0.
+	StoreListVersion *StoreListVersion `protobuf:"bytes,30,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -341,6 +343,13 @@ func (x *Heartbeat) GetCleanStop() *CleanStop {
 func (x *Heartbeat) GetQuarantined() []*QuarantinedData {
 	if x != nil {
 		return x.Quarantined
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetStoreListVersion() *StoreListVersion {
+	if x != nil {
+		return x.StoreListVersion
 	}
 	return nil
 }
@@ -714,7 +723,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\"\xef\a\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xc0\b\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -748,7 +757,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x05clock\x189 \x01(\v2\x1c.keelson.wire.v1.ClockSampleR\x05clock\x129\n" +
 	"\n" +
 	"clean_stop\x18: \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12B\n" +
-	"\vquarantined\x18; \x03(\v2 .keelson.wire.v1.QuarantinedDataR\vquarantined\"\x95\x05\n" +
+	"\vquarantined\x18; \x03(\v2 .keelson.wire.v1.QuarantinedDataR\vquarantined\x12O\n" +
+	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\"\x95\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -813,21 +823,23 @@ var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(*ReplicaAdmission)(nil),  // 4: keelson.wire.v1.ReplicaAdmission
 	(*QuarantinedData)(nil),   // 5: keelson.wire.v1.QuarantinedData
 	(*ClockSample)(nil),       // 6: keelson.wire.v1.ClockSample
-	(*ClusterTime)(nil),       // 7: keelson.wire.v1.ClusterTime
+	(*StoreListVersion)(nil),  // 7: keelson.wire.v1.StoreListVersion
+	(*ClusterTime)(nil),       // 8: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
 	6, // 0: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
 	3, // 1: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
 	5, // 2: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
-	0, // 3: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
-	7, // 4: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	4, // 5: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	3, // 6: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 3: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
+	0, // 4: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
+	8, // 5: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	4, // 6: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	3, // 7: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }
@@ -836,6 +848,7 @@ func file_keelson_wire_v1_heartbeat_proto_init() {
 		return
 	}
 	file_keelson_wire_v1_clock_proto_init()
+	file_keelson_wire_v1_store_list_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

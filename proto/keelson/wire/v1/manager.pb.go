@@ -96,6 +96,7 @@ type ManagerCommand struct {
 	// A cold start resumes from the latest one.
 	ClusterTime   *ClusterTime       `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	AdminCalls    []*AdminCallRecord `protobuf:"bytes,41,rep,name=admin_calls,json=adminCalls,proto3" json:"admin_calls,omitempty"`
+	StoreList     *StoreListRecord   `protobuf:"bytes,30,opt,name=store_list,json=storeList,proto3" json:"store_list,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +232,13 @@ func (x *ManagerCommand) GetClusterTime() *ClusterTime {
 func (x *ManagerCommand) GetAdminCalls() []*AdminCallRecord {
 	if x != nil {
 		return x.AdminCalls
+	}
+	return nil
+}
+
+func (x *ManagerCommand) GetStoreList() *StoreListRecord {
+	if x != nil {
+		return x.StoreList
 	}
 	return nil
 }
@@ -829,7 +837,7 @@ var File_keelson_wire_v1_manager_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xc9\x05\n" +
+	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\x1a keelson/wire/v1/store_list.proto\"\x8a\x06\n" +
 	"\x0eManagerCommand\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
@@ -850,7 +858,9 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x0frouting_version\x18\v \x01(\x04R\x0eroutingVersion\x12?\n" +
 	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\x12A\n" +
 	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
-	"adminCalls\"\x8f\x04\n" +
+	"adminCalls\x12?\n" +
+	"\n" +
+	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\x8f\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -938,9 +948,10 @@ var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(*PartitionRecord)(nil), // 6: keelson.wire.v1.PartitionRecord
 	(*AdminCallRecord)(nil), // 7: keelson.wire.v1.AdminCallRecord
 	(*ClusterTime)(nil),     // 8: keelson.wire.v1.ClusterTime
-	(*CleanStop)(nil),       // 9: keelson.wire.v1.CleanStop
-	(*Table)(nil),           // 10: keelson.wire.v1.Table
-	(*Member)(nil),          // 11: keelson.wire.v1.Member
+	(*StoreListRecord)(nil), // 9: keelson.wire.v1.StoreListRecord
+	(*CleanStop)(nil),       // 10: keelson.wire.v1.CleanStop
+	(*Table)(nil),           // 11: keelson.wire.v1.Table
+	(*Member)(nil),          // 12: keelson.wire.v1.Member
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
@@ -949,18 +960,19 @@ var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	6,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
 	8,  // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
 	7,  // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
-	0,  // 6: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
-	3,  // 7: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
-	9,  // 8: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	10, // 9: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	11, // 10: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	11, // 11: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	11, // 12: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
+	0,  // 7: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
+	3,  // 8: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
+	10, // 9: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	11, // 10: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	12, // 11: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	12, // 12: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	12, // 13: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -972,6 +984,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 	file_keelson_wire_v1_heartbeat_proto_init()
 	file_keelson_wire_v1_replica_proto_init()
 	file_keelson_wire_v1_routing_proto_init()
+	file_keelson_wire_v1_store_list_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
