@@ -1,0 +1,147 @@
+package upgrade_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/verify"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+const timeout = harness.RecoveryTimeout
+
+// fixture is a cluster that release 0.1.0 has created.
+type fixture struct {
+	*harness.Cluster
+	t                    *testing.T
+	oldBinary, newBinary string
+}
+
+func startReleasedCluster(t *testing.T, workerCount int) *fixture {
+	f := &fixture{t: t, oldBinary: getReleasedBinary(t), newBinary: harness.GetBinary()}
+	f.Cluster = harness.Start(t, harness.Options{
+		Shape: devcluster.Shape{ManagerCount: 3, NodeCount: 4, WorkerCount: workerCount, PartitionCount: 4},
+		Configure: func(spec *devcluster.Spec) {
+			spec.Binary = f.oldBinary
+			if spec.Role == devcluster.RoleWorker {
+				spec.Flags = append(spec.Flags, "--table", "default")
+			}
+		},
+	})
+	return f
+}
+
+// installBinary selects the executable of the process's next start.
+func (f *fixture) installBinary(process *harness.Process, binary string) {
+	process.Argv[slices.IndexFunc(process.Argv, func(word string) bool { return word == f.oldBinary || word == f.newBinary })] = binary
+}
+
+// rollBinary restarts processes one at a time with binary. Every second one crashes instead of stopping.
+func (f *fixture) rollBinary(load *harness.Load, binary string, processes ...*harness.Process) {
+	f.t.Helper()
+	for index, process := range processes {
+		if index%2 == 0 {
+			f.Terminate(process)
+		} else {
+			f.Kill(process)
+		}
+		f.installBinary(process, binary)
+		f.StartProcesses(process)
+		f.waitForManagers()
+		f.WaitUntilHealthy()
+		load.WaitForProgress()
+	}
+}
+
+func (f *fixture) waitForManagers() {
+	f.t.Helper()
+	admin := f.NewClient().GetAdmin()
+	f.WaitUntil(timeout, "every manager member votes", func() error {
+		response, err := admin.ListManagers(f.t.Context(), &keelsonv1.ListManagersRequest{})
+		if err == nil && slices.ContainsFunc(response.Managers, func(m *keelsonv1.ManagerInfo) bool { return !m.Voter || !m.Reachable }) {
+			return fmt.Errorf("the members are %v", response.Managers)
+		}
+		return err
+	})
+}
+
+func (f *fixture) finalizeUpgrade() error {
+	_, err := f.RunCommand(f.t.Context(), "cluster", "finalize-upgrade", "--yes", "--timeout", timeout.String())
+	return err
+}
+
+func (f *fixture) waitForLogText(process *harness.Process, expected string) {
+	f.t.Helper()
+	f.WaitUntil(timeout, process.Name+" logs "+expected, func() error {
+		if !strings.Contains(string(process.ReadLog()), expected) {
+			return errors.New("the log lacks the text")
+		}
+		return nil
+	})
+}
+
+func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
+	t.Parallel()
+	f := startReleasedCluster(t, 3)
+	workers, servers := f.ListWorkers()[:2], slices.Concat(f.ListManagers(), f.ListNodes())
+	billing := startHeldBilling(f, f.ListWorkers()[2])
+	load := f.StartLoad(verify.Options{Rate: 300})
+
+	f.rollBinary(load, f.newBinary, slices.Concat(servers, workers[:1])...)
+	f.WaitForStatus(timeout, "the status warns of the open upgrade", func(status *keelsonv1.GetStatusResponse) bool {
+		return status.ClusterVersion == 1 && strings.Contains(strings.Join(status.Warnings, " "), "finalize-upgrade")
+	})
+	billing.addWork()
+	f.rollBinary(load, f.oldBinary, slices.Concat(workers[:1], f.ListNodes(), f.ListManagers())...)
+	billing.addWork()
+
+	// The other order: nodes first. One worker keeps the old release throughout.
+	f.rollBinary(load, f.newBinary, slices.Concat(f.ListNodes(), f.ListManagers(), workers[:1])...)
+	testutil.RequireNoError(t, f.finalizeUpgrade())
+	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 2)
+	load.WaitForProgress()
+	f.Restart(servers...)
+	load.WaitForProgress()
+	billing.checkDelivery()
+	load.Check()
+
+	for _, process := range []*harness.Process{f.ListNodes()[0], f.ListManagers()[0]} {
+		f.Kill(process)
+		f.installBinary(process, f.oldBinary)
+		f.StartProcesses(process)
+		process.AllowExit()
+		f.waitForLogText(process, "has format version 2, and this release reads version 1")
+	}
+}
+
+func TestFinalizationWaitsForRunningServersAndExcludesOthers(t *testing.T) {
+	t.Parallel()
+	f := startReleasedCluster(t, 0)
+	load := f.StartLoad(verify.Options{Rate: 300})
+	straggler := f.ListNodes()[0]
+	f.rollBinary(load, f.newBinary, slices.Concat(f.ListManagers(), f.ListNodes()[1:])...)
+	if err := f.finalizeUpgrade(); err == nil || !strings.Contains(err.Error(), straggler.Name) {
+		t.Fatalf("the finalization returned %v, expected a refusal that names %s", err, straggler)
+	}
+
+	// A paused process keeps its connections.
+	f.Pause(straggler)
+	f.WaitUntil(timeout, "the finalization succeeds", f.finalizeUpgrade)
+	straggler.AllowExit()
+	f.Resume(straggler)
+	f.waitForLogText(straggler, "install a newer release")
+	load.WaitForProgress()
+
+	f.Kill(straggler)
+	f.installBinary(straggler, f.newBinary)
+	f.StartProcesses(straggler)
+	f.WaitUntilHealthy()
+	load.WaitForProgress()
+	load.Check()
+}
