@@ -76,6 +76,7 @@ func (d nodeDirectory) ListRetiredStores() ([]id.Store, error) {
 }
 
 func (d nodeDirectory) DeleteRetiredStore(store id.Store) error {
+	d.world.checkStoreDeletion(d.node, store)
 	d.world.counters["path: retired store deleted"]++
 	d.retiredStores = slices.DeleteFunc(slices.Clone(d.retiredStores), func(retired id.Store) bool { return retired == store })
 	return nil
@@ -88,6 +89,7 @@ func (d nodeDirectory) CheckSpace() (datadir.Space, error) {
 func (d nodeDirectory) OpenDatabase() (nodecore.Database, error) {
 	d.data.onWrite = func(partitionID id.Partition, stored storedPartition, batch partition.Batch, isEntry bool) {
 		d.world.oracle.checkWrite(d.node, partitionID, stored, batch, isEntry)
+		d.world.hooks.onStoreWrite.notify(replicaQuery{d.node, partitionID})
 	}
 	return &nodeDatabase{node: d.node, writtenBack: map[id.Partition]int{}}, nil
 }

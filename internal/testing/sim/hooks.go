@@ -15,6 +15,8 @@ type hooks struct {
 	onNodeStart, onActivation hook[*node]
 	// onLogRelease follows the last step of a checkpoint.
 	onLogRelease hook[*node]
+	// onStoreWrite follows each change of a replica's applied data.
+	onStoreWrite hook[replicaQuery]
 	onRecord     hook[recordEvent]
 	onCommand    hook[commandEvent]
 	onResponse   hook[responseEvent]
@@ -28,6 +30,10 @@ type hooks struct {
 	// explainsNodeExit is true if a fault justifies the error with which a node exits. The node then restarts, unless
 	// the subscriber has set isHeldDown.
 	explainsNodeExit predicateHook[nodeExit]
+	// hasDamagedData is true if a node has detected damage in a replica's data that it has not repaired.
+	hasDamagedData predicateHook[replicaQuery]
+	// permitsDeletion is true if the operator has asked for a deletion, or has dropped the table.
+	permitsDeletion predicateHook[deletion]
 	// waivesLiveness is true if a partition needs an operator or a machine outside the healed majority. It applies
 	// only to the check with a bare majority. No hook waives a safety check or the final repair.
 	waivesLiveness predicateHook[livenessQuery]

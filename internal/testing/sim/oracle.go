@@ -197,15 +197,18 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 // checkQuorum requires that a write quorum of the current configuration has written a committed entry to disk.
 func (o *oracle) checkQuorum(record *partitionRecord, index id.Index) {
 	number := record.entries[index].number
-	if record.current != nil && !hasMajority(record.current.NewVoters, func(member *wire.Member) bool {
-		store := o.getStore(id.Store(member.StoreId))
-		written := store.getReplica(record.id)
-		return id.Index(findDurableValue(written.bases, store.durable)) >= index ||
-			id.ConfigurationNumber(findDurableValue(written.entries[index], store.durable)) == number
-	}) {
+	if record.current != nil && !hasMajority(record.current.NewVoters, func(member *wire.Member) bool { return o.hasWrittenEntry(record, member, index) }) {
 		o.world.reportViolation("no write quorum: committed entry (%v, %d) of partition %v is not on a majority of the disks of configuration %v",
 			number, index, record.id, id.ConfigurationNumber(record.current.Number))
 	}
+}
+
+// hasWrittenEntry reports whether a member's store has made a committed entry durable, or a log that starts after it.
+func (o *oracle) hasWrittenEntry(record *partitionRecord, member *wire.Member, index id.Index) bool {
+	store := o.getStore(id.Store(member.StoreId))
+	written := store.getReplica(record.id)
+	return id.Index(findDurableValue(written.bases, store.durable)) >= index ||
+		id.ConfigurationNumber(findDurableValue(written.entries[index], store.durable)) == record.entries[index].number
 }
 
 func hasMajority(members []*wire.Member, isCounted func(*wire.Member) bool) bool {

@@ -11,7 +11,11 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-var tracesScripts = flag.Bool("trace-script", false, "print the events of scripted tests")
+var (
+	tracesScripts = flag.Bool("trace-script", false, "print the events of scripted tests")
+	// Any change of the code changes the random delays, so a script must work with every seed.
+	scriptSeed = flag.Uint64("script-seed", 0, "seed of the delays in scripted tests")
+)
 
 // script drives one partition with three replicas through a chosen schedule. The oracle and the final checks are
 // those of a random run.
@@ -29,7 +33,7 @@ func runScript(t *testing.T, nodeCount int, steps func(s *script)) {
 // runScriptWith is runScript with parameters that configure has changed.
 func runScriptWith(t *testing.T, nodeCount int, configure func(p *parameters), steps func(s *script)) {
 	t.Parallel()
-	s := &script{world: newWorld(0, nil)}
+	s := &script{world: newWorld(*scriptSeed, nil)}
 	s.isScripted = true
 	if *tracesScripts {
 		s.trace = os.Stdout

@@ -4,112 +4,78 @@
 package main
 
 import (
-	"encoding/json"
-	"errors"
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
+	"runtime"
 	"slices"
-	"strings"
+
+	"golang.org/x/sync/errgroup"
 )
 
-var violationPattern = regexp.MustCompile(`seed (\d+) at \S+: (history:.*\n\s*)?(panic: (?:.*: )?.*|[^:\n]*)`)
+// options configures the search for a detection.
+type options struct {
+	rootDirectory string
+	// seedCount is the number of seeds after which a mutant without a test counts as missed.
+	seedCount int
+	// scriptSeedCount is the number of seeds with each of which a scripted test must detect its mutant.
+	scriptSeedCount int
+}
 
 func main() {
-	seedCount := flag.Int("count", 20000, "number of seeds after which a mutant counts as missed")
+	o := options{rootDirectory: "."}
+	flag.IntVar(&o.seedCount, "count", 20000, "number of seeds after which a mutant counts as missed")
+	flag.IntVar(&o.scriptSeedCount, "script-seeds", 1, "number of seeds with each of which a scripted test must detect its mutant")
+	parallelCount := flag.Int("parallel", max(runtime.GOMAXPROCS(0)/2, 1), "number of mutants that run at once")
+	shardIndex := flag.Int("shard-index", 0, "index of the shard to run, from 0")
+	shardCount := flag.Int("shard-count", 1, "number of shards into which the mutants are divided")
 	flag.Parse()
-	fmt.Println("| Mutant | Detected by | Violation |\n|---|---|---|")
-	exitCode := 0
-	for _, candidate := range mutants {
-		if flag.NArg() > 0 && !slices.Contains(flag.Args(), candidate.name) {
-			continue
-		}
-		result, err := candidate.findDetection(*seedCount)
-		if err != nil {
-			result, exitCode = "**missed** | "+err.Error(), 1
-		}
-		fmt.Printf("| `%s` | %s |\n", candidate.name, result)
+	selected, err := selectMutants(flag.Args(), *shardIndex, *shardCount)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(2)
 	}
-	os.Exit(exitCode)
+	if err := printDetections(selected, o, max(*parallelCount, 1)); err != nil {
+		os.Exit(1)
+	}
 }
 
-// applyEdits returns the mutated content of each edited file, by its absolute path.
-func (m mutant) applyEdits(internalDirectory string) (map[string]string, error) {
-	contents := map[string]string{}
-	for _, change := range m.edits {
-		path, err := filepath.Abs(filepath.Join(internalDirectory, change.path))
-		if err != nil {
-			return nil, err
+// selectMutants returns one shard of the named mutants, or of all if names is empty.
+func selectMutants(names []string, shardIndex, shardCount int) (selected []mutant, err error) {
+	if shardIndex < 0 || shardIndex >= shardCount {
+		return nil, fmt.Errorf("-shard-index is %d, expected at least 0 and less than -shard-count %d", shardIndex, shardCount)
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(mutants, func(candidate mutant) bool { return candidate.name == name }) {
+			return nil, fmt.Errorf("unknown mutant %q", name)
 		}
-		if contents[path] == "" {
-			data, err := os.ReadFile(path)
+	}
+	named := slices.DeleteFunc(slices.Clone(mutants), func(candidate mutant) bool { return len(names) > 0 && !slices.Contains(names, candidate.name) })
+	for index := shardIndex; index < len(named); index += shardCount {
+		selected = append(selected, named[index])
+	}
+	return selected, nil
+}
+
+// printDetections prints a row for each mutant in order, and returns an error if any is missed.
+func printDetections(selected []mutant, o options, parallelCount int) error {
+	var group errgroup.Group
+	group.SetLimit(parallelCount)
+	rows := make([]string, len(selected))
+	for index, candidate := range selected {
+		group.Go(func() error {
+			result, err := candidate.findDetection(o)
 			if err != nil {
-				return nil, err
+				result = "**missed** | " + err.Error()
 			}
-			contents[path] = string(data)
-		}
-		if count := strings.Count(contents[path], change.original); count != 1 {
-			return nil, fmt.Errorf("%s contains %q %d times, expected once", change.path, change.original, count)
-		}
-		contents[path] = strings.Replace(contents[path], change.original, change.replacement, 1)
+			rows[index] = fmt.Sprintf("| `%s` | %s |", candidate.name, result)
+			return err
+		})
 	}
-	return contents, nil
-}
-
-// writeOverlay writes the input of the -overlay flag of the go command to directory, and returns its path.
-func (m mutant) writeOverlay(directory string) (string, error) {
-	contents, err := m.applyEdits("internal")
-	if err != nil {
-		return "", err
+	err := group.Wait()
+	fmt.Println("| Mutant | Detected by | Violation |\n|---|---|---|")
+	for _, row := range rows {
+		fmt.Println(row)
 	}
-	replacements := map[string]string{}
-	for path, content := range contents {
-		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
-		err = errors.Join(err, os.WriteFile(replacements[path], []byte(content), 0o600))
-	}
-	data, marshalErr := json.Marshal(map[string]any{"Replace": replacements})
-	overlayPath := filepath.Join(directory, "overlay.json")
-	return overlayPath, errors.Join(err, marshalErr, os.WriteFile(overlayPath, data, 0o600))
-}
-
-// runGo returns the submatches of the first violation in the output of the go command, or nil if the command succeeds.
-func runGo(arguments ...string) ([]string, error) {
-	output, err := exec.Command("go", arguments...).CombinedOutput()
-	match := violationPattern.FindStringSubmatch(string(output))
-	if err != nil && match == nil {
-		return nil, fmt.Errorf("go %s: %w: %s", arguments[0], err, output)
-	}
-	return match, nil
-}
-
-// findDetection returns the last two columns of the mutant's row. The run that fails with the mutant must pass without it.
-func (m mutant) findDetection(seedCount int) (string, error) {
-	directory, err := os.MkdirTemp("", "keelson-mutant-")
-	if err != nil {
-		return "", err
-	}
-	defer func() { _ = os.RemoveAll(directory) }()
-	overlayPath, err := m.writeOverlay(directory)
-	if err != nil {
-		return "", err
-	}
-	command := []string{"run", "./internal/testing/sim/simulate", "-max-violations", "1", "-count", fmt.Sprint(seedCount)}
-	if m.test != "" {
-		command = []string{"test", "./internal/testing/sim", "-run", "^" + m.test + "$"}
-	}
-	match, err := runGo(slices.Insert(slices.Clone(command), 1, "-overlay", overlayPath)...)
-	if match == nil {
-		return "", errors.Join(errors.New("no violation"), err)
-	}
-	detector := "`" + m.test + "`"
-	if m.test == "" {
-		detector, command = "seed "+match[1], append(command, "-seed", match[1], "-count", "1")
-	}
-	if original, err := runGo(command...); original != nil || err != nil {
-		return "", errors.Join(fmt.Errorf("%s fails without the mutation too", detector), err)
-	}
-	return detector + " | " + match[3], nil
+	return err
 }

@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The deletion checks require that nothing automatic deletes a copy that a partition may still need.
+//
+// A disk can fail while a command to delete is in flight, so no protocol can guarantee that the successors are intact at
+// the deletion itself. It can know everything up to the promotion that removed the replica from the voters, because the
+// successors answer after it. A successor therefore counts if it was intact at some time since that promotion.
+var _ = registerFamily(family{name: "deletion", setUp: setUpDeletionChecks})
+
+// deletionOracle holds the facts for the deletion checks. They cover the default table.
+type deletionOracle struct {
+	world *world
+	// promotions holds each partition's promoted configurations in the order of their numbers.
+	promotions map[id.Partition][]promotion
+	copies     map[copyKey]*copyRecord
+}
+
+type promotion struct {
+	number uint64
+	time   time.Duration
+	voters []*wire.Member
+	// committedIndex is the partition's highest committed index at time.
+	committedIndex id.Index
+}
+
+type copyKey struct {
+	store     id.Store
+	partition id.Partition
+}
+
+// copyRecord describes the latest replica of a partition in a store.
+type copyRecord struct {
+	replica     id.Replica
+	copyEpoch   uint64
+	isTombstone bool
+	// intactTimes holds, for each replica that the store has had, the latest time at which it was seen intact.
+	intactTimes map[id.Replica]time.Duration
+}
+
+// replicaQuery names the replica of a partition in a node's current store.
+type replicaQuery struct {
+	node      *node
+	partition id.Partition
+}
+
+// deletion is the loss of one replica by the system's own action.
+type deletion struct {
+	node      *node
+	store     id.Store
+	partition id.Partition
+}
+
+func setUpDeletionChecks(w *world) {
+	o := getState[deletionOracle](w)
+	*o = deletionOracle{world: w, promotions: map[id.Partition][]promotion{}, copies: map[copyKey]*copyRecord{}}
+	w.hooks.onCommand.subscribe(o.observeCommand)
+	w.hooks.onRecord.subscribe(o.observeRecord)
+	w.hooks.onStoreWrite.subscribe(o.sampleReplica)
+	w.hooks.onResponse.subscribe(func(event responseEvent) { o.samplePartition(id.Partition(event.response.Partition)) })
+	w.hooks.onNodeStart.subscribe(func(n *node) {
+		for _, record := range w.oracle.partitions {
+			o.sampleReplica(replicaQuery{n, record.id})
+		}
+	})
+}
+
+func (o *deletionOracle) observeCommand(event commandEvent) {
+	command, partitionID := event.command, id.Partition(event.command.Partition)
+	if command.Type != wire.CommandType_COMMAND_TYPE_PROMOTE {
+		return
+	}
+	known := o.promotions[partitionID]
+	index := slices.IndexFunc(known, func(other promotion) bool { return other.number >= command.Number })
+	if index < 0 {
+		index = len(known)
+	} else if known[index].number == command.Number {
+		return
+	}
+	o.promotions[partitionID] = slices.Insert(known, index, promotion{
+		number: command.Number, time: o.world.now, voters: slices.Clone(command.Configuration.NewVoters),
+		committedIndex: o.world.oracle.getPartition(partitionID).lastIndex,
+	})
+	o.samplePartition(partitionID)
+}
+
+// observeRecord treats both a tombstone and the creation of another replica in the same store as a deletion.
+func (o *deletionOracle) observeRecord(event recordEvent) {
+	state := event.record.State
+	if state == nil {
+		return
+	}
+	key := copyKey{event.node.storeID, id.Partition(event.record.Partition)}
+	held := o.copies[key]
+	switch {
+	case held == nil:
+		held = &copyRecord{intactTimes: map[id.Replica]time.Duration{}}
+		o.copies[key] = held
+	case held.isTombstone:
+	case state.Tombstone:
+		o.checkDeletion(deletion{event.node, key.store, key.partition}, "deletes")
+	case held.replica != id.Replica(state.ReplicaId):
+		o.checkDeletion(deletion{event.node, key.store, key.partition}, "overwrites")
+	}
+	held.replica = id.Replica(state.ReplicaId)
+	held.copyEpoch = state.CopyEpoch
+	held.isTombstone = state.Tombstone
+}
+
+func (o *deletionOracle) samplePartition(partitionID id.Partition) {
+	for _, n := range o.world.nodes {
+		o.sampleReplica(replicaQuery{n, partitionID})
+	}
+}
+
+// sampleReplica notes the time if the node's current store has a replica that is complete and has no detected damage.
+func (o *deletionOracle) sampleReplica(query replicaQuery) {
+	held := o.copies[copyKey{query.node.storeID, query.partition}]
+	if held == nil || held.isTombstone {
+		return
+	}
+	progress := query.node.data.partitions[query.partition].progress
+	isComplete := progress.GetCopyEpoch() == held.copyEpoch && len(progress.GetCopyCursor()) == 0 && progress.GetAppliedIndex() >= progress.GetCopyIndex()
+	if isComplete && !o.world.hooks.hasDamagedData.isAnyTrue(query) {
+		held.intactTimes[held.replica] = o.world.now
+	}
+}
+
+// checkStoreDeletion is called before a node deletes a store that it has set aside.
+func (w *world) checkStoreDeletion(n *node, store id.Store) {
+	o := getState[deletionOracle](w)
+	for _, record := range w.oracle.partitions {
+		if held := o.copies[copyKey{store, record.id}]; held != nil && !held.isTombstone {
+			o.checkDeletion(deletion{n, store, record.id}, "deletes the quarantined store with")
+		}
+	}
+}
+
+func (o *deletionOracle) checkDeletion(deleted deletion, verb string) {
+	w := o.world
+	record := w.oracle.getPartition(deleted.partition)
+	if !slices.Contains(w.oracle.partitions, record) || w.hooks.permitsDeletion.isAnyTrue(deleted) {
+		return
+	}
+	replicaID := o.copies[copyKey{deleted.store, deleted.partition}].replica
+	if reason := o.explainNeed(record, deleted.store, replicaID); reason != "" {
+		w.reportViolation("needed copy deleted: %s %s replica %d of partition %v in store %d, but %s",
+			deleted.node.name, verb, replicaID, deleted.partition, deleted.store, reason)
+	}
+}
+
+// explainNeed returns why a partition may still need a replica, or "".
+func (o *deletionOracle) explainNeed(record *partitionRecord, store id.Store, replicaID id.Replica) string {
+	isDeleted := func(member *wire.Member) bool {
+		return id.Store(member.StoreId) == store && id.Replica(member.ReplicaId) == replicaID
+	}
+	promotions := o.promotions[record.id]
+	first := len(promotions)
+	for first > 0 && !slices.ContainsFunc(promotions[first-1].voters, isDeleted) {
+		first--
+	}
+	switch {
+	case first == 0:
+		// The replica has never voted, so no commit has rested on it.
+		return ""
+	case first == len(promotions):
+		return "it is a voter of the latest configuration"
+	case slices.ContainsFunc(record.current.GetNewVoters(), isDeleted):
+		return "the configuration without it is not finalized"
+	}
+	o.world.counters["path: deletion of a former voter checked"]++
+	o.samplePartition(record.id)
+	removal := promotions[first]
+	isSuccessor := func(member *wire.Member) bool {
+		held := o.copies[copyKey{id.Store(member.StoreId), record.id}]
+		return held != nil && held.intactTimes[id.Replica(member.ReplicaId)] >= removal.time &&
+			o.world.oracle.hasWrittenEntry(record, member, min(removal.committedIndex, record.lastIndex))
+	}
+	if slices.ContainsFunc(promotions[first:], func(later promotion) bool { return hasMajority(later.voters, isSuccessor) }) {
+		return ""
+	}
+	return fmt.Sprintf("no configuration since its removal at %v has had a majority of intact, complete replicas", removal.time)
+}
