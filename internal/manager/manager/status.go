@@ -27,7 +27,7 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 	l.now = now
 	status := &keelsonv1.GetStatusResponse{
 		ClusterId: fmt.Sprintf("%016x", l.state.identity.ClusterID), Generation: fmt.Sprintf("%x", uint64(l.getGeneration())),
-		TableCount: uint32(len(l.tables)), ReconfigurationsTotal: l.state.reconfigurationCount, CopiesTotal: l.state.copyCount,
+		TableCount: uint32(len(l.tables) + len(l.drops)), ReconfigurationsTotal: l.state.reconfigurationCount, CopiesTotal: l.state.copyCount,
 		CopiesQueued: uint32(l.repairs.countQueued()), PartitionsRebuilding: uint32(l.countRebuilding()), NodeFailuresTotal: l.state.nodeFailureCount,
 		RebuildRequired: l.isOutdated || l.highestGeneration > l.getGeneration(), SecondsSinceFailover: (now - max(l.failoverTime, l.loadTime)).Seconds(),
 		ClusterVersion: uint32(l.state.clusterVersion),

@@ -228,6 +228,9 @@ func (l *Leader) advanceDrop(d *tableDrop) {
 	if d.fencedCount == len(partitions) {
 		l.drops = slices.DeleteFunc(l.drops, func(other *tableDrop) bool { return other == d })
 		l.options.Logger.Info("table dropped", "table", d.table.info.Name)
+		// No disk that is rolled back to before its tombstone may be admitted once the name is free.
+		l.nextMarks = l.now
+		l.commitMarks()
 		l.dropTable(id.Table(d.table.info.Id))
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -29,7 +28,6 @@ var _ = registerFamily(family{name: "admin", faults: []fault{
 	{"node drained", 4, injectAlways(func(w *world) { w.operator.drainNode() })},
 	{"node removed", 1, func(i *injector) bool { return i.world.operator.replaceNode() }},
 	{"manager member removed", 1, func(i *injector) bool { return i.world.operator.removeManager() }},
-	{"table created and dropped", 1, func(i *injector) bool { return i.world.operator.createExtraTable() }},
 }})
 
 // callAdmin makes one attempt, and passes the body of a successful response to receive if that is not nil.
@@ -62,9 +60,6 @@ func (o *operator) pollStatus() {
 		mustSucceed(o.status.UnmarshalVT(body))
 		w.writeTrace("status: %v", o.status)
 		w.hooks.onStatus.notify(o.status)
-		if o.status.TableCount > 1 {
-			o.dropExtraTables()
-		}
 		if o.removalTime != 0 {
 			o.addMissingManagers()
 		}
@@ -103,27 +98,6 @@ func (o *operator) startDrain(drained *node, keepsReplicas bool) {
 
 func (o *operator) undrainNode(drained *node) {
 	o.callAdmin("UndrainNode", &keelsonv1.UndrainNodeRequest{Node: drained.name}, nil)
-}
-
-// createExtraTable creates a table without a workload, which the next status causes to be dropped.
-func (o *operator) createExtraTable() bool {
-	if !o.world.oracle.isTableSettled() {
-		return false
-	}
-	o.callAdmin("CreateTable", &keelsonv1.CreateTableRequest{Name: "extra", PartitionCount: 2}, nil)
-	return true
-}
-
-func (o *operator) dropExtraTables() {
-	o.callAdmin("ListTables", &keelsonv1.ListTablesRequest{}, func(body []byte) {
-		var response keelsonv1.ListTablesResponse
-		mustSucceed(response.UnmarshalVT(body))
-		for _, table := range response.Tables {
-			if table.Name != routing.DefaultTableName {
-				o.callAdmin("DropTable", &keelsonv1.DropTableRequest{Table: table.Name, Force: true}, nil)
-			}
-		}
-	})
 }
 
 // replaceNode removes a node whose disk has died. The machine later joins with an empty one.

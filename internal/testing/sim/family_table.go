@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The table family creates, drops and re-creates one table name, and checks that those calls are linearizable with the
+// data path: no table serves once its name was seen free, and no existing table is reported as missing.
+var _ = registerFamily(family{name: "table", setUp: setUpTables, faults: []fault{
+	{"table created", 3, func(i *injector) bool { return createExtraTable(i.world) }},
+	{"table dropped", 2, injectAlways(func(w *world) { dropExtraTables(w, w.drawChance(0.1)) })},
+	{"table looked up", 2, injectAlways(lookUpExtraTable)},
+}})
+
+const (
+	extraTableName      = "extra"
+	extraPartitionCount = 2
+	tableProbeInterval  = 150 * time.Millisecond
+	// tableProbeDuration is the time for which a table is probed after its end.
+	tableProbeDuration = 5 * time.Second
+)
+
+// extraTable is what the operator and the clients know of one table with the name extraTableName.
+type extraTable struct {
+	id id.Table
+	// seenTime is the time of the first answer that named the table, and endTime that of the first one that proved it
+	// dropped, or 0.
+	seenTime, endTime time.Duration
+	// isForced excuses a quorum that still serves: by --force the operator declares its nodes stopped.
+	isDropRequested, isForced bool
+}
+
+type tableState struct {
+	tables      []*extraTable
+	isFinishing bool
+}
+
+func setUpTables(w *world) {
+	state := getState[tableState](w)
+	w.hooks.onFinalHeal.subscribe(func(*world) { state.isFinishing = true })
+	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) {
+		if state.isFinishing && status.TableCount > 1 {
+			dropExtraTables(w, true)
+		}
+	})
+	w.hooks.onCommand.subscribe(func(event commandEvent) {
+		tableID := id.Partition(event.command.Partition).GetTable()
+		if event.command.Type == wire.CommandType_COMMAND_TYPE_DROP &&
+			!slices.ContainsFunc(state.tables, func(t *extraTable) bool { return t.id == tableID && t.isDropRequested }) {
+			w.reportViolation("table lost: %s drops partition %v, which no operator has requested", event.leader.name, id.Partition(event.command.Partition))
+		}
+	})
+}
+
+// observeTable records an answer that named a table, to a call that began at startTime.
+func observeTable(w *world, info *keelsonv1.TableInfo, startTime time.Duration) *extraTable {
+	state := getState[tableState](w)
+	tableID, err := strconv.ParseUint(info.Id, 16, 64)
+	mustSucceed(err)
+	index := slices.IndexFunc(state.tables, func(t *extraTable) bool { return t.id == id.Table(tableID) })
+	if index < 0 {
+		index = len(state.tables)
+		state.tables = append(state.tables, &extraTable{id: id.Table(tableID), seenTime: w.now})
+		probeTable(w, state.tables[index])
+	}
+	if info.Name == extraTableName {
+		observeEndOfTables(w, startTime, state.tables[index])
+	}
+	return state.tables[index]
+}
+
+// observeEndOfTables records that at some time since startTime the name belonged to no table but owner, which may be nil.
+func observeEndOfTables(w *world, startTime time.Duration, owner *extraTable) {
+	for _, t := range getState[tableState](w).tables {
+		if t == owner || t.seenTime >= startTime || t.endTime != 0 {
+			continue
+		}
+		if !t.isDropRequested {
+			w.reportViolation("table lost: table %010x has existed since %v, but a call that began at %v found its name free", t.id, t.seenTime, startTime)
+		}
+		t.endTime = w.now
+	}
+}
+
+func createExtraTable(w *world) bool {
+	if !w.oracle.isTableSettled() {
+		return false
+	}
+	startTime := w.now
+	w.operator.callAdmin("CreateTable", &keelsonv1.CreateTableRequest{Name: extraTableName, PartitionCount: extraPartitionCount}, func(body []byte) {
+		var response keelsonv1.CreateTableResponse
+		mustSucceed(response.UnmarshalVT(body))
+		observeTable(w, response.Table, startTime)
+	})
+	return true
+}
+
+// dropExtraTables drops by ID, as the command line does. A dropped name is sometimes used again at once.
+func dropExtraTables(w *world, isForced bool) {
+	startTime := w.now
+	w.operator.callAdmin("ListTables", &keelsonv1.ListTablesRequest{}, func(body []byte) {
+		var response keelsonv1.ListTablesResponse
+		mustSucceed(response.UnmarshalVT(body))
+		for _, info := range response.Tables {
+			if info.Id == fmt.Sprintf("%010x", uint64(w.oracle.partitions[0].id.GetTable())) {
+				continue
+			}
+			t := observeTable(w, info, startTime)
+			t.isDropRequested = true
+			t.isForced = t.isForced || isForced
+			w.operator.callAdmin("DropTable", &keelsonv1.DropTableRequest{Table: info.Name, TableId: info.Id, Force: isForced}, func([]byte) {
+				if t.endTime == 0 {
+					t.endTime = w.now
+				}
+				if !getState[tableState](w).isFinishing && w.drawChance(0.7) {
+					createExtraTable(w)
+				}
+			})
+		}
+	})
+}
+
+func lookUpExtraTable(w *world) { lookUpTableThrough(w, chooseValue(w.random, w.nodes...)) }
+
+func lookUpTableThrough(w *world, entry *node) {
+	if !entry.isRunning() {
+		return
+	}
+	startTime := w.now
+	entry.process.runAction(func() {
+		entry.agent.ResolveTable(entry.process.getTime(), extraTableName, func(response *wire.Response) {
+			if response.Code == wire.Code_CODE_NOT_FOUND {
+				w.counters["path: table not found"]++
+				w.runAfter(0, func() { observeEndOfTables(w, startTime, nil) })
+			}
+		})
+	})
+}
+
+// probeTable sends reads and writes to every node, as clients with any routing of the past would.
+func probeTable(w *world, t *extraTable) {
+	if t.endTime != 0 && w.now > t.endTime+tableProbeDuration || getState[tableState](w).isFinishing {
+		return
+	}
+	key := fmt.Sprint(w.random.IntN(100))
+	request := &wire.Request{Partition: uint64(id.MakePartition(t.id, keys.FindPartitionIndex(key, extraPartitionCount)))}
+	if w.drawChance(0.5) {
+		request.Get = &keelsonv1.GetRequest{Table: extraTableName, PartitionKey: key}
+	} else {
+		mutation := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: &keelsonv1.Put{}}}
+		request.Write = &keelsonv1.WriteRequest{
+			Table: extraTableName, PartitionKey: key, RequestId: fmt.Sprint(w.now), Mutations: []*keelsonv1.Mutation{mutation},
+		}
+	}
+	hasEnded := t.endTime != 0 && !t.isForced
+	for _, target := range w.nodes {
+		target.sendRequest(w.clients[0].machine, request, func(response *wire.Response) {
+			if response.Code != wire.Code_CODE_OK {
+				return
+			}
+			w.counters["path: extra table served"]++
+			if hasEnded {
+				w.reportViolation("dropped table serves: %s answered a request for table %010x that began after its end at %v", target.name, t.id, t.endTime)
+			}
+		})
+	}
+	w.runAfter(w.drawDelay(tableProbeInterval), func() { probeTable(w, t) })
+}
