@@ -199,9 +199,9 @@ func TestPurityCheckDetectsStorageCallInNodeCore(t *testing.T) {
 }
 
 func TestPublicPackagesLinkNoServerDependency(t *testing.T) {
-	for _, name := range []string{"client", "workflow"} {
+	for _, name := range []string{"client", "workflow", "workflow/workflowtest"} {
 		for _, dependency := range getPackage(t, name).Deps {
-			if hasPathPrefix(dependency, "github.com/cockroachdb/pebble", "go.etcd.io/raft") {
+			if hasPathPrefix(dependency, "github.com/cockroachdb/pebble", "go.etcd.io/raft", "github.com/prometheus") {
 				t.Errorf("package %s depends on %s", name, dependency)
 			}
 		}

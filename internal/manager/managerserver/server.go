@@ -17,6 +17,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/manager/consensus"
 	"github.com/dilworth-freight/keelson/internal/manager/managercore"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -77,7 +78,7 @@ func (s *server) servePorts(ctx context.Context) error {
 			return &wire.Hello{Role: wire.Role_ROLE_MANAGER, ClusterId: s.clusterID.Load(), Address: s.config.AdvertiseAddress,
 				ClusterVersion: uint32(s.GetClusterVersion())}
 		},
-		Security: s.config.Security, Logger: s.config.Logger, Registerer: s.registry,
+		Security: s.config.Security, Logger: s.config.Logger, Metrics: transportmetrics.New(s.registry),
 	}
 	s.network = newNetwork(s, transportConfig)
 	defer s.network.mesh.Close()

@@ -31,6 +31,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
@@ -241,7 +242,7 @@ func (n *node) connectControlPlane() transport.Config {
 				ClusterVersion: uint32(n.core.GetClusterVersion()),
 			}
 		},
-		Security: n.config.Security, Poller: n.batchLoop.poller, Logger: n.logger, Registerer: n.registry,
+		Security: n.config.Security, Poller: n.batchLoop.poller, Logger: n.logger, Metrics: transportmetrics.New(n.registry),
 		Limits: transport.Limits{ClientMemoryBytes: max(n.config.MemoryBytes/16, 2*transport.MaxClientFrameBytes)},
 	}
 	n.mesh = transport.NewMesh(transport.MeshConfig{

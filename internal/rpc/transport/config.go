@@ -13,8 +13,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -52,10 +50,22 @@ type Config struct {
 	Poller *Poller
 	// Logger may be nil.
 	Logger *slog.Logger
-	// Registerer receives the metrics of Serve. It may be nil.
-	Registerer prometheus.Registerer
-	Limits     Limits
+	// Metrics may be nil.
+	Metrics Metrics
+	Limits  Limits
 }
+
+// Metrics receives the counts of Serve. Its methods must be goroutine-safe.
+type Metrics interface {
+	// AddConnections changes the number of open accepted connections.
+	AddConnections(role wire.Role, delta int)
+	CountRefusal()
+}
+
+type discardedMetrics struct{}
+
+func (discardedMetrics) AddConnections(wire.Role, int) {}
+func (discardedMetrics) CountRefusal()                 {}
 
 // Limits bounds the resources of connections. A zero field selects its default.
 type Limits struct {
@@ -85,6 +95,9 @@ type Limits struct {
 func (c Config) applyDefaults() *Config {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if c.Metrics == nil {
+		c.Metrics = discardedMetrics{}
 	}
 	if c.MakeClientTLS == nil {
 		c.MakeClientTLS = c.Security.MakeClientTLS

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -49,9 +47,7 @@ type server struct {
 	// handshakes holds each pendingHandshake, oldest first.
 	handshakes list.List
 
-	logLimiter  *rate.Limiter
-	connections *prometheus.GaugeVec
-	refusals    prometheus.Counter
+	logLimiter *rate.Limiter
 }
 
 // Serve accepts TCP connections until ctx is done. For each one that passes the handshake it runs handle, on the
@@ -82,7 +78,6 @@ func Serve(ctx context.Context, listener net.Listener, config Config, handle fun
 }
 
 func newServer(config *Config, handle func(*Conn)) *server {
-	metrics := promauto.With(config.Registerer)
 	return &server{
 		config:       config,
 		handle:       handle,
@@ -91,12 +86,6 @@ func newServer(config *Config, handle func(*Conn)) *server {
 		clientOutput: semaphore.NewWeighted(config.Limits.ClientMemoryBytes),
 		peerInput:    semaphore.NewWeighted(peerInputBytes),
 		logLimiter:   rate.NewLimiter(refusalLogsPerSecond, refusalLogsPerSecond),
-		connections: metrics.NewGaugeVec(prometheus.GaugeOpts{
-			Name: "keelson_accepted_connections", Help: "Open accepted connections of the native protocol, by the remote's role.",
-		}, []string{"role"}),
-		refusals: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "keelson_refused_connections_total", Help: "Connections closed for a failed handshake or a protocol violation.",
-		}),
 	}
 }
 
@@ -134,9 +123,8 @@ func (s *server) serveConnection(ctx context.Context, connection net.Conn, hands
 	if !IsPeerRole(conn.remote.Role) {
 		defer s.clientSlots.Release(1)
 	}
-	gauge := s.connections.WithLabelValues(conn.remote.Role.String())
-	gauge.Inc()
-	defer gauge.Dec()
+	s.config.Metrics.AddConnections(conn.remote.Role, 1)
+	defer s.config.Metrics.AddConnections(conn.remote.Role, -1)
 	defer context.AfterFunc(ctx, conn.Close)()
 	defer s.config.Security.WatchIdentity(conn.identity, conn.CloseWithError)()
 	s.handle(conn)
@@ -147,7 +135,7 @@ func (s *server) serveConnection(ctx context.Context, connection net.Conn, hands
 }
 
 func (s *server) logRefusal(remote net.Addr, reason error) {
-	s.refusals.Inc()
+	s.config.Metrics.CountRefusal()
 	if s.logLimiter.Allow() {
 		s.config.Logger.Warn("connection refused", "remote", remote.String(), "error", reason)
 	}

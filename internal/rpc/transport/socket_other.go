@@ -20,17 +20,6 @@ type directConn struct {
 
 func newDirectConn(tcp *net.TCPConn, raw syscall.RawConn) *directConn { return &directConn{tcp, raw} }
 
-func (c *directConn) tryWrite(data []byte) []byte {
-	// The blocking write that follows a short one reports any error.
-	_ = c.raw.Write(func(descriptor uintptr) bool {
-		if count, err := syscall.Write(int(descriptor), data); err == nil {
-			data = data[count:]
-		}
-		return true
-	})
-	return data
-}
-
 // socketSet needs epoll, so NewPoller fails and nothing calls the functions below.
 type socketSet struct{}
 
