@@ -14,7 +14,7 @@ import (
 )
 
 // Do executes the get, scan, write, call, send or admin body of request, with the routing and the retries of the typed
-// methods. It uses the table that the body names, ignores the other fields of request, and modifies nothing. The
+// methods. It uses the table that the body names, ignores the other fields except ReadOnly, and modifies nothing. The
 // response has CODE_OK; any other result is an *Error. Do is for gateways, which already hold protobuf messages.
 func (c *Client) Do(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	var target destination
@@ -26,6 +26,7 @@ func (c *Client) Do(ctx context.Context, request *wire.Request) (*wire.Response,
 	o := c.cluster.newOperation(target)
 	defer o.releaseToPool()
 	o.request = wire.Request{Get: request.Get, Scan: request.Scan, Write: request.Write, Call: request.Call, Send: request.Send, Admin: request.Admin}
+	o.request.ReadOnly = request.ReadOnly
 	if err := o.executeAttempts(ctx); err != nil {
 		return nil, err
 	}

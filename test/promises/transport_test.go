@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -96,12 +98,20 @@ func newHTTPTransport(name, baseURL string, httpClient *http.Client) transport {
 	return transport{name, func(method string, body request, timeout time.Duration) result {
 		ctx, cancel := context.WithTimeout(context.Background(), timeout+responseMargin)
 		defer cancel()
+		if body.RequestID == "" && requiresRequestID(method, body) {
+			body.RequestID = rand.Text() // No other attempt has it, so the operation still has no deduplication by the caller.
+		}
 		response, err := executeHTTP(ctx, httpClient, baseURL+"/keelson.v1."+method, body, timeout)
 		if err != nil {
 			return result{Code: codeNoResponse, Message: err.Error(), IsUnknown: true}
 		}
 		return response
 	}}
+}
+
+func requiresRequestID(method string, body request) bool {
+	return method == methodSend || method == methodCall && body.Method != queryMethod ||
+		slices.ContainsFunc(body.Mutations, func(current mutation) bool { return current.Increment != nil })
 }
 
 func executeHTTP(ctx context.Context, httpClient *http.Client, url string, body request, timeout time.Duration) (decoded result, _ error) {

@@ -123,7 +123,7 @@ func (c *devCluster) checkCurl(t *testing.T) {
 	read := decodeJSON[struct{ Item struct{ Value []byte } }](t, post("StoreService/Get", `{"partitionKey": "shipment-3", "sortKey": "status"}`))
 	testutil.RequireEqual(t, string(read.Item.Value), "loaded")
 	called := decodeJSON[struct{ Output []byte }](t,
-		post("WorkflowService/Call", `{"type": "shipment", "id": "shipment-3", "method": "charge", "input": "eyJjZW50cyI6IDUwMH0="}`))
+		post("WorkflowService/Call", `{"type": "shipment", "id": "shipment-3", "method": "charge", "requestId": "r1", "input": "eyJjZW50cyI6IDUwMH0="}`))
 	testutil.RequireEqual(t, decodeJSON[shipmentOutput](t, string(called.Output)), shipmentOutput{Step: 1, BilledCents: 500})
 }
 

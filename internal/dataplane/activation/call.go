@@ -34,6 +34,8 @@ type call struct {
 	conflictCount    int
 	// isSelected is set once the call has been first in its queue without a logged result.
 	isSelected bool
+	// isReadOnly means that the caller cannot deduplicate its own repetitions, so the step must change nothing.
+	isReadOnly bool
 }
 
 func (s *Service) handleCall(primary *primaryState, request *wire.Request, respond partition.Responder) error {
@@ -43,6 +45,7 @@ func (s *Service) handleCall(primary *primaryState, request *wire.Request, respo
 	}
 	added := &call{respond: respond, method: body.Method, input: body.Input, timeout: time.Duration(request.TimeoutMs) * time.Millisecond}
 	added.operation = kv.Operation{PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry}
+	added.isReadOnly = request.ReadOnly
 	if body.RequestId != "" {
 		if err := kv.ValidateKey("request ID", body.RequestId); err != nil {
 			return err

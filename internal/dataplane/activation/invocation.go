@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
@@ -24,13 +25,13 @@ func (s *Service) handleInvocation(primary *primaryState, request *wire.Request,
 		return invokeHandler(body, func(decoded *keelsonv1.ListRequest) error { return handleList(primary, decoded, respond) })
 	case MethodRetry:
 		return invokeHandler(body, func(decoded *keelsonv1.RetryRequest) error {
-			return s.changeWorkflow(primary, request, instanceKey{decoded.Type, decoded.Id}, respond, func(workflow *instance, batch *partition.Batch) error {
+			return s.changeWorkflow(primary, request, decoded, respond, func(workflow *instance, batch *partition.Batch) error {
 				return s.retryWorkflow(workflow, batch, decoded.SkipMessage)
 			})
 		})
 	case MethodCancel:
 		return invokeHandler(body, func(decoded *keelsonv1.CancelRequest) error {
-			return s.changeWorkflow(primary, request, instanceKey{decoded.Type, decoded.Id}, respond, func(workflow *instance, batch *partition.Batch) error {
+			return s.changeWorkflow(primary, request, decoded, respond, func(workflow *instance, batch *partition.Batch) error {
 				s.cancelWorkflow(workflow, batch, decoded.Delete)
 				return nil
 			})
@@ -73,14 +74,25 @@ func makeNotFound(key instanceKey) *wire.Response {
 	return kv.MakeError(wire.Code_CODE_NOT_FOUND, fmt.Sprintf("workflow %q of type %q does not exist", key.workflowID, key.workflowType))
 }
 
+// changeRequest is the body of an operator's change.
+type changeRequest interface {
+	GetType() string
+	GetId() string
+	GetRequestId() string
+}
+
 // changeWorkflow runs an operator's change at most once. If change fails, it must have changed nothing.
-func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, key instanceKey, respond partition.Responder,
+func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, body changeRequest, respond partition.Responder,
 	change func(*instance, *partition.Batch) error,
 ) error {
-	if err := validateInstanceKey(primary, key); err != nil {
+	key := instanceKey{body.GetType(), body.GetId()}
+	if err := errors.Join(validateInstanceKey(primary, key), kv.ValidateKey("request ID", body.GetRequestId())); err != nil {
 		return err
 	}
-	operation := kv.Operation{PartitionKey: key.workflowID, Session: request.Session, Retry: request.Retry}
+	operation := kv.Operation{PartitionKey: key.workflowID, RequestID: body.GetRequestId(), Session: request.Session, Retry: request.Retry}
+	if operation.RequestID != "" {
+		operation.BodyHash = kv.HashBody(request.Workflow)
+	}
 	if !s.config.Items.Admit(primary.Primary, &operation, respond) {
 		return nil
 	}

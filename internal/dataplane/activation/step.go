@@ -77,6 +77,9 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 		failure = makeHandlerError(result.Error)
 	} else if err := validateResult(workflow.key, result); err != nil {
 		failure = makeHandlerError(err.Error())
+	} else if step.call != nil && step.call.isReadOnly && hasChanges(result) {
+		failure = kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, fmt.Sprintf("method %q changes the workflow, so its call requires a "+
+			"requestId on the HTTP port, because a resent request would be applied twice", step.method))
 	} else if err := s.commitStep(step, result); err != nil {
 		failure = kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error())
 	}

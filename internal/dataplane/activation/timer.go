@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -114,7 +115,10 @@ func (s *Service) changeTimers(workflow *instance, batch *partition.Batch, next 
 		}
 		if !change.Cancel {
 			now := workflow.primary.GetTime()
-			dueTime := int64(min(max(id.Time(change.DueTime), now), now+convertDuration(MaxDelay)))
+			if id.Time(change.DueTime) > now+convertDuration(MaxDelay) {
+				return fmt.Errorf("timer %q is due at %v; the limit is 100 years from now", change.Name, time.UnixMicro(change.DueTime).UTC())
+			}
+			dueTime := int64(max(id.Time(change.DueTime), now))
 			s.storeTimer(workflow, batch, next, change.Name, &wire.StoredMessage{Method: change.Method, Payload: change.Input, Time: dueTime})
 		}
 	}

@@ -63,6 +63,8 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 		}
 		request = request.WithContext(context.WithValue(request.Context(), callStateKey{}, state))
 		request.Body = state
+		// Connect refuses a malformed request before any handler runs.
+		writer.Header().Set(outcomeHeader, getRefusalOutcome(request))
 		next.ServeHTTP(writer, request)
 	})
 }

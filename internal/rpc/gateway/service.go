@@ -20,9 +20,6 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// outcomeHeader is "unknown" or "not-applied" on an error of the client.
-const outcomeHeader = "Keelson-Outcome"
-
 // maxReflectionRequestBytes is far above any symbol or file name.
 const maxReflectionRequestBytes = 16 << 10
 
@@ -98,6 +95,7 @@ func executeCall[Request, Response any](ctx context.Context, g *gateway, denial 
 		defer cancel()
 	}
 	response, err := method(c, ctx, request)
+	reportOutcome(ctx, err)
 	if err != nil {
 		return nil, g.countError(convertError(err))
 	}
@@ -120,11 +118,7 @@ func convertError(err error) *connect.Error {
 	if failure.Code != client.ErrCanceled && failure.Code != client.ErrUnauthenticated {
 		_ = code.UnmarshalText([]byte(failure.Code)) // Every client.Code is the name of a connect.Code.
 	}
-	converted := connect.NewError(code, errors.New(strings.ToValidUTF8(failure.Message, "\uFFFD")))
-	if converted.Meta().Set(outcomeHeader, "not-applied"); failure.OutcomeUnknown {
-		converted.Meta().Set(outcomeHeader, "unknown")
-	}
-	return converted
+	return connect.NewError(code, errors.New(strings.ToValidUTF8(failure.Message, "\uFFFD")))
 }
 
 // forwardRequest authorizes and executes a request that has a routing key.
@@ -161,16 +155,24 @@ func (g *gateway) Scan(ctx context.Context, request *keelsonv1.ScanRequest) (*ke
 }
 
 func (g *gateway) Write(ctx context.Context, request *keelsonv1.WriteRequest) (*keelsonv1.WriteResponse, error) {
+	if hasIncrement(request) {
+		if err := g.requireRequestID(request.RequestId, "a write with an increment"); err != nil {
+			return nil, err
+		}
+	}
 	response, err := g.forwardRequest(ctx, &wire.Request{Write: request})
 	return ensureMessage(response.GetWrite()), err
 }
 
 func (g *gateway) Call(ctx context.Context, request *keelsonv1.CallRequest) (*keelsonv1.CallResponse, error) {
-	response, err := g.forwardRequest(ctx, &wire.Request{Call: request})
+	response, err := g.forwardRequest(ctx, &wire.Request{Call: request, ReadOnly: request.RequestId == ""})
 	return ensureMessage(response.GetCall()), err
 }
 
 func (g *gateway) Send(ctx context.Context, request *keelsonv1.SendRequest) (*keelsonv1.SendResponse, error) {
+	if err := g.requireRequestID(request.RequestId, "Send"); err != nil {
+		return nil, err
+	}
 	_, err := g.forwardRequest(ctx, &wire.Request{Send: request})
 	return &keelsonv1.SendResponse{}, err
 }
@@ -184,6 +186,11 @@ func (g *gateway) List(ctx context.Context, request *keelsonv1.ListRequest) (*ke
 }
 
 func (g *gateway) Retry(ctx context.Context, request *keelsonv1.RetryRequest) (*keelsonv1.RetryResponse, error) {
+	if request.SkipMessage {
+		if err := g.requireRequestID(request.RequestId, "Retry with skipMessage"); err != nil {
+			return nil, err
+		}
+	}
 	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Retry", request.Table), request, (*client.Client).RetryWorkflow)
 }
 

@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -14,7 +15,8 @@ import (
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 )
 
-// connectTarget calls the gateway of one node: gRPC on HTTP/2, or JSON on HTTP/1.1.
+// connectTarget calls the gateway of one node: gRPC on HTTP/2, or JSON on HTTP/1.1. It adds the request IDs that the
+// gateway requires to the requests, none of which the workloads reuse.
 type connectTarget struct {
 	transport *http.Transport
 	store     keelsonv1connect.StoreServiceClient
@@ -79,14 +81,23 @@ func (t *connectTarget) Scan(ctx context.Context, request *keelsonv1.ScanRequest
 }
 
 func (t *connectTarget) Write(ctx context.Context, request *keelsonv1.WriteRequest) (*keelsonv1.WriteResponse, error) {
+	if request.RequestId == "" && request.Mutations[0].GetIncrement() != nil {
+		request.RequestId = rand.Text()
+	}
 	return t.store.Write(ctx, request)
 }
 
 func (t *connectTarget) Call(ctx context.Context, request *keelsonv1.CallRequest) (*keelsonv1.CallResponse, error) {
+	if request.RequestId == "" && request.Method != methodGet {
+		request.RequestId = rand.Text()
+	}
 	return t.workflows.Call(ctx, request)
 }
 
 func (t *connectTarget) Send(ctx context.Context, request *keelsonv1.SendRequest) (*keelsonv1.SendResponse, error) {
+	if request.RequestId == "" {
+		request.RequestId = rand.Text()
+	}
 	return t.workflows.Send(ctx, request)
 }
 

@@ -1,8 +1,11 @@
 package verify
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -25,10 +28,32 @@ type Client interface {
 
 // NewGatewayClient returns a Client that calls the HTTP gateway at baseURL.
 func NewGatewayClient(httpClient connect.HTTPClient, baseURL string) Client {
-	return struct {
-		keelsonv1connect.StoreServiceClient
-		keelsonv1connect.WorkflowServiceClient
-	}{keelsonv1connect.NewStoreServiceClient(httpClient, baseURL), keelsonv1connect.NewWorkflowServiceClient(httpClient, baseURL)}
+	return gatewayClient{keelsonv1connect.NewStoreServiceClient(httpClient, baseURL), keelsonv1connect.NewWorkflowServiceClient(httpClient, baseURL)}
+}
+
+// gatewayClient gives each change a request ID where the gateway requires one.
+type gatewayClient struct {
+	keelsonv1connect.StoreServiceClient
+	keelsonv1connect.WorkflowServiceClient
+}
+
+func (c gatewayClient) Write(ctx context.Context, request *keelsonv1.WriteRequest) (*keelsonv1.WriteResponse, error) {
+	if slices.ContainsFunc(request.Mutations, func(mutation *keelsonv1.Mutation) bool { return mutation.GetIncrement() != nil }) {
+		request.RequestId = cmp.Or(request.RequestId, rand.Text())
+	}
+	return c.StoreServiceClient.Write(ctx, request)
+}
+
+func (c gatewayClient) Call(ctx context.Context, request *keelsonv1.CallRequest) (*keelsonv1.CallResponse, error) {
+	if request.Method != "get" {
+		request.RequestId = cmp.Or(request.RequestId, rand.Text())
+	}
+	return c.WorkflowServiceClient.Call(ctx, request)
+}
+
+func (c gatewayClient) Send(ctx context.Context, request *keelsonv1.SendRequest) (*keelsonv1.SendResponse, error) {
+	request.RequestId = cmp.Or(request.RequestId, rand.Text())
+	return c.WorkflowServiceClient.Send(ctx, request)
 }
 
 // NewNativeClient returns a Client that uses the Go client.

@@ -639,7 +639,8 @@ type WriteRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Table        string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	PartitionKey string                 `protobuf:"bytes,2,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
-	// Optional. For 24 hours, a repeated request_id under this partition key returns the first result.
+	// For 24 hours, a repeated request_id under this partition key returns the first result. On the HTTP port, a write
+	// with an increment requires one.
 	RequestId     string       `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Conditions    []*Condition `protobuf:"bytes,4,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Mutations     []*Mutation  `protobuf:"bytes,5,rep,name=mutations,proto3" json:"mutations,omitempty"`

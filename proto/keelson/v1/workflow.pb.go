@@ -80,13 +80,14 @@ func (WorkflowStatus) EnumDescriptor() ([]byte, []int) {
 }
 
 type CallRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Method        string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
-	Input         []byte                 `protobuf:"bytes,4,opt,name=input,proto3" json:"input,omitempty"`
-	RequestId     string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Table         string                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Type   string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Method string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	Input  []byte                 `protobuf:"bytes,4,opt,name=input,proto3" json:"input,omitempty"`
+	// On the HTTP port, a step that changes anything requires one.
+	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Table         string `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,14 +217,15 @@ func (x *CallResponse) GetActivationNumber() uint64 {
 }
 
 type SendRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Type          string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Method        string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
-	Input         []byte                 `protobuf:"bytes,4,opt,name=input,proto3" json:"input,omitempty"`
-	RequestId     string                 `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Table         string                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
-	Delay         *durationpb.Duration   `protobuf:"bytes,7,opt,name=delay,proto3" json:"delay,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Type   string                 `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Method string                 `protobuf:"bytes,3,opt,name=method,proto3" json:"method,omitempty"`
+	Input  []byte                 `protobuf:"bytes,4,opt,name=input,proto3" json:"input,omitempty"`
+	// Required on the HTTP port.
+	RequestId     string               `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Table         string               `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
+	Delay         *durationpb.Duration `protobuf:"bytes,7,opt,name=delay,proto3" json:"delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1008,7 +1010,9 @@ type RetryRequest struct {
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	// Turns the message or timer that failed into a dead letter before the workflow resumes.
-	SkipMessage   bool `protobuf:"varint,4,opt,name=skip_message,json=skipMessage,proto3" json:"skip_message,omitempty"`
+	SkipMessage bool `protobuf:"varint,4,opt,name=skip_message,json=skipMessage,proto3" json:"skip_message,omitempty"`
+	// For 24 hours, a repeated request_id returns the first result. skip_message requires one on the HTTP port.
+	RequestId     string `protobuf:"bytes,15,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1075,13 @@ func (x *RetryRequest) GetSkipMessage() bool {
 	return false
 }
 
+func (x *RetryRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 type RetryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1113,7 +1124,9 @@ type CancelRequest struct {
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	// Also deletes the state, so that the next message creates the workflow again.
-	Delete        bool `protobuf:"varint,4,opt,name=delete,proto3" json:"delete,omitempty"`
+	Delete bool `protobuf:"varint,4,opt,name=delete,proto3" json:"delete,omitempty"`
+	// Optional. For 24 hours, a repeated request_id returns the first result.
+	RequestId     string `protobuf:"bytes,15,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,6 +1187,13 @@ func (x *CancelRequest) GetDelete() bool {
 		return x.Delete
 	}
 	return false
+}
+
+func (x *CancelRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type CancelResponse struct {
@@ -1405,18 +1425,22 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x0fWorkflowSummary\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x122\n" +
-	"\x06status\x18\x03 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\"k\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\"\x8a\x01\n" +
 	"\fRetryRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\tR\x05table\x12!\n" +
-	"\fskip_message\x18\x04 \x01(\bR\vskipMessage\"\x0f\n" +
-	"\rRetryResponse\"a\n" +
+	"\fskip_message\x18\x04 \x01(\bR\vskipMessage\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x0f \x01(\tR\trequestId\"\x0f\n" +
+	"\rRetryResponse\"\x80\x01\n" +
 	"\rCancelRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\tR\x05table\x12\x16\n" +
-	"\x06delete\x18\x04 \x01(\bR\x06delete\"\x10\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06delete\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x0f \x01(\tR\trequestId\"\x10\n" +
 	"\x0eCancelResponse\"|\n" +
 	"\x18DeleteDeadLettersRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +

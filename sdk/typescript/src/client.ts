@@ -26,9 +26,11 @@ const DEFAULT_TIMEOUT_MS = 10_000;
 const MIN_BACKOFF_MS = 10;
 const MAX_BACKOFF_MS = 500;
 
-/** With these codes, a node states that the attempt applied nothing and that a repetition may succeed. */
-const NOT_APPLIED_RETRY_CODES = [Code.ResourceExhausted];
-const OUTCOME_UNKNOWN_CODES = [Code.Unavailable, Code.DeadlineExceeded, Code.Canceled];
+/** Every error of a node has this header. */
+const OUTCOME_HEADER = "keelson-outcome";
+const TRANSIENT_CODES = [Code.Unavailable, Code.DeadlineExceeded, Code.Canceled];
+/** A repetition would get the same refusal, from a node or from a proxy. */
+const CREDENTIAL_CODES = [Code.Unauthenticated, Code.PermissionDenied];
 
 export interface ClientOptions extends ConnectionOptions {
   /** The default is "default". */
@@ -64,6 +66,11 @@ export class OutcomeUnknownError extends ConnectError {
   static override [Symbol.hasInstance](value: unknown): boolean {
     return Object.prototype.isPrototypeOf.call(OutcomeUnknownError.prototype, value as object);
   }
+}
+
+/** The code of an error from a proxy or from the transport says nothing about the request. */
+function isOutcomeUnknown(error: ConnectError): boolean {
+  return error.metadata.get(OUTCOME_HEADER) !== "not-applied" || TRANSIENT_CODES.includes(error.code);
 }
 
 function selectRequestId({ requestId }: { requestId?: string }): string {
@@ -219,30 +226,34 @@ export class Client {
     } while (pageToken);
   }
 
-  /** Resumes a parked workflow. The request has no ID, so it is sent only once. */
+  /** Resumes a parked workflow. */
   async retryWorkflow(
     type: string,
     id: string,
-    { skipMessage, ...options }: { skipMessage?: boolean } & RequestOptions = {},
+    { skipMessage, ...options }: { skipMessage?: boolean } & Omit<WriteOptions, "conditions"> = {},
   ): Promise<void> {
-    checkStrings({ type, id });
-    await this.#getPreferredStubs().workflows.retry(
-      { table: this.#table, type, id, skipMessage },
-      { timeoutMs: this.#timeoutMs, ...options },
-    );
+    const request = {
+      table: this.#table,
+      ...checkStrings({ type, id }),
+      skipMessage,
+      requestId: selectRequestId(options),
+    };
+    await this.#invokeOnce(options, request.requestId, ({ workflows }, call) => workflows.retry(request, call));
   }
 
-  /** Fences a workflow and discards its inbox and timers. The request has no ID, so it is sent only once. */
+  /** Fences a workflow and discards its inbox and timers. */
   async cancelWorkflow(
     type: string,
     id: string,
-    { deleteState, ...options }: { deleteState?: boolean } & RequestOptions = {},
+    { deleteState, ...options }: { deleteState?: boolean } & Omit<WriteOptions, "conditions"> = {},
   ): Promise<void> {
-    checkStrings({ type, id });
-    await this.#getPreferredStubs().workflows.cancel(
-      { table: this.#table, type, id, delete: deleteState },
-      { timeoutMs: this.#timeoutMs, ...options },
-    );
+    const request = {
+      table: this.#table,
+      ...checkStrings({ type, id }),
+      delete: deleteState,
+      requestId: selectRequestId(options),
+    };
+    await this.#invokeOnce(options, request.requestId, ({ workflows }, call) => workflows.cancel(request, call));
   }
 
   close(): void {
@@ -251,6 +262,20 @@ export class Client {
 
   #getPreferredStubs(): Stubs {
     return this.#stubs[this.#preferredIndex] as Stubs;
+  }
+
+  /** Makes one attempt, because a node of release 0.1.0 ignores the request ID of an operator's change. */
+  async #invokeOnce(
+    { timeoutMs = this.#timeoutMs, signal }: RequestOptions,
+    requestId: string,
+    attempt: (stubs: Stubs, options: CallOptions) => Promise<unknown>,
+  ): Promise<void> {
+    try {
+      await attempt(this.#getPreferredStubs(), { signal, timeoutMs });
+    } catch (thrown) {
+      const error = ConnectError.from(thrown);
+      throw isOutcomeUnknown(error) ? new OutcomeUnknownError(requestId, error) : error;
+    }
   }
 
   async #invoke<T>(
@@ -266,18 +291,18 @@ export class Client {
         return await attempt(stubs, { signal, timeoutMs: Math.max(Math.ceil(deadline - performance.now()), 1) });
       } catch (thrown) {
         const error = ConnectError.from(thrown);
-        // An error without a gRPC status comes from the transport, and its code says nothing about the request.
-        const outcomeUnknown = !error.metadata.has("grpc-status") || OUTCOME_UNKNOWN_CODES.includes(error.code);
-        anyOutcomeUnknown ||= outcomeUnknown;
-        if (outcomeUnknown && stubs === this.#getPreferredStubs())
+        const isFromNode = error.metadata.has(OUTCOME_HEADER);
+        const isTransient = isFromNode ? TRANSIENT_CODES.includes(error.code) : !CREDENTIAL_CODES.includes(error.code);
+        anyOutcomeUnknown ||= isOutcomeUnknown(error);
+        if (isTransient && stubs === this.#getPreferredStubs())
           this.#preferredIndex = (this.#preferredIndex + 1) % this.#stubs.length;
-        const isRetryable = outcomeUnknown || (anyOutcomeUnknown && NOT_APPLIED_RETRY_CODES.includes(error.code));
+        const isRetryable = isTransient || (anyOutcomeUnknown && error.code === Code.ResourceExhausted);
         if (isRetryable && !signal?.aborted && performance.now() + backoffMs < deadline) {
           await sleep(backoffMs * (0.5 + Math.random() / 2));
           continue;
         }
         // "Not applied" describes only the last attempt: an earlier one may have been applied.
-        const isLoggedResult = !outcomeUnknown && error.code === deduplication?.loggedCode;
+        const isLoggedResult = isFromNode && error.code === deduplication?.loggedCode;
         throw deduplication && anyOutcomeUnknown && !isLoggedResult
           ? new OutcomeUnknownError(deduplication.requestId, error)
           : error;

@@ -7,7 +7,8 @@ import { connectNodeAdapter } from "@connectrpc/connect-node";
 import { StoreService } from "../src/gen/keelson/v1/store_pb.js";
 import { Client, Code, ConnectError, OutcomeUnknownError } from "../src/index.js";
 
-type Answer = Code | "reset" | "success";
+/** A bare code is the error of a node. */
+type Answer = Code | { proxyCode: Code } | "reset" | "success";
 
 /** Starts a server that gives answers in order and repeats the last, and returns a client of it. */
 async function startScriptedServer(context: TestContext, answers: Answer[]) {
@@ -19,7 +20,9 @@ async function startScriptedServer(context: TestContext, answers: Answer[]) {
         router.rpc(StoreService.method.write, ({ requestId }) => {
           const answer = answers[Math.min(requestIds.push(requestId), answers.length) - 1];
           if (answer === "reset") resetConnection();
-          if (typeof answer === "number") throw new ConnectError("scripted", answer);
+          if (typeof answer === "number")
+            throw new ConnectError("scripted", answer, { "keelson-outcome": "not-applied" });
+          if (typeof answer === "object") throw new ConnectError("from a proxy", answer.proxyCode);
           return { version: 7n };
         }),
     }),
@@ -68,6 +71,24 @@ test("a refusal after an unknown outcome is an unknown outcome", async (context)
 test("a failed condition is the logged result also after an unknown outcome", async (context) => {
   const { client } = await startScriptedServer(context, ["reset", Code.FailedPrecondition]);
   await assert.rejects(client.put("key", "", "value"), { code: Code.FailedPrecondition });
+});
+
+test("an error of a proxy is an unknown outcome, whatever its code", async (context) => {
+  for (const proxyCode of [
+    Code.Internal,
+    Code.Unknown,
+    Code.ResourceExhausted,
+    Code.FailedPrecondition,
+    Code.NotFound,
+  ]) {
+    const { client, requestIds } = await startScriptedServer(context, [{ proxyCode }, "success"]);
+    assert.equal(await client.put("key", "", "value"), 7n);
+    assert.deepEqual(requestIds, Array(2).fill(requestIds[0]));
+  }
+  for (const proxyCode of [Code.FailedPrecondition, Code.PermissionDenied]) {
+    const { client } = await startScriptedServer(context, [{ proxyCode }]);
+    await assert.rejects(client.put("key", "", "value", { timeoutMs: 500 }), OutcomeUnknownError);
+  }
 });
 
 test("retries end at the deadline", async (context) => {

@@ -144,6 +144,8 @@ type Request struct {
 	Admin *Invocation `protobuf:"bytes,13,opt,name=admin,proto3" json:"admin,omitempty"`
 	// Any other workflow operation on the partition's primary.
 	Workflow *Invocation `protobuf:"bytes,14,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	// The primary refuses the step of call if it changes anything. A gateway sets it for a call without a request ID.
+	ReadOnly bool `protobuf:"varint,31,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Asks whether a table exists, by an answer of the manager that is newer than this request. The response has CODE_OK,
 	// CODE_NOT_FOUND or, without such an answer, another code.
 	ResolveTable  string `protobuf:"bytes,15,opt,name=resolve_table,json=resolveTable,proto3" json:"resolve_table,omitempty"`
@@ -277,6 +279,13 @@ func (x *Request) GetWorkflow() *Invocation {
 		return x.Workflow
 	}
 	return nil
+}
+
+func (x *Request) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
 }
 
 func (x *Request) GetResolveTable() string {
@@ -613,7 +622,7 @@ var File_keelson_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/request.proto\x12\x0fkeelson.wire.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xe5\x04\n" +
+	"\x1dkeelson/wire/v1/request.proto\x12\x0fkeelson.wire.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x82\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x122\n" +
@@ -630,7 +639,8 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x06locate\x18\v \x01(\bR\x06locate\x129\n" +
 	"\arouting\x18\f \x01(\v2\x1f.keelson.wire.v1.RoutingRequestR\arouting\x121\n" +
 	"\x05admin\x18\r \x01(\v2\x1b.keelson.wire.v1.InvocationR\x05admin\x127\n" +
-	"\bworkflow\x18\x0e \x01(\v2\x1b.keelson.wire.v1.InvocationR\bworkflow\x12#\n" +
+	"\bworkflow\x18\x0e \x01(\v2\x1b.keelson.wire.v1.InvocationR\bworkflow\x12\x1b\n" +
+	"\tread_only\x18\x1f \x01(\bR\breadOnly\x12#\n" +
 	"\rresolve_table\x18\x0f \x01(\tR\fresolveTable\"T\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
