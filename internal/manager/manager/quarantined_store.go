@@ -59,6 +59,8 @@ func (l *Leader) explainOperatorQuarantine(replica *wire.ReplicaResponse) string
 	switch p := l.findPartition(partition); {
 	case l.droppedTables[partition.GetTable()]:
 		return ""
+	case replica.Quarantine != nil:
+		return "it was quarantined before its store was"
 	case p == nil:
 		return "the manager does not know its table"
 	case replica.Configuration.GetRecoveryCount() != p.recoveryCount:

@@ -17,6 +17,8 @@ const (
 	deadPeerTimeout        = 200 * time.Millisecond
 	peerRetryInterval      = 200 * time.Millisecond
 	lostRoutingSourceCount = 5
+	// maxIncarnationCount exceeds the number of consecutive activations that a manager can miss.
+	maxIncarnationCount = 16
 )
 
 // ErrStoreRetired means that the node must continue with a new, empty store.
@@ -143,6 +145,7 @@ func (a *Agent) advancePeerCheck() {
 	})
 	if len(check.pendingPeers) == 0 {
 		check.phase = phaseActivating
+		a.saveIncarnation()
 		a.host.Activate()
 	} else if a.now >= check.retryAt {
 		check.retryAt = a.now + peerRetryInterval
@@ -151,6 +154,14 @@ func (a *Agent) advancePeerCheck() {
 			a.sendToNode(id.Node(peer.Id), &wire.ControlMessage{MarkRequest: request})
 		}
 	}
+}
+
+// saveIncarnation precedes the first write of this process. A copy of the directory that lacks it has another history,
+// however long its WAL is.
+func (a *Agent) saveIncarnation() {
+	earlier := a.identity.Incarnations
+	a.identity.Incarnations = append(slices.Clip(earlier[max(0, len(earlier)+1-maxIncarnationCount):]), a.incarnation)
+	a.host.SaveIncarnations(a.identity.Incarnations)
 }
 
 // listPeers returns the nodes that share a partition with this one. While a manager rebuild has not recovered the

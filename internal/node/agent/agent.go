@@ -36,6 +36,8 @@ type Identity struct {
 	// RecoveredPosition is the end of the WAL when this process opened it.
 	RecoveredPosition id.Position
 	RetiredStores     []id.Store
+	// Incarnations is the argument of the last SaveIncarnations on this store.
+	Incarnations []uint64
 }
 
 // Health describes the node's disk.
@@ -66,6 +68,8 @@ type Host interface {
 	SaveCluster(clusterID uint64, generation id.Generation)
 	// SaveClusterVersion durably records a higher cluster version. The data plane may use it from then on.
 	SaveClusterVersion(version id.ClusterVersion)
+	// SaveIncarnations durably records the latest processes that were activated on the store.
+	SaveIncarnations(incarnations []uint64)
 	// Activate starts the data plane, and then calls Agent.HandleActivated.
 	Activate()
 	// HandleCommands executes commands.ReplicaCommands. For a commands.InventoryId it then calls Agent.SendResponses with all replicas.
@@ -92,6 +96,8 @@ type Agent struct {
 	stalls    stallBatch
 	// memberMarks makes the node a witness of the manager members' disks.
 	memberMarks highwater.Set
+	// quarantinedStores describes those of Identity.RetiredStores that have been scanned.
+	quarantinedStores []*wire.QuarantinedStore
 }
 
 // New returns an Agent whose first Tick is due. It calls no method of host.

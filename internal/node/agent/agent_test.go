@@ -51,6 +51,7 @@ func (h *testHost) SendToManager(address string, message *wire.ControlMessage) {
 	h.sent[address] = append(h.sent[address], message)
 }
 
+func (h *testHost) SaveIncarnations([]uint64)        {}
 func (h *testHost) SetNodeAddress(id.Node, string)   {}
 func (h *testHost) GetHealth() Health                { return Health{} }
 func (h *testHost) GetPeerMark(id.Store) id.Position { return 0 }

@@ -152,6 +152,7 @@ func (a *Agent) sendHeartbeat() {
 		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Warnings: health.Warnings,
 	}
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
+	heartbeat.ActivatedIncarnations = a.identity.Incarnations
 	heartbeat.AwaitsReadiness = !a.readiness.isRestored
 	heartbeat.AwaitsDownVoters = a.identity.AwaitsDownVoters
 	for _, store := range a.identity.RetiredStores {
@@ -180,13 +181,5 @@ func (a *Agent) handleHeartbeatResponse(response *wire.HeartbeatResponse, assign
 	a.handleAdmission(response, assignment)
 	a.heartbeat.handoverComplete = a.heartbeat.handoverComplete || a.heartbeat.stopping && response.HandoverComplete
 	a.updateReadiness(response)
-	if response.Sequence != uint64(a.heartbeat.count) {
-		return // The partitions may have lost replicas since.
-	}
-	for _, store := range response.ObsoleteStores {
-		if index := slices.Index(a.identity.RetiredStores, id.Store(store)); index >= 0 {
-			a.identity.RetiredStores = slices.Delete(a.identity.RetiredStores, index, index+1)
-			a.host.DeleteRetiredStore(id.Store(store))
-		}
-	}
+	a.deleteObsoleteStores(response)
 }

@@ -73,8 +73,13 @@ func (a *Agent) flushStallResponses() {
 }
 
 func (a *Agent) sendResponseMessage(replicaResponses []*wire.ReplicaResponse, inventoryID uint64) {
+	var quarantinedStores []*wire.QuarantinedStore
+	if inventoryID != 0 {
+		quarantinedStores = a.quarantinedStores
+	}
 	a.sendToLeader(&wire.ControlMessage{ReplicaResponses: &wire.ReplicaResponses{
-		NodeId: uint64(a.node), StoreId: uint64(a.identity.Store), ReplicaResponses: replicaResponses, InventoryId: inventoryID,
+		QuarantinedStores: quarantinedStores,
+		NodeId:            uint64(a.node), StoreId: uint64(a.identity.Store), ReplicaResponses: replicaResponses, InventoryId: inventoryID,
 		DurablePosition: uint64(a.host.GetHealth().DurablePosition),
 	}})
 }

@@ -35,7 +35,14 @@ func (n *Node) createAgent() error {
 	identity.Store = n.storeID
 	identity.RecoveredPosition = n.log.GetEnd()
 	identity.RetiredStores = retiredStores
+	identity.Incarnations, err = n.directory.LoadIncarnations()
+	if err != nil {
+		return err
+	}
 	n.control.agent = agent.New(n.driver.GetTime(), identity, agentHost{n}, n.config.Random, n.logger)
+	for _, store := range retiredStores {
+		n.scheduleStoreScan(store)
+	}
 	return nil
 }
 

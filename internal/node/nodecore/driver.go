@@ -22,7 +22,7 @@ const (
 	QueueMaintenance
 	// QueueMonitor measures the free space.
 	QueueMonitor
-	// QueueCleanup deletes files.
+	// QueueCleanup reads quarantined stores and deletes files.
 	QueueCleanup
 	// QueueCount is the number of queues.
 	QueueCount
@@ -84,6 +84,7 @@ type ShardOutput interface {
 
 // Directory is the node's data directory. Its methods may block, except for GetIdentity. See datadir.Directory.
 type Directory interface {
+	StoreDirectory
 	GetIdentity() datadir.Identity
 	JoinCluster(clusterID uint64, generation id.Generation) error
 	RaiseFormatVersion(version id.ClusterVersion) error

@@ -14,12 +14,14 @@ import (
 
 // nodeDisk is the content of a node's data directory apart from the WAL.
 type nodeDisk struct {
-	clusterID      uint64
-	generation     id.Generation
-	clusterVersion id.ClusterVersion
-	storeID        id.Store
-	retiredStores  []id.Store
-	data           *memoryStore
+	clusterID        uint64
+	generation       id.Generation
+	clusterVersion   id.ClusterVersion
+	storeID          id.Store
+	retiredStores    []id.Store
+	quarantinedFiles []storeFiles
+	incarnations     []uint64
+	data             *memoryStore
 }
 
 func (n *node) createStore() {
@@ -28,6 +30,7 @@ func (n *node) createStore() {
 	w.storeCount++
 	n.storeID = id.Store(w.random.IntN(1<<12)<<12 | w.storeCount)
 	n.data = newMemoryStore()
+	n.incarnations = nil
 	n.device.files = memdisk.New()
 	n.device.log = nil
 	w.writeTrace("%s has the new store %d", n.name, n.storeID)
@@ -66,7 +69,8 @@ func (d nodeDirectory) RetireStore() error {
 	w.counters["path: store retired"]++
 	w.oracle.checkRetirement(d.node, d.stopCause)
 	w.oracle.getStore(d.storeID).isDamaged = true
-	d.retiredStores = append(d.retiredStores, d.storeID)
+	d.retiredStores = append(slices.Clip(d.retiredStores), d.storeID)
+	d.keepStoreFiles()
 	d.createStore()
 	return nil
 }

@@ -1,0 +1,30 @@
+package agent
+
+import (
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// AddQuarantinedStore adds the contents of one of Identity.RetiredStores to every later inventory. The manager deletes
+// no store that it has not seen there.
+func (a *Agent) AddQuarantinedStore(summary *wire.QuarantinedStore) {
+	a.quarantinedStores = append(slices.Clip(a.quarantinedStores), summary)
+}
+
+// deleteObsoleteStores ignores a delayed response, because the stores' partitions may have lost replicas since.
+func (a *Agent) deleteObsoleteStores(response *wire.HeartbeatResponse) {
+	if response.Sequence != uint64(a.heartbeat.count) {
+		return
+	}
+	for _, store := range response.ObsoleteStores {
+		index := slices.Index(a.identity.RetiredStores, id.Store(store))
+		if index < 0 {
+			continue
+		}
+		a.identity.RetiredStores = slices.Delete(a.identity.RetiredStores, index, index+1)
+		a.quarantinedStores = slices.DeleteFunc(slices.Clone(a.quarantinedStores), func(summary *wire.QuarantinedStore) bool { return summary.StoreId == store })
+		a.host.DeleteRetiredStore(id.Store(store))
+	}
+}

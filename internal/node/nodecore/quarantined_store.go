@@ -1,0 +1,46 @@
+package nodecore
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/node/agent"
+	"github.com/dilworth-freight/keelson/internal/node/quarantinedstore"
+)
+
+// StoreDirectory is the part of a Directory that concerns the history of its stores.
+type StoreDirectory interface {
+	// LoadIncarnations and SaveIncarnations keep the latest processes that were activated on the current store.
+	LoadIncarnations() ([]uint64, error)
+	SaveIncarnations(incarnations []uint64) error
+	// The following methods read a quarantined store. They run on QueueCleanup, so they never overlap with its deletion.
+
+	MeasureStore(store id.Store) (sizeBytes uint64)
+	ScanQuarantinedLog(store id.Store, visit func(record []byte), visitGap func()) error
+	OpenQuarantinedData(store id.Store) (quarantinedstore.Data, error)
+}
+
+func (h agentHost) SaveIncarnations(incarnations []uint64) {
+	h.scheduleControlTask(func() error { return h.directory.SaveIncarnations(incarnations) })
+}
+
+func (n *Node) makeLogScanner(store id.Store) quarantinedstore.LogScanner {
+	return func(visit func([]byte), visitGap func()) error {
+		return n.directory.ScanQuarantinedLog(store, visit, visitGap)
+	}
+}
+
+// scheduleStoreScan gives the agent the contents of a quarantined store. The scan reads its whole WAL, so the start of
+// the node does not wait for it.
+func (n *Node) scheduleStoreScan(store id.Store) {
+	n.driver.ScheduleTask(QueueCleanup, 0, func() error {
+		summary, err := quarantinedstore.Summarize(store, n.makeLogScanner(store))
+		if err != nil {
+			n.logger.Warn("a quarantined store is not fully readable", "store", fmt.Sprintf("%016x", uint64(store)), "error", err)
+		}
+		summary.SizeBytes = n.directory.MeasureStore(store)
+		n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { a.AddQuarantinedStore(summary) })
+		return nil
+	})
+}

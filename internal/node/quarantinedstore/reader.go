@@ -1,0 +1,149 @@
+package quarantinedstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Data is the applied data of a quarantined store. Its methods may block, and fail for damaged data.
+type Data interface {
+	// LoadProgress returns nil if the store has no data of the partition.
+	LoadProgress(partition id.Partition) (*wire.Progress, error)
+	// ScanRows visits the rows of keyRange in key order, until visit returns false.
+	ScanRows(partition id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error
+	Close() error
+}
+
+// Reader yields the rows of one replica as of its last entry, whether or not that had committed.
+type Reader struct {
+	data      Data
+	partition id.Partition
+	base      *wire.LogBase
+	// unread is the range of the following chunks.
+	unread keys.Range
+	// The entries after the applied index have deleted deletedRanges, and then written rows. A nil value is a deletion.
+	deletedRanges keys.RangeSet
+	rows          map[string][]byte
+	sortedKeys    []string
+}
+
+// NewReader reads the partition's log. It fails unless the store has a complete replica of the partition.
+func NewReader(partitionID id.Partition, data Data, scan LogScanner) (*Reader, error) {
+	progress, err := data.LoadProgress(partitionID)
+	if err != nil {
+		return nil, err
+	}
+	tail := newLogTail(max(progress.GetAppliedIndex(), 1))
+	err = scanRecords(scan, func(record *wire.LogRecord) {
+		if id.Partition(record.Partition) == partitionID {
+			tail.addRecord(record)
+		}
+	}, tail.addGap)
+	switch {
+	case err != nil:
+		return nil, err
+	case tail.state.GetTombstone() || tail.base.Configuration.GetTable() == nil:
+		return nil, errors.New("the WAL has no readable state record of a replica")
+	case len(progress.GetCopyCursor()) > 0:
+		return nil, errors.New("the replica's data is incomplete or damaged")
+	case tail.state != nil && (progress.GetCopyEpoch() != tail.state.CopyEpoch || tail.applied < tail.state.Base.GetIndex()):
+		return nil, fmt.Errorf("the data at index %d does not continue the log of copy epoch %d", tail.applied, tail.state.CopyEpoch)
+	}
+	r := &Reader{
+		data: data, partition: partitionID, base: tail.base, rows: map[string][]byte{},
+		unread: keys.MakePartitionRange(partitionID, tail.base.Configuration.Table.PartitionCount),
+	}
+	r.base.Index = tail.applied
+	for _, entry := range tail.listEntries() {
+		if err := r.applyEntry(entry); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+	}
+	if r.base.Index < progress.GetCopyIndex() {
+		return nil, fmt.Errorf("the log ends at index %d, but a part of the data was copied at index %d", r.base.Index, progress.CopyIndex)
+	}
+	r.sortedKeys = slices.Sorted(maps.Keys(r.rows))
+	return r, nil
+}
+
+func (r *Reader) applyEntry(entry *wire.Entry) error {
+	if _, isKnown := wire.EntryKind_name[int32(entry.Kind)]; !isKnown {
+		return fmt.Errorf("unknown entry kind %d", entry.Kind)
+	}
+	advanceBase(r.base, entry)
+	if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
+		return nil
+	}
+	batch := partition.Batch(entry.Payload)
+	if err := batch.ValidateMutations(); err != nil {
+		return err
+	}
+	for mutation := range batch.IterateMutations() {
+		switch mutation.Operation {
+		case partition.OperationPut:
+			r.rows[string(mutation.Key)] = mutation.Value
+		case partition.OperationDelete:
+			r.rows[string(mutation.Key)] = nil
+		case partition.OperationDeleteRange:
+			deleted := keys.Range{Start: mutation.Key, End: mutation.Value}
+			r.deletedRanges = r.deletedRanges.Add(deleted)
+			maps.DeleteFunc(r.rows, func(key string, _ []byte) bool { return deleted.Contains([]byte(key)) })
+		}
+	}
+	return nil
+}
+
+// GetBase describes the last entry that the chunks reflect.
+func (r *Reader) GetBase() *wire.LogBase { return r.base }
+
+// IsDone reports whether the chunks have covered the partition.
+func (r *Reader) IsDone() bool { return r.unread.IsEmpty() }
+
+// ReadChunk returns the next range and its rows. The chunk ends with the row that reaches maxBytes.
+func (r *Reader) ReadChunk(maxBytes int) (keys.Range, partition.Batch, error) {
+	chunk := chunkBuilder{keyRange: r.unread, maxBytes: maxBytes}
+	err := r.data.ScanRows(r.partition, r.unread, func(key, value []byte) bool {
+		_, isOverwritten := r.rows[string(key)]
+		return r.addLoggedRows(&chunk, key) && (isOverwritten || r.deletedRanges.Contains(key) || chunk.addRow(key, value))
+	})
+	if err != nil {
+		return keys.Range{}, nil, err
+	}
+	r.addLoggedRows(&chunk, chunk.keyRange.End)
+	r.unread.Start = chunk.keyRange.End
+	return chunk.keyRange, chunk.batch, nil
+}
+
+// addLoggedRows adds the rows of the log that precede end, and reports whether they all fitted.
+func (r *Reader) addLoggedRows(chunk *chunkBuilder, end []byte) bool {
+	for ; len(r.sortedKeys) > 0 && r.sortedKeys[0] < string(end); r.sortedKeys = r.sortedKeys[1:] {
+		if value := r.rows[r.sortedKeys[0]]; value != nil && !chunk.addRow([]byte(r.sortedKeys[0]), value) {
+			return false
+		}
+	}
+	return true
+}
+
+type chunkBuilder struct {
+	keyRange keys.Range
+	batch    partition.Batch
+	maxBytes int
+}
+
+// addRow ends the chunk before key, and returns false, if the chunk is full.
+func (c *chunkBuilder) addRow(key, value []byte) bool {
+	if len(c.batch) >= c.maxBytes {
+		c.keyRange.End = bytes.Clone(key)
+		return false
+	}
+	c.batch.Put(key, value)
+	return true
+}

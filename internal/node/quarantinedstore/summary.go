@@ -1,0 +1,88 @@
+// Package quarantinedstore reads a store that its node has set aside: it lists the replicas in the store's WAL, and
+// reads the data of one as the source of a forced recovery. The WAL may have gaps, which the recovery of a running
+// store refuses. The package is pure.
+package quarantinedstore
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// LogScanner calls visit for each readable record of a WAL, and visitGap where records are missing. See wal.Scan.
+type LogScanner func(visit func(record []byte), visitGap func()) error
+
+// scanRecords decodes the records of scan. One that cannot be decoded is a gap.
+func scanRecords(scan LogScanner, visit func(*wire.LogRecord), visitGap func()) error {
+	return scan(func(data []byte) {
+		record := &wire.LogRecord{}
+		if err := record.UnmarshalVT(data); err != nil {
+			visitGap()
+			return
+		}
+		visit(record)
+	}, visitGap)
+}
+
+// decodeConfiguration returns nil unless entry is a valid configuration entry.
+func decodeConfiguration(entry *wire.Entry) *wire.Configuration {
+	if entry.Kind != wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE && entry.Kind != wire.EntryKind_ENTRY_KIND_CONFIG_FINAL {
+		return nil
+	}
+	configuration := &wire.Configuration{}
+	if err := configuration.UnmarshalVT(entry.Payload); err != nil {
+		return nil
+	}
+	return configuration
+}
+
+// Summarize lists the replicas of a store. If the scan fails, it returns the error with an incomplete summary.
+// The WAL does not tell whether a copy was completed, so every replica counts as consistent until NewReader checks it.
+func Summarize(store id.Store, scan LogScanner) (*wire.QuarantinedStore, error) {
+	summary := &wire.QuarantinedStore{StoreId: uint64(store)}
+	replicas := map[uint64]*wire.ReplicaResponse{}
+	err := scanRecords(scan, func(record *wire.LogRecord) {
+		if record.State == nil && record.Entry == nil {
+			return
+		}
+		if replicas[record.Partition] == nil || record.ClearLog {
+			replicas[record.Partition] = &wire.ReplicaResponse{Type: wire.ResponseType_RESPONSE_TYPE_STATUS, Partition: record.Partition, Consistent: true}
+		}
+		summarizeRecord(replicas[record.Partition], record)
+	}, func() { summary.Incomplete = true })
+	summary.Incomplete = summary.Incomplete || err != nil
+	for _, partition := range slices.Sorted(maps.Keys(replicas)) {
+		if replica := replicas[partition]; !replica.Tombstone {
+			summary.Replicas = append(summary.Replicas, replica)
+		}
+	}
+	return summary, err
+}
+
+func summarizeRecord(replica *wire.ReplicaResponse, record *wire.LogRecord) {
+	if state := record.State; state != nil {
+		replica.ReplicaId = state.ReplicaId
+		replica.Promised = state.Promised
+		replica.Tombstone = state.Tombstone
+		replica.Quarantine = state.Quarantine
+		replica.BaseIndex = state.Base.GetIndex()
+		advanceSummary(replica, state.Base.GetNumber(), state.Base.GetIndex(), state.Base.GetConfiguration())
+	} else {
+		replica.Promised = max(replica.Promised, record.Entry.Number)
+		advanceSummary(replica, record.Entry.Number, record.Entry.Index, decodeConfiguration(record.Entry))
+	}
+}
+
+// advanceSummary keeps the most advanced entry and configuration, so that a checkpoint's copy of older ones has no effect.
+func advanceSummary(replica *wire.ReplicaResponse, number, index uint64, configuration *wire.Configuration) {
+	isLatest := number > replica.LastNumber || number == replica.LastNumber && index >= replica.LastIndex
+	if isLatest {
+		replica.LastNumber = number
+		replica.LastIndex = index
+	}
+	if configuration != nil && (isLatest || configuration.Number > replica.Configuration.GetNumber()) {
+		replica.Configuration = configuration
+	}
+}

@@ -1,0 +1,86 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// Scan calls visit for each readable record of the log in directory, in order, and changes no file. Unlike Open it
+// continues after damage, and calls visitGap wherever synced records may be missing. A record is valid only during its
+// call. A missing directory is an empty log.
+func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) error {
+	segments := &segmentSet{fs: cmp.Or[FS](fs, systemFS{}), directory: directory}
+	names, err := segments.fs.ListDirectory(directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	slices.Sort(names)
+	scanner := logScanner{visit: visit, visitGap: visitGap}
+	for _, name := range names {
+		if !strings.HasSuffix(name, segmentSuffix) {
+			continue
+		}
+		start, identity, err := parseSegmentName(name)
+		if err != nil {
+			return err
+		}
+		opened, err := segments.openSegment(start, name)
+		if err != nil {
+			return err
+		}
+		scanner.scanSegment(&segmentReader{identity: identity, segment: opened})
+		if err := opened.file.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// logScanner passes the valid batches of consecutive segments to the visitors of Scan.
+type logScanner struct {
+	visit    func(record []byte)
+	visitGap func()
+	// end follows the last valid batch, and is set once hasStarted is true.
+	end        id.Position
+	hasStarted bool
+}
+
+func (s *logScanner) scanSegment(reader *segmentReader) {
+	start := reader.segment.start
+	if !s.hasStarted {
+		s.hasStarted = true
+		s.end = start
+	}
+	s.skipTo(start)
+	for position := start; position < start+id.Position(reader.segment.allocatedSize); {
+		data, err := reader.readBatch(position)
+		if err != nil {
+			s.visitGap() // An unreadable last batch is no torn write.
+		}
+		if data == nil {
+			position += PageSize
+			continue
+		}
+		s.skipTo(position)
+		for offset := batchHeaderSize; offset < len(data); {
+			end := offset + recordHeaderSize + decodeLength(data[offset:])
+			s.visit(data[offset+recordHeaderSize : end : end])
+			offset = end
+		}
+		position += id.Position(alignUp(len(data)))
+		s.end = position
+	}
+}
+
+// skipTo reports a gap if the log continues at position, which is not its end.
+func (s *logScanner) skipTo(position id.Position) {
+	if position != s.end {
+		s.visitGap()
+		s.end = position
+	}
+}

@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/node/quarantinedstore"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// storeFiles is the content of a quarantined store. Nothing modifies it, so copies of a directory share it.
+type storeFiles struct {
+	id    id.Store
+	files *memdisk.Disk
+	data  *memoryStore
+}
+
+// keepStoreFiles moves the current store to the quarantined ones. The process is about to exit.
+func (n *node) keepStoreFiles() {
+	n.data.loseUnflushedCalls(n.world.random)
+	n.device.files.FailOperation(0)
+	n.quarantinedFiles = append(slices.Clip(n.quarantinedFiles), storeFiles{n.storeID, n.device.files, n.data})
+}
+
+func (d nodeDirectory) findStoreFiles(store id.Store) (storeFiles, error) {
+	index := slices.IndexFunc(d.quarantinedFiles, func(kept storeFiles) bool { return kept.id == store })
+	if index < 0 || !slices.Contains(d.retiredStores, store) {
+		return storeFiles{}, fmt.Errorf("%s has no quarantined store %d", d.name, store)
+	}
+	return d.quarantinedFiles[index], nil
+}
+
+func (d nodeDirectory) LoadIncarnations() ([]uint64, error) { return slices.Clone(d.incarnations), nil }
+
+func (d nodeDirectory) SaveIncarnations(incarnations []uint64) error {
+	d.incarnations = slices.Clone(incarnations)
+	return nil
+}
+
+func (d nodeDirectory) MeasureStore(store id.Store) (sizeBytes uint64) {
+	if kept, err := d.findStoreFiles(store); err == nil {
+		return kept.data.EstimateSize(keys.MakeFullRange())
+	}
+	return 0
+}
+
+func (d nodeDirectory) ScanQuarantinedLog(store id.Store, visit func(record []byte), visitGap func()) error {
+	kept, err := d.findStoreFiles(store)
+	if err != nil {
+		return err
+	}
+	return wal.Scan(walDirectory, kept.files, visit, visitGap)
+}
+
+func (d nodeDirectory) OpenQuarantinedData(store id.Store) (quarantinedstore.Data, error) {
+	return d.findStoreFiles(store)
+}
+
+func (s storeFiles) LoadProgress(partition id.Partition) (*wire.Progress, error) {
+	return s.data.LoadProgress(partition), nil
+}
+
+func (s storeFiles) ScanRows(partition id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error {
+	s.data.GetReader(partition).Scan(keyRange.Start, keyRange.End, false, visit)
+	return nil
+}
+
+func (s storeFiles) Close() error { return nil }
