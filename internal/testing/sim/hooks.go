@@ -37,6 +37,9 @@ type hooks struct {
 	// waivesLiveness is true if a partition needs an operator or a machine outside the healed majority. It applies
 	// only to the check with a bare majority. No hook waives a safety check or the final repair.
 	waivesLiveness predicateHook[livenessQuery]
+	// isUnrecoverable is true if a partition has lost its quorum for good, and no operator is going to force its recovery.
+	// It may then stay unavailable, but any answer that it gives is checked.
+	isUnrecoverable predicateHook[*partitionRecord]
 	// delaysFinalReads is true while the healed cluster still has a repair or an operator's action to complete.
 	delaysFinalReads predicateHook[*world]
 }

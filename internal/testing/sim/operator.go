@@ -18,7 +18,7 @@ type operator struct {
 	statusTime time.Duration
 	// removalTime is the time of the latest request to remove a manager member, or 0.
 	removalTime time.Duration
-	// hasSeenCluster is true once a status has named a cluster. The operator never initializes a second one.
+	// hasSeenCluster is true once a status has named a cluster, or a table has existed. The operator never initializes a second one.
 	hasSeenCluster bool
 }
 
@@ -63,10 +63,10 @@ func (o *operator) pollStatus() {
 		if o.removalTime != 0 {
 			o.addMissingManagers()
 		}
+		o.hasSeenCluster = o.hasSeenCluster || o.status.ClusterId != "" || len(w.oracle.partitions) > 0
 		if o.status.InitRequired && !o.hasSeenCluster {
 			o.callAdmin("InitCluster", &keelsonv1.InitClusterRequest{}, nil)
 		}
-		o.hasSeenCluster = o.hasSeenCluster || o.status.ClusterId != ""
 		if o.status.RebuildRequired {
 			o.callAdmin("RebuildManager", &keelsonv1.RebuildManagerRequest{}, nil)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -18,6 +19,8 @@ const (
 	repairTimeout = time.Minute
 	// settleTimeout allows for the longest backoff of a workflow's message or effect.
 	settleTimeout = 3 * time.Minute
+	// observationTime is the time for which a healed cluster runs although none of its partitions can recover.
+	observationTime = 10 * time.Second
 )
 
 func (w *world) runPhases() {
@@ -172,17 +175,43 @@ func (w *world) checkFinalState() {
 	w.readFinalState(w.workload.items, func(key *keyState, done func(bool)) {
 		w.workload.startScan(w.clients[0], key, &checker.Operation{Final: true, Scan: &checker.Scan{Limit: finalScanLimit}}, done)
 	})
-	for deadline, delay := w.now+settleTimeout, 100*time.Millisecond; len(w.workload.workflows) > 0; delay = min(2*delay, 10*time.Second) {
-		w.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) { w.workload.startWorkflowRead(w.clients[0], key, true, done) })
-		if w.now > deadline || w.areWorkflowsSettled() {
-			break
-		}
-		w.runFor(delay)
-	}
-	if err := checker.Check(&w.history, checker.Options{}).Err(); err != nil {
+	w.readFinalWorkflows()
+	options := checker.Options{AllowMissingFinalReads: w.workload.hasOmittedFinalRead}
+	w.counters["path: partition unrecoverable"] += w.countUnrecoverablePartitions()
+	if err := checker.Check(&w.history, options).Err(); err != nil {
 		w.reportViolation("history: %v", err)
 	}
 	w.hooks.onFinalCheck.notify(w)
+}
+
+// readFinalWorkflows waits for pending messages and effects. One that is in an unrecoverable partition never arrives, so
+// then no read is final.
+func (w *world) readFinalWorkflows() {
+	for deadline, delay := w.now+settleTimeout, 100*time.Millisecond; len(w.workload.workflows) > 0; delay = min(2*delay, 10*time.Second) {
+		isFinal := w.countUnrecoverablePartitions() == 0
+		w.workload.hasOmittedFinalRead = w.workload.hasOmittedFinalRead || !isFinal
+		w.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) { w.workload.startWorkflowRead(w.clients[0], key, isFinal, done) })
+		if !isFinal || w.now > deadline || w.areWorkflowsSettled() {
+			return
+		}
+		w.runFor(delay)
+	}
+}
+
+func (w *world) countUnrecoverablePartitions() (count int) {
+	for _, record := range w.oracle.partitions {
+		if w.hooks.isUnrecoverable.isAnyTrue(record) {
+			count++
+		}
+	}
+	return count
+}
+
+// isRepaired reports whether a status shows full redundancy, apart from the unrecoverable partitions.
+func (w *world) isRepaired(status *keelsonv1.GetStatusResponse) bool {
+	lostCount := uint32(w.countUnrecoverablePartitions())
+	return int(status.PartitionCount) == w.partitionCount && !status.RebuildRequired && status.NodesDown == 0 &&
+		max(status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated, status.PartitionsRebuilding) <= lostCount
 }
 
 func (w *world) areClientsIdle() bool {
@@ -199,23 +228,29 @@ func (w *world) waitForRepair() {
 				operator.undrainNode(drained)
 			}
 		}
-		return operator.statusTime > start && int(status.PartitionCount) == w.partitionCount && !status.RebuildRequired &&
-			status.NodesDown+status.PartitionsWithoutPrimary+status.PartitionsUnderReplicated+status.PartitionsRebuilding == 0 &&
-			!w.hooks.delaysFinalReads.isAnyTrue(w)
+		if w.countUnrecoverablePartitions() == w.partitionCount {
+			// Nothing needs to recover, but the cluster gets the time to do harm.
+			return w.now > start+observationTime
+		}
+		return operator.statusTime > start && w.isRepaired(status) && !w.hooks.delaysFinalReads.isAnyTrue(w)
 	}) {
 		w.reportViolation("liveness: the healed cluster is not fully replicated after %v; its status at %v was {%v}", repairTimeout, operator.statusTime, operator.status)
 	}
 }
 
-// readFinalState repeats read for each key until it succeeds.
+// readFinalState repeats read for each key until it succeeds, or fails in an unrecoverable partition.
 func (w *world) readFinalState(states []*keyState, read func(key *keyState, done func(succeeded bool))) {
 	remainingCount := len(states)
 	for _, key := range states {
 		var done func(bool)
 		done = func(succeeded bool) {
-			if succeeded {
+			switch {
+			case succeeded:
 				remainingCount--
-			} else {
+			case w.hooks.isUnrecoverable.isAnyTrue(w.oracle.getPartition(w.findPartition(key.name))):
+				remainingCount--
+				w.workload.hasOmittedFinalRead = true
+			default:
 				w.runAfter(100*time.Millisecond, func() { read(key, done) })
 			}
 		}

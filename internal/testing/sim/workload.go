@@ -28,6 +28,8 @@ type workload struct {
 	world     *world
 	isStopped bool
 	sequence  int
+	// hasOmittedFinalRead means that an unrecoverable partition has prevented the final read of a key.
+	hasOmittedFinalRead bool
 	// items and workflows hold every key that was used. The last activeKeyCount of each are active.
 	items, workflows []*keyState
 }
