@@ -35,6 +35,8 @@ type Config struct {
 	Limits     Limits
 	Driver     Driver
 	Directory  Directory
+	// ChecksInvariants has the effect of the build tag "invariants".
+	ChecksInvariants bool
 	// Random is used only under the agent's lock.
 	Random *rand.Rand
 	Logger *slog.Logger

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/invariants"
 	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
@@ -14,10 +15,11 @@ import (
 // number of handlers, then FinishEvents.
 type Shard struct {
 	*shard.Shard
-	node   *Node
-	index  int
-	store  ShardStore
-	output ShardOutput
+	node             *Node
+	index            int
+	store            ShardStore
+	output           ShardOutput
+	checksInvariants bool
 	// writtenEnd is the end of the shard's latest WAL record.
 	writtenEnd atomic.Uint64
 	// announcedDurable is the latest durable position that the shard was sent. It belongs to the caller of FinishSync.
@@ -25,7 +27,7 @@ type Shard struct {
 }
 
 func (n *Node) newShard(index int) *Shard {
-	s := &Shard{node: n, index: index, store: n.database.NewShardStore()}
+	s := &Shard{node: n, index: index, store: n.database.NewShardStore(), checksInvariants: n.config.ChecksInvariants || invariants.Enabled}
 	config := shard.Config{
 		Host: replica.Config{
 			Node: n.id, StoreID: n.storeID, Environment: replicaEnvironment{s}, Store: s.store,
@@ -50,6 +52,9 @@ func (s *Shard) BeginEvents(now time.Duration, wallTime id.Time) { s.SetTime(now
 // FinishEvents sends the messages that the events have caused. It returns the monotonic time of the next Tick, or 0.
 func (s *Shard) FinishEvents() (deadline time.Duration) {
 	s.Flush()
+	if s.checksInvariants {
+		s.AssertInvariants()
+	}
 	if s.NeedsCheckpoint() {
 		s.node.requestCheckpoint()
 	}

@@ -75,7 +75,8 @@ func (n *node) startProcess(*process) {
 			CheckpointBytes: w.checkpointBytes, RetentionBytes: w.retentionBytes, BatchBytes: segmentSize / 4, BacklogBytes: maxBacklogBytes,
 			ChunkBytes: w.chunkBytes, CopyBytesPerSecond: w.copyBytesPerSecond,
 		},
-		ShardCount: w.shardCount, Driver: nodeDriver{n}, Directory: nodeDirectory{n}, Random: w.random, Logger: n.newLogger(),
+		ChecksInvariants: true,
+		ShardCount:       w.shardCount, Driver: nodeDriver{n}, Directory: nodeDirectory{n}, Random: w.random, Logger: n.newLogger(),
 	})
 	n.stopOnError(n.core.Recover())
 	n.agent = n.core.GetAgent()

@@ -1,0 +1,9 @@
+//go:build !invariants
+
+// Package invariants tells whether the binary was built with the tag "invariants", which makes a server check the
+// invariants of its replicas after each event. The simulator always checks them.
+package invariants
+
+// Enabled is false by default, because the checks visit every replica of a shard. Turn it on to debug a real process
+// (journal/node-core.md).
+const Enabled = false

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// AssertInvariants panics if the state of the Host contradicts itself. It is valid after Flush, and visits every replica.
+func (h *Host) AssertInvariants() {
+	var cachedBytes, unappliedBytes int
+	for _, r := range h.replicas {
+		if violation := r.findViolation(); violation != "" {
+			panic(fmt.Sprintf("partition %v: broken invariant: %s (base %d, applied %d, commit %d, durable %d, last %d, promised %v)", r.partition,
+				violation, r.log.getBaseIndex(), r.getApplied(), r.commit, r.durableIndex, r.log.getLastIndex(), r.promised))
+		}
+		for _, entry := range r.log.cached {
+			cachedBytes += len(entry.Payload)
+		}
+		if r.primary != nil {
+			unappliedBytes += r.primary.unappliedBytes
+		}
+	}
+	if cachedBytes != h.cachedBytes || unappliedBytes != h.unappliedBytes || h.waitingReadCount < 0 {
+		panic(fmt.Sprintf("broken invariant: the totals are %d cached bytes, %d unapplied bytes and %d waiting reads, expected %d, %d and at least 0",
+			h.cachedBytes, h.unappliedBytes, h.waitingReadCount, cachedBytes, unappliedBytes))
+	}
+}
+
+// findViolation returns the first invariant that does not hold, or "".
+func (r *replica) findViolation() string {
+	h, l := r.host, &r.log
+	last := l.getLastIndex()
+	switch {
+	case r.isDirty:
+		return "Flush leaves no replica dirty"
+	case r.writtenEnd > h.durable && !r.isUnsynced:
+		return "a replica with an unsynced record waits for HandleDurable"
+	case r.deadline != 0 && (h.deadline == 0 || r.deadline < h.deadline):
+		return "the Host's deadline is the earliest of its replicas"
+	case r.isTombstone && (r.primary != nil || r.fetch != nil || r.copy != nil || len(l.positions) > 0):
+		return "a tombstone has no role and no entries"
+	case r.isTombstone:
+		return ""
+	case r.getApplied() < l.getBaseIndex() || r.getApplied() > min(r.commit, r.durableIndex):
+		return "base <= applied <= min(commit, durable)"
+	case max(r.commit, r.durableIndex) > last:
+		return "max(commit, durable) <= last"
+	case r.durableIndex > l.getBaseIndex() && r.resetEnd <= h.durable && l.findRun(r.durableIndex).number > r.promised:
+		return "no durable entry has a number above the promise"
+	case len(l.cached) > len(l.positions) || len(l.cached) > 0 && id.Index(l.cached[len(l.cached)-1].Index) != last:
+		return "the cached entries are a suffix of the log"
+	case r.primary != nil && r.fetch != nil || r.copy != nil && (r.primary != nil || r.fetch != nil):
+		return "at most one of fetch, primary and copy is set"
+	case r.primary != nil:
+		return r.primary.findViolation()
+	default:
+		return ""
+	}
+}
+
+func (p *Primary) findViolation() string {
+	r := p.replica
+	last := r.log.getLastIndex()
+	switch {
+	case p.isStopped:
+		return "a stopped primary is detached from its replica"
+	case id.ConfigurationNumber(p.configuration.Number) != r.promised || r.log.findRun(last).number != r.promised:
+		return "a primary's configuration and last entry have the promised number"
+	case p.isServing && r.getApplied() < p.changeIndex:
+		return "a primary serves only after it has applied its ConfigChange entry"
+	case p.finalIndex != 0 && (p.finalIndex <= p.changeIndex || p.finalIndex > last):
+		return "ConfigFinal follows ConfigChange in the log"
+	case len(p.completions) > 0 && p.completions[0].index <= r.getApplied():
+		return "the completion of an applied entry has run"
+	}
+	for _, f := range p.followers {
+		if f.consistentMatch > f.match || f.match > last || f.next > last+1 {
+			return "a follower has consistentMatch <= match <= last and next <= last+1"
+		}
+	}
+	return ""
+}
