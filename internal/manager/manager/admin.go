@@ -86,6 +86,10 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 		invokeHandler(call, body, l.handleDescribePartition)
 	case "MovePrimary":
 		invokeHandler(call, body, l.handleMovePrimary)
+	case "ListQuarantine":
+		l.handleListQuarantine(call)
+	case "DeleteQuarantine":
+		invokeHandler(call, body, l.handleDeleteQuarantine)
 	case "ForceRecover":
 		invokeHandler(call, body, l.handleForceRecover)
 	default:

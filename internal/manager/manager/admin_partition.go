@@ -1,7 +1,6 @@
 package manager
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
-	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -21,8 +19,6 @@ const (
 	inspectionTimeout = time.Second
 	// pinDuration is how long balancing leaves a partition alone after MovePrimary.
 	pinDuration = 10 * time.Minute
-	// recoveryCountBits is the width of a recovery count in a version.
-	recoveryCountBits = 16
 )
 
 // listKnownReplicas returns the replicas of the record or, if the configuration is unknown, of the inventories.
@@ -130,6 +126,8 @@ func (l *Leader) explainHealth(p *partitionState) (problem, remedy string) {
 		}
 		return problem, fmt.Sprintf("Start %d of these nodes with their disks: %s. If they are gone for good, %s.",
 			missingCount, strings.Join(l.listNames(down), ", "), forceRecover)
+	case p.isAwaitingHolders():
+		return l.explainDoubt(p)
 	case p.health.isUnavailable() && p.task != nil && p.task.failureCount > immediateRetryCount:
 		return fmt.Sprintf("%d recent reconfigurations have failed: %s.", p.task.failureCount, l.describeVoters(p)),
 			"The manager keeps trying. Check the disks of the voters and the network between them."
@@ -146,6 +144,8 @@ func (l *Leader) explainHealth(p *partitionState) (problem, remedy string) {
 		return problem, "A voter fell behind the retained log and is copying the data again."
 	case !needsCopy:
 		return problem, fmt.Sprintf("Start the missing nodes. A replica is replaced after %s, or at once by `keelson node remove`.", l.options.ReplaceDelay)
+	case slices.ContainsFunc(l.nodes, func(n *node) bool { return l.isRepairBlockedBy(p, n) }):
+		return problem, "A quarantined replica blocks the repair. Add a node, or see `keelson quarantine list` and delete it."
 	case l.chooseRepairTarget(p, replaced, math.MaxInt) == nil:
 		return problem, "Add or start a node: none can take another replica."
 	default:
@@ -182,87 +182,4 @@ func (l *Leader) handleMovePrimary(call *adminCall, request *keelsonv1.MovePrima
 			p.task.moveDeadline = deadline
 		}
 	}
-}
-
-func (l *Leader) handleForceRecover(call *adminCall, request *keelsonv1.ForceRecoverRequest) {
-	if p := call.requirePartition(request.Table, request.Partition); p != nil {
-		call.inspectReplicas(p, func() { l.forceRecover(call, p, request) })
-	}
-}
-
-// forceRecover makes the surviving consistent replicas the only voters. An ordinary failover then picks the most
-// advanced of them, and repairs restore the replica count.
-func (l *Leader) forceRecover(call *adminCall, p *partitionState, request *keelsonv1.ForceRecoverRequest) {
-	if l.isRebuildStarting() {
-		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes, which takes up to %s", maxRebuildStart)
-		return
-	}
-	if p.hasQuorum(l.isReachable) || len(p.voters) == 0 && !p.table.isDiscovered {
-		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has not lost its quorum, so it recovers by itself", p.getName())
-		return
-	}
-	if l.isAwaiting(call.answers) {
-		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "a replica of partition %s is up but did not answer within %s; repeat the call", p.getName(), inspectionTimeout)
-		return
-	}
-	// Each generation starts above the counts of the earlier ones, which the survivors may not have seen.
-	firstCount := uint32(l.getGeneration()>>id.NonceBits) << (recoveryCountBits - id.EpochBits)
-	next := record{counter: p.counter, number: p.number, recoveryCount: max(p.recoveryCount, firstCount), change: noChange}
-	response := &keelsonv1.ForceRecoverResponse{}
-	slices.SortStableFunc(call.answers, func(a, b slot) int {
-		return compareLogs(cmp.Or(b.response, &wire.ReplicaResponse{}), cmp.Or(a.response, &wire.ReplicaResponse{}))
-	})
-	for _, s := range call.answers {
-		name := l.getNode(s.node).getName()
-		if s.response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS || !s.response.Consistent || len(next.voters) == int(id.MaxInitialReplica) {
-			response.AbandonedNodes = append(response.AbandonedNodes, name)
-			continue
-		}
-		next.voters, response.SurvivingNodes = append(next.voters, s.member), append(response.SurvivingNodes, name)
-		next.recoveryCount = max(next.recoveryCount, s.response.Configuration.GetRecoveryCount())
-		response.LastIndex = max(response.LastIndex, s.response.LastIndex)
-	}
-	next.recoveryCount++
-	response.Warning = fmt.Sprintf("Writes that reached none of the surviving replicas are lost, even if they were acknowledged; the survivors end at "+
-		"log index %d. Workflow steps in those writes can run again and repeat their effects. The abandoned replicas are deleted if they return; "+
-		"make sure that their nodes are stopped.", response.LastIndex)
-	if next.voters == nil {
-		response.Warning = "No consistent replica survives. The partition restarts empty, and all its items and workflows are lost."
-	}
-	if request.Confirm && !l.startRecovery(call, p, next, request.AllowEmpty) {
-		return
-	}
-	response.Started = request.Confirm
-	call.respondWithResult(response)
-}
-
-// startRecovery proposes next, or fails the call and returns false.
-func (l *Leader) startRecovery(call *adminCall, p *partitionState, next record, allowsEmpty bool) bool {
-	if next.voters == nil {
-		target := l.chooseEmptyTarget(p)
-		if !allowsEmpty || target == nil {
-			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
-				"partition %s has no surviving replica; recovering it as an empty partition needs allow_empty and a node that is up", p.getName())
-			return false
-		}
-		next.voters = []member{{target.ID, l.getNode(target.ID).condition.store, 1}}
-	}
-	l.options.Logger.Warn("forced recovery", "partition", p.getName(), "voters", l.listNames(next.voters), "recovery_count", next.recoveryCount)
-	t := l.getTask(p)
-	t.failureCount, t.obsoleteReplicas = 0, append(t.obsoleteReplicas, p.listKnownReplicas()...)
-	l.proposeRecord(p, next, &attempt{reason: reasonRecover})
-	return true
-}
-
-// chooseEmptyTarget returns a random node that has no known replica of p. If it has a tombstone, the recovery fails and
-// a repeated call tries another.
-func (l *Leader) chooseEmptyTarget(p *partitionState) *placement.Node {
-	known := p.listKnownReplicas()
-	candidates := slices.DeleteFunc(slices.Clone(l.loads), func(n *placement.Node) bool {
-		return !n.Eligible || slices.ContainsFunc(known, func(m member) bool { return m.node == n.ID && !l.isLost(m) })
-	})
-	if len(candidates) == 0 {
-		return nil
-	}
-	return candidates[l.random.IntN(len(candidates))]
 }

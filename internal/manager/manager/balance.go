@@ -79,6 +79,9 @@ func (m mover) ListMovable(load *placement.Node) iter.Seq2[id.Partition, []*plac
 
 func (m mover) MoveReplica(partition id.Partition, from, to *placement.Node) {
 	p := m.leader.findPartition(partition)
+	if m.leader.getNode(to.ID).hasQuarantinedReplica(p) {
+		return
+	}
 	replaced := p.voters[slices.IndexFunc(p.voters, func(voter member) bool { return voter.node == from.ID })]
 	m.leader.addLearner(p, to.ID, replaced.replica, true)
 }

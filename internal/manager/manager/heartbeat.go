@@ -31,7 +31,9 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 		return
 	}
 	n := l.getNode(id.Node(heartbeat.NodeId))
+	l.trackRestart(n, heartbeat)
 	l.updateNode(n, heartbeat)
+	l.answerRestart(n, heartbeat, response)
 	l.updateQuarantinedStores(n, heartbeat)
 	l.describeProgress(n, heartbeat, response)
 	l.requestStoreEvidence(n)
@@ -84,6 +86,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	}
 	n.isStalled, n.isFull, n.usedBytes = heartbeat.DiskStalled, heartbeat.DiskFull, heartbeat.UsedBytes
 	n.warnings = heartbeat.Warnings
+	n.quarantine.files = heartbeat.Quarantined
 	n.awaitsDownVoters = heartbeat.AwaitsDownVoters
 	n.maxClusterVersion = id.DecodeClusterVersion(heartbeat.MaxClusterVersion)
 	n.softwareVersion, n.heartbeatTime, n.hasHeartbeat = heartbeat.SoftwareVersion, l.now, true

@@ -59,6 +59,7 @@ func (l *Leader) handleInventory(n *node, replicaResponses *wire.ReplicaResponse
 	if l.state.identity.Rebuilt {
 		l.discoverTables(replicaResponses.ReplicaResponses)
 	}
+	l.recordQuarantinedReplicas(n, replicaResponses.ReplicaResponses)
 	var dropCommands []*wire.ReplicaCommand
 	for _, response := range replicaResponses.ReplicaResponses {
 		partition := id.Partition(response.Partition)
@@ -91,11 +92,14 @@ func (l *Leader) handleInventory(n *node, replicaResponses *wire.ReplicaResponse
 func (l *Leader) checkReplica(p *partitionState, m member, response *wire.ReplicaResponse) {
 	l.checkPromise(p, id.ConfigurationNumber(response.Promised))
 	switch {
+	case response.Quarantine != nil:
 	case len(p.voters) == 0:
 		if p.table.isDiscovered {
 			l.recordInventoryResponse(p, m, response)
 		}
 	case response.Tombstone:
+	case !slices.Contains(p.listMembers(), m) && response.Configuration.GetRecoveryCount() != p.recoveryCount:
+		l.abandonReplica(p, m)
 	case !slices.Contains(p.listMembers(), m):
 		if t := l.getTask(p); !slices.Contains(t.obsoleteReplicas, m) {
 			t.obsoleteReplicas, t.needsStatus = append(t.obsoleteReplicas, m), true

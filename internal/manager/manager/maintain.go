@@ -64,7 +64,7 @@ func (l *Leader) maintainPartition(p *partitionState) {
 	}
 	if t.failureCount > 0 {
 		l.wakeAt(p, t.failureTime+failureMemory)
-	} else if !l.waitUntil(p, t.pinEnd) && !isLeaving && !isChanging && t.moveTarget == 0 && len(t.obsoleteReplicas) == 0 {
+	} else if !l.waitUntil(p, t.pinEnd) && !isLeaving && !isChanging && t.moveTarget == 0 && len(t.obsoleteReplicas)+len(t.abandonedReplicas) == 0 {
 		l.releaseTask(p)
 	}
 }
@@ -136,7 +136,11 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaRespo
 	if !hasMajority(p.voters, isCaughtUp) {
 		return false
 	}
-	if voters := l.planVoters(p, isCaughtUp); voters != nil && hasMajority(voters, isCaughtUp) {
+	voters := l.planRemovalOfMissing(p, status)
+	if voters == nil {
+		voters = l.planVoters(p, isCaughtUp)
+	}
+	if voters != nil && hasMajority(voters, isCaughtUp) {
 		preferred := p.primary
 		if !slices.Contains(voters, p.getPrimaryMember()) || isLeaving {
 			preferred = l.chooseSuccessor(voters, p.primary, isCaughtUp)
@@ -224,6 +228,7 @@ func (l *Leader) listLoads(nodes []*placement.Node, members []member) []*placeme
 func (l *Leader) sendDeleteCommand(p *partitionState, m member) {
 	l.sendCommand(p, m, &wire.ReplicaCommand{
 		Type: wire.CommandType_COMMAND_TYPE_DELETE, Number: uint64(p.number),
+		Lineage: &wire.Lineage{RecoveryCount: p.recoveryCount, Forks: p.redundancy.forks},
 		Configuration: &wire.Configuration{
 			Number: uint64(p.number), NewVoters: encodeMembers(p.voters), PrimaryNodeId: uint64(p.primary),
 			Table: p.table.info, RecoveryCount: p.recoveryCount,

@@ -65,6 +65,9 @@ type node struct {
 	stallTime         time.Duration
 	hasStalledPrimary bool
 	inventory         inventory
+	quarantine        quarantineList
+	// contactStart is the time of the first heartbeat after the last restart or gap.
+	contactStart time.Duration
 }
 
 // condition holds every property of a node on which the reconciliation of a partition depends.
@@ -185,7 +188,7 @@ func (l *Leader) writeNode(n *node) {
 func (l *Leader) refreshNode(n *node) {
 	next := condition{
 		store: id.Store(n.record.StoreId), incarnation: n.record.Incarnation, isRemoved: n.record.Removed, isFull: n.isFull,
-		isReachable:  n.isRegistered() && !n.record.Down && n.isActive && !n.isStalled,
+		isReachable:  n.isRegistered() && !n.record.Down && n.isActive && !n.isStalled && !n.hasStopped(),
 		isLeaving:    n.isStopping || n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
 		isEvacuating: n.record.Drain == wire.DrainMode_DRAIN_MODE_REPLICAS,
 	}

@@ -70,6 +70,10 @@ type task struct {
 	// silentLearner is the node of a recent learner that the primary could not reach.
 	silentLearner id.Node
 
+	// abandonedReplicas lists replicas of another history that have yet to confirm their quarantine.
+	abandonedReplicas []slot
+	doubtWait         doubtWait
+
 	// inventoryResponses describe a partition whose configuration is unknown.
 	inventoryResponses []slot
 }
@@ -108,6 +112,9 @@ func (l *Leader) reconcilePartition(p *partitionState) {
 	if isApplied && p.pendingNumber == 0 && p.task != nil && p.task.attempt != nil {
 		l.logStep(p, "finalization committed")
 		p.task.attempt = nil
+	}
+	if isApplied && !l.isOutdated && p.task != nil && len(p.task.abandonedReplicas) > 0 {
+		l.sendAbandonCommands(p)
 	}
 	switch {
 	case !isApplied || l.isOutdated:

@@ -45,7 +45,10 @@ func (l *Leader) isAwaiting(slots []slot) bool {
 
 // tryPromotion promotes a replica if the responses allow it and no better choice is expected soon.
 func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
-	source := l.chooseSource(p, a)
+	source := l.chooseSafeSource(p, a)
+	if len(a.awaitedVoters) > 0 || l.waitForAbandoned(p, a) {
+		return
+	}
 	primary := l.choosePrimary(p, a, source)
 	if primary == nil {
 		isBlocked := !p.isJoint && p.pendingVoters != nil && !hasMajority(p.pendingVoters, l.isReachable)
@@ -108,12 +111,12 @@ func (l *Leader) findUnconfirmedVoter(p *partitionState, a *attempt) *slot {
 
 // chooseSource returns the most advanced reachable replica whose log covers a read quorum, or nil. A node that has
 // failed as the primary may be cut off from the others, so it is the source only if no other can be.
-func (l *Leader) chooseSource(p *partitionState, a *attempt) *slot {
+func (l *Leader) chooseSource(p *partitionState, a *attempt, isAcceptable func(*slot) bool) *slot {
 	var best *slot
 	for index := range a.slots {
 		s := &a.slots[index]
 		isVoter := slices.Contains(p.voters, s.member) || slices.Contains(p.pendingVoters, s.member)
-		if !s.isSealed() || !isVoter || !l.isReachable(s.member) || !p.hasQuorum(a.matchCovered(s)) {
+		if !s.isSealed() || !isVoter || !l.isReachable(s.member) || !p.hasQuorum(a.matchCovered(s)) || !isAcceptable(s) {
 			continue
 		}
 		if best == nil || cmp.Or(p.task.compareFailures(s.node, best.node), compareLogs(best.response, s.response)) < 0 {

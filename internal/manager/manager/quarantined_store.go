@@ -65,6 +65,8 @@ func (l *Leader) explainOperatorQuarantine(replica *wire.ReplicaResponse) string
 		return "the manager does not know its table"
 	case replica.Configuration.GetRecoveryCount() != p.recoveryCount:
 		return "a forced recovery may have abandoned its writes"
+	case isBeyondFork(replica, p.redundancy.forks):
+		return "it may hold acknowledged writes that the partition has lost"
 	case promised != id.InitialNumber && promised.GetGeneration() != l.getGeneration():
 		return "it took no part in the manager rebuild"
 	default:

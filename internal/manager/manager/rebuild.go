@@ -135,6 +135,9 @@ func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 		}
 		return
 	}
+	if l.isDiscoveryInDoubt(p, a, best) {
+		return
+	}
 	configuration, next := best.response.Configuration, p.record
 	l.adoptReplicaCount(p.table, configuration.Table)
 	c := next.editChange()

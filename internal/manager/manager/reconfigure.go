@@ -61,6 +61,8 @@ type attempt struct {
 	slots []slot
 	// quorumTime is when a primary could first be chosen, or 0.
 	quorumTime time.Duration
+	// awaitedVoters lists the voters for which the attempt waits because other replicas are in doubt.
+	awaitedVoters []member
 
 	// The fields below are set by the promotion.
 	primary     member
@@ -69,6 +71,8 @@ type attempt struct {
 	promoteTime time.Duration
 	promotion   resender
 	isReady     bool
+	// isUnverified is true if the log of source may lack committed entries.
+	isUnverified bool
 }
 
 // slot is a replica and its answer.
@@ -195,7 +199,7 @@ func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVo
 		if s.response != nil || !l.isDue(p, m, &s.seal) {
 			continue
 		}
-		command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(p.pendingNumber)}
+		command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(p.pendingNumber), RecoveryCount: p.recoveryCount}
 		if m.replica.IsInitial() && creationVoters != nil {
 			command.Configuration = &wire.Configuration{
 				Number: uint64(id.InitialNumber), NewVoters: encodeMembers(creationVoters), Table: p.table.info, RecoveryCount: p.recoveryCount,
@@ -223,6 +227,11 @@ func (s *slot) getResponse() *wire.ReplicaResponse {
 
 func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source *slot) {
 	l.logStep(p, "quorum sealed", "primary", l.getNode(primary.node).record.Name, "source", l.getNode(source.node).record.Name)
+	a.isUnverified = !l.isVerified(p, a, source)
+	if a.isUnverified && a.reason != reasonRecover {
+		l.options.Logger.Warn("a failover rests on a replica in doubt", "partition", p.getName(),
+			"silent_nodes", l.listNames(l.listPossibleHolders(a, source, p.voters)))
+	}
 	a.primary, a.source, a.promoteTime = primary.member, *source, l.now
 	a.incarnation, a.slots = l.getNode(primary.node).condition.incarnation, nil
 	l.awaitReady(p, a)
@@ -253,6 +262,7 @@ func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 func (l *Leader) makePromotion(p *partitionState, a *attempt) *wire.ReplicaCommand {
 	return &wire.ReplicaCommand{
 		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Number: uint64(p.pendingNumber),
+		Unverified: a.isUnverified, Lineage: &wire.Lineage{RecoveryCount: a.getRecoveryCount(p), Forks: a.source.response.Configuration.GetForks()},
 		Source: a.source.encodeMember(), LastNumber: a.source.response.LastNumber, LastIndex: a.source.response.LastIndex,
 		Configuration: &wire.Configuration{
 			Number: uint64(p.pendingNumber), OldVoters: encodeMembers(p.voters), NewVoters: encodeMembers(p.getNewVoters()),

@@ -21,6 +21,8 @@ type redundancy struct {
 	expiry time.Duration
 	// intactCount is the number of voters that were caught up with all their data.
 	intactCount uint8
+	// forks tell which other copies hold writes that the partition has lost.
+	forks []*wire.Fork
 }
 
 // recordRedundancy evaluates the status of the finalized primary of the current configuration.
@@ -30,7 +32,7 @@ func (l *Leader) recordRedundancy(p *partitionState, status *wire.ReplicaRespons
 			return decodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
 		}))
 	})
-	p.redundancy = redundancy{expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount)}
+	p.redundancy = redundancy{expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount), forks: status.Configuration.GetForks()}
 }
 
 // isIntact reports whether the voter m is reachable and has all its data.

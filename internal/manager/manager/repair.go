@@ -199,7 +199,7 @@ func (l *Leader) chooseRepairTarget(p *partitionState, replaced member, copyLimi
 			excluded = append(excluded, &l.getNode(p.task.silentLearner).Node)
 		}
 	}
-	return placement.ChooseTarget(l.loads, kept, excluded, copyLimit)
+	return placement.ChooseTarget(l.loads, kept, l.listQuarantineNodes(excluded, p), copyLimit)
 }
 
 func (l *Leader) startRepair(p *partitionState) bool {
@@ -236,7 +236,7 @@ func (l *Leader) addLearner(p *partitionState, target id.Node, replaced id.Repli
 // isLearnerUseful is false if the learner cannot finish, or if the reason for its copy has gone.
 func (l *Leader) isLearnerUseful(p *partitionState) bool {
 	target := l.getNode(p.learner.node)
-	if l.isAbandoned(p.learner) || target.condition.isEvacuating || target.isFull || l.isLearnerSilent(p) {
+	if l.isAbandoned(p.learner) || target.condition.isEvacuating || target.isFull || target.hasQuarantinedReplica(p) || l.isLearnerSilent(p) {
 		return false
 	}
 	_, needsCopy := l.findDeficit(p)

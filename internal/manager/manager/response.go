@@ -39,6 +39,7 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 func (l *Leader) handleResponse(n *node, p *partitionState, response *wire.ReplicaResponse) {
 	sender, number := member{n.ID, n.condition.store, id.Replica(response.ReplicaId)}, id.ConfigurationNumber(response.Number)
 	l.checkPromise(p, id.ConfigurationNumber(response.Promised))
+	l.trackQuarantine(n, p, response)
 	l.markDirty(p)
 	switch {
 	case number == inspectionNumber:
@@ -48,6 +49,8 @@ func (l *Leader) handleResponse(n *node, p *partitionState, response *wire.Repli
 			l.handleAttemptResponse(p, sender, response)
 		}
 	case number != p.number:
+	case response.Quarantine != nil && p.pendingNumber == 0 && p.incarnation != 0 && sender == p.getPrimaryMember():
+		l.getTask(p).isDeposed = true
 	case response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT:
 		if p.task != nil {
 			p.task.obsoleteReplicas = slices.DeleteFunc(p.task.obsoleteReplicas, func(m member) bool { return isReportedAbsent(m, sender, response) })
@@ -69,7 +72,7 @@ func (l *Leader) checkPromise(p *partitionState, promised id.ConfigurationNumber
 
 // isReportedAbsent reports whether an ABSENT report from sender shows that m does not exist.
 func isReportedAbsent(m, sender member, response *wire.ReplicaResponse) bool {
-	return m.node == sender.node && m.store == sender.store && (response.Tombstone || m.replica != sender.replica)
+	return m.node == sender.node && m.store == sender.store && (response.Tombstone || response.Quarantine != nil || m.replica != sender.replica)
 }
 
 func (l *Leader) handleAttemptResponse(p *partitionState, sender member, response *wire.ReplicaResponse) {
@@ -93,6 +96,9 @@ func (l *Leader) handleAttemptResponse(p *partitionState, sender member, respons
 				s.response = response
 			}
 		}
+		if sender == a.primary && response.Quarantine != nil && !a.isReady && !a.hasFailed {
+			l.failAttempt(p, 0, "the promoted replica is quarantined")
+		}
 	}
 }
 
@@ -114,8 +120,8 @@ func (l *Leader) handlePrimaryResponse(p *partitionState, response *wire.Replica
 		l.recordConsistency(p, p.getPrimaryMember(), response.Consistent)
 		for _, f := range response.Followers {
 			// The primary knows nothing of a follower that has acknowledged nothing.
-			if f.MatchIndex != 0 {
-				l.recordConsistency(p, decodeMember(f.Member), f.Consistent)
+			if f.MatchIndex != 0 || f.Missing {
+				l.recordConsistency(p, decodeMember(f.Member), f.Consistent && !f.Missing)
 			}
 		}
 		if response.Primary && response.Finalized {

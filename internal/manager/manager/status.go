@@ -51,6 +51,7 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 	}
 	l.summarizeOperations(status)
 	status.Warnings = l.listWarnings(status)
+	l.summarizeQuarantine(status)
 	return status
 }
 

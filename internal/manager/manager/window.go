@@ -51,7 +51,7 @@ func (l *Leader) advanceWindow() {
 		p, a := s.partition, s.attempt
 		age := l.now - a.startTime
 		return a.isReady || a.hasFailed || p.task == nil || p.task.attempt != a || age >= maxSlotDuration ||
-			age >= minSlotDuration && (p.table.isDropped || !p.hasQuorum(l.isReachable))
+			age >= minSlotDuration && (p.table.isDropped || len(a.awaitedVoters) > 0 || !p.hasQuorum(l.isReachable))
 	})
 	count := max(0, min(len(w.waiting), l.countFreeSlots()))
 	for _, p := range w.waiting[:count] {

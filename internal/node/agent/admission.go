@@ -44,6 +44,8 @@ type admission struct {
 	isNew bool
 	// registeredNodes is set if a rebuilt manager had no routing table.
 	registeredNodes []*wire.NodeRoute
+	// replicas is that of the latest admission.
+	replicas *wire.ReplicaAdmission
 	// pendingPeers have not answered.
 	pendingPeers []*wire.NodeRoute
 	checkTime    time.Duration
@@ -83,6 +85,7 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wi
 	case wire.Admission_ADMISSION_STORE_RETIRED:
 		a.stopNode(fmt.Errorf("%w: the manager refused store %016x: %s", ErrStoreRetired, uint64(a.identity.Store), response.Error))
 	case wire.Admission_ADMISSION_ADMITTED:
+		a.admission.replicas = response.ReplicaAdmission
 		// The manager can be lost and rebuilt while the node waits for its table.
 		// A longer node list can name a witness that has registered since.
 		isListLonger := len(assignment.GetNodes()) > len(a.admission.registeredNodes)
@@ -146,7 +149,7 @@ func (a *Agent) advancePeerCheck() {
 	if len(check.pendingPeers) == 0 {
 		check.phase = phaseActivating
 		a.saveIncarnation()
-		a.host.Activate()
+		a.host.Activate(check.replicas, a.incarnation)
 	} else if a.now >= check.retryAt {
 		check.retryAt = a.now + peerRetryInterval
 		request := &wire.MarkRequest{Id: uint64(a.identity.Store), Incarnation: a.incarnation}

@@ -71,7 +71,9 @@ type Host interface {
 	// SaveIncarnations durably records the latest processes that were activated on the store.
 	SaveIncarnations(incarnations []uint64)
 	// Activate starts the data plane, and then calls Agent.HandleActivated.
-	Activate()
+	Activate(admission *wire.ReplicaAdmission, incarnation uint64)
+	// StopReplicas ends all work of the data plane for good, and then calls Agent.HandleReplicasStopped.
+	StopReplicas()
 	// HandleCommands executes commands.ReplicaCommands. For a commands.InventoryId it then calls Agent.SendResponses with all replicas.
 	HandleCommands(replicaCommands *wire.ReplicaCommands)
 }
@@ -88,6 +90,7 @@ type Agent struct {
 	managers  managerList
 	heartbeat heartbeatState
 	admission admission
+	cleanStop cleanStop
 	readiness readiness
 	watcher   *liveness.Watcher
 	routing   routingState

@@ -51,13 +51,14 @@ func (h *testHost) SendToManager(address string, message *wire.ControlMessage) {
 	h.sent[address] = append(h.sent[address], message)
 }
 
-func (h *testHost) SaveIncarnations([]uint64)        {}
-func (h *testHost) SetNodeAddress(id.Node, string)   {}
-func (h *testHost) GetHealth() Health                { return Health{} }
-func (h *testHost) GetPeerMark(id.Store) id.Position { return 0 }
-func (h *testHost) DeleteRetiredStore(id.Store)      {}
-func (h *testHost) Stop(err error)                   { h.stopErr = err }
-func (h *testHost) Activate()                        { h.calls = append(h.calls, "activate") }
+func (h *testHost) SaveIncarnations([]uint64)               {}
+func (h *testHost) SetNodeAddress(id.Node, string)          {}
+func (h *testHost) GetHealth() Health                       { return Health{} }
+func (h *testHost) GetPeerMark(id.Store) id.Position        { return 0 }
+func (h *testHost) DeleteRetiredStore(id.Store)             {}
+func (h *testHost) Stop(err error)                          { h.stopErr = err }
+func (h *testHost) StopReplicas()                           { h.calls = append(h.calls, "stop replicas") }
+func (h *testHost) Activate(*wire.ReplicaAdmission, uint64) { h.calls = append(h.calls, "activate") }
 func (h *testHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	h.calls = append(h.calls, fmt.Sprint("commands ", replicaCommands.Generation))
 }

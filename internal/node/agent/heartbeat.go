@@ -36,9 +36,8 @@ type heartbeatState struct {
 	sendAt time.Duration
 	count  int
 	// health is that of the last heartbeat.
-	health           Health
-	stopping         bool
-	handoverComplete bool
+	health   Health
+	stopping bool
 }
 
 // HasLeader reports whether a manager leader has been heard recently.
@@ -126,9 +125,6 @@ func (a *Agent) BeginHandover(now time.Duration) {
 	a.sendHeartbeat()
 }
 
-// IsHandoverComplete reports whether a node that has called BeginHandover may exit.
-func (a *Agent) IsHandoverComplete() bool { return a.heartbeat.handoverComplete || !a.IsActive() }
-
 func (a *Agent) isHeartbeatUrgent() bool {
 	return a.admission.phase == phaseRegistering || a.heartbeat.stopping
 }
@@ -151,6 +147,7 @@ func (a *Agent) sendHeartbeat() {
 		Active: a.IsActive(), Stopping: a.heartbeat.stopping,
 		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Warnings: health.Warnings,
 	}
+	heartbeat.CleanStop = a.cleanStop.message
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
 	heartbeat.AwaitsReadiness = !a.readiness.isRestored
@@ -179,7 +176,7 @@ func (a *Agent) handleHeartbeatResponse(response *wire.HeartbeatResponse, assign
 		return
 	}
 	a.handleAdmission(response, assignment)
-	a.heartbeat.handoverComplete = a.heartbeat.handoverComplete || a.heartbeat.stopping && response.HandoverComplete
+	a.advanceCleanStop(response)
 	a.updateReadiness(response)
 	a.deleteObsoleteStores(response)
 }

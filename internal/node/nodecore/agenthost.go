@@ -57,7 +57,9 @@ func (h agentHost) SaveClusterVersion(version id.ClusterVersion) {
 	h.scheduleControlTask(func() error { return h.saveClusterVersion(version) })
 }
 
-func (h agentHost) Activate() { h.scheduleControlTask(h.activateShards) }
+func (h agentHost) Activate(admission *wire.ReplicaAdmission, incarnation uint64) {
+	h.scheduleControlTask(func() error { return h.activateShards(admission, incarnation) })
+}
 
 func (h agentHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	if h.control.taskCount.Load() >= maxControlTaskCount/2 {

@@ -97,8 +97,9 @@ func (n *Node) saveClusterVersion(version id.ClusterVersion) error {
 	return nil
 }
 
-func (n *Node) activateShards() error {
+func (n *Node) activateShards(admission *wire.ReplicaAdmission, incarnation uint64) error {
 	n.driver.HandleActivation()
+	n.admitReplicas(admission, incarnation)
 	n.isActive.Store(true)
 	n.logger.Info("node is active")
 	// The driver learns each shard's deadline when it leaves that shard.

@@ -3102,9 +3102,11 @@ func (*ListQuarantineRequest) Descriptor() ([]byte, []int) {
 type ListQuarantineResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ordered by node and ID.
-	Entries       []*QuarantineInfo `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entries []*QuarantineInfo `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The nodes that did not answer. Their entries may be missing or out of date.
+	UnconfirmedNodes []string `protobuf:"bytes,2,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListQuarantineResponse) Reset() {
@@ -3140,6 +3142,13 @@ func (*ListQuarantineResponse) Descriptor() ([]byte, []int) {
 func (x *ListQuarantineResponse) GetEntries() []*QuarantineInfo {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListQuarantineResponse) GetUnconfirmedNodes() []string {
+	if x != nil {
+		return x.UnconfirmedNodes
 	}
 	return nil
 }
@@ -3988,9 +3997,10 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"size_bytes\x18\n" +
 	" \x01(\x04R\tsizeBytes\x12#\n" +
 	"\rblocks_repair\x18\v \x01(\bR\fblocksRepair\"\x17\n" +
-	"\x15ListQuarantineRequest\"N\n" +
+	"\x15ListQuarantineRequest\"{\n" +
 	"\x16ListQuarantineResponse\x124\n" +
-	"\aentries\x18\x01 \x03(\v2\x1a.keelson.v1.QuarantineInfoR\aentries\")\n" +
+	"\aentries\x18\x01 \x03(\v2\x1a.keelson.v1.QuarantineInfoR\aentries\x12+\n" +
+	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\")\n" +
 	"\x17DeleteQuarantineRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x1a\n" +
 	"\x18DeleteQuarantineResponse\"\x90\x01\n" +

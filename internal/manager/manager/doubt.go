@@ -1,0 +1,136 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A high-water mark can be stale, so a replica of a restarted node may lack entries that it once acknowledged. It
+// reports that it is in doubt. A read quorum with such a response does not prove that the source holds every committed
+// entry, so the promotion waits for the other voters. journal/replicas-in-doubt.md has the reasoning.
+
+const (
+	// doubtTimeout is how long a promotion waits for a silent voter that may be the only holder of committed entries.
+	doubtTimeout = 20 * time.Second
+	// maxContactGap is the longest interval between two handled heartbeats of a node that counts as uninterrupted
+	// contact. After a longer one, the silence of other nodes may have been a pause or the isolation of this Leader.
+	maxContactGap = 2500 * time.Millisecond
+)
+
+// doubtWait is a partition's wait for silent voters. It spans the attempts to replace one configuration.
+type doubtWait struct {
+	number    id.ConfigurationNumber
+	startTime time.Duration
+}
+
+// isSourceVerified reports whether the log of source holds every entry that a quorum of voters has acknowledged, even
+// if the replicas in doubt were rolled back.
+func (l *Leader) isSourceVerified(a *attempt, source *slot, voters []member) bool {
+	isCovered := a.matchCovered(source)
+	isTrusted := func(m member) bool { return isCovered(m) && !findSlot(a.slots, m).response.InDoubt }
+	return len(voters) == 0 || hasMajority(voters, isTrusted) || len(l.listPossibleHolders(a, source, voters)) == 0
+}
+
+// listPossibleHolders returns those of voters that may hold entries beyond the log of source.
+func (l *Leader) listPossibleHolders(a *attempt, source *slot, voters []member) (holders []member) {
+	isCovered := a.matchCovered(source)
+	for _, m := range voters {
+		isAbsent := findSlot(a.slots, m).getResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT
+		if !isCovered(m) && !isAbsent && !l.getNode(m.node).condition.isRemoved {
+			holders = append(holders, m)
+		}
+	}
+	return holders
+}
+
+// isVerified is isSourceVerified for each voter set of which p needs a read quorum.
+func (l *Leader) isVerified(p *partitionState, a *attempt, source *slot) bool {
+	return l.isSourceVerified(a, source, p.voters) && (!p.isJoint || l.isSourceVerified(a, source, p.pendingVoters))
+}
+
+// chooseSafeSource returns the source of the promotion, or nil. It sets a.awaitedVoters if only doubt prevents one.
+func (l *Leader) chooseSafeSource(p *partitionState, a *attempt) *slot {
+	a.awaitedVoters = nil
+	source := l.chooseSource(p, a, func(*slot) bool { return true })
+	// The operator has accepted the loss, and no term of the recovered configuration has begun.
+	if source == nil || a.reason == reasonRecover || l.isVerified(p, a, source) {
+		return source
+	}
+	voters := p.voters
+	if p.isJoint {
+		voters = slices.Concat(voters, p.pendingVoters)
+	}
+	holders := l.listPossibleHolders(a, source, voters)
+	if !l.waitForHolders(p, a, holders) {
+		return source
+	}
+	source = l.chooseSource(p, a, func(s *slot) bool { return l.isVerified(p, a, s) })
+	if source == nil {
+		a.awaitedVoters = holders
+	}
+	return source
+}
+
+// isDiscoveryInDoubt reports whether a manager rebuild must wait before it adopts the configuration in the log of
+// source. A silent voter may hold a later one.
+func (l *Leader) isDiscoveryInDoubt(p *partitionState, a *attempt, source *slot) bool {
+	a.awaitedVoters = nil
+	current, joint := getRequiredVoters(source.response.Configuration)
+	if l.isSourceVerified(a, source, current) && l.isSourceVerified(a, source, joint) {
+		return false
+	}
+	if holders := l.listPossibleHolders(a, source, slices.Concat(current, joint)); l.waitForHolders(p, a, holders) {
+		a.awaitedVoters = holders
+		return true
+	}
+	// The promotion that follows does not wait a second time.
+	p.task.doubtWait.number = id.ConfigurationNumber(source.response.Configuration.Number)
+	return false
+}
+
+// waitForHolders reports whether holders have been silent for less than doubtTimeout, and if so reconciles p again
+// when that changes. Only the time counts in which the Leader has been in contact with every replica in doubt.
+func (l *Leader) waitForHolders(p *partitionState, a *attempt, holders []member) (isWaiting bool) {
+	wait := &p.task.doubtWait
+	if wait.startTime == 0 || wait.number != p.number {
+		*wait = doubtWait{number: p.number, startTime: l.now}
+	}
+	startTime := wait.startTime
+	for _, m := range holders {
+		if n := l.getNode(m.node); !n.condition.isReachable {
+			startTime = max(startTime, n.unreachableSince)
+		}
+	}
+	for _, s := range a.slots {
+		if n := l.getNode(s.node); s.response.GetInDoubt() && l.isReachable(s.member) {
+			startTime = max(startTime, n.getContactStart(l.now))
+		}
+	}
+	return l.waitUntil(p, startTime+doubtTimeout)
+}
+
+// getContactStart returns the time since which the Leader has handled the heartbeats of n's process without a gap.
+func (n *node) getContactStart(now time.Duration) time.Duration {
+	if now-n.heartbeatTime > maxContactGap {
+		return now
+	}
+	return n.contactStart
+}
+
+// explainDoubt is explainHealth for a partition whose attempt has awaitedVoters.
+func (l *Leader) explainDoubt(p *partitionState) (problem, remedy string) {
+	names := l.listNames(p.task.attempt.awaitedVoters)
+	slices.Sort(names)
+	problem = fmt.Sprintf("A voter has restarted without a clean stop, so its disk may lack writes that only these nodes hold: %s.",
+		strings.Join(slices.Compact(names), ", "))
+	return problem, fmt.Sprintf("Start those nodes. The partition continues without them after %s of silence, or at once after `keelson node remove`.", doubtTimeout)
+}
+
+func (p *partitionState) isAwaitingHolders() bool {
+	return p.task != nil && p.task.attempt != nil && !p.task.attempt.hasFailed && len(p.task.attempt.awaitedVoters) > 0
+}

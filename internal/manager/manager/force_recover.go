@@ -1,0 +1,186 @@
+package manager
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/placement"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A forced recovery makes the chosen copies the only voters. An ordinary failover then picks the most advanced of them,
+// and repairs restore the replica count. Every other copy is quarantined.
+
+// recoveryCountBits is the width of a recovery count in a version.
+const recoveryCountBits = 16
+
+func (l *Leader) handleForceRecover(call *adminCall, request *keelsonv1.ForceRecoverRequest) {
+	p := call.requirePartition(request.Table, request.Partition)
+	switch {
+	case p == nil:
+	case l.isRebuildStarting():
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "the manager is recovering its tables from the nodes")
+	case request.Source == "" || l.findNode(request.Source) != nil:
+		call.inspectReplicas(p, func() { l.recoverFromSurvivors(call, p, request) })
+	default:
+		call.requireQuarantine(request.Source, func(entries []quarantineEntry) { l.recoverFromQuarantine(call, p, request, entries) })
+	}
+}
+
+// recoverFromSurvivors recovers from every consistent replica that has answered, or only from that on request.Source.
+func (l *Leader) recoverFromSurvivors(call *adminCall, p *partitionState, request *keelsonv1.ForceRecoverRequest) {
+	canVote := func(m member) bool {
+		isAbsent := findSlot(call.answers, m).getResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT
+		// The next SEAL creates an initial member that has neither a replica nor a tombstone.
+		return l.isReachable(m) && (!isAbsent || m.replica.IsInitial() && findSlot(call.answers, m).response.ReplicaId == 0)
+	}
+	// Voters that reach the manager but not each other have a quorum and never get a primary.
+	isStuck := request.Source != "" && p.health.isUnavailable() && p.task != nil && p.task.failureCount > 0
+	if p.hasQuorum(canVote) && !isStuck || len(p.voters) == 0 && !p.table.isDiscovered {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has not lost its quorum, so it recovers by itself", p.getName())
+		return
+	}
+	if request.Source == "" && l.isAwaiting(call.answers) {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"a replica of partition %s is up but did not answer within %s; repeat the call, or name a source", p.getName(), inspectionTimeout)
+		return
+	}
+	survivors := slices.DeleteFunc(slices.Clone(call.answers), func(s slot) bool {
+		isSelected := request.Source == "" || l.getNode(s.node) == l.findNode(request.Source)
+		return !isSelected || s.response.GetType() != wire.ResponseType_RESPONSE_TYPE_STATUS || !s.response.Consistent
+	})
+	if request.Source != "" && len(survivors) == 0 {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q has not reported a consistent replica of partition %s", request.Source, p.getName())
+		return
+	}
+	slices.SortStableFunc(survivors, func(a, b slot) int { return compareLogs(b.response, a.response) })
+	l.recoverPartition(call, p, request, survivors[:min(len(survivors), int(id.MaxInitialReplica))])
+}
+
+// recoverFromQuarantine recovers from a quarantined replica. The copy in a quarantined store first becomes one.
+func (l *Leader) recoverFromQuarantine(call *adminCall, p *partitionState, request *keelsonv1.ForceRecoverRequest, entries []quarantineEntry) {
+	index := slices.IndexFunc(entries, func(entry quarantineEntry) bool { return id.Partition(entry.replica.GetPartition()) == p.id })
+	if index < 0 || !entries[index].Consistent || p.table.isDropped {
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "%q holds no complete copy of partition %s", request.Source, p.getName())
+		return
+	}
+	entry := entries[index]
+	n := entry.node
+	source := slot{member: member{n.ID, n.condition.store, id.Replica(entry.replica.ReplicaId)}, response: entry.replica}
+	if entry.Kind == kindStore && request.Confirm {
+		if source.response = l.importReplica(call, p, entry); source.response == nil {
+			return
+		}
+	}
+	l.recoverPartition(call, p, request, []slot{source})
+}
+
+// importReplica returns the quarantined replica that the node has read from the store of entry. Until there is one, it
+// answers the call and returns nil.
+func (l *Leader) importReplica(call *adminCall, p *partitionState, entry quarantineEntry) *wire.ReplicaResponse {
+	n := entry.node
+	existing := n.listQuarantinedReplicas()[p.id]
+	isImport := existing.GetQuarantine().GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED &&
+		existing.ReplicaId == entry.replica.ReplicaId && compareLogs(existing, entry.replica) == 0
+	isOnNode := func(m member) bool { return m.node == n.ID && n.holdsStore(m.store) }
+	switch {
+	case isImport && existing.Consistent:
+		return existing
+	case !isImport && (existing != nil || slices.ContainsFunc(p.listMembers(), isOnNode)):
+		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q holds another copy of partition %s, and has room for one only; "+
+			"drain the node, or delete that copy if it is quarantined", entry.Node, p.getName())
+	default:
+		l.queueCommand(n, &wire.ReplicaCommand{
+			Type: wire.CommandType_COMMAND_TYPE_IMPORT, Partition: uint64(p.id), ReplicaId: entry.replica.ReplicaId,
+			Source: &wire.Member{StoreId: uint64(entry.store)},
+		})
+		// The answer is not recorded, since a repeated call is to get another.
+		body, err := (&keelsonv1.ForceRecoverResponse{SurvivingNodes: []string{entry.Node}, LastIndex: entry.LastIndex, Importing: true}).MarshalVT()
+		if err != nil {
+			panic("encode admin response: " + err.Error())
+		}
+		call.finishCall(&wire.Response{Body: body})
+	}
+	return nil
+}
+
+// recoverPartition describes the recovery from survivors, the most advanced first, and starts it if request confirms it.
+func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *keelsonv1.ForceRecoverRequest, survivors []slot) {
+	// Each generation starts above the counts of the earlier ones, which the survivors may not have seen.
+	firstCount := uint32(l.getGeneration()>>id.NonceBits) << (recoveryCountBits - id.EpochBits)
+	next := record{counter: p.counter, number: p.number, recoveryCount: max(p.recoveryCount, firstCount), change: noChange}
+	response := &keelsonv1.ForceRecoverResponse{Started: request.Confirm}
+	for _, s := range survivors {
+		next.voters = append(next.voters, s.member)
+		next.recoveryCount = max(next.recoveryCount, s.response.Configuration.GetRecoveryCount(), s.response.Quarantine.GetRecoveryCount())
+		response.LastIndex = max(response.LastIndex, s.response.LastIndex)
+	}
+	next.recoveryCount++
+	abandoned := slices.DeleteFunc(slices.Clone(p.listKnownReplicas()), func(m member) bool { return slices.Contains(next.voters, m) })
+	response.SurvivingNodes = l.listNames(next.voters)
+	response.AbandonedNodes = l.listNames(abandoned)
+	response.Warning = l.describeLoss(p, request, response)
+	if request.Confirm && next.voters == nil {
+		target := l.chooseEmptyTarget(p)
+		if !request.AllowEmpty || target == nil {
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has no surviving replica; recovering it as an empty "+
+				"partition needs allow_empty and a node that is up.%s", p.getName(), l.describeOtherSources(p, request))
+			return
+		}
+		next.voters = []member{{target.ID, l.getNode(target.ID).condition.store, 1}}
+	}
+	if request.Confirm {
+		l.options.Logger.Warn("forced recovery", "partition", p.getName(), "voters", l.listNames(next.voters), "recovery_count", next.recoveryCount)
+		l.getTask(p).failureCount = 0
+		p.task.failedPrimaries = nil
+		l.proposeRecord(p, next, &attempt{reason: reasonRecover, preferred: next.voters[0].node})
+		for _, m := range abandoned {
+			l.abandonReplica(p, m)
+		}
+	}
+	call.respondWithResult(response)
+}
+
+func (l *Leader) describeLoss(p *partitionState, request *keelsonv1.ForceRecoverRequest, recovery *keelsonv1.ForceRecoverResponse) string {
+	if len(recovery.SurvivingNodes) == 0 {
+		return "No consistent replica survives. The partition restarts empty, without its items and workflows." + l.describeOtherSources(p, request)
+	}
+	return fmt.Sprintf("Writes that reached none of the surviving replicas are lost, even if they were acknowledged; the survivors end at "+
+		"log index %d. Workflow steps in those writes can run again. The abandoned replicas are quarantined once the manager reaches them; "+
+		"until then a quorum of them can still answer clients, so stop their nodes if they are only cut off.%s",
+		recovery.LastIndex, l.describeOtherSources(p, request))
+}
+
+// describeOtherSources returns a sentence, after a space, that names the quarantined copies of p, or "".
+func (l *Leader) describeOtherSources(p *partitionState, request *keelsonv1.ForceRecoverRequest) string {
+	var sources []string
+	for _, n := range l.nodes {
+		for _, entry := range l.listQuarantineEntries(n) {
+			if id.Partition(entry.replica.GetPartition()) == p.id && entry.Consistent && entry.Id != request.Source {
+				sources = append(sources, fmt.Sprintf("%s (last index %d)", entry.Id, entry.LastIndex))
+			}
+		}
+	}
+	if len(sources) == 0 {
+		return ""
+	}
+	slices.SortFunc(sources, cmp.Compare)
+	return fmt.Sprintf(" Quarantined copies that can be the source instead: %q.", sources)
+}
+
+// chooseEmptyTarget returns a random node that has no known replica of p. If it has a tombstone, the recovery fails and
+// a repeated call tries another.
+func (l *Leader) chooseEmptyTarget(p *partitionState) *placement.Node {
+	known := p.listKnownReplicas()
+	candidates := slices.DeleteFunc(slices.Clone(l.loads), func(n *placement.Node) bool {
+		return !n.Eligible || l.getNode(n.ID).hasQuarantinedReplica(p) ||
+			slices.ContainsFunc(known, func(m member) bool { return m.node == n.ID && !l.isLost(m) })
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	return candidates[l.random.IntN(len(candidates))]
+}
