@@ -75,8 +75,8 @@ func (r *replica) handleSeal(number id.ConfigurationNumber) {
 	if number > r.promised {
 		r.raisePromise(number)
 		r.promotable = number
-		r.liftMinimumNumber()
 	}
+	r.noteSeal()
 	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, number)
 }
 

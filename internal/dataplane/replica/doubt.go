@@ -79,12 +79,13 @@ func (r *replica) startDoubt(number id.ConfigurationNumber) {
 	r.scheduleTick(r.host.now)
 }
 
-// liftMinimumNumber readmits a replica that the admission did not list and that the manager has now sealed.
-func (r *replica) liftMinimumNumber() {
-	if r.minimumNumber != 0 && r.doubt != nil {
+// noteSeal follows a SEAL of the promised number. The manager addresses a SEAL to one process and sends none after the
+// promotion, so no earlier process has acknowledged an entry of that term.
+func (r *replica) noteSeal() {
+	r.minimumNumber = 0
+	if r.doubt != nil {
 		r.doubt.number = min(r.doubt.number, r.promised-1)
 	}
-	r.minimumNumber = 0
 }
 
 // tickDoubt asks the primary for its last index. An idle primary would otherwise never contact the replica.
@@ -138,6 +139,7 @@ func (p *Primary) answerDoubt(f *follower, request *wire.PeerMessage) {
 	if f.doubtToken != request.DoubtToken {
 		f.doubtToken = request.DoubtToken
 		f.doubtIndex = log.getLastIndex()
+		f.isInDoubt = true
 	}
 	f.next = max(f.next, log.getBaseIndex()+1)
 	answer := p.makeAppend(f)
@@ -147,8 +149,13 @@ func (p *Primary) answerDoubt(f *follower, request *wire.PeerMessage) {
 	p.host.environment.Send(f.Node, f.selectTrafficClass(0), answer)
 }
 
-// recordDoubtIndex takes the index that ends the doubt from an APPEND.
-func (r *replica) recordDoubtIndex(message *wire.PeerMessage) {
+// recordDoubtIndex takes the index that ends the doubt from an APPEND. It asks a primary that was unknown at once.
+func (r *replica) recordDoubtIndex(message *wire.PeerMessage, isNewPrimary bool) {
+	if isNewPrimary {
+		r.doubt.deadline = r.host.now
+		r.doubt.requestCount = 0
+		r.scheduleTick(r.host.now)
+	}
 	commit := id.Index(message.CommitIndex)
 	switch {
 	case message.DoubtToken == r.host.doubtToken:
@@ -168,6 +175,9 @@ func (r *replica) resolveDoubt() {
 	hasLaterTerm := r.log.findRun(r.durableIndex).number > d.number
 	if hasLaterTerm || d.index != 0 && min(r.matched, r.durableIndex) >= d.index {
 		r.doubt = nil
+		// The next acknowledgement tells the primary.
+		r.isProbed = true
+		r.markDirty()
 	}
 }
 

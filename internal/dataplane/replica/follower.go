@@ -61,6 +61,7 @@ type follower struct {
 	// doubtIndex is the last index at the first request of the follower's process that doubtToken identifies.
 	doubtToken uint64
 	doubtIndex id.Index
+	isInDoubt  bool
 	// hasAnsweredMissing is true if the follower's latest answer was MISSING.
 	hasAnsweredMissing bool
 
@@ -201,6 +202,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		f.waitStart = h.now
 	}
 	f.isDiskFull = message.DiskFull
+	f.isInDoubt = message.DoubtToken != 0
 	p.sampleClock(f, id.Time(message.WallTime))
 	p.advanceCommit()
 	if f.next <= r.log.getLastIndex() {
@@ -276,7 +278,7 @@ func (p *Primary) tickFollower(f *follower) (isActive bool) {
 			// A slow follower has the entries and accepts this probe, so nothing is sent twice.
 			p.sendIndexes(f, true)
 		}
-	case f.isProbing || f.isDiskFull || !f.isConsistent():
+	case f.isProbing || f.isDiskFull || f.isInDoubt || !f.isConsistent():
 		if now >= f.deadline {
 			p.sendIndexes(f, true)
 		}
@@ -314,7 +316,7 @@ func (p *Primary) isLearner(f *follower) bool {
 }
 
 func (p *Primary) isCaughtUp(f *follower) bool {
-	return f.isConsistent() && !f.isProbing && f.match >= f.doubtIndex && f.match+caughtUpEntryCount >= p.replica.commit
+	return f.isConsistent() && !f.isProbing && !f.isInDoubt && f.match+caughtUpEntryCount >= p.replica.commit
 }
 
 // isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.

@@ -15,6 +15,7 @@ func (r *replica) followPrimary(from address, message *wire.PeerMessage) {
 		r.quarantineForConflict(message.Lineage)
 		return
 	}
+	isNewPrimary := r.leader.replica == 0
 	r.leader = from
 	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET {
 		r.handleReset(message.Base)
@@ -22,7 +23,7 @@ func (r *replica) followPrimary(from address, message *wire.PeerMessage) {
 	}
 	r.handleAppend(message)
 	if r.doubt != nil {
-		r.recordDoubtIndex(message)
+		r.recordDoubtIndex(message, isNewPrimary)
 		r.resolveDoubt()
 	}
 }
@@ -69,6 +70,9 @@ func (r *replica) sendAcknowledgement() {
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.leader, r.promised)
 	message.Index, message.DurablePosition, message.WallTime = uint64(index), uint64(h.durable), int64(h.wallTime)
 	message.Copying, message.DiskFull = r.copy != nil, h.environment.GetDiskState() == DiskFull
+	if r.doubt != nil {
+		message.DoubtToken = h.doubtToken
+	}
 	r.sendMessage(r.leader, message)
 }
 

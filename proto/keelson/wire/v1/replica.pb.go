@@ -1142,6 +1142,7 @@ type PeerMessage struct {
 	Lineage *Lineage `protobuf:"bytes,25,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// COMMIT_REQUEST: identifies the process of a sender that is in doubt; index and index_number are its last entry.
 	// The APPEND that answers repeats it, with the primary's last index in hint_index.
+	// APPEND_ACCEPTED: set while the sender is in doubt.
 	DoubtToken uint64 `protobuf:"fixed64,26,opt,name=doubt_token,json=doubtToken,proto3" json:"doubt_token,omitempty"`
 	// APPEND_ACCEPTED: the sender has a damaged range. CHUNK_REFUSED: the range of chunk is damaged on the sender.
 	Damaged       bool `protobuf:"varint,27,opt,name=damaged,proto3" json:"damaged,omitempty"`
