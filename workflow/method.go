@@ -17,6 +17,11 @@ func NewMethod[I, O any](workflowType, name string) Method[I, O] {
 	return Method[I, O]{workflowType, name}
 }
 
+// ForType returns the same method of another workflow type.
+func (m Method[I, O]) ForType(workflowType string) Method[I, O] {
+	return Method[I, O]{workflowType, m.name}
+}
+
 // Caller is a *client.Client, or a *workflowtest.Harness.
 type Caller interface {
 	Call(ctx context.Context, message client.Message) (client.CallResult, error)

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dilworth-freight/keelson/workflow"
 )
@@ -39,8 +40,8 @@ type FeedEvent struct {
 // NewFeedType returns a resident type that follows the JSON Lines file at path, which all workers must share, and sends
 // each line to its shipment as a Scan. The offset and the messages commit together, so a line is scanned exactly once
 // even when the resident moves to another worker.
-func NewFeedType(path string) *workflow.Type[FeedState] {
-	feed := workflow.NewType[FeedState](FeedType)
+func (n Namespace) NewFeedType(path string) *workflow.Type[FeedState] {
+	feed := workflow.NewType[FeedState](n.Qualify(FeedType))
 	feed.SetRun(func(ctx context.Context, resident *workflow.Resident[FeedState]) error {
 		for offset := int64(0); ctx.Err() == nil; {
 			if lines, err := readLines(path, offset); err != nil {
@@ -54,7 +55,7 @@ func NewFeedType(path string) *workflow.Type[FeedState] {
 			}
 			err := resident.Commit(func(step *workflow.Step[FeedState]) error {
 				lines, err := readLines(path, step.State.Offset)
-				forwardEvents(step, lines)
+				n.forwardEvents(step, lines)
 				offset = step.State.Offset
 				return err
 			})
@@ -83,14 +84,15 @@ func readLines(path string, offset int64) ([]byte, error) {
 	return data, err
 }
 
-func forwardEvents(step *workflow.Step[FeedState], lines []byte) {
+func (n Namespace) forwardEvents(step *workflow.Step[FeedState], lines []byte) {
 	step.State.Offset += int64(len(lines))
 	for line := range bytes.Lines(lines) {
 		var event FeedEvent
-		if json.Unmarshal(bytes.TrimPrefix(line, []byte("\ufeff")), &event) != nil || event.ShipmentID == "" || len(event.ShipmentID) > maxIDBytes {
+		// json.Unmarshal would replace invalid UTF-8, and so change an ID.
+		if !utf8.Valid(line) || json.Unmarshal(bytes.TrimPrefix(line, []byte("\ufeff")), &event) != nil || event.ShipmentID == "" || len(event.ShipmentID) > maxIDBytes {
 			step.State.MalformedCount++
 		} else {
-			step.Send(event.ShipmentID, Scan.With(event.Event))
+			step.Send(event.ShipmentID, Scan.ForType(n.Qualify(ShipmentType)).With(event.Event))
 		}
 	}
 }

@@ -64,7 +64,7 @@ func TestFeedScansEachLineOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	worker := workflow.NewWorker(workflow.Config{})
-	worker.Register(freight.NewShipmentType(), freight.NewFeedType(path))
+	worker.Register(freight.NewShipmentType(), freight.DevNamespace.NewFeedType(path))
 	harness := workflowtest.Start(t, worker)
 	harness.FailOver()
 	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {

@@ -11,14 +11,28 @@ import (
 // FeedFileName is the name of the carrier's feed, in the directory of the billing file.
 const FeedFileName = "carrier-feed.jsonl"
 
+// Namespace precedes the names of the example's types and of its sink. All workers that register a name share its work,
+// so on a cluster that has other applications the example must not be "shipment" and "billing".
+type Namespace string
+
+const (
+	// DevNamespace is for a cluster that belongs to the example. The package's methods and constants refer to it.
+	DevNamespace Namespace = ""
+	// SharedNamespace is for any other cluster.
+	SharedNamespace Namespace = "keelson.example."
+)
+
+// Qualify returns name, which is ShipmentType, FeedType or BillingSink, in the namespace.
+func (n Namespace) Qualify(name string) string { return string(n) + name }
+
 // RunWorker runs the example's types and its sink until ctx ends.
-func RunWorker(ctx context.Context, config workflow.Config, billingPath string) error {
+func (n Namespace) RunWorker(ctx context.Context, config workflow.Config, billingPath string) error {
 	ledger, err := OpenLedger(billingPath)
 	if err != nil {
 		return err
 	}
 	worker := workflow.NewWorker(config)
-	worker.Register(NewShipmentType(), NewFeedType(filepath.Join(filepath.Dir(billingPath), FeedFileName)))
-	worker.RegisterSink(BillingSink, ledger.Record)
+	worker.Register(n.NewShipmentType(), n.NewFeedType(filepath.Join(filepath.Dir(billingPath), FeedFileName)))
+	worker.RegisterSink(n.Qualify(BillingSink), ledger.Record)
 	return errors.Join(worker.Run(ctx), ledger.Close())
 }

@@ -54,12 +54,16 @@ type InvoiceTerms struct {
 }
 
 // NewShipmentType returns the workflow type ShipmentType.
-func NewShipmentType() *workflow.Type[Status] {
-	shipment := workflow.NewType[Status](ShipmentType)
-	workflow.Handle(shipment, Scan, recordScan)
-	workflow.Handle(shipment, Charge, chargeAmount)
-	workflow.Handle(shipment, Invoice, scheduleCharge)
-	workflow.HandleQuery(shipment, Get, func(status Status, _ struct{}) (Status, error) { return status, nil })
+func NewShipmentType() *workflow.Type[Status] { return DevNamespace.NewShipmentType() }
+
+// NewShipmentType returns the workflow type ShipmentType in the namespace.
+func (n Namespace) NewShipmentType() *workflow.Type[Status] {
+	name := n.Qualify(ShipmentType)
+	shipment := workflow.NewType[Status](name)
+	workflow.Handle(shipment, Scan.ForType(name), recordScan)
+	workflow.Handle(shipment, Charge.ForType(name), n.chargeAmount)
+	workflow.Handle(shipment, Invoice.ForType(name), n.scheduleCharge)
+	workflow.HandleQuery(shipment, Get.ForType(name), func(status Status, _ struct{}) (Status, error) { return status, nil })
 	return shipment
 }
 
@@ -83,21 +87,22 @@ func validateCents(cents int64, status Status) error {
 	return nil
 }
 
-func chargeAmount(step *workflow.Step[Status], amount Amount) (Status, error) {
+func (n Namespace) chargeAmount(step *workflow.Step[Status], amount Amount) (Status, error) {
 	if err := validateCents(amount.Cents, step.State); err != nil {
 		return Status{}, err
 	}
 	step.State.Step++
 	step.State.BilledCents += amount.Cents
-	step.Emit(BillingSink, amount)
+	step.Emit(n.Qualify(BillingSink), amount)
 	return step.State, nil
 }
 
-func scheduleCharge(step *workflow.Step[Status], terms InvoiceTerms) (Status, error) {
+func (n Namespace) scheduleCharge(step *workflow.Step[Status], terms InvoiceTerms) (Status, error) {
 	if err := validateCents(terms.Cents, step.State); err != nil {
 		return Status{}, err
 	}
 	step.State.Step++
-	step.SetTimer(fmt.Sprintf("invoice-%d", step.State.Step), time.Duration(terms.DelayMs)*time.Millisecond, Charge.With(Amount{terms.Cents}))
+	charge := Charge.ForType(n.Qualify(ShipmentType)).With(Amount{terms.Cents})
+	step.SetTimer(fmt.Sprintf("invoice-%d", step.State.Step), time.Duration(terms.DelayMs)*time.Millisecond, charge)
 	return step.State, nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 func TestVerifyCommandRecordsMergesAndRejects(t *testing.T) {
-	cluster := startCluster(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, WorkerCount: 1}})
+	cluster := startCluster(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3}})
 	directory := t.TempDir()
 	paths := []string{filepath.Join(directory, "first"), filepath.Join(directory, "second")}
 	runVerify := func(arguments ...string) (checker.Report, error) {
@@ -27,7 +27,7 @@ func TestVerifyCommandRecordsMergesAndRejects(t *testing.T) {
 	}
 	operationCount := 0
 	for _, path := range paths {
-		report, err := runVerify("--duration", "1s", "--workflows", "4", "--billing-files", filepath.Join(cluster.Directory, "billing-*.jsonl"), "--save", path)
+		report, err := runVerify("--duration", "1s", "--workflows", "4", "--save", path)
 		if err != nil || report.WorkflowCount == 0 || report.DeliveryCount == 0 || report.NumberCount == 0 {
 			t.Fatalf("verify returned %v and error %v", &report, err)
 		}

@@ -79,7 +79,7 @@ func (s *session) measureCommandLine(ctx context.Context) error {
 		}{
 			{fmt.Sprintf("put, %d B", len(value)), []string{"put", "cli", "item", value}, 1},
 			{fmt.Sprintf("get, %d B", len(value)), []string{"get", "cli", "item"}, len(value)},
-			{"scan, " + itemCount + " items", []string{"scan", "scan-" + itemCount + "-0", "--limit", itemCount}, 300 * 100 * factor},
+			{"scan, " + itemCount + " items", []string{"scan", "keelson.scan-" + itemCount + "-0", "--limit", itemCount}, 300 * 100 * factor},
 		} {
 			milliseconds, err := s.timeKeelson(ctx, c.arguments, c.minOutputSize)
 			if err != nil {

@@ -35,7 +35,7 @@ func startSortKeyStore(t *testing.T, refusedKey string) string {
 }
 
 func TestLoadRequiresEveryPreload(t *testing.T) {
-	for refusedKey, expectsRefusal := range map[string]bool{"tracking-7": true, "other": false} {
+	for refusedKey, expectsRefusal := range map[string]bool{"keelson.tracking-7": true, "other": false} {
 		endpoints := startSortKeyStore(t, refusedKey)
 		runCommand := func(arguments ...string) error {
 			command := NewCommand()

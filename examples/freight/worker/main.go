@@ -1,4 +1,4 @@
-// Command worker runs the freight example against a cluster.
+// Command worker runs the freight example against a cluster, as the type "keelson.example.shipment".
 package main
 
 import (
@@ -19,7 +19,7 @@ func main() {
 	billingPath := flag.String("billing-file", "billing.jsonl", "file to which deliveries are appended")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := freight.RunWorker(ctx, workflow.Config{Endpoints: strings.Split(*endpoints, ",")}, *billingPath)
+	err := freight.SharedNamespace.RunWorker(ctx, workflow.Config{Endpoints: strings.Split(*endpoints, ",")}, *billingPath)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "worker:", err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // HTTP libraries and proxies resend requests without the caller's knowledge, and answer with errors of their own. This
@@ -33,17 +34,24 @@ func getRefusalOutcome(request *http.Request) string {
 	return outcomeNotApplied
 }
 
-// requireRequestID returns an error if requestID is empty. change names what a second execution would repeat.
-func (g *gateway) requireRequestID(requestID, change string) error {
-	if requestID != "" {
-		return nil
+// describeRepeatableChange names what a resent request would apply again, or returns "". Only the primary can tell
+// whether a call changes anything; see wire.Request.ReadOnly.
+func describeRepeatableChange(request *wire.Request) string {
+	isIncrement := func(mutation *keelsonv1.Mutation) bool { return mutation.GetIncrement() != nil }
+	switch {
+	case request.GetCallerRequestID() != "":
+		return ""
+	case request.Send != nil:
+		return "Send"
+	case slices.ContainsFunc(request.Write.GetMutations(), isIncrement):
+		return "a write with an increment"
 	}
-	return g.countError(connect.NewError(connect.CodeInvalidArgument,
-		fmt.Errorf("%s requires a requestId on the HTTP port, because a resent request would be applied twice", change)))
+	return ""
 }
 
-func hasIncrement(request *keelsonv1.WriteRequest) bool {
-	return slices.ContainsFunc(request.Mutations, func(mutation *keelsonv1.Mutation) bool { return mutation.GetIncrement() != nil })
+func (g *gateway) refuseWithoutRequestID(change string) error {
+	return g.countError(connect.NewError(connect.CodeInvalidArgument,
+		fmt.Errorf("%s requires a requestId on the HTTP port, because a resent request would be applied twice", change)))
 }
 
 // reportOutcome updates the outcome header, which limitCall has set for a refusal, with the result of the client.

@@ -124,7 +124,11 @@ func convertError(err error) *connect.Error {
 // forwardRequest authorizes and executes a request that has a routing key.
 func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	table, _, _ := request.GetRoutingKey()
-	response, err := executeCall(ctx, g, security.GetIdentity(ctx).AuthorizeRequest(request, table), request, (*client.Client).Do)
+	denial := security.GetIdentity(ctx).AuthorizeRequest(request, table)
+	if change := describeRepeatableChange(request); denial == nil && change != "" {
+		return nil, g.refuseWithoutRequestID(change)
+	}
+	response, err := executeCall(ctx, g, denial, request, (*client.Client).Do)
 	if err != nil || request.IsMutation() {
 		return response, err
 	}
@@ -155,11 +159,6 @@ func (g *gateway) Scan(ctx context.Context, request *keelsonv1.ScanRequest) (*ke
 }
 
 func (g *gateway) Write(ctx context.Context, request *keelsonv1.WriteRequest) (*keelsonv1.WriteResponse, error) {
-	if hasIncrement(request) {
-		if err := g.requireRequestID(request.RequestId, "a write with an increment"); err != nil {
-			return nil, err
-		}
-	}
 	response, err := g.forwardRequest(ctx, &wire.Request{Write: request})
 	return ensureMessage(response.GetWrite()), err
 }
@@ -170,9 +169,6 @@ func (g *gateway) Call(ctx context.Context, request *keelsonv1.CallRequest) (*ke
 }
 
 func (g *gateway) Send(ctx context.Context, request *keelsonv1.SendRequest) (*keelsonv1.SendResponse, error) {
-	if err := g.requireRequestID(request.RequestId, "Send"); err != nil {
-		return nil, err
-	}
 	_, err := g.forwardRequest(ctx, &wire.Request{Send: request})
 	return &keelsonv1.SendResponse{}, err
 }
@@ -186,12 +182,11 @@ func (g *gateway) List(ctx context.Context, request *keelsonv1.ListRequest) (*ke
 }
 
 func (g *gateway) Retry(ctx context.Context, request *keelsonv1.RetryRequest) (*keelsonv1.RetryResponse, error) {
-	if request.SkipMessage {
-		if err := g.requireRequestID(request.RequestId, "Retry with skipMessage"); err != nil {
-			return nil, err
-		}
+	denial := authorizeWorkflowMethod(ctx, "Retry", request.Table)
+	if denial == nil && request.SkipMessage && request.RequestId == "" {
+		return nil, g.refuseWithoutRequestID("Retry with skipMessage")
 	}
-	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Retry", request.Table), request, (*client.Client).RetryWorkflow)
+	return executeCall(ctx, g, denial, request, (*client.Client).RetryWorkflow)
 }
 
 func (g *gateway) Cancel(ctx context.Context, request *keelsonv1.CancelRequest) (*keelsonv1.CancelResponse, error) {

@@ -107,7 +107,7 @@ func newRootCommand() *cobra.Command {
 	addGroup(root, "Administration", newStatusCommand(connection), newTableCommand(connection), newPartitionCommand(connection),
 		newClusterCommand(connection), newCertCommand(connection))
 	addGroup(root, "Measurement", loadgen.NewCommand(), verify.NewCommand(func() verify.Connection {
-		return verify.Connection{NewClient: connection.newClient, Table: connection.table, JSON: connection.json}
+		return verify.Connection{NewClient: connection.newClient, Table: connection.table, JSON: connection.json, Worker: connection.makeWorkerConfig()}
 	}))
 	root.AddCommand(newVersionCommand(connection))
 	return root

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 )
@@ -61,6 +63,20 @@ func readLayout(directory string) (stored layout, found bool, err error) {
 func ReadShape(directory string) (shape Shape, found bool, err error) {
 	stored, found, err := readLayout(directory)
 	return stored.Shape, found, err
+}
+
+// HasNodeAddress reports whether directory holds a cluster of this package, and address is that of its first node.
+func HasNodeAddress(directory, address string) bool {
+	stored, found, _ := readLayout(directory)
+	if !found {
+		return false
+	}
+	if stored.BasePort != 0 {
+		return address == joinHostPort(loopbackHost, stored.BasePort+firstNodePortOffset)
+	}
+	// The port was chosen at random, and a test may have given the node a host of its own.
+	_, port, _ := net.SplitHostPort(address)
+	return port == strconv.Itoa(stored.ReservedPorts[string(RoleNode)+"-0"][0])
 }
 
 // loadLayout adopts the ports of an existing directory. It refuses a shape that would orphan or misplace its data.

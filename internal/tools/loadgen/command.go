@@ -50,7 +50,7 @@ func (p *Plan) BindFlags(flags *pflag.FlagSet) {
 	timeFormats := []string{time.RFC3339Nano}
 	flags.StringVarP(&p.Name, "workload", "w", "tracking", "one of "+strings.Join(ListWorkloads(), ", "))
 	flags.StringVarP(&p.Table, "table", "t", "default", "table that holds the data")
-	flags.StringVar(&p.KeyPrefix, "key-prefix", "", "prefix of all keys and workflow IDs (default: the workload's name)")
+	flags.StringVar(&p.KeyPrefix, "key-prefix", "", `follows "keelson." in all keys and workflow IDs (default: the workload's name)`)
 	flags.Uint64Var(&p.KeyCount, "keys", 0, "number of keys, shipments or workflows (default: the workload's)")
 	flags.IntVar(&p.ValueSize, "value-size", 0, "value size in bytes; the median for tracking (default: the workload's)")
 	flags.IntVar(&p.ItemCount, "items", 0, "mean preloaded events of a shipment, or items of a scan (default: the workload's)")

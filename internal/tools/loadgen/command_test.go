@@ -85,7 +85,7 @@ func TestPreloadRetriesOverloadAndWritesItsShare(t *testing.T) {
 	target := &overloadedTarget{memoryTarget: newMemoryTarget()}
 	_, err := executeCommand(t, NewSystemCommand("load", fixedSystem{target}),
 		"-w kv --keys 5 -c 1 --phases preload --generator-index 1 --generator-count 2")
-	if err != nil || len(target.items) != 2 || target.items["kv-1"] == nil || target.items["kv-3"] == nil {
+	if err != nil || len(target.items) != 2 || target.items["keelson.kv-1"] == nil || target.items["keelson.kv-3"] == nil {
 		t.Errorf("got error %v and items %v, expected kv-1 and kv-3", err, target.items)
 	}
 }

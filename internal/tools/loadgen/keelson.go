@@ -137,7 +137,7 @@ func newWorkerCommand() *cobra.Command {
 func describeWorkloads() string {
 	var text strings.Builder
 	text.WriteString(`Preload a workload's keys, run its load, and check every answer. Latency runs from the intended send time, includes
-retries, and is infinite for an error. The exit status is not 0 after a wrong answer. The keys start with --key-prefix and
+retries, and is infinite for an error. The exit status is not 0 after a wrong answer. The keys start with "keelson." and
 stay in the table, so prefer a table of its own.
 
 Workloads:`)

@@ -39,7 +39,7 @@ type keyVerifier interface {
 type Parameters struct {
 	Name  string `json:"name"`
 	Table string `json:"table,omitempty"`
-	// KeyPrefix starts every partition key and workflow ID. The default is Name.
+	// KeyPrefix follows reservedPrefix in every partition key and workflow ID. The default is Name.
 	KeyPrefix string `json:"key_prefix"`
 	// KeyCount is the number of keys, shipments or workflows.
 	KeyCount uint64 `json:"key_count"`
@@ -175,8 +175,11 @@ func (p *Parameters) GetParameters() Parameters {
 	return *p
 }
 
+// reservedPrefix keeps a load from overwriting the items of an application, such as its key "tracking-7".
+const reservedPrefix = "keelson."
+
 func (p *Parameters) formatKey(index uint64) string {
 	var buffer [64]byte
-	key := append(append(buffer[:0], p.KeyPrefix...), '-')
+	key := append(append(append(buffer[:0], reservedPrefix...), p.KeyPrefix...), '-')
 	return string(strconv.AppendUint(key, index, 10))
 }

@@ -12,7 +12,7 @@ import (
 
 // The workflow type that the workflow workloads call, and its methods. Each returns the counter in decimal.
 const (
-	CounterType = "bench-counter"
+	CounterType = reservedPrefix + "bench-counter"
 
 	methodIncrement = "increment"
 	methodGet       = "get"

@@ -5,15 +5,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	"github.com/dilworth-freight/keelson/workflow"
 )
 
 const (
@@ -30,6 +33,8 @@ type Connection struct {
 	NewClient func() (*client.Client, error)
 	Table     string
 	JSON      bool
+	// Worker has the endpoints and the credentials for the worker that --workflows starts.
+	Worker workflow.Config
 }
 
 type commandFlags struct {
@@ -46,14 +51,16 @@ func NewCommand(getConnection func() Connection) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify [HISTORY_FILE...]",
 		Short: "Record a load and check its history",
-		Long: `Run a load on new keys that start with "verify-", read them back, and check the history: linearizability of each
+		Long: `Run a load on new keys that start with "keelson.verify-", read them back, and check the history: linearizability of each
 partition key, real-time order in each partition, durability, one primary per configuration number, workflow steps and the
 billing ledger. Inject faults while it runs. The keys stay in the table, so prefer a table of its own.
+
+--workflows runs a worker in this process, for a workflow type and a sink whose names belong to this run alone.
 
 With arguments, run no load, and check the merged histories that --save wrote. The exit status is not 0 after a violation
 or a timeout of the checker.`,
 		Example: `  keelson verify --duration 1m
-  keelson verify --workflows 8 --billing-files 'keelson-data/billing-*.jsonl' --save history.jsonl.gz
+  keelson verify --workflows 8 --save history.jsonl.gz
   keelson verify first.jsonl.gz second.jsonl.gz --node-logs 'logs/node-*.log'`,
 		RunE: func(command *cobra.Command, paths []string) error {
 			return f.runCommand(command, getConnection(), paths)
@@ -63,12 +70,12 @@ or a timeout of the checker.`,
 	flags.DurationVarP(&f.duration, "duration", "d", 10*time.Second, "length of the load; SIGINT ends it early")
 	flags.IntVar(&f.Rate, "rate", defaultRate, "highest number of operations per second")
 	flags.IntVar(&f.KeyCount, "keys", defaultKeyCount, "partition keys in use at a time, each with 3 concurrent callers")
-	flags.IntVar(&f.WorkflowCount, "workflows", 0, `workflows of the type "shipment" in use at a time; they need the example worker`)
+	flags.IntVar(&f.WorkflowCount, "workflows", 0, "workflows in use at a time; with TLS they need the role worker")
 	flags.IntVar(&f.ValueBytes, "value-size", defaultValueBytes, "size of each value in bytes")
 	flags.DurationVar(&f.OperationTimeout, "timeout", defaultOperationTimeout, "timeout of one call")
 	flags.DurationVar(&f.finalTimeout, "final-timeout", 2*time.Minute, "time for the final reads and the last deliveries")
 	flags.Uint64Var(&f.Seed, "seed", 0, "seed of the operation mix (default: a new one)")
-	flags.StringSliceVar(&f.billingPatterns, "billing-files", nil, "patterns of the example workers' billing files (default: no ledger check)")
+	flags.StringSliceVar(&f.billingPatterns, "billing-files", nil, "patterns of billing files, for a HISTORY_FILE that has no deliveries")
 	flags.StringSliceVar(&f.logPatterns, "node-logs", nil, "patterns of JSON node logs at the debug level, each named NODE.log")
 	flags.StringVar(&f.savePath, "save", "", "file that receives the history")
 	flags.StringVar(&f.check.PictureDirectory, "pictures", "keelson-violations", "directory for the pictures of violations")
@@ -112,7 +119,7 @@ func (f *commandFlags) runCommand(command *cobra.Command, connection Connection,
 	if f.savePath != "" {
 		err = errors.Join(err, history.Save(f.savePath))
 	}
-	f.check.SkipLedger = len(f.billingPatterns) == 0 && len(history.Deliveries) == 0
+	f.check.SkipLedger = len(paths) > 0 && len(f.billingPatterns) == 0 && len(history.Deliveries) == 0
 	report, summary := checker.Check(history, f.check), Summarize(history.Operations)
 	if summary.ResultCount == 0 {
 		err = errors.Join(err, errors.New("no operation succeeded, so the history proves nothing"))
@@ -122,7 +129,7 @@ func (f *commandFlags) runCommand(command *cobra.Command, connection Connection,
 			*checker.Report
 			Summary
 			LedgerChecked bool `json:"ledger_checked"`
-		}{report, summary, !f.check.SkipLedger}))
+		}{report, summary, !f.check.SkipLedger && report.WorkflowCount > 0}))
 	} else {
 		fmt.Fprintf(command.OutOrStdout(), "%v\n%v\n", summary, report)
 		if f.check.SkipLedger && report.WorkflowCount > 0 {
@@ -161,12 +168,30 @@ func (f *commandFlags) recordHistory(command *cobra.Command, connection Connecti
 	if f.Seed == 0 {
 		f.Seed = rand.Uint64()
 	}
+	// The worker outlives a SIGINT, for the final reads.
+	workerContext, stopWorker := context.WithCancel(context.WithoutCancel(command.Context()))
+	defer stopWorker()
+	worker := newPrivateWorker()
+	f.Namespace = worker.namespace
+	var running errgroup.Group
+	if f.WorkflowCount > 0 {
+		connection.Worker.Tables = []string{table.Name}
+		connection.Worker.Logger = slog.New(slog.DiscardHandler)
+		running.Go(func() error {
+			defer stopWorker()
+			return worker.runWorker(workerContext, connection.Worker)
+		})
+	}
 	load := StartLoad(clients, table, f.Options)
 	primaries := f.monitorLoad(command, load, native)
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), f.finalTimeout)
+	ctx, cancel := context.WithTimeout(workerContext, f.finalTimeout)
 	defer cancel()
-	history, err := load.Finish(ctx, f.billingPatterns...)
+	history, err := load.finishLoad(ctx, worker.listDeliveries, false)
 	history.Primaries = primaries
+	stopWorker()
+	if workerErr := running.Wait(); workerErr != nil {
+		return nil, fmt.Errorf("run the worker for --workflows: %w", workerErr)
+	}
 	return history, err
 }
 

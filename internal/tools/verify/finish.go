@@ -22,6 +22,10 @@ const (
 //
 // The error reports unreadable billing files and responses that break the API contract. The history is always valid.
 func (l *Load) Finish(ctx context.Context, ledgerPatterns ...string) (*checker.History, error) {
+	return l.finishLoad(ctx, func() ([]checker.Delivery, error) { return ReadLedger(ledgerPatterns...) }, len(ledgerPatterns) == 0)
+}
+
+func (l *Load) finishLoad(ctx context.Context, listDeliveries func() ([]checker.Delivery, error), skipLedger bool) (*checker.History, error) {
 	l.Stop()
 	itemKeys, workflowIDs := listKeys(l.ListOperations(0))
 	l.readFinalState(ctx, itemKeys, false)
@@ -29,8 +33,8 @@ func (l *Load) Finish(ctx context.Context, ledgerPatterns ...string) (*checker.H
 	var ledgerErr error
 	for len(workflowIDs) > 0 && ctx.Err() == nil && ledgerErr == nil {
 		l.readFinalState(ctx, workflowIDs, true)
-		history.Deliveries, ledgerErr = ReadLedger(ledgerPatterns...)
-		if workflowIDs = l.listUnsettledWorkflows(history.Deliveries, len(ledgerPatterns) == 0); len(workflowIDs) > 0 {
+		history.Deliveries, ledgerErr = listDeliveries()
+		if workflowIDs = l.listUnsettledWorkflows(history.Deliveries, skipLedger); len(workflowIDs) > 0 {
 			time.Sleep(retryInterval)
 		}
 	}

@@ -129,7 +129,7 @@ func (c *caller) beginOperation(s *slot) (checker.Operation, int) {
 	defer c.mutex.Unlock()
 	for s.key == "" || s.sequence == operationsPerKey {
 		s.candidateCount++
-		key := fmt.Sprintf("verify-%s-%d-%d", c.runID, s.index, s.candidateCount)
+		key := fmt.Sprintf("keelson.verify-%s-%d-%d", c.runID, s.index, s.candidateCount)
 		if keys.FindPartitionIndex(key, c.table.PartitionCount) == uint32(s.partition) {
 			s.key, s.sequence = key, 0
 		}

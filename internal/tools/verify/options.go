@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/dilworth-freight/keelson/examples/freight"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
@@ -28,8 +29,10 @@ const (
 type Options struct {
 	// KeyCount is the number of partition keys in use at a time. The default is 16.
 	KeyCount int
-	// WorkflowCount is the number of workflows of the type "shipment" in use at a time. They need a worker.
+	// WorkflowCount is the number of workflows in use at a time. They need a worker for the example's shipments in Namespace.
 	WorkflowCount int
+	// Namespace must be the default only on a cluster that belongs to the caller, because the load bills its sink.
+	Namespace freight.Namespace
 	// Partitions lists the indexes of the partitions to load. The default is a sample with two keys in each.
 	Partitions []int
 	// Rate is the highest number of operations per second. The default is 1,000.

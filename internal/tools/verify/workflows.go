@@ -4,12 +4,12 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/dilworth-freight/keelson/examples/freight"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// workflowType is the workflow of examples/freight.
-const workflowType = "shipment"
+func (l *Load) getWorkflowType() string { return l.options.Namespace.Qualify(freight.ShipmentType) }
 
 func (c *caller) invokeWorkflow(operation *checker.Operation, sequence int) {
 	// The sequence number makes each amount unique, so that it identifies its charge in the ledger.
@@ -27,7 +27,7 @@ func (c *caller) invokeWorkflow(operation *checker.Operation, sequence int) {
 	default:
 		operation.Kind, operation.Step = checker.KindSend, &checker.Step{Cents: int64(sequence)}
 		executeOperation(c, operation, c.client.Send, &keelsonv1.SendRequest{
-			Table: c.table.Name, Type: workflowType, Id: operation.Key, Method: "charge", Input: charge, RequestId: requestID,
+			Table: c.table.Name, Type: c.getWorkflowType(), Id: operation.Key, Method: "charge", Input: charge, RequestId: requestID,
 		}, requestID)
 	}
 }
@@ -40,7 +40,7 @@ func (c *caller) readWorkflow(operation *checker.Operation) {
 func (c *caller) callWorkflow(operation *checker.Operation, method string, input []byte, requestID string) {
 	operation.Kind = checker.KindCall
 	response := executeOperation(c, operation, c.client.Call, &keelsonv1.CallRequest{
-		Table: c.table.Name, Type: workflowType, Id: operation.Key, Method: method, Input: input, RequestId: requestID,
+		Table: c.table.Name, Type: c.getWorkflowType(), Id: operation.Key, Method: method, Input: input, RequestId: requestID,
 	}, requestID)
 	if operation.Outcome != checker.OutcomeOK {
 		return

@@ -3,12 +3,12 @@
 import { Client, defineWorkflow, runWorker, type SinkEffect } from "@dilworth-freight/keelson";
 
 const parcel = defineWorkflow({
-  name: "parcel",
+  name: "keelson.example.parcel",
   createState: () => ({ billedCents: 0 }),
   methods: {
     charge(step, input: { cents: number }) {
       step.state.billedCents += input.cents;
-      step.emit("parcel-billing", input);
+      step.emit("keelson.example.parcel-billing", input);
       return step.state;
     },
   },
@@ -22,7 +22,7 @@ const worker = runWorker({
   endpoints,
   workflows: [parcel],
   sinks: {
-    "parcel-billing": ({ idempotencyKey, payload }: SinkEffect<{ cents: number }>) => {
+    "keelson.example.parcel-billing": ({ idempotencyKey, payload }: SinkEffect<{ cents: number }>) => {
       console.log(`billed ${payload.cents} cents with key ${idempotencyKey}`);
       shutdown.abort();
     },
