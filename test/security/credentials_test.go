@@ -232,7 +232,7 @@ func checkAuditLog(t *testing.T, c *securedCluster) {
 		}
 	}
 	slices.Sort(actions)
-	if expected := []string{"dashboard DrainNode denied", "dashboard DropTable denied", "ops CreateTable"}; !slices.Equal(slices.Compact(actions), expected) {
+	if expected := []string{"dashboard DrainNode denied", "dashboard DropTable denied", "ops CreateTable", "setup InitCluster"}; !slices.Equal(slices.Compact(actions), expected) {
 		t.Errorf("audited actions = %q, expected %q", actions, expected)
 	}
 }

@@ -77,6 +77,7 @@ func checkBadWrites(t *testing.T, c *client.Client, node *harness.Process) {
 		} else if strings.Contains(err.Error(), "\x1b") {
 			t.Errorf("error %q holds a control character", err)
 		}
+		test.write.RequestId = test.expected
 		result := sendHTTP(t, http.DefaultClient, "http://"+node.HTTPAddress+writePath, protojson.Format(test.write), nil)
 		checkText(t, "HTTP", result, test.expected)
 		checkText(t, "HTTP", result, string(test.code))
@@ -96,7 +97,7 @@ func checkBadCalls(t *testing.T, c *client.Client, node *harness.Process) {
 		{keelsonv1connect.StoreServiceScanProcedure, `{"partitionKey":"k","limit":10001}`, "10001 items; the limit is 10000"},
 		{keelsonv1connect.StoreServiceScanProcedure, `{"partitionKey":"k","pageToken":"!"}`, "page token"},
 		{keelsonv1connect.WorkflowServiceCallProcedure, `{"type":"shipment","method":"get"}`, "workflow ID is empty"},
-		{keelsonv1connect.WorkflowServiceSendProcedure, `{"id":"s","method":"get"}`, "workflow type is empty"},
+		{keelsonv1connect.WorkflowServiceSendProcedure, `{"id":"s","method":"get","requestId":"r"}`, "workflow type is empty"},
 		{keelsonv1connect.WorkflowServiceDescribeProcedure, `{"type":"shipment","id":"s"}`, "not_found"},
 		{keelsonv1connect.WorkflowServiceListProcedure, `{"pageToken":"x"}`, "page token"},
 		{keelsonv1connect.AdminServiceDrainNodeProcedure, `{"node":"<b>\u001b[2J\n"}`, "not_found"},
