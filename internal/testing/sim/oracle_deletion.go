@@ -59,6 +59,9 @@ type deletion struct {
 	partition id.Partition
 }
 
+// isQuarantined reports whether the replica is in a store that its node has set aside.
+func (d deletion) isQuarantined() bool { return d.store != d.node.storeID }
+
 func setUpDeletionChecks(w *world) {
 	o := getState[deletionOracle](w)
 	*o = deletionOracle{world: w, promotions: map[id.Partition][]promotion{}, copies: map[copyKey]*copyRecord{}}
@@ -151,16 +154,17 @@ func (o *deletionOracle) checkDeletion(deleted deletion, verb string) {
 		return
 	}
 	replicaID := o.copies[copyKey{deleted.store, deleted.partition}].replica
-	if reason := o.explainNeed(record, deleted.store, replicaID); reason != "" {
+	if reason := o.explainNeed(record, deleted, replicaID); reason != "" {
 		w.reportViolation("needed copy deleted: %s %s replica %d of partition %v in store %d, but %s",
 			deleted.node.name, verb, replicaID, deleted.partition, deleted.store, reason)
 	}
 }
 
-// explainNeed returns why a partition may still need a replica, or "".
-func (o *deletionOracle) explainNeed(record *partitionRecord, store id.Store, replicaID id.Replica) string {
+// explainNeed returns why a partition may still need a replica, or "". An obsolete replica needs a majority of successors.
+// A quarantined one needs all, because its loss has cost the partition its redundancy.
+func (o *deletionOracle) explainNeed(record *partitionRecord, deleted deletion, replicaID id.Replica) string {
 	isDeleted := func(member *wire.Member) bool {
-		return id.Store(member.StoreId) == store && id.Replica(member.ReplicaId) == replicaID
+		return id.Store(member.StoreId) == deleted.store && id.Replica(member.ReplicaId) == replicaID
 	}
 	promotions := o.promotions[record.id]
 	first := len(promotions)
@@ -184,8 +188,14 @@ func (o *deletionOracle) explainNeed(record *partitionRecord, store id.Store, re
 		return held != nil && held.intactTimes[id.Replica(member.ReplicaId)] >= removal.time &&
 			o.world.oracle.hasWrittenEntry(record, member, min(removal.committedIndex, record.lastIndex))
 	}
-	if slices.ContainsFunc(promotions[first:], func(later promotion) bool { return hasMajority(later.voters, isSuccessor) }) {
+	isSufficient := func(later promotion) bool {
+		if deleted.isQuarantined() {
+			return !slices.ContainsFunc(later.voters, func(member *wire.Member) bool { return !isSuccessor(member) })
+		}
+		return hasMajority(later.voters, isSuccessor)
+	}
+	if slices.ContainsFunc(promotions[first:], isSufficient) {
 		return ""
 	}
-	return fmt.Sprintf("no configuration since its removal at %v has had a majority of intact, complete replicas", removal.time)
+	return fmt.Sprintf("no configuration since its removal at %v has had enough intact, complete replicas", removal.time)
 }
