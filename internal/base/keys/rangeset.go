@@ -106,3 +106,13 @@ func (s RangeSet) Covers(keyRange Range) bool {
 	overlap, found := s.FindOverlap(keyRange)
 	return found && bytes.Equal(overlap.Start, keyRange.Start) && bytes.Equal(overlap.End, keyRange.End)
 }
+
+// Intersect returns the keys that are in both s and other.
+func (s RangeSet) Intersect(other RangeSet) (common RangeSet) {
+	for _, first := range s {
+		for _, second := range other {
+			common = common.Add(first.Intersect(second))
+		}
+	}
+	return common
+}

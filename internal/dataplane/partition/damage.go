@@ -1,6 +1,10 @@
 package partition
 
-import "github.com/dilworth-freight/keelson/internal/base/keys"
+import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
 
 // DamageLog is the record of the key ranges that a Store has lost. A read of such a range succeeds with arbitrary rows,
 // but only after GetDamage returns the range. The log hands the ranges over to the replicas, which save them in their
@@ -10,8 +14,18 @@ type DamageLog interface {
 	// numbers start at 1 in each process. If the ranges contain keys.MakeProgressKey of a partition, its saved
 	// progress is arbitrary too.
 	GetDamage(after uint64) (ranges keys.RangeSet, sequence uint64)
+	// SaveProgress is Store.Apply without an entry.
+	SaveProgress(partition id.Partition, progress *wire.Progress)
 	// AcknowledgeDamage reports that the durable progress of every partition accounts for the damage up to sequence, so
 	// that the next process need not see it again. isRepaired adds that the durable data of all partitions is complete,
 	// so that the quarantined files are no longer needed.
 	AcknowledgeDamage(sequence uint64, isRepaired bool)
 }
+
+// LoadError tells why rows were not loaded. Code and Message are the response to a request that needed them.
+type LoadError struct {
+	Code    wire.Code
+	Message string
+}
+
+func (e *LoadError) Error() string { return e.Message }

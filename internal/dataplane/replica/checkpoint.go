@@ -22,6 +22,8 @@ const (
 type checkpointState struct {
 	applied    id.Index
 	hasAllData bool
+	// isUndamaged is true if no range has been damaged since then either.
+	isUndamaged bool
 	// replayedBase is the base of the latest state record. It is used only between Replay and Recover.
 	replayedBase *wire.LogBase
 	// replayedRewrite is the incomplete rewrite that the latest records belong to, or nil.
@@ -35,10 +37,12 @@ func (h *Host) NeedsCheckpoint() bool { return h.needsCheckpoint }
 // FinishCheckpoint, syncs the WAL, and releases the WAL before the lowest position that any Host returned. If the
 // Hosts return a position beyond the WAL's end at BeginCheckpoint, it uses that end.
 func (h *Host) BeginCheckpoint() {
+	h.PollDamage()
 	h.needsCheckpoint = false
 	for _, r := range h.replicas {
 		r.checkpoint = checkpointState{applied: r.getApplied(), hasAllData: r.hasAllData()}
 	}
+	h.saveDamage()
 }
 
 // FinishCheckpoint truncates logs and returns the lowest WAL position that the Host still needs.
@@ -58,6 +62,7 @@ func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) id.Posit
 			needed = min(needed, r.log.positions[0])
 		}
 	}
+	h.acknowledgeDamage()
 	return needed
 }
 

@@ -152,6 +152,7 @@ func (n *testNode) GetClusterVersion() id.ClusterVersion   { return id.NewestClu
 func (n *testNode) GetSyncDuration() time.Duration         { return 0 }
 func (n *testNode) ReserveCopyBandwidth(int) time.Duration { return 10 * time.Millisecond }
 func (n *testNode) RaisePeerMark(id.Store, id.Position)    {}
+func (n *testNode) ReportDamage(DamageReport)              {}
 func (n *testNode) HandleDivergence(id.Partition)          { n.hasDiverged = true }
 func (n *testNode) StartPrimary(partition.Primary)         {}
 func (n *testNode) StopPrimary(partition.Primary)          {}

@@ -38,7 +38,9 @@ type copier struct {
 	avoidUntil map[id.Replica]time.Duration
 	// refusalCount is the number of refusals since the last chunk.
 	refusalCount int
-	totalBytes   uint64
+	// copyingSources have refused since the last chunk because their own copy is incomplete.
+	copyingSources []id.Replica
+	totalBytes     uint64
 	// chunkBytes is as small as the round trip allows, because a chunk holds the lock of both shards.
 	chunkBytes int
 }
@@ -117,6 +119,10 @@ func (c *copier) selectSource() (source address, found bool) {
 func (c *copier) sendRequest(startKey []byte, minimumIndex id.Index) {
 	r, h := c.replica, c.replica.host
 	source, found := c.selectSource()
+	if c.areAllSourcesCopying() {
+		c.inheritDamage(keys.Range{Start: startKey, End: r.keyRange.End})
+		return
+	}
 	if !found {
 		c.delayRequest(chunkTimeout)
 		return
@@ -132,6 +138,11 @@ func (c *copier) sendRequest(startKey []byte, minimumIndex id.Index) {
 
 func (c *copier) handleResponse(from address, message *wire.PeerMessage) {
 	if c.requestID == 0 || message.Round != c.requestID || from != c.source {
+		return
+	}
+	c.recordSourceState(message)
+	if message.Damaged {
+		c.inheritDamage(keys.Range{Start: message.Chunk.GetStartKey(), End: message.Chunk.GetEndKey()})
 		return
 	}
 	switch message.Type {
@@ -173,7 +184,7 @@ func (c *copier) installChunk(chunk *wire.Chunk, chunkIndex id.Index) {
 	default:
 		c.delayRequest(delay)
 	}
-	h.config.Store.ReplaceRange(r.partition, keys.Range{Start: chunk.StartKey, End: chunk.EndKey}, chunk.Data, progress)
+	h.config.Store.ReplaceRange(r.partition, keys.Range{Start: chunk.StartKey, End: chunk.EndKey}, chunk.Data, r.getSavedProgress())
 	r.applyCommitted()
 }
 
@@ -181,10 +192,10 @@ func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
 	store := r.host.config.Store
 	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED, from, 0)
 	response.Round = request.Round
-	if r.copy == nil && r.getApplied() >= id.Index(request.Index) {
+	if keyRange := r.clipChunk(request.Chunk, response); !keyRange.IsEmpty() && r.getApplied() >= id.Index(request.Index) {
 		chunk, maxBytes := request.Chunk, min(int(request.Chunk.MaxBytes), maxChunkBytes)
 		var batch partition.Batch
-		chunk.EndKey = r.visitChunk(chunk.StartKey, maxBytes, func(key, value []byte) {
+		chunk.EndKey = r.visitChunk(keyRange, maxBytes, func(key, value []byte) {
 			if len(batch) >= maxBytes/16 && cap(batch) < maxBytes {
 				batch = append(make(partition.Batch, 0, maxBytes+maxBytes/8), batch...)
 			}
@@ -193,7 +204,10 @@ func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
 		if chunk.Data = batch; chunk.TotalBytes == 0 {
 			chunk.TotalBytes = max(1, store.EstimateSize(r.keyRange))
 		}
-		response.Type, response.Index, response.Chunk = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK, r.progress.AppliedIndex, chunk
+		if _, isDamaged := r.findDamage(keyRange); !isDamaged {
+			response.Type, response.Index, response.Chunk = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK, r.progress.AppliedIndex, chunk
+			response.IndexNumber = uint64(r.log.findRun(r.getApplied()).number)
+		}
 	}
 	r.host.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response)
 	if r.copy == nil && r.commit < id.Index(request.Index) {
@@ -202,10 +216,10 @@ func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
 	}
 }
 
-// visitChunk visits the keys from startKey on until their size reaches maxBytes, and returns the end of that range.
-func (r *replica) visitChunk(startKey []byte, maxBytes int, visit func(key, value []byte)) (endKey []byte) {
-	endKey, byteCount := r.keyRange.End, 0
-	r.host.config.Store.GetReader(r.partition).Scan(startKey, endKey, false, func(key, value []byte) bool {
+// visitChunk visits the keys of keyRange until their size reaches maxBytes, and returns the end of that range.
+func (r *replica) visitChunk(keyRange keys.Range, maxBytes int, visit func(key, value []byte)) (endKey []byte) {
+	endKey, byteCount := keyRange.End, 0
+	r.host.config.Store.GetReader(r.partition).Scan(keyRange.Start, endKey, false, func(key, value []byte) bool {
 		if byteCount >= maxBytes {
 			endKey = bytes.Clone(key)
 			return false

@@ -68,7 +68,7 @@ type follower struct {
 	confirmedRound uint64
 	clock          clockSample
 
-	isDiskFull, isSuperseded, isCaughtUp bool
+	isDiskFull, isSuperseded, isCaughtUp, isDamaged bool
 }
 
 type inflightAppend struct {
@@ -186,6 +186,13 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	}
 	if !message.Copying {
 		f.consistentMatch = max(f.consistentMatch, index)
+	} else {
+		// A replica whose store has lost its data is rebuilt without a RESET.
+		f.consistentMatch = 0
+	}
+	if f.isDamaged != message.Damaged {
+		f.isDamaged = message.Damaged
+		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 	}
 	// A probe proves that the follower is alive, not that its disk makes progress.
 	// While it has not synced through the base, ending the probe would only start the next one at once.
@@ -278,7 +285,7 @@ func (p *Primary) tickFollower(f *follower) (isActive bool) {
 			// A slow follower has the entries and accepts this probe, so nothing is sent twice.
 			p.sendIndexes(f, true)
 		}
-	case f.isProbing || f.isDiskFull || f.isInDoubt || !f.isConsistent():
+	case f.isProbing || f.isDiskFull || f.isInDoubt || f.isDamaged || !f.isConsistent():
 		if now >= f.deadline {
 			p.sendIndexes(f, true)
 		}
@@ -316,6 +323,9 @@ func (p *Primary) isLearner(f *follower) bool {
 }
 
 func (p *Primary) isCaughtUp(f *follower) bool {
+	if f.isDamaged && p.isLearner(f) {
+		return false
+	}
 	return f.isConsistent() && !f.isProbing && !f.isInDoubt && f.match+caughtUpEntryCount >= p.replica.commit
 }
 
@@ -338,7 +348,7 @@ func (p *Primary) describeFollowers() []*wire.FollowerStatus {
 		statuses[index] = &wire.FollowerStatus{
 			Member:  &wire.Member{NodeId: uint64(f.Node), StoreId: uint64(f.Store), ReplicaId: uint64(f.replica)},
 			Learner: p.isLearner(f), MatchIndex: uint64(f.match), Consistent: f.isConsistent(), CaughtUp: p.isCaughtUp(f),
-			Unresponsive: p.hasExceededStallTimeout(f.waitStart), Missing: p.isMissing(f),
+			Damaged: f.isDamaged, Unresponsive: p.hasExceededStallTimeout(f.waitStart), Missing: p.isMissing(f),
 		}
 	}
 	return statuses

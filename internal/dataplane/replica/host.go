@@ -47,8 +47,10 @@ type Environment interface {
 	ReserveCopyBandwidth(byteCount int) time.Duration
 	// RaisePeerMark records that a peer's WAL was durable up to position, before its acknowledgement counts.
 	RaisePeerMark(store id.Store, position id.Position)
-	// HandleDivergence is called if a quorum agrees that the local data of a partition is wrong.
+	// HandleDivergence is called if a quorum agrees that a local range is wrong. That range then counts as damaged.
 	HandleDivergence(partition id.Partition)
+	// ReportDamage is called when damage is found, turns out to be lost or is repaired. It may retain report.
+	ReportDamage(report DamageReport)
 }
 
 // Config holds the dependencies of a Host.
@@ -58,6 +60,8 @@ type Config struct {
 	Environment Environment
 	Store       partition.Store
 	Observer    partition.Observer
+	// DamageLog belongs to Store. It is nil if Store never loses data.
+	DamageLog partition.DamageLog
 	// ChunkBytes is the smallest target size of a chunk. A copy below its rate limit grows it up to MaxChunkGrowth times.
 	ChunkBytes int
 	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
@@ -73,6 +77,8 @@ type Peer struct {
 
 // Statistics are the counters and gauges of a Host.
 type Statistics struct {
+	// RepairedBytes is the size of the rows that have replaced damaged ranges.
+	RepairedBytes                               uint64
 	Replicas, Primaries, Copying                int
 	InDoubt, Quarantined                        int
 	CopiesStarted, CopiedBytes, ScrubbedEntries uint64
@@ -116,6 +122,7 @@ type Host struct {
 	// isStopped is set by StopReplicas.
 	isStopped bool
 
+	damage          hostDamage
 	needsCheckpoint bool
 	lastScrubbed    id.Partition
 	nextRequestID   uint64
@@ -128,6 +135,9 @@ type Host struct {
 
 // NewHost returns a Host without replicas. The driver passes it the WAL with Replay, then calls SetTime and Recover.
 func NewHost(config Config) *Host {
+	if config.DamageLog == nil {
+		config.DamageLog = undamagedLog{config.Store}
+	}
 	return &Host{
 		config:        config,
 		environment:   config.Environment,

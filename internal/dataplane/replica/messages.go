@@ -54,7 +54,7 @@ func (r *replica) handlePrimaryMessage(from address, message *wire.PeerMessage) 
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH:
 		r.handleFetch(from, message)
 	default:
-		r.host.environment.HandleDivergence(r.partition)
+		r.handleDivergence(id.Index(message.Index))
 	}
 }
 
@@ -62,6 +62,8 @@ func (r *replica) handleResponse(from address, message *wire.PeerMessage) {
 	switch {
 	case r.copy != nil:
 		r.copy.handleResponse(from, message)
+	case r.damage.repair.isResponse(from, message):
+		r.damage.repair.handleResponse(message)
 	case id.ConfigurationNumber(message.Number) != r.promised:
 	case r.primary != nil:
 		r.primary.handleResponse(from, message)

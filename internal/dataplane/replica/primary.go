@@ -49,6 +49,8 @@ type Primary struct {
 	// clockOffset is the partition time minus the monotonic time. It only rises.
 	clockOffset id.Time
 	scrubVote   *scrubVote
+	// discardIndex is the latest entry that deletes damaged ranges.
+	discardIndex id.Index
 
 	nextReadyResponse, nextStallResponse time.Duration
 }

@@ -102,7 +102,7 @@ func (h *Host) ImportChunk(chunk *ImportedChunk) ImportResult {
 	if bytes.Equal(chunk.Range.End, keyRange.End) {
 		r.progress.CopyCursor = nil
 	}
-	h.config.Store.ReplaceRange(r.partition, chunk.Range, chunk.Data, &r.progress)
+	h.config.Store.ReplaceRange(r.partition, chunk.Range, chunk.Data, r.getSavedProgress())
 	r.applyCommitted()
 	return ImportAccepted
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -95,15 +96,17 @@ func (h *Host) Recover(walEnd id.Position) error {
 		return h.replayError
 	}
 	h.durable = walEnd
+	lost := h.takeStartupDamage()
 	for _, r := range h.listReplicas() {
-		if err := r.recoverState(); err != nil {
+		if err := r.recoverState(lost); err != nil {
 			return fmt.Errorf("%w: partition %v: %w", ErrInconsistent, r.partition, err)
 		}
 	}
 	return nil
 }
 
-func (r *replica) recoverState() error {
+// recoverState takes the ranges that the store has lost, and that the saved progress may not list.
+func (r *replica) recoverState(lost keys.RangeSet) error {
 	base, store := r.checkpoint.replayedBase, r.host.config.Store
 	if base == nil {
 		return errors.New("the WAL has entries but no state record")
@@ -118,20 +121,31 @@ func (r *replica) recoverState() error {
 		if saved != nil {
 			store.Drop(r.partition, r.keyRange)
 		}
+		r.handleStoreDamage(lost)
 		return nil
 	}
 	switch {
+	case lost.Contains(keys.MakeProgressKey(r.partition)):
+		r.startRebuild()
 	case saved != nil && saved.CopyEpoch == r.copyEpoch:
 		r.progress = wire.Progress{
 			CopyEpoch: saved.CopyEpoch, AppliedIndex: saved.AppliedIndex, CopyCursor: saved.CopyCursor, CopyIndex: saved.CopyIndex,
 			CopiedBytes: saved.CopiedBytes, ScrubCursor: saved.ScrubCursor,
 		}
+		r.restoreDamage(saved)
 	case saved.GetCopyEpoch() > r.copyEpoch:
 		return fmt.Errorf("the store has copy epoch %d and the WAL %d", saved.CopyEpoch, r.copyEpoch)
 	case r.copyEpoch == 0:
 		r.progress = wire.Progress{AppliedIndex: 1}
 	default:
 		r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: base.Index, CopyCursor: r.keyRange.Start}
+	}
+	if r.host.damage.sequence > 0 && r.getApplied() < r.log.getBaseIndex() {
+		// The store has lost its latest flushes. Without damage, only a defect explains that.
+		r.startRebuild()
+	}
+	if !lost.Contains(keys.MakeProgressKey(r.partition)) {
+		r.handleStoreDamage(lost)
 	}
 	applied, last := r.getApplied(), r.log.getLastIndex()
 	if applied < r.log.getBaseIndex() || applied > last {

@@ -72,6 +72,7 @@ type replica struct {
 	primary *Primary
 	copy    *copier
 
+	damage     damageState
 	checkpoint checkpointState
 	// clockOffset is the highest partition time of an appended entry minus the monotonic time of that append.
 	clockOffset id.Time
@@ -121,6 +122,9 @@ func (r *replica) scheduleMaintenance() {
 func (r *replica) handleTick() {
 	if r.doubt != nil && !r.host.isStopped {
 		r.tickDoubt()
+	}
+	if r.damage.repair != nil && !r.host.isStopped {
+		r.damage.repair.handleTick()
 	}
 	switch {
 	case r.quarantine != nil:
@@ -197,6 +201,7 @@ func (r *replica) replaceLog(base *wire.LogBase) {
 	r.commit, r.durableIndex, r.stable, r.retain = index, index, index, 0
 	r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: base.Index}
 	r.copy, r.checkpoint = nil, checkpointState{}
+	r.forgetDamage()
 	r.writeState(true)
 	r.promiseEnd, r.resetEnd = r.writtenEnd, r.writtenEnd
 }
@@ -318,12 +323,16 @@ func (r *replica) applyCommitted() {
 			r.scrubRange(entry)
 		case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
 		}
+		if r.damage.repair != nil {
+			r.applyToDamage(batch)
+		}
 		r.progress.AppliedIndex++
-		h.config.Store.Apply(r.partition, batch, &r.progress)
+		h.config.Store.Apply(r.partition, batch, r.getSavedProgress())
 		if r.primary != nil {
 			r.primary.handleApplied(entry)
 		}
 	}
+	r.damage.repair.maybeInstallChunk()
 	if r.primary == nil {
 		h.cachedBytes -= r.log.evictThrough(r.getApplied())
 	}

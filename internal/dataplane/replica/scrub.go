@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -68,12 +69,18 @@ func (r *replica) scrubRange(entry *wire.Entry) {
 		scrubRange.StartKey = r.keyRange.Start
 	}
 	var hashes []byte
-	r.progress.ScrubCursor = r.visitChunk(scrubRange.StartKey, ScrubBytes, func(key, value []byte) {
+	r.progress.ScrubCursor = r.visitChunk(keys.Range{Start: scrubRange.StartKey, End: r.keyRange.End}, ScrubBytes, func(key, value []byte) {
 		hashes = binary.LittleEndian.AppendUint64(hashes, xxh3.HashSeed(value, xxh3.Hash(key)))
 	})
+	scrubbed := keys.Range{Start: scrubRange.StartKey, End: r.progress.ScrubCursor}
 	if bytes.Equal(r.progress.ScrubCursor, r.keyRange.End) {
 		r.progress.ScrubCursor = nil
 	}
+	if _, isDamaged := r.findDamage(scrubbed); isDamaged {
+		return
+	}
+	r.damage.scrubIndex = id.Index(entry.Index)
+	r.damage.scrubRange = scrubbed
 	r.host.statistics.ScrubbedEntries++
 	if r.primary != nil {
 		r.primary.countDigest(address{replica: r.id}, id.Index(entry.Index), xxh3.Hash(hashes))
@@ -105,9 +112,11 @@ func (p *Primary) countDigest(voter address, index id.Index, digest uint64) {
 		switch {
 		case majority < 0 || ballot.digest == vote.ballots[majority].digest:
 		case ballot.voter.replica == r.id:
-			p.host.environment.HandleDivergence(r.partition)
+			r.handleDivergence(index)
 		default:
-			r.sendMessage(ballot.voter, r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED, ballot.voter, r.promised))
+			message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED, ballot.voter, r.promised)
+			message.Index = uint64(index)
+			r.sendMessage(ballot.voter, message)
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -105,6 +106,10 @@ func (s *Shard) HandleRequest(request *wire.Request, respond partition.Responder
 		respond(kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 		return
 	}
+	if err := checkWrittenKeys(primary, request.Write); err != nil {
+		respond(kv.MakeError(err.Code, err.Message))
+		return
+	}
 	if code, message := primary.CheckReadCapacity(); code != wire.Code_CODE_OK {
 		respond(kv.MakeError(code, message))
 		return
@@ -147,4 +152,19 @@ func validateRequest(primary partition.Primary, request *wire.Request) error {
 		return fmt.Errorf("key %.64q of table %.64q is not in partition %v of table %q", partitionKey, tableName, primary.GetID(), table.Name)
 	}
 	return err
+}
+
+// checkWrittenKeys refuses a blind write to a damaged key. It could not be read back, and a discard would delete it.
+func checkWrittenKeys(primary *replica.Primary, write *keelsonv1.WriteRequest) *partition.LoadError {
+	if !primary.IsDamaged() {
+		return nil
+	}
+	prefix := keys.AppendKeyPrefix(nil, primary.GetID().GetTable(), write.GetPartitionKey(), keys.KindItem)
+	for _, mutation := range write.GetMutations() {
+		sortKey := cmp.Or(mutation.GetPut().GetSortKey(), mutation.GetDelete().GetSortKey(), mutation.GetIncrement().GetSortKey())
+		if err := primary.CheckIntact(append(prefix, sortKey...)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

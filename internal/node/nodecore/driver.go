@@ -117,11 +117,15 @@ type Database interface {
 	Flush() error
 	// RebalanceMemory adapts the caches to the data, and returns its size on disk.
 	RebalanceMemory() (diskBytes uint64)
+	// MeasureQuarantine and DeleteQuarantine concern the files that damage has set aside. They do not block.
+	MeasureQuarantine() (sizeBytes uint64, exists bool)
+	DeleteQuarantine()
 }
 
 // ShardStore is one shard's part of a Database. See store.Shard.
 type ShardStore interface {
 	partition.Store
+	partition.DamageLog
 	IsOverloaded() bool
 	CountDirtyPartitions() int
 	WriteBackOldest() (wait func())

@@ -76,7 +76,3 @@ func (e replicaEnvironment) RaisePeerMark(store id.Store, position id.Position) 
 		}
 	}
 }
-
-func (e replicaEnvironment) HandleDivergence(partitionID id.Partition) {
-	e.shard.node.driver.FailProcess(fmt.Errorf("scrub of partition %v: %w", partitionID, ErrDiverged))
-}

@@ -24,9 +24,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
 
-// ErrDiverged means that a scrub found that a quorum of replicas disagrees with the local one.
-var ErrDiverged = errors.New("a quorum of replicas holds other data")
-
 // Config holds the dependencies of a Node.
 type Config struct {
 	// Identity describes the process. The Node sets the fields that describe the disk.
@@ -64,6 +61,7 @@ type Node struct {
 	commit      groupCommit
 	space       spaceState
 	checkpoints checkpointer
+	damage      damageTracker
 	control     controlState
 	// peerMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
 	peerMarks   sync.Map
@@ -131,5 +129,5 @@ func (n *Node) HandleStop(cause error) error {
 
 func requiresNewStore(err error) bool {
 	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrInconsistent) ||
-		errors.Is(err, agent.ErrStoreRetired) || errors.Is(err, ErrDiverged)
+		errors.Is(err, agent.ErrStoreRetired)
 }

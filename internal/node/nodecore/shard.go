@@ -30,7 +30,7 @@ func (n *Node) newShard(index int) *Shard {
 	s := &Shard{node: n, index: index, store: n.database.NewShardStore(), checksInvariants: n.config.ChecksInvariants || invariants.Enabled}
 	config := shard.Config{
 		Host: replica.Config{
-			Node: n.id, StoreID: n.storeID, Environment: replicaEnvironment{s}, Store: s.store,
+			Node: n.id, StoreID: n.storeID, Environment: replicaEnvironment{s}, Store: s.store, DamageLog: s.store,
 			ChunkBytes: n.config.Limits.ChunkBytes, MaxLagBytes: n.config.Limits.RetentionBytes / 2,
 		},
 		Workflows: activation.Config{ShardIndex: uint8(index)},

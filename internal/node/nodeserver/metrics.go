@@ -48,6 +48,7 @@ func newMetrics(n *node) *metrics {
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.CopiedBytes }))
 	addCounter("keelson_scrubbed_ranges_total", "Key ranges that were read and compared with the other replicas.",
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.ScrubbedEntries }))
+	addDamageMetrics(n, addGauge, addCounter)
 	addCounter("keelson_checkpoints_total", "Store flushes followed by WAL recycling.", func() float64 { return float64(n.core.CountCheckpoints()) })
 	return &metrics{
 		get: latency.WithLabelValues("get"), scan: latency.WithLabelValues("scan"), write: latency.WithLabelValues("write"),
@@ -57,6 +58,23 @@ func newMetrics(n *node) *metrics {
 		batchCycles:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_batch_cycles_total", Help: "Cycles in which a busy node served all connections together."}),
 		blockedCycles: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_blocked_cycles_total", Help: "Batch cycles that blocked, so that the node stopped batching."}),
 	}
+}
+
+func addDamageMetrics(n *node, addGauge, addCounter func(name, help string, getValue func() float64)) {
+	addCounter("keelson_damaged_files_total", "Files of the store that were found damaged or missing.",
+		func() float64 { return float64(n.database.CountDamagedFiles()) })
+	addCounter("keelson_scrub_divergences_total", "Scrubbed ranges that differed from those of a quorum.",
+		func() float64 { return float64(n.core.GetDamageStatistics().Divergences) })
+	addGauge("keelson_replicas_damaged", "Replicas with damage whose repair is not complete.",
+		func() float64 { return float64(n.core.GetDamageStatistics().DamagedReplicas) })
+	addGauge("keelson_replicas_with_lost_ranges", "Replicas with a key range that is damaged on every voter.",
+		func() float64 { return float64(n.core.GetDamageStatistics().LostReplicas) })
+	addCounter("keelson_repaired_bytes_total", "Bytes of the rows that replaced damaged key ranges.",
+		sumStatistic(n, func(s replica.Statistics) uint64 { return s.RepairedBytes }))
+	addGauge("keelson_quarantined_file_bytes", "Size of the damaged files that are kept until the repair is complete.", func() float64 {
+		sizeBytes, _ := n.database.MeasureQuarantine()
+		return float64(sizeBytes)
+	})
 }
 
 func countTrue(condition bool) float64 {

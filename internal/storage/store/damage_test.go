@@ -348,8 +348,9 @@ func TestCompactionFindsDamageAndWritesContinue(t *testing.T) {
 	writeWholeFile(t, disk, path, data)
 	db, shard := openDamaged(t, disk)
 	key := keys.AppendKeyPrefix(nil, testTable, "new", keys.KindItem)
-	// Each flush adds a sublevel, so the last ones need the compaction of the damaged table.
-	for index := range 2 * maxSublevels {
+	// Each flush adds a sublevel, so that writes would stop without compactions.
+	deadline := time.Now().Add(time.Minute)
+	for index := 0; index < 2*maxSublevels || getQuarantineBytes(db) == 0 && time.Now().Before(deadline); index++ {
 		var batch partition.Batch
 		batch.Put(append(key, byte(index)), []byte("value"))
 		shard.Apply(id.MakePartition(testTable, 0), batch, &wire.Progress{AppliedIndex: 4})
@@ -358,13 +359,13 @@ func TestCompactionFindsDamageAndWritesContinue(t *testing.T) {
 		fixture.rows[string(append(key, byte(index)))] = "value"
 	}
 	damage, sequence := shard.GetDamage(0)
-	if len(damage) != 1 || db.GetDamageStatistics().QuarantinePath == "" {
-		t.Fatalf("damage %v and statistics %+v, expected one range and a quarantined file", damage, db.GetDamageStatistics())
+	if len(damage) != 1 || getQuarantineBytes(db) != uint64(len(data)) {
+		t.Fatalf("damage %v and %d quarantined bytes, expected one range and %d bytes", damage, getQuarantineBytes(db), len(data))
 	}
 	fixture.requireIntactRows(t, disk.CrashClone(vfs.CrashCloneCfg{}), "bit flip in the input of a compaction")
 
 	shard.AcknowledgeDamage(sequence, true)
-	for deadline := time.Now().Add(time.Minute); db.GetDamageStatistics().QuarantinePath != ""; time.Sleep(time.Millisecond) {
+	for deadline = time.Now().Add(time.Minute); getQuarantineBytes(db) != 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the quarantined file was not deleted after the repair")
 		}
@@ -390,7 +391,12 @@ func TestDamagedManifestOfUnknownSizeDeletesNoTable(t *testing.T) {
 	db, _ := openDamaged(t, disk)
 	testutil.RequireNoError(t, db.Close())
 	tables := slices.DeleteFunc(listFiles(t, disk, "store"), func(path string) bool { return !isTableName(path) })
-	if len(tables) != 3 || db.GetDamageStatistics().FileCount != 1 {
-		t.Errorf("tables %v and statistics %+v, expected 3 tables and 1 damaged file", tables, db.GetDamageStatistics())
+	if len(tables) != 3 || db.CountDamagedFiles() != 1 {
+		t.Errorf("tables %v and %d damaged files, expected 3 tables and 1 damaged file", tables, db.CountDamagedFiles())
 	}
+}
+
+func getQuarantineBytes(db *DB) uint64 {
+	sizeBytes, _ := db.MeasureQuarantine()
+	return sizeBytes
 }

@@ -14,8 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // The suffixes of the files next to Pebble's directory.
@@ -35,8 +37,9 @@ type damageLog struct {
 	// sequence is len(events). Readers check it without the mutex.
 	sequence atomic.Uint64
 	// fileCount is the number of damaged files that this process has found.
-	fileCount     atomic.Uint64
-	hasQuarantine atomic.Bool
+	fileCount                          atomic.Uint64
+	quarantineBytes                    atomic.Uint64
+	hasQuarantine, isDeletionRequested atomic.Bool
 	// released is the number of events that the file no longer holds.
 	released uint64
 
@@ -52,21 +55,38 @@ type damageAcknowledgement struct {
 	isRepaired bool
 }
 
-// DamageStatistics describes the damage that a store has found.
-type DamageStatistics struct {
-	// FileCount is the number of damaged or missing files since the process started.
-	FileCount uint64
-	// QuarantinePath is the directory of the quarantined files, or empty if there are none.
-	QuarantinePath string
+// CountDamagedFiles returns the number of damaged or missing files that this process has found.
+func (db *DB) CountDamagedFiles() uint64 { return db.damage.fileCount.Load() }
+
+// MeasureQuarantine returns the size of the quarantined files. It does no I/O.
+func (db *DB) MeasureQuarantine() (sizeBytes uint64, exists bool) {
+	return db.damage.quarantineBytes.Load(), db.damage.hasQuarantine.Load()
 }
 
-// GetDamageStatistics returns the current statistics. It does no I/O.
-func (db *DB) GetDamageStatistics() DamageStatistics {
-	statistics := DamageStatistics{FileCount: db.damage.fileCount.Load()}
-	if db.damage.hasQuarantine.Load() {
-		statistics.QuarantinePath = db.directory + quarantineSuffix
+// DeleteQuarantine starts the deletion of the quarantined files, whether or not the damage is repaired.
+func (db *DB) DeleteQuarantine() {
+	db.damage.isDeletionRequested.Store(true)
+	db.access.signal.Notify()
+}
+
+// updateQuarantineSize counts a file that cannot be examined as empty.
+func (db *DB) updateQuarantineSize() {
+	var measureTree func(path string) uint64
+	measureTree = func(path string) (sizeBytes uint64) {
+		info, err := db.options.FS.Stat(path)
+		if err != nil {
+			return 0
+		}
+		if !info.IsDir() {
+			return uint64(info.Size())
+		}
+		names, _ := db.options.FS.List(path)
+		for _, name := range names {
+			sizeBytes += measureTree(db.options.FS.PathJoin(path, name))
+		}
+		return sizeBytes
 	}
-	return statistics
+	db.damage.quarantineBytes.Store(measureTree(db.directory + quarantineSuffix))
 }
 
 // GetDamage implements partition.DamageLog.
@@ -84,6 +104,11 @@ func (l *damageLog) getRanges(after uint64) (ranges keys.RangeSet, sequence uint
 		}
 	}
 	return ranges, uint64(len(l.events))
+}
+
+// SaveProgress implements partition.DamageLog.
+func (s *Shard) SaveProgress(partitionID id.Partition, progress *wire.Progress) {
+	s.Apply(partitionID, nil, progress)
 }
 
 // AcknowledgeDamage implements partition.DamageLog.
@@ -129,6 +154,10 @@ func (db *DB) loadDamage() error {
 func (db *DB) recordDamage(path string, cause error, lost keys.RangeSet) error {
 	db.options.Logger.Error("found a damaged file", "path", path, "cause", cause.Error(), "lost_ranges", fmt.Sprint(lost))
 	db.damage.fileCount.Add(1)
+	return db.saveDamage(lost)
+}
+
+func (db *DB) saveDamage(lost keys.RangeSet) error {
 	db.damage.addEvent(lost)
 	unacknowledged, _ := db.damage.getRanges(db.damage.released)
 	var data partition.Batch
@@ -159,12 +188,14 @@ func (db *DB) releaseDamage() error {
 		}
 		log.released = sequence
 	}
-	if isAcknowledged && isRepaired && log.hasQuarantine.Load() {
+	isRequested := log.isDeletionRequested.Swap(false)
+	if (isRequested || isAcknowledged && isRepaired) && log.hasQuarantine.Load() {
 		if err := fileSystem.RemoveAll(db.directory + quarantineSuffix); err != nil {
 			return err
 		}
 		log.hasQuarantine.Store(false)
-		db.options.Logger.Info("all damage is repaired; deleted the quarantined files", "path", db.directory+quarantineSuffix)
+		log.quarantineBytes.Store(0)
+		db.options.Logger.Info("deleted the quarantined files", "path", db.directory+quarantineSuffix, "by_operator", isRequested)
 	}
 	return nil
 }

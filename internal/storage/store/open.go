@@ -62,6 +62,7 @@ func (db *DB) openPebble() error {
 	if err != nil {
 		return err
 	}
+	db.updateQuarantineSize()
 	db.pebble, err = pebble.Open(db.directory, db.makePebbleOptions())
 	return err
 }
@@ -298,14 +299,18 @@ func (db *DB) checkTables(tables []pebble.SSTableInfo, names []string, suspects 
 // quarantineUnlistedTables keeps the tables that lost edits may have added. The store is then as it was at an earlier
 // time, and a replica whose log no longer reaches back that far is rebuilt.
 func (db *DB) quarantineUnlistedTables(names []string, listed map[string]tableFile, state manifestState) error {
+	unlisted := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isTableName(name) || listed[name].path != "" })
 	var err error
 	if state == manifestTorn {
 		err = db.recordDamage(db.directory, errors.New("the MANIFEST has an invalid record"), nil)
+	} else if len(unlisted) > 0 {
+		// Usually a crash has interrupted a compaction.
+		db.options.Logger.Warn("quarantining tables that the MANIFEST does not list", "names", unlisted)
+		err = db.saveDamage(nil)
 	}
-	for _, name := range names {
-		if _, isListed := listed[name]; isTableName(name) && !isListed {
-			db.options.Logger.Warn("quarantining a table that the MANIFEST does not list", "name", name)
-			err = errors.Join(err, db.quarantineFile(db.options.FS.PathJoin(db.directory, name)))
+	for _, name := range unlisted {
+		if err == nil {
+			err = db.quarantineFile(db.options.FS.PathJoin(db.directory, name))
 		}
 	}
 	return err

@@ -13,6 +13,7 @@ import (
 type nodeDatabase struct {
 	node       *node
 	shardCount int
+	damage     damageEvents
 	// writtenBack holds, for each partition, the sequence up to which its calls are written back.
 	writtenBack map[id.Partition]int
 }

@@ -95,7 +95,7 @@ func (d nodeDirectory) OpenDatabase() (nodecore.Database, error) {
 		d.world.oracle.checkWrite(d.node, partitionID, stored, batch, isEntry)
 		d.world.hooks.onStoreWrite.notify(replicaQuery{d.node, partitionID})
 	}
-	return &nodeDatabase{node: d.node, writtenBack: map[id.Partition]int{}}, nil
+	return &nodeDatabase{node: d.node, damage: loadDamageEvents(d.data.damage), writtenBack: map[id.Partition]int{}}, nil
 }
 
 func (d nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (nodecore.Log, error) {

@@ -39,6 +39,7 @@ type memoryStore struct {
 	partitions   map[id.Partition]storedPartition
 	unflushed    []unflushedCall
 	lastSequence int
+	damage       storedDamage
 	readBuffer   []byte
 	// onWrite runs after each call that saves progress. batch is nil unless isEntry is set.
 	onWrite func(partition id.Partition, stored storedPartition, batch partition.Batch, isEntry bool)
@@ -53,6 +54,7 @@ func newMemoryStore() *memoryStore {
 func (s *memoryStore) cloneStore() *memoryStore {
 	return &memoryStore{
 		rows: slices.Clone(s.rows), partitions: maps.Clone(s.partitions), unflushed: slices.Clone(s.unflushed), lastSequence: s.lastSequence,
+		damage: s.damage,
 	}
 }
 

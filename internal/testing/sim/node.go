@@ -91,9 +91,6 @@ func (n *node) stopOnError(cause error) {
 	}
 	w := n.world
 	w.writeTrace("%s exits: %v", n.name, cause)
-	if errors.Is(cause, nodecore.ErrDiverged) {
-		w.reportViolation("replicas diverged: %s: %v", n.name, cause)
-	}
 	n.stopCause = cause
 	switch err := n.core.HandleStop(cause); {
 	case err == nil:

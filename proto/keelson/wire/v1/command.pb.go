@@ -377,8 +377,10 @@ type ReplicaResponse struct {
 	InDoubt bool `protobuf:"varint,19,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Set in ABSENT, with the other fields as in STATUS. A quarantined replica answers every command with ABSENT.
 	Quarantine *Quarantine `protobuf:"bytes,20,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
-	// STATUS and SEALED: the ranges that the replica has yet to fetch again, or whose repair is not durable yet.
+	// STATUS: the ranges that the replica has yet to fetch again.
 	DamagedRanges []*KeyRange `protobuf:"bytes,30,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
+	// The replica has a damaged range, or its repair is not durable yet.
+	Damaged       bool `protobuf:"varint,31,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +560,13 @@ func (x *ReplicaResponse) GetDamagedRanges() []*KeyRange {
 		return x.DamagedRanges
 	}
 	return nil
+}
+
+func (x *ReplicaResponse) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 type FollowerStatus struct {
@@ -955,7 +964,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\alineage\x18\r \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x12\n" +
 	"\x04name\x18\x0e \x01(\tR\x04name\x128\n" +
 	"\n" +
-	"key_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\tkeyRanges\"\xb2\x06\n" +
+	"key_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\tkeyRanges\"\xcc\x06\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -989,7 +998,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"quarantine\x18\x14 \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
 	"quarantine\x12@\n" +
-	"\x0edamaged_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\"\x91\x02\n" +
+	"\x0edamaged_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12\x18\n" +
+	"\adamaged\x18\x1f \x01(\bR\adamaged\"\x91\x02\n" +
 	"\x0eFollowerStatus\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.keelson.wire.v1.MemberR\x06member\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1f\n" +
