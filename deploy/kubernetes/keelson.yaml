@@ -11,6 +11,9 @@ data:
   KEELSON_TLS_CERT: /etc/keelson/server.crt
   KEELSON_TLS_KEY: /etc/keelson/server.key
   KEELSON_JSON: "true"
+  # A rolling update stops a pod even while one with a lower ordinal is down. The process then keeps running until its
+  # exit costs no quorum. terminationGracePeriodSeconds must exceed this time.
+  KEELSON_QUORUM_WAIT: 1h
 ---
 apiVersion: v1
 kind: Service
@@ -52,7 +55,7 @@ spec:
       automountServiceAccountToken: false
       # Service links would define KEELSON_ variables.
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 60
+      terminationGracePeriodSeconds: 3660
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532
@@ -149,7 +152,7 @@ spec:
       automountServiceAccountToken: false
       # Service links would define KEELSON_ variables.
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 60
+      terminationGracePeriodSeconds: 3660
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532

@@ -14,6 +14,8 @@ import (
 
 // Config configures one manager process.
 type Config struct {
+	// QuorumWait is the time for which a stopping member waits while the manager's quorum depends on it.
+	QuorumWait time.Duration
 	// DataDirectory holds the member's Raft log.
 	DataDirectory string
 	// ListenAddress accepts nodes and other members.

@@ -1,6 +1,7 @@
 package managerserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,8 +26,12 @@ func (s *server) serveHTTP(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *server) checkReady() error {
-	reason, err := queryMember(s, func(_ time.Duration, member *managercore.Member) error { return member.GetConsensus().CheckReady() })
+	reason, err := queryMember(s, func(_ time.Duration, member *managercore.Member) error { return checkMember(member) })
 	return errors.Join(err, reason)
+}
+
+func checkMember(member *managercore.Member) error {
+	return cmp.Or(member.GetConsensus().CheckReady(), member.GetConsensus().CheckVoter())
 }
 
 // queryMember runs query on the event loop.

@@ -123,7 +123,7 @@ func takeEvent(queue <-chan event) event {
 
 func (l *eventLoop) checkReadiness() {
 	reason := ""
-	if err := l.member.GetConsensus().CheckReady(); err != nil {
+	if err := checkMember(l.member); err != nil {
 		reason = err.Error()
 	} else if l.member.GetState() != nil && !l.cleanupStarted {
 		l.cleanupStarted = true

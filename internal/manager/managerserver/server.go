@@ -73,6 +73,11 @@ func (s *server) servePorts(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := transport.VerifyAddress(ctx, listener, s.config.AdvertiseAddress, s.config.Logger); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	transportConfig := transport.Config{
 		Hello: func() *wire.Hello {
 			return &wire.Hello{Role: wire.Role_ROLE_MANAGER, ClusterId: s.clusterID.Load(), Address: s.config.AdvertiseAddress,
@@ -94,9 +99,12 @@ func (s *server) servePorts(ctx context.Context) error {
 	group.Go(func() error {
 		defer stop()
 		defer close(s.stopped)
-		resigning, resign := context.WithCancel(ctx)
+		resigning, resign := context.WithCancel(running)
 		defer resign()
-		defer context.AfterFunc(running, resign)()
+		defer context.AfterFunc(ctx, func() {
+			s.awaitQuorum(resigning)
+			resign()
+		})()
 		return s.runMembers(resigning)
 	})
 	s.config.Logger.Info("manager member started", "address", s.config.AdvertiseAddress)
@@ -159,7 +167,7 @@ func (s *server) postEvent(queue chan<- event, posted event) {
 	}
 }
 
-// deleteRetiredLogs is called once the member has a leader, and therefore no further use for its earlier logs.
+// deleteRetiredLogs is called once the member votes under a leader, and therefore no further use for its earlier logs.
 func (s *server) deleteRetiredLogs() {
 	stores, err := s.directory.ListRetiredStores()
 	for _, store := range stores {

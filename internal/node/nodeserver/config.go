@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 )
@@ -44,6 +45,9 @@ type Config struct {
 	// LogRetentionBytes is the size of the WAL up to which entries are kept for replicas that are down. At most a
 	// quarter of the disk is used.
 	LogRetentionBytes int64
+
+	// QuorumWait is the time for which a stopping node waits while a quorum depends on it, even for voters that are down.
+	QuorumWait time.Duration
 
 	// Security is nil for plaintext.
 	Security *security.Config

@@ -143,7 +143,7 @@ func (n *node) recoverCore() error {
 	n.core = nodecore.New(nodecore.Config{
 		Identity: agent.Identity{
 			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
-			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses,
+			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses, AwaitsDownVoters: n.config.QuorumWait > 0,
 		},
 		ShardCount: n.getShardCount(), Driver: coreDriver{n}, Directory: directory, Logger: n.logger,
 		Limits: nodecore.ComputeLimits(n.id, uint64(n.config.MemoryBytes), directory.retentionBytes, n.config.CopyBytesPerSecond),
@@ -177,6 +177,11 @@ func (n *node) servePorts(ctx context.Context) error {
 	}
 	n.config.Address = cmp.Or(n.config.Address, listener.Addr().String())
 	n.config.HTTPAddress = cmp.Or(n.config.HTTPAddress, httpListener.Addr().String())
+	if err := transport.VerifyAddress(ctx, listener, n.config.Address, n.logger); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	n.createFrontEnds()
 	if err := n.recoverCore(); err != nil {
 		return err
@@ -226,7 +231,7 @@ func (n *node) handOverPrimaries(ctx context.Context) {
 		return
 	}
 	n.logger.Info("handing primaries over")
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(handoverTimeout, n.config.QuorumWait))
 	defer cancel()
 	if err := n.control.HandOverPrimaries(ctx); err != nil {
 		n.logger.Warn("exiting without a complete handover", "error", err)

@@ -46,6 +46,7 @@ func (f *processFlags) startLogging(command *cobra.Command, json bool) (*slog.Lo
 
 // serverFlags are the flags that nodes and manager members share.
 type serverFlags struct {
+	quorumWait time.Duration
 	processFlags
 	dataDirectory                                      string
 	listenAddress, httpListenAddress, advertiseAddress string
@@ -63,6 +64,7 @@ func (f *serverFlags) registerFlags(command *cobra.Command, port int, nameUsage 
 	flags.StringVar(&f.advertiseAddress, "advertise", "", "address that other processes dial (default: --listen)")
 	flags.StringSliceVar(&f.managerAddresses, "managers", nil, "advertised addresses of all manager members (required)")
 	flags.StringVar(&f.tokensFile, "tokens-file", "", `bearer tokens to accept, as written by "keelson cert token"`)
+	flags.DurationVar(&f.quorumWait, "quorum-wait", 0, "on SIGTERM, keep running for up to this time while a quorum depends on this process because others are down")
 	flags.BoolVar(&f.insecure, "insecure", false, "allow listening beyond loopback without TLS")
 	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
 	cobra.CheckErr(command.MarkFlagRequired("managers"))
@@ -78,6 +80,9 @@ func (f *serverFlags) prepareServer(command *cobra.Command, connection *connecti
 		if err := normalizeAddresses(flagName, []string{address}); err != nil {
 			return nil, nil, err
 		}
+	}
+	if f.quorumWait < 0 {
+		return nil, nil, newUsageError("--quorum-wait is %v; it must not be negative", f.quorumWait)
 	}
 	logger, err := f.startLogging(command, connection.json)
 	if err != nil {
@@ -137,6 +142,7 @@ func newNodeServerCommand(connection *connectionFlags) *cobra.Command {
 		config.Name, config.DataDirectory, config.ManagerAddresses = flags.name, flags.dataDirectory, flags.managerAddresses
 		config.ListenAddress, config.HTTPListenAddress = flags.listenAddress, flags.httpListenAddress
 		config.Address, config.HTTPAddress = flags.advertiseAddress, cmp.Or(config.HTTPAddress, flags.getHTTPAdvertiseAddress())
+		config.QuorumWait = flags.quorumWait
 		return nodeserver.Run(command.Context(), config)
 	}
 	return command
@@ -168,6 +174,7 @@ func newManagerServerCommand(connection *connectionFlags) *cobra.Command {
 		}
 		config.DataDirectory, config.Peers = flags.dataDirectory, flags.managerAddresses
 		config.ListenAddress, config.AdvertiseAddress, config.HTTPAddress = flags.listenAddress, flags.advertiseAddress, flags.httpListenAddress
+		config.QuorumWait = flags.quorumWait
 		return managerserver.Run(command.Context(), config)
 	}
 	return command

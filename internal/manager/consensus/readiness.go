@@ -1,0 +1,37 @@
+package consensus
+
+import (
+	"errors"
+	"time"
+)
+
+// CheckVoter returns an error while the member belongs to a group in which it does not vote yet. Another member must
+// not stop meanwhile.
+func (m *Member) CheckVoter() error {
+	slot := findSlot(m.membership, m.config.Address)
+	if m.group != nil && (slot.GetMemberId() != m.id || !slot.GetVoter()) {
+		return errors.New("the member is a learner until it has caught up")
+	}
+	return nil
+}
+
+// PollOtherVoters asks the other members for their status, and reports whether their recent answers show that the
+// group would keep its quorum without this member. A group without a leader, or with too few voters, has none to keep.
+func (m *Member) PollOtherVoters(now time.Duration) (mayStop bool) {
+	m.now = now
+	voterCount, otherCount := 0, 0
+	for _, slot := range m.membership.Slots {
+		if slot.Voter {
+			voterCount++
+		}
+		if slot.Address == m.config.Address {
+			continue
+		}
+		m.requestStatus(slot.Address)
+		other := m.ensurePeer(slot.Address)
+		if slot.Voter && other.memberID == slot.MemberId && now < other.statusUntil && other.status.HasLeader {
+			otherCount++
+		}
+	}
+	return !m.hasLeader() || len(m.membership.Slots) < 3 || 2*otherCount > voterCount
+}

@@ -1,0 +1,106 @@
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	addressCheckTimeout     = 2 * time.Second
+	addressCheckInterval    = 100 * time.Millisecond
+	addressCheckLogInterval = 10 * time.Second
+)
+
+// ErrAddressTaken means that another process answers at the address that this one advertises.
+var ErrAddressTaken = errors.New("another process answers at the advertised address")
+
+// VerifyAddress waits until a connection to address arrives at listener, which nothing else may accept from meanwhile.
+// It closes all other connections. A process that advertised an address that is not its own, such as a copy of another
+// server, would take that server's place on every connection that it dials.
+func VerifyAddress(ctx context.Context, listener net.Listener, address string, logger *slog.Logger) error {
+	token := "keelson address check " + rand.Text() + "\n"
+	waiting, confirm := context.WithCancel(ctx)
+	defer confirm()
+	var acceptor sync.WaitGroup
+	acceptor.Go(func() { acceptToken(waiting, listener, token, confirm) })
+	err := repeatToken(waiting, address, token, logger)
+	confirm()
+	// The deadline interrupts Accept, and leaves the later connections in the backlog.
+	tcpListener := listener.(*net.TCPListener)
+	err = errors.Join(err, tcpListener.SetDeadline(time.Now()))
+	acceptor.Wait()
+	return errors.Join(err, tcpListener.SetDeadline(time.Time{}), ctx.Err())
+}
+
+// acceptToken calls confirm when a connection begins with token. It answers no connection.
+func acceptToken(ctx context.Context, listener net.Listener, token string, confirm func()) {
+	for ctx.Err() == nil {
+		connection, err := listener.Accept()
+		if err != nil {
+			select {
+			case <-ctx.Done():
+			case <-time.After(acceptRetryDelay):
+			}
+			continue
+		}
+		go func() {
+			defer connection.Close()
+			received := make([]byte, len(token))
+			// Any failure leaves received different from token.
+			_ = connection.SetDeadline(time.Now().Add(addressCheckTimeout))
+			_, _ = io.ReadFull(connection, received)
+			if string(received) == token {
+				confirm()
+			}
+		}()
+	}
+}
+
+// repeatToken sends token to address until ctx is done or another process answers.
+func repeatToken(ctx context.Context, address, token string, logger *slog.Logger) error {
+	logTime := time.Now().Add(addressCheckTimeout)
+	for {
+		err := sendToken(ctx, address, token)
+		if errors.Is(err, ErrAddressTaken) {
+			return fmt.Errorf("%w %s; stop that process or correct --advertise", err, address)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(addressCheckInterval):
+		}
+		if time.Now().After(logTime) {
+			logTime = time.Now().Add(addressCheckLogInterval)
+			logger.Warn("the server waits until its advertised address reaches it", "address", address, "error", err)
+		}
+	}
+}
+
+func sendToken(ctx context.Context, address, token string) error {
+	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+	defer cancel()
+	var dialer net.Dialer
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if connection.LocalAddr().String() == connection.RemoteAddr().String() {
+		return errors.New("nothing listens there, and the kernel connected the socket to itself")
+	}
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	if _, err := io.WriteString(connection, token); err != nil {
+		return err
+	}
+	if _, err := connection.Read(make([]byte, 1)); err != nil {
+		return err
+	}
+	return ErrAddressTaken
+}
