@@ -42,6 +42,9 @@ type copyRecord struct {
 	replica     id.Replica
 	copyEpoch   uint64
 	isTombstone bool
+	// creationEnd is the end of the replica's first record. isRolledBack means that the WAL ends before it.
+	creationEnd  id.Position
+	isRolledBack bool
 	// intactTimes holds, for each replica that the store has had, the latest time at which it was seen intact.
 	intactTimes map[id.Replica]time.Duration
 }
@@ -71,6 +74,9 @@ func setUpDeletionChecks(w *world) {
 	w.hooks.onResponse.subscribe(func(event responseEvent) { o.samplePartition(id.Partition(event.response.Partition)) })
 	w.hooks.onNodeStart.subscribe(func(n *node) {
 		for _, record := range w.oracle.partitions {
+			if held := o.copies[copyKey{n.storeID, record.id}]; held != nil {
+				held.isRolledBack = n.device.log.GetEnd() < held.creationEnd
+			}
 			o.sampleReplica(replicaQuery{n, record.id})
 		}
 	})
@@ -107,11 +113,15 @@ func (o *deletionOracle) observeRecord(event recordEvent) {
 	case held == nil:
 		held = &copyRecord{intactTimes: map[id.Replica]time.Duration{}}
 		o.copies[key] = held
-	case held.isTombstone:
+	case held.isTombstone || held.isRolledBack:
 	case state.Tombstone:
 		o.checkDeletion(deletion{event.node, key.store, key.partition}, "deletes")
 	case held.replica != id.Replica(state.ReplicaId):
 		o.checkDeletion(deletion{event.node, key.store, key.partition}, "overwrites")
+	}
+	if held.isRolledBack || held.replica != id.Replica(state.ReplicaId) {
+		held.creationEnd = event.end
+		held.isRolledBack = false
 	}
 	held.replica = id.Replica(state.ReplicaId)
 	held.copyEpoch = state.CopyEpoch
@@ -141,7 +151,7 @@ func (o *deletionOracle) sampleReplica(query replicaQuery) {
 func (w *world) checkStoreDeletion(n *node, store id.Store) {
 	o := getState[deletionOracle](w)
 	for _, record := range w.oracle.partitions {
-		if held := o.copies[copyKey{store, record.id}]; held != nil && !held.isTombstone {
+		if held := o.copies[copyKey{store, record.id}]; held != nil && !held.isTombstone && !held.isRolledBack {
 			o.checkDeletion(deletion{n, store, record.id}, "deletes the quarantined store with")
 		}
 	}
