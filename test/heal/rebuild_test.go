@@ -19,11 +19,11 @@ func eraseManagers(cluster *harness.Cluster) {
 }
 
 // rebuildManager starts the erased members, and waits until the new generation serves expectedCount partitions.
-func rebuildManager(t *testing.T, cluster *harness.Cluster, expectedCount uint32) {
+func rebuildManager(t *testing.T, cluster *harness.Cluster, expectedCount uint32, flags ...string) {
 	cluster.StartProcesses(cluster.ListManagers()...)
 	cluster.WaitForStatus(harness.RecoveryTimeout, "the status asks for a rebuild", (*keelsonv1.GetStatusResponse).GetRebuildRequired)
 	start := time.Now()
-	if output, err := cluster.RunCommand(t.Context(), "manager", "rebuild", "--yes"); err != nil {
+	if output, err := cluster.RunCommand(t.Context(), append([]string{"manager", "rebuild", "--yes"}, flags...)...); err != nil {
 		t.Fatalf("%v; output: %s", err, output)
 	}
 	cluster.WaitForStatus(harness.RecoveryTimeout, "every partition is recovered", func(s *keelsonv1.GetStatusResponse) bool {
@@ -82,7 +82,7 @@ func TestManagerRebuildRecoversEveryTable(t *testing.T) {
 	cluster.Kill(drained)
 	before := listVoters(cluster, tables[1])
 	eraseManagers(cluster)
-	rebuildManager(t, cluster, uint32(partitionCount+4))
+	rebuildManager(t, cluster, uint32(partitionCount+4), "--missing", drained.Name)
 	if after := listVoters(cluster, tables[1]); !reflect.DeepEqual(after, before) {
 		t.Fatalf("the voters changed from %v to %v", before, after)
 	}

@@ -27,6 +27,9 @@ const (
 // ErrRebuildRequired means that the manager cannot recover by itself.
 var ErrRebuildRequired = errors.New("the manager's state is lost; run 'keelson manager rebuild'")
 
+// ErrHasLeader is a reason for the refusal of a rebuild.
+var ErrHasLeader = errors.New("the manager has a leader, so its state is not lost")
+
 // creation is the state from which a group is created. Only the peer with the lowest address creates one, and only while
 // every configured peer is reachable and has no group: any of them could otherwise be part of a live quorum.
 type creation struct {
@@ -105,7 +108,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 		return nil
 	}
 	if m.hasLeader() && m.group != nil {
-		return errors.New("the manager has a leader, so its state is not lost")
+		return ErrHasLeader
 	}
 	if m.hasLeader() || m.now < m.startTime+rebuildDelay {
 		return ErrInProgress

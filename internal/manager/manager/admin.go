@@ -90,6 +90,8 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 		l.handleListQuarantine(call)
 	case "DeleteQuarantine":
 		invokeHandler(call, body, l.handleDeleteQuarantine)
+	case "ContinueRebuild":
+		invokeHandler(call, body, l.handleContinueRebuild)
 	case "ForceRecover":
 		invokeHandler(call, body, l.handleForceRecover)
 	default:

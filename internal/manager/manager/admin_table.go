@@ -35,6 +35,10 @@ func ValidateTableShape(partitionCount, replicaCount int) error {
 }
 
 func (l *Leader) handleCreateTable(call *adminCall, request *keelsonv1.CreateTableRequest) {
+	if tableID := id.Table(l.adminCalls.findRecord(call.session).GetTableId()); tableID != 0 {
+		l.awaitListedTable(call, tableID)
+		return
+	}
 	partitionCount, replicaCount := int(request.PartitionCount), cmp.Or(int(request.ReplicaCount), defaultReplicaCount)
 	totalPartitionCount, totalReplicaCount := partitionCount, partitionCount*replicaCount
 	for _, t := range l.tables {
@@ -64,7 +68,21 @@ func (l *Leader) handleCreateTable(call *adminCall, request *keelsonv1.CreateTab
 		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "each node would have %d replicas; the limit is %d", totalReplicaCount/nodeCount, maxNodeReplicaCount)
 	default:
 		t := l.createTable(request.Name, uint32(partitionCount), uint32(replicaCount))
-		call.respondWithResult(&keelsonv1.CreateTableResponse{Table: t.describeTable()})
+		l.recordCall(call, &wire.AdminCallRecord{TableId: t.info.Id})
+		l.awaitListedTable(call, id.Table(t.info.Id))
+	}
+}
+
+// awaitListedTable answers a CreateTable call once no manager rebuild can miss the table.
+func (l *Leader) awaitListedTable(call *adminCall, tableID id.Table) {
+	call.poll = func() {
+		if t := l.tablesByID[tableID]; t == nil {
+			call.respondWithError(wire.Code_CODE_NOT_FOUND, "the new table %010x has been dropped", uint64(tableID))
+		} else if l.isTableListed(t) {
+			call.respondWithResult(&keelsonv1.CreateTableResponse{Table: t.describeTable()})
+		} else if warnings := l.listStoreListWarnings(); len(warnings) > 0 {
+			call.respondWithError(wire.Code_CODE_INTERRUPTED, "the creation of table %q has begun and waits. %s", t.info.Name, warnings[0])
+		}
 	}
 }
 

@@ -192,6 +192,7 @@ func TestLostQuorumIsExplainedAndRecoveredOnlyOnRequest(t *testing.T) {
 	voters[0].replicas[partition].isCopying = true
 	c.rebuildManager(1)
 	c.addNodes(2, 7)
+	c.continueWithout(c.nodes...)
 	c.runFor(time.Minute)
 	requireText(t, c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, nil).Message, "allow_empty")
 	clear(c.acknowledged)

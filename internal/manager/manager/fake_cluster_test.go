@@ -65,7 +65,7 @@ func (c *fakeCluster) addNodes(count, rackCount int) {
 		name := fmt.Sprintf("node-%d", len(c.nodes))
 		n := &fakeNode{cluster: c, replicas: map[id.Partition]*fakeReplica{}, heartbeat: &wire.Heartbeat{
 			NodeId: uint64(id.HashNodeName(name)), Name: name, Rack: fmt.Sprintf("rack-%d", len(c.nodes)%rackCount),
-			StoreId: c.random.Uint64(), Incarnation: c.random.Uint64(),
+			StoreId: c.random.Uint64(), Incarnation: c.random.Uint64(), StoreListVersion: &wire.StoreListVersion{},
 		}}
 		c.nodes, c.nodesByID[n.getID()] = append(c.nodes, n), n
 		c.sendHeartbeat(n)
@@ -82,9 +82,10 @@ func (c *fakeCluster) SendCommands(node id.Node, replicaCommands *wire.ReplicaCo
 			return
 		}
 		n.heartbeat.Generation = replicaCommands.Generation
+		n.saveStoreList(replicaCommands.StoreList)
 		if replicaCommands.InventoryId != 0 {
 			c.leader.HandleResponses(c.now, &wire.ReplicaResponses{
-				NodeId: uint64(node), StoreId: replicaCommands.StoreId, InventoryId: replicaCommands.InventoryId,
+				NodeId: uint64(node), StoreId: replicaCommands.StoreId, InventoryId: replicaCommands.InventoryId, MembershipReport: n.makeMembershipReport(replicaCommands),
 				ReplicaResponses: n.listInventory(), QuarantinedStores: n.quarantinedStores,
 			})
 		}

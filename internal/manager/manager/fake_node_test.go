@@ -10,7 +10,8 @@ import (
 
 // fakeNode executes commands as command.proto specifies. Replication between fake nodes is immediate.
 type fakeNode struct {
-	cluster *fakeCluster
+	storeList *wire.StoreList
+	cluster   *fakeCluster
 	// heartbeat is the node's identity and state.
 	heartbeat *wire.Heartbeat
 	response  *wire.HeartbeatResponse

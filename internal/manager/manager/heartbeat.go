@@ -33,6 +33,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 	n := l.getNode(id.Node(heartbeat.NodeId))
 	l.trackRestart(n, heartbeat)
 	l.updateNode(n, heartbeat)
+	l.recordStoreListVersion(n, heartbeat.StoreListVersion)
 	l.answerRestart(n, heartbeat, response)
 	l.updateQuarantinedStores(n, heartbeat)
 	l.describeProgress(n, heartbeat, response)

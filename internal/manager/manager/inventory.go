@@ -45,7 +45,10 @@ func (l *Leader) requestInventories() {
 			n.inventory.requestID = l.random.Uint64() | 1
 		}
 		n.inventory.nextTime = l.now + inventoryTimeout
-		l.output.SendCommands(n.ID, &wire.ReplicaCommands{Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, InventoryId: n.inventory.requestID})
+		l.output.SendCommands(n.ID, &wire.ReplicaCommands{
+			Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, InventoryId: n.inventory.requestID,
+			MembershipRequested: l.isRebuildWaiting(),
+		})
 		if budget--; budget == 0 {
 			return
 		}
@@ -57,6 +60,7 @@ func (l *Leader) handleInventory(n *node, replicaResponses *wire.ReplicaResponse
 		return
 	}
 	if l.state.identity.Rebuilt {
+		l.recordRebuildAnswer(n, replicaResponses)
 		l.discoverTables(replicaResponses.ReplicaResponses)
 	}
 	l.recordQuarantinedReplicas(n, replicaResponses.ReplicaResponses)

@@ -80,6 +80,9 @@ type Leader struct {
 	// leavingCount is the highest leavingRank of any node.
 	leavingCount int
 
+	storeList   storeListState
+	rebuildWait rebuildWait
+
 	rateController changeRateController
 	repairs        repairQueue
 	balancer       balancer
@@ -102,6 +105,7 @@ func NewLeader(now time.Duration, state *State, options Options, output Output, 
 // loadState copies the nodes and tables of State.
 func (l *Leader) loadState() {
 	l.loadTime = l.now
+	l.loadStoreList()
 	l.adminCalls = l.state.adminCalls.cloneLog()
 	l.isBootstrapped, l.droppedTables = l.state.isBootstrapped, maps.Clone(l.state.droppedTables)
 	for _, nodeID := range slices.Sorted(maps.Keys(l.state.nodes)) {
@@ -179,9 +183,11 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 		l.rateController.refillCredit(now, len(l.nodes))
 		l.reconcileDirty()
 		l.scheduleRepairs()
-		if now >= l.nextTick {
+		isTick := now >= l.nextTick
+		if isTick {
 			l.handleTick()
 		}
+		l.advanceStoreList(isTick)
 		for _, t := range l.tables {
 			l.placePartitions(t)
 		}

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -65,6 +66,7 @@ type node struct {
 	stallTime         time.Duration
 	hasStalledPrimary bool
 	inventory         inventory
+	storeList         nodeStoreList
 	quarantine        quarantineList
 	// contactStart is the time of the first heartbeat after the last restart or gap.
 	contactStart time.Duration
@@ -85,6 +87,9 @@ type condition struct {
 	isFull    bool
 	isRemoved bool
 }
+
+// acceptsReplicas reports whether the node gets new replicas once its store is listed.
+func (c *condition) acceptsReplicas() bool { return c.isReachable && !c.isLeaving && !c.isFull }
 
 // flapBackoff is a penalty that doubles when its cause recurs.
 type flapBackoff struct {
@@ -131,10 +136,10 @@ func (n *node) isUnreliable(now time.Duration) bool {
 }
 
 func (n *node) getName() string {
-	if n.record.Name == "" {
-		return fmt.Sprintf("unregistered-%016x", uint64(n.ID))
+	if name := cmp.Or(n.record.Name, n.storeList.nodeName); name != "" {
+		return name
 	}
-	return n.record.Name
+	return fmt.Sprintf("unregistered-%016x", uint64(n.ID))
 }
 
 func (n *node) describeState() string {
@@ -214,7 +219,7 @@ func (l *Leader) refreshNode(n *node) {
 		n.leavingRank = l.leavingCount
 	}
 	next.isExpired = !next.isReachable && l.now-n.unreachableSince >= l.options.ReplaceDelay
-	n.Eligible = next.isReachable && !next.isLeaving && !n.isFull
+	n.Eligible = next.acceptsReplicas() && l.isStoreListed(next.store)
 	if next == previous {
 		return
 	}

@@ -117,7 +117,7 @@ func (l *Leader) reconcilePartition(p *partitionState) {
 		l.sendAbandonCommands(p)
 	}
 	switch {
-	case !isApplied || l.isOutdated:
+	case !isApplied || l.isBlockedByStoreList(p) || l.isOutdated:
 	case p.pendingNumber != 0:
 		l.advanceAttempt(p)
 	case len(p.voters) == 0:
@@ -189,6 +189,7 @@ func (l *Leader) writeRecord(p *partitionState, next record) {
 
 // replaceRecord changes the record of p and everything that is derived from it.
 func (l *Leader) replaceRecord(p *partitionState, next record) {
+	l.trackRecovery(p, &next)
 	p.redundancy = redundancy{}
 	if slices.Equal(p.voters, next.voters) && slices.Equal(p.pendingVoters, next.pendingVoters) &&
 		p.learner == next.learner && p.replaced == next.replaced {

@@ -11,21 +11,19 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A manager rebuild publishes its routing table, and accepts changes to tables, after it has recovered every partition
-// that it knows of, but no earlier than minRebuildStart and no later than maxRebuildStart.
-const (
-	minRebuildStart = 2 * time.Second
-	maxRebuildStart = 10 * time.Second
-)
+// maxRebuildStart bounds the time after the wait for nodes in which a manager rebuild publishes no routing table and accepts
+// no change to tables, because a partition is not recovered yet.
+const maxRebuildStart = 10 * time.Second
 
 func (l *Leader) isRebuildStarting() bool { return l.state.identity.Rebuilt && !l.isBootstrapped }
 
-func (l *Leader) hasHeardFromNodes() bool {
-	elapsed := l.now - l.loadTime
-	isComplete := l.countRebuilding() == 0 &&
-		!slices.ContainsFunc(l.nodes, func(n *node) bool { return n.condition.isReachable && !n.inventory.isReceived })
-	hasInventory := slices.ContainsFunc(l.nodes, func(n *node) bool { return n.inventory.isReceived })
-	return hasInventory && (elapsed >= maxRebuildStart || elapsed >= minRebuildStart && isComplete)
+// isRecoveryComplete reports whether a rebuild has recovered what it can without an operator.
+func (l *Leader) isRecoveryComplete() bool {
+	if l.isRebuildWaiting() {
+		return false
+	}
+	hasAllInventories := !slices.ContainsFunc(l.nodes, func(n *node) bool { return n.condition.isReachable && !n.inventory.isReceived })
+	return l.countRebuilding() == 0 && hasAllInventories || l.now >= max(l.loadTime, l.rebuildWait.endTime)+maxRebuildStart
 }
 
 // countRebuilding returns the number of partitions whose configuration is unknown.
@@ -47,15 +45,18 @@ func (l *Leader) discoverTables(replicaResponses []*wire.ReplicaResponse) {
 		}
 	}
 	for _, response := range replicaResponses {
-		info := response.Configuration.GetTable()
-		if info.GetPartitionCount() == 0 || l.droppedTables[id.Table(info.Id)] {
-			continue
-		}
-		if t := l.tablesByID[id.Table(info.Id)]; t == nil {
-			l.addDiscoveredTable(info)
-		} else {
-			l.adoptReplicaCount(t, info)
-		}
+		l.discoverTable(response.Configuration.GetTable())
+	}
+}
+
+func (l *Leader) discoverTable(info *wire.Table) {
+	if info.GetPartitionCount() == 0 || l.droppedTables[id.Table(info.Id)] {
+		return
+	}
+	if t := l.tablesByID[id.Table(info.Id)]; t == nil {
+		l.addDiscoveredTable(info)
+	} else {
+		l.adoptReplicaCount(t, info)
 	}
 }
 
@@ -105,11 +106,38 @@ func meetsRequirement(configuration *wire.Configuration, matches func(member) bo
 	return hasMajority(current, matches) && (joint == nil || hasMajority(joint, matches))
 }
 
-// canRebuild reports whether the configuration of p is unknown and one that a replica has reported has a reachable
-// quorum.
+// findLatestHistory returns the recovery count of the highest configuration of p that the store list or any report
+// shows. A forced recovery needs no quorum of the configuration that it abandons, so that quorum can answer a rebuild
+// without knowing of it. Tombstones count here: they hold the configuration that removed them.
+func (l *Leader) findLatestHistory(p *partitionState) *wire.ForcedRecovery {
+	listed := l.storeList.recoveries[p.id]
+	latest := &wire.ForcedRecovery{Partition: uint64(p.id), RecoveryCount: listed.GetRecoveryCount(), Number: listed.GetNumber()}
+	reports := p.task.inventoryResponses
+	if a := p.task.attempt; a != nil {
+		reports = slices.Concat(reports, a.slots)
+	}
+	for _, s := range reports {
+		if configuration := s.response.GetConfiguration(); configuration.GetNumber() > latest.Number {
+			latest.RecoveryCount = configuration.RecoveryCount
+			latest.Number = configuration.Number
+		}
+	}
+	return latest
+}
+
+// isInHistory reports whether response describes a live replica whose configuration no forced recovery has abandoned.
+func isInHistory(response *wire.ReplicaResponse, history *wire.ForcedRecovery) bool {
+	return !response.Tombstone && response.Quarantine == nil && response.Configuration.GetRecoveryCount() == history.RecoveryCount
+}
+
+// canRebuild reports whether the configuration of p is unknown and one of its latest history has a reachable quorum.
 func (l *Leader) canRebuild(p *partitionState) bool {
-	return len(p.voters) == 0 && p.task != nil && slices.ContainsFunc(p.task.inventoryResponses, func(s slot) bool {
-		return !s.response.Tombstone && meetsRequirement(s.response.Configuration, l.isReachable)
+	if len(p.voters) > 0 || p.task == nil {
+		return false
+	}
+	history := l.findLatestHistory(p)
+	return slices.ContainsFunc(p.task.inventoryResponses, func(s slot) bool {
+		return isInHistory(s.response, history) && meetsRequirement(s.response.Configuration, l.isReachable)
 	})
 }
 
@@ -123,9 +151,10 @@ func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 		l.sealReplicas(p, a, joint, nil)
 	}
 	var best *slot
+	history := l.findLatestHistory(p)
 	for index := range a.slots {
 		s := &a.slots[index]
-		if s.isSealed() && (best == nil || compareLogs(s.response, best.response) > 0) && meetsRequirement(s.response.Configuration, a.matchCovered(s)) {
+		if s.isSealed() && isInHistory(s.response, history) && (best == nil || compareLogs(s.response, best.response) > 0) && meetsRequirement(s.response.Configuration, a.matchCovered(s)) {
 			best = s
 		}
 	}

@@ -49,6 +49,7 @@ func TestRebuildNeedsQuorumOfNewAfterConfigChange(t *testing.T) {
 	finalizeOnMajority(c, kept, removed)
 	c.killNodes(primary, added)
 	c.rebuildManager(1)
+	c.continueWithout(primary, added)
 	c.runFor(time.Minute)
 	testutil.RequireValue(t, "the rebuilding count with only a quorum of Old", c.getStatus().PartitionsRebuilding, 1)
 	c.startNodes(added)
@@ -88,6 +89,7 @@ func TestRebuildCountsNoTombstone(t *testing.T) {
 	c.killNodes(current...)
 	c.rebuildManager(1)
 	c.startNodes(stale)
+	c.continueWithout(current...)
 	c.runFor(time.Minute)
 	testutil.RequireValue(t, "the rebuilding count", c.getStatus().PartitionsRebuilding, 1)
 	testutil.RequireValue(t, "the replica count of the stale node", stale.countReplicas(), 1)
@@ -115,6 +117,7 @@ func TestTwoRebuildsThatHearFromDifferentNodesShareNoNumber(t *testing.T) {
 		setMuted(true, c.listOthers(voters[:2]...)...)
 		voters[2].isCutOff = true
 		c.rebuildManager(nonces[0])
+		c.continueWithout(c.listOthers(voters[:2]...)...)
 		first := c.leader.getGeneration()
 		c.runUntilAvailable()
 		c.requireWrite(0)
@@ -123,6 +126,7 @@ func TestTwoRebuildsThatHearFromDifferentNodesShareNoNumber(t *testing.T) {
 		setMuted(true, voters[:2]...)
 		c.rebuildManager(nonces[1])
 		testutil.RequireValue(t, "the second epoch", c.leader.getGeneration()>>id.NonceBits, first>>id.NonceBits)
+		c.continueWithout(voters[:2]...)
 		c.runFor(5 * time.Second)
 		setMuted(false, c.nodes...)
 		voters[2].isCutOff = false

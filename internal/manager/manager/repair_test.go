@@ -122,8 +122,10 @@ func TestSetReplicasGrowsAndShrinks(t *testing.T) {
 func TestPartlyPlacedTableIsCompletedByNextLeader(t *testing.T) {
 	const partitionCount = placementBatchSize + 100
 	c := startCluster(t, 5, 5, 1, Options{})
-	c.leader.createTable("large", partitionCount, 3)
-	c.leader.Flush(c.now)
+	large := c.leader.createTable("large", partitionCount, 3)
+	for c.leader.Flush(c.now); !c.leader.isTableListed(large); c.leader.Flush(c.now) {
+		c.runStep()
+	}
 	testutil.RequireValue(t, "the unplaced count", c.leader.findTable("large").voterlessCount, 100)
 	testutil.RequireValue(t, "the error of the first command", c.state.Apply(c.proposals[0]), nil)
 	c.replaceLeader()

@@ -34,6 +34,8 @@ type State struct {
 	droppedTables        map[id.Table]bool
 
 	adminCalls adminCallLog
+	// storeList is replaced and never modified.
+	storeList *wire.StoreListRecord
 
 	routing     *routing.Table
 	nodeVersion uint64
@@ -82,6 +84,9 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 	}
 	for _, call := range command.AdminCalls {
 		s.adminCalls.addRecord(call)
+	}
+	if command.StoreList != nil {
+		s.storeList = command.StoreList
 	}
 	s.applyNodes(command, update)
 	s.applyTables(command, update)
@@ -165,7 +170,7 @@ func (s *State) Capture() Snapshot {
 	command := &wire.ManagerCommand{
 		LeaderId: s.leaderID, Sequence: s.sequence, Bootstrapped: s.isBootstrapped, RoutingVersion: s.routing.GetVersion(),
 		ReconfigurationCount: s.reconfigurationCount, CopyCount: s.copyCount, NodeFailureCount: s.nodeFailureCount,
-		ClusterVersion: s.clusterVersion.EncodeField(), AdminCalls: s.adminCalls.listRecords(),
+		ClusterVersion: s.clusterVersion.EncodeField(), AdminCalls: s.adminCalls.listRecords(), StoreList: s.storeList,
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.nodes)) {
 		command.Nodes = append(command.Nodes, proto.CloneOf(s.nodes[node]))

@@ -50,7 +50,8 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 		status.PartitionsUnderReplicated += uint32(t.underReplicatedCount)
 	}
 	l.summarizeOperations(status)
-	status.Warnings = l.listWarnings(status)
+	status.Warnings = append(l.listWarnings(status), l.listStoreListWarnings()...)
+	l.describeRebuildWait(status)
 	l.summarizeQuarantine(status)
 	return status
 }

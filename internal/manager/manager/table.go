@@ -72,10 +72,11 @@ func (l *Leader) findPartition(partition id.Partition) *partitionState {
 	return nil
 }
 
+// countEligibleNodes includes the nodes whose stores are about to be listed.
 func (l *Leader) countEligibleNodes() int {
 	count := 0
 	for _, n := range l.nodes {
-		if n.Eligible {
+		if n.condition.acceptsReplicas() {
 			count++
 		}
 	}
@@ -89,7 +90,7 @@ func (l *Leader) bootstrapCluster() {
 	case l.isBootstrapped:
 		return
 	case l.state.identity.Rebuilt:
-		if !l.hasHeardFromNodes() {
+		if !l.isRecoveryComplete() {
 			return
 		}
 	case o.BootstrapPartitionCount == 0 || l.countEligibleNodes() < max(o.BootstrapNodeCount, o.BootstrapReplicaCount):
@@ -123,7 +124,7 @@ func (l *Leader) makeRevision() uint64 {
 // few creations in flight, so that a failover never queues behind a large table. A new Leader continues the work.
 func (l *Leader) placePartitions(t *table) {
 	count := min(t.voterlessCount, placementBatchSize)
-	if t.isDiscovered || count == 0 || len(l.window.waiting) > 0 || l.countFreeSlots() < count {
+	if t.isDiscovered || count == 0 || !l.isTableListed(t) || len(l.window.waiting) > 0 || l.countFreeSlots() < count {
 		return
 	}
 	placements := placement.PlaceTable(l.loads, id.Table(t.info.Id), count, int(t.info.ReplicaCount), l.random)

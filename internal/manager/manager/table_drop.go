@@ -73,7 +73,9 @@ func (l *Leader) handleDropTable(call *adminCall, request *keelsonv1.DropTableRe
 	call.poll = func() {
 		drop := l.findDropByID(tableID)
 		if drop == nil {
-			call.respondWithResult(&keelsonv1.DropTableResponse{})
+			if l.isDropListed(tableID) {
+				call.respondWithResult(&keelsonv1.DropTableResponse{})
+			}
 			return
 		}
 		drop.isForced = drop.isForced || request.Force

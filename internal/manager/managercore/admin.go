@@ -116,7 +116,10 @@ func (m *Member) initCluster(callerClusterID uint64) (adminResult, error) {
 }
 
 func (m *Member) rebuildManager(clusterID uint64) (adminResult, error) {
-	if err := m.consensus.Rebuild(clusterID); err != nil {
+	err := m.consensus.Rebuild(clusterID)
+	// The operator repeats the command to name missing nodes.
+	isRepeated := errors.Is(err, consensus.ErrHasLeader) && m.state.IsRebuildWaiting()
+	if err != nil && !isRepeated {
 		return nil, err
 	}
 	return &keelsonv1.RebuildManagerResponse{

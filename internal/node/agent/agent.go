@@ -35,7 +35,9 @@ type Identity struct {
 	Store          id.Store
 	// RecoveredPosition is the end of the WAL when this process opened it.
 	RecoveredPosition id.Position
-	RetiredStores     []id.Store
+	// StoreList is the value of the last SaveStoreList, or nil.
+	StoreList     *wire.StoreList
+	RetiredStores []id.Store
 	// Incarnations is the argument of the last SaveIncarnations on this store.
 	Incarnations []uint64
 }
@@ -70,6 +72,8 @@ type Host interface {
 	SaveClusterVersion(version id.ClusterVersion)
 	// SaveIncarnations durably records the latest processes that were activated on the store.
 	SaveIncarnations(incarnations []uint64)
+	// SaveStoreList durably records list, and then calls Agent.HandleStoreListSaved. It may fail silently.
+	SaveStoreList(list *wire.StoreList)
 	// Activate starts the data plane, and then calls Agent.HandleActivated.
 	Activate(admission *wire.ReplicaAdmission, incarnation uint64)
 	// StopReplicas ends all work of the data plane for good, and then calls Agent.HandleReplicasStopped.
@@ -97,6 +101,7 @@ type Agent struct {
 	admin     adminState
 	lookups   tableLookups
 	stalls    stallBatch
+	storeList storeListState
 	// memberMarks makes the node a witness of the manager members' disks.
 	memberMarks highwater.Set
 	// quarantinedStores describes those of Identity.RetiredStores that have been scanned.
@@ -112,6 +117,7 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 		managers:  managerList{addresses: identity.ManagerAddresses},
 		heartbeat: heartbeatState{sendAt: now},
 		admission: admission{isNew: identity.ClusterID == 0},
+		storeList: newStoreListState(&identity),
 		routing:   routingState{table: routing.New()},
 		admin:     adminState{lastID: random.Uint64()},
 	}
@@ -206,6 +212,7 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 	case message.ReplicaCommands != nil:
 		if replicaCommands := message.ReplicaCommands; a.IsActive() && id.Store(replicaCommands.StoreId) == a.identity.Store &&
 			id.Generation(replicaCommands.Generation) == a.identity.Generation {
+			a.handleStoreListCommands(replicaCommands)
 			a.host.HandleCommands(replicaCommands)
 		}
 	}

@@ -62,6 +62,9 @@ func (h *testHost) Activate(*wire.ReplicaAdmission, uint64) { h.calls = append(h
 func (h *testHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	h.calls = append(h.calls, fmt.Sprint("commands ", replicaCommands.Generation))
 }
+func (h *testHost) SaveStoreList(list *wire.StoreList) {
+	h.calls = append(h.calls, fmt.Sprint("save list ", list.Version.Sequence))
+}
 func (h *testHost) SaveClusterVersion(version id.ClusterVersion) {
 	h.calls = append(h.calls, fmt.Sprint("save version ", version))
 }

@@ -80,6 +80,6 @@ func (a *Agent) sendResponseMessage(replicaResponses []*wire.ReplicaResponse, in
 	a.sendToLeader(&wire.ControlMessage{ReplicaResponses: &wire.ReplicaResponses{
 		QuarantinedStores: quarantinedStores,
 		NodeId:            uint64(a.node), StoreId: uint64(a.identity.Store), ReplicaResponses: replicaResponses, InventoryId: inventoryID,
-		DurablePosition: uint64(a.host.GetHealth().DurablePosition),
+		DurablePosition: uint64(a.host.GetHealth().DurablePosition), MembershipReport: a.makeMembershipReport(inventoryID),
 	}})
 }

@@ -33,6 +33,7 @@ func (n *Node) createAgent() error {
 	identity.Generation = stored.Generation
 	identity.ClusterVersion = stored.FormatVersion
 	identity.Store = n.storeID
+	identity.StoreList = n.readStoreList()
 	identity.RecoveredPosition = n.log.GetEnd()
 	identity.RetiredStores = retiredStores
 	identity.Incarnations, err = n.directory.LoadIncarnations()

@@ -88,6 +88,8 @@ type Directory interface {
 	GetIdentity() datadir.Identity
 	JoinCluster(clusterID uint64, generation id.Generation) error
 	RaiseFormatVersion(version id.ClusterVersion) error
+	SaveStoreList(list *wire.StoreList) error
+	ReadStoreList() (*wire.StoreList, error)
 	RetireStore() error
 	ListRetiredStores() ([]id.Store, error)
 	DeleteRetiredStore(store id.Store) error

@@ -14,6 +14,7 @@ import (
 
 // nodeDisk is the content of a node's data directory apart from the WAL.
 type nodeDisk struct {
+	storeList        *wire.StoreList
 	clusterID        uint64
 	generation       id.Generation
 	clusterVersion   id.ClusterVersion

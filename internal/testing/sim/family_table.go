@@ -110,7 +110,7 @@ func dropExtraTables(w *world, isForced bool) {
 		var response keelsonv1.ListTablesResponse
 		mustSucceed(response.UnmarshalVT(body))
 		for _, info := range response.Tables {
-			if info.Id == fmt.Sprintf("%010x", uint64(w.oracle.partitions[0].id.GetTable())) {
+			if len(w.oracle.partitions) == 0 || info.Id == fmt.Sprintf("%010x", uint64(w.oracle.partitions[0].id.GetTable())) {
 				continue
 			}
 			t := observeTable(w, info, startTime)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -181,15 +182,19 @@ func (s *script) replaceVoter(leaving *node) {
 	s.drainUntil(leaving, "the voter is replaced", func() bool { return !listsStore(s.getCurrentVoters(), leaving.storeID) })
 }
 
-// rebuildManagerWith erases the manager, leaves only the given nodes up, and waits for the operator's rebuild.
+// rebuildManagerWith erases the manager, leaves only the given nodes up, and waits for the operator's rebuild,
+// which names all others as missing.
 func (s *script) rebuildManagerWith(nodes ...*node) {
 	manager := s.managers[0]
 	s.injector.hasLostManager = true
 	manager.stopProcess(false)
 	manager.eraseDisk()
+	request := &keelsonv1.ContinueRebuildRequest{AllowMinority: true}
+	getState[rebuildOperator](s.world).scripted = request
 	for _, other := range s.nodes {
 		if !slices.Contains(nodes, other) {
 			other.stopProcess(false)
+			request.MissingNodes = append(request.MissingNodes, other.name)
 		}
 	}
 	s.runFor(10 * time.Millisecond)

@@ -1,0 +1,3 @@
+package sim
+
+var _ = registerFamily(family{name: "rebuild", setUp: setUpRebuildOperator})
