@@ -101,7 +101,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 		m.discardDisk("it has generation %x, but a node has seen generation %x", m.group.Generation, lost.Generation)
 		return ErrInProgress
 	}
-	if m.group.GetRebuilt() && m.creation.joined && m.now < m.creation.joinTime+rebuildRetryWindow {
+	if m.group.GetRebuilt() && m.creation.joined && m.now < m.creation.joinTime+rebuildRetryWindow && !m.isQuorumLost() {
 		if !m.hasLeader() {
 			return ErrInProgress
 		}

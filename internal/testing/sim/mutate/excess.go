@@ -1,0 +1,7 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{name: "second-rebuild-waits", test: "TestRebuiltManagerThatLosesItsQuorumIsRebuiltAgain", edits: []edit{{
+		"manager/consensus/bootstrap.go", "rebuildRetryWindow && !m.isQuorumLost()", "rebuildRetryWindow",
+	}}},
+})

@@ -1,0 +1,33 @@
+# Checking that no needed copy is deleted
+
+## Problem
+
+A wrong deletion is invisible to clients until the remaining copies fail too. The simulator destroyed a disk only while every
+partition kept a quorum, so it could not see one at all.
+
+## Options
+
+1. **Require intact successors at the moment of the deletion.** No protocol can meet that: a disk can fail while the command is in
+   flight, for up to 3 s in the simulator.
+2. **Allow a grace period for recent faults.** It needs a bound on delayed messages, pauses and stale statuses together, about 10 s.
+   That is as long as the whole phase of faults, so the check would never fail.
+3. **Use causality.** Chosen. Successors acknowledge after the promotion that removed the replica from the voters, so a correct manager
+   knows whatever their nodes knew then. A successor counts if it was complete and free of detected damage at some time since that
+   promotion, and has written every entry that was committed before it.
+
+An obsolete replica needs a majority of such successors in one later configuration. A replica in a quarantined store needs all of them.
+The facts come from the WAL records and store writes that the simulated disks see, never from a report of the code under test. A learner
+that overwrites an older replica in the same store is a deletion too.
+
+Damage that no node has detected does not count against a successor. Only a scrub before each deletion could find it.
+
+## Disks beyond the redundancy
+
+The family `excess` erases and corrupts disks without the guards that kept a quorum. It includes the four combinations that the simulator
+used to avoid. A partition that has lost a quorum is excused from liveness only; it is still read, and any answer is checked.
+
+| Finding | Seeds with `-focus excess` | Cause |
+|---|---|---|
+| A second manager rebuild waited for 30 s | 5 in 4,000 | The window in which a repeated request is idempotent also applied after the rebuilt group had lost its quorum |
+| The simulated operator created a second cluster | 1 in 3,000 | It had seen no status of the first one. The old nodes refused the new manager, as they should. The operator now remembers that a table has existed |
+| The oracle protected a replica that did not exist | 1 in 4,000 | The store had been rolled back to before the replica's first record |
