@@ -84,7 +84,7 @@ func (l *Leader) importReplica(call *adminCall, p *partitionState, entry quarant
 	n := entry.node
 	existing := n.listQuarantinedReplicas()[p.id]
 	isImport := existing.GetQuarantine().GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED &&
-		existing.ReplicaId == entry.replica.ReplicaId && compareLogs(existing, entry.replica) == 0
+		existing.ReplicaId == entry.replica.ReplicaId && compareLogs(existing, entry.replica) <= 0
 	isOnNode := func(m member) bool { return m.node == n.ID && n.holdsStore(m.store) }
 	switch {
 	case isImport && existing.Consistent:
@@ -97,6 +97,8 @@ func (l *Leader) importReplica(call *adminCall, p *partitionState, entry quarant
 			Type: wire.CommandType_COMMAND_TYPE_IMPORT, Partition: uint64(p.id), ReplicaId: entry.replica.ReplicaId,
 			Source: &wire.Member{StoreId: uint64(entry.store)},
 		})
+		// An inventory shows the result, also if the replica turns out to be unreadable.
+		n.inventory.nextTime = min(n.inventory.nextTime, l.now+pollInterval)
 		// The answer is not recorded, since a repeated call is to get another.
 		body, err := (&keelsonv1.ForceRecoverResponse{SurvivingNodes: []string{entry.Node}, LastIndex: entry.LastIndex, Importing: true}).MarshalVT()
 		if err != nil {

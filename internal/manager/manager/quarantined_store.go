@@ -17,7 +17,9 @@ type quarantinedStore struct {
 // recordQuarantinedStores takes the stores of an inventory.
 func (n *node) recordQuarantinedStores(reported []*wire.QuarantinedStore) {
 	for _, store := range reported {
-		if n.findQuarantinedStore(id.Store(store.StoreId)) == nil {
+		if known := n.findQuarantinedStore(id.Store(store.StoreId)); known != nil {
+			known.QuarantinedStore = store
+		} else {
 			n.quarantinedStores = append(n.quarantinedStores, &quarantinedStore{QuarantinedStore: store})
 		}
 	}

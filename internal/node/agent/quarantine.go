@@ -3,6 +3,8 @@ package agent
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -26,5 +28,20 @@ func (a *Agent) deleteObsoleteStores(response *wire.HeartbeatResponse) {
 		a.identity.RetiredStores = slices.Delete(a.identity.RetiredStores, index, index+1)
 		a.quarantinedStores = slices.DeleteFunc(slices.Clone(a.quarantinedStores), func(summary *wire.QuarantinedStore) bool { return summary.StoreId == store })
 		a.host.DeleteRetiredStore(id.Store(store))
+	}
+}
+
+// MarkUnreadable makes later inventories report a replica of a quarantined store as inconsistent.
+func (a *Agent) MarkUnreadable(store id.Store, partition id.Partition) {
+	// Messages that have been sent share the summaries.
+	a.quarantinedStores = slices.Clone(a.quarantinedStores)
+	for index, summary := range a.quarantinedStores {
+		if id.Store(summary.StoreId) != store {
+			continue
+		}
+		a.quarantinedStores[index] = proto.CloneOf(summary)
+		for _, replica := range a.quarantinedStores[index].Replicas {
+			replica.Consistent = replica.Consistent && id.Partition(replica.Partition) != partition
+		}
 	}
 }

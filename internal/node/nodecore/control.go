@@ -113,6 +113,10 @@ func (n *Node) executeCommands(commands []*wire.ReplicaCommand) {
 	commandsByShard := make([][]*wire.ReplicaCommand, len(n.shards))
 	var shards ShardSet
 	for _, command := range commands {
+		if command.Type == wire.CommandType_COMMAND_TYPE_IMPORT {
+			n.startImport(command)
+			continue
+		}
 		index := n.FindShard(id.Partition(command.Partition)).index
 		commandsByShard[index] = append(commandsByShard[index], command)
 		shards |= 1 << index

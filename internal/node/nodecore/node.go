@@ -52,12 +52,15 @@ type Node struct {
 	clusterVersion atomic.Uint32
 
 	// Recover sets these fields.
-	log      Log
-	database Database
-	shards   []*Shard
+	log          Log
+	database     Database
+	shards       []*Shard
+	recoveryTime time.Duration
 
 	// isActive is set once the disk has been checked. Until then the node answers no peer and appends nothing.
-	isActive    atomic.Bool
+	isActive atomic.Bool
+	// isImporting is set while a storeImport runs.
+	isImporting atomic.Bool
 	commit      groupCommit
 	space       spaceState
 	checkpoints checkpointer
@@ -103,15 +106,6 @@ func (n *Node) StopNode(cause error) { n.driver.StopNode(cause) }
 // FindShard returns the shard that holds a partition.
 func (n *Node) FindShard(partitionID id.Partition) *Shard {
 	return n.shards[shard.FindIndex(partitionID, len(n.shards))]
-}
-
-// CheckReady returns the reason why the node cannot serve or another node must not stop yet, or nil. It follows Recover.
-func (n *Node) CheckReady() (reason error) {
-	if n.IsDiskStalled() {
-		return errors.New("the disk is stalled")
-	}
-	n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { reason = a.CheckReady() })
-	return reason
 }
 
 // HandleStop prepares the directory for the next process, after cause has stopped this one. If it returns nil, the

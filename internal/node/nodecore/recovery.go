@@ -36,6 +36,7 @@ func (n *Node) Recover() error {
 	if err := n.createAgent(); err != nil {
 		return err
 	}
+	n.recoveryTime = n.driver.GetTime()
 	n.startMaintenance()
 	n.scheduleSpaceCheck()
 	return nil

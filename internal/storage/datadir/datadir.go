@@ -4,6 +4,7 @@ package datadir
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/gofrs/flock"
 	"github.com/zeebo/xxh3"
@@ -21,11 +23,13 @@ import (
 )
 
 const (
-	lockName      = "LOCK"
-	identityName  = "identity.json"
-	storePrefix   = "store-"
-	storeFormat   = storePrefix + "%016x"
-	deletedSuffix = ".deleted"
+	lockName     = "LOCK"
+	identityName = "identity.json"
+	// identityCopyName keeps one damaged file from costing the whole store.
+	identityCopyName = "identity-copy.json"
+	storePrefix      = "store-"
+	storeFormat      = storePrefix + "%016x"
+	deletedSuffix    = ".deleted"
 )
 
 // Role is the type of process that owns a directory.
@@ -81,8 +85,8 @@ type Directory struct {
 }
 
 // Open locks the directory at path, and creates it if necessary. It refuses a directory that is in use, has an
-// unknown format, or belongs to another role or name. If the identity is damaged or its store is missing, the
-// directory continues with a new store, and any other store counts as retired.
+// unknown format, or belongs to another role or name. If both files of the identity are damaged or its store is
+// missing, the directory continues with a new store, and any other store counts as quarantined.
 func Open(path string, role Role, name string) (*Directory, error) {
 	if err := createDirectory(path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
@@ -101,28 +105,52 @@ func Open(path string, role Role, name string) (*Directory, error) {
 	return directory, nil
 }
 
-func (d *Directory) loadIdentity(role Role, name string) error {
-	d.identity = Identity{FormatVersion: id.ClusterVersion1, Role: role, Name: name}
-	data, err := os.ReadFile(filepath.Join(d.path, identityName))
+// readIdentity returns nil if the file is missing or damaged.
+func (d *Directory) readIdentity(fileName string) (*Identity, error) {
+	data, err := os.ReadFile(filepath.Join(d.path, fileName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+		return nil, err
 	}
 	var saved identityFile
 	// A newer format may have other field types. The decoder still sets FormatVersion in that case.
-	// The byte order mark of an editor is not damage, and must not retire the store.
-	err = json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &saved)
+	// The byte order mark of an editor is not damage.
+	isDecoded := json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &saved) == nil
 	switch {
 	case saved.FormatVersion > id.NewestClusterVersion:
-		return fmt.Errorf("%w: %s has format version %d, and this release reads versions up to %d",
+		return nil, fmt.Errorf("%w: %s has format version %d, and this release reads versions up to %d",
 			ErrUnsupportedFormat, d.path, saved.FormatVersion, id.NewestClusterVersion)
-	case err != nil || saved.Checksum != saved.computeChecksum():
+	case isDecoded && saved.Checksum == saved.computeChecksum():
+		return &saved.Identity, nil
+	default:
+		return nil, nil
+	}
+}
+
+func (d *Directory) loadIdentity(role Role, name string) error {
+	d.identity = Identity{FormatVersion: id.ClusterVersion1, Role: role, Name: name}
+	original, err := d.readIdentity(identityName)
+	if err != nil {
+		return err
+	}
+	copied, copyErr := d.readIdentity(identityCopyName)
+	saved := cmp.Or(original, copied)
+	switch {
+	case saved == nil && copyErr != nil:
+		return copyErr
+	case saved == nil:
 		return d.RetireStore()
 	case saved.Role != role || saved.Name != name:
 		return fmt.Errorf("%w: %s belongs to %s %q, not to %s %q", ErrMismatch, d.path, saved.Role, saved.Name, role, name)
 	}
-	d.identity = saved.Identity
+	d.identity = *saved
 	if _, err := os.Stat(d.GetStorePath()); errors.Is(err, os.ErrNotExist) {
 		return d.RetireStore()
+	}
+	if original == nil || copied == nil || *original != *copied {
+		// The valid file suffices, and a full disk must not prevent the start.
+		if err := d.saveIdentity(*saved); err != nil && !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
 	}
 	// The previous process may have stopped between its rename of the identity file and the sync.
 	return errors.Join(SyncDirectory(d.path), d.removeDeletedStores())
@@ -184,8 +212,10 @@ func (d *Directory) saveIdentity(identity Identity) error {
 	if err != nil {
 		return err
 	}
-	if err := WriteFileAtomically(filepath.Join(d.path, identityName), append(data, '\n')); err != nil {
-		return err
+	for _, fileName := range []string{identityName, identityCopyName} {
+		if err := WriteFileAtomically(filepath.Join(d.path, fileName), append(data, '\n')); err != nil {
+			return err
+		}
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

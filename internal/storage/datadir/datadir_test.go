@@ -95,15 +95,46 @@ func TestRetiredStoreIsKeptUntilDeleted(t *testing.T) {
 	requireRetiredStores(t, directory)
 }
 
+func damageIdentity(t *testing.T, path string) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, WriteFileAtomically(path, bytes.Replace(data, []byte(`"generation": "0"`), []byte(`"generation": "1"`), 1)))
+}
+
+func TestOneDamagedIdentityFileIsRepaired(t *testing.T) {
+	path := t.TempDir()
+	directory := openNodeDirectory(t, path)
+	expected := directory.GetIdentity()
+	for _, fileName := range []string{identityName, identityCopyName, identityName} {
+		testutil.RequireNoError(t, directory.Close())
+		damageIdentity(t, filepath.Join(path, fileName))
+		directory = openNodeDirectory(t, path)
+		testutil.RequireEqual(t, directory.GetIdentity(), expected)
+	}
+}
+
 func TestDamagedIdentityRetiresStore(t *testing.T) {
 	path := t.TempDir()
 	directory := openNodeDirectory(t, path)
 	testutil.RequireNoError(t, directory.Close())
-	data, err := os.ReadFile(filepath.Join(path, identityName))
-	testutil.RequireNoError(t, err)
-	data = bytes.Replace(data, []byte(`"generation": "0"`), []byte(`"generation": "1"`), 1)
-	testutil.RequireNoError(t, WriteFileAtomically(filepath.Join(path, identityName), data))
+	damageIdentity(t, filepath.Join(path, identityName))
+	damageIdentity(t, filepath.Join(path, identityCopyName))
 	requireRetiredStores(t, openNodeDirectory(t, path), directory.GetIdentity().StoreID)
+}
+
+func TestIncarnationsBelongToOneStore(t *testing.T) {
+	directory := openNodeDirectory(t, t.TempDir())
+	testutil.RequireNoError(t, directory.SaveIncarnations([]uint64{3, 5}))
+	incarnations, err := directory.LoadIncarnations()
+	if err != nil || !slices.Equal(incarnations, []uint64{3, 5}) {
+		t.Fatalf("incarnations %v and error %v, expected [3 5]", incarnations, err)
+	}
+	testutil.RequireNoError(t, directory.RetireStore())
+	incarnations, err = directory.LoadIncarnations()
+	if err != nil || len(incarnations) > 0 {
+		t.Fatalf("incarnations %v and error %v, expected none in a new store", incarnations, err)
+	}
 }
 
 func TestMissingStoreGetsNewID(t *testing.T) {
