@@ -4,14 +4,13 @@ package highwater
 import (
 	"slices"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // maxMarkCount exceeds any member count. The mark that was received least recently is dropped first.
 const maxMarkCount = 16
 
-// Set holds the highest position that a witness has seen from each member. The zero value is empty.
+// Set holds the highest position that its holder has seen from each member. The zero value is empty.
 type Set struct{ marks []*wire.Mark }
 
 // Merge raises the marks. It retains its arguments.
@@ -34,14 +33,14 @@ func (s *Set) Remove(memberIDs []uint64) {
 	s.marks = slices.DeleteFunc(s.marks, func(mark *wire.Mark) bool { return slices.Contains(memberIDs, mark.Id) })
 }
 
-// GetPosition returns 0 for an unknown member.
-func (s *Set) GetPosition(memberID uint64) id.Position {
+// GetMark returns position 0 for an unknown member.
+func (s *Set) GetMark(memberID uint64) *wire.Mark {
 	for _, mark := range s.marks {
 		if mark.Id == memberID {
-			return id.Position(mark.Position)
+			return mark
 		}
 	}
-	return 0
+	return &wire.Mark{Id: memberID}
 }
 
 // List returns a copy of the marks.

@@ -13,17 +13,25 @@ import (
 const (
 	// nodeRequestDelay gives the other members time to answer before every node is asked.
 	nodeRequestDelay = 20 * time.Millisecond
-	// nodeWitnessDelay gives the nodes time to answer. Only they can tell if every member's disk was rolled back.
-	nodeWitnessDelay = 150 * time.Millisecond
+	// nodeAnswerDelay gives the nodes time to answer. Only they can tell if every member's disk was rolled back.
+	nodeAnswerDelay = 150 * time.Millisecond
 	// unknownNodesDelay gives nodes time to contact a member that knows of none.
 	unknownNodesDelay = 2 * time.Second
-	skippedTermCount  = 1 << 16
+	// holderTimeout is how long a member waits for the others if most nodes hold no mark. Together with the wait of a
+	// replica in doubt, it stays within the 30 s in which a majority must have primaries.
+	holderTimeout = 6 * time.Second
+	// maxMeasureInterval exceeds the interval between the ticks of a process that is not paused.
+	maxMeasureInterval = time.Second
+	skippedTermCount   = 1 << 16
 )
 
-// diskCheck is the state of a restarted member until enough witnesses have seen nothing beyond the end of its log.
-// Meanwhile the member takes no part in Raft and appends nothing, so a second restart finds the same end.
+// diskCheck is the state of a restarted member until enough holders of its high-water mark have seen nothing beyond
+// the end of its log. Meanwhile the member takes no part in Raft and appends nothing, so a second restart finds
+// the same end.
 type diskCheck struct {
-	nodes map[id.Node]struct{}
+	// nodes holds the nodes that have answered, and whether they have heard from a leader.
+	nodes                     map[id.Node]bool
+	waitDuration, measureTime time.Duration
 }
 
 // GetMarkRequest returns the request that the owner should send to the nodes, or nil if no answer is needed.
@@ -34,7 +42,7 @@ func (m *Member) GetMarkRequest() *wire.MarkRequest {
 	return &wire.MarkRequest{Id: m.id, Incarnation: m.incarnation}
 }
 
-// HandleMarkResponse counts node as a witness.
+// HandleMarkResponse compares the log with the mark that node holds.
 func (m *Member) HandleMarkResponse(now time.Duration, node id.Node, response *wire.MarkResponse) {
 	m.now = now
 	if m.check == nil || response.Incarnation != m.incarnation || response.Mark.GetId() != m.id {
@@ -42,30 +50,50 @@ func (m *Member) HandleMarkResponse(now time.Duration, node id.Node, response *w
 	}
 	m.compareOwnMark(response.Mark, "a node")
 	if m.check.nodes == nil {
-		m.check.nodes = map[id.Node]struct{}{}
+		m.check.nodes = map[id.Node]bool{}
 	}
-	m.check.nodes[node] = struct{}{}
+	m.check.nodes[node] = m.check.nodes[node] || !response.Uninformed
 	m.maybeFinishCheck()
 }
 
-func (m *Member) mergeMarks(received []*wire.Mark, witness string) {
+func (m *Member) mergeMarks(received []*wire.Mark, holder string) {
 	for _, mark := range received {
 		if mark.Id == m.id {
-			m.compareOwnMark(mark, witness)
+			m.compareOwnMark(mark, holder)
 		} else if !slices.Contains(m.membership.RetiredIds, mark.Id) {
 			m.marks.Merge(mark)
 		}
 	}
 }
 
-func (m *Member) compareOwnMark(mark *wire.Mark, witness string) {
-	if id.Position(mark.Position) > m.log.durable {
-		m.discardDisk("it ends at position %d, but %s has seen position %d", m.log.durable, witness, mark.Position)
+// getOwnMark names this process only once the log has durably recorded it. Before that, it has acknowledged nothing.
+func (m *Member) getOwnMark() *wire.Mark {
+	history := m.log.history
+	if m.log.historyEnd != 0 && m.log.durable >= m.log.historyEnd {
+		return &wire.Mark{Id: m.id, Position: uint64(m.log.durable), Incarnation: m.incarnation}
+	}
+	mark := &wire.Mark{Id: m.id, Position: history[len(history)-1].Position}
+	if len(history) > 1 {
+		mark.Incarnation = history[len(history)-2].Incarnation
+	}
+	return mark
+}
+
+// compareOwnMark discards a log that lacks what holder has seen, unless the member has meanwhile joined a leader. Raft
+// has then replaced the lost suffix, and the holder may have to discard its own log, so a second loss could end the quorum.
+func (m *Member) compareOwnMark(mark *wire.Mark, holder string) {
+	switch {
+	case m.log.history.ContainsMark(mark, m.log.durable):
+	case !m.hasJoinedLeader || mark.Incarnation == m.incarnation:
+		m.discardDisk("it ends at position %d, but %s has seen position %d of incarnation %016x", m.log.durable, holder, mark.Position, mark.Incarnation)
+	case !m.hasReportedRollback:
+		m.hasReportedRollback = true
+		m.config.Logger.Warn("the manager log was rolled back, and the holder of its high-water mark answered too late", "holder", holder)
 	}
 }
 
-// maybeFinishCheck requires answers from all other members, from a majority of the nodes, or from a majority of all
-// machines. The last case keeps the promise that such a majority makes progress.
+// maybeFinishCheck requires answers from all other members, or from a majority of the nodes that hold marks. A bare
+// majority of all machines must make progress too, but only after holderTimeout: a restarted node holds no mark.
 func (m *Member) maybeFinishCheck() {
 	if m.check == nil || m.err != nil {
 		return
@@ -80,7 +108,7 @@ func (m *Member) maybeFinishCheck() {
 			nodeCount = max(nodeCount, int(status.NodeCount))
 		}
 	}
-	delay := nodeWitnessDelay
+	delay := nodeAnswerDelay
 	if memberAnswerCount == memberCount && hasLeader {
 		delay = 0
 	} else if memberAnswerCount < memberCount && nodeCount == 0 {
@@ -88,15 +116,35 @@ func (m *Member) maybeFinishCheck() {
 	}
 	nodeCount = max(nodeCount, nodeAnswerCount)
 	hasMajority := 2*nodeAnswerCount > nodeCount || 2*(nodeAnswerCount+memberAnswerCount) > nodeCount+memberCount
-	if (memberAnswerCount == memberCount || hasMajority) && m.now >= m.startTime+delay {
+	m.check.measureWait(m.now, hasMajority)
+	hasHolders := memberAnswerCount == memberCount || 2*m.check.countInformedNodes() > nodeCount ||
+		hasMajority && m.check.waitDuration >= holderTimeout
+	if hasHolders && m.now >= m.startTime+delay {
 		m.config.Logger.Info("manager log checked", "position", m.log.durable,
-			"member_witnesses", memberAnswerCount-1, "node_witnesses", nodeAnswerCount)
+			"member_answers", memberAnswerCount-1, "node_answers", nodeAnswerCount)
 		m.check = nil
 		if memberAnswerCount < memberCount && !hasLeader {
 			m.skipTerms()
 		}
 		m.scheduleCampaign(0)
 	}
+}
+
+// measureWait adds the time since the last call to waitDuration, unless the process was paused or had no majority.
+func (c *diskCheck) measureWait(now time.Duration, hasMajority bool) {
+	if elapsed := now - c.measureTime; hasMajority && elapsed <= maxMeasureInterval {
+		c.waitDuration += elapsed
+	}
+	c.measureTime = now
+}
+
+func (c *diskCheck) countInformedNodes() (count int) {
+	for _, isInformed := range c.nodes {
+		if isInformed {
+			count++
+		}
+	}
+	return count
 }
 
 // skipTerms moves past every term in which this member may have cast a vote that only an unreachable member has seen.

@@ -59,9 +59,11 @@ type testProcess struct {
 	// A paused process keeps its messages; an isolated one loses them.
 	paused, isolated, stalled bool
 	removed                   bool
-	discardCount              int
-	syncAt, checkpointAt      time.Duration
-	checkpoint                *Checkpoint
+	// isUnchecked exempts the commands of the present log from the comparison with the other members.
+	isUnchecked          bool
+	discardCount         int
+	syncAt, checkpointAt time.Duration
+	checkpoint           *Checkpoint
 
 	group    *wire.Group
 	commands []string
@@ -193,6 +195,10 @@ func (p *testProcess) advanceCheckpoint() {
 func (p *testProcess) Apply(command []byte) error {
 	c, position := p.cluster, len(p.commands)
 	history := c.histories[p.group.Generation]
+	if p.isUnchecked && p.discardCount == 0 {
+		p.commands = append(p.commands, string(command))
+		return nil
+	}
 	if position == len(history) {
 		c.histories[p.group.Generation] = append(history, string(command))
 	} else if history[position] != string(command) {
@@ -274,9 +280,9 @@ func (p *testProcess) exchangeWithNodes() {
 		c.nodeMarks.Merge(p.member.GetMarks()...)
 	}
 	if request := p.member.GetMarkRequest(); request != nil {
-		mark := &wire.Mark{Id: request.Id, Position: uint64(c.nodeMarks.GetPosition(request.Id))}
+		mark := c.nodeMarks.GetMark(request.Id)
 		for node := range id.Node(testNodeCount) {
-			p.member.HandleMarkResponse(c.now, node, &wire.MarkResponse{Mark: mark, Incarnation: request.Incarnation})
+			p.member.HandleMarkResponse(c.now, node, &wire.MarkResponse{Mark: mark, Incarnation: request.Incarnation, Uninformed: len(c.nodeMarks.List()) == 0})
 		}
 	}
 }

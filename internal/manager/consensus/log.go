@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -22,7 +23,10 @@ type raftLog struct {
 	end, durable id.Position
 	// identityEnd is the end of a new member's first record. The member sends nothing until it is durable.
 	identityEnd id.Position
-	writes      []pendingWrite
+	// history ends with this process. historyEnd is the end of the first record that holds it, or 0.
+	history    highwater.History
+	historyEnd id.Position
+	writes     []pendingWrite
 
 	checkpointEnd   id.Position
 	checkpointBytes int
@@ -51,6 +55,7 @@ type Recovery struct {
 	hardState []byte
 	entries   []*raftpb.Entry
 	marks     highwater.Set
+	history   highwater.History
 }
 
 // VisitRecord takes the records in log order. It does not retain data.
@@ -83,6 +88,9 @@ func (r *Recovery) addRecord(data []byte) error {
 	}
 	r.hardState = record.HardState
 	r.marks.Merge(record.Marks...)
+	if len(record.Incarnations) > 0 {
+		r.history = record.Incarnations
+	}
 	for _, encoded := range record.Entries {
 		entry := &raftpb.Entry{}
 		if err := proto.Unmarshal(encoded, entry); err != nil {
@@ -176,6 +184,9 @@ func (m *Member) writeToLog(message *raftpb.Message) {
 // appendRecord writes a checkpoint if checkpointPrefix is not nil. Protobuf merges concatenated messages.
 func (m *Member) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry) {
 	record := &wire.ConsensusRecord{HardState: mustGet(proto.Marshal(m.log.hardState)), Marks: m.marks.List()}
+	if m.log.historyEnd == 0 || checkpointPrefix != nil {
+		record.Incarnations = m.log.history
+	}
 	for _, entry := range entries {
 		record.Entries = append(record.Entries, mustGet(proto.Marshal(entry)))
 	}
@@ -188,6 +199,7 @@ func (m *Member) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry) 
 		}
 	}
 	m.log.end, m.log.writes = write.end, append(m.log.writes, write)
+	m.log.historyEnd = cmp.Or(m.log.historyEnd, write.end)
 	m.config.Disk.RequestSync()
 }
 

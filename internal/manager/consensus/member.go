@@ -104,11 +104,13 @@ type Member struct {
 	// leaderTerm is not 0 between StartLeading and StopLeading.
 	leaderTerm uint64
 
-	peers    []*peer
-	marks    highwater.Set
-	check    *diskCheck
-	election election
-	creation creation
+	peers []*peer
+	marks highwater.Set
+	check *diskCheck
+	// hasJoinedLeader is true once this process has known a leader.
+	hasJoinedLeader, hasReportedRollback bool
+	election                             election
+	creation                             creation
 	// proposedChangeTime limits the rate of membership proposals, which Raft drops while one is pending.
 	proposedChangeTime time.Duration
 }
@@ -120,6 +122,7 @@ func New(now time.Duration, config Config, recovery *Recovery, end id.Position) 
 		membership: &wire.Membership{}, marks: recovery.marks, proposedChangeTime: now - changeRetryInterval,
 	}
 	m.log = raftLog{MemoryStorage: raft.NewMemoryStorage(), member: m, hardState: &raftpb.HardState{}, end: end, durable: end}
+	m.log.history = recovery.history.AddIncarnation(m.incarnation, end)
 	m.election = election{tickAt: now, campaignAt: now}
 	if m.id == 0 {
 		// The top bit is clear because Raft reserves the highest IDs.
@@ -154,7 +157,7 @@ func (m *Member) GetGroup() *wire.Group { return m.group }
 
 // GetMarks returns the highest durable position that this member has seen from each member.
 func (m *Member) GetMarks() []*wire.Mark {
-	m.marks.Merge(&wire.Mark{Id: m.id, Position: uint64(m.log.durable)})
+	m.marks.Merge(m.getOwnMark())
 	return m.marks.List()
 }
 
@@ -178,6 +181,7 @@ func (m *Member) Flush(now time.Duration) {
 	for m.err == nil && m.raft.HasReady() {
 		ready := m.raft.Ready()
 		if ready.SoftState != nil || ready.HardState != nil {
+			m.hasJoinedLeader = m.hasJoinedLeader || m.hasLeader()
 			m.handleRoleChange()
 		}
 		for _, message := range ready.Messages {

@@ -302,7 +302,7 @@ func runFaultRound(c *testCluster) {
 			}
 			damaged.restartWithDisk(oldDisk)
 			oldDisk.records = slices.Clone(oldDisk.records)
-			c.runFor(nodeWitnessDelay)
+			c.runFor(nodeAnswerDelay)
 		default:
 			process.paused, process.isolated, process.stalled = false, false, false
 		}

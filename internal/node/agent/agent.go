@@ -185,7 +185,9 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 	case message.Probe:
 		a.sendToManager(header.Address, &wire.ControlMessage{ProbeResponse: true})
 	case message.MarkRequest != nil:
-		response := newMarkResponse(message.MarkRequest, a.memberMarks.GetPosition(message.MarkRequest.Id))
+		response := &wire.MarkResponse{
+			Mark: a.memberMarks.GetMark(message.MarkRequest.Id), Incarnation: message.MarkRequest.Incarnation, Uninformed: a.managers.term == 0,
+		}
 		a.sendToManager(header.Address, &wire.ControlMessage{MarkResponse: response})
 		return
 	case message.AdminResponse != nil:

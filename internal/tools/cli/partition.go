@@ -130,11 +130,13 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "force-recover INDEX",
 		Short: "Restart a partition whose quorum is permanently lost; this can lose acknowledged writes",
 		Example: `  keelson partition force-recover 17 --dry-run
-  keelson partition force-recover 17`,
+  keelson partition force-recover 17
+  keelson partition force-recover 17 --source node-3:replica-49d4a61c07000011`,
 		Args: requireArguments,
 	}
 	request := &keelsonv1.ForceRecoverRequest{}
 	command.Flags().BoolVar(&request.AllowEmpty, "allow-empty", false, "if no replica survives, restart the partition empty")
+	command.Flags().StringVar(&request.Source, "source", "", `restart from this one copy: an ID of "keelson quarantine list", or a surviving node`)
 	dryRun := command.Flags().Bool("dry-run", false, "only show what may be lost")
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *session, arguments []string) error {
@@ -154,7 +156,7 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		request.Confirm = true
-		if response, err = invokeMethod(s, s.admin.ForceRecover, request); err != nil {
+		if response, err = s.startRecovery(request); err != nil {
 			return err
 		}
 		return s.printResult(response, "Started the recovery of partition %d. %s", request.Partition, formatRecovery(response))

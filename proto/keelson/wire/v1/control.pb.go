@@ -554,9 +554,11 @@ func (x *MarkRequest) GetIncarnation() uint64 {
 }
 
 type MarkResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mark          *Mark                  `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Mark        *Mark                  `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// To a manager member: the process has not heard from a leader yet, so it holds no mark but the requester's own.
+	Uninformed    bool `protobuf:"varint,3,opt,name=uninformed,proto3" json:"uninformed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +605,13 @@ func (x *MarkResponse) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *MarkResponse) GetUninformed() bool {
+	if x != nil {
+		return x.Uninformed
+	}
+	return false
 }
 
 type AdminRequest struct {
@@ -712,10 +721,13 @@ const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\"?\n" +
 	"\vMarkRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"[\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"{\n" +
 	"\fMarkResponse\x12)\n" +
 	"\x04mark\x18\x01 \x01(\v2\x15.keelson.wire.v1.MarkR\x04mark\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"[\n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1e\n" +
+	"\n" +
+	"uninformed\x18\x03 \x01(\bR\n" +
+	"uninformed\"[\n" +
 	"\fAdminRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12;\n" +
 	"\n" +

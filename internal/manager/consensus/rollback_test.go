@@ -1,0 +1,93 @@
+package consensus
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/cluster/highwater"
+)
+
+// rollBackWithoutHolders commits a command on two members, stops one, and rolls the other back. The nodes restart.
+func (c *testCluster) rollBackWithoutHolders() (holder, rolledBack *testProcess) {
+	holder = c.findLeader()
+	followers := c.listFollowers()
+	rolledBack = followers[0]
+	disk := rolledBack.copyDisk()
+	followers[1].isolated = true
+	c.commitCommand("second")
+	c.runFor(tickInterval)
+	holder.killMember()
+	c.runFor(tickInterval) // Its last messages are lost.
+	c.nodeMarks = highwater.Set{}
+	rolledBack.restartWithDisk(disk)
+	followers[1].isolated = false
+	return holder, rolledBack
+}
+
+func TestMemberWaitsForHolderIfNodesHaveRestarted(t *testing.T) {
+	c := startCluster(t, 3)
+	holder, rolledBack := c.rollBackWithoutHolders()
+	c.runFor(5 * time.Second)
+	if c.findLeader() != nil {
+		t.Fatal("a member voted on the answers of nodes that hold no high-water mark")
+	}
+	holder.startMember()
+	c.waitUntilConverged()
+	if holder.discardCount != 0 || rolledBack.discardCount != 1 {
+		t.Fatalf("the holder discarded %d logs and the rolled-back member %d, expected 0 and 1", holder.discardCount, rolledBack.discardCount)
+	}
+}
+
+func TestLateHolderCostsAtMostOneLog(t *testing.T) {
+	c := startCluster(t, 3)
+	holder := c.findLeader()
+	followers := c.listFollowers()
+	disk := followers[0].copyDisk()
+	followers[1].isolated = true
+	// The lost suffix is longer than what the rolled-back member writes before the holder returns.
+	generation := holder.group.Generation
+	keptCount := len(c.histories[generation])
+	for index := range 20 {
+		c.commitCommand(fmt.Sprint("lost-", index))
+	}
+	holder.killMember()
+	c.runFor(tickInterval) // Its last messages are lost.
+	c.nodeMarks = highwater.Set{}
+	followers[0].restartWithDisk(disk)
+	followers[1].isolated = false
+	// The holder stays silent beyond holderTimeout, so these commands are lost.
+	c.histories[generation] = c.histories[generation][:keptCount]
+	c.waitForLeader(holderTimeout + 2*time.Second)
+	c.commitCommand("third")
+	// It applies its own log until it hears from the leader.
+	holder.isUnchecked = true
+	holder.startMember()
+	c.waitUntilConverged()
+	if discardCount := followers[0].discardCount + followers[1].discardCount; discardCount != 0 {
+		t.Fatalf("the members of the serving quorum discarded %d logs, expected 0", discardCount)
+	}
+}
+
+// Two copies of one log grow apart. The copy that returns is longer than the high-water mark, but lacks its incarnation.
+func TestLongerLogOfAnotherIncarnationIsDiscarded(t *testing.T) {
+	c := startCluster(t, 3)
+	member := c.listFollowers()[0]
+	member.killMember()
+	original := member.copyDisk()
+	member.startMember()
+	c.commitCommand("second")
+	c.waitUntilConverged()
+	member.killMember()
+	// The first copy receives records that no other process learns of.
+	other := original
+	for len(other.records) < len(member.disk.records)+10 {
+		other.records = append(other.records, original.records[len(original.records)-1])
+	}
+	other.durable = len(other.records)
+	member.restartWithDisk(other)
+	c.waitUntilConverged()
+	if member.discardCount != 1 {
+		t.Fatalf("the member discarded %d logs, expected 1", member.discardCount)
+	}
+}
