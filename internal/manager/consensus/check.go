@@ -123,6 +123,7 @@ func (m *Member) maybeFinishCheck() {
 		m.config.Logger.Info("manager log checked", "position", m.log.durable,
 			"member_answers", memberAnswerCount-1, "node_answers", nodeAnswerCount)
 		m.check = nil
+		m.doubt.endTick = m.election.tickCount + int(holderTimeout/tickInterval)
 		if memberAnswerCount < memberCount && !hasLeader {
 			m.skipTerms()
 		}

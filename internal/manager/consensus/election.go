@@ -143,7 +143,7 @@ func (m *Member) hasLeader() bool { return m.raft.BasicStatus().Lead != raft.Non
 
 func (m *Member) canLead() bool {
 	slot := findSlot(m.membership, m.config.Address)
-	return slot != nil && slot.MemberId == m.id && slot.Voter && m.check == nil && !m.isDiskStalled()
+	return slot != nil && slot.MemberId == m.id && slot.Voter && m.check == nil && !m.isDiskStalled() && m.mayElect(m.getLogEnd())
 }
 
 func (m *Member) handleLeaderContact(message *wire.ConsensusMessage) {

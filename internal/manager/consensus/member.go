@@ -107,6 +107,7 @@ type Member struct {
 	peers []*peer
 	marks highwater.Set
 	check *diskCheck
+	doubt logDoubt
 	// hasJoinedLeader is true once this process has known a leader.
 	hasJoinedLeader, hasReportedRollback bool
 	election                             election

@@ -149,7 +149,7 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 	}
 	switch {
 	case message.GetTo() != m.id || message.GetFrom() != from.memberID:
-	case message.GetType() == raftpb.MsgTimeoutNow && !m.canLead():
+	case message.GetType() == raftpb.MsgTimeoutNow && !m.canLead(), m.refusesCandidate(message):
 	case m.contradictsLeader(message):
 		m.discardDisk("it contradicts the log of leader %s, after a disk rollback that no reachable witness had seen", from.address)
 	default:
@@ -241,6 +241,9 @@ func (m *Member) sendStatus(request *wire.ConsensusMessage) {
 		Request: request.StatusRequest, Membership: m.membership, HasLeader: m.hasLeader(),
 		NodeCount: uint32(m.config.Application.CountNodes()), LostGroup: m.creation.lostGroup,
 	}
+	end := m.getLogEnd()
+	message.Status.LastTerm = end.term
+	message.Status.LastIndex = end.index
 	m.config.Network.SendConsensus(request.Address, message)
 }
 
@@ -248,6 +251,7 @@ func (m *Member) handleStatus(from *peer, status *wire.MemberStatus) {
 	if until := time.Duration(status.Request.Time) + reachableTimeout; until > from.statusUntil {
 		from.status, from.statusUntil = status, until
 	}
+	m.recordLogEnd(from, status)
 	m.checkOwnRetirement(status.Membership)
 	m.maybeFinishCheck()
 }

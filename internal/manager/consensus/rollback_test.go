@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,6 +26,7 @@ func (c *testCluster) rollBackWithoutHolders() (holder, rolledBack *testProcess)
 	return holder, rolledBack
 }
 
+// The holder has restarted too, so its mark is as old as its last record and does not show the rollback.
 func TestMemberWaitsForHolderIfNodesHaveRestarted(t *testing.T) {
 	c := startCluster(t, 3)
 	holder, rolledBack := c.rollBackWithoutHolders()
@@ -34,8 +36,8 @@ func TestMemberWaitsForHolderIfNodesHaveRestarted(t *testing.T) {
 	}
 	holder.startMember()
 	c.waitUntilConverged()
-	if holder.discardCount != 0 || rolledBack.discardCount != 1 {
-		t.Fatalf("the holder discarded %d logs and the rolled-back member %d, expected 0 and 1", holder.discardCount, rolledBack.discardCount)
+	if holder.discardCount != 0 || !slices.Contains(rolledBack.commands, "second") {
+		t.Fatalf("the holder discarded %d logs and the rolled-back member has %q, expected 0 and the committed command", holder.discardCount, rolledBack.commands)
 	}
 }
 

@@ -684,7 +684,10 @@ type MemberStatus struct {
 	HasLeader  bool                   `protobuf:"varint,3,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	NodeCount  uint32                 `protobuf:"varint,4,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
 	// A member without a group: the cluster and the highest generation of the nodes that have contacted it.
-	LostGroup     *Group `protobuf:"bytes,5,opt,name=lost_group,json=lostGroup,proto3" json:"lost_group,omitempty"`
+	LostGroup *Group `protobuf:"bytes,5,opt,name=lost_group,json=lostGroup,proto3" json:"lost_group,omitempty"`
+	// The last entry of the Raft log.
+	LastTerm      uint64 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +757,20 @@ func (x *MemberStatus) GetLostGroup() *Group {
 	return nil
 }
 
+func (x *MemberStatus) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *MemberStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
@@ -815,7 +832,7 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\r \x01(\rR\x11maxClusterVersion\"E\n" +
 	"\rStatusRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\"\xfa\x01\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\xb6\x02\n" +
 	"\fMemberStatus\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.keelson.wire.v1.StatusRequestR\arequest\x12;\n" +
 	"\n" +
@@ -826,7 +843,10 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"node_count\x18\x04 \x01(\rR\tnodeCount\x125\n" +
 	"\n" +
-	"lost_group\x18\x05 \x01(\v2\x16.keelson.wire.v1.GroupR\tlostGroupB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"lost_group\x18\x05 \x01(\v2\x16.keelson.wire.v1.GroupR\tlostGroup\x12\x1b\n" +
+	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\a \x01(\x04R\tlastIndexB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_consensus_proto_rawDescOnce sync.Once
