@@ -57,6 +57,11 @@ func (l *Leader) recoverFromSurvivors(call *adminCall, p *partitionState, reques
 		return
 	}
 	slices.SortStableFunc(survivors, func(a, b slot) int { return compareLogs(b.response, a.response) })
+	if len(p.voters) == 0 && len(survivors) > 0 {
+		// After a rebuild the replicas can belong to several histories. Those of the others would only be quarantined.
+		recoveryCount := survivors[0].response.Configuration.GetRecoveryCount()
+		survivors = slices.DeleteFunc(survivors, func(s slot) bool { return s.response.Configuration.GetRecoveryCount() != recoveryCount })
+	}
 	l.recoverPartition(call, p, request, survivors[:min(len(survivors), int(id.MaxInitialReplica))])
 }
 
@@ -125,6 +130,9 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 	response.SurvivingNodes = l.listNames(next.voters)
 	response.AbandonedNodes = l.listNames(abandoned)
 	response.Warning = l.describeLoss(p, request, response)
+	if len(p.voters) == 0 && len(survivors) > 0 && survivors[0].response.Configuration.GetRecoveryCount() != l.findLatestHistory(p).RecoveryCount {
+		response.Warning = "An earlier forced recovery has abandoned these survivors, so every write since then is lost. " + response.Warning
+	}
 	if request.Confirm && next.voters == nil {
 		target := l.chooseEmptyTarget(p)
 		if !request.AllowEmpty || target == nil {

@@ -112,6 +112,9 @@ func meetsRequirement(configuration *wire.Configuration, matches func(member) bo
 func (l *Leader) findLatestHistory(p *partitionState) *wire.ForcedRecovery {
 	listed := l.storeList.recoveries[p.id]
 	latest := &wire.ForcedRecovery{Partition: uint64(p.id), RecoveryCount: listed.GetRecoveryCount(), Number: listed.GetNumber()}
+	if p.task == nil {
+		return latest
+	}
 	reports := p.task.inventoryResponses
 	if a := p.task.attempt; a != nil {
 		reports = slices.Concat(reports, a.slots)
@@ -128,6 +131,13 @@ func (l *Leader) findLatestHistory(p *partitionState) *wire.ForcedRecovery {
 // isInHistory reports whether response describes a live replica whose configuration no forced recovery has abandoned.
 func isInHistory(response *wire.ReplicaResponse, history *wire.ForcedRecovery) bool {
 	return !response.Tombstone && response.Quarantine == nil && response.Configuration.GetRecoveryCount() == history.RecoveryCount
+}
+
+func (l *Leader) hasAbandonedReports(p *partitionState) bool {
+	history := l.findLatestHistory(p)
+	return p.task != nil && slices.ContainsFunc(p.task.inventoryResponses, func(s slot) bool {
+		return !s.response.Tombstone && s.response.Configuration.GetRecoveryCount() != history.RecoveryCount
+	})
 }
 
 // canRebuild reports whether the configuration of p is unknown and one of its latest history has a reachable quorum.
