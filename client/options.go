@@ -70,6 +70,7 @@ func WithCredentialFiles(caFile, certFile, keyFile string) Option {
 }
 
 // WithTLSConfig enables TLS with the configuration that makeConfig returns for each connection. nil means plaintext.
+// It is also called every 5 s for each open connection, which closes once RootCAs lacks the authority of its node.
 func WithTLSConfig(makeConfig func() *tls.Config) Option {
 	return func(s *settings) error {
 		s.makeTLSConfig = makeConfig

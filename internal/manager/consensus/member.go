@@ -114,6 +114,8 @@ type Member struct {
 	creation                             creation
 	// proposedChangeTime limits the rate of membership proposals, which Raft drops while one is pending.
 	proposedChangeTime time.Duration
+	// warnings is the latest argument of SetWarnings.
+	warnings []string
 }
 
 // New returns a member with the state that recovery has collected from a log that ends at end.

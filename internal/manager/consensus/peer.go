@@ -29,6 +29,7 @@ type peer struct {
 	group          *wire.Group
 	nodesReachable bool
 	contactUntil   time.Duration
+	warnings       []string
 	// maxClusterVersion is the highest version that the process at address supports.
 	maxClusterVersion id.ClusterVersion
 	// status answers a request of this incarnation that was sent after changeTime. It therefore comes from the current
@@ -94,6 +95,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	}
 	from.memberID, from.group, from.nodesReachable = message.MemberId, cmp.Or(message.Group, from.group), message.NodesReachable
 	from.contactUntil = now + reachableTimeout
+	from.warnings = message.Warnings
 	from.maxClusterVersion = id.DecodeClusterVersion(message.MaxClusterVersion)
 	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
 	m.mergeMarks(message.Marks, "member "+message.Address)
@@ -165,7 +167,7 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 func (m *Member) newMessage() *wire.ConsensusMessage {
 	message := &wire.ConsensusMessage{
 		Address: m.config.Address, MemberId: m.id, Group: m.group, Marks: m.GetMarks(),
-		NodesReachable: m.election.nodesReachable,
+		NodesReachable: m.election.nodesReachable, Warnings: m.warnings,
 		ClusterVersion: m.GetClusterVersion().EncodeField(), MaxClusterVersion: uint32(id.NewestClusterVersion),
 	}
 	if status := m.raft.BasicStatus(); status.RaftState == raft.StateLeader {

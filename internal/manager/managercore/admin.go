@@ -57,6 +57,9 @@ func (m *Member) handleAdmin(node id.Node, incarnation, clusterID uint64, reques
 	case m.term == nil:
 		respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: fmt.Sprintf("manager member %s is not the leader", m.config.Address)})
 		return
+	case method == "GetStatus":
+		m.term.leader.HandleAdmin(m.now, request.Invocation, func(response *wire.Response) { respond(m.addMemberWarnings(response)) })
+		return
 	case method == "ListManagers":
 		call.attempt = m.listManagers
 	case method == "FinalizeUpgrade":
@@ -98,6 +101,14 @@ func (m *Member) retryAdminCalls() {
 		}
 		return true
 	})
+}
+
+// addMemberWarnings extends a response of GetStatus. Protobuf merges concatenated messages.
+func (m *Member) addMemberWarnings(response *wire.Response) *wire.Response {
+	if response.Code == wire.Code_CODE_OK {
+		response.Body = append(response.Body, encodeResult(&keelsonv1.GetStatusResponse{Warnings: m.consensus.ListWarnings()}).Body...)
+	}
+	return response
 }
 
 func encodeResult(result adminResult) *wire.Response {

@@ -94,6 +94,7 @@ func (l *eventLoop) runStep(next event) time.Duration {
 	if start >= l.readinessAt {
 		l.readinessAt = start + readinessInterval
 		l.checkReadiness()
+		l.member.GetConsensus().SetWarnings(l.config.Security.ListWarnings())
 	}
 	return deadline
 }

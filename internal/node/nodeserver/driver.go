@@ -65,7 +65,9 @@ func (d coreDriver) SendToManager(address string, message *wire.ControlMessage) 
 
 func (d coreDriver) SetNodeAddress(node id.Node, address string) { d.control.SetAddress(node, address) }
 
-func (d coreDriver) ListWarnings() []string { return d.hub.ListStuckHandlers() }
+func (d coreDriver) ListWarnings() []string {
+	return append(d.hub.ListStuckHandlers(), d.config.Security.ListWarnings()...)
+}
 
 // HandleActivation does nothing, because the server asks the core whether it is active.
 func (d coreDriver) HandleActivation() {}

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// recheckInterval is the time between two checks of the credential of an open connection.
-const recheckInterval = 5 * time.Second
+// RecheckInterval is the time between two checks of the credential of an open connection.
+const RecheckInterval = 5 * time.Second
 
 // Authenticate returns the identity of a remote from its verified certificate or, if it has none, from its token.
 // Errors wrap ErrUnauthenticated. Without TLS the result is nil, which has all permissions.
@@ -29,19 +29,25 @@ func (c *Config) Authenticate(state *tls.ConnectionState, token string) (*Identi
 	return nil, fmt.Errorf("%w: a client certificate or a token is required", ErrUnauthenticated)
 }
 
-// authenticateCertificate checks what may have changed since the handshake verified chain: the time and the authorities.
-func (c *credentials) authenticateCertificate(chain []*x509.Certificate) (*Identity, error) {
-	name := chain[0].Subject.CommonName
+// RecheckChain checks what may have changed since a handshake verified chain: the time and the authorities.
+func RecheckChain(authorities *x509.CertPool, chain []*x509.Certificate) error {
 	for _, certificate := range chain {
 		if time.Now().After(certificate.NotAfter) {
-			return nil, fmt.Errorf("%w: certificate %q expired at %s",
-				ErrUnauthenticated, certificate.Subject.CommonName, certificate.NotAfter.Format(time.RFC3339))
+			return fmt.Errorf("certificate %q expired at %s", certificate.Subject.CommonName, certificate.NotAfter.Format(time.RFC3339))
 		}
 	}
 	// A trusted root verifies without a signature check, so this is cheap enough for each HTTP request.
-	if err := c.verifyChain(chain[len(chain)-1:], x509.ExtKeyUsageAny); err != nil {
-		return nil, fmt.Errorf("%w: the authority of certificate %q is no longer trusted", ErrUnauthenticated, name)
+	if _, err := buildChains(authorities, chain[len(chain)-1:], x509.ExtKeyUsageAny); err != nil {
+		return fmt.Errorf("the authority of certificate %q is no longer trusted", chain[0].Subject.CommonName)
 	}
+	return nil
+}
+
+func (c *credentials) authenticateCertificate(chain []*x509.Certificate) (*Identity, error) {
+	if err := RecheckChain(c.authorities, chain); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnauthenticated, err)
+	}
+	name := chain[0].Subject.CommonName
 	// An organizational unit that is not a grant is ignored, because an external authority may add its own.
 	var grants []Grant
 	for _, unit := range chain[0].Subject.OrganizationalUnit {
@@ -66,7 +72,7 @@ func (c *Config) WatchIdentity(identity *Identity, revoke func(reason error)) (s
 	var timer *time.Timer
 	mutex.Lock()
 	defer mutex.Unlock()
-	timer = time.AfterFunc(recheckInterval, func() {
+	timer = time.AfterFunc(RecheckInterval, func() {
 		if err := c.recheckIdentity(identity); err != nil {
 			revoke(err)
 			return
@@ -74,7 +80,7 @@ func (c *Config) WatchIdentity(identity *Identity, revoke func(reason error)) (s
 		mutex.Lock()
 		defer mutex.Unlock()
 		if timer != nil {
-			timer.Reset(recheckInterval)
+			timer.Reset(RecheckInterval)
 		}
 	})
 	return func() {

@@ -65,7 +65,8 @@ func IssueCertificate(directory string, request CertificateRequest) (Files, erro
 	if err != nil {
 		return Files{}, err
 	}
-	authority, err := makeFiles(directory, authorityName).readKeyPair()
+	contents := makeFiles(directory, authorityName).readContents()
+	authority, err := parseKeyPair(contents.certificate, contents.key)
 	if err != nil {
 		return Files{}, fmt.Errorf("load the CA in %s: %w", directory, err)
 	}

@@ -15,12 +15,9 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
-
-// reloadInterval is the minimum time between two checks of the files. They are checked on use, so an idle process
-// does no work for them.
-const reloadInterval = time.Second
 
 // Config holds the current credentials of a process. It is goroutine-safe.
 type Config struct {
@@ -28,12 +25,13 @@ type Config struct {
 	logger *slog.Logger
 	// isServer means that a reloaded certificate requires RoleNode.
 	isServer bool
+	current  atomic.Pointer[credentials]
 
-	mutex     sync.Mutex
-	current   *credentials
-	checkTime time.Time
-	// stamps identifies the file versions of the last load attempt.
-	stamps [4]fileStamp
+	mutex       sync.Mutex
+	checkTime   time.Time
+	isReloading bool
+	// contents is the source of current. It belongs to the goroutine that has set isReloading.
+	contents fileContents
 }
 
 // credentials is one immutable version of the files' content.
@@ -42,6 +40,8 @@ type credentials struct {
 	// certificates has at most one element.
 	certificates []tls.Certificate
 	tokens       tokenSet
+	// warnings describes the faults of the files, one sentence each.
+	warnings []string
 }
 
 // Load reads the files of a client. It returns nil if no file is named. logger, which may be nil, reports reloads.
@@ -58,11 +58,12 @@ func Load(files Files, logger *slog.Logger) (*Config, error) {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
-	config := &Config{files: files, logger: logger, checkTime: time.Now(), stamps: files.readStamps()}
-	var err error
-	if config.current, err = files.readCredentials(); err != nil {
+	config := &Config{files: files, logger: logger, checkTime: time.Now(), contents: files.readContents()}
+	loaded, err := config.contents.parseCredentials()
+	if err != nil {
 		return nil, err
 	}
+	config.current.Store(loaded)
 	return config, nil
 }
 
@@ -85,7 +86,7 @@ func LoadServer(files Files, insecure bool, logger *slog.Logger, listenAddresses
 	if files.CertFile == "" {
 		return nil, errors.New("a server with TLS requires a certificate file and a key file")
 	}
-	if err := config.current.checkServerCertificate(); err != nil {
+	if err := config.current.Load().checkServerCertificate(); err != nil {
 		return nil, fmt.Errorf("certificate file %s: %w", files.CertFile, err)
 	}
 	config.isServer = true
@@ -98,17 +99,18 @@ func IsLoopbackHost(host string) bool {
 	return host == "localhost" || err == nil && address.IsLoopback()
 }
 
+func (c *credentials) parseOwnChain() ([]*x509.Certificate, error) {
+	return x509.ParseCertificates(slices.Concat(c.certificates[0].Certificate...))
+}
+
 func (c *credentials) checkServerCertificate() error {
-	var chain []*x509.Certificate
-	for _, encoded := range c.certificates[0].Certificate {
-		certificate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return err
-		}
-		chain = append(chain, certificate)
+	chain, err := c.parseOwnChain()
+	if err != nil {
+		return err
 	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth} {
-		if err := errors.Join(checkNodeRole(chain[0]), c.verifyChain(chain, usage)); err != nil {
+		_, err := buildChains(c.authorities, chain, usage)
+		if err := errors.Join(checkNodeRole(chain[0]), err); err != nil {
 			return err
 		}
 	}
@@ -122,56 +124,12 @@ func checkNodeRole(certificate *x509.Certificate) error {
 	return nil
 }
 
-func (c *credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
-	options := x509.VerifyOptions{Roots: c.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+func buildChains(authorities *x509.CertPool, chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	options := x509.VerifyOptions{Roots: authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	_, err := chain[0].Verify(options)
-	return err
-}
-
-// reloadCredentials does not verify a server's chain: the result depends on the time, and a refusal lasts until a file
-// changes again. It must also be possible to stop trusting an authority before its certificates are replaced.
-func (c *Config) reloadCredentials() (*credentials, error) {
-	loaded, err := c.files.readCredentials()
-	if err != nil || !c.isServer {
-		return loaded, err
-	}
-	if err := checkNodeRole(loaded.certificates[0].Leaf); err != nil {
-		return nil, err
-	}
-	return loaded, nil
-}
-
-// getCredentials returns the current credentials, after reloading files that changed. If the new files are invalid,
-// as they are between the replacement of a certificate and that of its key, the previous credentials stay in use.
-func (c *Config) getCredentials() *credentials {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Since(c.checkTime) < reloadInterval {
-		return c.current
-	}
-	c.checkTime = time.Now()
-	// Only this caller waits for the disk. The others continue with the current credentials.
-	previousStamps := c.stamps
-	c.mutex.Unlock()
-	var loaded *credentials
-	stamps := c.files.readStamps()
-	if stamps != previousStamps {
-		var err error
-		if loaded, err = c.reloadCredentials(); err != nil {
-			c.logger.Error("credential reload failed; the previous credentials stay in use", "error", err)
-		} else {
-			c.logger.Info("credentials reloaded", "certificate_file", c.files.CertFile)
-		}
-	}
-	c.mutex.Lock()
-	c.stamps = stamps
-	if loaded != nil {
-		c.current = loaded
-	}
-	return c.current
+	return chain[0].Verify(options)
 }
 
 // MakeServerTLS returns the configuration for accepting connections, or nil for plaintext. It follows reloads. A client

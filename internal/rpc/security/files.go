@@ -3,15 +3,19 @@ package security
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"os"
+	"regexp"
 )
 
 const byteOrderMark = "\uFEFF"
+
+// commentLine matches a line that an operator has commented out.
+var commentLine = regexp.MustCompile(`(?m)^[ \t]*(#|//).*$`)
 
 // Files names the credential files of a process.
 type Files struct {
@@ -23,71 +27,104 @@ type Files struct {
 	TokensFile string
 }
 
-// fileStamp is the digest of a file's content. Size and modification time would miss a replaced key: keys have one
-// size, and a time can be coarse or preserved.
-type fileStamp [sha256.Size]byte
+// textFile is the result of one read. Size and modification time would miss a replaced key: keys have one size, and a
+// time can be coarse or preserved.
+type textFile struct {
+	path    string
+	content string
+	// problem is the reason why there is no content, or "". Unlike an error, it is comparable.
+	problem string
+}
 
-func (f Files) readStamps() (stamps [4]fileStamp) {
-	for index, path := range []string{f.CAFile, f.CertFile, f.KeyFile, f.TokensFile} {
-		if content, err := os.ReadFile(path); err == nil {
-			stamps[index] = sha256.Sum256(content)
-		}
-	}
-	return stamps
+// fileContents holds one version of all Files.
+type fileContents struct{ authorities, certificate, key, tokens textFile }
+
+func (f Files) readContents() fileContents {
+	return fileContents{readTextFile(f.CAFile), readTextFile(f.CertFile), readTextFile(f.KeyFile), readTextFile(f.TokensFile)}
 }
 
 // readTextFile removes the byte order marks that some editors write. A concatenation of files has one for each part.
-func readTextFile(path string) ([]byte, error) {
+func readTextFile(path string) textFile {
+	if path == "" {
+		return textFile{}
+	}
 	content, err := os.ReadFile(path)
-	return bytes.ReplaceAll(content, []byte(byteOrderMark), nil), err
+	if err != nil {
+		return textFile{path: path, problem: err.Error()}
+	}
+	if bytes.IndexByte(content, 0) >= 0 {
+		return textFile{path: path, problem: path + " is not text in ASCII or UTF-8; it may be UTF-16"}
+	}
+	return textFile{path: path, content: string(bytes.ReplaceAll(content, []byte(byteOrderMark), nil))}
 }
 
-// readAuthorities refuses a malformed PEM block, which crypto/x509 would skip without an error.
-func readAuthorities(path string) (*x509.CertPool, error) {
-	content, err := readTextFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read CA file: %w", err)
+func (f textFile) getError() error {
+	if f.problem == "" {
+		return nil
 	}
+	return errors.New(f.problem)
+}
+
+// removeComments keeps the line numbers.
+func (f textFile) removeComments() []byte { return commentLine.ReplaceAll([]byte(f.content), nil) }
+
+// parseAuthorities returns the well-formed certificates, also with an error. crypto/x509 would skip the others silently.
+func parseAuthorities(file textFile) (authorities []*x509.Certificate, err error) {
+	if file.problem != "" {
+		return nil, fmt.Errorf("read CA file: %w", file.getError())
+	}
+	content := file.removeComments()
 	malformedCount := bytes.Count(content, []byte("-----BEGIN "))
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
-		malformedCount--
+		if block.Type != "CERTIFICATE" {
+			malformedCount--
+		} else if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			authorities = append(authorities, authority)
+			malformedCount--
+		}
 	}
 	if malformedCount > 0 {
-		return nil, fmt.Errorf("CA file %s has a malformed PEM block; each BEGIN and END marker requires its own line", path)
+		return authorities, fmt.Errorf("CA file %s has a malformed PEM block; each BEGIN and END marker requires its own line", file.path)
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("CA file %s holds no PEM certificate in ASCII or UTF-8", path)
+	if len(authorities) == 0 {
+		return nil, fmt.Errorf("CA file %s holds no PEM certificate in ASCII or UTF-8", file.path)
 	}
 	return authorities, nil
 }
 
-func (f Files) readKeyPair() (tls.Certificate, error) {
-	certificate, certificateError := readTextFile(f.CertFile)
-	key, keyError := readTextFile(f.KeyFile)
-	if err := cmp.Or(certificateError, keyError); err != nil {
-		return tls.Certificate{}, err
+func makePool(authorities []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, authority := range authorities {
+		pool.AddCert(authority)
 	}
-	return tls.X509KeyPair(certificate, key)
+	return pool
 }
 
-func (f Files) readCredentials() (*credentials, error) {
-	authorities, err := readAuthorities(f.CAFile)
+func parseKeyPair(certificate, key textFile) (pair tls.Certificate, err error) {
+	err = cmp.Or(certificate.getError(), key.getError())
+	if err == nil {
+		pair, err = tls.X509KeyPair([]byte(certificate.content), []byte(key.content))
+	}
+	if err != nil {
+		return pair, fmt.Errorf("load certificate %s with key %s: %w", certificate.path, key.path, err)
+	}
+	return pair, nil
+}
+
+// parseCredentials is for the start of a process, and refuses any fault.
+func (f fileContents) parseCredentials() (*credentials, error) {
+	authorities, err := parseAuthorities(f.authorities)
 	if err != nil {
 		return nil, err
 	}
-	loaded := &credentials{authorities: authorities}
-	if f.CertFile != "" {
-		certificate, err := f.readKeyPair()
+	loaded := &credentials{authorities: makePool(authorities)}
+	if f.certificate.path != "" {
+		pair, err := parseKeyPair(f.certificate, f.key)
 		if err != nil {
-			return nil, fmt.Errorf("load certificate %s with key %s: %w", f.CertFile, f.KeyFile, err)
-		}
-		loaded.certificates = []tls.Certificate{certificate}
-	}
-	if f.TokensFile != "" {
-		if loaded.tokens, err = readTokens(f.TokensFile); err != nil {
 			return nil, err
 		}
+		loaded.certificates = []tls.Certificate{pair}
 	}
-	return loaded, nil
+	loaded.tokens, err = parseTokens(f.tokens)
+	return loaded, err
 }

@@ -2,6 +2,7 @@ package security
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -42,43 +43,53 @@ func (r *tokenRecord) validateGrants() error {
 	return nil
 }
 
-func readTokens(path string) (tokenSet, error) {
-	content, err := readTextFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read tokens file: %w", err)
+// parseTokens returns the first fault, and the tokens that are valid despite it. A malformed record costs only its own
+// token. Any other text invalidates the file, because it may be meant to disable the records around it.
+func parseTokens(file textFile) (tokens tokenSet, firstError error) {
+	if file.problem != "" {
+		return nil, fmt.Errorf("read tokens file: %w", file.getError())
 	}
-	return parseTokens(path, content)
-}
-
-func parseTokens(path string, content []byte) (tokenSet, error) {
-	tokens := tokenSet{}
-	for index, line := range bytes.Split(content, []byte("\n")) {
-		if len(bytes.TrimSpace(line)) == 0 {
+	tokens = tokenSet{}
+	var refusedDigests [][sha256.Size]byte
+	for index, line := range bytes.Split(file.removeComments(), []byte("\n")) {
+		line = bytes.TrimSpace(line)
+		if len(line) == 0 {
 			continue
 		}
-		if err := tokens.addRecord(line); err != nil {
-			return nil, fmt.Errorf("tokens file %s, line %d: %w", path, index+1, err)
+		if line[0] != '{' {
+			return nil, fmt.Errorf("tokens file %s, line %d: expected a JSON object, or a comment that starts with #", file.path, index+1)
 		}
+		digest, record, err := parseRecord(line)
+		if earlier, found := tokens[digest]; found && err == nil && (!slices.Equal(earlier.Grants, record.Grants) || !earlier.Expires.Equal(record.Expires)) {
+			err = fmt.Errorf("token %q has another record with other grants or another expiry", earlier.Name)
+		}
+		if err != nil {
+			refusedDigests = append(refusedDigests, digest)
+			firstError = cmp.Or(firstError, fmt.Errorf("tokens file %s, line %d: %w", file.path, index+1, err))
+		}
+		tokens[digest] = record
 	}
-	return tokens, nil
+	for _, digest := range refusedDigests {
+		delete(tokens, digest)
+	}
+	return tokens, firstError
 }
 
-func (s tokenSet) addRecord(line []byte) error {
-	var record tokenRecord
+func parseRecord(line []byte) (digest [sha256.Size]byte, record tokenRecord, _ error) {
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields() // A misspelled "expires" must not produce a token that never expires.
 	if err := decoder.Decode(&record); err != nil {
-		return err
+		return digest, record, err
 	}
-	if decoder.More() {
-		return fmt.Errorf("text follows the record of token %q; each record requires its own line", record.Name)
+	decoded, err := hex.DecodeString(record.SHA256)
+	if err != nil || len(decoded) != sha256.Size {
+		return digest, record, fmt.Errorf("sha256 of token %q is not %d hexadecimal digits", record.Name, 2*sha256.Size)
 	}
-	digest, err := hex.DecodeString(record.SHA256)
-	if err != nil || len(digest) != sha256.Size {
-		return fmt.Errorf("sha256 of token %q is not %d hexadecimal digits", record.Name, 2*sha256.Size)
+	digest = [sha256.Size]byte(decoded)
+	if decoder.InputOffset() < int64(len(line)) {
+		return digest, record, fmt.Errorf("text follows the record of token %q; each record requires its own line", record.Name)
 	}
-	s[[sha256.Size]byte(digest)] = record
-	return record.validateGrants()
+	return digest, record, record.validateGrants()
 }
 
 func (s tokenSet) authenticateDigest(digest [sha256.Size]byte) (*Identity, error) {
@@ -108,15 +119,15 @@ func CreateToken(path, name string, grants []Grant, validity time.Duration) (str
 	if err != nil {
 		return "", err
 	}
-	content, err := readTextFile(path)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return "", fmt.Errorf("read tokens file: %w", err)
+	var file textFile
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		file = readTextFile(path)
 	}
-	// A server would refuse the whole file, and the new token with it.
-	if _, err := parseTokens(path, content); err != nil {
+	// A server would not start with this file.
+	if _, err := parseTokens(file); err != nil {
 		return "", err
 	}
-	if len(content) != 0 && !bytes.HasSuffix(content, []byte("\n")) {
+	if file.content != "" && !strings.HasSuffix(file.content, "\n") {
 		line = append([]byte("\n"), line...)
 	}
 	return token, writeFile(path, append(line, '\n'), os.O_APPEND, secretFileMode)

@@ -3,12 +3,14 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -42,7 +44,29 @@ func dialWithHello(ctx context.Context, address string, config *Config, local *w
 		_ = connection.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
+	if secured, isTLS := conn.socket.stream.(*tls.Conn); isTLS {
+		watchServer(conn, secured.ConnectionState().VerifiedChains, config.MakeClientTLS)
+	}
 	return conn, nil
+}
+
+// watchServer closes conn when the server's certificate expires or loses its authority. The accepting end checks only
+// the dialling end, and a server whose key was stolen would not close the connection anyway.
+func watchServer(conn *Conn, chains [][]*x509.Certificate, makeTLSConfig func() *tls.Config) {
+	time.AfterFunc(security.RecheckInterval, func() {
+		if conn.Err() != nil {
+			return
+		}
+		config := makeTLSConfig()
+		if config == nil || len(chains) == 0 {
+			return // The caller's own configuration has disabled the verification.
+		}
+		if err := security.RecheckChain(config.RootCAs, chains[0]); err != nil {
+			conn.CloseWithError(err)
+			return
+		}
+		watchServer(conn, chains, makeTLSConfig)
+	})
 }
 
 // connectTCP starts an attempt every connectInterval, and returns the result of the first that finishes.

@@ -45,7 +45,7 @@ func (c gatewayClient) Write(ctx context.Context, request *keelsonv1.WriteReques
 }
 
 func (c gatewayClient) Call(ctx context.Context, request *keelsonv1.CallRequest) (*keelsonv1.CallResponse, error) {
-	if request.Method != "get" {
+	if request.Method != queryMethod {
 		request.RequestId = cmp.Or(request.RequestId, rand.Text())
 	}
 	return c.WorkflowServiceClient.Call(ctx, request)

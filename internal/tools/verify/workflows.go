@@ -9,6 +9,9 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
+// queryMethod is the method of a shipment that changes nothing.
+const queryMethod = "get"
+
 func (l *Load) getWorkflowType() string { return l.options.Namespace.Qualify(freight.ShipmentType) }
 
 func (c *caller) invokeWorkflow(operation *checker.Operation, sequence int) {
@@ -34,7 +37,7 @@ func (c *caller) invokeWorkflow(operation *checker.Operation, sequence int) {
 
 func (c *caller) readWorkflow(operation *checker.Operation) {
 	operation.Step = &checker.Step{ReadOnly: true}
-	c.callWorkflow(operation, "get", nil, "")
+	c.callWorkflow(operation, queryMethod, nil, "")
 }
 
 func (c *caller) callWorkflow(operation *checker.Operation, method string, input []byte, requestID string) {

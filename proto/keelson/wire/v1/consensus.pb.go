@@ -485,9 +485,11 @@ func (x *Fragment) GetChecksum() uint64 {
 
 // ConsensusMessage passes between manager members.
 type ConsensusMessage struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Address  string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	MemberId uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Conditions on the sender that the status should show, one sentence each.
+	Warnings []string `protobuf:"bytes,60,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Address  string   `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	MemberId uint64   `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// Unset if the sender's disk holds no snapshot.
 	Group *Group `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	// Includes the sender's own durable position.
@@ -537,6 +539,13 @@ func (x *ConsensusMessage) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ConsensusMessage.ProtoReflect.Descriptor instead.
 func (*ConsensusMessage) Descriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ConsensusMessage) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 func (x *ConsensusMessage) GetAddress() string {
@@ -814,8 +823,9 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xa0\x04\n" +
-	"\x10ConsensusMessage\x12\x18\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xbc\x04\n" +
+	"\x10ConsensusMessage\x12\x1a\n" +
+	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12,\n" +
 	"\x05group\x18\x04 \x01(\v2\x16.keelson.wire.v1.GroupR\x05group\x12+\n" +
