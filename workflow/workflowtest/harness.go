@@ -228,7 +228,11 @@ func (h *Harness) Retry(workflowType, workflowID string) {
 // GetItem returns an item. An absent one has version 0.
 func (h *Harness) GetItem(partitionKey, sortKey string) client.Item {
 	var item *keelsonv1.Item
-	h.runAction(func() { item = h.items.ReadItem(h.primary, h.primary.GetID().GetTable(), partitionKey, sortKey) })
+	h.runAction(func() {
+		reads := h.items.OpenReadSet(h.primary.GetID().GetTable(), partitionKey)
+		defer h.items.CloseReadSet(reads)
+		item, _ = h.items.ReadItem(h.primary, reads, sortKey)
+	})
 	return client.Item{SortKey: sortKey, Value: item.GetValue(), Version: item.GetVersion()}
 }
 

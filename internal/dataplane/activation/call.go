@@ -52,6 +52,9 @@ func (s *Service) handleCall(primary *primaryState, request *wire.Request, respo
 		}
 		added.operation.BodyHash = kv.HashBody(&wire.Request{Call: &keelsonv1.CallRequest{Type: body.Type, Method: body.Method, Input: body.Input}})
 	}
+	if !s.requireRequest(primary, instanceKey{body.Type, body.Id}, &added.operation) {
+		return errNotLoaded
+	}
 	if !s.config.Items.Admit(primary.Primary, &added.operation, respond) {
 		return nil
 	}
@@ -87,23 +90,30 @@ func (s *Service) removeCall(removed *call) *call {
 func (s *Service) popCall(workflow *instance) *call { return s.removeCall(workflow.calls.first.value) }
 
 // selectCall answers the leading calls that have expired or already have a result, and returns the next one or nil.
-func (s *Service) selectCall(workflow *instance) *call {
+func (s *Service) selectCall(workflow *instance) (selected *call, isLoaded bool) {
 	for first := range workflow.calls.iterateValues() {
 		if first.timeout > 0 && s.config.Now()-first.arrival > first.timeout {
 			s.removeCall(first).respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, "the deadline passed before the step started"))
+		} else if !s.requireCallResult(workflow, first) {
+			return nil, false
 		} else if !s.answerDuplicate(workflow, first) {
 			first.isSelected = true
-			return first
+			return first, true
 		}
 	}
-	return nil
+	return nil, true
+}
+
+// canBeDuplicate reports whether another attempt may have consumed the call's request. Other attempts of a selected
+// session call wait behind it, so it stays executable beyond the session retention. A request ID can also be consumed
+// by a write or by another workflow type.
+func (c *call) canBeDuplicate() bool {
+	return c.stepRequestID == 0 && (!c.isSelected || c.operation.RequestID != "")
 }
 
 // answerDuplicate removes and answers a call if another attempt has consumed its request.
 func (s *Service) answerDuplicate(workflow *instance, queued *call) bool {
-	// Other attempts of a selected session call wait behind it, so it stays executable beyond the session retention. A
-	// request ID can also be consumed by a write or by another workflow type.
-	if queued.stepRequestID != 0 || queued.isSelected && queued.operation.RequestID == "" {
+	if !queued.canBeDuplicate() {
 		return false
 	}
 	result := s.config.Items.FindResult(workflow.primary.Primary, &queued.operation)
@@ -126,10 +136,25 @@ func (s *Service) failCall(workflow *instance, failure *wire.Response) {
 // answerUnchanged ends the first call with a result that changes nothing. The result is logged only if another
 // attempt may arrive.
 func (s *Service) answerUnchanged(workflow *instance, result *wire.Response) {
-	first := workflow.calls.first.value
+	first := s.popCall(workflow)
 	if first.stepRequestID != 0 {
-		workflow.primary.AddBarrier(kv.RespondAfter(result, s.removeCall(first).respond))
-	} else if !s.answerDuplicate(workflow, first) {
-		s.config.Items.Reject(workflow.primary.Primary, &first.operation, result, s.removeCall(first).respond)
+		workflow.primary.AddBarrier(kv.RespondAfter(result, first.respond))
+	} else {
+		s.rejectCall(workflow.primary.Primary, first, result)
 	}
+}
+
+// rejectCall answers a selected call that has left its queue. Another attempt may win while it waits for a load.
+func (s *Service) rejectCall(primary partition.Primary, rejected *call, result *wire.Response) {
+	if rejected.canBeDuplicate() {
+		if !s.config.Items.RequireOperation(primary, &rejected.operation) {
+			kv.LoadAndRetry(primary, rejected.respond, func() { s.rejectCall(primary, rejected, result) })
+			return
+		}
+		if logged := s.config.Items.FindResult(primary, &rejected.operation); logged != nil {
+			primary.AddBarrier(kv.RespondAfter(logged, rejected.respond))
+			return
+		}
+	}
+	s.config.Items.Reject(primary, &rejected.operation, result, rejected.respond)
 }

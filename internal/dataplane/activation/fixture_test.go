@@ -10,6 +10,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/memprimary"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -34,6 +35,7 @@ type sentTransfer struct {
 }
 
 // fixture is a Service on one in-memory partition. The test plays the workers and decides when batches commit.
+// Every read misses, so an event that does not name a row panics.
 type fixture struct {
 	*testing.T
 	service  *Service
@@ -41,6 +43,8 @@ type fixture struct {
 	primary  *memprimary.Primary
 	now      time.Duration
 	sequence uint64
+	// delaysLoads leaves the loads of an event pending.
+	delaysLoads bool
 
 	tasks          []sentTask
 	deliveries     []sentDelivery
@@ -54,6 +58,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, items: kv.NewService(), primary: memprimary.New(1e15)}
 	f.service = NewService(Config{ShardIndex: 3, Items: f.items, Output: f, Now: func() time.Duration { return f.now }, MaxIdleActivations: 200})
+	f.primary.IsCold = true
 	f.service.StartPrimary(f.primary)
 	return f
 }
@@ -106,7 +111,14 @@ func (f *fixture) submitRequest(request *wire.Request) *reply {
 		}
 		result.Response = response
 	})
+	f.finishLoads()
 	return result
+}
+
+func (f *fixture) finishLoads() {
+	if !f.delaysLoads {
+		f.primary.FinishLoads()
+	}
 }
 
 func makeCall(workflowID, input string) *wire.Request {
@@ -161,6 +173,7 @@ func (f *fixture) failOver(keepUncommitted bool) {
 	f.items.StopPrimary(f.primary)
 	f.primary = next
 	f.service.StartPrimary(next)
+	f.finishLoads()
 }
 
 // takeTask commits, and returns the only task that has been sent.
@@ -177,6 +190,7 @@ func (f *fixture) takeTask() sentTask {
 func (f *fixture) finishTask(sent sentTask, result *keelsonv1.TaskResult) {
 	result.Id = sent.Id
 	f.service.HandleWorkerBatch(sent.worker, &keelsonv1.WorkerBatch{Results: []*keelsonv1.TaskResult{result}})
+	f.finishLoads()
 }
 
 // runCall runs one call with the given result.
@@ -192,6 +206,7 @@ func (f *fixture) finishDelivery(sent sentDelivery, deliveredCount int) {
 	f.service.HandleWorkerBatch(sent.worker, &keelsonv1.WorkerBatch{
 		DeliveryResults: []*keelsonv1.DeliveryResult{{Id: sent.Id, DeliveredCount: uint32(deliveredCount), Error: "the sink is down"}},
 	})
+	f.finishLoads()
 }
 
 func (f *fixture) makeTimer(name string, delay time.Duration) *keelsonv1.TimerChange {
@@ -208,7 +223,9 @@ func (f *fixture) expectCode(result *reply, code wire.Code) {
 // listKinds returns the kinds of the committed workflow records, without duplicates.
 func (f *fixture) listKinds() string {
 	var kinds []byte
-	f.primary.GetCommitted().Scan(f.primary.GetRange().Start, f.primary.GetRange().End, false, func(key, _ []byte) bool {
+	f.primary.IsCold = false
+	defer func() { f.primary.IsCold = true }()
+	f.primary.GetCommitted().TryScan(partition.Query{Range: f.primary.GetRange()}, func(key, _ []byte) bool {
 		if kind := key[keys.MeasurePrefix(key)-1]; kind >= 'a' && bytes.IndexByte(kinds, kind) < 0 {
 			kinds = append(kinds, kind)
 		}

@@ -32,6 +32,9 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 			Send: &keelsonv1.SendRequest{Type: body.Type, Method: body.Method, Input: body.Input, Delay: body.Delay},
 		})
 	}
+	if !s.requireRequest(primary, instanceKey{body.Type, body.Id}, &operation) {
+		return errNotLoaded
+	}
 	if !s.config.Items.Admit(primary.Primary, &operation, respond) {
 		return nil
 	}
@@ -100,8 +103,12 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 		respond(kv.MakeError(code, message))
 		return nil
 	}
-	workflow, batch := s.loadInstance(primary, key), s.beginBatch()
 	senderKey := bytes.Clone(append(appendName(s.makeKey(primary, key, kindSender), request.SenderType), request.SenderId...))
+	hasSender := requireRow(primary, senderKey, nil)
+	if !s.requireInstance(primary, key) || !hasSender {
+		return errNotLoaded
+	}
+	workflow, batch := s.loadInstance(primary, key), s.beginBatch()
 	stored, _ := primary.Get(senderKey)
 	next, result, last, advanced := workflow.control, &wire.TransferResponse{}, bytes.Clone(stored), false
 	for index, message := range request.Messages {
@@ -127,36 +134,40 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 
 // selectMessage returns the oldest due timer or inbox message. The choice is deterministic, so a message that failed
 // is retried before any other.
-func (s *Service) selectMessage(workflow *instance) work {
+func (s *Service) selectMessage(workflow *instance) (next work, isLoaded bool) {
 	current := &workflow.control
 	if current.inboxTail == 0 && current.timerCount == 0 && current.failureCount == 0 {
 		workflow.dueTimers = nil
-		return work{}
+		return work{}, true
 	}
 	if workflow.isBlocked() {
 		workflow.dueTimers, workflow.timersSkipped = nil, true
-		return work{}
+		return work{}, true
 	}
-	next := s.findOldestMessage(workflow)
-	if next.message == nil && current.failureCount > 0 && !current.runFailed {
+	next, isLoaded = s.findOldestMessage(workflow)
+	if isLoaded && next.message == nil && current.failureCount > 0 && !current.runFailed {
 		// A call has cancelled or moved the timer that failed.
 		cleared, batch := *current, s.beginBatch()
 		cleared.clearFailures()
 		s.saveControl(workflow, batch, cleared)
 		proposeBatch(workflow.primary, batch, nil)
 	}
-	return next
+	return next, isLoaded
 }
 
-func (s *Service) findOldestMessage(workflow *instance) work {
-	next := s.selectTimer(workflow)
-	if workflow.control.inboxTail != 0 {
-		first := readMessage(workflow.primary, s.makeInboxKey(workflow, workflow.control.inboxHead))
-		if next.message == nil || first.Time <= next.message.Time {
-			return work{message: first}
-		}
+func (s *Service) findOldestMessage(workflow *instance) (next work, isLoaded bool) {
+	next, isLoaded = s.selectTimer(workflow)
+	if workflow.control.inboxTail == 0 {
+		return next, isLoaded
 	}
-	return next
+	first, hasFirst := readMessage(workflow.primary, s.makeInboxKey(workflow, workflow.control.inboxHead), nil)
+	if !isLoaded || !hasFirst {
+		return work{}, false
+	}
+	if next.message == nil || first.Time <= next.message.Time {
+		return work{message: first}, true
+	}
+	return next, true
 }
 
 func (s *Service) removeFirstMessage(workflow *instance, batch *partition.Batch, next *control) {

@@ -30,14 +30,22 @@ func (s *Service) handleDescribe(primary *primaryState, request *keelsonv1.Descr
 	if err := validateInstanceKey(primary, key); err != nil {
 		return err
 	}
-	workflow := s.loadInstance(primary, key)
-	description, response := s.describeWorkflow(workflow), makeNotFound(key)
-	if workflow.control.isStored() || workflow.step != nil || description.UndeliveredEffectCount > 0 {
-		response = makeBodyResponse(description)
+	if !s.requireInstance(primary, key) {
+		return errNotLoaded
 	}
-	respondAfterBarrier(primary, response, respond)
+	workflow := s.loadInstance(primary, key)
+	description, isLoaded := s.describeWorkflow(workflow)
+	exists := workflow.control.isStored() || workflow.step != nil || description.GetUndeliveredEffectCount() > 0
 	if workflow.idleLink.owner == nil {
 		s.retainInstance(workflow)
+	}
+	switch {
+	case !isLoaded:
+		return errNotLoaded
+	case exists:
+		respondAfterBarrier(primary, makeBodyResponse(description), respond)
+	default:
+		respondAfterBarrier(primary, makeNotFound(key), respond)
 	}
 	return nil
 }
@@ -49,10 +57,12 @@ func describeMessage(timerName string, message *wire.StoredMessage) *keelsonv1.P
 	return &keelsonv1.PendingMessage{TimerName: timerName, Method: message.Method, Time: timestamppb.New(time.UnixMicro(message.Time))}
 }
 
-func (s *Service) describeWorkflow(workflow *instance) *keelsonv1.DescribeResponse {
-	current := workflow.control
-	state, _ := s.readState(workflow)
-	description := &keelsonv1.DescribeResponse{
+func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.DescribeResponse, isLoaded bool) {
+	if !s.requireState(workflow) {
+		return nil, false
+	}
+	current, state := workflow.control, s.readState(workflow)
+	description = &keelsonv1.DescribeResponse{
 		Status: current.status, ActivationNumber: state.activationNumber, StepCount: state.stepCount, State: bytes.Clone(state.data),
 		Resident: current.resident, InboxCount: current.inboxTail - current.inboxHead, TimerCount: uint64(current.timerCount),
 		LastError: current.lastError, FailureCount: current.failureCount,
@@ -63,14 +73,19 @@ func (s *Service) describeWorkflow(workflow *instance) *keelsonv1.DescribeRespon
 	if workflow.step != nil {
 		description.RunningMethod = workflow.step.method
 	}
+	outboxes, isLoaded := s.listOutboxes(workflow)
 	for sequence := current.inboxHead; sequence < min(current.inboxTail, current.inboxHead+maxDescribedEntries); sequence++ {
-		description.Inbox = append(description.Inbox, describeMessage("", readMessage(workflow.primary, s.makeInboxKey(workflow, sequence))))
+		if message, hasMessage := readMessage(workflow.primary, s.makeInboxKey(workflow, sequence), summarizeMessage); hasMessage {
+			description.Inbox = append(description.Inbox, describeMessage("", message))
+		} else {
+			isLoaded = false
+		}
 	}
-	s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+	hasTimers := s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
 		description.Timers = append(description.Timers, describeMessage(name, timer))
 		return len(description.Timers) < maxDescribedEntries
 	})
-	for index, stored := range s.listOutboxes(workflow) {
+	for index, stored := range outboxes {
 		summary := &keelsonv1.OutboxSummary{
 			EffectCount: stored.control.Tail - stored.control.Head, FailureCount: stored.control.FailureCount, LastError: stored.control.LastError,
 		}
@@ -84,7 +99,7 @@ func (s *Service) describeWorkflow(workflow *instance) *keelsonv1.DescribeRespon
 			description.Outboxes = append(description.Outboxes, summary)
 		}
 	}
-	return description
+	return description, isLoaded && hasTimers
 }
 
 // makeListRange returns the part of the listing that remains after the request's page token.
@@ -128,7 +143,7 @@ func handleList(primary *primaryState, request *keelsonv1.ListRequest, respond p
 	if index+1 < primary.GetTable().GetPartitionCount() {
 		page.NextPageToken = fmt.Sprintf("%d.", index+1)
 	}
-	primary.GetCommitted().Scan(bounds.Start, bounds.End, false, func(key, value []byte) bool {
+	isLoaded := primary.GetCommitted().TryScan(partition.Query{Range: bounds, RowLimit: limit + 1}, func(key, value []byte) bool {
 		if len(page.Workflows) == limit || visitedCount == maxListedEntries || size >= maxListBytes {
 			page.NextPageToken = fmt.Sprintf("%d.%s", index, base64.RawURLEncoding.EncodeToString(key[len(prefix):]))
 			return false
@@ -141,6 +156,9 @@ func handleList(primary *primaryState, request *keelsonv1.ListRequest, respond p
 		}
 		return true
 	})
+	if !isLoaded {
+		return errNotLoaded
+	}
 	respondAfterBarrier(primary, makeBodyResponse(page), respond)
 	return nil
 }

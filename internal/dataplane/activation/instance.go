@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -24,9 +25,9 @@ type instance struct {
 	// number and member describe the live activation. They are 0 and nil if there is none.
 	number uint64
 	member *member
-	// confirming is true while the instance waits for a quorum: for its activation, or for room for another step.
-	confirming bool
-	step, run  *task
+	// isSuspended is true while the instance waits for a load, or for a quorum: for its activation, or for room for a step.
+	isSuspended bool
+	step, run   *task
 
 	calls list[*call]
 	// dueTimers is sorted. If timersSkipped is true, the schedule has passed due timers that it lacks.
@@ -47,7 +48,8 @@ func (w *instance) isBlocked() bool {
 	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.GetTime()
 }
 
-// loadInstance returns the workflow's instance. The caller must pass it to advance or retainInstance.
+// loadInstance returns the workflow's instance, after requireInstance. The caller must pass it to advanceWorkflow or
+// retainInstance.
 func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance {
 	if workflow := primary.instances[key]; workflow != nil {
 		return workflow
@@ -67,7 +69,7 @@ func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance
 
 // retainInstance ends a use of an instance that starts no work.
 func (s *Service) retainInstance(workflow *instance) {
-	if workflow.step != nil || workflow.run != nil || workflow.confirming || workflow.waitLink.owner != nil {
+	if workflow.step != nil || workflow.run != nil || workflow.isSuspended || workflow.waitLink.owner != nil {
 		return
 	}
 	if workflow.member == nil {
@@ -118,13 +120,17 @@ func (s *Service) fenceActivation(workflow *instance, reason Reason) {
 
 // advanceWorkflow starts the workflow's next step, or leaves the instance waiting or idle.
 func (s *Service) advanceWorkflow(workflow *instance) {
-	if workflow.step != nil || workflow.confirming {
+	if workflow.step != nil || workflow.isSuspended {
 		return
 	}
 	workflow.idleLink.unlinkEntry()
 	workflow.waitLink.unlinkEntry()
 	for {
-		next := s.selectWork(workflow)
+		next, isLoaded := s.selectWork(workflow)
+		if !isLoaded {
+			s.suspendForLoad(workflow)
+			return
+		}
 		needsRun := workflow.control.resident && workflow.run == nil && !workflow.isBlocked()
 		if next.message == nil && !needsRun {
 			s.releaseSlot(workflow.pool, &workflow.slot)
@@ -134,6 +140,10 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 			}
 		}
 		if !s.prepareActivation(workflow, next.getMethod()) {
+			return
+		}
+		if !s.requireState(workflow) {
+			s.suspendForLoad(workflow)
 			return
 		}
 		if !needsRun {
@@ -185,9 +195,8 @@ func (s *Service) activateWorkflow(workflow *instance, chosen *member) {
 	primary := workflow.primary
 	block := &primary.numbers
 	if block.next == block.limit {
-		next := max(readCounter(primary, kindNumberLimit), 1)
-		limit := next + numberBlockSize
-		*block = numberBlock{next: next, limit: limit}
+		limit := block.next + numberBlockSize
+		*block = numberBlock{next: block.next, limit: limit}
 		var batch partition.Batch
 		writeCounter(primary, &batch, kindNumberLimit, limit)
 		primary.Propose(batch, func(succeeded bool) { block.committed = succeeded && block.limit == limit })
@@ -206,13 +215,27 @@ func (s *Service) activateWorkflow(workflow *instance, chosen *member) {
 
 // suspendInstance keeps the workflow from starting a step until the returned completion has succeeded.
 func (s *Service) suspendInstance(workflow *instance) partition.Completion {
-	workflow.confirming = true
+	workflow.isSuspended = true
 	return func(succeeded bool) {
 		if succeeded {
-			workflow.confirming = false
+			workflow.isSuspended = false
 			s.advanceWorkflow(workflow)
 		}
 	}
+}
+
+// suspendForLoad advances the workflow when the primary's misses are loaded. If the load fails, so do the waiting calls.
+func (s *Service) suspendForLoad(workflow *instance) {
+	workflow.isSuspended = true
+	workflow.primary.LoadMisses(func(err *partition.LoadError) {
+		for err != nil && workflow.calls.length > 0 {
+			s.popCall(workflow).respond(kv.MakeError(err.Code, err.Message))
+		}
+		s.retryAfterLoad(workflow.primary, err, func() {
+			workflow.isSuspended = false
+			s.advanceWorkflow(workflow)
+		})
+	})
 }
 
 // work is the subject of a step: a call, or a message that is a timer or the first one in the inbox.
@@ -230,22 +253,23 @@ func (w *work) getMethod() string {
 }
 
 // selectWork returns the oldest work that can run, so a call sees every message that was stored before it arrived.
-func (s *Service) selectWork(workflow *instance) work {
-	next := s.selectMessage(workflow)
-	if first := s.selectCall(workflow); first != nil && (next.message == nil || first.time < id.Time(next.message.Time)) {
-		return work{call: first}
+func (s *Service) selectWork(workflow *instance) (next work, isLoaded bool) {
+	next, isLoaded = s.selectMessage(workflow)
+	if !isLoaded {
+		return work{}, false
 	}
-	return next
+	first, isLoaded := s.selectCall(workflow)
+	if first != nil && (next.message == nil || first.time < id.Time(next.message.Time)) {
+		return work{call: first}, true
+	}
+	return next, isLoaded
 }
 
 // sendTask sends the task with the current state to the activation's worker.
 func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.TaskKind, input []byte) {
 	message := &s.taskMessage
 	message.Time, message.Table = int64(workflow.primary.GetTime()), workflow.primary.GetTable().GetName()
-	var state storedState
-	if workflow.control.hasState {
-		state, _ = s.readState(workflow)
-	}
+	state := s.readState(workflow)
 	started.instance, started.worker, started.number = workflow, workflow.member.worker, workflow.number
 	started.stepCount, started.size = state.stepCount, len(state.data)+len(input)+len(workflow.key.workflowID)
 	s.startTask(started)

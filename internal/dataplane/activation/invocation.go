@@ -93,13 +93,28 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 	if operation.RequestID != "" {
 		operation.BodyHash = kv.HashBody(request.Workflow)
 	}
+	if !s.requireRequest(primary, key, &operation) {
+		return errNotLoaded
+	}
 	if !s.config.Items.Admit(primary.Primary, &operation, respond) {
 		return nil
 	}
 	workflow, batch, response := s.loadInstance(primary, key), s.beginBatch(), &wire.Response{}
-	if !workflow.control.isStored() && workflow.step == nil && len(s.listOutboxes(workflow)) == 0 {
+	outboxes, hasOutboxes := s.listOutboxes(workflow)
+	var err error
+	switch {
+	case !s.requireTimers(workflow) || !hasOutboxes:
+		err = errNotLoaded
+	case !workflow.control.isStored() && workflow.step == nil && len(outboxes) == 0:
 		response = makeNotFound(key)
-	} else if err := change(workflow, batch); err != nil {
+	default:
+		err = change(workflow, batch)
+	}
+	if errors.Is(err, errNotLoaded) {
+		s.retainInstance(workflow)
+		return err
+	}
+	if err != nil {
 		response = kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error())
 	}
 	s.config.Items.RecordResult(primary.Primary, batch, &operation, response)
@@ -112,7 +127,10 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 	next, primary := workflow.control, workflow.primary
 	if skipMessage {
 		workflow.timersSkipped = true
-		failed := s.findOldestMessage(workflow)
+		failed, isLoaded := s.findOldestMessage(workflow)
+		if !isLoaded {
+			return errNotLoaded
+		}
 		if next.failureCount == 0 || next.runFailed || failed.message == nil {
 			return fmt.Errorf("workflow %q has no failed message to skip", workflow.key.workflowID)
 		}
@@ -129,7 +147,9 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 		next.status, next.wakeTime, workflow.timersSkipped = statusRunning, 0, true
 	}
 	s.saveControl(workflow, batch, next)
-	for _, stored := range s.listOutboxes(workflow) {
+	outboxes, isLoaded := s.listOutboxes(workflow)
+	partition.AssertLoaded(isLoaded)
+	for _, stored := range outboxes {
 		if stored.control.FailureCount > 0 && len(*batch) < MaxStepBytes {
 			s.moveOutbox(primary, batch, stored, 0)
 		}

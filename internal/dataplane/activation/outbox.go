@@ -44,6 +44,8 @@ type outbox struct {
 	delivery  *task
 	member    *member
 	sentCount uint32
+	// isLoading is true while the start or the end of a delivery waits for a load.
+	isLoading bool
 }
 
 func (o *outbox) resumeWork(s *Service) { s.deliverOutbox(o) }
@@ -77,9 +79,8 @@ type storedOutbox struct {
 	created bool
 }
 
-func (s *Service) listOutboxes(workflow *instance) []storedOutbox {
-	var outboxes []storedOutbox
-	s.scanRecords(workflow, kindOutbox, func(suffix, value []byte) bool {
+func (s *Service) listOutboxes(workflow *instance) (outboxes []storedOutbox, isLoaded bool) {
+	isLoaded = s.scanRecords(workflow, kindOutbox, nil, func(suffix, value []byte) bool {
 		name, rest := splitName(suffix[1:])
 		destinationID, _ := splitID(rest)
 		found := storedOutbox{key: outboxKey{workflow.key, poolKey{poolKind(suffix[0]), name}, destinationID}, control: &wire.OutboxControl{}}
@@ -87,7 +88,14 @@ func (s *Service) listOutboxes(workflow *instance) []storedOutbox {
 		outboxes = append(outboxes, found)
 		return true
 	})
-	return outboxes
+	return outboxes, isLoaded
+}
+
+func makeEffectOutboxKey(workflow *instance, effect *keelsonv1.Effect) outboxKey {
+	if effect.Sink != "" {
+		return outboxKey{sender: workflow.key, destination: poolKey{poolOfSink, effect.Sink}}
+	}
+	return outboxKey{workflow.key, poolKey{poolOfTransfers, effect.WorkflowType}, effect.WorkflowId}
 }
 
 // storeEffects appends a step's effects to their outboxes. It returns the batch's completion, which starts their
@@ -96,10 +104,7 @@ func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, effec
 	primary, version := workflow.primary, workflow.primary.GetNextVersion()
 	var outboxes []storedOutbox
 	for effectIndex, effect := range effects {
-		key := outboxKey{sender: workflow.key, destination: poolKey{poolOfSink, effect.Sink}}
-		if effect.Sink == "" {
-			key.destination, key.destinationID = poolKey{poolOfTransfers, effect.WorkflowType}, effect.WorkflowId
-		}
+		key := makeEffectOutboxKey(workflow, effect)
 		index := slices.IndexFunc(outboxes, func(candidate storedOutbox) bool { return candidate.key == key })
 		if index < 0 {
 			stored := s.readOutbox(primary, key)
@@ -187,7 +192,7 @@ func (o *outbox) endDelivery() {
 
 // deliverOutbox sends the leading committed effects. If there are none, releaseEffects calls it again.
 func (s *Service) deliverOutbox(source *outbox) {
-	if source.delivery != nil || source.waitLink.owner != nil {
+	if source.delivery != nil || source.waitLink.owner != nil || source.isLoading {
 		return
 	}
 	primary, key := source.primary, source.key
@@ -201,7 +206,11 @@ func (s *Service) deliverOutbox(source *outbox) {
 		chosen.worker.waiters.pushEntry(&source.waitLink, source)
 		return
 	}
-	effects, size := s.readCommittedEffects(source)
+	effects, size, isLoaded := s.readCommittedEffects(source)
+	if !isLoaded {
+		s.suspendOutbox(source, func() { s.deliverOutbox(source) })
+		return
+	}
 	if len(effects) == 0 {
 		return
 	}
@@ -229,16 +238,34 @@ func (s *Service) deliverOutbox(source *outbox) {
 	s.sendToWorker(chosen.worker, &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{delivery}})
 }
 
-func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMessage, size int) {
+// suspendOutbox starts no delivery until the primary's misses are loaded, and then runs retry.
+func (s *Service) suspendOutbox(source *outbox, retry func()) {
+	source.isLoading = true
+	s.loadAndRetry(source.primary, func() {
+		source.isLoading = false
+		retry()
+	})
+}
+
+func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMessage, size int, isLoaded bool) {
+	if !s.requireOutbox(source.primary, source.key) {
+		return nil, 0, false
+	}
 	stored := s.readOutbox(source.primary, source.key)
-	for sequence := stored.Head; sequence < stored.Tail && len(effects) < maxDeliveryEffects && size < maxDeliveryBytes; sequence++ {
-		effect := readMessage(source.primary, s.makeEffectKey(source.primary, source.key, sequence))
+	isLoaded = true
+	for sequence := stored.Head; sequence < min(stored.Tail, stored.Head+maxDeliveryEffects) && size < maxDeliveryBytes; sequence++ {
+		effect, hasEffect := readMessage(source.primary, s.makeEffectKey(source.primary, source.key, sequence), nil)
+		if !hasEffect {
+			isLoaded = false
+			continue
+		}
 		if effect.Version > source.primary.committedVersion {
 			break
 		}
-		effects, size = append(effects, effect), size+effect.SizeVT()
+		effects = append(effects, effect)
+		size += effect.SizeVT()
 	}
-	return effects, size
+	return effects, size, isLoaded
 }
 
 // FinishTransfer handles the result of Output.SendTransfer. A failed transfer has only response.Error set.
@@ -260,6 +287,10 @@ func (s *Service) finishDelivery(sender *worker, taskID uint64, deliveredCount u
 // settleOutbox ends the delivery: it removes the delivered effects, and continues with the rest or starts a backoff.
 func (s *Service) settleOutbox(source *outbox, deliveredCount uint32, failure string) {
 	source.endDelivery()
+	if !s.requireOutbox(source.primary, source.key) {
+		s.suspendOutbox(source, func() { s.settleOutbox(source, deliveredCount, failure) })
+		return
+	}
 	primary, key, batch := source.primary, source.key, s.beginBatch()
 	stored, deliveredCount := s.readOutbox(primary, key), min(deliveredCount, source.sentCount)
 	if deliveredCount > 0 {

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -40,6 +41,7 @@ func TestRandomFaultsKeepEffectsExactlyOnce(t *testing.T) {
 				fixture: newFixture(t), random: rand.New(rand.NewPCG(seed, 0)), faultsEnabled: true,
 				replies: map[string]*reply{}, ledger: map[string][]string{}, noncesByKey: map[string]string{},
 			}
+			r.delaysLoads = seed%2 == 1
 			for index := range 600 {
 				r.runEvent(index)
 			}
@@ -67,6 +69,7 @@ func (r *randomRun) joinWorker() {
 
 func (r *randomRun) runEvent(index int) {
 	workflowID, input := sourceIDs[r.random.IntN(len(sourceIDs))], fmt.Sprint("request:", index)
+	r.finishSomeLoads()
 	switch choice := r.random.IntN(100); {
 	case choice < 5:
 		r.replies[input] = r.submitRequest(makeCall(workflowID, input))
@@ -92,6 +95,17 @@ func (r *randomRun) runEvent(index int) {
 		r.invokeMethod(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: workflowID})
 	case len(r.oldTransfers) > 0:
 		r.invokeMethod(MethodTransfer, r.oldTransfers[r.random.IntN(len(r.oldTransfers))].request)
+	}
+}
+
+// finishSomeLoads ends pending loads in any order, a few of them with an error.
+func (r *randomRun) finishSomeLoads() {
+	for r.primary.CountLoads() > 0 && r.random.IntN(3) > 0 {
+		var err *partition.LoadError
+		if r.random.IntN(20) == 0 {
+			err = &partition.LoadError{Code: wire.Code_CODE_UNAVAILABLE, Message: "the key range is damaged"}
+		}
+		r.primary.FinishLoad(r.random.IntN(r.primary.CountLoads()), err)
 	}
 }
 

@@ -112,9 +112,10 @@ func makeListingKey(primary *primaryState, workflow instanceKey) []byte {
 }
 
 // scanRecords visits a workflow's records of a kind until visit returns false.
-func (s *Service) scanRecords(workflow *instance, kind keys.Kind, visit func(suffix, value []byte) bool) {
+func (s *Service) scanRecords(workflow *instance, kind keys.Kind, summarize partition.Summarizer, visit func(suffix, value []byte) bool) (isLoaded bool) {
 	prefix := slices.Clone(s.makeKey(workflow.primary, workflow.key, kind))
-	workflow.primary.Scan(prefix, keys.MakePrefixEnd(prefix), false, func(key, value []byte) bool { return visit(key[len(prefix):], value) })
+	query := partition.Query{Range: keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}, Summarize: summarize}
+	return workflow.primary.TryScan(query, func(key, value []byte) bool { return visit(key[len(prefix):], value) })
 }
 
 type record interface {
@@ -140,21 +141,14 @@ func decodeRecord(data []byte, value record) {
 	}
 }
 
-// readMessage returns the message under key, or nil if there is none.
-func readMessage(reader partition.Reader, key []byte) *wire.StoredMessage {
-	data, found := reader.Get(key)
-	if !found {
-		return nil
+// readMessage returns the message under key, or nil if there is none. summarize is nil or summarizeMessage.
+func readMessage(reader partition.Reader, key []byte, summarize partition.Summarizer) (message *wire.StoredMessage, isLoaded bool) {
+	data, found, isLoaded := reader.TryGet(key, summarize)
+	if found {
+		message = &wire.StoredMessage{}
+		decodeRecord(data, message)
 	}
-	message := &wire.StoredMessage{}
-	decodeRecord(data, message)
-	return message
-}
-
-func readCounter(primary *primaryState, kind keys.Kind) uint64 {
-	data, _ := primary.Get(keys.AppendPartitionPrefix(nil, primary.GetRange(), kind))
-	value, _ := binary.Uvarint(data)
-	return value
+	return message, isLoaded
 }
 
 func writeCounter(primary *primaryState, batch *partition.Batch, kind keys.Kind, value uint64) {
@@ -172,17 +166,18 @@ type storedState struct {
 	data                        []byte
 }
 
-func (s *Service) readState(workflow *instance) (state storedState, found bool) {
+// readState returns the zero value if the workflow has no state. requireState must have succeeded.
+func (s *Service) readState(workflow *instance) storedState {
 	if workflow.isStateCached {
-		return workflow.cachedState, true
+		return workflow.cachedState
 	}
-	data, found := workflow.primary.Get(s.makeKey(workflow.primary, workflow.key, kindState))
-	if !found {
-		return state, false
+	if !workflow.control.hasState {
+		return storedState{}
 	}
+	data, _ := workflow.primary.Get(s.makeKey(workflow.primary, workflow.key, kindState))
 	stepCount, countLength := binary.Uvarint(data)
 	number, numberLength := binary.Uvarint(data[countLength:])
-	return storedState{stepCount, number, data[countLength+numberLength:]}, true
+	return storedState{stepCount, number, data[countLength+numberLength:]}
 }
 
 func (s *Service) writeState(workflow *instance, batch *partition.Batch, state storedState) {
@@ -211,7 +206,9 @@ func (s *Service) readControl(workflow *instance) control {
 			failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
 		}
 	}
-	_, result.hasState = s.readState(workflow)
+	_, hasState, isLoaded := workflow.primary.TryGet(s.makeKey(workflow.primary, workflow.key, kindState), summarizeState)
+	partition.AssertLoaded(isLoaded)
+	result.hasState = hasState
 	return result
 }
 

@@ -26,6 +26,9 @@ func (s *Service) handleStartResident(primary *primaryState, request *wire.Start
 	if err := validateInstanceKey(primary, key); err != nil {
 		return err
 	}
+	if !s.requireInstance(primary, key) {
+		return errNotLoaded
+	}
 	workflow, batch := s.loadInstance(primary, key), s.beginBatch()
 	if next := workflow.control; !next.hasEnded() {
 		next.resident = true

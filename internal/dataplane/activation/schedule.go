@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -25,6 +26,10 @@ import (
 const (
 	// queueBatchSize bounds the entries that one scan of a queue starts.
 	queueBatchSize = 256
+	// expectedDueEntries sizes the first load of a scan. Most scans find few entries due.
+	expectedDueEntries = 8
+	// maxQueuesPerSlice bounds the queues that a new primary finds in one event.
+	maxQueuesPerSlice = 64
 	// maxQueueWait bounds the error of a deadline when the partition time steps forward.
 	maxQueueWait = 30 * time.Second
 )
@@ -40,6 +45,8 @@ type queue struct {
 	deadline  time.Duration
 	heapIndex int
 	dueLink   link[*queue]
+	// isLoading is true while a run waits for a load. Meanwhile the queue need be in neither.
+	isLoading bool
 }
 
 func (l *queue) getDueTime(key []byte) id.Time {
@@ -61,16 +68,26 @@ func makeWorkflowEntry(workflow *instance, dueTime id.Time, timerName string) []
 	return makeEntry(workflow.primary, workflow.pool.key, dueTime, workflow.key.workflowID, timerName)
 }
 
-// loadQueues finds the first entry of each queue.
-func (s *Service) loadQueues(primary *primaryState) {
+// loadQueues finds the first entry of each queue from the key start on. Requests need not wait for it, because they
+// schedule their own entries.
+func (s *Service) loadQueues(primary *primaryState, start []byte) {
+	s.loadQueueSlice(primary, start, maxQueuesPerSlice)
+}
+
+func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount int) {
 	prefix := keys.AppendPartitionPrefix(nil, primary.GetRange(), kindSchedule)
-	for start, end := prefix, keys.MakePrefixEnd(prefix); ; {
+	for ; queueCount > 0; queueCount-- {
 		var first []byte
-		primary.GetCommitted().Scan(start, end, false, func(key, _ []byte) bool {
+		query := partition.Query{Range: keys.Range{Start: start, End: keys.MakePrefixEnd(prefix)}, RowLimit: 1}
+		isLoaded := primary.GetCommitted().TryScan(query, func(key, _ []byte) bool {
 			first = bytes.Clone(key)
 			return false
 		})
-		if first == nil {
+		if isLoaded && first == nil {
+			return
+		}
+		if !isLoaded || !s.requireCounters(primary) {
+			s.loadAndRetry(primary, func() { s.loadQueueSlice(primary, start, queueCount) })
 			return
 		}
 		name, _ := splitName(first[len(prefix)+1:])
@@ -78,6 +95,7 @@ func (s *Service) loadQueues(primary *primaryState) {
 		s.scheduleEntry(primary, key, first)
 		start = keys.MakePrefixEnd(makeQueuePrefix(primary, key, 0))
 	}
+	s.deferWork(primary, 0, func() { s.loadQueues(primary, start) })
 }
 
 // scheduleEntry arranges a visit of an entry when it is due. It retains entry.
@@ -121,6 +139,9 @@ func (s *Service) removeQueue(target *queue) {
 // runQueue starts the work of up to queueBatchSize due entries.
 func (s *Service) runQueue(target *queue) {
 	primary, now := target.primary, target.primary.GetTime()
+	if target.isLoading {
+		return
+	}
 	if target.getDueTime(target.cursor) > now {
 		s.delayQueue(target, time.Millisecond)
 		return
@@ -134,17 +155,12 @@ func (s *Service) runQueue(target *queue) {
 		s.delayQueue(target, sweepInterval)
 		return
 	}
-	var entries [][]byte
-	start := target.cursor
-	target.cursor = nil
-	primary.Scan(start, keys.MakePrefixEnd(start[:target.prefixLength]), false, func(key, _ []byte) bool {
-		if len(entries) == queueBatchSize || target.getDueTime(key) > now {
-			target.cursor = bytes.Clone(key)
-			return false
-		}
-		entries = append(entries, bytes.Clone(key))
-		return true
-	})
+	entries, cursor, isLoaded := s.readDueEntries(target, now)
+	if !isLoaded {
+		s.suspendQueue(target)
+		return
+	}
+	target.cursor = cursor
 	key := target.pool.key
 	if target.cursor == nil {
 		s.removeQueue(target)
@@ -160,6 +176,39 @@ func (s *Service) runQueue(target *queue) {
 			s.startOutbox(primary, outboxKey{instanceKey{workflowType, workflowID}, key, string(destinationID)})
 		}
 	}
+}
+
+// readDueEntries also names the rows with which their workflows are loaded. cursor is nil at the end of the queue.
+func (s *Service) readDueEntries(target *queue, now id.Time) (entries [][]byte, cursor []byte, isLoaded bool) {
+	query := partition.Query{RowLimit: expectedDueEntries}
+	query.Range = keys.Range{Start: target.cursor, End: keys.MakePrefixEnd(target.cursor[:target.prefixLength])}
+	isLoaded = target.primary.TryScan(query, func(key, _ []byte) bool {
+		if len(entries) == queueBatchSize || target.getDueTime(key) > now {
+			cursor = bytes.Clone(key)
+			return false
+		}
+		entries = append(entries, bytes.Clone(key))
+		return true
+	})
+	if key := target.pool.key; key.kind == poolOfType {
+		for _, entry := range entries {
+			workflowID, _ := splitID(entry[target.prefixLength+8:])
+			isLoaded = s.requireInstanceRows(target.primary, instanceKey{key.name, workflowID}) && isLoaded
+		}
+	}
+	return entries, cursor, isLoaded
+}
+
+// suspendQueue runs the queue again when the primary's misses are loaded.
+func (s *Service) suspendQueue(target *queue) {
+	target.isLoading = true
+	s.loadAndRetry(target.primary, func() {
+		target.isLoading = false
+		if target.heapIndex >= 0 {
+			heap.Remove(&s.timedQueues, target.heapIndex)
+		}
+		s.runQueue(target)
+	})
 }
 
 // queueHeap orders queues by deadline. It implements heap.Interface.

@@ -8,14 +8,17 @@
 //  2. A result is accepted only from the task that the live activation is waiting for.
 //  3. A step is one log entry. The next step starts at once, on uncommitted state.
 //  4. Replies and effects leave only after the entries that they depend on have committed.
+//  5. An event reads only rows that are loaded, and names them before it changes anything (see require.go).
 package activation
 
 import (
 	"container/heap"
+	"errors"
 	"math"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -95,6 +98,9 @@ type Service struct {
 	idleInstances list[*instance]
 	timedQueues   queueHeap
 	nextSweep     time.Duration
+	// deferred runs at deferredDeadline.
+	deferred         []deferredWork
+	deferredDeadline time.Duration
 
 	queuedCallCount, queuedCallBytes int
 	stats                            Stats
@@ -114,10 +120,12 @@ type primaryState struct {
 	outboxes     map[outboxKey]*outbox
 	outboxList   list[*outbox]
 	queues       []*queue
-	numbers      numberBlock
+	// numbers and effectCount are valid once hasCounters is set.
+	hasCounters bool
+	numbers     numberBlock
+	effectCount uint64
 	// committedVersion is at least the version of every committed effect, and below that of every uncommitted one.
 	committedVersion uint64
-	effectCount      uint64
 	// uncommittedBytes is the size of the uncommitted steps, except for small ones of calls, which the call limits bound.
 	uncommittedBytes int
 }
@@ -138,6 +146,8 @@ func NewService(config Config) *Service {
 		tasks:      map[uint64]*task{},
 		lastTaskID: uint64(config.ShardIndex),
 		nextSweep:  NoDeadline,
+
+		deferredDeadline: NoDeadline,
 	}
 	s.taskBatch.Tasks = []*keelsonv1.Task{&s.taskMessage}
 	return s
@@ -147,11 +157,7 @@ func NewService(config Config) *Service {
 func (s *Service) StartPrimary(primary partition.Primary) {
 	state := &primaryState{Primary: primary, committedVersion: primary.GetNextVersion() - 1}
 	s.primaries[primary.GetID()] = state
-	s.loadQueues(state)
-	if len(state.queues) > 0 {
-		state.effectCount = readCounter(state, kindEffectCount)
-		s.stats.UndeliveredEffects += state.effectCount
-	}
+	s.loadQueues(state, keys.AppendPartitionPrefix(nil, primary.GetRange(), kindSchedule))
 }
 
 // StopPrimary implements partition.Observer. It fences every activation of the partition.
@@ -191,14 +197,18 @@ func (s *Service) Handle(primary partition.Primary, request *wire.Request, respo
 	default:
 		err = s.handleInvocation(state, request, respond)
 	}
-	if err != nil {
+	switch {
+	case err == nil:
+	case errors.Is(err, errNotLoaded):
+		kv.LoadAndRetry(primary, respond, func() { s.Handle(primary, request, respond) })
+	default:
 		respond(kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 	}
 }
 
 // GetDeadline returns the monotonic time at which Tick must run next, or NoDeadline.
 func (s *Service) GetDeadline() time.Duration {
-	deadline := s.nextSweep
+	deadline := min(s.nextSweep, s.deferredDeadline)
 	if len(s.timedQueues) > 0 {
 		deadline = min(deadline, s.timedQueues[0].deadline)
 	}
@@ -212,6 +222,9 @@ func (s *Service) GetDeadline() time.Duration {
 // Tick starts the work that is due, fences handlers that exceeded their timeout, and deactivates idle workflows.
 func (s *Service) Tick() {
 	now := s.config.Now()
+	if now >= s.deferredDeadline {
+		s.runDeferredWork()
+	}
 	for count := len(s.timedQueues); count > 0 && len(s.timedQueues) > 0 && s.timedQueues[0].deadline <= now; count-- {
 		s.runQueue(heap.Pop(&s.timedQueues).(*queue))
 	}

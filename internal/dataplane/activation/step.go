@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -41,8 +43,18 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 		s.stats.RejectedResults++
 		return
 	}
-	s.forgetTask(finished)
 	workflow := finished.instance
+	if finished.number == workflow.number && !s.requireResult(finished, result) {
+		// The handler has returned, so its timeout ends. A fence during the load still rejects the result.
+		finished.stateLink.unlinkEntry()
+		retained := proto.CloneOf(result)
+		s.loadAndRetry(workflow.primary, func() {
+			s.handleResult(sender, retained)
+			s.resumeWaiters(&sender.waiters, sender.hasCapacity)
+		})
+		return
+	}
+	s.forgetTask(finished)
 	if finished.number != workflow.number {
 		s.stats.RejectedResults++
 		return
@@ -62,7 +74,7 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 		return
 	}
 	var failure *wire.Response
-	if len(step.reads) > 0 && !s.areReadsCurrent(step) {
+	if step.reads != nil && step.reads.IsStale() {
 		// The work stays queued, so the step runs again.
 		s.stats.Conflicts++
 		if step.call != nil {
@@ -194,8 +206,7 @@ func (s *Service) applyChanges(step *task, result *keelsonv1.TaskResult, batch *
 	if hasChanges(result) {
 		state := storedState{step.stepCount + 1, step.number, result.State}
 		if result.State == nil {
-			current, _ := s.readState(workflow)
-			state.data = current.data
+			state.data = s.readState(workflow).data
 		}
 		s.writeState(workflow, batch, state)
 		next.hasState = true

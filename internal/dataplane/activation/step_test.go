@@ -91,9 +91,11 @@ func TestStepRunsAgainAfterConflict(t *testing.T) {
 	result := f.submitRequest(makeCall("a", ""))
 	sent := f.takeTask()
 	f.service.HandleWorkerBatch(1, &keelsonv1.WorkerBatch{Reads: []*keelsonv1.ItemRead{{TaskId: sent.Id, Scan: &keelsonv1.ScanRequest{}}}})
+	f.finishLoads()
 	put := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: &keelsonv1.Put{SortKey: "phantom"}}}
 	f.items.HandleWrite(f.primary, &wire.Request{Write: &keelsonv1.WriteRequest{PartitionKey: "a", RequestId: "r", Mutations: []*keelsonv1.Mutation{put}}},
 		func(*wire.Response) {})
+	f.finishLoads()
 	f.finishTask(sent, makeState("stale"))
 	f.finishTask(f.takeTask(), makeState("current"))
 	f.expectCode(result, wire.Code_CODE_OK)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -38,7 +39,8 @@ type task struct {
 	// A step consumes call if it is set, else the timer if it has a name, else the first inbox message.
 	call  *call
 	timer dueTimer
-	reads []itemRead
+	// reads is nil until the step reads an item.
+	reads *kv.ReadSet
 }
 
 // startTask registers a task that has its worker, size and timeout set. A timeout of 0 means none.
@@ -59,6 +61,9 @@ func (s *Service) startTask(started *task) {
 
 func (s *Service) releaseTask(released *task) {
 	released.stateLink.unlinkEntry()
+	if released.reads != nil {
+		s.config.Items.CloseReadSet(released.reads)
+	}
 	if released.workerLink.owner != nil {
 		released.workerLink.unlinkEntry()
 		released.worker.taskBytes -= released.size

@@ -52,11 +52,9 @@ func (w *instance) addDueTimer(timer dueTimer) {
 	}
 }
 
-func (s *Service) scanTimers(workflow *instance, visit func(name string, timer *wire.StoredMessage) bool) {
-	if workflow.control.timerCount == 0 {
-		return
-	}
-	s.scanRecords(workflow, kindTimer, func(name, value []byte) bool {
+// scanTimers may omit the payloads.
+func (s *Service) scanTimers(workflow *instance, visit func(name string, timer *wire.StoredMessage) bool) (isLoaded bool) {
+	return workflow.control.timerCount == 0 || s.scanRecords(workflow, kindTimer, summarizeMessage, func(name, value []byte) bool {
 		timer := &wire.StoredMessage{}
 		decodeRecord(value, timer)
 		return visit(string(name), timer)
@@ -64,25 +62,32 @@ func (s *Service) scanTimers(workflow *instance, visit func(name string, timer *
 }
 
 // selectTimer returns the earliest due timer that is still set.
-func (s *Service) selectTimer(workflow *instance) work {
+func (s *Service) selectTimer(workflow *instance) (next work, isLoaded bool) {
 	if workflow.timersSkipped {
-		workflow.timersSkipped = false
 		now := workflow.primary.GetTime()
-		s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+		isLoaded = s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
 			if id.Time(timer.Time) <= now {
 				workflow.addDueTimer(dueTimer{id.Time(timer.Time), name})
 			}
 			return true
 		})
+		if !isLoaded {
+			return work{}, false
+		}
+		workflow.timersSkipped = false
 	}
 	for ; len(workflow.dueTimers) > 0; workflow.dueTimers = workflow.dueTimers[1:] {
 		first := workflow.dueTimers[0]
-		if timer := readMessage(workflow.primary, s.makeTimerKey(workflow, first.name)); timer != nil && id.Time(timer.Time) == first.time {
-			return work{message: timer, timer: first}
+		timer, isLoaded := readMessage(workflow.primary, s.makeTimerKey(workflow, first.name), nil)
+		if !isLoaded {
+			return work{}, false
+		}
+		if timer != nil && id.Time(timer.Time) == first.time {
+			return work{message: timer, timer: first}, true
 		}
 	}
 	workflow.dueTimers = nil
-	return work{}
+	return work{}, true
 }
 
 func (s *Service) storeTimer(workflow *instance, batch *partition.Batch, next *control, name string, timer *wire.StoredMessage) {
@@ -109,7 +114,9 @@ func (s *Service) changeTimers(workflow *instance, batch *partition.Batch, next 
 			continue
 		}
 		if change.Name != consumed.name && workflow.control.timerCount > 0 {
-			if existing := readMessage(workflow.primary, s.makeTimerKey(workflow, change.Name)); existing != nil {
+			existing, isLoaded := readMessage(workflow.primary, s.makeTimerKey(workflow, change.Name), summarizeMessage)
+			partition.AssertLoaded(isLoaded)
+			if existing != nil {
 				s.removeTimer(workflow, batch, next, dueTimer{id.Time(existing.Time), change.Name})
 			}
 		}
@@ -131,12 +138,13 @@ func (s *Service) changeTimers(workflow *instance, batch *partition.Batch, next 
 // discardTimers removes the selected timers. batch must not have changed any timer.
 func (s *Service) discardTimers(workflow *instance, batch *partition.Batch, next *control, isSelected func(name string) bool) {
 	var selected []dueTimer
-	s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+	isLoaded := s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
 		if isSelected(name) {
 			selected = append(selected, dueTimer{id.Time(timer.Time), name})
 		}
 		return true
 	})
+	partition.AssertLoaded(isLoaded)
 	for _, timer := range selected {
 		s.removeTimer(workflow, batch, next, timer)
 	}

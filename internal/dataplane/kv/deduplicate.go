@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -25,9 +24,6 @@ const (
 	// expiryInterval is the time between two removals of expired records.
 	expiryInterval = SessionRetention / 2
 )
-
-// maxExpiredPerWrite bounds the request records that one write removes.
-const maxExpiredPerWrite = 64
 
 // Operation identifies one attempt of a state-changing request. RequestID takes precedence over Session.
 type Operation struct {
@@ -55,22 +51,31 @@ type deduplicationState struct {
 	// retryBound is the highest issue time of a logged retry. A first attempt is delivered at most once, so only a
 	// retry can precede it, and above retryBound it needs no lookup.
 	retryBound id.Time
-	// expiryCursor is the first key of the request expiry index that this primary has not removed.
-	expiryCursor []byte
-	nextExpiry   id.Time
+	expiry     requestExpiry
 }
 
+// loadDeduplicationState returns nil if the stored bounds are not loaded.
 func (s *Service) loadDeduplicationState(primary partition.Primary) *deduplicationState {
 	state := s.states[primary.GetID()]
 	if state == nil {
-		state = &deduplicationState{expiryCursor: keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindRequestExpiry)}
-		if stored, found := primary.GetCommitted().Get(makeBoundsKey(primary)); found {
+		stored, found, isLoaded := primary.TryGet(makeBoundsKey(primary), nil)
+		if !isLoaded {
+			return nil
+		}
+		state = &deduplicationState{}
+		state.expiry.cursor = keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindRequestExpiry)
+		if found {
 			state.horizon = id.Time(binary.BigEndian.Uint64(stored))
 			state.retryBound = id.Time(binary.BigEndian.Uint64(stored[8:]))
 		}
 		s.states[primary.GetID()] = state
 	}
 	return state
+}
+
+// needsSessionLookup reports whether another attempt of an operation that has a session can have left a record.
+func (state *deduplicationState) needsSessionLookup(operation *Operation) bool {
+	return operation.Retry || id.Time(operation.Session.IssueTime) <= state.retryBound
 }
 
 func makeBoundsKey(primary partition.Primary) []byte {
@@ -95,7 +100,7 @@ func (s *Service) makeRecordKey(primary partition.Primary, operation *Operation)
 }
 
 // Admit reports whether a newly arrived operation must be executed. If not, it has arranged the response: the
-// logged result, or a refusal.
+// logged result, or a refusal. RequireOperation must have succeeded.
 func (s *Service) Admit(primary partition.Primary, operation *Operation, respond partition.Responder) bool {
 	if operation.RequestID == "" {
 		if operation.Session == nil {
@@ -128,7 +133,7 @@ func (s *Service) FindResult(primary partition.Primary, operation *Operation) *w
 			return MakeError(wire.Code_CODE_OUTCOME_UNKNOWN, fmt.Sprintf("the operation is older than the deduplication retention of %v",
 				time.Duration(SessionRetention)*time.Microsecond))
 		}
-		if !operation.Retry && issueTime > state.retryBound {
+		if !state.needsSessionLookup(operation) {
 			return nil
 		}
 	}
@@ -181,27 +186,7 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 		batch.Put(makeBoundsKey(primary),
 			binary.BigEndian.AppendUint64(nil, uint64(state.horizon)), binary.BigEndian.AppendUint64(nil, uint64(state.retryBound)))
 	}
-	if now >= state.nextExpiry {
-		state.removeExpiredRequests(primary, batch, now)
-	}
-}
-
-// removeExpiredRequests reads committed state only. The cursor keeps it from deleting a request ID twice, which could
-// remove the record of a later use of that ID.
-func (state *deduplicationState) removeExpiredRequests(primary partition.Primary, batch *partition.Batch, now id.Time) {
-	end := appendTimeKey(nil, primary, keys.KindRequestExpiry, now)
-	start, removedCount := state.expiryCursor, 0
-	state.expiryCursor, state.nextExpiry = end, now+expiryInterval
-	primary.GetCommitted().Scan(start, end, false, func(key, _ []byte) bool {
-		if removedCount == maxExpiredPerWrite {
-			state.expiryCursor, state.nextExpiry = bytes.Clone(key), now
-			return false
-		}
-		batch.Delete(key[len(end):])
-		batch.Delete(key)
-		removedCount++
-		return true
-	})
+	state.expiry.removeExpiredRequests(primary, batch, now)
 }
 
 // Reject answers an admitted operation with an error that depends on the partition's state. The error is logged if

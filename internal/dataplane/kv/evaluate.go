@@ -11,14 +11,14 @@ import (
 
 // Evaluate checks validated conditions against the primary's applied and uncommitted state, and appends the results
 // of the mutations to batch, which must be the next one that the primary proposes. It returns the value of each
-// increment. An error is a failed precondition; batch is then unchanged.
+// increment. An error is a failed precondition; batch is then unchanged. RequireChanges must have succeeded.
 func (s *Service) Evaluate(primary partition.Primary, batch *partition.Batch, partitionKey string,
 	conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
 ) (counters []int64, err error) {
 	table := primary.GetID().GetTable()
 	for _, condition := range conditions {
 		var version uint64
-		if stored, found := primary.Get(s.makeItemKey(table, partitionKey, condition.GetSortKey())); found {
+		if stored, found := getItemSummary(primary, s.makeItemKey(table, partitionKey, condition.GetSortKey())); found {
 			_, version = decodeItem(stored)
 		}
 		if version != condition.GetVersion() {
@@ -47,6 +47,9 @@ func (s *Service) Evaluate(primary partition.Primary, batch *partition.Batch, pa
 		}
 	}
 	*batch = result
+	if len(s.readSets) > 0 {
+		s.markStaleReads(table, partitionKey, mutations)
+	}
 	return counters, nil
 }
 
@@ -58,7 +61,7 @@ func evaluateIncrement(reader partition.Reader, key []byte, increment *keelsonv1
 	sortKey, delta := increment.GetSortKey(), increment.GetDelta()
 	value, exists, written := findEarlierValue(sortKey, earlier, counters)
 	if !written {
-		if value, exists = reader.Get(key); exists {
+		if value, exists = getItemSummary(reader, key); exists {
 			value, _ = decodeItem(value)
 		}
 	}

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/base64"
 	"encoding/binary"
@@ -26,33 +25,8 @@ func (s *Service) makeItemKey(table id.Table, partitionKey, sortKey string) []by
 	return s.keyBuffer
 }
 
-// ReadItem returns a copy of an item, or nil if it is absent.
-func (s *Service) ReadItem(reader partition.Reader, table id.Table, partitionKey, sortKey string) *keelsonv1.Item {
-	if item := (&keelsonv1.Item{}); s.readItemInto(item, reader, table, partitionKey, sortKey) {
-		item.Value = bytes.Clone(item.Value)
-		return item
-	}
-	return nil
-}
-
-// readItemInto leaves item.Value valid until the next call on reader.
-func (s *Service) readItemInto(item *keelsonv1.Item, reader partition.Reader, table id.Table, partitionKey, sortKey string) bool {
-	stored, found := reader.Get(s.makeItemKey(table, partitionKey, sortKey))
-	if found {
-		value, version := decodeItem(stored)
-		item.SortKey, item.Value, item.Version = sortKey, value, version
-	}
-	return found
-}
-
 // pageTokenPrefix keeps the token of an empty sort key distinct from the absence of a token.
 const pageTokenPrefix = 'k'
-
-// ScanItems returns one page for a validated request. It fails only if the page token is malformed.
-func ScanItems(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error) {
-	page := &pageBuffer{}
-	return &page.response, page.fill(reader, table, request)
-}
 
 // pageBuffer holds a page of a scan in a few arrays that a later page can reuse.
 type pageBuffer struct {
@@ -61,37 +35,46 @@ type pageBuffer struct {
 	// sortKeys and values are the concatenated fields of the items, which end at the offsets in ends.
 	sortKeys, values []byte
 	ends             []itemEnd
+	// bounds is the scanned range. nextKey is the storage key that the page token names, if there is one.
+	bounds  keys.Range
+	nextKey []byte
 }
 
 type itemEnd struct{ sortKey, value int }
 
-func (p *pageBuffer) fill(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) error {
+// readPage fails only if the page token is malformed.
+func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (isLoaded bool, err error) {
 	prefix := keys.AppendKeyPrefix(nil, table, request.PartitionKey, keys.KindItem)
 	p.response, p.items = keelsonv1.ScanResponse{Items: p.response.Items[:0]}, p.items[:0]
 	p.sortKeys, p.values, p.ends = p.sortKeys[:0], p.values[:0], p.ends[:0]
-	bounds, err := MakeScanRange(prefix, request)
-	if err != nil || bytes.Compare(bounds.Start, bounds.End) >= 0 {
-		return err
+	p.bounds, err = MakeScanRange(prefix, request)
+	if err != nil {
+		return false, err
 	}
 	limit := cmp.Or(int(request.Limit), DefaultScanItems)
-	reader.Scan(bounds.Start, bounds.End, request.Reverse, func(key, stored []byte) bool {
+	// A page looks at one more item for its token.
+	isLoaded = reader.TryScan(partition.Query{Range: p.bounds, Reverse: request.Reverse, RowLimit: limit + 1}, func(key, stored []byte) bool {
 		sortKey := key[len(prefix):]
 		value, version := decodeItem(stored)
 		if len(p.items) == limit || len(p.sortKeys)+len(p.values)+len(sortKey)+len(value) > MaxScanBytes {
 			p.response.NextPageToken = base64.RawURLEncoding.EncodeToString(append([]byte{pageTokenPrefix}, sortKey...))
+			p.nextKey = append(p.nextKey[:0], key...)
 			return false
 		}
 		p.sortKeys, p.values = append(p.sortKeys, sortKey...), append(p.values, value...)
 		p.items, p.ends = append(p.items, keelsonv1.Item{Version: version}), append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
 		return true
 	})
+	if !isLoaded {
+		return false, nil
+	}
 	sortKeys, start := string(p.sortKeys), itemEnd{}
 	for index, end := range p.ends {
 		item := &p.items[index]
 		item.SortKey, item.Value = sortKeys[start.sortKey:end.sortKey], p.values[start.value:end.value:end.value]
 		p.response.Items, start = append(p.response.Items, item), end
 	}
-	return nil
+	return true, nil
 }
 
 // MakeScanRange intersects the request's bounds with its page token, which names the first sort key of the page.

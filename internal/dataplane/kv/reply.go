@@ -51,6 +51,10 @@ func (r *reply) completeRequest(succeeded bool) {
 		r.response = wire.Response{Code: r.failureCode}
 	}
 	r.respond(&r.response)
+	r.releaseReply()
+}
+
+func (r *reply) releaseReply() {
 	s := r.service
 	if r.page != nil && len(s.freePages) < maxFreePages && cap(r.page.values)+cap(r.page.sortKeys) <= maxReusedPageBytes && cap(r.page.items) <= DefaultScanItems {
 		s.freePages = append(s.freePages, r.page)
@@ -74,15 +78,29 @@ type waitingGet struct {
 
 func (g *waitingGet) readAndRespond(isConfirmed bool) {
 	s := g.service
-	s.response, s.getResponse.Item = wire.Response{Code: wire.Code_CODE_NOT_PRIMARY}, nil
 	if isConfirmed {
-		s.response.Code, s.response.Get = wire.Code_CODE_OK, &s.getResponse
-		if s.readItemInto(&s.item, g.primary.GetCommitted(), g.primary.GetID().GetTable(), g.request.PartitionKey, g.request.SortKey) {
-			s.getResponse.Item = &s.item
-		}
+		s.respondWithItem(g.primary, g.request, g.respond)
+	} else {
+		g.respond(MakeError(wire.Code_CODE_NOT_PRIMARY, ""))
 	}
-	g.respond(&s.response)
-	if g.primary, g.request, g.respond = nil, nil, nil; len(s.freeGets) < maxFreeReplies {
+	*g = waitingGet{service: s, done: g.done}
+	if len(s.freeGets) < maxFreeReplies {
 		s.freeGets = append(s.freeGets, g)
 	}
+}
+
+func (s *Service) respondWithItem(primary partition.Primary, request *keelsonv1.GetRequest, respond partition.Responder) {
+	stored, found, isLoaded := primary.GetCommitted().TryGet(s.makeItemKey(primary.GetID().GetTable(), request.PartitionKey, request.SortKey), nil)
+	if !isLoaded {
+		LoadAndRetry(primary, respond, func() { s.respondWithItem(primary, request, respond) })
+		return
+	}
+	s.response = wire.Response{Get: &s.getResponse}
+	s.getResponse.Item = nil
+	if found {
+		s.item.SortKey = request.SortKey
+		s.item.Value, s.item.Version = decodeItem(stored)
+		s.getResponse.Item = &s.item
+	}
+	respond(&s.response)
 }

@@ -14,6 +14,7 @@ import (
 // Service serves the primaries of one shard. Its methods take requests that passed validation.
 type Service struct {
 	states      map[id.Partition]*deduplicationState
+	readSets    map[readSetOwner][]*ReadSet
 	freeReplies []*reply
 	freePages   []*pageBuffer
 	freeGets    []*waitingGet
@@ -27,7 +28,7 @@ type Service struct {
 
 // NewService returns a Service without primaries.
 func NewService() *Service {
-	return &Service{states: map[id.Partition]*deduplicationState{}}
+	return &Service{states: map[id.Partition]*deduplicationState{}, readSets: map[readSetOwner][]*ReadSet{}}
 }
 
 // StopPrimary discards what the service holds for primary.
@@ -59,23 +60,32 @@ func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetReq
 	primary.Confirm(get.done)
 }
 
-// HandleScan reads one page of items.
+// HandleScan reads one page of items. It retains request until the response.
 func (s *Service) HandleScan(primary partition.Primary, request *keelsonv1.ScanRequest, respond partition.Responder) {
 	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
 	r.page = takeOrCreate(&s.freePages)
-	if err := r.page.fill(primary.GetCommitted(), primary.GetID().GetTable(), request); err != nil {
+	switch isLoaded, err := r.page.readPage(primary.GetCommitted(), primary.GetID().GetTable(), request); {
+	case err != nil:
 		r.response.Code, r.response.Message = wire.Code_CODE_INVALID_ARGUMENT, err.Error()
 		r.completeRequest(true)
-		return
+	case !isLoaded:
+		r.releaseReply()
+		LoadAndRetry(primary, respond, func() { s.HandleScan(primary, request, respond) })
+	default:
+		r.response.Scan = &r.page.response
+		primary.Confirm(r.done)
 	}
-	r.response.Scan = &r.page.response
-	primary.Confirm(r.done)
 }
 
-// HandleWrite executes request.Write at most once. It does not retain request.
+// HandleWrite executes request.Write at most once. It retains request until the response.
 func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, respond partition.Responder) {
 	write := request.Write
 	operation := Operation{PartitionKey: write.PartitionKey, RequestID: write.RequestId, Session: request.Session, Retry: request.Retry}
+	isLoaded := s.RequireOperation(primary, &operation)
+	if !s.RequireChanges(primary, write.PartitionKey, write.Conditions, write.Mutations) || !isLoaded {
+		LoadAndRetry(primary, respond, func() { s.HandleWrite(primary, request, respond) })
+		return
+	}
 	if operation.RequestID != "" {
 		operation.BodyHash = HashBody(&keelsonv1.WriteRequest{Conditions: write.Conditions, Mutations: write.Mutations})
 	}

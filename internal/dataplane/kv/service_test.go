@@ -46,16 +46,22 @@ func (p *fakePrimary) Get(key []byte) ([]byte, bool) {
 	return value, found
 }
 
-func (p *fakePrimary) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
+func (p *fakePrimary) TryGet(key []byte, _ partition.Summarizer) (value []byte, found, isLoaded bool) {
+	value, found = p.Get(key)
+	return value, found, true
+}
+
+func (p *fakePrimary) TryScan(query partition.Query, visit func(key, value []byte) bool) (isLoaded bool) {
 	sorted := slices.Sorted(maps.Keys(p.rows))
-	if reverse {
+	if query.Reverse {
 		slices.Reverse(sorted)
 	}
 	for _, key := range sorted {
-		if key >= string(start) && key < string(end) && !visit([]byte(key), p.rows[key]) {
-			return
+		if query.Contains([]byte(key)) && !visit([]byte(key), p.rows[key]) {
+			break
 		}
 	}
+	return true
 }
 
 func (p *fakePrimary) Propose(batch partition.Batch, done partition.Completion) {
@@ -87,7 +93,10 @@ func (p *fakePrimary) sendWrite(request *wire.Request, isRetry bool) (response *
 }
 
 func (p *fakePrimary) readValue(sortKey string) string {
-	return string(p.service.ReadItem(p, 1, "shipment", sortKey).GetValue())
+	reads := p.service.OpenReadSet(1, "shipment")
+	defer p.service.CloseReadSet(reads)
+	item, _ := p.service.ReadItem(p, reads, sortKey)
+	return string(item.GetValue())
 }
 
 func makePut(sortKey, value string) *keelsonv1.Mutation {
@@ -184,7 +193,7 @@ func TestScanPagesCoverRangeOnce(t *testing.T) {
 		request.PartitionKey = "shipment"
 		var sortKeys []string
 		for hasPage := true; hasPage; hasPage = request.PageToken != "" {
-			page, err := ScanItems(p, 1, request)
+			page, _, err := ScanItems(p, p.service.OpenReadSet(1, "shipment"), request)
 			testutil.RequireEqual(t, err, nil)
 			for _, item := range page.Items {
 				sortKeys = append(sortKeys, item.SortKey)

@@ -3,6 +3,8 @@ package partition
 import (
 	"encoding/binary"
 	"iter"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 )
 
 // Operation is the type of a Mutation.
@@ -21,6 +23,9 @@ type Mutation struct {
 	Operation  Operation
 	Key, Value []byte
 }
+
+// GetRange returns the range of an OperationDeleteRange.
+func (m Mutation) GetRange() keys.Range { return keys.Range{Start: m.Key, End: m.Value} }
 
 // Batch is an encoded sequence of mutations: an operation byte, then the key and the value, each preceded by its
 // length as a varint. Applying a batch twice has the same result as applying it once.

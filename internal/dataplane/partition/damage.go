@@ -21,11 +21,3 @@ type DamageLog interface {
 	// so that the quarantined files are no longer needed.
 	AcknowledgeDamage(sequence uint64, isRepaired bool)
 }
-
-// LoadError tells why rows were not loaded. Code and Message are the response to a request that needed them.
-type LoadError struct {
-	Code    wire.Code
-	Message string
-}
-
-func (e *LoadError) Error() string { return e.Message }

@@ -8,29 +8,37 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Reader reads storage keys. Returned keys and values must not be modified, and are valid only until the next call
-// on the Reader (in Scan, until visit returns). A read that fails stops the process.
+// Reader reads storage keys from memory. Returned keys and values must not be modified, and are valid only until the
+// next call on the Reader (in TryScan, until visit returns).
+//
+// A read of a row that is not loaded is a miss. After a miss, the caller must call Primary.LoadMisses or have
+// Primary.ShedMisses fail before it proposes or returns. A row that is loaded stays so until the service returns.
 type Reader interface {
+	// TryGet may return a summary in place of the value, unless summarize is nil.
+	TryGet(key []byte, summarize Summarizer) (value []byte, found, isLoaded bool)
+	// TryScan visits the rows of query until visit returns false. After a miss it may have visited some. visit must not
+	// call the Reader.
+	TryScan(query Query, visit func(key, value []byte) bool) (isLoaded bool)
+	// Get is TryGet for a row that the same event has found loaded. It panics on a miss.
 	Get(key []byte) (value []byte, found bool)
-	// Scan visits the keys in [start, end) until visit returns false. visit must not call the Reader.
-	Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool)
 }
 
 // Store holds the applied data of replicas. Each call is atomic. A crash may lose a suffix of each partition's calls
 // since the last checkpoint. Batches are immutable, so a Store may retain them; it must not retain progress.
+// No method waits for the disk unless it says so.
 type Store interface {
-	// GetReader returns the Reader of a partition's keys. A call on the Store or on another of its Readers also ends the
-	// validity of a result.
-	GetReader(partition id.Partition) Reader
+	GetCache(partition id.Partition) Cache
 	// Apply executes batch, which may be empty, and saves progress.
 	Apply(partition id.Partition, batch Batch, progress *wire.Progress)
 	// ReplaceRange replaces the content of keyRange with the puts in batch, which are in key order, and saves progress.
 	ReplaceRange(partition id.Partition, keyRange keys.Range, batch Batch, progress *wire.Progress)
 	// Drop removes keyRange and the partition's progress.
 	Drop(partition id.Partition, keyRange keys.Range)
-	// LoadProgress returns the saved progress, or nil if there is none.
+	// LoadProgress returns the saved progress, or nil if there is none. It blocks, and is for recovery only.
 	LoadProgress(partition id.Partition) *wire.Progress
-	// EstimateSize returns the approximate number of bytes in keyRange.
+	// WaitForCapacity blocks while too many writes wait for the disk. It is for recovery only.
+	WaitForCapacity()
+	// EstimateSize returns the approximate number of bytes in keyRange. It blocks, and may run without the shard's lock.
 	EstimateSize(keyRange keys.Range) uint64
 }
 
@@ -47,6 +55,11 @@ type Primary interface {
 	// GetCommitted reads applied state only. A result is linearizable once a later Confirm has succeeded, and so is
 	// one that is read in the completion of a Confirm.
 	GetCommitted() Reader
+	// LoadMisses reads the rows that the event has missed, outside the shard. They are loaded while done runs, and during
+	// the completions of any loads that done starts.
+	LoadMisses(done LoadCompletion)
+	// ShedMisses returns nil if the node has room for the load of a client's request. Otherwise it discards the misses.
+	ShedMisses() *LoadError
 	GetID() id.Partition
 	GetTable() *wire.Table
 	GetRange() keys.Range

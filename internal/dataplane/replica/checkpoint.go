@@ -1,21 +1,10 @@
 package replica
 
 import (
-	"math"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
-)
-
-const (
-	// maxRewriteBytes is the largest log that is rewritten to free old segments. A larger one pins them.
-	maxRewriteBytes = 256 << 10
-	// maxForcedRewriteBytes replaces maxRewriteBytes when the WAL has reached its retention limit.
-	maxForcedRewriteBytes = 64 << 20
-	// maxRewriteReadCount bounds the entries that one checkpoint reads from the WAL for rewrites that are not forced.
-	// Each is a disk read that blocks the shard, and while a voter is down, every replica has entries to rewrite.
-	maxRewriteReadCount = 32
 )
 
 // checkpointState is what a replica had handed to the store at BeginCheckpoint.
@@ -34,8 +23,8 @@ type checkpointState struct {
 func (h *Host) NeedsCheckpoint() bool { return h.needsCheckpoint }
 
 // BeginCheckpoint starts a checkpoint. The driver then makes every preceding call on the store durable, calls
-// FinishCheckpoint, syncs the WAL, and releases the WAL before the lowest position that any Host returned. If the
-// Hosts return a position beyond the WAL's end at BeginCheckpoint, it uses that end.
+// FinishCheckpoint, runs its LogRewriter, calls FindNeededPosition, syncs the WAL, and releases the WAL before the lowest
+// position that any Host returned. If that is beyond the WAL's end at BeginCheckpoint, it uses that end.
 func (h *Host) BeginCheckpoint() {
 	h.PollDamage()
 	h.needsCheckpoint = false
@@ -45,25 +34,25 @@ func (h *Host) BeginCheckpoint() {
 	h.saveDamage()
 }
 
-// FinishCheckpoint truncates logs and returns the lowest WAL position that the Host still needs.
+// FinishCheckpoint truncates logs, and returns the rewriter of those that still have entries in old segments.
 //
-// Before oldPosition it drops the entries that every member holds, and rewrites what idle replicas have left there.
+// Before oldPosition it drops the entries that every member holds.
 // Before limitPosition it also drops the entries that a lagging member lacks, which costs that member a copy.
-func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) id.Position {
-	needed, readBudget := id.Position(math.MaxUint64), maxRewriteReadCount
+func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewriter {
+	rewriter := &LogRewriter{host: h, limitPosition: limitPosition, readBudget: maxRewriteReadCount}
 	for _, r := range h.listReplicas() {
 		if r.copy != nil && r.checkpoint.hasAllData {
 			r.copy, r.isProbed = nil, true
 			r.markDirty()
 		}
-		r.compactLog(oldPosition, limitPosition, &readBudget)
-		needed = min(needed, r.statePosition)
-		if len(r.log.positions) > 0 {
-			needed = min(needed, r.log.positions[0])
+		r.compactLog(oldPosition, limitPosition)
+		if len(r.log.positions) > 0 && r.log.positions[0] < oldPosition {
+			r.requestCommit()
+			rewriter.pending = append(rewriter.pending, r)
 		}
 	}
 	h.acknowledgeDamage()
-	return needed
+	return rewriter
 }
 
 // findLastIndexBefore returns the last index whose entry starts before position, or the base.
@@ -72,7 +61,7 @@ func (l *entryLog) findLastIndexBefore(position id.Position) id.Index {
 	return l.getBaseIndex() + id.Index(count)
 }
 
-func (r *replica) compactLog(oldPosition, limitPosition id.Position, readBudget *int) {
+func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 	l := &r.log
 	if r.quarantine != nil {
 		// No other replica reads this log.
@@ -85,39 +74,9 @@ func (r *replica) compactLog(oldPosition, limitPosition id.Position, readBudget 
 		r.host.cachedBytes -= l.evictThrough(index)
 		l.advanceBase(l.makeBase(index))
 	}
-	var tail []*wire.Entry
-	if len(l.positions) > 0 && l.positions[0] < oldPosition {
-		r.requestCommit()
-		tail = r.readTail(l.positions[0] < limitPosition, readBudget)
-	}
-	if isTruncated || tail != nil || r.statePosition < oldPosition {
+	if isTruncated || r.statePosition < oldPosition {
 		r.writeState(false)
 	}
-	for offset, entry := range tail {
-		l.positions[offset] = r.writeRecord(entry, nil, false, l.getLastIndex())
-	}
-}
-
-// readTail returns the whole log, or nil if it is too large to rewrite. It subtracts its disk reads from readBudget.
-func (r *replica) readTail(isForced bool, readBudget *int) []*wire.Entry {
-	maxBytes := maxRewriteBytes
-	if isForced {
-		maxBytes = maxForcedRewriteBytes
-	}
-	// A real entry is several times the overhead. The bound avoids reading a log that cannot fit.
-	if len(r.log.positions) > maxBytes/(8*entryOverheadBytes) {
-		return nil
-	}
-	readCount := int(r.log.getFirstCachedIndex() - r.log.getBaseIndex() - 1)
-	if !isForced && readCount > max(*readBudget, 0) {
-		return nil
-	}
-	*readBudget -= readCount
-	entries, _ := r.readEntries(r.log.getBaseIndex()+1, r.log.getLastIndex(), maxBytes)
-	if len(entries) < len(r.log.positions) {
-		return nil
-	}
-	return entries
 }
 
 // requestCommit asks an idle primary for the indexes that a lost message or a restart has left this replica without.

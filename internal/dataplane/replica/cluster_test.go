@@ -26,7 +26,41 @@ type mapStore struct {
 	progress *wire.Progress
 }
 
-func (s *mapStore) GetReader(id.Partition) partition.Reader { return s }
+func (s *mapStore) GetCache(id.Partition) partition.Cache { return mapCache{s} }
+func (s *mapStore) WaitForCapacity()                      {}
+
+// mapCache is a partition.Cache that holds every row.
+type mapCache struct{ store *mapStore }
+
+func (c mapCache) Get(key []byte) (value []byte, found, isCached bool) {
+	value, found = c.store.Get(key)
+	return value, found, true
+}
+
+func (c mapCache) Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) bool {
+	c.store.Scan(keyRange.Start, keyRange.End, reverse, visit)
+	return true
+}
+
+func (c mapCache) AddRow(_, _ []byte, _ bool)                      {}
+func (c mapCache) AddRange(keys.Range, []partition.Mutation)       {}
+func (c mapCache) BeginRead(query *partition.Query) partition.Read { return c.BeginSnapshot(query) }
+
+func (c mapCache) BeginSnapshot(query *partition.Query) partition.Read {
+	read := &completedRead{}
+	read.rows.ResetFor(query)
+	c.Scan(query.Range, query.Reverse, func(key, value []byte) bool { return read.rows.AddRow(query, key, value) })
+	return read
+}
+
+type completedRead struct{ rows partition.Rows }
+
+func (r *completedRead) WaitsForWrites() bool { return false }
+
+func (r *completedRead) Execute(rows *partition.Rows) bool {
+	*rows = r.rows
+	return true
+}
 
 func (s *mapStore) Get(key []byte) ([]byte, bool) {
 	value, found := s.rows[string(key)]
@@ -89,6 +123,7 @@ type testNode struct {
 	hasDiverged              bool
 	clockError               id.Time
 	replicaResponses         []*wire.ReplicaResponse
+	loads                    []partition.Load
 	// onSend, if not nil, observes each message that the node sends.
 	onSend func(*wire.PeerMessage)
 }
@@ -140,6 +175,8 @@ func (n *testNode) AppendRecord(record *wire.LogRecord) (start, end id.Position)
 	return id.Position(len(n.records) - 1), id.Position(len(n.records))
 }
 
+func (n *testNode) StartLoad(load partition.Load) { n.loads = append(n.loads, load) }
+
 func (n *testNode) ReadRecord(start id.Position) *wire.LogRecord {
 	if int(start) < n.releasedCount {
 		n.cluster.t.Fatalf("read of released position %d", start)
@@ -165,6 +202,7 @@ func (n *testNode) setTime() {
 // restartHost loses the unsynced records and the unflushed data.
 func (n *testNode) restartHost() {
 	n.records, n.store = n.records[:n.syncCount], mapStore{maps.Clone(n.flushedStore.rows), n.flushedStore.progress}
+	n.loads = nil
 	n.host = NewHost(Config{
 		Node: id.Node(n.member.NodeId), StoreID: id.Store(n.member.StoreId), Environment: n, Store: &n.store, Observer: n, ChunkBytes: 100,
 	})
@@ -185,7 +223,14 @@ func (n *testNode) writeCheckpoint(isForced bool) int {
 	}
 	n.host.BeginCheckpoint()
 	n.flushedStore = mapStore{maps.Clone(n.store.rows), n.store.progress}
-	return int(min(end, n.host.FinishCheckpoint(end, limit)))
+	return int(min(end, n.finishCheckpoint(end, limit)))
+}
+
+func (n *testNode) finishCheckpoint(oldPosition, limitPosition id.Position) (needed id.Position) {
+	for rewriter := n.host.FinishCheckpoint(oldPosition, limitPosition); rewriter.Continue(); {
+		rewriter.ReadEntries()
+	}
+	return n.host.FindNeededPosition()
 }
 
 func (n *testNode) runCheckpoint(isForced bool) {
@@ -221,6 +266,11 @@ func (c *testCluster) runUntilIdle() {
 				node.host.HandleDurable(id.Position(node.syncCount))
 			}
 			node.host.Flush()
+			for ; len(node.loads) > 0; node.loads = node.loads[1:] {
+				isActive = true
+				node.loads[0].Read()
+				node.loads[0].Finish()
+			}
 		}
 		queue := c.queue
 		c.queue = nil

@@ -42,7 +42,9 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		r.handleSeal(id.ConfigurationNumber(command.Number))
 	case command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE:
 		r.handlePromote(command)
-	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT, command.Type == wire.CommandType_COMMAND_TYPE_DELETE_QUARANTINED:
+	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT:
+		r.handleInspect(id.ConfigurationNumber(command.Number))
+	case command.Type == wire.CommandType_COMMAND_TYPE_DELETE_QUARANTINED:
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, id.ConfigurationNumber(command.Number))
 	case r.primary == nil || r.promised != id.ConfigurationNumber(command.Number):
 		r.sendResponse(wire.ResponseType_RESPONSE_TYPE_REFUSED, id.ConfigurationNumber(command.Number))
@@ -184,7 +186,7 @@ func (r *replica) makeResponse(responseType wire.ResponseType, number id.Configu
 	if isStatus && r.copy != nil {
 		response.TotalBytes, response.CopiedBytes = r.copy.totalBytes, r.progress.CopiedBytes
 	} else if isStatus || r.quarantine != nil {
-		response.TotalBytes = r.host.config.Store.EstimateSize(r.keyRange)
+		response.TotalBytes = r.estimatedBytes
 	}
 	return response
 }

@@ -18,6 +18,8 @@ const (
 	failedSourceDelay = 30 * time.Second
 	// maxChunkBytes bounds the size that a source accepts in a request.
 	maxChunkBytes = 4 << 20
+	// maxChunkLoads bounds the chunks that one replica reads at a time.
+	maxChunkLoads = 4
 	// MaxChunkGrowth is the ratio of the largest chunk of a copy to Config.ChunkBytes.
 	MaxChunkGrowth = 8
 )
@@ -41,7 +43,7 @@ type copier struct {
 	// copyingSources have refused since the last chunk because their own copy is incomplete.
 	copyingSources []id.Replica
 	totalBytes     uint64
-	// chunkBytes is as small as the round trip allows, because a chunk holds the lock of both shards.
+	// chunkBytes is as small as the round trip allows, because the source encodes a chunk in its shard.
 	chunkBytes int
 }
 
@@ -189,44 +191,50 @@ func (c *copier) installChunk(chunk *wire.Chunk, chunkIndex id.Index) {
 }
 
 func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
-	store := r.host.config.Store
-	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED, from, 0)
-	response.Round = request.Round
-	if keyRange := r.clipChunk(request.Chunk, response); !keyRange.IsEmpty() && r.getApplied() >= id.Index(request.Index) {
-		chunk, maxBytes := request.Chunk, min(int(request.Chunk.MaxBytes), maxChunkBytes)
-		var batch partition.Batch
-		chunk.EndKey = r.visitChunk(keyRange, maxBytes, func(key, value []byte) {
-			if len(batch) >= maxBytes/16 && cap(batch) < maxBytes {
-				batch = append(make(partition.Batch, 0, maxBytes+maxBytes/8), batch...)
-			}
-			batch.Put(key, value)
-		})
-		if chunk.Data = batch; chunk.TotalBytes == 0 {
-			chunk.TotalBytes = max(1, store.EstimateSize(r.keyRange))
-		}
-		if _, isDamaged := r.findDamage(keyRange); !isDamaged {
-			response.Type, response.Index, response.Chunk = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK, r.progress.AppliedIndex, chunk
-			response.IndexNumber = uint64(r.log.findRun(r.getApplied()).number)
-		}
+	refusal := r.makeChunkRefusal(from, request.Round)
+	keyRange := r.clipChunk(request.Chunk, refusal)
+	if !keyRange.IsEmpty() && r.getApplied() >= id.Index(request.Index) && r.chunkLoadCount < maxChunkLoads {
+		r.loadChunk(from, request.Round, request.Chunk, keyRange)
+		return
 	}
-	r.host.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response)
+	r.host.environment.Send(from.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, refusal)
 	if r.copy == nil && r.commit < id.Index(request.Index) {
 		// An idle primary does not repeat a commit index that was lost.
 		r.requestCommit()
 	}
 }
 
-// visitChunk visits the keys of keyRange until their size reaches maxBytes, and returns the end of that range.
-func (r *replica) visitChunk(keyRange keys.Range, maxBytes int, visit func(key, value []byte)) (endKey []byte) {
-	endKey, byteCount := keyRange.End, 0
-	r.host.config.Store.GetReader(r.partition).Scan(keyRange.Start, endKey, false, func(key, value []byte) bool {
-		if byteCount >= maxBytes {
-			endKey = bytes.Clone(key)
-			return false
+func (r *replica) makeChunkRefusal(to address, requestID uint64) *wire.PeerMessage {
+	refusal := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED, to, 0)
+	refusal.Round = requestID
+	return refusal
+}
+
+// loadChunk completes chunk from a snapshot of keyRange at the present applied index, and sends it.
+func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, keyRange keys.Range) {
+	store, partitionRange, replicaID := r.host.config.Store, r.keyRange, r.id
+	index := r.getApplied()
+	number := r.log.findRun(index).number
+	estimateSize := func(*partition.Rows) {
+		if chunk.TotalBytes == 0 {
+			chunk.TotalBytes = max(1, store.EstimateSize(partitionRange))
 		}
-		byteCount += len(key) + len(value)
-		visit(key, value)
-		return true
+	}
+	r.chunkLoadCount++
+	r.loadSnapshot(keyRange, min(max(int(chunk.MaxBytes), 1), maxChunkBytes), estimateSize, func(rows *partition.Rows, isIntact bool) {
+		r.chunkLoadCount--
+		if !r.canAnswerAs(replicaID) {
+			return
+		}
+		response := r.makeChunkRefusal(to, requestID)
+		if isIntact {
+			chunk.EndKey = rows.Covered.End
+			chunk.Data = rows.Puts
+			response.Type = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK
+			response.Index = uint64(index)
+			response.IndexNumber = uint64(number)
+			response.Chunk = chunk
+		}
+		r.host.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response)
 	})
-	return endKey
 }

@@ -153,9 +153,8 @@ func (r *replica) findDamage(keyRange keys.Range) (damaged keys.Range, found boo
 }
 
 // checkIntact returns the answer to a request that needs a damaged key of [start, end), or nil. A nil end means the
-// single key start.
+// single key start. It does not poll, so its answer is the same throughout an event: each load polls before its rows are used.
 func (r *replica) checkIntact(start, end []byte) *partition.LoadError {
-	r.host.PollDamage()
 	if len(r.damage.ranges) == 0 {
 		return nil
 	}
@@ -312,10 +311,6 @@ func (r *replica) applyToDamage(batch partition.Batch) {
 		}
 	}
 	cleared := r.damage.ranges.Intersect(deleted)
-	for _, keyRange := range cleared {
-		// The store may turn a range deletion into deletions of the rows that it has cached, which are not all here.
-		r.host.config.Store.ReplaceRange(r.partition, keyRange, nil, r.getSavedProgress())
-	}
 	for _, keyRange := range cleared {
 		r.removeDamage(keyRange)
 		r.reportDamage()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -67,7 +68,26 @@ func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
 	if last := id.Index(request.HintIndex); last > previous && r.log.containsEntry(id.ConfigurationNumber(request.IndexNumber), last) {
 		previous = last
 	}
-	entries, byteCount := r.readMessageEntries(previous + 1)
+	if previous+1 >= r.log.getFirstCachedIndex() {
+		entries, byteCount := r.log.getCachedEntries(previous+1, maxAppendBytes)
+		r.sendFetched(from, previous, entries, byteCount)
+		return
+	}
+	// A request that gets no answer is resent.
+	if r.isLoadingFetch {
+		return
+	}
+	r.isLoadingFetch = true
+	replicaID, number := r.id, r.promised
+	r.loadMessageEntries(previous+1, partition.LoadForeground, func(entries []*wire.Entry, byteCount int) {
+		r.isLoadingFetch = false
+		if len(entries) > 0 && r.canAnswerAs(replicaID) && r.promised == number {
+			r.sendFetched(from, previous, entries, byteCount)
+		}
+	})
+}
+
+func (r *replica) sendFetched(from address, previous id.Index, entries []*wire.Entry, byteCount int) {
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED, from, r.promised)
 	message.Index, message.IndexNumber, message.Entries = uint64(previous), uint64(r.log.findRun(previous).number), entries
 	r.host.environment.Send(from.Node, selectTrafficClass(byteCount), message)

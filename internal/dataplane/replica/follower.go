@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -18,8 +19,6 @@ const (
 	maxInflightBytes = 8 << 20
 	// maxCatchUpInflightBytes replaces maxInflightBytes for entries that are read from the WAL.
 	maxCatchUpInflightBytes = 2 * maxAppendBytes
-	// maxCatchUpMessages bounds the messages that one event reads from the WAL. Each acknowledgement is another event.
-	maxCatchUpMessages = 2
 	// appendTimeout is the time without an acknowledgement after which the primary probes a follower.
 	appendTimeout = 300 * time.Millisecond
 	// The interval between two probes doubles from maintenanceInterval to maxProbeInterval.
@@ -46,6 +45,8 @@ type follower struct {
 
 	inflight      []inflightAppend
 	inflightBytes int
+	// isLoading is true while entries for the follower are read from the WAL.
+	isLoading bool
 	// credit is the size of the new entries that the follower allows while it lags by more than Config.MaxLagBytes.
 	credit           int
 	lastProgressTime time.Duration
@@ -108,41 +109,76 @@ func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 	return message
 }
 
+func (p *Primary) acceptsEntries(f *follower) bool {
+	return !f.isProbing && f.next <= p.replica.log.getLastIndex() && (!f.isDiskFull || !p.hasWritableQuorum())
+}
+
 // sendEntries pipelines entries to f, including those that the primary has not synced yet.
 func (p *Primary) sendEntries(f *follower) {
-	r, h := p.replica, p.host
-	if f.isProbing || f.next > r.log.getLastIndex() || (f.isDiskFull && p.hasWritableQuorum()) {
-		return
-	}
-	if f.next <= r.log.getBaseIndex() {
+	log := &p.replica.log
+	switch {
+	case !p.acceptsEntries(f):
+	case f.next <= log.getBaseIndex():
 		p.startProbing(f, f.next-1)
+	case f.next < log.getFirstCachedIndex():
+		p.loadEntries(f)
+	default:
+		for isSent := true; isSent && f.next <= log.getLastIndex() && f.inflightBytes < maxInflightBytes; {
+			entries, byteCount := log.getCachedEntries(f.next, maxAppendBytes)
+			isSent = p.sendAppend(f, entries, byteCount)
+		}
+	}
+}
+
+// loadEntries reads the next message for f from the WAL, and sends it.
+func (p *Primary) loadEntries(f *follower) {
+	if f.isLoading || f.inflightBytes >= maxCatchUpInflightBytes || p.host.congested[f.Node] {
 		return
 	}
-	for uncachedCount := 0; f.next <= r.log.getLastIndex() && f.inflightBytes < maxInflightBytes; {
-		if f.next < r.log.getFirstCachedIndex() {
-			if f.inflightBytes >= maxCatchUpInflightBytes || h.congested[f.Node] || uncachedCount == maxCatchUpMessages {
-				return
-			}
-			uncachedCount++
-		}
-		entries, byteCount := r.readMessageEntries(f.next)
-		lastIndex := f.next - 1 + id.Index(len(entries))
-		message := p.makeAppend(f)
-		message.Entries = entries
-		if len(f.inflight) == 0 {
-			f.deadline = h.now + appendTimeout
-		}
-		p.startWaiting(f)
-		if !h.environment.Send(f.Node, f.selectTrafficClass(byteCount), message) {
-			h.congested[f.Node] = true
+	first := f.next
+	f.isLoading = true
+	p.replica.loadMessageEntries(first, p.selectLoadClass(), func(entries []*wire.Entry, byteCount int) {
+		f.isLoading = false
+		if p.isStopped || !slices.Contains(p.followers, f) {
 			return
 		}
-		if selectTrafficClass(byteCount) == wire.TrafficClass_TRAFFIC_CLASS_BULK {
-			f.bulkIndex = lastIndex
+		if len(entries) > 0 && f.next == first && p.acceptsEntries(f) {
+			p.sendAppend(f, entries, byteCount)
 		}
-		f.next, f.inflightBytes = lastIndex+1, f.inflightBytes+byteCount
-		f.inflight = append(f.inflight, inflightAppend{lastIndex, byteCount})
+		p.replica.markDirty()
+	})
+}
+
+// selectLoadClass gives priority to the followers of a partition that cannot commit without one that is catching up.
+func (p *Primary) selectLoadClass() partition.LoadClass {
+	firstCached := p.replica.log.getFirstCachedIndex()
+	if p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return !f.isProbing && f.next >= firstCached })) {
+		return partition.LoadBackground
 	}
+	return partition.LoadForeground
+}
+
+// sendAppend sends the entries from f.next on. It returns false if the follower's queue is full.
+func (p *Primary) sendAppend(f *follower, entries []*wire.Entry, byteCount int) bool {
+	h := p.host
+	lastIndex := f.next - 1 + id.Index(len(entries))
+	message := p.makeAppend(f)
+	message.Entries = entries
+	if len(f.inflight) == 0 {
+		f.deadline = h.now + appendTimeout
+	}
+	p.startWaiting(f)
+	if !h.environment.Send(f.Node, f.selectTrafficClass(byteCount), message) {
+		h.congested[f.Node] = true
+		return false
+	}
+	if selectTrafficClass(byteCount) == wire.TrafficClass_TRAFFIC_CLASS_BULK {
+		f.bulkIndex = lastIndex
+	}
+	f.next = lastIndex + 1
+	f.inflightBytes += byteCount
+	f.inflight = append(f.inflight, inflightAppend{lastIndex, byteCount})
+	return true
 }
 
 func (p *Primary) startWaiting(f *follower) {

@@ -27,7 +27,7 @@ const (
 	DiskFull
 )
 
-// Environment is the I/O of a Host. No method blocks on the network or a sync, retains its message or record, or
+// Environment is the I/O of a Host. No method but ReadRecord blocks. None retains its message or record, or
 // calls the Host.
 type Environment interface {
 	// Send queues message for a node. It returns false if the queue is full. A queued message may still be lost.
@@ -36,7 +36,10 @@ type Environment interface {
 	SendResponse(response *wire.ReplicaResponse)
 	// AppendRecord buffers record in the WAL. The driver calls HandleDurable after it is synced.
 	AppendRecord(record *wire.LogRecord) (start, end id.Position)
-	// ReadRecord returns the WAL record at start. A failed read stops the process.
+	// StartLoad runs load, as partition.Load describes.
+	StartLoad(load partition.Load)
+	// ReadRecord returns the WAL record at start, or nil if that has been released. A failed read stops the process. It
+	// blocks, so it is called only during recovery and outside the shard.
 	ReadRecord(start id.Position) *wire.LogRecord
 	GetDiskState() DiskState
 	// GetClusterVersion returns the version that the node's directory has durably stored.
@@ -106,6 +109,9 @@ type Host struct {
 
 	// Totals over all primaries, for admission control.
 	unappliedBytes, waitingReadCount int
+	// serviceLoadCount is the number of loads that services wait for, and serviceLoadDelay the duration of the latest one.
+	serviceLoadCount int
+	serviceLoadDelay time.Duration
 	// cachedBytes is the payload size of the entries in memory.
 	cachedBytes int
 

@@ -46,6 +46,21 @@ func (l *entryLog) getFirstCachedIndex() id.Index {
 	return l.getLastIndex() + 1 - id.Index(len(l.cached))
 }
 
+func (l *entryLog) getCachedEntry(index id.Index) *wire.Entry {
+	return l.cached[index-l.getFirstCachedIndex()]
+}
+
+// getCachedEntries returns the entries from first to the last, or to the one that reaches maxBytes. The slice is valid
+// until the log changes.
+func (l *entryLog) getCachedEntries(first id.Index, maxBytes int) (entries []*wire.Entry, byteCount int) {
+	entries = l.cached[first-l.getFirstCachedIndex():]
+	count := 0
+	for ; count < len(entries) && byteCount < maxBytes; count++ {
+		byteCount += len(entries[count].Payload) + entryOverheadBytes
+	}
+	return entries[:count], byteCount
+}
+
 func (l *entryLog) getPosition(index id.Index) id.Position {
 	return l.positions[index-l.getBaseIndex()-1]
 }

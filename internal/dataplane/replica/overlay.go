@@ -26,7 +26,7 @@ func (p *Primary) updateOverlay() {
 	o, r := &p.overlay, p.replica
 	for o.lastIndex = max(o.lastIndex, r.getApplied()); o.lastIndex < r.log.getLastIndex(); {
 		o.lastIndex++
-		entry := r.readEntry(o.lastIndex)
+		entry := r.log.getCachedEntry(o.lastIndex)
 		if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
 			continue
 		}
@@ -57,24 +57,31 @@ func (o *overlay) removeEntry(entry *wire.Entry) {
 }
 
 // Get implements partition.Reader over applied and unapplied entries.
-func (p *Primary) Get(key []byte) ([]byte, bool) {
-	p.updateOverlay()
-	if row, found := p.overlay.rows[string(key)]; found {
-		return row.Value, row.Operation == partition.OperationPut
-	}
-	return p.committed.Get(key)
+func (p *Primary) Get(key []byte) (value []byte, found bool) {
+	value, found, isLoaded := p.TryGet(key, nil)
+	partition.AssertLoaded(isLoaded)
+	return value, found
 }
 
-// Scan implements partition.Reader over applied and unapplied entries. Its cost grows with the unapplied keys.
-func (p *Primary) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
+// TryGet implements partition.Reader over applied and unapplied entries.
+func (p *Primary) TryGet(key []byte, summarize partition.Summarizer) (value []byte, found, isLoaded bool) {
+	p.updateOverlay()
+	if row, found := p.overlay.rows[string(key)]; found {
+		return row.Value, row.Operation == partition.OperationPut, true
+	}
+	return p.loader.TryGet(key, summarize)
+}
+
+// TryScan implements partition.Reader over applied and unapplied entries. Its cost grows with the unapplied keys.
+func (p *Primary) TryScan(query partition.Query, visit func(key, value []byte) bool) (isLoaded bool) {
 	p.updateOverlay()
 	compare := bytes.Compare
-	if reverse {
+	if query.Reverse {
 		compare = func(a, b []byte) int { return bytes.Compare(b, a) }
 	}
 	var rows []partition.Mutation
 	for _, row := range p.overlay.rows {
-		if bytes.Compare(row.Key, start) >= 0 && bytes.Compare(row.Key, end) < 0 {
+		if query.Contains(row.Key) {
 			rows = append(rows, row.Mutation)
 		}
 	}
@@ -86,7 +93,7 @@ func (p *Primary) Scan(start, end []byte, reverse bool, visit func(key, value []
 		}
 		rows = rows[1:]
 	}
-	p.committed.Scan(start, end, reverse, func(key, value []byte) bool {
+	isLoaded = p.loader.TryScan(query, func(key, value []byte) bool {
 		for isActive && len(rows) > 0 && compare(rows[0].Key, key) < 0 {
 			visitNextRow()
 		}
@@ -97,7 +104,8 @@ func (p *Primary) Scan(start, end []byte, reverse bool, visit func(key, value []
 		}
 		return isActive
 	})
-	for isActive && len(rows) > 0 {
+	for isLoaded && isActive && len(rows) > 0 {
 		visitNextRow()
 	}
+	return isLoaded
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -24,9 +25,10 @@ const (
 
 // Primary is a replica's term as the primary of one configuration number. It implements partition.Primary.
 type Primary struct {
-	replica   *replica
-	host      *Host
-	committed partition.Reader
+	replica *replica
+	host    *Host
+	// loader reads the applied data.
+	loader *loading.Loader
 	// configuration is the term's ConfigChange entry.
 	configuration *wire.Configuration
 	// The indexes of the term's ConfigChange and ConfigFinal entries. finalIndex is 0 until the manager finalizes.
@@ -64,7 +66,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	h := r.host
 	command := promotion.Configuration
 	p := &Primary{
-		replica: r, host: h, committed: h.config.Store.GetReader(r.partition),
+		replica: r, host: h, loader: loading.New(h.config.Store.GetCache(r.partition), loaderHost{r}),
 		changeIndex: r.log.getLastIndex() + 1, clockOffset: max(r.clockOffset, r.log.time-toPartitionTime(h.now)),
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: command.OldVoters, NewVoters: command.NewVoters, PrimaryNodeId: uint64(h.config.Node),
@@ -274,6 +276,7 @@ func (p *Primary) stopServing() {
 	}
 	p.completions = nil
 	p.failReads()
+	p.loader.Stop()
 	if p.isServing {
 		p.host.config.Observer.StopPrimary(p)
 	}

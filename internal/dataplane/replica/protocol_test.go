@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -285,7 +286,7 @@ func TestInterruptedRewriteLosesNoEntryAfterItsOriginalsAreReleased(t *testing.T
 		// This checkpoint drops the first entries and leaves the others where they are.
 		node.host.BeginCheckpoint()
 		node.flushedStore = mapStore{maps.Clone(node.store.rows), node.store.progress}
-		node.releasedCount = int(node.host.FinishCheckpoint(releasedEnd, releasedEnd))
+		node.releasedCount = int(node.finishCheckpoint(releasedEnd, releasedEnd))
 		node.syncCount = len(node.records)
 		node.restartHost()
 		if actual := node.host.ListReplicas()[0].LastIndex; actual != expected {
@@ -365,7 +366,7 @@ func TestPrimaryReadsUncommittedEntries(t *testing.T) {
 	c.putValue(0, "f", "new")
 	primary := c.nodes[0].getPrimary()
 	listRows := func(reader partition.Reader, reverse bool, limit int) (rows []string) {
-		reader.Scan(makeKey(""), makeKey("z"), reverse, func(key, value []byte) bool {
+		reader.TryScan(partition.Query{Range: keys.Range{Start: makeKey(""), End: makeKey("z")}, Reverse: reverse}, func(key, value []byte) bool {
 			rows = append(rows, string(key[len(key)-1:])+"="+string(value))
 			return len(rows) < limit
 		})

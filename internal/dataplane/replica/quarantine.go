@@ -24,6 +24,7 @@ func (r *replica) enterQuarantine(reason wire.QuarantineReason, recoveryCount ui
 	r.quarantine = &wire.Quarantine{Reason: reason, RecoveryCount: max(recoveryCount, r.getConfiguration().GetRecoveryCount())}
 	r.writeState(false)
 	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, r.promised)
+	r.reportQuarantinedSize()
 }
 
 func (r *replica) quarantineForConflict(lineage *wire.Lineage) {
@@ -99,6 +100,7 @@ func (h *Host) ImportChunk(chunk *ImportedChunk) ImportResult {
 	}
 	r.progress.CopyCursor = chunk.Range.End
 	r.progress.CopiedBytes += uint64(len(chunk.Data))
+	r.estimatedBytes = r.progress.CopiedBytes
 	if bytes.Equal(chunk.Range.End, keyRange.End) {
 		r.progress.CopyCursor = nil
 	}

@@ -90,7 +90,7 @@ func (r *replica) replayEntry(position id.Position, entry *wire.Entry) {
 }
 
 // Recover joins the replayed WAL, which ends at walEnd and is durable, with the store. It writes nothing to the WAL.
-// An error wraps ErrInconsistent or ErrUnsupportedFormat.
+// It waits for the disk, so the driver calls it before it shares the Host. An error wraps ErrInconsistent or ErrUnsupportedFormat.
 func (h *Host) Recover(walEnd id.Position) error {
 	if h.replayError != nil {
 		return h.replayError
@@ -155,6 +155,25 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 	if !r.hasAllData() {
 		r.startCopy()
 	}
-	r.applyCommitted()
+	r.recoverEntries()
+	if r.quarantine != nil {
+		r.estimatedBytes = store.EstimateSize(r.keyRange)
+	}
 	return nil
+}
+
+// recoverEntries applies the committed entries that the store lacks, and caches the others.
+func (r *replica) recoverEntries() {
+	h := r.host
+	for index := r.getApplied() + 1; index <= r.log.getLastIndex(); index++ {
+		entry := readEntry(h.environment, r.partition, index, r.log.getPosition(index))
+		if index <= r.commit {
+			r.applyEntry(entry)
+			h.config.Store.WaitForCapacity()
+		} else {
+			r.log.cached = append(r.log.cached, entry)
+			h.cachedBytes += len(entry.Payload)
+		}
+	}
+	r.applyCommitted()
 }

@@ -251,7 +251,7 @@ func (p *repairer) maybeInstallChunk() {
 	p.delayRequest(h.environment.ReserveCopyBandwidth(len(chunk.Data)))
 	h.statistics.RepairedBytes += uint64(len(rows))
 	r.removeDamage(repaired)
-	h.config.Store.ReplaceRange(r.partition, repaired, rows, r.getSavedProgress())
+	r.replaceRange(repaired, rows)
 }
 
 // sharesHistory reports whether the chunk of attempt reflects entries of this replica's log. After a forced recovery, an

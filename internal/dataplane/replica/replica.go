@@ -23,6 +23,7 @@ func getAddress(member *wire.Member) address {
 // replica is a replica or a tombstone.
 //
 // Invariant: log base <= applied <= min(commit, durableIndex), and commit and durableIndex are at most the last index.
+// The log caches every entry that is not applied.
 type replica struct {
 	host      *Host
 	partition id.Partition
@@ -71,6 +72,12 @@ type replica struct {
 	fetch   *fetch
 	primary *Primary
 	copy    *copier
+
+	// The loads that other replicas' requests have started.
+	isLoadingFetch bool
+	chunkLoadCount int
+	// estimatedBytes is the size of the data when it was last estimated.
+	estimatedBytes uint64
 
 	damage     damageState
 	checkpoint checkpointState
@@ -238,50 +245,8 @@ func (r *replica) mergeEntries(entries []*wire.Entry) {
 	}
 }
 
-func (r *replica) readEntry(index id.Index) *wire.Entry {
-	if first := r.log.getFirstCachedIndex(); index >= first {
-		return r.log.cached[index-first]
-	}
-	record := r.host.environment.ReadRecord(r.log.getPosition(index))
-	if id.Partition(record.Partition) != r.partition || id.Index(record.Entry.GetIndex()) != index {
-		panic(fmt.Sprintf("partition %v: the WAL record of entry %d holds entry %d of partition %v",
-			r.partition, index, record.Entry.GetIndex(), id.Partition(record.Partition)))
-	}
-	return record.Entry
-}
-
 // entryOverheadBytes approximates the size of an entry apart from its payload.
 const entryOverheadBytes = 32
-
-// maxUncachedEntries bounds the WAL reads for one message. They block the shard, and a shard that is blocked for too
-// long counts as a stalled disk.
-const maxUncachedEntries = 32
-
-// readMessageEntries returns the entries of one message, from first on.
-func (r *replica) readMessageEntries(first id.Index) (entries []*wire.Entry, byteCount int) {
-	last := r.log.getLastIndex()
-	if first+maxUncachedEntries < r.log.getFirstCachedIndex() {
-		last = first + maxUncachedEntries - 1
-	}
-	return r.readEntries(first, last, maxAppendBytes)
-}
-
-// readEntries returns the entries from first to last, or to the one that reaches maxBytes. The slice is valid until the
-// log changes.
-func (r *replica) readEntries(first, last id.Index, maxBytes int) (entries []*wire.Entry, byteCount int) {
-	firstCached, index := r.log.getFirstCachedIndex(), first
-	for ; index <= last && byteCount < maxBytes; index++ {
-		entry := r.readEntry(index)
-		byteCount += len(entry.Payload) + entryOverheadBytes
-		if first < firstCached {
-			entries = append(entries, entry)
-		}
-	}
-	if first >= firstCached {
-		entries = r.log.cached[first-firstCached : index-firstCached]
-	}
-	return entries, byteCount
-}
 
 func (r *replica) handleDurable() {
 	h := r.host
@@ -314,23 +279,7 @@ func (r *replica) applyCommitted() {
 		limit = r.copy.limitApply(limit)
 	}
 	for r.getApplied() < limit {
-		entry := r.readEntry(r.getApplied() + 1)
-		var batch partition.Batch
-		switch entry.Kind {
-		case wire.EntryKind_ENTRY_KIND_WRITE:
-			batch = entry.Payload
-		case wire.EntryKind_ENTRY_KIND_SCRUB:
-			r.scrubRange(entry)
-		case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
-		}
-		if r.damage.repair != nil {
-			r.applyToDamage(batch)
-		}
-		r.progress.AppliedIndex++
-		h.config.Store.Apply(r.partition, batch, r.getSavedProgress())
-		if r.primary != nil {
-			r.primary.handleApplied(entry)
-		}
+		r.applyEntry(r.log.getCachedEntry(r.getApplied() + 1))
 	}
 	r.damage.repair.maybeInstallChunk()
 	if r.primary == nil {
@@ -338,5 +287,25 @@ func (r *replica) applyCommitted() {
 	}
 	if r.copy != nil && r.hasAllData() {
 		h.needsCheckpoint = true
+	}
+}
+
+func (r *replica) applyEntry(entry *wire.Entry) {
+	var batch partition.Batch
+	switch entry.Kind {
+	case wire.EntryKind_ENTRY_KIND_WRITE:
+		batch = entry.Payload
+	case wire.EntryKind_ENTRY_KIND_SCRUB:
+		r.scrubRange(entry)
+	case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
+	}
+	if r.damage.repair != nil {
+		r.applyToDamage(batch)
+	}
+	r.progress.AppliedIndex++
+	r.host.config.Store.Apply(r.partition, batch, r.getSavedProgress())
+	if r.primary != nil {
+		r.primary.loader.ApplyBatch(batch)
+		r.primary.handleApplied(entry)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/quorum"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -58,7 +59,7 @@ func (h *Host) StartScrub() {
 
 // scrubRange executes a scrub entry. Every consistent replica has the same data when it applies that entry.
 func (r *replica) scrubRange(entry *wire.Entry) {
-	if r.copy != nil {
+	if r.copy != nil || r.primary == nil && r.leader.replica == 0 {
 		return
 	}
 	scrubRange := &wire.ScrubRange{}
@@ -68,25 +69,43 @@ func (r *replica) scrubRange(entry *wire.Entry) {
 	if len(scrubRange.StartKey) == 0 {
 		scrubRange.StartKey = r.keyRange.Start
 	}
-	var hashes []byte
-	r.progress.ScrubCursor = r.visitChunk(keys.Range{Start: scrubRange.StartKey, End: r.keyRange.End}, ScrubBytes, func(key, value []byte) {
-		hashes = binary.LittleEndian.AppendUint64(hashes, xxh3.HashSeed(value, xxh3.Hash(key)))
+	number, replicaID := r.promised, r.id
+	var digest uint64
+	computeDigest := func(rows *partition.Rows) { digest = hashRows(rows.Puts) }
+	r.loadSnapshot(keys.Range{Start: scrubRange.StartKey, End: r.keyRange.End}, ScrubBytes, computeDigest, func(rows *partition.Rows, isIntact bool) {
+		if !r.canAnswerAs(replicaID) || r.promised != number {
+			return
+		}
+		// The next applied entry saves the cursor.
+		r.progress.ScrubCursor = rows.Covered.End
+		if bytes.Equal(rows.Covered.End, r.keyRange.End) {
+			r.progress.ScrubCursor = nil
+		}
+		if isIntact {
+			r.reportDigest(id.Index(entry.Index), rows.Covered, digest)
+		}
 	})
-	scrubbed := keys.Range{Start: scrubRange.StartKey, End: r.progress.ScrubCursor}
-	if bytes.Equal(r.progress.ScrubCursor, r.keyRange.End) {
-		r.progress.ScrubCursor = nil
+}
+
+func hashRows(rows partition.Batch) uint64 {
+	var hashes []byte
+	for row := range rows.IterateMutations() {
+		hashes = binary.LittleEndian.AppendUint64(hashes, xxh3.HashSeed(row.Value, xxh3.Hash(row.Key)))
 	}
-	if _, isDamaged := r.findDamage(scrubbed); isDamaged {
-		return
-	}
-	r.damage.scrubIndex = id.Index(entry.Index)
+	return xxh3.Hash(hashes)
+}
+
+// reportDigest votes with the digest of the scrub entry at index.
+func (r *replica) reportDigest(index id.Index, scrubbed keys.Range, digest uint64) {
+	r.damage.scrubIndex = index
 	r.damage.scrubRange = scrubbed
 	r.host.statistics.ScrubbedEntries++
 	if r.primary != nil {
-		r.primary.countDigest(address{replica: r.id}, id.Index(entry.Index), xxh3.Hash(hashes))
+		r.primary.countDigest(address{replica: r.id}, index, digest)
 	} else if r.leader.replica != 0 {
 		message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIGEST, r.leader, r.promised)
-		message.Index, message.Digest = entry.Index, xxh3.Hash(hashes)
+		message.Index = uint64(index)
+		message.Digest = digest
 		r.sendMessage(r.leader, message)
 	}
 }

@@ -42,7 +42,7 @@ func (p *Primary) GetNumber() id.ConfigurationNumber {
 func (p *Primary) GetConfiguration() *wire.Configuration { return p.configuration }
 
 // GetCommitted implements partition.Primary.
-func (p *Primary) GetCommitted() partition.Reader { return p.committed }
+func (p *Primary) GetCommitted() partition.Reader { return p.loader }
 
 // GetNextVersion implements partition.Primary.
 func (p *Primary) GetNextVersion() uint64 {
@@ -51,6 +51,9 @@ func (p *Primary) GetNextVersion() uint64 {
 
 // Propose implements partition.Primary.
 func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
+	if p.loader.HasMisses() {
+		panic("partition " + p.replica.partition.String() + ": proposal after a read of a row that is not loaded")
+	}
 	index := p.appendEntry(wire.EntryKind_ENTRY_KIND_WRITE, batch)
 	if done != nil {
 		p.completions = append(p.completions, indexedCompletion{index, done})
@@ -104,7 +107,7 @@ func (p *Primary) CheckCapacity() (wire.Code, string) {
 func (p *Primary) isBehind() bool {
 	r := p.replica
 	return p.host.unappliedBytes > minShedBytes && p.writeWaitStart != 0 &&
-		p.GetTime()-id.Time(r.readEntry(r.getApplied()+1).Time) > toPartitionTime(maxReplicationDelay+p.host.getSyncAllowance())
+		p.GetTime()-id.Time(r.log.getCachedEntry(r.getApplied()+1).Time) > toPartitionTime(maxReplicationDelay+p.host.getSyncAllowance())
 }
 
 // getSyncAllowance returns the time that an admitted entry can wait for a slow disk that makes progress: the running

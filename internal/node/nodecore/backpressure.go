@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// DiskStallTimeout is the duration of one sync, or of one event of a shard, after which the disk counts as stalled.
+	// DiskStallTimeout is the duration of one sync, or the time without an end of any read, after which the disk counts as stalled.
 	DiskStallTimeout   = time.Second
 	spaceCheckInterval = time.Second
 	// maxBacklogDelay bounds the expected duration of the syncs that wait behind the running one.
@@ -52,7 +52,7 @@ func (s *Shard) getDiskState() replica.DiskState {
 		return replica.DiskFull
 	case s.store.IsOverloaded():
 		return replica.DiskBacklogged
-	case s.writtenEnd.Load() > n.commit.admissionEnd.Load():
+	case s.store.IsCongested() || s.writtenEnd.Load() > n.commit.admissionEnd.Load():
 		return replica.DiskCongested
 	default:
 		return replica.DiskReady
@@ -64,7 +64,7 @@ func (n *Node) IsDiskStalled() bool {
 	// After a slow sync, a somewhat slower one is no stall, and a failover would only add load.
 	timeout := DiskStallTimeout + min(2*n.GetSyncDuration(), DiskStallTimeout)
 	start := time.Duration(n.commit.syncStart.Load())
-	return start != 0 && n.driver.GetTime()-start > timeout || n.driver.IsShardBlocked(DiskStallTimeout)
+	return start != 0 && n.driver.GetTime()-start > timeout || n.driver.AreLoadsStalled(timeout)
 }
 
 // IsDiskFull reports whether the node refuses writes for lack of space.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 )
 
 // checkpointer decides when a checkpoint starts. A checkpoint flushes the store and recycles the WAL segments that no
@@ -125,9 +126,28 @@ func (c checkpoint) truncateLogs() error {
 	oldPosition := c.start - min(c.start, limits.CheckpointBytes/8)
 	limitPosition := c.start - min(c.start, limits.RetentionBytes)
 	flushEnd := n.log.GetEnd()
+	rewriters := make([]*replica.LogRewriter, len(n.shards))
+	for index, s := range n.shards {
+		s.runAction(func() { rewriters[index] = s.FinishCheckpoint(oldPosition, limitPosition) })
+	}
+	return c.rewriteLogs(rewriters, flushEnd)
+}
+
+// rewriteLogs reads outside the shards, and rewrites one log in each step.
+func (c checkpoint) rewriteLogs(rewriters []*replica.LogRewriter, flushEnd id.Position) error {
+	n := c.node
+	for index, rewriter := range rewriters {
+		rewriter.ReadEntries()
+		var hasWork bool
+		n.shards[index].runAction(func() { hasWork = rewriter.Continue() })
+		if hasWork {
+			c.scheduleStep(func() error { return c.rewriteLogs(rewriters, flushEnd) })
+			return nil
+		}
+	}
 	needed := c.start
 	for _, s := range n.shards {
-		s.runAction(func() { needed = min(needed, s.FinishCheckpoint(oldPosition, limitPosition)) })
+		s.runAction(func() { needed = min(needed, s.FindNeededPosition()) })
 	}
 	// Rewritten entries must not count towards the next checkpoint, which would rewrite them again.
 	end := n.log.GetEnd()

@@ -55,10 +55,11 @@ type Driver interface {
 	RunOnShards(shards ShardSet, action func(*Shard))
 	// PostToShards is RunOnShards, except that action may run after the call has returned, and on several shards at once.
 	PostToShards(shards ShardSet, action func(*Shard))
-	// RunOnShardsInParallel is RunOnShards for long actions, which may run on several shards at once.
-	RunOnShardsInParallel(shards ShardSet, action func(*Shard))
-	// IsShardBlocked reports whether one event of a shard has been running for longer than timeout.
-	IsShardBlocked(timeout time.Duration) bool
+	// RecoverShards runs action on every shard after BeginEvents, before any event and without the shard's lock, so that it
+	// may wait for the disk. It may run on several shards at once.
+	RecoverShards(action func(*Shard))
+	// AreLoadsStalled reports whether loads have waited for longer than timeout without any read ending.
+	AreLoadsStalled(timeout time.Duration) bool
 
 	// The following methods run under the agent's lock and must not block. See agent.Host.
 
@@ -78,6 +79,8 @@ type ShardOutput interface {
 	Send(to id.Node, trafficClass wire.TrafficClass, message *wire.PeerMessage) bool
 	// SendResponse takes ownership of response, and passes it to Node.SendResponses after it has left the shard.
 	SendResponse(response *wire.ReplicaResponse)
+	// StartLoad is replica.Environment.StartLoad.
+	StartLoad(load partition.Load)
 	// RequestSync is Driver.RequestSync, which may be deferred until the driver has left the shard.
 	RequestSync()
 }
@@ -128,6 +131,7 @@ type Database interface {
 type ShardStore interface {
 	partition.Store
 	partition.DamageLog
+	IsCongested() bool
 	IsOverloaded() bool
 	CountDirtyPartitions() int
 	WriteBackOldest() (wait func())

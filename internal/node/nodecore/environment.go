@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// replicaEnvironment is a Shard as a replica.Environment. Its methods run in that shard.
+// replicaEnvironment is a Shard as a replica.Environment. Its methods, except for ReadRecord, run in that shard.
 type replicaEnvironment struct{ shard *Shard }
 
 func (e replicaEnvironment) Send(to id.Node, trafficClass wire.TrafficClass, message *wire.PeerMessage) bool {
@@ -32,10 +33,15 @@ func (e replicaEnvironment) AppendRecord(record *wire.LogRecord) (start, end id.
 	return start, end
 }
 
+func (e replicaEnvironment) StartLoad(load partition.Load) { e.shard.output.StartLoad(load) }
+
 func (e replicaEnvironment) ReadRecord(start id.Position) *wire.LogRecord {
 	n := e.shard.node
 	record := &wire.LogRecord{}
 	data, err := n.log.Read(start)
+	if err != nil && start < n.log.GetFirst() {
+		return nil
+	}
 	if err == nil {
 		err = record.UnmarshalVT(data)
 	}

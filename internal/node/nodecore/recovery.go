@@ -53,6 +53,6 @@ func (n *Node) replayRecord(start id.Position, data []byte) error {
 
 func (n *Node) recoverReplicas() error {
 	errs := make([]error, len(n.shards))
-	n.driver.RunOnShardsInParallel(AllShards, func(s *Shard) { errs[s.index] = s.Recover(n.log.GetEnd()) })
+	n.driver.RecoverShards(func(s *Shard) { errs[s.index] = s.Recover(n.log.GetEnd()) })
 	return errors.Join(errs...)
 }

@@ -43,9 +43,6 @@ func (n *Node) newShard(index int) *Shard {
 // GetIndex returns the shard's index in its node.
 func (s *Shard) GetIndex() int { return s.index }
 
-// GetStore returns the value that Database.NewShardStore returned for this shard.
-func (s *Shard) GetStore() ShardStore { return s.store }
-
 // BeginEvents sets the monotonic time and the wall-clock time of the following events.
 func (s *Shard) BeginEvents(now time.Duration, wallTime id.Time) { s.SetTime(now, wallTime) }
 

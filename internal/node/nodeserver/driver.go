@@ -1,7 +1,6 @@
 package nodeserver
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -43,16 +42,16 @@ func (d coreDriver) PostToShards(shards nodecore.ShardSet, action func(*nodecore
 	d.postToShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) })
 }
 
-func (d coreDriver) RunOnShardsInParallel(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
+func (d coreDriver) RecoverShards(action func(*nodecore.Shard)) {
 	var group sync.WaitGroup
-	for index := range d.shards {
-		group.Go(func() { d.RunOnShards(shards&(1<<index), action) })
+	for _, runner := range d.shards {
+		group.Go(func() { runner.recoverShard(action) })
 	}
 	group.Wait()
 }
 
-func (d coreDriver) IsShardBlocked(timeout time.Duration) bool {
-	return slices.ContainsFunc(d.shards, func(runner *shardRunner) bool { return runner.isLockedSince(timeout) })
+func (d coreDriver) AreLoadsStalled(timeout time.Duration) bool {
+	return d.foregroundLoads.isStalled(timeout)
 }
 
 func (d coreDriver) SendToNode(node id.Node, message *wire.ControlMessage) {

@@ -67,11 +67,13 @@ type node struct {
 	dispatcher     dispatcher
 	rateController rateController
 	batchLoop      batchLoop
-	prefetches     chan prefetch
-	mesh           *transport.Mesh
-	control        *controlclient.Control
-	hub            *workerhub.Hub
-	getClient      func() (*client.Client, error)
+	// The I/O pool.
+	foregroundLoads, backgroundLoads loadPool
+
+	mesh      *transport.Mesh
+	control   *controlclient.Control
+	hub       *workerhub.Hub
+	getClient func() (*client.Client, error)
 
 	queues     [nodecore.QueueCount]taskQueue
 	syncSignal wait.Signal
@@ -120,12 +122,14 @@ func newNode(config Config, directory *datadir.Directory) *node {
 	n := &node{
 		config: config, id: id.HashNodeName(config.Name), logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
-		syncSignal: wait.NewSignal(), prefetches: make(chan prefetch, maxQueuedPrefetches),
+		syncSignal: wait.NewSignal(),
 	}
 	for queue := range n.queues {
 		n.queues[queue].signal = wait.NewSignal()
 	}
 	n.dispatcher.node, n.dispatcher.wakeups = n, make(chan struct{}, maxShardCount)
+	n.foregroundLoads.node = n
+	n.backgroundLoads.node = n
 	n.metrics = newMetrics(n)
 	return n
 }
@@ -201,9 +205,8 @@ func (n *node) servePorts(ctx context.Context) error {
 	for range n.shards {
 		go runTask(n.dispatcher.runExecutor)
 	}
-	for range prefetchersPerCore * n.rateController.coreCount {
-		go runTask(n.runPrefetcher)
-	}
+	n.foregroundLoads.startWorkers(running, foregroundLoadersPerCore*n.rateController.coreCount)
+	n.backgroundLoads.startWorkers(running, backgroundLoadersPerCore*n.rateController.coreCount)
 	go runTask(n.batchLoop.runSupervisor)
 	for queue := range n.queues {
 		go runTask(n.queues[queue].runTasks)

@@ -18,6 +18,7 @@ type output struct {
 	flushers         []flusher
 	links            []*transport.Link
 	replicaResponses []*wire.ReplicaResponse
+	loads            []shardLoad
 	responseCount    int64
 	wakesSyncLoop    bool
 }
@@ -55,6 +56,7 @@ func (o *output) flushMessages() {
 	if (o.wakesSyncLoop || len(o.links) > 0) && !n.batchLoop.deferOutput(o.links, o.wakesSyncLoop) {
 		n.flushPeerOutput(o.links, o.wakesSyncLoop)
 	}
+	n.startLoads(o.loads)
 	for _, target := range o.flushers {
 		target.Flush()
 	}
@@ -62,7 +64,8 @@ func (o *output) flushMessages() {
 		n.core.SendResponses(o.replicaResponses)
 	}
 	clear(o.flushers)
-	*o = output{node: n, flushers: o.flushers[:0], links: o.links[:0]}
+	clear(o.loads)
+	*o = output{node: n, flushers: o.flushers[:0], links: o.links[:0], loads: o.loads[:0]}
 }
 
 func (n *node) flushPeerOutput(links []*transport.Link, wakesSyncLoop bool) {

@@ -97,7 +97,7 @@ func (d *quarantinedData) LoadProgress(partition id.Partition) (*wire.Progress, 
 
 func (d *quarantinedData) ScanRows(partition id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error {
 	return d.runCall(func() error {
-		d.shard.GetReader(partition).Scan(keyRange.Start, keyRange.End, false, visit)
+		d.shard.ScanOffline(partition, keyRange, visit)
 		return d.checkDamage(keyRange)
 	})
 }

@@ -15,8 +15,6 @@ const (
 	// The share of background work, in thousandths of a core, shrinks with each cycle that exceeds maxCycleTime.
 	minBackgroundShare, maxBackgroundShare = 50, 400
 	maxCycleTime                           = 2500 * time.Microsecond
-	// A node that reads more than minDiskBlockRate blocks of 512 bytes a second counts as reading its disk for diskReadPeriod.
-	minDiskBlockRate, diskReadPeriod = 2000, time.Second
 )
 
 // rate controller sets the interval of the batch loops and the share of background work while the node is short of CPU time. With
@@ -30,13 +28,9 @@ type rateController struct {
 	// backgroundShare is in thousandths of a core.
 	backgroundShare atomic.Int64
 
-	// diskReadEnd is the monotonic time until which the node counts as reading its disk.
-	diskReadEnd atomic.Int64
-
 	mutex sync.Mutex
-	// The monotonic time, the process's CPU time and its blocks read at the last sample.
+	// The monotonic time and the process's CPU time at the last sample.
 	sampleTime, cpuTime time.Duration
-	blockCount          float64
 }
 
 // getDelay returns the interval of the batch loops. It samples on demand, so an idle node has no timer for it.
@@ -48,10 +42,6 @@ func (p *rateController) getDelay(now time.Duration) time.Duration {
 		p.mutex.Unlock()
 	}
 	return time.Duration(p.delay.Load())
-}
-
-func (p *rateController) isReadingDisk(now time.Duration) bool {
-	return int64(now) < p.diskReadEnd.Load()
 }
 
 // getBackgroundCores limits the store's background work while the node is short of CPU time.
@@ -85,8 +75,6 @@ func (p *rateController) takeSample(now time.Duration) {
 		delay -= paceStep
 	}
 	p.delay.Store(int64(min(max(delay, 0), maxPaceDelay)))
-	if float64(usage.Inblock)-p.blockCount > minDiskBlockRate*elapsed.Seconds() {
-		p.diskReadEnd.Store(int64(now + diskReadPeriod))
-	}
-	p.sampleTime, p.cpuTime, p.blockCount = now, cpuTime, float64(usage.Inblock)
+	p.sampleTime = now
+	p.cpuTime = cpuTime
 }

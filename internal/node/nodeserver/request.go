@@ -44,10 +44,9 @@ type clientRequest struct {
 	latency prometheus.Observer
 	id      uint64
 	// respond is the method sendResponse.
-	respond      partition.Responder
-	arrivalTime  time.Duration
-	byteCount    int64
-	isPrefetched bool
+	respond     partition.Responder
+	arrivalTime time.Duration
+	byteCount   int64
 
 	payload  []byte
 	get      keelsonv1.GetRequest
@@ -91,7 +90,8 @@ func (r *clientRequest) decodeFrame(frame transport.Frame) error {
 	if err != nil {
 		return fmt.Errorf("%w: malformed request of %d bytes: %w", transport.ErrProtocol, len(frame.Payload), err)
 	}
-	r.id, r.isPrefetched, r.byteCount = r.request.Id, false, int64(len(frame.Payload)+requestOverheadBytes)
+	r.id = r.request.Id
+	r.byteCount = int64(len(frame.Payload) + requestOverheadBytes)
 	return nil
 }
 
@@ -123,14 +123,14 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 func (r *clientRequest) executeOnShard() {
 	runner := r.runner
 	// A counter would sample only one operation type of a client that alternates between two.
-	if !r.isPrefetched && rand.N(latencySampleInterval) == 0 {
+	if rand.N(latencySampleInterval) == 0 {
 		r.latency = r.runner.node.metrics.findLatencyHistogram(r.request)
 	}
 	if err := r.authorizeCaller(); err != nil {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
 	} else if r.request.Write != nil && r.wouldMissDeadline() {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_OVERLOADED, "the disk cannot sync the write before its deadline"))
-	} else if !r.startPrefetch() {
+	} else {
 		runner.shard.HandleRequest(r.request, r.respond)
 	}
 }

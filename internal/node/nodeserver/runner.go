@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
-	"github.com/dilworth-freight/keelson/internal/storage/store"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -27,7 +27,6 @@ type shardRunner struct {
 
 	mutex sync.Mutex
 	shard *nodecore.Shard
-	store *store.Shard
 	// output collects the I/O of the holder of mutex.
 	output *output
 	links  map[transport.Peer]*transport.Link
@@ -38,7 +37,7 @@ type shardRunner struct {
 
 func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *shardRunner {
 	runner := &shardRunner{
-		node: n, index: attached.GetIndex(), shard: attached, store: attached.GetStore().(*store.Shard), links: map[transport.Peer]*transport.Link{},
+		node: n, index: attached.GetIndex(), shard: attached, links: map[transport.Peer]*transport.Link{},
 	}
 	config.Workflows = n.configureWorkflows(runner, n.getShardCount())
 	config.OnPrimaryStart = n.logPrimaryStart
@@ -55,8 +54,8 @@ func (n *node) logPrimaryStart(primary *replica.Primary) {
 	n.logger.Debug("primary started", "partition", primary.GetID().String(), "number", primary.GetNumber().String(), "voters", voters)
 }
 
-func (n *node) findShard(partition uint64) *shardRunner {
-	return n.shards[shard.FindIndex(id.Partition(partition), len(n.shards))]
+func (n *node) findShard(partitionID uint64) *shardRunner {
+	return n.shards[shard.FindIndex(id.Partition(partitionID), len(n.shards))]
 }
 
 // shardSet has a bit for each shard's index.
@@ -146,6 +145,16 @@ func (r *shardRunner) leaveShard() {
 	r.mutex.Unlock()
 }
 
+// recoverShard runs action before any other goroutine can reach the shard.
+func (r *shardRunner) recoverShard(action func(*nodecore.Shard)) {
+	out := acquireOutput(r.node)
+	r.output = out
+	r.shard.BeginEvents(r.node.getMonotonicTime(), id.Time(time.Now().UnixMicro()))
+	action(r.shard)
+	out.flushAndRelease()
+	r.runAction(func() {})
+}
+
 func (r *shardRunner) handleTimer() {
 	r.runAction(func() {
 		r.timerDeadline = 0
@@ -166,10 +175,6 @@ func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *
 		link = r.node.mesh.GetLink(peer)
 		r.links[peer] = link
 	}
-	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST {
-		// The source reads the next chunk while this shard stores the previous one.
-		return link.Send(wire.FrameType_FRAME_TYPE_PEER, message)
-	}
 	r.output.links = appendUnique(r.output.links, link)
 	return link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, message)
 }
@@ -177,6 +182,11 @@ func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *
 // SendResponse implements nodecore.ShardOutput.
 func (r *shardRunner) SendResponse(response *wire.ReplicaResponse) {
 	r.output.replicaResponses = append(r.output.replicaResponses, response)
+}
+
+// StartLoad implements nodecore.ShardOutput.
+func (r *shardRunner) StartLoad(load partition.Load) {
+	r.output.loads = append(r.output.loads, shardLoad{load, r})
 }
 
 // RequestSync implements nodecore.ShardOutput.

@@ -109,7 +109,7 @@ func commitDirectly(b *testing.B, db *pebble.DB, partitionID id.Partition, mutat
 	for mutation := range mutations.IterateMutations() {
 		_ = batch.Set(mutation.Key, mutation.Value, nil) // Only an indexed batch can fail.
 	}
-	_ = batch.Set(makeProgressKey(partitionID), []byte("progress"), nil)
+	_ = batch.Set(keys.MakeProgressKey(partitionID), []byte("progress"), nil)
 	if batch.Commit(pebble.NoSync) != nil || batch.Close() != nil {
 		b.Fatal("the commit failed")
 	}
@@ -127,7 +127,7 @@ func BenchmarkGet(b *testing.B) {
 	shard.WriteBack()
 	testutil.RequireNoError(b, shard.db.Flush())
 	for variant, get := range []func(*benchmarkKey) ([]byte, bool){
-		func(key *benchmarkKey) ([]byte, bool) { return shard.GetReader(key.partition).Get(key.item) },
+		func(key *benchmarkKey) ([]byte, bool) { return newBlockingReader(shard, key.partition).Get(key.item) },
 		func(key *benchmarkKey) ([]byte, bool) { return shard.readUncached(key.item) },
 	} {
 		b.Run([]string{"cached", "plain"}[variant], func(b *testing.B) {

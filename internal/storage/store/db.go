@@ -123,7 +123,7 @@ func (db *DB) Flush() error {
 	db.mutex.Unlock()
 	for _, shard := range shards {
 		barrier := &commitJob{done: make(chan struct{})}
-		shard.jobs <- barrier
+		shard.jobs.pushJob(barrier)
 		<-barrier.done
 	}
 	return db.write((*pebble.DB).Flush)
@@ -134,7 +134,7 @@ func (db *DB) Close() error {
 	db.isOpen.Store(false)
 	db.closing.Store(true)
 	for _, shard := range db.shards {
-		close(shard.jobs)
+		shard.jobs.closeQueue()
 	}
 	db.committers.Wait()
 	db.access.signal.Notify()

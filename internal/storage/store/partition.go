@@ -8,14 +8,10 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
-// maxPointDeletes is the number of keys up to which a range deletion becomes point deletions. Each range tombstone
-// in a memtable slows every read.
-const maxPointDeletes = 128
-
-// partitionStore is the part of a Shard that holds one partition. It implements partition.Reader.
+// partitionStore is the part of a Shard that holds one partition. It implements partition.Cache.
 //
 // The current state of a key is its cached row if there is one, and otherwise its state in Pebble, with two
-// exceptions: session records and range operations bypass the cache. A read of those first waits for their commit.
+// exceptions: session records and range operations bypass the cache. A load of those first waits for their commit.
 type partitionStore struct {
 	shard *Shard
 	id    id.Partition
@@ -36,10 +32,12 @@ type partitionStore struct {
 	// deletedRanges are the range tombstones of the current call, and bypassedRanges those of the jobs in flight.
 	deletedRanges  []keys.Range
 	bypassedRanges []bypassedRange
-	jobSequence    uint64
+	// committed is closed when Pebble has the partition's latest job, and sessionsCommitted when it has the latest one
+	// with session mutations that bypassed the cache. Each is nil before the first.
+	committed, sessionsCommitted <-chan struct{}
 
-	// hasBypassedSessions is false if Pebble has all session mutations that bypassed the cache.
-	hasBypassedSessions bool
+	// hasLoggedSessions is true if log has session mutations.
+	hasLoggedSessions bool
 	// cacheSessions is set by a read of a session record. It ends the bypass until the next WriteBack, so that a
 	// series of reads waits only once.
 	cacheSessions bool
@@ -64,6 +62,31 @@ func (p *partitionStore) findRecord(key []byte, isRange bool) (address, record) 
 	return noAddress, nil
 }
 
+// Get implements partition.Cache.
+func (p *partitionStore) Get(key []byte) (value []byte, found, isCached bool) {
+	_, row := p.findRecord(key, false)
+	if row == nil {
+		return nil, false, false
+	}
+	row.setFlag(flagReferenced, true)
+	if row.hasFlag(flagAbsent) {
+		return nil, false, true
+	}
+	return row.getValue(), true, true
+}
+
+// AddRow implements partition.Cache.
+func (p *partitionStore) AddRow(key, value []byte, found bool) {
+	if isSessionKey(key) || !p.shard.makeRoom() {
+		return
+	}
+	if _, row := p.findRecord(key, false); row == nil {
+		_, row = p.shard.cache.appendRecord(key, len(value), p.epoch, 0)
+		row.setFlag(flagAbsent, !found)
+		row.setValue(value)
+	}
+}
+
 func (p *partitionStore) addDirtyBytes(size int) {
 	p.dirtyBytes += int64(size)
 	p.shard.dirtyBytes += int64(size)
@@ -81,7 +104,7 @@ func (p *partitionStore) writeKey(key, value []byte, absent bool) {
 	}
 	if row == nil && isBypassed {
 		p.log.Put(key, value)
-		p.hasBypassedSessions = true
+		p.hasLoggedSessions = true
 		p.addDirtyBytes(len(key) + len(value))
 		return
 	}
@@ -103,7 +126,7 @@ func (p *partitionStore) writeKey(key, value []byte, absent bool) {
 }
 
 func (p *partitionStore) deleteRange(keyRange keys.Range) {
-	if bytes.Compare(keyRange.Start, keyRange.End) >= 0 {
+	if keyRange.IsEmpty() {
 		return
 	}
 	if isSessionRange(keyRange) {
@@ -111,22 +134,8 @@ func (p *partitionStore) deleteRange(keyRange keys.Range) {
 			p.removePinnedRows(keyRange)
 		}
 		p.log.DeleteRange(keyRange.Start, keyRange.End)
-		p.hasBypassedSessions = true
+		p.hasLoggedSessions = true
 		return
-	}
-	// Under these conditions the scan cannot cause a write-back, which would split the current batch.
-	if len(p.deletedRanges) == 0 && !canContainSessions(keyRange) {
-		var found [][]byte
-		p.scanUncached(keyRange, false, func(key, _ []byte) bool {
-			found = append(found, bytes.Clone(key))
-			return len(found) <= maxPointDeletes
-		})
-		if len(found) <= maxPointDeletes {
-			for _, key := range found {
-				p.writeKey(key, nil, true)
-			}
-			return
-		}
 	}
 	p.addRangeTombstone(keyRange)
 }
@@ -142,14 +151,10 @@ func (p *partitionStore) addRangeTombstone(keyRange keys.Range) {
 func (p *partitionStore) removePinnedRows(keyRange keys.Range) {
 	cache := &p.shard.cache
 	for _, at := range p.pinned.addresses {
-		if row := cache.getRecord(at); containsKey(keyRange, row.getKey()) {
+		if row := cache.getRecord(at); keyRange.Contains(row.getKey()) {
 			cache.removeRecord(at)
 		} else {
 			row.setEpoch(p.epoch)
 		}
 	}
-}
-
-func containsKey(keyRange keys.Range, key []byte) bool {
-	return bytes.Compare(key, keyRange.Start) >= 0 && bytes.Compare(key, keyRange.End) < 0
 }

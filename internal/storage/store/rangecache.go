@@ -31,76 +31,57 @@ func findItemPrefix(keyRange keys.Range) []byte {
 	return nil
 }
 
-// scanItems is Scan for a keyRange under the prefix of a partition key's items.
-func (p *partitionStore) scanItems(prefix []byte, keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) {
-	at, cached := p.findRecord(prefix, true)
-	if cached == nil {
-		p.scanAndCache(prefix, keyRange, reverse, visit)
-		return
+// Scan implements partition.Cache.
+func (p *partitionStore) Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) (isCached bool) {
+	prefix := findItemPrefix(keyRange)
+	if prefix == nil || !p.hasRanges {
+		return false
 	}
-	s := p.shard
-	s.mutations = slices.AppendSeq(s.mutations[:0], cachedRange(cached.getValue()).IterateMutations())
-	defer clear(s.mutations)
-	covered, items := keys.Range{Start: s.mutations[0].Key, End: s.mutations[0].Value}, s.mutations[1:]
-	coversStart, coversEnd := bytes.Compare(covered.Start, keyRange.Start) <= 0, bytes.Compare(keyRange.End, covered.End) <= 0
-	if !haveOverlap(covered, keyRange) || reverse && !coversEnd || !reverse && !coversStart {
-		s.cache.removeRecord(at)
-		p.scanAndCache(prefix, keyRange, reverse, visit)
-		return
+	_, cached := p.findRecord(prefix, true)
+	if cached == nil {
+		return false
+	}
+	bounds, encodedItems := cachedRange(cached.getValue()).SplitFirst()
+	covered := bounds.GetRange()
+	if !covered.ContainsBeginning(keyRange, reverse) {
+		return false
 	}
 	cached.setFlag(flagReferenced, true)
-	if reverse {
-		slices.Reverse(items)
-	}
-	for _, item := range items {
-		if containsKey(keyRange, item.Key) && !visit(item.Key, item.Value) {
-			return
-		}
-	}
-	if coversStart && coversEnd {
-		return
-	}
-	// The record is too short for this kind of scan. The next one replaces it.
-	s.cache.removeRecord(at)
-	if reverse {
-		keyRange.End = covered.Start
-	} else {
-		keyRange.Start = covered.End
-	}
-	p.scanUncached(keyRange, reverse, visit)
-}
-
-func (p *partitionStore) scanAndCache(prefix []byte, keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) {
 	s := p.shard
-	s.enforceBudget()
-	visited, isComplete, isTooLarge := s.visitedItems[:0], true, false
-	p.scanUncached(keyRange, reverse, func(key, value []byte) bool {
-		if isTooLarge = isTooLarge || len(visited)+len(key)+len(value) > s.getMaxRangeBytes(); !isTooLarge {
-			visited.Put(key, value)
-		}
-		isComplete = visit(key, value)
-		return isComplete
-	})
-	if s.visitedItems = visited; isTooLarge {
-		return
-	}
-	s.mutations = slices.AppendSeq(s.mutations[:0], visited.IterateMutations())
+	s.mutations = slices.AppendSeq(s.mutations[:0], encodedItems.IterateMutations())
+	defer clear(s.mutations)
 	if reverse {
 		slices.Reverse(s.mutations)
 	}
-	if !isComplete && reverse {
-		keyRange.Start = s.mutations[0].Key
-	} else if !isComplete {
-		keyRange.End = append(slices.Clip(s.mutations[len(s.mutations)-1].Key), 0)
-	}
-	encoded := s.encodedRange[:0]
-	encoded.DeleteRange(keyRange.Start, keyRange.End)
 	for _, item := range s.mutations {
-		encoded.Put(item.Key, item.Value)
+		if keyRange.Contains(item.Key) && !visit(item.Key, item.Value) {
+			return true
+		}
 	}
-	_, cached := s.cache.appendRecord(prefix, len(encoded), p.epoch, flagRange)
-	cached.setValue(encoded)
-	s.encodedRange, p.hasRanges = encoded, true
+	return covered.ContainsBeginning(keyRange, !reverse)
+}
+
+// AddRange implements partition.Cache. It replaces the record of the partition key's items, and ignores other ranges.
+func (p *partitionStore) AddRange(keyRange keys.Range, rows []partition.Mutation) {
+	s, prefix := p.shard, findItemPrefix(keyRange)
+	size := 0
+	for _, row := range rows {
+		size += len(row.Key) + len(row.Value)
+	}
+	if prefix == nil || size > s.getMaxRangeBytes() || !s.makeRoom() {
+		return
+	}
+	if at, previous := p.findRecord(prefix, true); previous != nil {
+		s.cache.removeRecord(at)
+	}
+	s.encodedRange = s.encodedRange[:0]
+	s.encodedRange.DeleteRange(keyRange.Start, keyRange.End)
+	for _, row := range rows {
+		s.encodedRange.Put(row.Key, row.Value)
+	}
+	_, cached := s.cache.appendRecord(prefix, len(s.encodedRange), p.epoch, flagRange)
+	cached.setValue(s.encodedRange)
+	p.hasRanges = true
 }
 
 func (s *Shard) getMaxRangeBytes() int { return min(maxRangeBytes, s.cache.segmentSize) }
@@ -117,7 +98,7 @@ func (p *partitionStore) updateRange(key, value []byte, absent bool) {
 	}
 	previous := cachedRange(cached.getValue())
 	bounds, items := previous.SplitFirst()
-	if !containsKey(keys.Range{Start: bounds.Key, End: bounds.Value}, key) {
+	if !bounds.GetRange().Contains(key) {
 		return
 	}
 	s := p.shard

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,198 +14,292 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Get implements partition.Reader.
-func (p *partitionStore) Get(key []byte) (value []byte, found bool) {
-	if _, row := p.findRecord(key, false); row != nil {
-		row.setFlag(flagReferenced, true)
-		if row.hasFlag(flagAbsent) {
-			return nil, false
-		}
-		return row.getValue(), true
-	}
-	s := p.shard
-	s.collectCompletedJobs()
-	if isSession := isSessionKey(key); isSession || len(p.bypassedRanges) > 0 {
-		keyRange := keys.Range{Start: key, End: append(key[:len(key):len(key)], 0)}
-		p.waitForBypassedRanges(keyRange)
-		if isSession {
-			p.commitSessions(true)
-			return s.readSession(keyRange)
-		}
-	}
-	s.enforceBudget()
-	found = s.db.readPebble(key, func(stored []byte) {
-		_, row := s.cache.appendRecord(key, len(stored), p.epoch, 0)
-		row.setValue(stored)
-		value = row.getValue()
-	})
-	if !found {
-		s.cache.appendRecord(key, 0, p.epoch, flagAbsent)
-	}
-	return value, found
+// Bounds on the pinned rows that one read copies under the shard's lock. The read covers only the keys up to there.
+const maxCopiedRows, maxCopiedBytes = 2048, 256 << 10
+
+// pebbleRead is a partition.Read. It refers to nothing in the shard.
+type pebbleRead struct {
+	db    *DB
+	query partition.Query
+	// barrier, unless it is nil, is closed when Pebble has the mutations that bypassed the cache.
+	barrier <-chan struct{}
+	// pinned holds the puts and deletes of the range that Pebble may lack, in the order of the query.
+	pinned partition.Batch
 }
 
-// readPebble passes the value of key to visit, if Pebble has one.
-func (db *DB) readPebble(key []byte, visit func(value []byte)) (found bool) {
-	value, closer, err := db.pebble.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false
+// BeginRead implements partition.Cache.
+func (p *partitionStore) BeginRead(query *partition.Query) partition.Read {
+	read := &pebbleRead{db: p.shard.db, query: *query}
+	if query.End != nil {
+		read.barrier = p.findBarrier(query.Range, canContainSessions(query.Range))
+		read.copyPinnedRows(&p.pinned)
+	} else if isSession := isSessionKey(query.Start); isSession || len(p.bypassedRanges) > 0 {
+		p.cacheSessions = p.cacheSessions || isSession
+		read.barrier = p.findBarrier(keys.Range{Start: query.Start, End: keys.MakeSuccessor(query.Start)}, isSession)
 	}
-	db.failOnError("get", err)
-	visit(value)
-	db.failOnError("get", closer.Close())
+	return read
+}
+
+// findBarrier starts the commit of the mutations in keyRange that bypassed the cache. It returns nil if Pebble has them.
+func (p *partitionStore) findBarrier(keyRange keys.Range, includesSessions bool) <-chan struct{} {
+	if includesSessions && p.hasLoggedSessions {
+		p.shard.writeBackPartition(p)
+	}
+	isBypassed := includesSessions && !isClosed(p.sessionsCommitted) ||
+		slices.ContainsFunc(p.bypassedRanges, func(bypassed bypassedRange) bool { return bypassed.Overlaps(keyRange) })
+	if !isBypassed || isClosed(p.committed) {
+		return nil
+	}
+	return p.committed
+}
+
+// isClosed is true for nil.
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return done == nil
+	}
+}
+
+func (r *pebbleRead) copyPinnedRows(pinned *pinnedRows) {
+	var rowCount, putCount int
+	pinned.visitRange(r.query.Range, r.query.Reverse, func(row record) bool {
+		rowCount++
+		if row.hasFlag(flagAbsent) {
+			r.pinned.Delete(row.getKey())
+		} else {
+			r.pinned.Put(row.getKey(), row.getValue())
+			putCount++
+		}
+		if rowCount < maxCopiedRows && len(r.pinned) < maxCopiedBytes && (r.query.RowLimit == 0 || putCount < r.query.RowLimit) {
+			return true
+		}
+		r.query.Range = partition.ClipAfter(r.query.Range, row.getKey(), r.query.Reverse)
+		return false
+	})
+}
+
+func (r *pebbleRead) WaitsForWrites() bool { return r.barrier != nil }
+
+func (r *pebbleRead) Execute(rows *partition.Rows) bool {
+	if r.barrier != nil {
+		<-r.barrier
+	}
+	r.db.read(func(instance *pebble.DB) error {
+		rows.ResetFor(&r.query)
+		if r.query.End == nil {
+			return r.readKey(instance, rows)
+		}
+		iterator, err := openIterator(instance, r.query.Range)
+		if err != nil {
+			return err
+		}
+		return r.readRange(iterator, rows)
+	})
 	return true
 }
 
-func (s *Shard) readUncached(key []byte) (value []byte, found bool) {
-	found = s.db.readPebble(key, func(stored []byte) { value = bytes.Clone(stored) })
-	return value, found
-}
-
-// readSession reads the only key in keyRange from its bucket.
-func (s *Shard) readSession(keyRange keys.Range) (value []byte, found bool) {
-	bucketKey, _ := splitKey(keyRange.Start)
-	s.db.readPebble(bucketKey, func(bucket []byte) {
-		if records := unpackBucket(bucketKey, bucket, keyRange); len(records) > 0 {
-			value, found = records[0].Value, true
-		}
-	})
-	return value, found
-}
-
-func haveOverlap(a, b keys.Range) bool {
-	return bytes.Compare(a.Start, b.End) < 0 && bytes.Compare(b.Start, a.End) < 0
-}
-
-func (p *partitionStore) waitForBypassedRanges(keyRange keys.Range) {
-	var sequence uint64
-	for _, bypassed := range p.bypassedRanges {
-		if haveOverlap(bypassed.Range, keyRange) {
-			sequence = bypassed.jobSequence
-		}
+func (r *pebbleRead) readKey(instance *pebble.DB, rows *partition.Rows) error {
+	key := r.query.Start
+	pebbleKey, _ := splitKey(key)
+	value, closer, err := instance.Get(pebbleKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
 	}
-	p.shard.waitForJob(sequence)
+	if err != nil {
+		return err
+	}
+	if !isSessionKey(key) {
+		rows.AddRow(&r.query, key, value)
+	} else if records := unpackBucket(pebbleKey, value, keys.Range{Start: key, End: keys.MakeSuccessor(key)}); len(records) > 0 {
+		rows.AddRow(&r.query, key, records[0].Value)
+	}
+	return closer.Close()
 }
 
-// Scan implements partition.Reader.
-func (p *partitionStore) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
-	if bytes.Compare(start, end) >= 0 {
-		return
-	}
-	keyRange := keys.Range{Start: start, End: end}
-	if prefix := findItemPrefix(keyRange); prefix != nil {
-		p.scanItems(prefix, keyRange, reverse, visit)
-	} else {
-		p.scanUncached(keyRange, reverse, visit)
-	}
-}
-
-// scanUncached merges the pinned rows over Pebble's. It evicts nothing.
-func (p *partitionStore) scanUncached(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) {
-	p.waitForBypassedRanges(keyRange)
-	if canContainSessions(keyRange) {
-		p.commitSessions(false)
-	}
-	db := p.shard.db
+func openIterator(instance *pebble.DB, keyRange keys.Range) (*pebble.Iterator, error) {
 	lowerBound, _ := splitKey(keyRange.Start)
-	iterator, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: keyRange.End})
-	db.failOnError("scan", err)
-	merge := scanMerge{db: db, iterator: iterator, keyRange: keyRange, reverse: reverse, visit: visit}
-	if reverse {
-		merge.loadPosition(iterator.Last())
-	} else {
-		merge.loadPosition(iterator.First())
-	}
-	p.pinned.visitRange(keyRange, reverse, merge.visitThrough)
-	for merge.key != nil && !merge.stopped {
-		merge.visitStored()
-	}
-	db.failOnError("scan", iterator.Close())
+	return instance.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: keyRange.End})
 }
 
-// scanMerge is the position of a scan in Pebble.
-type scanMerge struct {
-	db       *DB
+// readRange merges the pinned rows over Pebble's, and closes iterator.
+func (r *pebbleRead) readRange(iterator *pebble.Iterator, rows *partition.Rows) error {
+	stored := storedCursor{iterator: iterator, query: &r.query}
+	stored.seekFirst()
+	for pinned, hasRoom := r.pinned, true; hasRoom && stored.err == nil && (stored.key != nil || len(pinned) > 0); {
+		var row partition.Mutation
+		rest, order := pinned, 1
+		if len(pinned) > 0 {
+			row, rest = pinned.SplitFirst()
+			order = stored.compareTo(row.Key)
+		}
+		if order > 0 {
+			hasRoom = rows.AddRow(&r.query, stored.key, stored.value)
+		} else {
+			hasRoom = row.Operation == partition.OperationDelete || rows.AddRow(&r.query, row.Key, row.Value)
+			pinned = rest
+		}
+		if order >= 0 && hasRoom {
+			stored.advanceCursor()
+		}
+	}
+	// Close repeats an error of the iterator.
+	if err := iterator.Close(); stored.err == nil {
+		return err
+	}
+	return stored.err
+}
+
+// storedCursor is the position of a scan in Pebble.
+type storedCursor struct {
 	iterator *pebble.Iterator
-	keyRange keys.Range
-	visit    func(key, value []byte) bool
-	// key is nil at the end of the range.
-	key []byte
-	// records holds the rest of the current bucket, starting with key, in the order of the scan.
-	records          []partition.Mutation
-	reverse, stopped bool
+	query    *partition.Query
+	// key is nil at the end of the range and after an error.
+	key, value []byte
+	// records holds the rest of the current bucket, after key, in the order of the scan.
+	records []partition.Mutation
+	err     error
 }
 
-func (m *scanMerge) loadPosition(valid bool) {
-	for ; valid; valid = m.stepIterator() {
-		if m.key = m.iterator.Key(); !isSessionKey(m.key) {
-			return
-		}
-		if m.records = unpackBucket(m.key, m.readValue(), m.keyRange); len(m.records) > 0 {
-			if m.reverse {
-				slices.Reverse(m.records)
-			}
-			m.key = m.records[0].Key
-			return
-		}
+// compareTo is positive if the scan reaches the cursor before key, and negative if after key or never.
+func (c *storedCursor) compareTo(key []byte) int {
+	switch {
+	case c.key == nil:
+		return -1
+	case c.query.Reverse:
+		return bytes.Compare(c.key, key)
+	default:
+		return bytes.Compare(key, c.key)
 	}
-	m.key = nil
-	m.db.failOnError("scan", m.iterator.Error())
 }
 
-func (m *scanMerge) stepIterator() bool {
-	if m.reverse {
-		return m.iterator.Prev()
-	}
-	return m.iterator.Next()
-}
-
-func (m *scanMerge) advanceCursor() {
-	if len(m.records) > 1 {
-		m.records = m.records[1:]
-		m.key = m.records[0].Key
+func (c *storedCursor) seekFirst() {
+	if c.query.Reverse {
+		c.loadPosition(c.iterator.Last())
 	} else {
-		m.records = nil
-		m.loadPosition(m.stepIterator())
+		c.loadPosition(c.iterator.First())
 	}
 }
 
-func (m *scanMerge) readValue() []byte {
-	if len(m.records) > 0 {
-		return m.records[0].Value
+func (c *storedCursor) stepIterator() bool {
+	if c.query.Reverse {
+		return c.iterator.Prev()
 	}
-	value, err := m.iterator.ValueAndErr()
-	m.db.failOnError("scan", err)
-	return value
+	return c.iterator.Next()
 }
 
-func (m *scanMerge) visitStored() {
-	if m.stopped = !m.visit(m.key, m.readValue()); !m.stopped {
-		m.advanceCursor()
-	}
-}
-
-// visitThrough visits Pebble's keys that precede cached, and then cached.
-func (m *scanMerge) visitThrough(cached record) bool {
-	for m.key != nil && !m.stopped {
-		order := bytes.Compare(m.key, cached.getKey())
-		if order == 0 {
-			m.advanceCursor()
-		}
-		if order == 0 || (order > 0) != m.reverse {
+func (c *storedCursor) loadPosition(isValid bool) {
+	for ; isValid; isValid = c.stepIterator() {
+		c.key = c.iterator.Key()
+		c.value, c.err = c.iterator.ValueAndErr()
+		if c.err != nil {
 			break
 		}
-		m.visitStored()
+		if !isSessionKey(c.key) {
+			return
+		}
+		c.records = unpackBucket(c.key, c.value, c.query.Range)
+		if c.query.Reverse {
+			slices.Reverse(c.records)
+		}
+		if len(c.records) > 0 {
+			c.advanceCursor()
+			return
+		}
 	}
-	if !m.stopped && !cached.hasFlag(flagAbsent) {
-		m.stopped = !m.visit(cached.getKey(), cached.getValue())
-	}
-	return !m.stopped
+	c.key = nil
 }
 
-// makeProgressKey returns a key of table 0.
-func makeProgressKey(partitionID id.Partition) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 8, 17), 'P'), uint64(partitionID))
+func (c *storedCursor) advanceCursor() {
+	if len(c.records) == 0 {
+		c.loadPosition(c.stepIterator())
+		return
+	}
+	c.key = c.records[0].Key
+	c.value = c.records[0].Value
+	c.records = c.records[1:]
+}
+
+// snapshotRead is a partition.Read of the state after one commitJob.
+type snapshotRead struct {
+	pebbleRead
+	rows   partition.Rows
+	isLost bool
+	done   chan struct{}
+}
+
+// BeginSnapshot implements partition.Cache. It writes the partition back, and the committer opens an iterator before it
+// commits anything later.
+func (p *partitionStore) BeginSnapshot(query *partition.Query) partition.Read {
+	s := p.shard
+	if p.dirty {
+		s.writeBackPartition(p)
+	}
+	read := &snapshotRead{pebbleRead: pebbleRead{db: s.db, query: *query}, done: make(chan struct{})}
+	s.jobs.pushJob(&commitJob{snapshot: read, done: make(chan struct{})})
+	return read
+}
+
+// startRead returns when the iterator is open.
+func (r *snapshotRead) startRead() {
+	isOpen := make(chan struct{})
+	r.db.committers.Go(func() {
+		defer close(r.done)
+		r.db.read(func(instance *pebble.DB) error {
+			if isClosed(isOpen) {
+				r.isLost = true
+				return nil
+			}
+			r.rows.Puts = make(partition.Batch, 0, min(r.query.ByteLimit+r.query.ByteLimit/8, maxReservedSnapshotBytes))
+			r.rows.ResetFor(&r.query)
+			iterator, err := openIterator(instance, r.query.Range)
+			close(isOpen)
+			if err != nil {
+				return err
+			}
+			return r.readRange(iterator, &r.rows)
+		})
+	})
+	<-isOpen
+}
+
+// maxReservedSnapshotBytes bounds the memory that a snapshot takes before it has found any rows.
+const maxReservedSnapshotBytes = 1280 << 10
+
+func (r *snapshotRead) WaitsForWrites() bool { return true }
+
+func (r *snapshotRead) Execute(rows *partition.Rows) bool {
+	<-r.done
+	*rows = r.rows
+	return !r.isLost
+}
+
+// ScanOffline visits the rows of keyRange until visit returns false. It blocks, so it is for a store that no node runs on.
+func (s *Shard) ScanOffline(partitionID id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) {
+	const batchBytes = 256 << 10
+	var rows partition.Rows
+	for ; !keyRange.IsEmpty(); keyRange.Start = rows.Covered.End {
+		s.GetCache(partitionID).BeginRead(&partition.Query{Range: keyRange, ByteLimit: batchBytes}).Execute(&rows)
+		for row := range rows.Puts.IterateMutations() {
+			if !visit(row.Key, row.Value) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Shard) readUncached(key []byte) (value []byte, found bool) {
+	read := pebbleRead{db: s.db}
+	read.query.Start = key
+	var rows partition.Rows
+	read.Execute(&rows)
+	if rows.RowCount == 0 {
+		return nil, false
+	}
+	row, _ := rows.Puts.SplitFirst()
+	return row.Value, true
 }
 
 // LoadProgress implements partition.Store.
@@ -216,7 +309,7 @@ func (s *Shard) LoadProgress(partitionID id.Partition) *wire.Progress {
 	if p := s.partitions[partitionID]; p != nil && p.isWritten {
 		encoded, found = p.progress, !p.dropped
 	} else {
-		encoded, found = s.readUncached(makeProgressKey(partitionID))
+		encoded, found = s.readUncached(keys.MakeProgressKey(partitionID))
 	}
 	if !found {
 		return nil
@@ -229,8 +322,10 @@ func (s *Shard) LoadProgress(partitionID id.Partition) *wire.Progress {
 }
 
 // EstimateSize implements partition.Store. It counts flushed data at its compressed size.
-func (s *Shard) EstimateSize(keyRange keys.Range) uint64 {
-	size, err := s.db.pebble.EstimateDiskUsage(keyRange.Start, keyRange.End)
-	s.db.failOnError("estimate size", err)
+func (s *Shard) EstimateSize(keyRange keys.Range) (size uint64) {
+	s.db.read(func(instance *pebble.DB) (err error) {
+		size, err = instance.EstimateDiskUsage(keyRange.Start, keyRange.End)
+		return err
+	})
 	return size
 }

@@ -33,15 +33,3 @@ func canContainSessions(keyRange keys.Range) bool {
 	}
 	return start[scopeOffset] == 0 && start[kindOffset] <= byte(keys.KindSession) && end[kindOffset] >= byte(keys.KindSession)
 }
-
-// commitSessions waits until Pebble has the session mutations that bypassed the cache.
-func (p *partitionStore) commitSessions(cacheSessions bool) {
-	if !p.hasBypassedSessions {
-		return
-	}
-	if len(p.log) > 0 {
-		p.shard.writeBackPartition(p)
-	}
-	p.hasBypassedSessions, p.cacheSessions = false, p.cacheSessions || cacheSessions
-	p.shard.waitForJob(p.jobSequence)
-}

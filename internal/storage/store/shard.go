@@ -2,15 +2,17 @@ package store
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Shard implements partition.Store for a set of partitions. The caller serializes all calls, those of its readers
+// Shard implements partition.Store for a set of partitions. The caller serializes all calls, those of its caches
 // included, and uses the same Shard for a partition at all times.
 type Shard struct {
 	db         *DB
@@ -20,23 +22,23 @@ type Shard struct {
 	dirtyQueue []*partitionStore
 	dirtyBytes int64
 
-	jobs          chan *commitJob
-	jobsInFlight  []*commitJob
-	bytesInFlight int64
-	// completedSequence is the sequence of the latest job that is known to be in Pebble.
-	lastSequence, completedSequence uint64
+	jobs jobQueue
+	// jobsInFlight still have their rows pinned. uncommittedBytes is the size of those that Pebble does not have yet.
+	jobsInFlight     []*commitJob
+	uncommittedBytes atomic.Int64
+	lastSequence     uint64
 	// resumeTime is that of the latest completed job.
 	resumeTime time.Time
 
 	// Scratch space of the range records.
-	mutations                  []partition.Mutation
-	visitedItems, encodedRange partition.Batch
+	mutations    []partition.Mutation
+	encodedRange partition.Batch
 }
 
 var _ partition.Store = (*Shard)(nil)
 
 func newShard(db *DB) *Shard {
-	return &Shard{db: db, partitions: map[id.Partition]*partitionStore{}, jobs: make(chan *commitJob, maxJobsInFlight)}
+	return &Shard{db: db, partitions: map[id.Partition]*partitionStore{}, jobs: jobQueue{signal: wait.NewSignal()}}
 }
 
 func (s *Shard) getPartition(partitionID id.Partition) *partitionStore {
@@ -49,8 +51,8 @@ func (s *Shard) getPartition(partitionID id.Partition) *partitionStore {
 	return p
 }
 
-// GetReader implements partition.Store.
-func (s *Shard) GetReader(partitionID id.Partition) partition.Reader {
+// GetCache implements partition.Store.
+func (s *Shard) GetCache(partitionID id.Partition) partition.Cache {
 	return s.getPartition(partitionID)
 }
 
@@ -59,7 +61,7 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 	p := s.beginWrite(partitionID)
 	for mutation := range batch.IterateMutations() {
 		if mutation.Operation == partition.OperationDeleteRange {
-			p.deleteRange(keys.Range{Start: mutation.Key, End: mutation.Value})
+			p.deleteRange(mutation.GetRange())
 		} else {
 			p.writeKey(mutation.Key, mutation.Value, mutation.Operation == partition.OperationDelete)
 		}

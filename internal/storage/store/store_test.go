@@ -97,7 +97,7 @@ func (m *partitionModel) recordBatch(batch partition.Batch) *wire.Progress {
 	return &wire.Progress{AppliedIndex: uint64(len(m.states) - 1)}
 }
 
-func (m *partitionModel) applyRandomBatch(shard *Shard, random *rand.Rand) {
+func (m *partitionModel) applyRandomBatch(shard *Shard, random *rand.Rand) partition.Batch {
 	var batch partition.Batch
 	for range random.IntN(8) {
 		switch operation := random.IntN(60); {
@@ -111,6 +111,8 @@ func (m *partitionModel) applyRandomBatch(shard *Shard, random *rand.Rand) {
 		}
 	}
 	shard.Apply(m.id, batch, m.recordBatch(batch))
+	shard.WaitForCapacity()
+	return batch
 }
 
 func (m *partitionModel) replaceRandomRange(shard *Shard, random *rand.Rand) {
@@ -133,7 +135,7 @@ func (m *partitionModel) checkScan(t *testing.T, shard *Shard, keyRange keys.Ran
 		slices.Reverse(expected)
 	}
 	var actual []string
-	shard.GetReader(m.id).Scan(keyRange.Start, keyRange.End, reverse, func(key, value []byte) bool {
+	newBlockingReader(shard, m.id).Scan(keyRange.Start, keyRange.End, reverse, func(key, value []byte) bool {
 		if string(value) != m.getState()[string(key)] {
 			t.Fatalf("Scan returned a wrong value for key %x", key)
 		}
@@ -164,7 +166,7 @@ func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, ra
 	case operation < 260:
 		key := model.drawKey(random)
 		expected, exists := model.getState()[string(key)]
-		if value, found := shard.GetReader(model.id).Get(key); found != exists || string(value) != expected {
+		if value, found := newBlockingReader(shard, model.id).Get(key); found != exists || string(value) != expected {
 			t.Fatalf("Get(%x) returned %x and %v, expected %x and %v", key, value, found, expected, exists)
 		}
 	case operation < 290:
@@ -256,7 +258,7 @@ func TestDropRemovesDataAndProgress(t *testing.T) {
 	shard.Drop(model.id, model.keyRange)
 	for range 2 {
 		progress := shard.LoadProgress(model.id)
-		if _, found := shard.GetReader(model.id).Get(key); found || progress != nil {
+		if _, found := newBlockingReader(shard, model.id).Get(key); found || progress != nil {
 			t.Errorf("after Drop: item found %v, progress %v", found, progress)
 		}
 	}

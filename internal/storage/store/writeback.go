@@ -8,31 +8,34 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
 const (
 	// maxPartitionDirtyBytes limits the size of one Pebble batch.
 	maxPartitionDirtyBytes = 8 << 20
-	maxJobsInFlight        = 1024
 	// Parts of a shard's budget. Write-backs start, within the share of background work, when the size or the age of the
 	// dirty data exceeds its paced part, and are forced when it exceeds its maximum. The age limit keeps eviction from
 	// waiting for a write-back.
 	pacedDirtyPercent, maxDirtyPercent = 35, 50
 	pacedAgePercent, maxAgePercent     = 45, 85
-	// A write waits while the jobs in flight exceed inFlightPercent.
-	inFlightPercent = 60
-	// overloadPercent is the part of the budget for jobs in flight above which the shard reports overload.
-	overloadPercent = 45
+	// The shard is congested while the jobs that Pebble lacks exceed congestedPercent, and overloaded while they exceed
+	// the whole budget and minOverloadBytes.
+	congestedPercent = 45
+	minOverloadBytes = 4 << 20
+	// The cache evicts above cachePercent. The rest of the budget is for the data that jobs hold outside the cache.
+	cachePercent = 94
 	// writeBackPauseFactor leaves flushes and compactions the time to keep up with the write-backs of a checkpoint.
 	writeBackPauseFactor = 3
 	// maxRetainingEvictions limits the segments whose referenced records one call appends again, and so its latency.
 	maxRetainingEvictions = 8
 )
 
-// commitJob is one write-back of a partition. A job without a sequence is a barrier.
+// commitJob is one write-back of a partition. A job without a sequence is a barrier, which may start a snapshot.
 type commitJob struct {
 	sequence   uint64
+	snapshot   *snapshotRead
 	partition  *partitionStore
 	log, chunk partition.Batch
 	// rows refers to the cache, where pinnedCount rows, sessionRows among them, stay until the job is complete.
@@ -73,15 +76,40 @@ func (s *Shard) WriteBackOldest() (wait func()) {
 	}
 }
 
-// IsOverloaded reports whether Pebble is so far behind that further writes could block. The caller should then
-// refuse new client writes.
-func (s *Shard) IsOverloaded() bool {
-	s.collectCompletedJobs()
-	return s.bytesInFlight > s.db.shardBudget.Load()*overloadPercent/100
+// IsCongested reports whether Pebble is behind. The caller should then refuse new client writes.
+func (s *Shard) IsCongested() bool {
+	return s.uncommittedBytes.Load() > s.db.shardBudget.Load()*congestedPercent/100
 }
 
-// enforceBudget invalidates all values that a reader has returned.
-func (s *Shard) enforceBudget() {
+// IsOverloaded reports whether Pebble is so far behind that the caller must accept no further entries. Writes never
+// wait, so only this bounds the memory.
+func (s *Shard) IsOverloaded() bool {
+	uncommittedBytes := s.uncommittedBytes.Load()
+	if uncommittedBytes == 0 {
+		return false
+	}
+	// One uncommitted row keeps the cache from evicting anything that was added later.
+	budget := s.db.shardBudget.Load()
+	return max(uncommittedBytes, s.cache.size-budget) > max(budget, minOverloadBytes)
+}
+
+// WaitForCapacity implements partition.Store.
+func (s *Shard) WaitForCapacity() {
+	for len(s.jobsInFlight) > 0 && (s.IsCongested() || s.IsOverloaded()) {
+		<-s.jobsInFlight[0].done
+		s.collectCompletedJobs()
+	}
+}
+
+// makeRoom reports whether the cache can take a row that it need not hold.
+func (s *Shard) makeRoom() bool {
+	s.collectCompletedJobs()
+	return s.enforceBudget()
+}
+
+// enforceBudget starts write-backs and evicts, which invalidates all values that the cache has returned. It returns false
+// if the cache stays above its budget until Pebble has committed a job.
+func (s *Shard) enforceBudget() (isWithinBudget bool) {
 	budget := s.db.shardBudget.Load()
 	for s.dirtyBytes > budget*maxDirtyPercent/100 {
 		s.writeBackPartition(s.dirtyQueue[0])
@@ -89,19 +117,16 @@ func (s *Shard) enforceBudget() {
 	if s.isWriteBackDue(budget) {
 		s.writeBackPartition(s.dirtyQueue[0])
 	}
-	for s.bytesInFlight > budget*inFlightPercent/100 {
-		s.waitForJob(s.jobsInFlight[0].sequence)
-	}
-	// The rest of the budget is for the data that jobs hold outside the cache.
-	for evictionCount := 0; s.cache.size > budget*15/16; evictionCount++ {
-		for s.cache.isOldestPinned() {
+	for evictionCount := 0; s.cache.size > budget*cachePercent/100; evictionCount++ {
+		if s.cache.isOldestPinned() {
 			if len(s.jobsInFlight) == 0 {
 				s.writeBackPartition(s.dirtyQueue[0])
 			}
-			s.waitForJob(s.jobsInFlight[0].sequence)
+			return false
 		}
 		s.cache.evictOldest(evictionCount < maxRetainingEvictions)
 	}
+	return true
 }
 
 // isWriteBackDue spreads the write-backs of partitions that became dirty together, as all do after a checkpoint.
@@ -130,13 +155,18 @@ func (s *Shard) writeBackPartition(p *partitionStore) {
 	}
 	p.addDirtyBytes(-int(job.size))
 	p.log, p.chunk, p.deletedRanges, p.pinned.inFlightCount = nil, nil, nil, len(p.pinned.addresses)
-	p.dirty, p.jobSequence = false, job.sequence
+	p.dirty = false
+	p.committed = job.done
+	if p.hasLoggedSessions {
+		p.hasLoggedSessions = false
+		p.sessionsCommitted = job.done
+	}
 	position := slices.Index(s.dirtyQueue, p)
 	s.dirtyQueue = slices.Delete(s.dirtyQueue, position, position+1)
 
 	s.jobsInFlight = append(s.jobsInFlight, job)
-	s.bytesInFlight += job.size
-	s.jobs <- job
+	s.uncommittedBytes.Add(job.size)
+	s.jobs.pushJob(job)
 }
 
 func (j *commitJob) addRow(at address, row record) {
@@ -153,14 +183,6 @@ func (j *commitJob) addRow(at address, row record) {
 	}
 }
 
-// waitForJob returns when the job with the given sequence and all earlier ones are in Pebble.
-func (s *Shard) waitForJob(sequence uint64) {
-	for s.completedSequence < sequence {
-		<-s.jobsInFlight[0].done
-		s.collectCompletedJobs()
-	}
-}
-
 func (s *Shard) collectCompletedJobs() {
 	for len(s.jobsInFlight) > 0 {
 		job := s.jobsInFlight[0]
@@ -170,8 +192,7 @@ func (s *Shard) collectCompletedJobs() {
 			return
 		}
 		s.jobsInFlight[0], s.jobsInFlight = nil, s.jobsInFlight[1:]
-		s.bytesInFlight -= job.size
-		s.completedSequence, s.resumeTime = job.sequence, job.resumeTime
+		s.resumeTime = job.resumeTime
 		p := job.partition
 		for len(p.bypassedRanges) > 0 && p.bypassedRanges[0].jobSequence <= job.sequence {
 			p.bypassedRanges = p.bypassedRanges[1:]
@@ -182,16 +203,26 @@ func (s *Shard) collectCompletedJobs() {
 
 // runCommitter commits the shard's jobs in order, outside the caller's lock, until the store closes.
 func (s *Shard) runCommitter() {
-	for job := range s.jobs {
-		start := time.Now()
-		if job.sequence != 0 {
-			s.db.failOnError("commit", s.db.write(job.commitBatch))
+	for jobs := s.jobs.takeJobs(); len(jobs) > 0; jobs = s.jobs.takeJobs() {
+		for _, job := range jobs {
+			s.runJob(job)
 		}
-		// An idle shard collects the job late, so it must not keep the data.
-		job.log, job.chunk, job.rows = nil, nil, nil
-		job.resumeTime = s.db.chargeBackground(start)
-		close(job.done)
 	}
+}
+
+func (s *Shard) runJob(job *commitJob) {
+	start := time.Now()
+	if job.snapshot != nil {
+		job.snapshot.startRead()
+	}
+	if job.sequence != 0 {
+		s.db.failOnError("commit", s.db.write(job.commitBatch))
+	}
+	// An idle shard collects the job late, so it must not keep the data.
+	job.log, job.chunk, job.rows = nil, nil, nil
+	job.resumeTime = s.db.chargeBackground(start)
+	s.uncommittedBytes.Add(-job.size)
+	close(job.done)
 }
 
 func (j *commitJob) commitBatch(db *pebble.DB) error {
@@ -204,7 +235,7 @@ func (j *commitJob) commitBatch(db *pebble.DB) error {
 		writer.addKey(row.Key, row.Value, row.Operation == partition.OperationDelete)
 	}
 	writer.mergeBuckets()
-	if writer.addKey(makeProgressKey(j.partition.id), j.progress, j.dropped); writer.err != nil {
+	if writer.addKey(keys.MakeProgressKey(j.partition.id), j.progress, j.dropped); writer.err != nil {
 		return writer.err
 	}
 	return errors.Join(writer.batch.Commit(pebble.NoSync), writer.batch.Close())

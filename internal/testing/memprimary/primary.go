@@ -17,15 +17,14 @@ type row struct {
 	value []byte
 }
 
-// rows is a partition.Reader.
 type rows struct{ tree *btree.BTreeG[row] }
 
-func (r rows) Get(key []byte) ([]byte, bool) {
+func (r rows) getRow(key []byte) ([]byte, bool) {
 	found, exists := r.tree.Get(row{key: string(key)})
 	return found.value, exists
 }
 
-func (r rows) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
+func (r rows) scanRows(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
 	first, limit := row{key: string(start)}, row{key: string(end)}
 	if !reverse {
 		r.tree.AscendRange(first, limit, func(next row) bool { return visit([]byte(next.key), next.value) })
@@ -45,7 +44,7 @@ func (r rows) applyBatch(batch partition.Batch, includeRanges bool) {
 			r.tree.Delete(row{key: string(mutation.Key)})
 		case includeRanges:
 			var deleted []row
-			r.Scan(mutation.Key, mutation.Value, false, func(key, _ []byte) bool {
+			r.scanRows(mutation.Key, mutation.Value, false, func(key, _ []byte) bool {
 				deleted = append(deleted, row{key: string(key)})
 				return true
 			})
@@ -64,8 +63,10 @@ type operation struct {
 
 // Primary is the primary of a table with one partition.
 type Primary struct {
-	// rows includes uncommitted puts and deletes.
-	rows
+	reader
+	loadTracker
+	// latest includes uncommitted puts and deletes.
+	latest rows
 	// Time is the partition time.
 	Time id.Time
 	// Capacity is the result of CheckCapacity.
@@ -84,15 +85,21 @@ type Primary struct {
 func New(now id.Time) *Primary {
 	const degree = 16
 	committed := rows{btree.NewG(degree, func(a, b row) bool { return a.key < b.key })}
-	return &Primary{
-		rows: rows{committed.tree.Clone()}, committed: committed, Time: now, number: id.InitialNumber, committedVersion: 1, lastVersion: 1,
+	return attachReader(&Primary{
+		committed: committed, Time: now, number: id.InitialNumber, committedVersion: 1, lastVersion: 1,
 		table: &wire.Table{Id: 1, Name: "default", PartitionCount: 1, ReplicaCount: 1},
-	}
+	})
 }
 
-// Commit completes the pending operations, and those that their completions start.
+func attachReader(p *Primary) *Primary {
+	p.latest = rows{p.committed.tree.Clone()}
+	p.reader = reader{&p.latest, &p.loadTracker}
+	return p
+}
+
+// Commit completes the pending loads and operations, and those that their completions start.
 func (p *Primary) Commit() {
-	for len(p.pending) > 0 {
+	for p.FinishLoads(); len(p.pending) > 0; p.FinishLoads() {
 		next := p.pending[0]
 		p.pending = p.pending[1:]
 		if next.batch != nil {
@@ -103,7 +110,7 @@ func (p *Primary) Commit() {
 			next.done(true)
 		}
 	}
-	p.rows = rows{p.committed.tree.Clone()}
+	p.latest = rows{p.committed.tree.Clone()}
 }
 
 // Stop fails the pending operations and returns the next primary. If keepUncommitted is true, their batches commit
@@ -119,15 +126,18 @@ func (p *Primary) Stop(keepUncommitted bool) *Primary {
 		}
 	}
 	p.pending = nil
-	version := p.committedVersion + 1 // The new primary appends a configuration entry.
-	return &Primary{
-		rows: rows{p.committed.tree.Clone()}, committed: p.committed, Time: p.Time, table: p.table, number: p.number + 1,
-		committedVersion: version, lastVersion: version,
+	for p.CountLoads() > 0 {
+		p.FinishLoad(0, partition.ErrPrimaryStopped)
 	}
+	version := p.committedVersion + 1 // The new primary appends a configuration entry.
+	return attachReader(&Primary{
+		loadTracker: loadTracker{IsCold: p.IsCold}, committed: p.committed, Time: p.Time, table: p.table, number: p.number + 1,
+		committedVersion: version, lastVersion: version,
+	})
 }
 
 // GetCommitted implements partition.Primary.
-func (p *Primary) GetCommitted() partition.Reader { return p.committed }
+func (p *Primary) GetCommitted() partition.Reader { return reader{&p.committed, &p.loadTracker} }
 
 // GetID implements partition.Primary.
 func (p *Primary) GetID() id.Partition { return id.MakePartition(id.Table(p.table.Id), 0) }
@@ -149,7 +159,8 @@ func (p *Primary) GetTime() id.Time { return p.Time }
 
 // Propose implements partition.Primary.
 func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
-	p.applyBatch(batch, false)
+	p.assertNoMisses()
+	p.latest.applyBatch(batch, false)
 	p.lastVersion++
 	p.pending = append(p.pending, operation{append(partition.Batch{}, batch...), done})
 }

@@ -45,6 +45,9 @@ func (s shardStore) IsOverloaded() bool {
 	return n.world.now < n.device.stalledUntil && len(s.unflushed) > maxUnflushedCallCount
 }
 
+func (s shardStore) IsCongested() bool { return false }
+func (s shardStore) WaitForCapacity()  {}
+
 // listDirtyPartitions returns the partition that has been dirty for the longest time first.
 func (s shardStore) listDirtyPartitions() (dirty []id.Partition) {
 	for _, call := range s.unflushed {

@@ -10,7 +10,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// nodeDriver is the node as a nodecore.Driver and as the nodecore.ShardOutput of each shard.
+// nodeDriver is the node as a nodecore.Driver. It is also most of each shardOutput.
 type nodeDriver struct{ *node }
 
 // taskQueue holds the tasks of one nodecore.Queue. The first one is running.
@@ -22,8 +22,8 @@ func (d nodeDriver) FailProcess(cause error) { d.stopOnError(cause) }
 func (d nodeDriver) RequestSync()            { d.requestSync() }
 func (d nodeDriver) ListWarnings() []string  { return nil }
 
-// IsShardBlocked returns false, because an event takes no simulated time.
-func (d nodeDriver) IsShardBlocked(time.Duration) bool { return false }
+// AreLoadsStalled returns false, because a simulated disk stalls its syncs together with its reads.
+func (d nodeDriver) AreLoadsStalled(time.Duration) bool { return false }
 
 // SetNodeAddress does nothing, because the simulated network routes by ID.
 func (d nodeDriver) SetNodeAddress(id.Node, string) {}
@@ -66,7 +66,7 @@ func (d nodeDriver) AttachShard(attached *nodecore.Shard, config *shard.Config) 
 	config.Workflows.IdleTimeout = time.Second
 	config.Workflows.MaxIdleActivations = 2
 	config.OnPrimaryStart = func(primary *replica.Primary) { d.world.oracle.observePrimary(d.node, primary) }
-	return d
+	return shardOutput{d, attached}
 }
 
 func (d nodeDriver) RunOnShards(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
@@ -81,8 +81,8 @@ func (d nodeDriver) PostToShards(shards nodecore.ShardSet, action func(*nodecore
 	d.RunOnShards(shards, action)
 }
 
-func (d nodeDriver) RunOnShardsInParallel(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
-	d.RunOnShards(shards, action)
+func (d nodeDriver) RecoverShards(action func(*nodecore.Shard)) {
+	d.RunOnShards(nodecore.AllShards, action)
 }
 
 func (d nodeDriver) HandleActivation() {

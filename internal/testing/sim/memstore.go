@@ -45,8 +45,6 @@ type memoryStore struct {
 	onWrite func(partition id.Partition, stored storedPartition, batch partition.Batch, isEntry bool)
 }
 
-var _ partition.Store = (*memoryStore)(nil)
-
 func newMemoryStore() *memoryStore {
 	return &memoryStore{partitions: map[id.Partition]storedPartition{}}
 }
@@ -74,8 +72,6 @@ func (s *memoryStore) copyToReadBuffer(row storedRow) (key, value []byte) {
 	s.readBuffer = append(append(s.readBuffer[:0], row.key...), row.value...)
 	return s.readBuffer[:len(row.key):len(row.key)], slices.Clip(s.readBuffer[len(row.key):])
 }
-
-func (s *memoryStore) GetReader(id.Partition) partition.Reader { return s }
 
 func (s *memoryStore) Get(key []byte) (value []byte, found bool) {
 	index, found := s.findRow(key)

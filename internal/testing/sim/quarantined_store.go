@@ -64,8 +64,8 @@ func (s storeFiles) LoadProgress(partition id.Partition) (*wire.Progress, error)
 	return s.data.LoadProgress(partition), nil
 }
 
-func (s storeFiles) ScanRows(partition id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error {
-	s.data.GetReader(partition).Scan(keyRange.Start, keyRange.End, false, visit)
+func (s storeFiles) ScanRows(_ id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error {
+	s.data.Scan(keyRange.Start, keyRange.End, false, visit)
 	return nil
 }
 

@@ -1,0 +1,19 @@
+package keys
+
+import "bytes"
+
+// MakeSuccessor returns the lowest key above key.
+func MakeSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// Overlaps reports whether two ranges that are not empty share a key.
+func (r Range) Overlaps(other Range) bool {
+	return bytes.Compare(r.Start, other.End) < 0 && bytes.Compare(other.Start, r.End) < 0
+}
+
+// ContainsBeginning reports whether a scan of scanned, which is not empty, begins inside the range.
+func (r Range) ContainsBeginning(scanned Range, reverse bool) bool {
+	if reverse {
+		return bytes.Compare(r.Start, scanned.End) < 0 && bytes.Compare(scanned.End, r.End) <= 0
+	}
+	return r.Contains(scanned.Start)
+}

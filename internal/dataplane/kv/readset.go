@@ -1,0 +1,83 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// ReadSet holds the items that a workflow step has read, and notices writes to them. Repeating the reads at the end of
+// the step instead would need all their rows in memory at once.
+type ReadSet struct {
+	owner   readSetOwner
+	ranges  []keys.Range
+	isStale bool
+}
+
+type readSetOwner struct {
+	table        id.Table
+	partitionKey string
+}
+
+// OpenReadSet returns an empty set for the items of partitionKey. The caller must pass it to CloseReadSet.
+func (s *Service) OpenReadSet(table id.Table, partitionKey string) *ReadSet {
+	set := &ReadSet{owner: readSetOwner{table, partitionKey}}
+	s.readSets[set.owner] = append(s.readSets[set.owner], set)
+	return set
+}
+
+// CloseReadSet ends the tracking of writes for set. It may be repeated.
+func (s *Service) CloseReadSet(set *ReadSet) {
+	s.readSets[set.owner] = slices.DeleteFunc(s.readSets[set.owner], func(open *ReadSet) bool { return open == set })
+	if len(s.readSets[set.owner]) == 0 {
+		delete(s.readSets, set.owner)
+	}
+}
+
+// CountReads returns the number of gets and scans in the set.
+func (r *ReadSet) CountReads() int { return len(r.ranges) }
+
+// IsStale reports whether a write has been evaluated for a key after a read of the set covered that key.
+func (r *ReadSet) IsStale() bool { return r.isStale }
+
+// ReadItem returns a copy of an item, or nil if it is absent, and adds the read to set.
+func (s *Service) ReadItem(reader partition.Reader, set *ReadSet, sortKey string) (item *keelsonv1.Item, isLoaded bool) {
+	key := s.makeItemKey(set.owner.table, set.owner.partitionKey, sortKey)
+	stored, found, isLoaded := reader.TryGet(key, nil)
+	if isLoaded {
+		set.ranges = append(set.ranges, keys.Range{Start: bytes.Clone(key), End: keys.MakeSuccessor(key)})
+	}
+	if !found {
+		return nil, isLoaded
+	}
+	value, version := decodeItem(stored)
+	return &keelsonv1.Item{SortKey: sortKey, Value: bytes.Clone(value), Version: version}, true
+}
+
+// ScanItems returns one page for a validated request, and adds the read to set. An error is a malformed page token.
+func ScanItems(reader partition.Reader, set *ReadSet, request *keelsonv1.ScanRequest) (response *keelsonv1.ScanResponse, isLoaded bool, err error) {
+	page := &pageBuffer{}
+	isLoaded, err = page.readPage(reader, set.owner.table, request)
+	if err != nil || !isLoaded {
+		return nil, isLoaded, err
+	}
+	covered := page.bounds
+	if page.response.NextPageToken != "" {
+		covered = partition.ClipAfter(covered, page.nextKey, request.Reverse)
+	}
+	set.ranges = append(set.ranges, covered)
+	return &page.response, true, nil
+}
+
+func (s *Service) markStaleReads(table id.Table, partitionKey string, mutations []*keelsonv1.Mutation) {
+	for _, set := range s.readSets[readSetOwner{table, partitionKey}] {
+		for index := 0; index < len(mutations) && !set.isStale; index++ {
+			key := s.makeItemKey(table, partitionKey, getSortKey(mutations[index]))
+			set.isStale = slices.ContainsFunc(set.ranges, func(read keys.Range) bool { return read.Contains(key) })
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package kv
+
+import (
+	"strconv"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// A Require method names the rows that an event will read, and reports whether all are loaded. It changes nothing, so
+// after false the event can run again from its start.
+
+// LoadAndRetry runs retry when the primary's misses are loaded. If they cannot be, it answers the request instead.
+func LoadAndRetry(primary partition.Primary, respond partition.Responder, retry func()) {
+	if err := primary.ShedMisses(); err != nil {
+		respond(MakeError(err.Code, err.Message))
+		return
+	}
+	primary.LoadMisses(func(err *partition.LoadError) {
+		if err != nil {
+			respond(MakeError(err.Code, err.Message))
+		} else {
+			retry()
+		}
+	})
+}
+
+// RequireOperation names the rows of Admit, FindResult, RecordResult and Reject.
+func (s *Service) RequireOperation(primary partition.Primary, operation *Operation) bool {
+	state := s.loadDeduplicationState(primary)
+	// Whether a session's record is needed depends on the state.
+	if operation.RequestID != "" || state != nil && operation.Session != nil && state.needsSessionLookup(operation) {
+		_, _, isLoaded := primary.TryGet(s.makeRecordKey(primary, operation), nil)
+		return isLoaded && state != nil
+	}
+	return state != nil
+}
+
+// RequireChanges names the rows of Evaluate.
+func (s *Service) RequireChanges(primary partition.Primary, partitionKey string, conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation) bool {
+	areLoaded := true
+	requireItem := func(sortKey string) {
+		_, _, isLoaded := primary.TryGet(s.makeItemKey(primary.GetID().GetTable(), partitionKey, sortKey), summarizeItem)
+		areLoaded = areLoaded && isLoaded
+	}
+	for _, condition := range conditions {
+		requireItem(condition.GetSortKey())
+	}
+	for _, mutation := range mutations {
+		if increment := mutation.GetIncrement(); increment != nil {
+			requireItem(increment.GetSortKey())
+		}
+	}
+	return areLoaded
+}
+
+// summarizeItem keeps what conditions and increments need: the version, and the value only if it is a counter.
+func summarizeItem(stored []byte) []byte {
+	summary := append([]byte(nil), stored[:versionBytes]...)
+	if counter, err := strconv.ParseInt(string(stored[versionBytes:]), 10, 64); err == nil {
+		summary = strconv.AppendInt(summary, counter, 10)
+	}
+	return summary
+}
+
+// getItemSummary reads an item that RequireChanges has named.
+func getItemSummary(reader partition.Reader, key []byte) (stored []byte, found bool) {
+	stored, found, isLoaded := reader.TryGet(key, summarizeItem)
+	partition.AssertLoaded(isLoaded)
+	return stored, found
+}

@@ -1,0 +1,147 @@
+package partition
+
+import (
+	"bytes"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Load is disk work that a shard hands to its driver, so that the shard itself never waits for a disk. The driver calls
+// Read and then Finish, once each and never during the call that started the load.
+type Load interface {
+	// Read runs without the shard's lock, concurrently with the shard and with other loads. It may block.
+	Read()
+	// Finish runs in the shard.
+	Finish()
+	GetClass() LoadClass
+}
+
+// LoadClass separates loads, so that a slow one delays no urgent one.
+type LoadClass int
+
+// The classes of loads.
+const (
+	// LoadForeground is what a request or a failover waits for.
+	LoadForeground LoadClass = iota
+	// LoadBackground lets a replica catch up.
+	LoadBackground
+	// LoadAfterWrites first waits for a write of the Store, for as long as that is stalled.
+	LoadAfterWrites
+)
+
+// LoadError tells why rows were not loaded. Code and Message are the response to a request that needed them.
+type LoadError struct {
+	Code    wire.Code
+	Message string
+}
+
+func (e *LoadError) Error() string { return e.Message }
+
+// ErrPrimaryStopped ends the loads of a primary that stops. After any other LoadError a later load may succeed.
+var ErrPrimaryStopped = &LoadError{Code: wire.Code_CODE_NOT_PRIMARY}
+
+// LoadCompletion receives nil if the rows are loaded. It runs exactly once, and never during the call that registers it.
+type LoadCompletion func(err *LoadError)
+
+// AssertLoaded takes the result of a read whose rows the same event has already found loaded.
+func AssertLoaded(isLoaded bool) {
+	if !isLoaded {
+		panic("read of a row that is not loaded")
+	}
+}
+
+// Summarizer reduces a large value to the part that a reader needs, so that a load of many such values pins little
+// memory. The reader receives either the value or its summary. A Summarizer runs without the shard's lock, and all reads
+// of one kind of record use the same one.
+type Summarizer func(value []byte) []byte
+
+// minSummarizedBytes keeps small values complete, so that they can be cached.
+const minSummarizedBytes = 4 << 10
+
+// Query names the rows to read.
+type Query struct {
+	// Range has a nil End for the single key Start.
+	keys.Range
+	Reverse bool
+	// A read ends after RowLimit rows, or after the row with which the keys and values reach ByteLimit. 0 means unlimited.
+	// For Reader.TryScan they only size the load.
+	RowLimit, ByteLimit int
+	// Summarize may be nil.
+	Summarize Summarizer
+}
+
+// Rows is the result of a Query.
+type Rows struct {
+	// Puts holds the rows in the order of the query.
+	Puts Batch
+	// Covered is the part of the query's range of which Puts holds every row.
+	Covered keys.Range
+	// ByteCount is the size of the keys and values before any summary.
+	RowCount, ByteCount int
+	HasSummaries        bool
+}
+
+// ResetFor prepares r for the rows of query. It reuses the memory of Puts.
+func (r *Rows) ResetFor(query *Query) { *r = Rows{Puts: r.Puts[:0], Covered: query.Range} }
+
+// AddRow copies the next row of query, unless a limit has been reached. It reports whether the read must continue.
+func (r *Rows) AddRow(query *Query, key, value []byte) bool {
+	if query.ByteLimit != 0 && r.ByteCount >= query.ByteLimit {
+		r.Covered = ClipBefore(r.Covered, key, query.Reverse)
+		return false
+	}
+	r.RowCount++
+	r.ByteCount += len(key) + len(value)
+	if query.Summarize != nil && len(value) >= minSummarizedBytes {
+		value = query.Summarize(value)
+		r.HasSummaries = true
+	}
+	r.Puts.Put(key, value)
+	if r.RowCount == query.RowLimit {
+		r.Covered = ClipAfter(r.Covered, key, query.Reverse)
+		return false
+	}
+	return true
+}
+
+// ClipBefore returns the part of keyRange that a scan passes before it reaches key.
+func ClipBefore(keyRange keys.Range, key []byte, reverse bool) keys.Range {
+	if reverse {
+		return keys.Range{Start: keys.MakeSuccessor(key), End: keyRange.End}
+	}
+	return keys.Range{Start: keyRange.Start, End: bytes.Clone(key)}
+}
+
+// ClipAfter is ClipBefore with key included.
+func ClipAfter(keyRange keys.Range, key []byte, reverse bool) keys.Range {
+	if reverse {
+		return keys.Range{Start: bytes.Clone(key), End: keyRange.End}
+	}
+	return keys.Range{Start: keyRange.Start, End: keys.MakeSuccessor(key)}
+}
+
+// Cache is the part of a partition's applied data that a Store has in memory. No method waits for a disk. Rows leave
+// the cache only in AddRow, AddRange and the writes of the Store, which also end the validity of returned keys and values.
+type Cache interface {
+	Get(key []byte) (value []byte, found, isCached bool)
+	// Scan visits the rows of keyRange until visit returns false. It returns false if it reaches a part that is not cached.
+	Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) (isCached bool)
+	// AddRow offers the present state of key.
+	AddRow(key, value []byte, found bool)
+	// AddRange offers the present rows of keyRange, in key order.
+	AddRange(keyRange keys.Range, rows []Mutation)
+	// BeginRead prepares a read of a range, or of a key that is not cached. It retains query. Each row of the result has
+	// the state that it had at some time between BeginRead and the end of Execute.
+	BeginRead(query *Query) Read
+	// BeginSnapshot is BeginRead for a range whose rows must all have their state at the time of the call.
+	BeginSnapshot(query *Query) Read
+}
+
+// Read is a prepared read of applied data.
+type Read interface {
+	// Execute blocks, and runs without the shard's lock. It returns false only if a snapshot was lost.
+	Execute(rows *Rows) bool
+	// WaitsForWrites reports whether Execute first waits for a write of the Store.
+	WaitsForWrites() bool
+}

@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Every disk read of a running Host is one of the loads in this file or in package loading, or that of a LogRewriter.
+// The replica can change in any way while a load runs, so each completion checks that its result still applies.
+
+const (
+	// A Host sheds requests that need a load while maxServiceLoads wait, and from minShedLoads on while the latest one
+	// took longer than maxLoadDelay.
+	maxServiceLoads, minShedLoads = 1024, 16
+	maxLoadDelay                  = 50 * time.Millisecond
+	// maxLoadedEntries bounds the WAL reads for one message.
+	maxLoadedEntries = 256
+)
+
+var errTooManyLoads = &partition.LoadError{Code: wire.Code_CODE_OVERLOADED, Message: "too many requests wait for the disk"}
+
+// functionLoad is a partition.Load that consists of two functions.
+type functionLoad struct {
+	class        partition.LoadClass
+	read, finish func()
+}
+
+func (l functionLoad) GetClass() partition.LoadClass { return l.class }
+func (l functionLoad) Read()                         { l.read() }
+func (l functionLoad) Finish()                       { l.finish() }
+
+// serviceLoad counts a load of a primary's services for admission control.
+type serviceLoad struct {
+	partition.Load
+	host  *Host
+	start time.Duration
+}
+
+func (l *serviceLoad) Finish() {
+	l.host.serviceLoadCount--
+	l.host.serviceLoadDelay = l.host.now - l.start
+	// The read may have found damage.
+	l.host.PollDamage()
+	l.Load.Finish()
+}
+
+// loaderHost is a replica as the loading.Host of its primary.
+type loaderHost struct{ replica *replica }
+
+func (l loaderHost) StartLoad(load partition.Load) {
+	h := l.replica.host
+	h.serviceLoadCount++
+	h.environment.StartLoad(&serviceLoad{load, h, h.now})
+}
+
+func (l loaderHost) CheckIntact(start, end []byte) *partition.LoadError {
+	return l.replica.checkIntact(start, end)
+}
+
+// LoadMisses implements partition.Primary.
+func (p *Primary) LoadMisses(done partition.LoadCompletion) { p.loader.LoadMisses(done) }
+
+// ShedMisses implements partition.Primary. It does not waste the earlier loads of a request.
+func (p *Primary) ShedMisses() *partition.LoadError {
+	h := p.host
+	hasRoom := h.serviceLoadCount < minShedLoads || h.serviceLoadCount < maxServiceLoads && h.serviceLoadDelay <= maxLoadDelay
+	if hasRoom || p.loader.IsRetrying() {
+		return nil
+	}
+	p.loader.DiscardMisses()
+	return errTooManyLoads
+}
+
+// loadSnapshot reads the rows of keyRange, as they are at the present applied index, until their size reaches maxBytes.
+// process runs outside the shard and finish inside it. The rows are arbitrary unless isIntact is true.
+func (r *replica) loadSnapshot(keyRange keys.Range, maxBytes int, process func(*partition.Rows), finish func(rows *partition.Rows, isIntact bool)) {
+	h := r.host
+	h.PollDamage()
+	// A repair during the load does not change the snapshot.
+	damageSequence, damagedRanges := h.damage.sequence, slices.Clone(r.damage.ranges)
+	read := h.config.Store.GetCache(r.partition).BeginSnapshot(&partition.Query{Range: keyRange, ByteLimit: maxBytes})
+	rows := &partition.Rows{}
+	var isComplete bool
+	h.environment.StartLoad(functionLoad{
+		class: partition.LoadAfterWrites,
+		read: func() {
+			isComplete = read.Execute(rows)
+			process(rows)
+		},
+		finish: func() {
+			_, wasDamaged := damagedRanges.FindOverlap(rows.Covered)
+			_, isDamaged := r.findDamage(rows.Covered)
+			finish(rows, isComplete && !wasDamaged && !isDamaged && h.damage.sequence == damageSequence)
+		},
+	})
+}
+
+// replaceRange is Store.ReplaceRange for a replica that may be the primary.
+func (r *replica) replaceRange(keyRange keys.Range, puts partition.Batch) {
+	r.host.config.Store.ReplaceRange(r.partition, keyRange, puts, r.getSavedProgress())
+	if r.primary != nil {
+		var deletion partition.Batch
+		deletion.DeleteRange(keyRange.Start, keyRange.End)
+		r.primary.loader.ApplyBatch(deletion)
+		r.primary.loader.ApplyBatch(puts)
+	}
+}
+
+// entryRead reads consecutive entries of one replica from the WAL.
+type entryRead struct {
+	environment Environment
+	partition   id.Partition
+	first       id.Index
+	positions   []id.Position
+	maxBytes    int
+
+	// entries ends early at maxBytes, and before a record that has been released.
+	entries   []*wire.Entry
+	byteCount int
+}
+
+// prepareEntryRead names at most maxCount entries from first on, up to the first cached one.
+func (r *replica) prepareEntryRead(first id.Index, maxCount, maxBytes int) *entryRead {
+	offset := int(first - r.log.getBaseIndex() - 1)
+	count := min(int(r.log.getFirstCachedIndex()-first), maxCount)
+	return &entryRead{
+		environment: r.host.environment, partition: r.partition, first: first, maxBytes: maxBytes,
+		positions: append([]id.Position(nil), r.log.positions[offset:offset+count]...),
+	}
+}
+
+// readEntries blocks, and runs outside the shard.
+func (e *entryRead) readEntries() {
+	for offset := 0; offset < len(e.positions) && e.byteCount < e.maxBytes; offset++ {
+		entry := readEntry(e.environment, e.partition, e.first+id.Index(offset), e.positions[offset])
+		if entry == nil {
+			return
+		}
+		e.entries = append(e.entries, entry)
+		e.byteCount += len(entry.Payload) + entryOverheadBytes
+	}
+}
+
+// readEntry returns nil if position has been released.
+func readEntry(environment Environment, partitionID id.Partition, index id.Index, position id.Position) *wire.Entry {
+	record := environment.ReadRecord(position)
+	if record != nil && (id.Partition(record.Partition) != partitionID || id.Index(record.Entry.GetIndex()) != index) {
+		panic(fmt.Sprintf("partition %v: the WAL record of entry %d holds entry %d of partition %v",
+			partitionID, index, record.Entry.GetIndex(), id.Partition(record.Partition)))
+	}
+	return record.GetEntry()
+}
+
+// containsEntries reports whether entries is not empty and is a part of the log after its base.
+func (l *entryLog) containsEntries(entries []*wire.Entry) bool {
+	if len(entries) == 0 {
+		return false
+	}
+	last := entries[len(entries)-1]
+	return id.Index(entries[0].Index) > l.getBaseIndex() && l.containsEntry(id.ConfigurationNumber(last.Number), id.Index(last.Index))
+}
+
+// loadMessageEntries reads the entries of one message from the WAL. done receives none if the log no longer has them.
+func (r *replica) loadMessageEntries(first id.Index, class partition.LoadClass, done func(entries []*wire.Entry, byteCount int)) {
+	read := r.prepareEntryRead(first, maxLoadedEntries, maxAppendBytes)
+	r.host.environment.StartLoad(functionLoad{class, read.readEntries, func() {
+		if r.log.containsEntries(read.entries) {
+			done(read.entries, read.byteCount)
+		} else {
+			done(nil, 0)
+		}
+	}})
+}
+
+// canAnswerAs reports whether the replica that received a request before a load may still send messages.
+func (r *replica) canAnswerAs(replicaID id.Replica) bool {
+	return r.id == replicaID && !r.isTombstone && r.quarantine == nil && !r.host.isStopped
+}
+
+// loadSizeEstimate updates estimatedBytes, which takes disk reads, and then runs done.
+func (r *replica) loadSizeEstimate(done func()) {
+	store, keyRange := r.host.config.Store, r.keyRange
+	var size uint64
+	r.host.environment.StartLoad(functionLoad{
+		class: partition.LoadForeground,
+		read:  func() { size = store.EstimateSize(keyRange) },
+		finish: func() {
+			r.estimatedBytes = size
+			done()
+		},
+	})
+}
+
+// handleInspect answers with the state that the replica has when its size is known.
+func (r *replica) handleInspect(number id.ConfigurationNumber) {
+	replicaID := r.id
+	r.loadSizeEstimate(func() {
+		// Otherwise the manager repeats the command.
+		if r.canAnswerAs(replicaID) {
+			r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, number)
+		}
+	})
+}
+
+// reportQuarantinedSize tells the manager the size of a replica that has entered quarantine.
+func (r *replica) reportQuarantinedSize() {
+	r.loadSizeEstimate(func() {
+		if r.quarantine != nil && !r.host.isStopped {
+			r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, r.promised)
+		}
+	})
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// maxRewriteBytes is the largest log that is rewritten to free old segments. A larger one pins them.
+	maxRewriteBytes = 256 << 10
+	// maxForcedRewriteBytes replaces maxRewriteBytes when the WAL has reached its retention limit.
+	maxForcedRewriteBytes = 64 << 20
+	// maxRewriteReadCount bounds the entries that one checkpoint reads from the WAL for rewrites that are not forced.
+	// While a voter is down, every replica has entries to rewrite.
+	maxRewriteReadCount = 1024
+	// maxRewriteRounds bounds the reads for one log. A further one is needed if entries left the cache during the last.
+	maxRewriteRounds = 4
+)
+
+// LogRewriter moves the logs that still have entries in old WAL segments to the WAL's end, one at a time. The driver
+// alternates between Continue in the shard and ReadEntries outside it.
+type LogRewriter struct {
+	host          *Host
+	limitPosition id.Position
+	readBudget    int
+	// pending starts with the replica whose log is being read.
+	pending []*replica
+
+	// entries is the beginning of that log, read in roundCount reads, of which read is the latest.
+	entries    []*wire.Entry
+	byteCount  int
+	roundCount int
+	read       *entryRead
+}
+
+// Continue rewrites at most one log. It returns false if none is left.
+func (w *LogRewriter) Continue() bool {
+	if len(w.pending) == 0 || w.host.isStopped {
+		return false
+	}
+	if w.read != nil {
+		w.entries = append(w.entries, w.read.entries...)
+		w.byteCount += w.read.byteCount
+		w.read = nil
+	}
+	if !w.continueLog(w.pending[0]) {
+		*w = LogRewriter{host: w.host, limitPosition: w.limitPosition, readBudget: w.readBudget, pending: w.pending[1:]}
+	}
+	return true
+}
+
+// ReadEntries blocks.
+func (w *LogRewriter) ReadEntries() {
+	if w.read != nil {
+		w.read.readEntries()
+	}
+}
+
+// continueLog reports whether it has prepared a read. Otherwise it has rewritten the log or given up.
+func (w *LogRewriter) continueLog(r *replica) (needsRead bool) {
+	l := &r.log
+	// A new primary may have replaced the entries, or the whole log, during the read.
+	if len(l.positions) == 0 || w.roundCount > 0 && (!l.containsEntries(w.entries) || id.Index(w.entries[0].Index) != l.getBaseIndex()+1) {
+		return false
+	}
+	isForced := l.positions[0] < w.limitPosition
+	maxBytes := maxRewriteBytes
+	if isForced {
+		maxBytes = maxForcedRewriteBytes
+	}
+	// A real entry is several times the overhead. The bound avoids reading a log that cannot fit.
+	if len(l.positions) > maxBytes/(8*entryOverheadBytes) {
+		return false
+	}
+	next := l.getBaseIndex() + 1 + id.Index(len(w.entries))
+	if next >= l.getFirstCachedIndex() {
+		cached, _ := l.getCachedEntries(next, maxBytes-w.byteCount)
+		if len(w.entries)+len(cached) == len(l.positions) {
+			r.rewriteLog(append(w.entries, cached...))
+		}
+		return false
+	}
+	readCount := int(l.getFirstCachedIndex() - next)
+	if w.byteCount >= maxBytes || w.roundCount == maxRewriteRounds || !isForced && readCount > w.readBudget {
+		return false
+	}
+	w.readBudget -= readCount
+	w.roundCount++
+	w.read = r.prepareEntryRead(next, readCount, maxBytes-w.byteCount)
+	return true
+}
+
+// rewriteLog appends the state and all entries to the WAL again.
+func (r *replica) rewriteLog(entries []*wire.Entry) {
+	r.writeState(false)
+	for offset, entry := range entries {
+		r.log.positions[offset] = r.writeRecord(entry, nil, false, r.log.getLastIndex())
+	}
+}
+
+// FindNeededPosition returns the lowest WAL position that the Host still needs.
+func (h *Host) FindNeededPosition() id.Position {
+	needed := id.Position(math.MaxUint64)
+	for _, r := range h.replicas {
+		needed = min(needed, r.statePosition)
+		if len(r.log.positions) > 0 {
+			needed = min(needed, r.log.positions[0])
+		}
+	}
+	return needed
+}

@@ -1,0 +1,111 @@
+package nodeserver
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+const (
+	// These bound the concurrent disk reads. More would take the processors from replication when the reads are limited by
+	// the CPU.
+	foregroundLoadersPerCore, backgroundLoadersPerCore = 4, 1
+)
+
+// shardLoad is a load with the shard that finishes it.
+type shardLoad struct {
+	partition.Load
+	runner *shardRunner
+}
+
+// loadPool is the I/O pool: it reads for the shards, and returns each load to its shard.
+type loadPool struct {
+	node    *node
+	wakeups chan struct{}
+
+	mutex     sync.Mutex
+	queue     []shardLoad
+	idleCount int
+	// unfinishedCount is the number of loads that have not been read, and progressTime the monotonic time at which one was
+	// last read or the first was added.
+	unfinishedCount, progressTime atomic.Int64
+}
+
+func (p *loadPool) startWorkers(ctx context.Context, workerCount int) {
+	p.wakeups = make(chan struct{}, workerCount)
+	for range workerCount {
+		go p.runWorker(ctx)
+	}
+}
+
+// startLoads runs outside the shards.
+func (n *node) startLoads(loads []shardLoad) {
+	for _, load := range loads {
+		switch load.GetClass() {
+		case partition.LoadForeground:
+			n.foregroundLoads.addLoad(load)
+		case partition.LoadBackground:
+			n.backgroundLoads.addLoad(load)
+		case partition.LoadAfterWrites:
+			go func() {
+				load.Read()
+				load.finishInShard()
+			}()
+		}
+	}
+}
+
+func (l shardLoad) finishInShard() {
+	l.runner.node.postToShards(1<<l.runner.index, func(*shardRunner) { l.Finish() })
+}
+
+func (p *loadPool) addLoad(load shardLoad) {
+	if p.unfinishedCount.Load() == 0 {
+		p.progressTime.Store(int64(p.node.getMonotonicTime()))
+	}
+	p.unfinishedCount.Add(1)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queue = append(p.queue, load)
+	if p.idleCount > 0 {
+		p.idleCount--
+		p.wakeups <- struct{}{}
+	}
+}
+
+func (p *loadPool) takeLoad() (load shardLoad, found bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.queue) == 0 {
+		p.idleCount++
+		return load, false
+	}
+	load = p.queue[0]
+	p.queue = fifo.DropPrefix(p.queue, 1)
+	return load, true
+}
+
+func (p *loadPool) runWorker(ctx context.Context) {
+	for {
+		for load, found := p.takeLoad(); found; load, found = p.takeLoad() {
+			load.Read()
+			p.progressTime.Store(int64(p.node.getMonotonicTime()))
+			p.unfinishedCount.Add(-1)
+			load.finishInShard()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.wakeups:
+		}
+	}
+}
+
+// isStalled reports whether loads wait and none has been read for longer than timeout.
+func (p *loadPool) isStalled(timeout time.Duration) bool {
+	return p.unfinishedCount.Load() > 0 && p.node.getMonotonicTime()-time.Duration(p.progressTime.Load()) > timeout
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+// testReader reads a partition as a primary does. The test decides when its loads run.
+type testReader struct {
+	loader *loading.Loader
+	loads  []partition.Load
+}
+
+func newBlockingReader(shard *Shard, partitionID id.Partition) *testReader {
+	reader := &testReader{}
+	reader.loader = loading.New(shard.GetCache(partitionID), reader)
+	return reader
+}
+
+func (r *testReader) StartLoad(load partition.Load)                { r.loads = append(r.loads, load) }
+func (r *testReader) CheckIntact(_, _ []byte) *partition.LoadError { return nil }
+
+// startEvent repeats event until it has not missed a row.
+func (r *testReader) startEvent(event func() (isLoaded bool)) {
+	if !event() {
+		r.loader.LoadMisses(func(*partition.LoadError) { r.startEvent(event) })
+	}
+}
+
+func (r *testReader) runEvent(event func() (isLoaded bool)) {
+	for r.startEvent(event); len(r.loads) > 0; r.loads = r.loads[1:] {
+		r.loads[0].Read()
+		r.loads[0].Finish()
+	}
+}
+
+func (r *testReader) Get(key []byte) (value []byte, found bool) {
+	r.runEvent(func() (isLoaded bool) {
+		value, found, isLoaded = r.loader.TryGet(key, nil)
+		return isLoaded
+	})
+	return value, found
+}
+
+// Scan loads few rows at a time, and calls visit again for a row only with the same result.
+func (r *testReader) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
+	visitedCount := 0
+	r.runEvent(func() bool {
+		index := 0
+		return r.loader.TryScan(partition.Query{Range: keys.Range{Start: start, End: end}, Reverse: reverse, RowLimit: 7}, func(key, value []byte) bool {
+			index++
+			if index <= visitedCount {
+				return true
+			}
+			visitedCount++
+			return visit(key, value)
+		})
+	})
+}
+
+// loadRun interleaves the steps of many loads with writes, write-backs and evictions.
+type loadRun struct {
+	t      *testing.T
+	random *rand.Rand
+	shard  *Shard
+	model  *partitionModel
+	reader *testReader
+	// readLoads wait for Finish, and snapshotChecks for their read.
+	readLoads      []partition.Load
+	snapshotChecks []func()
+	runningCount   int
+}
+
+func takeRandom[T any](random *rand.Rand, values *[]T) T {
+	index := random.IntN(len(*values))
+	taken := (*values)[index]
+	*values = slices.Delete(*values, index, index+1)
+	return taken
+}
+
+// startEvent reads two keys and a range, which must all have their present state once they are loaded together.
+func (r *loadRun) startEvent() {
+	readKeys := [][]byte{r.model.drawKey(r.random), r.model.drawKey(r.random)}
+	query := partition.Query{Range: r.model.drawRange(r.random), Reverse: r.random.IntN(2) == 0, RowLimit: r.random.IntN(20)}
+	limit := 1 + r.random.IntN(40)
+	r.runningCount++
+	r.reader.startEvent(func() bool {
+		state := r.model.getState()
+		for _, key := range readKeys {
+			value, found, isLoaded := r.reader.loader.TryGet(key, nil)
+			if !isLoaded {
+				return false
+			}
+			if expected, exists := state[string(key)]; found != exists || string(value) != expected {
+				r.t.Fatalf("TryGet(%x) returned %x and %v, expected %x and %v", key, value, found, expected, exists)
+			}
+		}
+		var rows partition.Batch
+		rowCount := 0
+		isLoaded := r.reader.loader.TryScan(query, func(key, value []byte) bool {
+			rows.Put(key, value)
+			rowCount++
+			return rowCount < limit
+		})
+		if isLoaded {
+			r.runningCount--
+			r.checkRows(rows, state, query, limit)
+		}
+		return isLoaded
+	})
+}
+
+func (r *loadRun) checkRows(rows partition.Batch, state map[string]string, query partition.Query, limit int) {
+	expectedKeys := listKeys(state, query.Range)
+	if query.Reverse {
+		slices.Reverse(expectedKeys)
+	}
+	var expected partition.Batch
+	for _, key := range expectedKeys[:min(limit, len(expectedKeys))] {
+		expected.Put([]byte(key), []byte(state[key]))
+	}
+	if !bytes.Equal(rows, expected) {
+		r.t.Fatalf("the rows of %x are %x, expected %x", query.Range, rows, expected)
+	}
+}
+
+func (r *loadRun) startSnapshot() {
+	query := partition.Query{Range: r.model.keyRange, ByteLimit: 1 + r.random.IntN(50_000)}
+	read, state := r.shard.GetCache(r.model.id).BeginSnapshot(&query), maps.Clone(r.model.getState())
+	r.snapshotChecks = append(r.snapshotChecks, func() {
+		var rows partition.Rows
+		testutil.RequireValue(r.t, "the result of Execute", read.Execute(&rows), true)
+		r.checkRows(rows.Puts, state, partition.Query{Range: rows.Covered}, len(state))
+	})
+}
+
+func (r *loadRun) advanceLoads() {
+	if len(r.reader.loads) > 0 && r.random.IntN(2) == 0 {
+		load := takeRandom(r.random, &r.reader.loads)
+		load.Read()
+		r.readLoads = append(r.readLoads, load)
+	}
+	if len(r.readLoads) > 0 && r.random.IntN(2) == 0 {
+		takeRandom(r.random, &r.readLoads).Finish()
+	}
+	if len(r.snapshotChecks) > 0 && r.random.IntN(20) == 0 {
+		takeRandom(r.random, &r.snapshotChecks)()
+	}
+}
+
+func TestLoadsThatOverlapWritesMatchModel(t *testing.T) {
+	for seed, memoryBytes := range []int64{8 << 10, 128 << 10, 16 << 20} {
+		t.Run(fmt.Sprint("memory=", memoryBytes), func(t *testing.T) {
+			t.Parallel()
+			db, err := Open("store", Options{MemoryBytes: memoryBytes, FS: vfs.NewMem()})
+			testutil.RequireNoError(t, err)
+			r := &loadRun{t: t, random: rand.New(rand.NewPCG(uint64(seed), 2)), shard: db.NewShard(), model: newPartitionModel(1)}
+			r.reader = newBlockingReader(r.shard, r.model.id)
+			for range 10_000 {
+				switch operation := r.random.IntN(100); {
+				case operation < 40:
+					r.reader.loader.ApplyBatch(r.model.applyRandomBatch(r.shard, r.random))
+					r.model.states = r.model.states[len(r.model.states)-1:]
+				case operation < 52:
+					r.startEvent()
+				case operation < 54:
+					r.startSnapshot()
+				case operation < 56:
+					r.shard.WriteBack()
+				}
+				r.advanceLoads()
+			}
+			for len(r.reader.loads)+len(r.readLoads)+len(r.snapshotChecks) > 0 {
+				r.advanceLoads()
+			}
+			testutil.RequireValue(t, "the number of unfinished events", r.runningCount, 0)
+			testutil.RequireNoError(t, db.Close())
+		})
+	}
+}
