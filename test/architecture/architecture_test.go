@@ -27,7 +27,7 @@ const (
 var purePackages = []string{
 	"base/fifo", "base/id", "base/invariants", "base/keys", "base/quorum",
 	"cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
-	"dataplane/activation", "dataplane/kv", "dataplane/partition", "dataplane/replica", "dataplane/shard",
+	"dataplane/activation", "dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",
 	"manager/consensus", "manager/manager", "manager/managercore", "manager/placement",
 	"node/agent", "node/nodecore", "node/quarantinedstore",
 }
