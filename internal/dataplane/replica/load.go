@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -120,8 +121,9 @@ type entryRead struct {
 	maxBytes    int
 
 	// entries ends early at maxBytes, and before a record that has been released.
-	entries   []*wire.Entry
-	byteCount int
+	entries           []*wire.Entry
+	byteCount         int
+	hasReleasedRecord bool
 }
 
 // prepareEntryRead names at most maxCount entries from first on, up to the first cached one.
@@ -130,7 +132,7 @@ func (r *replica) prepareEntryRead(first id.Index, maxCount, maxBytes int) *entr
 	count := min(int(r.log.getFirstCachedIndex()-first), maxCount)
 	return &entryRead{
 		environment: r.host.environment, partition: r.partition, first: first, maxBytes: maxBytes,
-		positions: append([]id.Position(nil), r.log.positions[offset:offset+count]...),
+		positions: slices.Clone(r.log.positions[offset : offset+count]),
 	}
 }
 
@@ -139,6 +141,7 @@ func (e *entryRead) readEntries() {
 	for offset := 0; offset < len(e.positions) && e.byteCount < e.maxBytes; offset++ {
 		entry := readEntry(e.environment, e.partition, e.first+id.Index(offset), e.positions[offset])
 		if entry == nil {
+			e.hasReleasedRecord = true
 			return
 		}
 		e.entries = append(e.entries, entry)
@@ -169,6 +172,9 @@ func (l *entryLog) containsEntries(entries []*wire.Entry) bool {
 func (r *replica) loadMessageEntries(first id.Index, class partition.LoadClass, done func(entries []*wire.Entry, byteCount int)) {
 	read := r.prepareEntryRead(first, maxLoadedEntries, maxAppendBytes)
 	r.host.environment.StartLoad(functionLoad{class, read.readEntries, func() {
+		if read.hasReleasedRecord && slices.Contains(r.log.positions, read.positions[len(read.entries)]) {
+			panic(fmt.Sprintf("partition %v: the WAL has released entry %d", r.partition, first+id.Index(len(read.entries))))
+		}
 		if r.log.containsEntries(read.entries) {
 			done(read.entries, read.byteCount)
 		} else {
