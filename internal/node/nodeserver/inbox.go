@@ -49,7 +49,7 @@ func (n *node) postToShards(shards shardSet, action func(*shardRunner)) {
 	out := acquireOutput(n)
 	defer out.flushAndRelease()
 	var lockedShards shardSet
-	for ; shards != 0; shards &= shards - 1 {
+	for shards &= 1<<len(n.shards) - 1; shards != 0; shards &= shards - 1 {
 		if runner := n.shards[bits.TrailingZeros64(uint64(shards))]; runner.tryLock(out) {
 			action(runner)
 			runner.flushAndUnlock()
