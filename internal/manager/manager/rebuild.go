@@ -23,7 +23,7 @@ func (l *Leader) isRecoveryComplete() bool {
 		return false
 	}
 	hasAllInventories := !slices.ContainsFunc(l.nodes, func(n *node) bool { return n.condition.isReachable && !n.inventory.isReceived })
-	return l.countRebuilding() == 0 && hasAllInventories || l.now >= max(l.loadTime, l.rebuildWait.endTime)+maxRebuildStart
+	return hasAllInventories && !slices.ContainsFunc(l.active, l.canRebuild) || l.now >= max(l.loadTime, l.rebuildWait.endTime)+maxRebuildStart
 }
 
 // countRebuilding returns the number of partitions whose configuration is unknown.

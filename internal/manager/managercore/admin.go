@@ -92,6 +92,8 @@ func (m *Member) retryAdminCalls() {
 		switch {
 		case err == nil:
 			call.respond(encodeResult(result))
+		case errors.Is(err, consensus.ErrMembersMissing):
+			call.respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: err.Error()})
 		case !errors.Is(err, consensus.ErrInProgress):
 			call.respond(&wire.Response{Code: wire.Code_CODE_FAILED_PRECONDITION, Message: err.Error()})
 		case m.now >= call.deadline || m.GetError() != nil:
