@@ -98,6 +98,11 @@ func (a Admin) ForceRecover(ctx context.Context, request *keelsonv1.ForceRecover
 	return invokeMethod[keelsonv1.ForceRecoverResponse](ctx, a.client, destination{}, "ForceRecover", request)
 }
 
+// DiscardLostRanges calls AdminService.DiscardLostRanges.
+func (a Admin) DiscardLostRanges(ctx context.Context, request *keelsonv1.DiscardLostRangesRequest) (*keelsonv1.DiscardLostRangesResponse, error) {
+	return invokeMethod[keelsonv1.DiscardLostRangesResponse](ctx, a.client, destination{}, "DiscardLostRanges", request)
+}
+
 // ListQuarantine calls AdminService.ListQuarantine.
 func (a Admin) ListQuarantine(ctx context.Context, request *keelsonv1.ListQuarantineRequest) (*keelsonv1.ListQuarantineResponse, error) {
 	return invokeMethod[keelsonv1.ListQuarantineResponse](ctx, a.client, destination{}, "ListQuarantine", request)

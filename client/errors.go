@@ -27,6 +27,8 @@ const (
 	ErrUnauthenticated Code = "unauthenticated"
 	// ErrHandlerFailed means that a workflow handler returned an error.
 	ErrHandlerFailed Code = "aborted"
+	// ErrDataLoss means that the operation needs a key range that is damaged on every replica.
+	ErrDataLoss Code = "data_loss"
 )
 
 // After these codes Error.OutcomeUnknown says whether the operation may have been applied.
@@ -44,6 +46,7 @@ var codesByWireCode = map[wire.Code]Code{
 	wire.Code_CODE_ALREADY_EXISTS:      ErrAlreadyExists,
 	wire.Code_CODE_RESOURCE_EXHAUSTED:  ErrResourceExhausted,
 	wire.Code_CODE_PERMISSION_DENIED:   ErrPermissionDenied,
+	wire.Code_CODE_DATA_LOSS:           ErrDataLoss,
 	wire.Code_CODE_HANDLER_FAILED:      ErrHandlerFailed,
 }
 

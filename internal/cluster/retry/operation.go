@@ -102,7 +102,7 @@ func (o *Operation) HandleResponse(response *wire.Response, wallTime id.Time) Ac
 		return RetryNow
 	case wire.Code_CODE_FAILED_PRECONDITION, wire.Code_CODE_INVALID_ARGUMENT, wire.Code_CODE_NOT_FOUND,
 		wire.Code_CODE_RESOURCE_EXHAUSTED, wire.Code_CODE_PERMISSION_DENIED, wire.Code_CODE_ALREADY_EXISTS,
-		wire.Code_CODE_HANDLER_FAILED:
+		wire.Code_CODE_HANDLER_FAILED, wire.Code_CODE_DATA_LOSS:
 		if o.uncertain && !response.Logged {
 			return FinishUnknown
 		}

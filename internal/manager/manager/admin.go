@@ -92,6 +92,8 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 		invokeHandler(call, body, l.handleDeleteQuarantine)
 	case "ContinueRebuild":
 		invokeHandler(call, body, l.handleContinueRebuild)
+	case "DiscardLostRanges":
+		invokeHandler(call, body, l.handleDiscardLostRanges)
 	case "ForceRecover":
 		invokeHandler(call, body, l.handleForceRecover)
 	default:

@@ -81,7 +81,10 @@ func (l *Leader) describePartition(p *partitionState, answers []slot) *keelsonv1
 		Table: p.table.info.Name, Partition: p.id.GetIndex(), Health: p.health.state, Number: p.number.String(),
 		RecoveryCount: p.recoveryCount, Reconfiguration: l.describeReconfiguration(p), Copy: l.describeCopy(p),
 	}
-	response.Problem, response.Remedy = l.explainHealth(p)
+	response.Problem, response.Remedy = l.explainDamage(p, answers)
+	if response.Problem == "" {
+		response.Problem, response.Remedy = l.explainHealth(p)
+	}
 	for _, m := range p.listKnownReplicas() {
 		n := l.getNode(m.node)
 		info := &keelsonv1.ReplicaInfo{
@@ -95,6 +98,10 @@ func (l *Leader) describePartition(p *partitionState, answers []slot) *keelsonv1
 		if replicaResponse := findSlot(answers, m).getResponse(); replicaResponse.GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS {
 			info.Answered, info.Consistent, info.Promised = true, replicaResponse.Consistent, id.ConfigurationNumber(replicaResponse.Promised).String()
 			info.LastIndex, info.TotalBytes, info.CopiedBytes = replicaResponse.LastIndex, replicaResponse.TotalBytes, replicaResponse.CopiedBytes
+			info.DamagedRanges = formatRanges(wire.DecodeKeyRanges(replicaResponse.DamagedRanges))
+			if replicaResponse.Damaged {
+				info.State = "damaged"
+			}
 		}
 		response.Replicas = append(response.Replicas, info)
 	}

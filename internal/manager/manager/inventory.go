@@ -109,7 +109,7 @@ func (l *Leader) checkReplica(p *partitionState, m member, response *wire.Replic
 			t.obsoleteReplicas, t.needsStatus = append(t.obsoleteReplicas, m), true
 			l.markDirty(p)
 		}
-	case !response.Consistent:
+	case !response.Consistent || response.Damaged:
 		l.recordConsistency(p, m, false)
 	case m.node == p.primary && p.pendingNumber == 0 && (!response.Finalized || len(response.Followers) >= len(p.listMembers())):
 		l.getTask(p).needsStatus = true

@@ -140,7 +140,7 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaRespo
 	if voters == nil {
 		voters = l.planVoters(p, isCaughtUp)
 	}
-	if voters != nil && hasMajority(voters, isCaughtUp) {
+	if voters != nil && hasMajority(voters, isCaughtUp) && p.keepsUndamagedVoter(voters, status) {
 		preferred := p.primary
 		if !slices.Contains(voters, p.getPrimaryMember()) || isLeaving {
 			preferred = l.chooseSuccessor(voters, p.primary, isCaughtUp)

@@ -60,7 +60,7 @@ type task struct {
 	moveDeadline time.Duration
 	// The task lasts until pinEnd, which keeps balancing from undoing an operator's move.
 	pinEnd time.Duration
-	// copyingVoters lists the voters that are being rebuilt in place. They vote, but do not hold the data.
+	// copyingVoters lists the voters that are being rebuilt in place or are damaged. They vote, but lack data.
 	copyingVoters []member
 	// obsoleteReplicas lists replicas that the record no longer names.
 	obsoleteReplicas []member

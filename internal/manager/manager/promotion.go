@@ -158,6 +158,7 @@ func (l *Leader) compareCandidates(p *partitionState, a *attempt, x, y *slot) in
 		// Failures outrank every preference, so that repeated attempts try each candidate, the source included.
 		p.task.compareFailures(x.node, y.node),
 		orderTrueFirst(nodeX.canLead(), nodeY.canLead()),
+		orderTrueFirst(!x.response.Damaged, !y.response.Damaged),
 		orderTrueFirst(x.node == a.preferred, y.node == a.preferred),
 		orderTrueFirst(!nodeX.isFull, !nodeY.isFull),
 		orderTrueFirst(!nodeX.isUnreliable(l.now), !nodeY.isUnreliable(l.now)),

@@ -21,6 +21,7 @@ type redundancy struct {
 	expiry time.Duration
 	// intactCount is the number of voters that were caught up with all their data.
 	intactCount uint8
+	hasDamage   bool
 	// forks tell which other copies hold writes that the partition has lost.
 	forks []*wire.Fork
 }
@@ -32,7 +33,7 @@ func (l *Leader) recordRedundancy(p *partitionState, status *wire.ReplicaRespons
 			return decodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
 		}))
 	})
-	p.redundancy = redundancy{expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount), forks: status.Configuration.GetForks()}
+	p.redundancy = redundancy{expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount), hasDamage: hasDamage(status), forks: status.Configuration.GetForks()}
 }
 
 // isIntact reports whether the voter m is reachable and has all its data.
@@ -46,7 +47,7 @@ func (l *Leader) mayHaveIntactVoters(p *partitionState, count int) bool {
 
 // hasIntactVoters is mayHaveIntactVoters, confirmed by a recent status of the primary.
 func (l *Leader) hasIntactVoters(p *partitionState, count int) bool {
-	return l.mayHaveIntactVoters(p, count) && l.now < p.redundancy.expiry && int(p.redundancy.intactCount) >= count
+	return l.mayHaveIntactVoters(p, count) && l.now < p.redundancy.expiry && int(p.redundancy.intactCount) >= count && !p.redundancy.hasDamage
 }
 
 func (p *partitionState) countFullRedundancy() int {

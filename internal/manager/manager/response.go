@@ -86,7 +86,7 @@ func (l *Leader) handleAttemptResponse(p *partitionState, sender member, respons
 	case wire.ResponseType_RESPONSE_TYPE_SEALED, wire.ResponseType_RESPONSE_TYPE_REFUSED:
 		if s := findSlot(a.slots, sender); s != nil && s.response == nil {
 			s.response = response
-			l.recordConsistency(p, sender, response.Consistent || !s.isSealed())
+			l.recordConsistency(p, sender, response.Consistent && !response.Damaged || !s.isSealed())
 		} else if sender == a.primary && response.Type == wire.ResponseType_RESPONSE_TYPE_REFUSED && !a.isReady && !a.hasFailed {
 			l.failAttempt(p, sender.node, "the replica refused its promotion")
 		}
@@ -117,11 +117,11 @@ func (l *Leader) handlePrimaryResponse(p *partitionState, response *wire.Replica
 			t.status = response
 		}
 		// An inventory from before its promotion may have listed the primary as copying.
-		l.recordConsistency(p, p.getPrimaryMember(), response.Consistent)
+		l.recordConsistency(p, p.getPrimaryMember(), response.Consistent && !response.Damaged)
 		for _, f := range response.Followers {
 			// The primary knows nothing of a follower that has acknowledged nothing.
 			if f.MatchIndex != 0 || f.Missing {
-				l.recordConsistency(p, decodeMember(f.Member), f.Consistent && !f.Missing)
+				l.recordConsistency(p, decodeMember(f.Member), f.Consistent && !f.Missing && !f.Damaged)
 			}
 		}
 		if response.Primary && response.Finalized {

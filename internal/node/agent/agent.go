@@ -49,6 +49,8 @@ type Health struct {
 	UsedBytes       uint64
 	// Warnings are shown in the cluster's status. They are not modified later.
 	Warnings []string
+	// Quarantined lists the files that the store has set aside.
+	Quarantined []*wire.QuarantinedData
 }
 
 // Host performs an Agent's effects. No method calls the Agent before it returns. Messages are not modified later.

@@ -150,6 +150,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.CleanStop = a.cleanStop.message
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
+	heartbeat.Quarantined = health.Quarantined
 	heartbeat.AwaitsReadiness = !a.readiness.isRestored
 	heartbeat.AwaitsDownVoters = a.identity.AwaitsDownVoters
 	for _, store := range a.identity.RetiredStores {

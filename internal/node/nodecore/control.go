@@ -113,6 +113,10 @@ func (n *Node) executeCommands(commands []*wire.ReplicaCommand) {
 	commandsByShard := make([][]*wire.ReplicaCommand, len(n.shards))
 	var shards ShardSet
 	for _, command := range commands {
+		if command.Type == wire.CommandType_COMMAND_TYPE_DELETE_QUARANTINED && command.Name == quarantinedFilesName {
+			n.database.DeleteQuarantine()
+			continue
+		}
 		if command.Type == wire.CommandType_COMMAND_TYPE_IMPORT {
 			n.startImport(command)
 			continue

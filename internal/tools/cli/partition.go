@@ -15,7 +15,8 @@ const partitionHealthPrefix = "PARTITION_HEALTH_"
 
 func newPartitionCommand(connection *connectionFlags) *cobra.Command {
 	return newParentCommand("partition", "Inspect and repair partitions", newPartitionListCommand(connection),
-		newPartitionDescribeCommand(connection), newMovePrimaryCommand(connection), newForceRecoverCommand(connection))
+		newPartitionDescribeCommand(connection), newMovePrimaryCommand(connection), newForceRecoverCommand(connection),
+		newDiscardLostCommand(connection))
 }
 
 func newPartitionListCommand(connection *connectionFlags) *cobra.Command {

@@ -43,6 +43,7 @@ type Disk struct {
 	// failingSyncPattern matches the base name of the file whose next sync fails. It is empty if none does.
 	failingSyncPattern string
 	failedSyncCount    int
+	failedSectors      []sector
 	// unsyncedFiles is keyed by inode number.
 	unsyncedFiles map[uint64]*unsyncedFile
 	// directoryUndoLog reverts the directory changes since the last sync of any directory.

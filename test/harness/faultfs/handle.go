@@ -33,6 +33,9 @@ func duplicateDescriptor(file *os.File) (*os.File, error) {
 // Read implements fusefs.FileReader.
 func (h *handle) Read(_ context.Context, buffer []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	time.Sleep(time.Duration(h.node.disk.readDelay.Load()))
+	if h.node.disk.isUnreadable(h.inode, offset, offset+int64(len(buffer))) {
+		return nil, syscall.EIO
+	}
 	length, err := h.file.ReadAt(buffer, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fusefs.ToErrno(err)

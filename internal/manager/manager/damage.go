@@ -1,0 +1,140 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Replicas repair damaged key ranges among themselves. The manager counts a damaged voter as incomplete, keeps the
+// replicas that the repair may need, and relays the operator's decision to give up what all of them have lost.
+
+const (
+	discardTimeout       = 10 * time.Second
+	discardRetryInterval = 200 * time.Millisecond
+	discardWarning       = "The ranges are deleted on all replicas, with their items, workflow states, timers, messages, effects and deduplication " +
+		"records, and so are the damaged files. A request or a message whose record was there can run again."
+)
+
+// hasDamage reports whether the status of a primary shows a damaged voter.
+func hasDamage(status *wire.ReplicaResponse) bool {
+	return status.Damaged || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool { return f.Damaged && !f.Learner })
+}
+
+// keepsUndamagedVoter reports whether voters can repair the present damage without the members that they leave out. A
+// replica outside the configuration gets no entries, so it cannot be a source.
+func (p *partitionState) keepsUndamagedVoter(voters []member, status *wire.ReplicaResponse) bool {
+	return !hasDamage(status) || !status.Damaged && slices.Contains(voters, p.getPrimaryMember()) ||
+		slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
+			return f.CaughtUp && !f.Unresponsive && !f.Damaged && slices.Contains(voters, decodeMember(f.Member))
+		})
+}
+
+func formatRanges(ranges keys.RangeSet) (formatted []string) {
+	for _, keyRange := range ranges {
+		formatted = append(formatted, keyRange.String())
+	}
+	return formatted
+}
+
+// findLostRanges returns the keys that are damaged on every replica that has answered, and the nodes of the replicas that
+// may hold them nevertheless: silent voters that can return, and replicas whose copy is incomplete.
+func (l *Leader) findLostRanges(p *partitionState, answers []slot) (lost keys.RangeSet, undecided []string) {
+	lost = keys.RangeSet{keys.MakeFullRange()}
+	answerCount := 0
+	for _, s := range answers {
+		isAnswered := s.response.GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS
+		switch {
+		case isAnswered && s.response.Consistent:
+			lost = lost.Intersect(wire.DecodeKeyRanges(s.response.DamagedRanges))
+			answerCount++
+		case isAnswered, s.response == nil && s.member != p.learner && l.mayReturn(s.member):
+			undecided = append(undecided, l.getNode(s.node).getName())
+		}
+	}
+	if answerCount == 0 {
+		return nil, undecided
+	}
+	return lost, undecided
+}
+
+// explainDamage returns empty strings if no replica has reported damage.
+func (l *Leader) explainDamage(p *partitionState, answers []slot) (problem, remedy string) {
+	var names []string
+	for _, s := range answers {
+		if s.response.GetDamaged() {
+			names = append(names, l.getNode(s.node).getName())
+		}
+	}
+	switch lost, undecided := l.findLostRanges(p, answers); {
+	case len(names) == 0 || p.health.isUnavailable():
+		return "", ""
+	case len(lost) == 0:
+		return fmt.Sprintf("Key ranges are damaged on %s.", strings.Join(names, ", ")), "They are being fetched from the other replicas."
+	case len(undecided) > 0:
+		return fmt.Sprintf("%d key ranges are damaged on every complete replica that has answered, and calls for them fail.", len(lost)),
+			fmt.Sprintf("They may be intact on %s. Start those nodes, or remove those that are gone for good.", strings.Join(undecided, ", "))
+	default:
+		return fmt.Sprintf("%d key ranges are damaged on every replica. Calls for them fail, and the voters do not change.", len(lost)),
+			"`keelson partition discard-lost` gives those ranges up. `keelson quarantine list` shows older copies, if there are any."
+	}
+}
+
+func (l *Leader) handleDiscardLostRanges(call *adminCall, request *keelsonv1.DiscardLostRangesRequest) {
+	p := call.requirePartition(request.Table, request.Partition)
+	if p == nil {
+		return
+	}
+	call.inspectReplicas(p, func() {
+		lost, undecided := l.findLostRanges(p, call.answers)
+		response := &keelsonv1.DiscardLostRangesResponse{Ranges: formatRanges(lost)}
+		switch {
+		case len(undecided) > 0 && (len(lost) > 0 || !l.hasPrimary(p)):
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"the replicas of partition %s on %s did not answer or are still copying, and may have the ranges intact; "+
+					"start those nodes and wait for their copies, or remove those that are gone for good", p.getName(), strings.Join(undecided, ", "))
+		case len(lost) == 0:
+			call.respondWithResult(response)
+		case !request.Confirm:
+			response.Warning = discardWarning
+			call.respondWithResult(response)
+		default:
+			response.Warning = discardWarning
+			l.discardRanges(call, p, lost, response)
+		}
+	})
+}
+
+// discardRanges repeats its command until the primary has applied the deletion.
+func (l *Leader) discardRanges(call *adminCall, p *partitionState, lost keys.RangeSet, response *keelsonv1.DiscardLostRangesResponse) {
+	l.options.Logger.Warn("discarding lost key ranges", "partition", p.getName(), "ranges", response.Ranges)
+	deadline, sendTime := l.now+discardTimeout, l.now
+	call.poll = func() {
+		isServing := !p.table.isDropped && p.pendingNumber == 0 && l.hasPrimary(p)
+		var status *wire.ReplicaResponse
+		if isServing {
+			status = findSlot(call.answers, p.getPrimaryMember()).getResponse()
+		}
+		switch {
+		case status.GetPrimary() && len(lost.Intersect(wire.DecodeKeyRanges(status.DamagedRanges))) == 0:
+			// A new term drops what the primary's services have cached from the ranges.
+			l.getTask(p).isDeposed = true
+			l.markDirty(p)
+			response.Discarded = true
+			call.respondWithResult(response)
+		case l.now >= deadline || p.table.isDropped:
+			call.respondWithError(wire.Code_CODE_UNAVAILABLE, "partition %s did not commit the deletion within %s: %s", p.getName(), discardTimeout, l.describeVoters(p))
+		case isServing && l.now >= sendTime:
+			sendTime = l.now + discardRetryInterval
+			l.sendCommand(p, p.getPrimaryMember(), &wire.ReplicaCommand{
+				Type: wire.CommandType_COMMAND_TYPE_DISCARD_RANGES, Number: uint64(p.number), KeyRanges: wire.EncodeKeyRanges(lost),
+			})
+			l.inspectReplica(p, p.getPrimaryMember())
+		}
+	}
+}
