@@ -50,17 +50,14 @@ func NewReader(partitionID id.Partition, data Data, scan LogScanner) (*Reader, e
 	switch {
 	case err != nil:
 		return nil, err
-	case tail.state.GetTombstone() || tail.base.Configuration.GetTable() == nil:
-		return nil, errors.New("the WAL has no readable state record of a replica")
+	case tail.state.GetTombstone():
+		return nil, errors.New("the replica was deleted")
 	case len(progress.GetCopyCursor()) > 0:
 		return nil, errors.New("the replica's data is incomplete or damaged")
 	case tail.state != nil && (progress.GetCopyEpoch() != tail.state.CopyEpoch || tail.applied < tail.state.Base.GetIndex()):
 		return nil, fmt.Errorf("the data at index %d does not continue the log of copy epoch %d", tail.applied, tail.state.CopyEpoch)
 	}
-	r := &Reader{
-		data: data, partition: partitionID, base: tail.base, rows: map[string][]byte{},
-		unread: keys.MakePartitionRange(partitionID, tail.base.Configuration.Table.PartitionCount),
-	}
+	r := &Reader{data: data, partition: partitionID, base: tail.base, rows: map[string][]byte{}}
 	r.base.Index = tail.applied
 	for _, entry := range tail.listEntries() {
 		if err := r.applyEntry(entry); err != nil {
@@ -70,6 +67,11 @@ func NewReader(partitionID id.Partition, data Data, scan LogScanner) (*Reader, e
 	if r.base.Index < progress.GetCopyIndex() {
 		return nil, fmt.Errorf("the log ends at index %d, but a part of the data was copied at index %d", r.base.Index, progress.CopyIndex)
 	}
+	table := r.base.Configuration.GetTable()
+	if table == nil {
+		return nil, errors.New("the WAL has no readable configuration of the partition")
+	}
+	r.unread = keys.MakePartitionRange(partitionID, table.PartitionCount)
 	r.sortedKeys = slices.Sorted(maps.Keys(r.rows))
 	return r, nil
 }

@@ -39,7 +39,7 @@ func decodeConfiguration(entry *wire.Entry) *wire.Configuration {
 }
 
 // Summarize lists the replicas of a store. If the scan fails, it returns the error with an incomplete summary.
-// The WAL does not tell whether a copy was completed, so every replica counts as consistent until NewReader checks it.
+// The WAL does not tell whether a copy was completed, so every named replica counts as consistent until NewReader checks it.
 func Summarize(store id.Store, scan LogScanner) (*wire.QuarantinedStore, error) {
 	summary := &wire.QuarantinedStore{StoreId: uint64(store)}
 	replicas := map[uint64]*wire.ReplicaResponse{}
@@ -48,17 +48,28 @@ func Summarize(store id.Store, scan LogScanner) (*wire.QuarantinedStore, error) 
 			return
 		}
 		if replicas[record.Partition] == nil || record.ClearLog {
-			replicas[record.Partition] = &wire.ReplicaResponse{Type: wire.ResponseType_RESPONSE_TYPE_STATUS, Partition: record.Partition, Consistent: true}
+			replicas[record.Partition] = &wire.ReplicaResponse{Type: wire.ResponseType_RESPONSE_TYPE_STATUS, Partition: record.Partition}
 		}
 		summarizeRecord(replicas[record.Partition], record)
 	}, func() { summary.Incomplete = true })
 	summary.Incomplete = summary.Incomplete || err != nil
 	for _, partition := range slices.Sorted(maps.Keys(replicas)) {
 		if replica := replicas[partition]; !replica.Tombstone {
+			restoreReplicaID(replica, store)
 			summary.Replicas = append(summary.Replicas, replica)
 		}
 	}
 	return summary, err
+}
+
+// restoreReplicaID names a replica whose state records are all lost, or marks it as unusable.
+func restoreReplicaID(replica *wire.ReplicaResponse, store id.Store) {
+	for _, voter := range slices.Concat(replica.Configuration.GetNewVoters(), replica.Configuration.GetOldVoters()) {
+		if replica.ReplicaId == 0 && id.Store(voter.StoreId) == store {
+			replica.ReplicaId = voter.ReplicaId
+		}
+	}
+	replica.Consistent = replica.ReplicaId != 0
 }
 
 func summarizeRecord(replica *wire.ReplicaResponse, record *wire.LogRecord) {

@@ -20,19 +20,21 @@ type logTail struct {
 	// lastIndex is at least the highest index in entries.
 	lastIndex   uint64
 	commitIndex uint64
-	// numbersSinceGap holds the numbers of the entries after the last gap.
-	numbersSinceGap map[uint64]bool
+	gapCount    int
+	// confirmedIndexes holds, for each number, the highest index of an entry after the last gap.
+	confirmedIndexes map[uint64]uint64
 }
 
 type tailEntry struct {
 	*wire.Entry
-	// isUncertain is true if a gap followed the entry while the known commit index, commitAtGap, was below it.
-	isUncertain bool
+	// gapNumber, if it is not 0, names the gap that followed the entry while the known commit index, commitAtGap, was
+	// below it.
+	gapNumber   int
 	commitAtGap uint64
 }
 
 func newLogTail(applied uint64) *logTail {
-	return &logTail{applied: applied, base: &wire.LogBase{}, entries: map[uint64]*tailEntry{}, numbersSinceGap: map[uint64]bool{}}
+	return &logTail{applied: applied, commitIndex: 1, base: &wire.LogBase{}, entries: map[uint64]*tailEntry{}, confirmedIndexes: map[uint64]uint64{}}
 }
 
 func (t *logTail) addRecord(record *wire.LogRecord) {
@@ -52,7 +54,7 @@ func (t *logTail) addRecord(record *wire.LogRecord) {
 }
 
 func (t *logTail) addEntry(entry *wire.Entry) {
-	t.numbersSinceGap[entry.Number] = true
+	t.confirmedIndexes[entry.Number] = max(t.confirmedIndexes[entry.Number], entry.Index)
 	if entry.Index <= t.lastIndex {
 		// Numbers never fall along a log, so these entries were truncated.
 		t.truncateEntries(entry)
@@ -87,10 +89,11 @@ func advanceBase(base *wire.LogBase, entry *wire.Entry) {
 }
 
 func (t *logTail) addGap() {
-	clear(t.numbersSinceGap)
+	t.gapCount++
+	clear(t.confirmedIndexes)
 	for _, entry := range t.entries {
-		if !entry.isUncertain && entry.Index > t.commitIndex {
-			entry.isUncertain = true
+		if entry.gapNumber == 0 && entry.Index > t.commitIndex {
+			entry.gapNumber = t.gapCount
 			entry.commitAtGap = t.commitIndex
 		}
 	}
@@ -101,11 +104,12 @@ func (t *logTail) listEntries() (entries []*wire.Entry) {
 	var firstUnconfirmed *tailEntry
 	for index := t.applied + 1; t.entries[index] != nil; index++ {
 		entry := t.entries[index]
-		isUnconfirmed := entry.isUncertain && !t.numbersSinceGap[entry.Number]
+		isUnconfirmed := entry.gapNumber != 0 && t.confirmedIndexes[entry.Number] < index
 		if firstUnconfirmed == nil && isUnconfirmed {
 			firstUnconfirmed = entry
 		}
-		if firstUnconfirmed != nil && (!isUnconfirmed || entry.commitAtGap != firstUnconfirmed.commitAtGap || index-1 == t.applied && t.applied > entry.commitAtGap) {
+		followsLaterData := index-1 == t.applied && t.applied > entry.commitAtGap
+		if firstUnconfirmed != nil && (entry.gapNumber != firstUnconfirmed.gapNumber || followsLaterData) {
 			break
 		}
 		entries = append(entries, entry.Entry)
