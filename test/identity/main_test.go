@@ -50,7 +50,7 @@ func startCluster(t *testing.T, nodeCount int, nodeFlags ...string) *testCluster
 		Shape: devcluster.Shape{NodeCount: nodeCount, ReplicaCount: nodeCount, PartitionCount: partitionCount}, NodeFlags: nodeFlags,
 		Configure: func(spec *devcluster.Spec) {
 			if c.Cluster != nil {
-				spec.Command = []string{"sleep", "3600"} // See startDuplicate.
+				spec.Command = []string{"sh", "-c", "exec sleep 3600", "placeholder"} // See startDuplicate.
 			}
 		},
 	})
