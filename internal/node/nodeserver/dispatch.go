@@ -47,7 +47,7 @@ func (q *requestQueue) recordSlice(requestCount int, duration time.Duration) {
 //
 // Connection goroutines only decode, so the queue shows the real backlog and overload is shed before any work is
 // spent on it. One executor serves the requests of all connections, and one socket write per peer carries the result.
-// Another executor starts only when one is slow: on a node with several cores, or in a disk read.
+// Another executor starts only when one is slow: on a node with several cores, or while a thread is preempted.
 // journal/request-dispatch.md has the alternatives.
 type dispatcher struct {
 	node *node
@@ -146,46 +146,60 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 	}
 }
 
+// timeSlice is the requests that one executor runs in one hold of a shard's lock. It is pooled.
+type timeSlice struct {
+	requests []*clientRequest
+	duration time.Duration
+	// event is the method executeRequests.
+	event shardEvent
+}
+
+var timeSlicePool = sync.Pool{New: func() any {
+	slice := &timeSlice{requests: make([]*clientRequest, 0, maxRequestsPerSlice)}
+	slice.event = slice.executeRequests
+	return slice
+}}
+
+func (s *timeSlice) executeRequests(runner *shardRunner) {
+	start := runner.node.getMonotonicTime()
+	for _, queued := range s.requests {
+		queued.executeOnShard()
+	}
+	clear(s.requests)
+	s.duration = runner.node.getMonotonicTime() - start
+}
+
 // executeRequests runs time slices for up to yieldInterval. It returns false if it has found no work and is no longer active.
 func (d *dispatcher) executeRequests() (isActive bool) {
-	n, buffer := d.node, make([]*clientRequest, 0, maxRequestsPerSlice)
+	n := d.node
+	slice := timeSlicePool.Get().(*timeSlice)
+	defer timeSlicePool.Put(slice)
 	out := acquireOutput(n)
 	defer out.flushAndRelease()
 	start := n.getMonotonicTime()
 	var runner *shardRunner
-	var sliceDuration time.Duration
 	for flushTime := start; ; {
 		now := n.getMonotonicTime()
 		d.mutex.Lock()
 		if runner != nil {
-			runner.queue.recordSlice(len(buffer), sliceDuration)
+			runner.queue.recordSlice(len(slice.requests), slice.duration)
 			d.endSlice(runner)
 		} else if d.sliceCount == 0 {
 			d.busySince = now
 		}
-		if isActive = len(d.ready) > 0; !isActive {
+		isActive = len(d.ready) > 0
+		if !isActive {
 			d.activeCount--
 		}
 		if !isActive || now-start > yieldInterval {
 			d.mutex.Unlock()
 			return isActive
 		}
-		var isLocked bool
-		runner, isLocked = d.beginSlice()
-		buffer = d.takeRequests(runner, buffer[:0])
+		runner = d.beginSlice()
+		slice.requests = d.takeRequests(runner, slice.requests[:0])
 		d.mutex.Unlock()
 
-		if !isLocked {
-			runner.mutex.Lock()
-		}
-		runner.enterShard(out)
-		sliceStart := n.getMonotonicTime()
-		for _, queued := range buffer {
-			queued.executeOnShard()
-		}
-		sliceDuration = n.getMonotonicTime() - sliceStart
-		runner.flushAndUnlock()
-		clear(buffer)
+		runner.enterShard(out, slice.event, waitForLock)
 		if now-flushTime > flushInterval {
 			flushTime = now
 			out.flushMessages()
@@ -193,13 +207,13 @@ func (d *dispatcher) executeRequests() (isActive bool) {
 	}
 }
 
-// beginSlice prefers a shard whose lock is free, because waiting for one parks the thread.
-func (d *dispatcher) beginSlice() (runner *shardRunner, isLocked bool) {
-	index := slices.IndexFunc(d.ready, func(runner *shardRunner) bool { return runner.mutex.TryLock() })
-	isLocked, index = index >= 0, max(index, 0)
-	runner = d.ready[index]
-	d.ready, d.sliceCount = slices.Delete(d.ready, index, index+1), d.sliceCount+1
-	return runner, isLocked
+// beginSlice prefers a shard that is not locked, because waiting for one parks the thread.
+func (d *dispatcher) beginSlice() *shardRunner {
+	index := max(slices.IndexFunc(d.ready, func(runner *shardRunner) bool { return !runner.isLocked() }), 0)
+	runner := d.ready[index]
+	d.ready = slices.Delete(d.ready, index, index+1)
+	d.sliceCount++
+	return runner
 }
 
 func (d *dispatcher) takeRequests(runner *shardRunner, buffer []*clientRequest) []*clientRequest {

@@ -35,11 +35,11 @@ func (d coreDriver) AttachShard(attached *nodecore.Shard, config *shard.Config) 
 }
 
 func (d coreDriver) RunOnShards(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
-	d.runOnShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) })
+	d.enterShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) }, waitForLock)
 }
 
 func (d coreDriver) PostToShards(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
-	d.postToShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) })
+	d.enterShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) }, postToHolder)
 }
 
 func (d coreDriver) RecoverShards(action func(*nodecore.Shard)) {

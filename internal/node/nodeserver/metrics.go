@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
-	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -21,7 +20,7 @@ type metrics struct {
 }
 
 func newMetrics(n *node) *metrics {
-	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), holdCollector{n})
 	factory, buckets := promauto.With(n.registry), prometheus.ExponentialBuckets(50e-6, 2, 18)
 	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "keelson_request_duration_seconds", Help: "Time from the arrival of a request to its response, for 1 request in 16.", Buckets: buckets,
@@ -84,14 +83,10 @@ func countTrue(condition bool) float64 {
 	return 0
 }
 
-// sumStatistic returns a function that sums a statistic over the shards. It skips a shard that a stalled disk blocks.
+// sumStatistic returns a function that sums a statistic over the shards.
 func sumStatistic[T int | uint64](n *node, getValue func(replica.Statistics) T) func() float64 {
 	return func() (sum float64) {
-		for _, runner := range n.shards {
-			if !runner.isLockedSince(nodecore.DiskStallTimeout) {
-				runner.runAction(func() { sum += float64(getValue(runner.shard.GetStatistics())) })
-			}
-		}
+		n.enterShards(allShards, func(runner *shardRunner) { sum += float64(getValue(runner.shard.GetStatistics())) }, waitForLock)
 		return sum
 	}
 }

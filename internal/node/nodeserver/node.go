@@ -1,9 +1,10 @@
 // Package nodeserver runs a storage node: it gives package nodecore its goroutines, its disk and its network, and
 // serves clients, workers and the gateway.
 //
-// A node has a few shards, each under a mutex. The goroutine that receives a peer's message or completes a sync runs
-// the shard inline, or leaves that to the holder of the mutex. Only client requests are queued, so that they yield to
-// both and can be shed. While the node is short of CPU time, a batch loop reads the connections.
+// A node has a few shards, each under a mutex that only entry.go takes. The goroutine that receives a peer's message or
+// completes a sync or a load runs the shard inline, or leaves that to the holder of the mutex. Only client requests are
+// queued, so that they yield to those and can be shed. While the node is short of CPU time, a batch loop reads the
+// connections.
 package nodeserver
 
 import (

@@ -19,6 +19,7 @@ type output struct {
 	links            []*transport.Link
 	replicaResponses []*wire.ReplicaResponse
 	loads            []shardLoad
+	startedPrimaries []startedPrimary
 	responseCount    int64
 	wakesSyncLoop    bool
 }
@@ -50,6 +51,9 @@ func (o *output) flushAndRelease() {
 
 func (o *output) flushMessages() {
 	n := o.node
+	for _, started := range o.startedPrimaries {
+		n.logPrimaryStart(started)
+	}
 	if o.responseCount > 0 {
 		n.dispatcher.unansweredCount.Add(-o.responseCount)
 	}

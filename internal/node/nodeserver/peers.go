@@ -81,7 +81,7 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 	}
 	batch.peer = replica.Peer{Node: id.Node(conn.GetRemoteHello().NodeId), Store: id.Store(conn.GetRemoteHello().StoreId)}
 	batch.referenceCount.Add(int32(bits.OnesCount64(uint64(shards))))
-	n.postToShards(shards, batch.deliverToShard)
+	n.enterShards(shards, batch.deliverToShard, postToHolder)
 }
 
 func (n *node) handleDisconnect(peer transport.Peer, reason error) {

@@ -1,9 +1,6 @@
 package nodeserver
 
 import (
-	"math/bits"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -20,14 +17,12 @@ type shardRunner struct {
 	node  *node
 	index int
 
-	// lockTime is the monotonic time at which the present holder took mutex, or 0.
-	lockTime atomic.Int64
-	queue    requestQueue
-	inbox    shardInbox
+	lock  shardLock
+	queue requestQueue
 
-	mutex sync.Mutex
+	// lock guards the following fields.
 	shard *nodecore.Shard
-	// output collects the I/O of the holder of mutex.
+	// output collects the I/O of the holder of lock.
 	output *output
 	links  map[transport.Peer]*transport.Link
 	timer  *time.Timer
@@ -40,109 +35,31 @@ func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *s
 		node: n, index: attached.GetIndex(), shard: attached, links: map[transport.Peer]*transport.Link{},
 	}
 	config.Workflows = n.configureWorkflows(runner, n.getShardCount())
-	config.OnPrimaryStart = n.logPrimaryStart
+	config.OnPrimaryStart = func(primary *replica.Primary) {
+		runner.output.startedPrimaries = append(runner.output.startedPrimaries, startedPrimary{primary.GetID(), primary.GetConfiguration()})
+	}
 	runner.timer = time.AfterFunc(time.Hour, runner.handleTimer)
 	runner.timer.Stop()
 	return runner
 }
 
-func (n *node) logPrimaryStart(primary *replica.Primary) {
-	voters := make([]uint64, len(primary.GetConfiguration().NewVoters))
-	for index, voter := range primary.GetConfiguration().NewVoters {
+// startedPrimary is a log line that waits for the end of its event.
+type startedPrimary struct {
+	partition     id.Partition
+	configuration *wire.Configuration
+}
+
+func (n *node) logPrimaryStart(started startedPrimary) {
+	voters := make([]uint64, len(started.configuration.NewVoters))
+	for index, voter := range started.configuration.NewVoters {
 		voters[index] = voter.NodeId
 	}
-	n.logger.Debug("primary started", "partition", primary.GetID().String(), "number", primary.GetNumber().String(), "voters", voters)
+	number := id.ConfigurationNumber(started.configuration.Number)
+	n.logger.Debug("primary started", "partition", started.partition.String(), "number", number.String(), "voters", voters)
 }
 
 func (n *node) findShard(partitionID uint64) *shardRunner {
 	return n.shards[shard.FindIndex(id.Partition(partitionID), len(n.shards))]
-}
-
-// shardSet has a bit for each shard's index.
-type shardSet uint64
-
-const allShards = ^shardSet(0)
-
-// runOnShards runs action under the lock of each shard in shards, and then performs the resulting I/O. It visits the
-// shards whose locks are free first, because waiting for one parks the thread.
-func (n *node) runOnShards(shards shardSet, action func(*shardRunner)) {
-	out := acquireOutput(n)
-	defer out.flushAndRelease()
-	for shards &= 1<<len(n.shards) - 1; shards != 0; {
-		var runner *shardRunner
-		for rest := shards; rest != 0 && runner == nil; rest &= rest - 1 {
-			if candidate := n.shards[bits.TrailingZeros64(uint64(rest))]; candidate.tryLock(out) {
-				runner = candidate
-			}
-		}
-		if runner == nil {
-			out.flushMessages()
-			runner = n.shards[bits.TrailingZeros64(uint64(shards))]
-			runner.lockShard(out)
-		}
-		action(runner)
-		runner.flushAndUnlock()
-		shards &^= 1 << runner.index
-	}
-}
-
-// runAction is runOnShards for one shard.
-func (r *shardRunner) runAction(action func()) {
-	r.node.runOnShards(1<<r.index, func(*shardRunner) { action() })
-}
-
-// lockShard takes the shard. Until the unlock, its I/O is recorded in out.
-func (r *shardRunner) lockShard(out *output) {
-	r.mutex.Lock()
-	r.enterShard(out)
-}
-
-func (r *shardRunner) tryLock(out *output) bool {
-	if !r.mutex.TryLock() {
-		return false
-	}
-	r.enterShard(out)
-	return true
-}
-
-func (r *shardRunner) enterShard(out *output) {
-	// The time must be later than the arrival of every message. A replica would otherwise take an entry's time for a
-	// lead of the partition's clock, and fire timers early as a primary.
-	posted := r.inbox.takeActions()
-	now := time.Now()
-	monotonic := now.Sub(r.node.startTime)
-	r.lockTime.Store(int64(monotonic))
-	r.output = out
-	r.shard.BeginEvents(monotonic, id.Time(now.UnixMicro()))
-	for _, action := range posted {
-		action(r)
-	}
-	clear(posted)
-}
-
-func (r *shardRunner) flushAndUnlock() {
-	out := r.output
-	r.leaveShard()
-	for roundCount := 0; r.inbox.hasActions.Load(); roundCount++ {
-		if roundCount > 0 {
-			out.flushMessages()
-		}
-		if !r.tryLock(out) {
-			return
-		}
-		r.leaveShard()
-	}
-}
-
-func (r *shardRunner) leaveShard() {
-	deadline := r.shard.FinishEvents()
-	if deadline != 0 && (r.timerDeadline == 0 || deadline < r.timerDeadline) {
-		r.timerDeadline = deadline
-		r.timer.Reset(deadline - time.Duration(r.lockTime.Load()))
-	}
-	r.output = nil
-	r.lockTime.Store(0)
-	r.mutex.Unlock()
 }
 
 // recoverShard runs action before any other goroutine can reach the shard.
@@ -152,19 +69,25 @@ func (r *shardRunner) recoverShard(action func(*nodecore.Shard)) {
 	r.shard.BeginEvents(r.node.getMonotonicTime(), id.Time(time.Now().UnixMicro()))
 	action(r.shard)
 	out.flushAndRelease()
-	r.runAction(func() {})
+	// This sets the timer and sends what the recovery has prepared.
+	r.node.enterShards(1<<r.index, nil, waitForLock)
+}
+
+// setTimer requests a tick at deadline, unless that is 0 or an earlier one is set.
+func (r *shardRunner) setTimer(deadline, now time.Duration) {
+	if deadline != 0 && (r.timerDeadline == 0 || deadline < r.timerDeadline) {
+		r.timerDeadline = deadline
+		r.timer.Reset(deadline - now)
+	}
 }
 
 func (r *shardRunner) handleTimer() {
-	r.runAction(func() {
-		r.timerDeadline = 0
-		r.shard.Tick()
-	})
+	r.node.enterShards(1<<r.index, (*shardRunner).runTick, alwaysPost)
 }
 
-func (r *shardRunner) isLockedSince(duration time.Duration) bool {
-	lockTime := time.Duration(r.lockTime.Load())
-	return lockTime != 0 && r.node.getMonotonicTime()-lockTime > duration
+func (r *shardRunner) runTick() {
+	r.timerDeadline = 0
+	r.shard.Tick()
 }
 
 // Send implements nodecore.ShardOutput.

@@ -12,32 +12,32 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
-// isWaitingForInbox reports whether a goroutine is blocked on a mutex inside enterShard.
+// isWaitingForInbox reports whether a goroutine is blocked on a mutex inside runLocked.
 func isWaitingForInbox() bool {
 	buffer := make([]byte, 1<<20)
 	for stack := range bytes.SplitSeq(buffer[:runtime.Stack(buffer, true)], []byte("\n\n")) {
-		if bytes.Contains(stack, []byte("[sync.Mutex.Lock")) && bytes.Contains(stack, []byte("(*shardRunner).enterShard")) {
+		if bytes.Contains(stack, []byte("[sync.Mutex.Lock")) && bytes.Contains(stack, []byte("(*shardRunner).runLocked")) {
 			return true
 		}
 	}
 	return false
 }
 
-// A message arrives after a goroutine has taken the shard's lock, and before it has taken the inbox's actions.
+// A message arrives after a goroutine has taken the shard's lock, and before it has taken the inbox's events.
 func TestShardTimeIsNotBeforeArrivalOfPostedAction(t *testing.T) {
 	n := &node{startTime: time.Now().Add(-time.Second)}
 	runner := &shardRunner{node: n, shard: &nodecore.Shard{Shard: shard.New(shard.Config{})}}
 	n.shards = []*shardRunner{runner}
-	testutil.RequireValue(t, "the result of tryPost", runner.inbox.tryPost(func(*shardRunner) {}), true)
+	testutil.RequireValue(t, "the result of tryPost", runner.lock.inbox.tryPost(func(*shardRunner) {}, postToHolder), true)
 
-	runner.inbox.mutex.Lock()
+	runner.lock.inbox.mutex.Lock()
 	var holder sync.WaitGroup
-	holder.Go(func() { runner.runAction(func() {}) })
+	holder.Go(func() { n.enterShards(allShards, nil, waitForLock) })
 	testutil.WaitUntil(t, 10*time.Second, "the holder of the shard's lock waits for the inbox", isWaitingForInbox)
 	var shardTime time.Duration
 	arrivalTime := n.getMonotonicTime()
-	runner.inbox.actions = append(runner.inbox.actions, func(r *shardRunner) { shardTime = time.Duration(r.lockTime.Load()) })
-	runner.inbox.mutex.Unlock()
+	runner.lock.inbox.events = append(runner.lock.inbox.events, func(r *shardRunner) { shardTime = time.Duration(r.lock.lockTime.Load()) })
+	runner.lock.inbox.mutex.Unlock()
 	holder.Wait()
 
 	if shardTime < arrivalTime {
