@@ -29,7 +29,9 @@ func TestEmptiedFirstMachinesFormNoCluster(t *testing.T) {
 	f.Pause(later...)
 	f.eraseProcesses(slices.Concat(f.ListManagers(), first)...)
 	f.StartProcesses(slices.Concat(f.ListManagers(), first)...)
-	f.waitForStatus("the members answer", func(status *keelsonv1.GetStatusResponse) bool { return status.InitRequired || status.PartitionCount > 0 })
+	f.waitForStatus("the members answer", func(status *keelsonv1.GetStatusResponse) bool {
+		return status.InitRequired || status.PartitionCount > 0
+	})
 	f.requireUnavailable(f.connectTo(first), "item0")
 	if status := f.GetStatus(); status.ClusterId != "" || !strings.Contains(strings.Join(status.Warnings, " "), "cluster init") {
 		t.Fatalf("the status is {%v}, expected no cluster", status)

@@ -1,3 +1,187 @@
 package sim
 
-var _ = registerFamily(family{name: "rebuild", setUp: setUpRebuildOperator})
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/consensus"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The rebuild family loses the manager's state at the moments at which the nodes that answer know the least. It checks
+// that no second cluster forms. The oracle checks the history that each rebuild chooses.
+var _ = registerFamily(family{name: "rebuild", setUp: setUpRebuild, faults: []fault{
+	{"manager erased while some nodes are silent", 1, injectRebuildFault(eraseManagerWithSilentNodes)},
+	{"manager and most nodes erased", 1, injectRebuildFault(eraseFirstMachines)},
+	{"second member's disk lost after a replacement", 1, injectRebuildFault(eraseTwoMembers)},
+}})
+
+// silenceDuration exceeds the time in which a rebuild starts and its operator names the silent nodes as missing.
+const silenceDuration = 7 * time.Second
+
+type rebuildFaults struct {
+	// remainingCount is the number of faults that the run may still inject. Each one takes many seconds to heal.
+	remainingCount int
+	// hasLostStores is true once a fault has erased node disks without regard to quorums.
+	hasLostStores bool
+	clusterID     uint64
+	// initTime is when the operator last sent InitCluster.
+	initTime time.Duration
+	// recoveryCounts holds the highest recovery count that each partition has been promoted with.
+	recoveryCounts map[id.Partition]uint32
+}
+
+func setUpRebuild(w *world) {
+	setUpRebuildOperator(w)
+	state := getState[rebuildFaults](w)
+	state.recoveryCounts = map[id.Partition]uint32{}
+	if slices.Contains(w.selection.Focus, "rebuild") || w.isSelected("rebuild") && w.drawChance(0.3) {
+		state.remainingCount = 1 + w.random.IntN(2)
+	}
+	w.hooks.isUnrecoverable.subscribe(func(record *partitionRecord) bool { return state.hasLostStores && w.hasLostQuorum(record) })
+	w.hooks.onCommand.subscribe(func(event commandEvent) { state.observePromotion(w, event.command) })
+	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) {
+		if status.InitRequired && !w.operator.hasSeenCluster {
+			state.initTime = w.now
+		}
+	})
+	w.hooks.onActivation.subscribe(func(n *node) {
+		if state.clusterID != 0 && n.clusterID != state.clusterID {
+			w.reportViolation("second cluster: %s has joined cluster %016x, but the operator created cluster %016x", n.name, n.clusterID, state.clusterID)
+		}
+		state.clusterID = n.clusterID
+	})
+}
+
+func injectRebuildFault(inject func(*injector) bool) func(*injector) bool {
+	return func(i *injector) bool {
+		state := getState[rebuildFaults](i.world)
+		if state.remainingCount == 0 || !i.isActive() || !i.world.oracle.isTableSettled() || !inject(i) {
+			return false
+		}
+		state.remainingCount--
+		return true
+	}
+}
+
+// observePromotion triggers a fault during a change of the voters, and some time after a forced recovery.
+func (r *rebuildFaults) observePromotion(w *world, command *wire.ReplicaCommand) {
+	if command.Type != wire.CommandType_COMMAND_TYPE_PROMOTE || !w.isSelected("rebuild") {
+		return
+	}
+	partitionID, configuration := id.Partition(command.Partition), command.Configuration
+	var newVoters []*node
+	for _, voter := range configuration.NewVoters {
+		newVoters = append(newVoters, w.nodesByID[id.Node(voter.NodeId)])
+	}
+	schedule := func(name string, delay time.Duration, inject func(*injector) bool) {
+		w.runAfter(delay, func() {
+			if injectRebuildFault(inject)(&w.injector) {
+				w.writeTrace("FAULT %s", name)
+				w.counters["fault: "+name]++
+			}
+		})
+	}
+	switch {
+	case configuration.RecoveryCount > r.recoveryCounts[partitionID]:
+		r.recoveryCounts[partitionID] = configuration.RecoveryCount
+		r.remainingCount = max(r.remainingCount, w.random.IntN(2))
+		schedule("manager erased after a forced recovery", w.drawTailDelay(2*time.Second), func(i *injector) bool {
+			w.healAll()
+			w.network.isUnreliable = true
+			silenceNodes(w, newVoters)
+			return loseAllMemberDisks(i)
+		})
+	case !haveSameNodes(configuration.NewVoters, configuration.OldVoters) && w.drawChance(0.2):
+		schedule("manager erased with a majority of the new voters", w.drawTailDelay(50*time.Millisecond), func(i *injector) bool {
+			lost := chooseNodes(w, newVoters, len(newVoters)/2+1)
+			if w.drawChance(0.5) {
+				silenceNodes(w, lost)
+			} else {
+				eraseNodes(i, lost)
+			}
+			return loseAllMemberDisks(i)
+		})
+	}
+}
+
+func chooseNodes(w *world, nodes []*node, count int) (chosen []*node) {
+	for _, index := range w.random.Perm(len(nodes))[:count] {
+		chosen = append(chosen, nodes[index])
+	}
+	return chosen
+}
+
+// silenceNodes stops nodes, or pauses them, so that their primaries resume later.
+func silenceNodes(w *world, nodes []*node) {
+	for _, silent := range nodes {
+		if paused := silent.process; paused != nil && w.drawChance(0.5) {
+			paused.isPaused = true
+			w.runAfter(silenceDuration, paused.resumeActions)
+		} else {
+			silent.restartAfter(silenceDuration, false)
+		}
+	}
+}
+
+func eraseNodes(i *injector, nodes []*node) {
+	getState[rebuildFaults](i.world).hasLostStores = true
+	for _, erased := range nodes {
+		erased.restartAfter(i.world.drawTailDelay(time.Second), true)
+		erased.eraseDisk()
+	}
+}
+
+func eraseManagerWithSilentNodes(i *injector) bool {
+	w := i.world
+	silenceNodes(w, chooseNodes(w, w.nodes, 1+w.random.IntN(len(w.nodes)-1)))
+	return loseAllMemberDisks(i)
+}
+
+// eraseFirstMachines leaves as many empty machines as a new cluster has, while the others are silent. No replica of a
+// partition may remain. It waits until no delayed copy of the operator's InitCluster can arrive.
+func eraseFirstMachines(i *injector) bool {
+	w := i.world
+	if len(w.nodes) == w.replicaCount || w.now < getState[rebuildFaults](w).initTime+maxMessageDelay+time.Second {
+		return false
+	}
+	shuffled := chooseNodes(w, w.nodes, len(w.nodes))
+	erasedCount := w.replicaCount + w.random.IntN(len(w.nodes)-w.replicaCount)
+	eraseNodes(i, shuffled[:erasedCount])
+	silenceNodes(w, shuffled[erasedCount:])
+	return loseAllMemberDisks(i)
+}
+
+// eraseTwoMembers erases a second member's disk when the leader has just made the first one a learner or a voter.
+func eraseTwoMembers(i *injector) bool {
+	w := i.world
+	if len(w.managers) == 1 || !w.areManagersIntact() {
+		return false
+	}
+	indexes := w.random.Perm(len(w.managers))
+	first, second := w.managers[indexes[0]], w.managers[indexes[1]]
+	oldID, awaitsVote := first.memberID, w.drawChance(0.7)
+	i.hasLostManager = true
+	first.restartAfter(w.drawTailDelay(time.Second), true)
+	first.eraseDisk()
+	isReplaced := func(slot consensus.SlotStatus) bool {
+		return slot.Address == first.address && slot.MemberID != oldID && (slot.Voter || !awaitsVote)
+	}
+	var poll func()
+	poll = func() {
+		switch leader := w.findLeader(); {
+		case !i.isActive():
+		case leader == nil || !slices.ContainsFunc(leader.member.GetConsensus().ListSlots(), isReplaced):
+			w.runAfter(time.Millisecond, poll)
+		default:
+			w.writeTrace("FAULT the disk of %s is lost too", second.name)
+			w.counters["path: second member's disk lost"]++
+			i.cutPower(second.machine)
+			second.eraseDisk()
+		}
+	}
+	w.runAfter(time.Millisecond, poll)
+	return true
+}
