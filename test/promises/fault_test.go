@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
 	"github.com/dilworth-freight/keelson/test/harness/faultfs"
+	"github.com/dilworth-freight/keelson/test/harness/injector"
 )
 
 const (
@@ -50,27 +51,19 @@ var allScenarios = append(slices.Clone(basicScenarios), []scenario{
 	{"overlapping faults", (*fixture).overlapFaults},
 }...)
 
-func (f *fixture) chooseProcess(candidates []*harness.Process) *harness.Process {
-	return candidates[f.Random.IntN(len(candidates))]
-}
-
 func (f *fixture) chooseVoters() []*harness.Process {
 	return f.ListVoters(f.Random.IntN(partitionCount))
 }
 
 // chooseMinority returns a primary, the manager leader and a worker. Everything keeps a quorum without them.
 func (f *fixture) chooseMinority() []*harness.Process {
-	return []*harness.Process{f.chooseVoters()[0], f.FindManagerLeader(), f.chooseProcess(f.ListWorkers())}
-}
-
-func (f *fixture) sleepRandomly(maxDuration time.Duration) {
-	time.Sleep(time.Duration(f.Random.Int64N(int64(maxDuration))))
+	return []*harness.Process{f.chooseVoters()[0], f.FindManagerLeader(), f.faults.ChooseProcess(f.ListWorkers())}
 }
 
 // holdFault requires progress while a fault of a minority lasts, and then lets the load continue under that fault.
 func (f *fixture) holdFault() {
 	f.requireProgress()
-	f.sleepRandomly(1500 * time.Millisecond)
+	f.faults.SleepRandomly(1500 * time.Millisecond)
 }
 
 func (f *fixture) killMinority() {
@@ -90,9 +83,9 @@ func (f *fixture) pauseMinority() {
 // isolatePrimary leaves a primary connected to only a worker, a Go client and the HTTP clients.
 func (f *fixture) isolatePrimary() {
 	node := f.chooseVoters()[0]
-	minority := []*harness.Process{node, f.chooseProcess(f.ListWorkers())}
+	minority := []*harness.Process{node, f.faults.ChooseProcess(f.ListWorkers())}
 	f.Logf("isolate %v", minority)
-	f.SplitHosts(append(f.ListAddresses(minority...), f.clientHost.Address), f.ListAddresses(harness.Exclude(f.ListProcesses(), minority...)...))
+	f.SplitHosts(append(f.ListAddresses(minority...), f.faults.ClientHost.Address), f.ListAddresses(harness.Exclude(f.ListProcesses(), minority...)...))
 	interval := isolation{Start: readMonotonicClock(), Clients: []string{minorityClientName, node.Name}}
 	f.holdFault()
 	interval.End = readMonotonicClock()
@@ -111,7 +104,7 @@ func (f *fixture) drainNode() {
 	name := f.chooseVoters()[0].Name
 	f.Logf("drain %s", name)
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.DrainNode, &keelsonv1.DrainNodeRequest{Node: name})
-	f.sleepRandomly(500 * time.Millisecond)
+	f.faults.SleepRandomly(500 * time.Millisecond)
 	f.Restart(f.chooseVoters()[0])
 	f.requireProgress()
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: name})
@@ -126,10 +119,6 @@ func (f *fixture) wipeDisks() {
 	f.StartProcesses(wiped...)
 }
 
-func (f *fixture) cutPower(processes ...*harness.Process) {
-	f.CutPower([]faultfs.Loss{faultfs.LossTruncate, faultfs.LossZero, faultfs.LossRandom}[f.Random.IntN(3)], processes...)
-}
-
 // cutAllPower recovers without a primary that was ahead of its secondaries' disks, so that an acknowledgement or an
 // effect that did not wait for a quorum loses its entry.
 func (f *fixture) cutAllPower() {
@@ -140,7 +129,7 @@ func (f *fixture) cutAllPower() {
 		node.Disk.SetSyncDelay(syncDelay)
 	}
 	time.Sleep(5 * syncDelay)
-	f.cutPower(f.ListProcesses()...)
+	f.faults.CutPowerWithRandomLoss(f.ListProcesses()...)
 	for _, node := range others {
 		node.Disk.SetSyncDelay(faultfs.DefaultSyncDelay)
 	}
@@ -177,7 +166,7 @@ func (f *fixture) rollBackVoter() {
 }
 
 func (f *fixture) rollBackManager() {
-	member := f.chooseProcess(f.ListManagers())
+	member := f.faults.ChooseProcess(f.ListManagers())
 	restore := f.snapshotDisk(member)
 	f.movePrimaries()
 	time.Sleep(markInterval)
@@ -188,8 +177,8 @@ func (f *fixture) rollBackManager() {
 
 // rebuildManager erases all manager disks during a reconfiguration.
 func (f *fixture) rebuildManager() {
-	f.setReplicaCount()
-	f.sleepRandomly(200 * time.Millisecond)
+	f.faults.SetRandomReplicaCount()
+	f.faults.SleepRandomly(200 * time.Millisecond)
 	f.Kill(f.ListManagers()...)
 	for _, member := range f.ListManagers() {
 		f.WipeData(member)
@@ -224,7 +213,7 @@ func (f *fixture) outlastLogRetention() {
 	f.requireProgress()
 	time.Sleep(outageDuration)
 	f.StartProcesses(voters[1])
-	f.sleepRandomly(time.Second)
+	f.faults.SleepRandomly(time.Second)
 	f.Kill(voters[0])
 	f.holdFault()
 	f.StartProcesses(voters[0])
@@ -258,66 +247,21 @@ func (f *fixture) stepClock() {
 	f.SetClockOffset(node, 0)
 }
 
-func (f *fixture) setReplicaCount() {
-	body := &keelsonv1.SetReplicasRequest{Table: resizedTable, ReplicaCount: 3 + f.Random.Uint32N(3)}
-	f.Logf("set the replica count {%v}", body)
-	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.SetReplicas, body)
-}
-
 func (f *fixture) changeReplicaCount() {
-	f.setReplicaCount()
+	f.faults.SetRandomReplicaCount()
 	f.overlapFaults()
 }
 
 func (f *fixture) movePrimaries() {
 	for range 2 * partitionCount {
-		index := f.Random.IntN(partitionCount)
-		body := &keelsonv1.MovePrimaryRequest{Partition: uint32(index), Node: f.chooseProcess(f.ListVoters(index)).Name}
-		// Rebalancing may have removed the voter since ListVoters.
-		if _, err := harness.TryAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.MovePrimary, body); err != nil {
-			f.Logf("move a primary {%v}: %v", body, err)
-		}
-		f.sleepRandomly(100 * time.Millisecond)
+		f.faults.MoveRandomPrimary()
+		f.faults.SleepRandomly(100 * time.Millisecond)
 	}
 }
 
 // overlapFaults keeps up to three processes faulty at a time, so quorums come and go. No synced data is lost.
 func (f *fixture) overlapFaults() {
 	const faultCount, maxConcurrentCount = 10, 3
-	var faulty []*harness.Process
-	var repairs []func()
-	for range faultCount {
-		if len(faulty) == maxConcurrentCount {
-			repairs[0]()
-			faulty, repairs = faulty[1:], repairs[1:]
-		}
-		process := f.chooseProcess(harness.Exclude(f.ListProcesses(), faulty...))
-		faulty, repairs = append(faulty, process), append(repairs, f.injectFault(process))
-		f.sleepRandomly(700 * time.Millisecond)
-	}
-	for _, repair := range repairs {
-		repair()
-	}
-}
-
-func (f *fixture) injectFault(process *harness.Process) (repair func()) {
-	switch choice := f.Random.IntN(6); {
-	case choice == 0:
-		f.Pause(process)
-		return func() { f.Resume(process) }
-	case choice == 1:
-		f.Disconnect(process)
-		return f.HealNetwork
-	case choice == 2:
-		f.Logf("drop the packets from %v", process)
-		f.DropPackets(f.ListAddresses(process), append(f.ListAddresses(f.chooseProcess(f.ListNodes())), harness.TestHost...))
-		return f.HealNetwork
-	case choice == 3 && process.Disk != nil:
-		f.Logf("stall the disk of %v", process)
-		process.Disk.SetStalled(true)
-		return func() { process.Disk.SetStalled(false) }
-	default:
-		f.cutPower(process)
-		return func() { f.StartProcesses(process) }
-	}
+	f.faults.OverlapFaults(faultCount, maxConcurrentCount, 700*time.Millisecond,
+		injector.Pause, injector.Disconnect, injector.LostResponses, injector.StalledDisk, injector.PowerLoss, injector.Kill)
 }

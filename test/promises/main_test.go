@@ -24,7 +24,7 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
-	"github.com/dilworth-freight/keelson/test/harness/sandbox"
+	"github.com/dilworth-freight/keelson/test/harness/injector"
 )
 
 var (
@@ -58,11 +58,12 @@ func TestMain(m *testing.M) {
 // fixture is a cluster whose workers run runWorker.
 type fixture struct {
 	*harness.Cluster
-	t          *testing.T
-	client     *client.Client
-	clientHost *sandbox.Host
-	eventPath  string
-	load       *load
+	t      *testing.T
+	client *client.Client
+	// faults is set by runRounds.
+	faults    *injector.Injector
+	eventPath string
+	load      *load
 	// bulkTransports, if there are any, add a saturating load on bulkKeyCount more keys.
 	bulkTransports []transport
 }
@@ -121,12 +122,12 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 
 // runRounds runs firstScenarios, and then permutations of laterScenarios until minDuration has passed.
 func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDuration time.Duration) {
-	f.clientHost = f.NewHost()
+	f.faults = injector.New(f.t, f.Cluster, resizedTable)
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable,
 		&keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 2, ReplicaCount: 4})
 	transports := []transport{
 		newNativeTransport("native-0", f.NewClient()), newNativeTransport("native-1", f.NewClient()),
-		newNativeTransport(minorityClientName, f.NewClient(client.WithDialer(f.clientHost.Dial))),
+		newNativeTransport(minorityClientName, f.NewClient(client.WithDialer(f.faults.ClientHost.Dial))),
 	}
 	for _, node := range f.ListNodes() {
 		transports = append(transports, f.newHTTPTransport(node))
@@ -201,14 +202,7 @@ func (f *fixture) requireProgress() {
 func (f *fixture) waitUntilRecovered() {
 	f.t.Helper()
 	f.requireProgress()
-	f.WaitUntilHealthy()
-	f.WaitUntil(recoveryLimit, "every manager member votes", func() error {
-		members := harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.ListManagers, &keelsonv1.ListManagersRequest{}).Managers
-		if len(members) != len(f.ListManagers()) || slices.ContainsFunc(members, func(m *keelsonv1.ManagerInfo) bool { return !m.Voter || !m.Reachable }) {
-			return fmt.Errorf("the members are %v", members)
-		}
-		return nil
-	})
+	f.faults.WaitUntilRecovered()
 }
 
 // finishRound stops the load, waits for pending workflow work, reads all items and checks the record.

@@ -21,6 +21,7 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 	"github.com/dilworth-freight/keelson/test/harness"
+	"github.com/dilworth-freight/keelson/test/harness/injector"
 )
 
 var (
@@ -47,11 +48,11 @@ func TestRandomFaults(t *testing.T) {
 	cluster.Logf("the logs are in %s", cluster.Directory)
 	harness.CallAdmin(cluster, keelsonv1connect.AdminServiceClient.CreateTable,
 		&keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 4, ReplicaCount: 5})
-	injector := newInjector(t, cluster)
+	faults := injector.New(t, cluster, resizedTable)
 	var digests []keyDigest
 	operationCount := 0
 	for elapsed := time.Duration(0); elapsed < *duration; {
-		clients := []verify.Client{cluster.NewLoadClient(nil), cluster.NewLoadClient(nil), cluster.NewLoadClient(injector.clientHost),
+		clients := []verify.Client{cluster.NewLoadClient(nil), cluster.NewLoadClient(nil), cluster.NewLoadClient(faults.ClientHost),
 			cluster.NewGatewayClient(cluster.ListNodes()[0])}
 		loads := map[string]*harness.Load{
 			"default":    cluster.StartLoad(verify.Options{Rate: *rate}, clients...),
@@ -64,7 +65,7 @@ func TestRandomFaults(t *testing.T) {
 		}
 		start := time.Now()
 		for time.Since(start) < min(*roundDuration, *duration-elapsed) {
-			injector.runEpisode(waitForProgress)
+			faults.RunEpisode(waitForProgress)
 		}
 		waitForProgress()
 		elapsed += time.Since(start)
@@ -76,7 +77,7 @@ func TestRandomFaults(t *testing.T) {
 		if cluster.CheckProcesses(); t.Failed() {
 			t.FailNow()
 		}
-		cluster.Logf("no violation in %v and %d operations; faults: %v", elapsed.Round(time.Second), operationCount, injector.counts)
+		cluster.Logf("no violation in %v and %d operations; faults: %v", elapsed.Round(time.Second), operationCount, faults.Counts)
 	}
 	requireDigests(t, cluster.NewClient(), digests)
 	cluster.Logf("the %d keys of all rounds are intact", len(digests))

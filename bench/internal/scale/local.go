@@ -179,6 +179,7 @@ func (l *localCluster) createData(ctx context.Context) error {
 	if err := l.cluster.WaitReady(ready); err != nil {
 		return err
 	}
+	start := time.Now()
 	for _, replicaCount := range []uint32{4, 5} {
 		request := &keelsonv1.CreateTableRequest{Name: fmt.Sprint("replicas-", replicaCount), PartitionCount: uint32(l.partitionCount / 5), ReplicaCount: replicaCount}
 		if _, err := l.admin.GetAdmin().CreateTable(ready, request); err != nil {
@@ -188,6 +189,7 @@ func (l *localCluster) createData(ctx context.Context) error {
 	if err := l.cluster.WaitReady(ready); err != nil {
 		return err
 	}
+	fmt.Fprintf(l.output, "%d new partitions have primaries after %.1f s\n", l.partitionCount/5*2, time.Since(start).Seconds())
 	return l.runGenerators(ctx, "preload", "--concurrency", strconv.Itoa(max(preloadConcurrency/l.generatorCount, 1)))
 }
 

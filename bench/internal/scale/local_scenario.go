@@ -36,6 +36,8 @@ type localScenario struct {
 	// faults are values of --fault. loadFlags override the generators' flags.
 	faults, loadFlags []string
 	steps             []localStep
+	// runWithoutLoad, if set, replaces all of the above.
+	runWithoutLoad func(context.Context) error
 }
 
 type localStep struct {
@@ -50,6 +52,13 @@ var localScenarios = map[string]func(context.Context, *localCluster) (localScena
 	"leader-loss": func(ctx context.Context, l *localCluster) (localScenario, error) {
 		leader, err := l.findManagerLeader(ctx)
 		return planRackLoss("rack-1", append(l.listRack("rack-1"), leader)), err
+	},
+	"idle": func(_ context.Context, l *localCluster) (localScenario, error) {
+		return localScenario{runWithoutLoad: l.measureIdle}, nil
+	},
+	"cold-start": func(_ context.Context, l *localCluster) (localScenario, error) {
+		steps := []localStep{{faultTime, l.restartServers}}
+		return localScenario{duration: 45 * time.Second, window: 3 * time.Second, faults: []string{faultTime.String()}, steps: steps}, nil
 	},
 	"repair":          planRepair,
 	"rolling-restart": planRollingRestart,
@@ -121,6 +130,36 @@ func planRollingRestart(_ context.Context, l *localCluster) (localScenario, erro
 	return localScenario{duration: duration, window: 10 * time.Second, steps: []localStep{{faultTime, restartAll}}}, nil
 }
 
+// restartServers kills and starts every server. It waits for a new configuration of every partition, because the
+// restarted manager lists the old primaries until their nodes have registered.
+func (l *localCluster) restartServers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	servers := l.cluster.ListProcesses(devcluster.RoleManager, devcluster.RoleNode)
+	before, err := l.admin.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+	if err := errors.Join(err, newSignalStep(0, syscall.SIGKILL, servers...).action(ctx)); err != nil {
+		return err
+	}
+	for _, process := range servers {
+		process.Kill()
+	}
+	start := time.Now()
+	for _, process := range servers {
+		if err := process.Start(); err != nil {
+			return err
+		}
+	}
+	for wait.Sleep(ctx, statusInterval) {
+		status, err := l.admin.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+		if err == nil && status.NodesDown+status.PartitionsWithoutPrimary == 0 &&
+			status.ReconfigurationsTotal >= before.ReconfigurationsTotal+uint64(status.PartitionCount) {
+			fmt.Fprintf(l.output, "every partition has a primary %.1f s after the cold start\n", time.Since(start).Seconds())
+			return nil
+		}
+	}
+	return fmt.Errorf("wait for primaries after the cold start: %w", ctx.Err())
+}
+
 func newSignalStep(after time.Duration, signal syscall.Signal, processes ...*devcluster.Process) localStep {
 	return localStep{after, func(context.Context) (err error) {
 		for _, process := range processes {
@@ -153,6 +192,10 @@ func (l *localCluster) runScenario(ctx context.Context, name string, plan func(c
 	scenario, err := plan(ctx, l)
 	if err != nil {
 		return err
+	}
+	if scenario.runWithoutLoad != nil {
+		fmt.Fprintf(l.output, "\n== %s\n", name)
+		return scenario.runWithoutLoad(ctx)
 	}
 	start := time.Now().Add(startDelay + warmupDuration)
 	c := collector{
