@@ -26,7 +26,7 @@ const (
 // purePackages hold protocol logic. The servers and the simulator both drive them, and a seed must replay exactly.
 var purePackages = []string{
 	"base/fifo", "base/id", "base/invariants", "base/keys", "base/quorum",
-	"cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
+	"cluster/clustertime", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
 	"dataplane/activation", "dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",
 	"manager/consensus", "manager/manager", "manager/managercore", "manager/placement",
 	"node/agent", "node/nodecore", "node/quarantinedstore",

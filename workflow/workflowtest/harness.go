@@ -11,6 +11,7 @@ package workflowtest
 
 import (
 	"context"
+	"crypto/rand"
 	"sync"
 	"testing"
 	"time"
@@ -60,7 +61,9 @@ func Start(t testing.TB, worker *workflow.Worker) *Harness {
 	t.Helper()
 	h := &Harness{t: t, items: kv.NewService(), primary: memprimary.New(id.Time(StartTime.UnixMicro())), changed: wait.NewSignal()}
 	h.stream = newStream(h)
-	h.service = activation.NewService(activation.Config{Items: h.items, Output: h.stream, Now: func() time.Duration { return h.elapsed }})
+	h.service = activation.NewService(activation.Config{
+		Items: h.items, Output: h.stream, Entropy: rand.Reader, Now: func() time.Duration { return h.elapsed },
+	})
 	h.service.StartPrimary(h.primary)
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = worker.Serve(context.Background(), h.stream) }) // The error is the reason passed to Close.

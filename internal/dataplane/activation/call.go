@@ -27,8 +27,11 @@ type call struct {
 	// operation is unset if stepRequestID is not 0.
 	operation     kv.Operation
 	stepRequestID uint64
-	// time is the partition time of the arrival.
+	// time is the cluster's time of the arrival.
 	time id.Time
+	// inboxPosition is the instance's removedMessageCount once the messages that arrived earlier have left the inbox.
+	// Times cannot give that order, because the cluster's time can step back.
+	inboxPosition uint64
 	// A timeout of 0 means none.
 	arrival, timeout time.Duration
 	conflictCount    int
@@ -72,6 +75,7 @@ func (s *Service) pushCall(workflow *instance, added *call) {
 		return
 	}
 	added.time, added.arrival = workflow.primary.GetTime(), s.config.Now()
+	added.inboxPosition = workflow.removedMessageCount + workflow.control.countMessages()
 	workflow.calls.pushEntry(&added.link, added)
 	s.queuedCallCount++
 	s.queuedCallBytes += len(added.input)

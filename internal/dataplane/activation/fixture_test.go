@@ -2,6 +2,7 @@ package activation
 
 import (
 	"bytes"
+	"crypto/rand"
 	"slices"
 	"testing"
 	"time"
@@ -57,7 +58,7 @@ type fixture struct {
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, items: kv.NewService(), primary: memprimary.New(1e15)}
-	f.service = NewService(Config{ShardIndex: 3, Items: f.items, Output: f, Now: func() time.Duration { return f.now }, MaxIdleActivations: 200})
+	f.service = NewService(Config{ShardIndex: 3, Items: f.items, Output: f, Entropy: rand.Reader, Now: func() time.Duration { return f.now }, MaxIdleActivations: 200})
 	f.primary.IsCold = true
 	f.service.StartPrimary(f.primary)
 	return f

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -40,9 +41,10 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	}
 	workflow, batch := s.loadInstance(primary, instanceKey{body.Type, body.Id}), s.beginBatch()
 	next := workflow.control
+	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: s.drawCause(primary)}
 	if next.hasEnded() {
 		s.config.Items.Reject(primary.Primary, &operation, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, makeEndedError(workflow).Error()), respond)
-	} else if err := s.storeMessage(workflow, batch, &next, &wire.StoredMessage{Method: body.Method, Payload: body.Input}, delay, 0); err != nil {
+	} else if err := s.storeMessage(workflow, batch, &next, message, delay, 0); err != nil {
 		// Like a full disk, a full inbox is not logged, so the same request ID can be used again.
 		primary.AddBarrier(kv.RespondAfter(kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error()), respond))
 	} else {
@@ -62,6 +64,7 @@ func (s *Service) storeMessage(workflow *instance, batch *partition.Batch, next 
 		if next.timerCount >= MaxTimers {
 			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.timerCount, MaxTimers)
 		}
+		readClocks(workflow.primary).protectDelay(message, id.Time(message.Time))
 		s.storeTimer(workflow, batch, next, makeDelayedMessageName(workflow.primary.GetNextVersion(), index), message)
 		return nil
 	}
@@ -115,9 +118,13 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 		sequence := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, message.Version), message.EffectIndex)
 		if bytes.Compare(sequence, last) > 0 {
 			delay := time.Duration(message.DelayMs) * time.Millisecond
+			received := &wire.StoredMessage{
+				Method: message.Method, Payload: message.Payload, Time: int64(primary.GetTime()),
+				Cause: s.findTransferCause(primary, instanceKey{request.SenderType, request.SenderId}, message),
+			}
 			if next.hasEnded() {
-				s.stats.DiscardedMessages++
-			} else if err := s.storeMessage(workflow, batch, &next, &wire.StoredMessage{Method: message.Method, Payload: message.Payload}, delay, index); err != nil {
+				s.storeDeadLetter(workflow, batch, &next, received, index)
+			} else if err := s.storeMessage(workflow, batch, &next, received, delay, index); err != nil {
 				result.Error = err.Error()
 				break
 			}

@@ -30,11 +30,19 @@ func (s *Service) handleDescribe(primary *primaryState, request *keelsonv1.Descr
 	if err := validateInstanceKey(primary, key); err != nil {
 		return err
 	}
+	if request.AfterDeadLetterId != "" {
+		if err := validateDeadLetterIDs([]string{request.AfterDeadLetterId}); err != nil {
+			return err
+		}
+	}
 	if !s.requireInstance(primary, key) {
 		return errNotLoaded
 	}
 	workflow := s.loadInstance(primary, key)
 	description, isLoaded := s.describeWorkflow(workflow)
+	if isLoaded {
+		description.DeadLetters, isLoaded = s.listDeadLetters(workflow, request.AfterDeadLetterId)
+	}
 	exists := workflow.control.isStored() || workflow.step != nil || description.GetUndeliveredEffectCount() > 0
 	if workflow.idleLink.owner == nil {
 		s.retainInstance(workflow)
@@ -65,7 +73,7 @@ func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.D
 	description = &keelsonv1.DescribeResponse{
 		Status: current.status, ActivationNumber: state.activationNumber, StepCount: state.stepCount, State: bytes.Clone(state.data),
 		Resident: current.resident, InboxCount: current.inboxTail - current.inboxHead, TimerCount: uint64(current.timerCount),
-		LastError: current.lastError, FailureCount: current.failureCount,
+		LastError: current.lastError, FailureCount: current.failureCount, DeadLetterCount: current.deadLetterCount,
 	}
 	if workflow.member != nil && (!workflow.member.removed || workflow.step != nil) {
 		description.ActivationNumber, description.Worker = workflow.number, workflow.member.worker.name

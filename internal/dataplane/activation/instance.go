@@ -30,6 +30,8 @@ type instance struct {
 	step, run   *task
 
 	calls list[*call]
+	// removedMessageCount counts the messages that have left the inbox since the instance was loaded.
+	removedMessageCount uint64
 	// dueTimers is sorted. If timersSkipped is true, the schedule has passed due timers that it lacks.
 	dueTimers     []dueTimer
 	timersSkipped bool
@@ -45,7 +47,7 @@ func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }
 
 // isBlocked reports whether messages, timers and a new Run must not start. Calls are never blocked.
 func (w *instance) isBlocked() bool {
-	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.GetTime()
+	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.GetAge()
 }
 
 // loadInstance returns the workflow's instance, after requireInstance. The caller must pass it to advanceWorkflow or
@@ -259,16 +261,27 @@ func (s *Service) selectWork(workflow *instance) (next work, isLoaded bool) {
 		return work{}, false
 	}
 	first, isLoaded := s.selectCall(workflow)
-	if first != nil && (next.message == nil || first.time < id.Time(next.message.Time)) {
+	if first != nil && !workflow.precedesCall(next, first) {
 		return work{call: first}, true
 	}
 	return next, isLoaded
 }
 
+// precedesCall reports whether next, the result of selectMessage, must run before queued.
+func (w *instance) precedesCall(next work, queued *call) bool {
+	if next.message == nil {
+		return false
+	}
+	return w.removedMessageCount < queued.inboxPosition || next.timer.name != "" && next.timer.time <= queued.time
+}
+
 // sendTask sends the task with the current state to the activation's worker.
 func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.TaskKind, input []byte) {
 	message := &s.taskMessage
-	message.Time, message.Table = int64(workflow.primary.GetTime()), workflow.primary.GetTable().GetName()
+	started.clocks = readClocks(workflow.primary)
+	message.Time = int64(started.clocks.time)
+	message.Table = workflow.primary.GetTable().GetName()
+	message.AcceptsBusinessKeys = usesCauses(workflow.primary)
 	state := s.readState(workflow)
 	started.instance, started.worker, started.number = workflow, workflow.member.worker, workflow.number
 	started.stepCount, started.size = state.stepCount, len(state.data)+len(input)+len(workflow.key.workflowID)
@@ -285,7 +298,10 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 }
 
 func (s *Service) startStep(workflow *instance, next work) {
-	workflow.step = &task{method: next.getMethod(), call: next.call, timer: next.timer, timeout: defaultHandlerTimeout}
+	workflow.step = &task{
+		method: next.getMethod(), call: next.call, timer: next.timer, timeout: defaultHandlerTimeout,
+		cause: next.message.GetCause(), messageTime: id.Time(next.message.GetTime()),
+	}
 	if timeout := workflow.member.definition.HandlerTimeoutMs; timeout != 0 {
 		workflow.step.timeout = time.Duration(timeout) * time.Millisecond
 	}

@@ -36,6 +36,15 @@ func (s *Service) handleInvocation(primary *primaryState, request *wire.Request,
 				return nil
 			})
 		})
+	case MethodDeleteDeadLetters:
+		return invokeHandler(body, func(decoded *keelsonv1.DeleteDeadLettersRequest) error {
+			if err := validateDeadLetterIDs(decoded.DeadLetterIds); err != nil {
+				return err
+			}
+			return s.changeWorkflow(primary, request, decoded, respond, func(workflow *instance, batch *partition.Batch) error {
+				return s.deleteDeadLetters(workflow, batch, decoded.DeadLetterIds)
+			})
+		})
 	default:
 		return fmt.Errorf("workflow method %.64q is unknown", method)
 	}
@@ -135,7 +144,7 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 			return fmt.Errorf("workflow %q has no failed message to skip", workflow.key.workflowID)
 		}
 		s.fenceActivation(workflow, ReasonEnded)
-		s.stats.DiscardedMessages++
+		s.storeDeadLetter(workflow, batch, &next, failed.message, 0)
 		if failed.timer.name == "" {
 			s.removeFirstMessage(workflow, batch, &next)
 		} else {
@@ -164,11 +173,11 @@ func (s *Service) cancelWorkflow(workflow *instance, batch *partition.Batch, del
 	s.fenceActivation(workflow, ReasonEnded)
 	next := workflow.control
 	if !next.hasEnded() {
-		s.endWorkflow(workflow, batch, &next, statusCancelled)
+		s.endWorkflow(workflow, batch, &next, statusCancelled, "")
 	}
 	if deleteState {
 		s.deleteState(workflow, batch)
-		next = initialControl
+		next = control{status: statusRunning, deadLetterState: next.deadLetterState}
 	}
 	s.saveControl(workflow, batch, next)
 }

@@ -78,8 +78,9 @@ func TestFailingTimerParksAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestFullInboxRefusesAndCancelDiscards(t *testing.T) {
+func TestFullInboxRefusesAndCancelDiscardsAtVersion1(t *testing.T) {
 	f := newFixture(t)
+	f.primary.ClusterVersion = id.ClusterVersion1
 	for range MaxInboxMessages {
 		f.submitRequest(makeSend("a", ""))
 	}

@@ -2,7 +2,6 @@ package activation
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"time"
 
@@ -80,7 +79,7 @@ type storedOutbox struct {
 }
 
 func (s *Service) listOutboxes(workflow *instance) (outboxes []storedOutbox, isLoaded bool) {
-	isLoaded = s.scanRecords(workflow, kindOutbox, nil, func(suffix, value []byte) bool {
+	isLoaded = s.scanRecords(workflow, kindOutbox, "", nil, func(suffix, value []byte) bool {
 		name, rest := splitName(suffix[1:])
 		destinationID, _ := splitID(rest)
 		found := storedOutbox{key: outboxKey{workflow.key, poolKey{poolKind(suffix[0]), name}, destinationID}, control: &wire.OutboxControl{}}
@@ -100,9 +99,10 @@ func makeEffectOutboxKey(workflow *instance, effect *keelsonv1.Effect) outboxKey
 
 // storeEffects appends a step's effects to their outboxes. It returns the batch's completion, which starts their
 // delivery and then runs done if that is not nil.
-func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, effects []*keelsonv1.Effect, done partition.Completion) partition.Completion {
+func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, cause []byte, effects []*keelsonv1.Effect, done partition.Completion) partition.Completion {
 	primary, version := workflow.primary, workflow.primary.GetNextVersion()
 	var outboxes []storedOutbox
+	records := s.makeEffectRecords(workflow, cause, effects)
 	for effectIndex, effect := range effects {
 		key := makeEffectOutboxKey(workflow, effect)
 		index := slices.IndexFunc(outboxes, func(candidate storedOutbox) bool { return candidate.key == key })
@@ -110,14 +110,12 @@ func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, effec
 			stored := s.readOutbox(primary, key)
 			index, outboxes = len(outboxes), append(outboxes, storedOutbox{key, stored, stored.Tail == 0})
 		}
-		batch.Put(s.makeEffectKey(primary, key, outboxes[index].control.Tail), s.encodeRecord(&wire.StoredMessage{
-			Method: effect.Method, Payload: effect.Payload, DelayMs: effect.DelayMs, Version: version, EffectIndex: uint32(effectIndex),
-		}))
+		batch.Put(s.makeEffectKey(primary, key, outboxes[index].control.Tail), s.encodeRecord(&records[effectIndex]))
 		outboxes[index].control.Tail++
 	}
 	for _, changed := range outboxes {
 		if changed.created {
-			changed.control.WakeTime = int64(primary.GetTime())
+			changed.control.WakeTime = int64(primary.GetAge())
 			batch.Put(makeOutboxEntry(primary, changed.key, changed.control.WakeTime))
 		}
 		batch.Put(s.makeOutboxKey(primary, changed.key, kindOutbox), s.encodeRecord(changed.control))
@@ -231,8 +229,7 @@ func (s *Service) deliverOutbox(source *outbox) {
 		Type: key.sender.workflowType, WorkflowId: key.sender.workflowID,
 	}
 	for _, effect := range effects {
-		// A committed version names one log entry of the partition forever, whatever happens to the workflow.
-		idempotencyKey := fmt.Sprintf("%016x-%x-%x", uint64(primary.GetID()), effect.Version, effect.EffectIndex)
+		idempotencyKey := formatIdempotencyKey(primary.GetID(), effect)
 		delivery.Effects = append(delivery.Effects, &keelsonv1.SinkEffect{IdempotencyKey: idempotencyKey, Payload: effect.Payload})
 	}
 	s.sendToWorker(chosen.worker, &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{delivery}})
@@ -329,7 +326,7 @@ func (s *Service) settleOutbox(source *outbox, deliveredCount uint32, failure st
 // moveOutbox saves the control record with its schedule entry due after delay.
 func (s *Service) moveOutbox(primary *primaryState, batch *partition.Batch, moved storedOutbox, delay time.Duration) {
 	batch.Delete(makeOutboxEntry(primary, moved.key, moved.control.WakeTime))
-	moved.control.WakeTime = int64(primary.GetTime() + convertDuration(delay))
+	moved.control.WakeTime = int64(primary.GetAge() + convertDuration(delay))
 	entry := makeOutboxEntry(primary, moved.key, moved.control.WakeTime)
 	batch.Put(entry)
 	batch.Put(s.makeOutboxKey(primary, moved.key, kindOutbox), s.encodeRecord(moved.control))

@@ -30,6 +30,8 @@ const (
 	// kindSender + sender type + sender ID holds the sequence number of the last message from that workflow. It is
 	// never deleted.
 	kindSender keys.Kind = 's'
+	// kindDeadLetter + version + index holds a wire.StoredMessage. See deadletter.go.
+	kindDeadLetter keys.Kind = 'x'
 )
 
 // Records of a partition.
@@ -64,6 +66,7 @@ type control struct {
 	inboxHead, inboxTail uint64
 	wakeTime             id.Time
 	lastError            string
+	deadLetterState
 }
 
 // initialControl describes a workflow that does not exist.
@@ -72,6 +75,8 @@ var initialControl = control{status: statusRunning}
 func (c *control) isStored() bool { return *c != initialControl }
 
 func (c *control) hasEnded() bool { return c.status == statusCompleted || c.status == statusCancelled }
+
+func (c *control) countMessages() uint64 { return c.inboxTail - c.inboxHead }
 
 func (c *control) clearFailures() { c.failureCount, c.runFailed, c.lastError = 0, false, "" }
 
@@ -99,7 +104,7 @@ func (s *Service) makeKey(primary *primaryState, workflow instanceKey, kind keys
 }
 
 func (s *Service) makeInboxKey(workflow *instance, sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64(s.makeKey(workflow.primary, workflow.key, kindInbox), sequence)
+	return binary.BigEndian.AppendUint64(s.makeKey(workflow.primary, workflow.key, kindInbox), workflow.control.inboxBase+sequence)
 }
 
 func (s *Service) makeTimerKey(workflow *instance, name string) []byte {
@@ -111,10 +116,12 @@ func makeListingKey(primary *primaryState, workflow instanceKey) []byte {
 	return append(appendName(key, workflow.workflowType), workflow.workflowID...)
 }
 
-// scanRecords visits a workflow's records of a kind until visit returns false.
-func (s *Service) scanRecords(workflow *instance, kind keys.Kind, summarize partition.Summarizer, visit func(suffix, value []byte) bool) (isLoaded bool) {
+// scanRecords visits a workflow's records of a kind, from firstSuffix on, until visit returns false.
+func (s *Service) scanRecords(workflow *instance, kind keys.Kind, firstSuffix string, summarize partition.Summarizer,
+	visit func(suffix, value []byte) bool,
+) (isLoaded bool) {
 	prefix := slices.Clone(s.makeKey(workflow.primary, workflow.key, kind))
-	query := partition.Query{Range: keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}, Summarize: summarize}
+	query := partition.Query{Range: keys.Range{Start: append(slices.Clip(prefix), firstSuffix...), End: keys.MakePrefixEnd(prefix)}, Summarize: summarize}
 	return workflow.primary.TryScan(query, func(key, value []byte) bool { return visit(key[len(prefix):], value) })
 }
 
@@ -204,6 +211,7 @@ func (s *Service) readControl(workflow *instance) control {
 			status: stored.Status, resident: stored.Resident, inboxHead: stored.InboxHead, inboxTail: stored.InboxTail,
 			timerCount: stored.TimerCount, wakeTime: id.Time(stored.WakeTime),
 			failureCount: stored.FailureCount, lastError: stored.LastError, runFailed: stored.RunFailed,
+			deadLetterState: deadLetterState{stored.InboxBase, stored.DeadLetterVersion, stored.DeadLetterCount},
 		}
 	}
 	_, hasState, isLoaded := workflow.primary.TryGet(s.makeKey(workflow.primary, workflow.key, kindState), summarizeState)
@@ -222,11 +230,16 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 	if next.inboxHead == next.inboxTail {
 		next.inboxHead, next.inboxTail = 0, 0
 	}
+	if next.deadLetterCount == 0 && next.inboxTail == 0 {
+		next.deadLetterState = deadLetterState{}
+	}
+	// No batch both adds and removes inbox messages.
+	workflow.removedMessageCount += previous.countMessages() - min(previous.countMessages(), next.countMessages())
 	switch needsWake := next.inboxTail != 0 || next.resident || next.failureCount > 0; {
 	case !needsWake || next.status != statusRunning:
 		next.wakeTime = 0
 	case next.wakeTime == 0:
-		next.wakeTime = max(primary.GetTime(), 1)
+		next.wakeTime = max(primary.GetAge(), 1)
 	}
 	workflow.control = next
 	if next.wakeTime != previous.wakeTime {
@@ -250,6 +263,7 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 			Status: next.status, Resident: next.resident, InboxHead: next.inboxHead, InboxTail: next.inboxTail,
 			TimerCount: next.timerCount, WakeTime: int64(next.wakeTime),
 			FailureCount: next.failureCount, LastError: next.lastError, RunFailed: next.runFailed,
+			InboxBase: next.inboxBase, DeadLetterVersion: next.deadLetterVersion, DeadLetterCount: next.deadLetterCount,
 		}))
 	}
 }

@@ -117,7 +117,7 @@ func (s *Service) requireResult(finished *task, result *keelsonv1.TaskResult) bo
 	}
 	isLoaded := finished.call == nil || s.requireCallResult(workflow, finished.call)
 	if len(result.Conditions)+len(result.Mutations)+len(result.Timers)+len(result.Effects) > 0 {
-		if result.Error != "" || validateResult(workflow.key, result) != nil {
+		if result.Error != "" || validateResult(workflow, result) != nil {
 			return isLoaded
 		}
 		isLoaded = s.config.Items.RequireChanges(primary.Primary, workflow.key.workflowID, result.Conditions, result.Mutations) && isLoaded

@@ -126,7 +126,7 @@ func (s *Service) finishRun(run *task, failure string) {
 		return
 	}
 	next, batch := workflow.control, s.beginBatch()
-	s.endWorkflow(workflow, batch, &next, statusCompleted)
+	s.endWorkflow(workflow, batch, &next, statusCompleted, "")
 	s.saveControl(workflow, batch, next)
 	proposeBatch(workflow.primary, batch, nil)
 }

@@ -21,6 +21,10 @@ import (
 // In the queue of a workflow type, rest is a timer name, or empty for the workflow's wake entry, which stands for its
 // inbox, its Run function or the end of a backoff. In the other queues, rest names an outbox.
 //
+// The due time of a timer is in the cluster's time. All other due times are ages, so that no step of the cluster's time
+// delays a message or an effect. The entries of a workflow type therefore have two queues, one for each clock, and each
+// passes over the entries of the other.
+//
 // An entry is deleted by the log entry that finishes its work. Visiting an entry twice is harmless.
 
 const (
@@ -30,14 +34,18 @@ const (
 	expectedDueEntries = 8
 	// maxQueuesPerSlice bounds the queues that a new primary finds in one event.
 	maxQueuesPerSlice = 64
-	// maxQueueWait bounds the error of a deadline when the partition time steps forward.
-	maxQueueWait = 30 * time.Second
+	// maxQueueWait bounds the error of a deadline when the cluster's time steps forward. maxUncertainWait applies
+	// while such a step is expected.
+	maxQueueWait     = 30 * time.Second
+	maxUncertainWait = 500 * time.Millisecond
 )
 
 // queue is the position of a primary in one queue. It exists only while the queue has entries to visit.
 type queue struct {
 	primary *primaryState
 	pool    *pool
+	// isForTimers selects the timers and the cluster's time. Otherwise the queue visits the other entries, by the age.
+	isForTimers bool
 	// cursor is at most the key of every entry that no instance or outbox in memory is responsible for.
 	cursor       []byte
 	prefixLength int
@@ -51,6 +59,32 @@ type queue struct {
 
 func (l *queue) getDueTime(key []byte) id.Time {
 	return id.Time(binary.BigEndian.Uint64(key[l.prefixLength:]))
+}
+
+func (l *queue) getTime() id.Time {
+	if l.isForTimers {
+		return l.primary.GetTime()
+	}
+	return l.primary.GetAge()
+}
+
+// isTimerEntry reports whether entry, in the queue of key, has a timer name.
+func isTimerEntry(key poolKey, entry []byte) bool {
+	if key.kind != poolOfType {
+		return false
+	}
+	const dueTimeBytes, idLengthBytes = 8, 2
+	subject := entry[keys.MeasurePrefix(entry)+2+len(key.name)+dueTimeBytes:]
+	return len(subject) > idLengthBytes+int(binary.BigEndian.Uint16(subject))
+}
+
+// isExhausted reports whether no entry from the cursor on can belong to the queue.
+func (l *queue) isExhausted() bool {
+	if l.cursor == nil {
+		return true
+	}
+	// No wake entry is due later than the longest backoff.
+	return !l.isForTimers && l.pool.key.kind == poolOfType && l.getDueTime(l.cursor) > l.getTime()+convertDuration(maxMessageBackoff)
 }
 
 func makeQueuePrefix(primary *primaryState, key poolKey, extraBytes int) []byte {
@@ -92,7 +126,10 @@ func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount
 		}
 		name, _ := splitName(first[len(prefix)+1:])
 		key := poolKey{poolKind(first[len(prefix)]), name}
-		s.scheduleEntry(primary, key, first)
+		s.rewindQueue(primary, key, false, first)
+		if key.kind == poolOfType {
+			s.rewindQueue(primary, key, true, first)
+		}
 		start = keys.MakePrefixEnd(makeQueuePrefix(primary, key, 0))
 	}
 	s.deferWork(primary, 0, func() { s.loadQueues(primary, start) })
@@ -100,9 +137,14 @@ func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount
 
 // scheduleEntry arranges a visit of an entry when it is due. It retains entry.
 func (s *Service) scheduleEntry(primary *primaryState, key poolKey, entry []byte) {
-	index := slices.IndexFunc(primary.queues, func(candidate *queue) bool { return candidate.pool.key == key })
+	s.rewindQueue(primary, key, isTimerEntry(key, entry), entry)
+}
+
+// rewindQueue lowers the cursor of a queue to entry, and creates the queue if necessary. It retains entry.
+func (s *Service) rewindQueue(primary *primaryState, key poolKey, isForTimers bool, entry []byte) {
+	index := slices.IndexFunc(primary.queues, func(candidate *queue) bool { return candidate.pool.key == key && candidate.isForTimers == isForTimers })
 	if index < 0 {
-		created := &queue{primary: primary, pool: s.loadPool(primary, key), cursor: entry, heapIndex: -1}
+		created := &queue{primary: primary, pool: s.loadPool(primary, key), isForTimers: isForTimers, cursor: entry, heapIndex: -1}
 		created.prefixLength = len(makeQueuePrefix(primary, key, 0))
 		created.pool.referenceCount++
 		primary.queues = append(primary.queues, created)
@@ -117,7 +159,11 @@ func (s *Service) scheduleEntry(primary *primaryState, key poolKey, entry []byte
 
 // delayQueue runs the queue when its cursor is due, but not before minDelay.
 func (s *Service) delayQueue(target *queue, minDelay time.Duration) {
-	wait := min(target.getDueTime(target.cursor)-target.primary.GetTime(), convertDuration(maxQueueWait))
+	maxWait := maxQueueWait
+	if target.isForTimers && target.primary.GetTimeUncertainty() > 0 {
+		maxWait = maxUncertainWait
+	}
+	wait := min(target.getDueTime(target.cursor)-target.getTime(), convertDuration(maxWait))
 	target.deadline = s.config.Now() + max(time.Duration(max(wait, 0))*time.Microsecond, minDelay)
 	target.dueLink.unlinkEntry()
 	if target.heapIndex >= 0 {
@@ -138,10 +184,14 @@ func (s *Service) removeQueue(target *queue) {
 
 // runQueue starts the work of up to queueBatchSize due entries.
 func (s *Service) runQueue(target *queue) {
-	primary, now := target.primary, target.primary.GetTime()
 	if target.isLoading {
 		return
 	}
+	if target.isExhausted() {
+		s.removeQueue(target)
+		return
+	}
+	primary, now := target.primary, target.getTime()
 	if target.getDueTime(target.cursor) > now {
 		s.delayQueue(target, time.Millisecond)
 		return
@@ -162,12 +212,15 @@ func (s *Service) runQueue(target *queue) {
 	}
 	target.cursor = cursor
 	key := target.pool.key
-	if target.cursor == nil {
+	if target.isExhausted() {
 		s.removeQueue(target)
 	} else {
 		s.delayQueue(target, 0)
 	}
 	for _, entry := range entries {
+		if isTimerEntry(key, entry) != target.isForTimers {
+			continue
+		}
 		workflowID, rest := splitID(entry[target.prefixLength+8:])
 		if key.kind == poolOfType {
 			s.wakeInstance(primary, instanceKey{key.name, workflowID}, dueTimer{target.getDueTime(entry), string(rest)})
@@ -192,6 +245,9 @@ func (s *Service) readDueEntries(target *queue, now id.Time) (entries [][]byte, 
 	})
 	if key := target.pool.key; key.kind == poolOfType {
 		for _, entry := range entries {
+			if isTimerEntry(key, entry) != target.isForTimers {
+				continue
+			}
 			workflowID, _ := splitID(entry[target.prefixLength+8:])
 			isLoaded = s.requireInstanceRows(target.primary, instanceKey{key.name, workflowID}) && isLoaded
 		}

@@ -14,6 +14,7 @@ package activation
 import (
 	"container/heap"
 	"errors"
+	"io"
 	"math"
 	"time"
 
@@ -27,12 +28,13 @@ import (
 
 // Values of wire.Invocation.Method. Only nodes may send MethodTransfer and MethodStartResident.
 const (
-	MethodDescribe      = "Describe"
-	MethodList          = "List"
-	MethodRetry         = "Retry"
-	MethodCancel        = "Cancel"
-	MethodTransfer      = "Transfer"
-	MethodStartResident = "StartResident"
+	MethodDescribe          = "Describe"
+	MethodList              = "List"
+	MethodRetry             = "Retry"
+	MethodCancel            = "Cancel"
+	MethodDeleteDeadLetters = "DeleteDeadLetters"
+	MethodTransfer          = "Transfer"
+	MethodStartResident     = "StartResident"
 )
 
 // NoDeadline is the result of GetDeadline when the service needs no Tick.
@@ -71,6 +73,8 @@ type Config struct {
 	Output Output
 	// Now returns the monotonic time.
 	Now func() time.Duration
+	// Entropy supplies the random causes. It must not repeat its output after a restart, or after a restore of the disk.
+	Entropy io.Reader
 	// IdleTimeout is the time after which an idle workflow is deactivated. 0 means 30 s.
 	IdleTimeout time.Duration
 	// MaxIdleActivations bounds the idle workflows in memory. 0 means 32,768.
@@ -108,6 +112,7 @@ type Service struct {
 	// Scratch space that is reused between calls.
 	keyBuffer, valueBuffer []byte
 	batchBuffer            partition.Batch
+	digest                 digest
 	taskMessage            keelsonv1.Task
 	taskBatch              keelsonv1.NodeBatch
 }

@@ -64,7 +64,7 @@ func (s *Service) GetStats() Stats {
 		}
 		stats.LiveActivations += candidate.loadSum
 		for due := range candidate.dueQueues.iterateValues() {
-			stats.ScheduleLag = max(stats.ScheduleLag, time.Duration(due.primary.GetTime()-due.getDueTime(due.cursor))*time.Microsecond)
+			stats.ScheduleLag = max(stats.ScheduleLag, time.Duration(due.getTime()-due.getDueTime(due.cursor))*time.Microsecond)
 		}
 	}
 	return stats

@@ -87,7 +87,7 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 	}
 	if result.Error != "" {
 		failure = makeHandlerError(result.Error)
-	} else if err := validateResult(workflow.key, result); err != nil {
+	} else if err := validateResult(workflow, result); err != nil {
 		failure = makeHandlerError(err.Error())
 	} else if step.call != nil && step.call.isReadOnly && hasChanges(result) {
 		failure = kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, fmt.Sprintf("method %q changes the workflow, so its call requires a "+
@@ -135,7 +135,8 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 			return nil
 		}
 	}
-	if err := s.applyChanges(step, result, batch, &next); err != nil {
+	cause := s.findStepCause(step, result)
+	if err := s.applyChanges(step, cause, result, batch, &next); err != nil {
 		return err
 	}
 	s.stats.Steps++
@@ -147,7 +148,7 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 		done = kv.RespondAfter(response, s.popCall(workflow).respond)
 	}
 	if len(result.Effects) > 0 {
-		done = s.storeEffects(workflow, batch, result.Effects, done)
+		done = s.storeEffects(workflow, batch, cause, result.Effects, done)
 	}
 	s.saveControl(workflow, batch, next)
 	if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
@@ -181,7 +182,7 @@ func makeCallResponse(output []byte, number uint64) *wire.Response {
 }
 
 // applyChanges appends the consumption of the message, the timers and the state, and updates next.
-func (s *Service) applyChanges(step *task, result *keelsonv1.TaskResult, batch *partition.Batch, next *control) error {
+func (s *Service) applyChanges(step *task, cause []byte, result *keelsonv1.TaskResult, batch *partition.Batch, next *control) error {
 	workflow := step.instance
 	isResidentStep := step.call != nil && step.call.stepRequestID != 0
 	if step.call == nil && !next.runFailed || isResidentStep && next.runFailed {
@@ -191,13 +192,13 @@ func (s *Service) applyChanges(step *task, result *keelsonv1.TaskResult, batch *
 		s.removeFirstMessage(workflow, batch, next)
 	}
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_CONTINUE {
-		if err := s.changeTimers(workflow, batch, next, step.timer, result.Timers); err != nil {
+		if err := s.changeTimers(step, cause, batch, next, result.Timers); err != nil {
 			return err
 		}
 	}
 	if step.timer.name != "" {
 		s.stats.FiredTimers++
-		s.stats.TimerLagSum += time.Duration(workflow.primary.GetTime()-step.timer.time) * time.Microsecond
+		s.stats.TimerLagSum += time.Duration(max(workflow.primary.GetTime()-step.timer.time, 0)) * time.Microsecond
 	}
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_DELETE {
 		s.deleteWorkflow(workflow, batch, next, step.timer.name)
@@ -213,7 +214,7 @@ func (s *Service) applyChanges(step *task, result *keelsonv1.TaskResult, batch *
 	}
 	next.resident = workflow.member.definition.Resident
 	if result.Disposition == keelsonv1.Disposition_DISPOSITION_COMPLETE {
-		s.endWorkflow(workflow, batch, next, statusCompleted)
+		s.endWorkflow(workflow, batch, next, statusCompleted, step.timer.name)
 	}
 	return nil
 }
@@ -226,10 +227,9 @@ func makeEndedError(workflow *instance) error {
 	return fmt.Errorf("workflow %q of type %q %s", workflow.key.workflowID, workflow.key.workflowType, state)
 }
 
-// endWorkflow discards all pending work except the outboxes.
-func (s *Service) endWorkflow(workflow *instance, batch *partition.Batch, next *control, status keelsonv1.WorkflowStatus) {
-	s.discardTimers(workflow, batch, next, func(string) bool { return true })
-	s.discardInbox(workflow, batch, next)
+// endWorkflow ends all pending work except the outboxes. consumedTimer names the timer that the last step handled, if any.
+func (s *Service) endWorkflow(workflow *instance, batch *partition.Batch, next *control, status keelsonv1.WorkflowStatus, consumedTimer string) {
+	s.abandonMessages(workflow, batch, next, consumedTimer)
 	next.clearFailures()
 	next.status, next.resident = status, false
 }
@@ -253,7 +253,7 @@ func (s *Service) recordFailure(workflow *instance, message string, maxAttempts 
 	s.stats.FailedSteps++
 	next.failureCount++
 	next.lastError, next.runFailed = truncateError(message), runFailed
-	next.wakeTime = primary.GetTime() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
+	next.wakeTime = primary.GetAge() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
 	if next.failureCount >= maxAttempts {
 		next.status = statusParked
 		s.stats.ParkedWorkflows++

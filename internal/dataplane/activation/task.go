@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -41,6 +42,11 @@ type task struct {
 	timer dueTimer
 	// reads is nil until the step reads an item.
 	reads *kv.ReadSet
+	// cause and messageTime are the stored values of the message or timer.
+	cause       []byte
+	messageTime id.Time
+	// clocks holds the time that the handler received.
+	clocks timeReading
 }
 
 // startTask registers a task that has its worker, size and timeout set. A timeout of 0 means none.

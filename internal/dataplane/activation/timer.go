@@ -54,27 +54,38 @@ func (w *instance) addDueTimer(timer dueTimer) {
 
 // scanTimers may omit the payloads.
 func (s *Service) scanTimers(workflow *instance, visit func(name string, timer *wire.StoredMessage) bool) (isLoaded bool) {
-	return workflow.control.timerCount == 0 || s.scanRecords(workflow, kindTimer, summarizeMessage, func(name, value []byte) bool {
+	return workflow.control.timerCount == 0 || s.scanRecords(workflow, kindTimer, workflow.control.getFirstTimerName(), summarizeMessage, func(name, value []byte) bool {
 		timer := &wire.StoredMessage{}
 		decodeRecord(value, timer)
 		return visit(string(name), timer)
 	})
 }
 
+func (s *Service) listTimers(workflow *instance) (timers []dueTimer, isLoaded bool) {
+	isLoaded = s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+		timers = append(timers, dueTimer{id.Time(timer.Time), name})
+		return true
+	})
+	return timers, isLoaded
+}
+
 // selectTimer returns the earliest due timer that is still set.
 func (s *Service) selectTimer(workflow *instance) (next work, isLoaded bool) {
 	if workflow.timersSkipped {
 		now := workflow.primary.GetTime()
-		isLoaded = s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
-			if id.Time(timer.Time) <= now {
-				workflow.addDueTimer(dueTimer{id.Time(timer.Time), name})
-			}
-			return true
-		})
+		timers, isLoaded := s.listTimers(workflow)
 		if !isLoaded {
 			return work{}, false
 		}
 		workflow.timersSkipped = false
+		for _, timer := range timers {
+			if timer.time <= now {
+				workflow.addDueTimer(timer)
+			} else {
+				// The schedule may have passed it before the cluster's time stepped back.
+				s.scheduleEntry(workflow.primary, workflow.pool.key, makeWorkflowEntry(workflow, timer.time, timer.name))
+			}
+		}
 	}
 	for ; len(workflow.dueTimers) > 0; workflow.dueTimers = workflow.dueTimers[1:] {
 		first := workflow.dueTimers[0]
@@ -82,9 +93,14 @@ func (s *Service) selectTimer(workflow *instance) (next work, isLoaded bool) {
 		if !isLoaded {
 			return work{}, false
 		}
-		if timer != nil && id.Time(timer.Time) == first.time {
+		if timer == nil || id.Time(timer.Time) != first.time || first.name < workflow.control.getFirstTimerName() {
+			continue
+		}
+		delay := computeRemainingDelay(workflow.primary, timer)
+		if delay <= 0 {
 			return work{message: timer, timer: first}, true
 		}
+		s.postponeTimer(workflow, first, timer, delay)
 	}
 	workflow.dueTimers = nil
 	return work{}, true
@@ -105,7 +121,8 @@ func (s *Service) removeTimer(workflow *instance, batch *partition.Batch, next *
 }
 
 // changeTimers removes the consumed timer, if it has a name, and applies the last change of each name.
-func (s *Service) changeTimers(workflow *instance, batch *partition.Batch, next *control, consumed dueTimer, changes []*keelsonv1.TimerChange) error {
+func (s *Service) changeTimers(step *task, cause []byte, batch *partition.Batch, next *control, changes []*keelsonv1.TimerChange) error {
+	workflow, consumed := step.instance, step.timer
 	if consumed.name != "" {
 		s.removeTimer(workflow, batch, next, consumed)
 	}
@@ -126,7 +143,9 @@ func (s *Service) changeTimers(workflow *instance, batch *partition.Batch, next 
 				return fmt.Errorf("timer %q is due at %v; the limit is 100 years from now", change.Name, time.UnixMicro(change.DueTime).UTC())
 			}
 			dueTime := int64(max(id.Time(change.DueTime), now))
-			s.storeTimer(workflow, batch, next, change.Name, &wire.StoredMessage{Method: change.Method, Payload: change.Input, Time: dueTime})
+			timer := &wire.StoredMessage{Method: change.Method, Payload: change.Input, Time: dueTime, Cause: s.deriveTimerCause(cause, workflow.key, change)}
+			step.clocks.protectDelay(timer, id.Time(min(change.DueTime, dueTime)))
+			s.storeTimer(workflow, batch, next, change.Name, timer)
 		}
 	}
 	if next.timerCount > MaxTimers {
@@ -137,15 +156,11 @@ func (s *Service) changeTimers(workflow *instance, batch *partition.Batch, next 
 
 // discardTimers removes the selected timers. batch must not have changed any timer.
 func (s *Service) discardTimers(workflow *instance, batch *partition.Batch, next *control, isSelected func(name string) bool) {
-	var selected []dueTimer
-	isLoaded := s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
-		if isSelected(name) {
-			selected = append(selected, dueTimer{id.Time(timer.Time), name})
-		}
-		return true
-	})
+	timers, isLoaded := s.listTimers(workflow)
 	partition.AssertLoaded(isLoaded)
-	for _, timer := range selected {
-		s.removeTimer(workflow, batch, next, timer)
+	for _, timer := range timers {
+		if isSelected(timer.name) {
+			s.removeTimer(workflow, batch, next, timer)
+		}
 	}
 }

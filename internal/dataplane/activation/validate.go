@@ -78,13 +78,16 @@ func validateTransfer(primary *primaryState, request *wire.TransferRequest) erro
 	}
 	err := validateInstanceKey(primary, instanceKey{request.Type, request.Id})
 	for _, message := range request.Messages {
+		if length := len(message.Cause); length != 0 && length != causeBytes {
+			return fmt.Errorf("a message of the transfer has a cause of %d bytes, expected %d", length, causeBytes)
+		}
 		err = errors.Join(err, validateMessage(request.SenderType, request.SenderId, message.Method, message.Payload), validateDelay(message.DelayMs))
 	}
 	return errors.Join(err, validateName("sender type", request.SenderType), kv.ValidatePartitionKey("sender ID", request.SenderId))
 }
 
 // validateResult checks everything that a worker sent for a step.
-func validateResult(workflow instanceKey, result *keelsonv1.TaskResult) error {
+func validateResult(workflow *instance, result *keelsonv1.TaskResult) error {
 	err := errors.Join(kv.ValidateValue("state", result.State), kv.ValidateValue("output", result.Output),
 		kv.ValidateChanges(result.Conditions, result.Mutations))
 	if err != nil {
@@ -97,9 +100,9 @@ func validateResult(workflow instanceKey, result *keelsonv1.TaskResult) error {
 		return fmt.Errorf("the step has %d effects or timer changes; the limit is %d of each", count, MaxStepChanges)
 	}
 	// Each change writes up to three keys that hold the workflow's type and ID.
-	size, keyBytes := 0, 3*(len(workflow.workflowType)+len(workflow.workflowID))
+	size, keyBytes := 0, 3*(len(workflow.key.workflowType)+len(workflow.key.workflowID))
 	for index, effect := range result.Effects {
-		if err := validateEffect(effect); err != nil {
+		if err := errors.Join(validateEffect(effect), validateBusinessKey(workflow.primary, effect)); err != nil {
 			return fmt.Errorf("effect %d: %w", index, err)
 		}
 		size += keyBytes + effect.SizeVT() + 2*len(effect.WorkflowId)
@@ -125,6 +128,19 @@ func validateEffect(effect *keelsonv1.Effect) error {
 		return errors.Join(validateName("sink", effect.Sink), kv.ValidateValue("payload", effect.Payload))
 	}
 	return errors.Join(validateMessage(effect.WorkflowType, effect.WorkflowId, effect.Method, effect.Payload), validateDelay(effect.DelayMs))
+}
+
+func validateBusinessKey(primary *primaryState, effect *keelsonv1.Effect) error {
+	switch {
+	case effect.BusinessKey == "":
+		return nil
+	case effect.Sink == "":
+		return errors.New("a message for a workflow cannot have a business key")
+	case !usesCauses(primary):
+		return errors.New("a business key needs cluster version 2; run `keelson cluster finalize-upgrade`")
+	default:
+		return kv.ValidateKey("business key", effect.BusinessKey)
+	}
 }
 
 // ValidateRegistration checks the names and sizes in a worker's registration.

@@ -13,7 +13,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Durations of partition time.
+// Durations of the partition's age.
 const (
 	// SessionRetention is the minimum time after Session.issue_time for which a retry finds its result.
 	SessionRetention = id.Time(2 * time.Minute / time.Microsecond)
@@ -52,6 +52,7 @@ type deduplicationState struct {
 	// retry can precede it, and above retryBound it needs no lookup.
 	retryBound id.Time
 	expiry     requestExpiry
+	clock      sessionClock
 }
 
 // loadDeduplicationState returns nil if the stored bounds are not loaded.
@@ -68,6 +69,7 @@ func (s *Service) loadDeduplicationState(primary partition.Primary) *deduplicati
 			state.horizon = id.Time(binary.BigEndian.Uint64(stored))
 			state.retryBound = id.Time(binary.BigEndian.Uint64(stored[8:]))
 		}
+		state.clock = makeSessionClock(primary, state.horizon)
 		s.states[primary.GetID()] = state
 	}
 	return state
@@ -107,9 +109,9 @@ func (s *Service) Admit(primary partition.Primary, operation *Operation, respond
 			respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, "request has neither a request ID nor a session"))
 			return false
 		}
-		now, issueTime := primary.GetTime(), id.Time(operation.Session.IssueTime)
+		now, issueTime := s.loadDeduplicationState(primary).clock.getIssueTime(primary), id.Time(operation.Session.IssueTime)
 		if !operation.Retry && (issueTime < now-maxClockSkew || issueTime > now+maxClockSkew) {
-			respond(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: int64(now)})
+			respond(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: int64(now), PartitionTimeLead: int64(now - primary.GetTime())})
 			return false
 		}
 	}
@@ -167,26 +169,27 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 		panic(err)
 	}
 	result.Logged = true
-	state, now, key := s.loadDeduplicationState(primary), primary.GetTime(), s.makeRecordKey(primary, operation)
+	state, age, key := s.loadDeduplicationState(primary), primary.GetAge(), s.makeRecordKey(primary, operation)
 	horizon, retryBound := state.horizon, state.retryBound
 	if operation.RequestID != "" {
 		batch.Put(key, binary.BigEndian.AppendUint64(nil, operation.BodyHash), s.valueBuffer)
-		batch.Put(append(appendTimeKey(nil, primary, keys.KindRequestExpiry, now+RequestRetention), key...))
+		batch.Put(append(appendTimeKey(nil, primary, keys.KindRequestExpiry, computeRequestExpiry(primary, age)), key...))
 	} else {
 		batch.Put(key, s.valueBuffer)
 		if operation.Retry {
 			state.retryBound = max(retryBound, id.Time(operation.Session.IssueTime))
 		}
 	}
-	if now-horizon >= SessionRetention+expiryInterval {
-		state.horizon = now - SessionRetention
+	nextHorizon := state.clock.advanceHorizon(primary, age)
+	if nextHorizon-horizon >= expiryInterval {
+		state.horizon = nextHorizon
 		batch.DeleteRange(keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSession), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
 	}
 	if state.horizon != horizon || state.retryBound != retryBound {
 		batch.Put(makeBoundsKey(primary),
 			binary.BigEndian.AppendUint64(nil, uint64(state.horizon)), binary.BigEndian.AppendUint64(nil, uint64(state.retryBound)))
 	}
-	state.expiry.removeExpiredRequests(primary, batch, now)
+	state.expiry.removeExpiredRequests(primary, batch, age)
 }
 
 // Reject answers an admitted operation with an error that depends on the partition's state. The error is logged if

@@ -28,9 +28,9 @@ type requestExpiry struct {
 	isLoading   bool
 }
 
-func (e *requestExpiry) removeExpiredRequests(primary partition.Primary, batch *partition.Batch, now id.Time) {
-	if now >= e.nextScan && len(e.expiredKeys) == 0 && !e.isLoading {
-		e.scanExpiryIndex(primary, now)
+func (e *requestExpiry) removeExpiredRequests(primary partition.Primary, batch *partition.Batch, age id.Time) {
+	if age >= e.nextScan && len(e.expiredKeys) == 0 && !e.isLoading {
+		e.scanExpiryIndex(primary, age)
 	}
 	if len(e.expiredKeys) == 0 {
 		return
@@ -45,11 +45,11 @@ func (e *requestExpiry) removeExpiredRequests(primary partition.Primary, batch *
 	e.expiredKeys = e.expiredKeys[count:]
 }
 
-func (e *requestExpiry) scanExpiryIndex(primary partition.Primary, now id.Time) {
+func (e *requestExpiry) scanExpiryIndex(primary partition.Primary, age id.Time) {
 	query := partition.Query{RowLimit: maxExpiredPerScan}
-	query.Range = keys.Range{Start: e.cursor, End: appendTimeKey(nil, primary, keys.KindRequestExpiry, now)}
+	query.Range = keys.Range{Start: e.cursor, End: appendTimeKey(nil, primary, keys.KindRequestExpiry, age)}
 	var found [][]byte
-	e.nextScan = now + expiryInterval
+	e.nextScan = age + expiryInterval
 	e.isLoading = !primary.GetCommitted().TryScan(query, func(key, _ []byte) bool {
 		found = append(found, bytes.Clone(key))
 		return len(found) < maxExpiredPerScan
@@ -58,7 +58,7 @@ func (e *requestExpiry) scanExpiryIndex(primary partition.Primary, now id.Time) 
 		primary.LoadMisses(func(err *partition.LoadError) {
 			e.isLoading = false
 			if err == nil {
-				e.scanExpiryIndex(primary, now)
+				e.scanExpiryIndex(primary, age)
 			}
 		})
 		return
@@ -66,7 +66,7 @@ func (e *requestExpiry) scanExpiryIndex(primary partition.Primary, now id.Time) 
 	e.expiredKeys = found
 	if len(found) == maxExpiredPerScan {
 		e.cursor = keys.MakeSuccessor(found[len(found)-1])
-		e.nextScan = now
+		e.nextScan = age
 	} else if !query.IsEmpty() {
 		e.cursor = query.End
 	}

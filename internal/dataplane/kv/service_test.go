@@ -35,6 +35,7 @@ func (p *fakePrimary) GetID() id.Partition                  { return id.MakePart
 func (p *fakePrimary) GetRange() keys.Range                 { return keys.MakePartitionRange(p.GetID(), 1) }
 func (p *fakePrimary) GetCommitted() partition.Reader       { return p }
 func (p *fakePrimary) GetNextVersion() uint64               { return p.version + 1 }
+func (p *fakePrimary) GetAge() id.Time                      { return p.now }
 func (p *fakePrimary) GetTime() id.Time                     { return p.now }
 func (p *fakePrimary) Confirm(done partition.Completion)    { done(true) }
 func (p *fakePrimary) AddBarrier(done partition.Completion) { done(true) }

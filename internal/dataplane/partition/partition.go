@@ -69,8 +69,13 @@ type Primary interface {
 	// GetNextVersion returns the version of the next proposed batch. Versions rise across all primaries of the
 	// partition. The bits above VersionIndexBits count forced recoveries.
 	GetNextVersion() uint64
-	// GetTime returns the partition time. It never decreases, and a single wrong clock cannot advance it.
+	// GetAge returns the partition's age, by which records expire and backoffs end. Across all primaries it never
+	// decreases, and never rises faster than real time.
+	GetAge() id.Time
+	// GetTime returns the cluster's time, by which timers fire. It jumps, in either direction, when the manager accepts a step.
 	GetTime() id.Time
+	// GetTimeUncertainty returns by how much GetTime may turn out to be behind, or 0 if nothing suggests that it is.
+	GetTimeUncertainty() id.Time
 	// Propose appends batch to the log and takes ownership of it. done, which may be nil, runs after the batch has
 	// committed and is applied. Completions of Propose run in log order.
 	Propose(batch Batch, done Completion)

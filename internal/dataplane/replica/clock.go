@@ -1,46 +1,80 @@
 package replica
 
 import (
-	"math"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-const (
-	// clockSampleLifetime keeps two clocks that were wrong at different times from forming a quorum.
-	clockSampleLifetime = time.Second
-	// clockTolerance is the lead of a follower's clock over the partition time that is not worth an adjustment.
-	clockTolerance = id.Time(time.Millisecond / time.Microsecond)
-)
+// timeRecordInterval is the time between two entry records of a Host that carry the cluster's time.
+const timeRecordInterval = time.Second
 
-// clockSample is a follower's wall clock minus the primary's monotonic clock. The message delay makes it too low.
-type clockSample struct {
-	offset id.Time
-	time   time.Duration
+// primaryClock is the time of one term. The offsets are relative to the monotonic time.
+type primaryClock struct {
+	ageOffset id.Time
+	// fallbackOffset applies while the node does not know the cluster's time, as under a manager of release 0.1.0.
+	fallbackOffset id.Time
+	// latestTime is the latest result of GetTime.
+	latestTime id.Time
 }
 
-func toPartitionTime(monotonic time.Duration) id.Time { return id.Time(monotonic / time.Microsecond) }
+// getMonotonicTime returns the monotonic time in the unit of id.Time.
+func (h *Host) getMonotonicTime() id.Time { return clustertime.ConvertDuration(h.now) }
 
-// GetTime implements partition.Primary. The partition time continues from the time of the log's last entry, follows the
-// monotonic clock since this process appended that entry, and jumps forward only to a time that a quorum's wall clocks
-// have reached.
-func (p *Primary) GetTime() id.Time { return toPartitionTime(p.host.now) + p.clockOffset }
+// makePrimaryClock continues the age of the log's last entry. It adds only the time for which this process has held
+// that entry. An earlier or a truncated entry can imply a higher age, but later records were not stamped by it.
+func (r *replica) makePrimaryClock() primaryClock {
+	age := r.log.age
+	if age != 0 && r.log.appendTime != 0 {
+		age += clustertime.ConvertDuration(r.host.now - r.log.appendTime)
+	}
+	return primaryClock{ageOffset: age - r.host.getMonotonicTime()}
+}
 
-func (p *Primary) sampleClock(f *follower, wallTime id.Time) {
-	f.clock = clockSample{wallTime - toPartitionTime(p.host.now), p.host.now}
-	if p.isServing && f.clock.offset > p.clockOffset+clockTolerance {
-		p.synchronizeClock()
+// startClock runs when the term's ConfigChange entry has committed, and before the primary serves.
+func (p *Primary) startClock() {
+	h := p.host
+	agreed := findAgreed(p, p.quorum, h.wallTime-h.getMonotonicTime(), func(f *follower) id.Time { return f.wallOffset })
+	p.clock.fallbackOffset = max(p.clock.ageOffset, agreed)
+	if p.replica.log.age == 0 {
+		// No primary has served yet. Release 0.1.0 reads the age as a time, so it starts at one.
+		p.clock.ageOffset = max(p.GetTime(), 1) - h.getMonotonicTime()
 	}
 }
 
-func (p *Primary) synchronizeClock() {
+// GetAge implements partition.Primary.
+func (p *Primary) GetAge() id.Time { return p.host.getMonotonicTime() + p.clock.ageOffset }
+
+// GetTime implements partition.Primary.
+func (p *Primary) GetTime() id.Time {
 	h := p.host
-	agreed := findAgreed(p, p.quorum, h.wallTime-toPartitionTime(h.now), func(f *follower) id.Time {
-		if f.clock.time == 0 || (p.isServing && h.now-f.clock.time > clockSampleLifetime) {
-			return math.MinInt64
-		}
-		return f.clock.offset
-	})
-	p.clockOffset = max(p.clockOffset, agreed)
+	now := h.getMonotonicTime() + p.clock.fallbackOffset
+	if clock := h.environment.GetClusterClock(); clock != nil {
+		now = clock.GetTime(h.now)
+	}
+	// The time stands still during a small correction, and moves back only with a step.
+	if now > p.clock.latestTime || p.clock.latestTime-now > clustertime.ConvertDuration(clustertime.StepThreshold) {
+		p.clock.latestTime = now
+	}
+	return p.clock.latestTime
+}
+
+// GetTimeUncertainty implements partition.Primary.
+func (p *Primary) GetTimeUncertainty() id.Time {
+	h := p.host
+	if clock := h.environment.GetClusterClock(); clock != nil {
+		return clock.GetUncertainty(h.now, h.wallTime)
+	}
+	return max(h.wallTime-p.GetTime(), 0) + clustertime.ConvertDuration(clustertime.MaxRestartGap)
+}
+
+// stampRecord sets record.ClusterTime. Checkpoints rewrite state records, so the WAL always retains a reading.
+func (h *Host) stampRecord(record *wire.LogRecord) {
+	record.ClusterTime = nil
+	if record.State != nil || h.now >= h.nextTimeRecord {
+		record.ClusterTime = h.environment.GetClusterClock().EncodeReading(h.now)
+		h.nextTimeRecord = h.now + timeRecordInterval
+	}
 }

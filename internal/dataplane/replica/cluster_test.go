@@ -11,6 +11,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -122,6 +123,7 @@ type testNode struct {
 	isCutOff, isSyncBlocked  bool
 	hasDiverged              bool
 	clockError               id.Time
+	clusterClock             *clustertime.Clock
 	replicaResponses         []*wire.ReplicaResponse
 	loads                    []partition.Load
 	// onSend, if not nil, observes each message that the node sends.
@@ -196,7 +198,7 @@ func (n *testNode) StopPrimary(partition.Primary)          {}
 
 func (n *testNode) setTime() {
 	const wallTimeOrigin = 1e15
-	n.host.SetTime(n.cluster.now, wallTimeOrigin+toPartitionTime(n.cluster.now)+n.clockError)
+	n.host.SetTime(n.cluster.now, wallTimeOrigin+clustertime.ConvertDuration(n.cluster.now)+n.clockError)
 }
 
 // restartHost loses the unsynced records and the unflushed data.

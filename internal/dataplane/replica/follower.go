@@ -67,7 +67,8 @@ type follower struct {
 	hasAnsweredMissing bool
 
 	confirmedRound uint64
-	clock          clockSample
+	// wallOffset is its wall clock minus the monotonic time, at cluster version 1.
+	wallOffset id.Time
 
 	isDiskFull, isSuperseded, isCaughtUp, isDamaged bool
 }
@@ -246,7 +247,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	}
 	f.isDiskFull = message.DiskFull
 	f.isInDoubt = message.DoubtToken != 0
-	p.sampleClock(f, id.Time(message.WallTime))
+	f.wallOffset = id.Time(message.WallTime) - p.host.getMonotonicTime()
 	p.advanceCommit()
 	if f.next <= r.log.getLastIndex() {
 		r.markDirty()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -42,6 +43,8 @@ type Environment interface {
 	// blocks, so it is called only during recovery and outside the shard.
 	ReadRecord(start id.Position) *wire.LogRecord
 	GetDiskState() DiskState
+	// GetClusterClock returns the node's clock for the monotonic time of SetTime, or nil if the cluster's time is unknown.
+	GetClusterClock() *clustertime.Clock
 	// GetClusterVersion returns the version that the node's directory has durably stored.
 	GetClusterVersion() id.ClusterVersion
 	// GetSyncDuration returns the duration of a recent sync, for the timeouts that must allow for a slow disk.
@@ -99,6 +102,8 @@ type Host struct {
 	now      time.Duration
 	wallTime id.Time
 	durable  id.Position
+	// nextTimeRecord is the time from which the next entry record carries the cluster's time.
+	nextTimeRecord time.Duration
 
 	// Work lists. An idle replica is in none of them.
 	dirty, unsynced, scheduled []*replica

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -20,8 +21,9 @@ type entryLog struct {
 	configurations []configurationEntry
 	// cached holds the last len(cached) entries.
 	cached []*wire.Entry
-	// time is the highest partition time of any entry that the log ever held.
-	time id.Time
+	// age is that of the last entry. appendTime is the monotonic time at which this process appended it, or 0.
+	age        id.Time
+	appendTime time.Duration
 }
 
 type numberRun struct {
@@ -35,7 +37,7 @@ type configurationEntry struct {
 }
 
 func makeEntryLog(base *wire.LogBase) entryLog {
-	return entryLog{base: base, time: id.Time(base.Time), runs: []numberRun{{id.Index(base.Index), id.ConfigurationNumber(base.Number)}}}
+	return entryLog{base: base, age: id.Time(base.Time), runs: []numberRun{{id.Index(base.Index), id.ConfigurationNumber(base.Number)}}}
 }
 
 func (l *entryLog) getBaseIndex() id.Index { return id.Index(l.base.Index) }
@@ -92,7 +94,7 @@ func (l *entryLog) findConfiguration(index id.Index) *wire.Configuration {
 // makeBase describes the entry at index as the base of a log.
 func (l *entryLog) makeBase(index id.Index) *wire.LogBase {
 	return &wire.LogBase{
-		Index: uint64(index), Number: uint64(l.findRun(index).number), Time: int64(l.time), Configuration: l.findConfiguration(index),
+		Index: uint64(index), Number: uint64(l.findRun(index).number), Time: int64(l.age), Configuration: l.findConfiguration(index),
 	}
 }
 
@@ -104,7 +106,7 @@ func (l *entryLog) addEntry(entry *wire.Entry, position id.Position) {
 		panic(fmt.Sprintf("entry (%v, %d) does not follow (%v, %d)", number, index, lastNumber, l.getLastIndex()))
 	}
 	l.positions = append(l.positions, position)
-	l.time = max(l.time, id.Time(entry.Time))
+	l.age = id.Time(entry.Time)
 	if number != lastNumber {
 		l.runs = append(l.runs, numberRun{index, number})
 	}
@@ -147,7 +149,7 @@ func (l *entryLog) advanceBase(base *wire.LogBase) {
 	l.runs = slices.DeleteFunc(l.runs, func(run numberRun) bool { return run.first <= index })
 	l.runs = slices.Insert(l.runs, 0, numberRun{index, id.ConfigurationNumber(base.Number)})
 	l.configurations = slices.DeleteFunc(l.configurations, func(entry configurationEntry) bool { return entry.index <= index })
-	l.base, l.time = base, max(l.time, id.Time(base.Time))
+	l.base = base
 }
 
 func releaseEntries(entries []*wire.Entry) (payloadBytes int) {

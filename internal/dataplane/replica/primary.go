@@ -48,9 +48,8 @@ type Primary struct {
 
 	confirmation confirmation
 	overlay      overlay
-	// clockOffset is the partition time minus the monotonic time. It only rises.
-	clockOffset id.Time
-	scrubVote   *scrubVote
+	clock        primaryClock
+	scrubVote    *scrubVote
 	// discardIndex is the latest entry that deletes damaged ranges.
 	discardIndex id.Index
 
@@ -67,7 +66,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	command := promotion.Configuration
 	p := &Primary{
 		replica: r, host: h, loader: loading.New(h.config.Store.GetCache(r.partition), loaderHost{r}),
-		changeIndex: r.log.getLastIndex() + 1, clockOffset: max(r.clockOffset, r.log.time-toPartitionTime(h.now)),
+		changeIndex: r.log.getLastIndex() + 1, clock: r.makePrimaryClock(),
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: command.OldVoters, NewVoters: command.NewVoters, PrimaryNodeId: uint64(h.config.Node),
 			Table: command.Table, RecoveryCount: command.RecoveryCount, Forks: r.makeForks(promotion),
@@ -143,7 +142,7 @@ func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
 		panic("proposal on a stopped primary of partition " + r.partition.String())
 	}
 	index := r.log.getLastIndex() + 1
-	r.appendEntry(&wire.Entry{Number: uint64(r.promised), Index: uint64(index), Time: int64(p.GetTime()), Kind: kind, Payload: payload})
+	r.appendEntry(&wire.Entry{Number: uint64(r.promised), Index: uint64(index), Time: int64(p.GetAge()), Kind: kind, Payload: payload})
 	p.addUnappliedBytes(len(payload) + entryOverheadBytes)
 	for _, f := range p.followers {
 		f.credit = max(f.credit-len(payload)-entryOverheadBytes, 0)
@@ -219,7 +218,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 	p.overlay.removeEntry(entry)
 	switch index {
 	case p.changeIndex:
-		p.synchronizeClock()
+		p.startClock()
 		p.isServing = true
 		h.config.Observer.StartPrimary(p)
 	case p.finalIndex:

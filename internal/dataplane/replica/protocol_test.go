@@ -336,24 +336,6 @@ func TestScrubFindsDivergedReplica(t *testing.T) {
 	}
 }
 
-func TestPartitionTimeFollowsOnlyQuorumOfClocks(t *testing.T) {
-	c := newTestCluster(t)
-	const hour = id.Time(time.Hour / time.Microsecond)
-	start := c.nodes[0].getPrimary().GetTime()
-	measureJump := func(clockErrors ...id.Time) id.Time {
-		for index, clockError := range clockErrors {
-			c.nodes[index].clockError = clockError
-		}
-		c.advanceTime(2 * clockSampleLifetime)
-		c.putValue(0, "a", "1")
-		return (c.nodes[0].getPrimary().GetTime() - start) / hour
-	}
-	jumps := []id.Time{measureJump(hour, 0, 0), measureJump(0, 0, hour), measureJump(0, hour, 0), measureJump(0, hour, hour), measureJump(-hour, -hour, -hour)}
-	if expected := []id.Time{0, 0, 0, 1, 1}; !slices.Equal(jumps, expected) {
-		t.Fatalf("jumps in hours %v, expected %v", jumps, expected)
-	}
-}
-
 func TestPrimaryReadsUncommittedEntries(t *testing.T) {
 	c := newTestCluster(t)
 	for _, name := range []string{"a", "c", "e"} {

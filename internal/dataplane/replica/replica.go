@@ -81,8 +81,6 @@ type replica struct {
 
 	damage     damageState
 	checkpoint checkpointState
-	// clockOffset is the highest partition time of an appended entry minus the monotonic time of that append.
-	clockOffset id.Time
 
 	isDirty, isUnsynced bool
 	deadline            time.Duration
@@ -163,6 +161,7 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 	record := &h.record
 	record.Partition, record.CommitIndex = uint64(r.partition), uint64(r.commit)
 	record.Entry, record.State, record.ClearLog, record.RewriteLastIndex = entry, state, clearLog, uint64(rewriteLastIndex)
+	h.stampRecord(record)
 	start, end := h.environment.AppendRecord(record)
 	r.writtenEnd = end
 	if !r.isUnsynced {
@@ -222,7 +221,7 @@ func (r *replica) updateKeyRange() {
 func (r *replica) appendEntry(entry *wire.Entry) {
 	r.log.addEntry(entry, r.writeRecord(entry, nil, false, 0))
 	r.log.cached = append(r.log.cached, entry)
-	r.clockOffset = max(r.clockOffset, id.Time(entry.Time)-toPartitionTime(r.host.now))
+	r.log.appendTime = r.host.now
 	r.host.cachedBytes += len(entry.Payload)
 }
 

@@ -68,7 +68,11 @@ func (r *replica) sendAcknowledgement() {
 	}
 	r.acknowledged, r.isProbed = index, false
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.leader, r.promised)
-	message.Index, message.DurablePosition, message.WallTime = uint64(index), uint64(h.durable), int64(h.wallTime)
+	message.Index = uint64(index)
+	message.DurablePosition = uint64(h.durable)
+	if h.environment.GetClusterVersion() < id.ClusterVersion2 {
+		message.WallTime = int64(h.wallTime)
+	}
 	message.Damaged = r.damage.isReported
 	message.Copying, message.DiskFull = r.copy != nil, h.environment.GetDiskState() == DiskFull
 	if r.doubt != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -107,7 +108,7 @@ func (p *Primary) CheckCapacity() (wire.Code, string) {
 func (p *Primary) isBehind() bool {
 	r := p.replica
 	return p.host.unappliedBytes > minShedBytes && p.writeWaitStart != 0 &&
-		p.GetTime()-id.Time(r.log.getCachedEntry(r.getApplied()+1).Time) > toPartitionTime(maxReplicationDelay+p.host.getSyncAllowance())
+		p.GetAge()-id.Time(r.log.getCachedEntry(r.getApplied()+1).Time) > clustertime.ConvertDuration(maxReplicationDelay+p.host.getSyncAllowance())
 }
 
 // getSyncAllowance returns the time that an admitted entry can wait for a slow disk that makes progress: the running

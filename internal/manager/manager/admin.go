@@ -80,6 +80,8 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 		invokeHandler(call, body, l.handleUndrainNode)
 	case "RemoveNode":
 		invokeHandler(call, body, l.handleRemoveNode)
+	case "AcceptTime":
+		invokeHandler(call, body, l.handleAcceptTime)
 	case "PlanUpgrade":
 		invokeHandler(call, body, l.handlePlanUpgrade)
 	case "DescribePartition":

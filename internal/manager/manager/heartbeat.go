@@ -35,6 +35,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 	l.updateNode(n, heartbeat)
 	l.recordStoreListVersion(n, heartbeat.StoreListVersion)
 	l.answerRestart(n, heartbeat, response)
+	l.clock.AddSample(now, n.ID, heartbeat.Clock)
 	l.updateQuarantinedStores(n, heartbeat)
 	l.describeProgress(n, heartbeat, response)
 	l.requestStoreEvidence(n)
@@ -53,6 +54,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 		if mayDelete && n.record.Incarnation == heartbeat.Incarnation {
 			response.ObsoleteStores = l.listObsoleteStores(n)
 		}
+		l.describeTime(heartbeat, response)
 		respond(response)
 	})
 }

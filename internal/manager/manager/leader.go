@@ -40,6 +40,7 @@ type Leader struct {
 	now     time.Duration
 
 	commands commandLog
+	clock    leaderClock
 	// deferred holds the inputs that arrive before isLoaded is set.
 	deferred  []func()
 	isLoaded  bool
@@ -106,6 +107,7 @@ func NewLeader(now time.Duration, state *State, options Options, output Output, 
 func (l *Leader) loadState() {
 	l.loadTime = l.now
 	l.loadStoreList()
+	l.loadClock()
 	l.adminCalls = l.state.adminCalls.cloneLog()
 	l.isBootstrapped, l.droppedTables = l.state.isBootstrapped, maps.Clone(l.state.droppedTables)
 	for _, nodeID := range slices.Sorted(maps.Keys(l.state.nodes)) {
@@ -213,6 +215,7 @@ func (l *Leader) handleTick() {
 		l.refreshNode(n)
 	}
 	l.commitMarks()
+	l.updateClock()
 	l.requestInventories()
 	l.bootstrapCluster()
 	l.balanceCluster()

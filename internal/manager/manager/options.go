@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -35,6 +36,9 @@ type Options struct {
 	BootstrapNodeCount int
 	// ReplaceDelay is how long a node is down before its replicas are replaced. The default is 5 minutes.
 	ReplaceDelay time.Duration
+	// ClockStepDelay is how long most nodes' clocks disagree with the cluster's time before it follows them. The default
+	// is 10 minutes.
+	ClockStepDelay time.Duration
 	// BalanceDelay is how long the set of nodes is unchanged before replicas and primaries move for balance. The
 	// default is 5 seconds.
 	BalanceDelay time.Duration
@@ -47,6 +51,7 @@ type Options struct {
 func (o Options) withDefaults() Options {
 	setDefault(&o.BootstrapReplicaCount, defaultReplicaCount)
 	setDefault(&o.BootstrapNodeCount, o.BootstrapReplicaCount)
+	setDefault(&o.ClockStepDelay, clustertime.StepDelay)
 	setDefault(&o.ReplaceDelay, 5*time.Minute)
 	setDefault(&o.BalanceDelay, 5*time.Second)
 	setDefault(&o.CopiesPerNode, 4)

@@ -82,7 +82,9 @@ func (l *Leader) sendCommands() {
 func (l *Leader) sendBatch(batch *nodeBatch) {
 	for _, n := range batch.nodes {
 		for replicaCommands := range slices.Chunk(n.replicaCommands, maxCommandCount) {
-			l.output.SendCommands(n.ID, &wire.ReplicaCommands{Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, ReplicaCommands: replicaCommands})
+			l.output.SendCommands(n.ID, &wire.ReplicaCommands{
+				Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, ReplicaCommands: replicaCommands, ClusterTime: l.clock.EncodeReading(l.now),
+			})
 		}
 		n.replicaCommands, n.hasUrgentCommand = nil, false
 	}

@@ -25,6 +25,7 @@ type State struct {
 	sequence uint64
 
 	clusterVersion       id.ClusterVersion
+	time                 committedTime
 	isBootstrapped       bool
 	reconfigurationCount uint64
 	copyCount            uint64
@@ -74,6 +75,7 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 		return fmt.Errorf("manager command %d has %d bytes of fields that this release does not know", command.Sequence, len(unknown))
 	}
 	s.leaderID, s.sequence = command.LeaderId, command.Sequence
+	s.time.applyReading(command.ClusterTime)
 	s.clusterVersion = max(s.clusterVersion, id.ClusterVersion(command.ClusterVersion))
 	s.isBootstrapped = s.isBootstrapped || command.Bootstrapped
 	s.reconfigurationCount += command.ReconfigurationCount
@@ -170,6 +172,7 @@ func (s *State) Capture() Snapshot {
 	command := &wire.ManagerCommand{
 		LeaderId: s.leaderID, Sequence: s.sequence, Bootstrapped: s.isBootstrapped, RoutingVersion: s.routing.GetVersion(),
 		ReconfigurationCount: s.reconfigurationCount, CopyCount: s.copyCount, NodeFailureCount: s.nodeFailureCount,
+		ClusterTime:    s.time.reading,
 		ClusterVersion: s.clusterVersion.EncodeField(), AdminCalls: s.adminCalls.listRecords(), StoreList: s.storeList,
 	}
 	for _, node := range slices.Sorted(maps.Keys(s.nodes)) {

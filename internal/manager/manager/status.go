@@ -53,6 +53,7 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 	status.Warnings = append(l.listWarnings(status), l.listStoreListWarnings()...)
 	l.describeRebuildWait(status)
 	l.summarizeQuarantine(status)
+	l.describeClocks(status)
 	return status
 }
 

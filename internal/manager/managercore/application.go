@@ -35,6 +35,7 @@ func (a application) CaptureState() func() []byte {
 
 func (a application) Apply(command []byte) error {
 	a.hasNewInput = true
+	defer a.state.AnchorClusterTime(a.now)
 	return a.state.Apply(command)
 }
 

@@ -33,10 +33,11 @@ type Config struct {
 	DefaultReplicaCount   int
 	InitialNodeCount      int
 
-	// ReplaceDelay, BalanceDelay and CopiesPerNode are as in manager.Options.
-	ReplaceDelay  time.Duration
-	BalanceDelay  time.Duration
-	CopiesPerNode int
+	// ReplaceDelay, ClockStepDelay, BalanceDelay and CopiesPerNode are as in manager.Options.
+	ReplaceDelay   time.Duration
+	ClockStepDelay time.Duration
+	BalanceDelay   time.Duration
+	CopiesPerNode  int
 
 	// Security is nil for plaintext.
 	Security *security.Config
@@ -67,7 +68,7 @@ func (c *Config) completeFields() error {
 func (c *Config) getOptions() manager.Options {
 	return manager.Options{
 		BootstrapPartitionCount: c.DefaultPartitionCount, BootstrapReplicaCount: c.DefaultReplicaCount,
-		BootstrapNodeCount: c.InitialNodeCount, ReplaceDelay: c.ReplaceDelay, BalanceDelay: c.BalanceDelay,
+		BootstrapNodeCount: c.InitialNodeCount, ReplaceDelay: c.ReplaceDelay, BalanceDelay: c.BalanceDelay, ClockStepDelay: c.ClockStepDelay,
 		CopiesPerNode: c.CopiesPerNode,
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/cluster/highwater"
 	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
@@ -40,6 +41,8 @@ type Identity struct {
 	RetiredStores []id.Store
 	// Incarnations is the argument of the last SaveIncarnations on this store.
 	Incarnations []uint64
+	// StoredTime is the last reading of the cluster's time in the WAL, or nil.
+	StoredTime *wire.ClusterTime
 }
 
 // Health describes the node's disk.
@@ -60,6 +63,9 @@ type Host interface {
 	// SetNodeAddress precedes the first message to a node that has not connected itself.
 	SetNodeAddress(node id.Node, address string)
 	GetHealth() Health
+	GetWallTime() id.Time
+	// SetClusterClock takes effect at once. clock is nil if the cluster's time is unknown.
+	SetClusterClock(clock *clustertime.Clock)
 	// GetPeerMark returns the highest durable position that store has acknowledged.
 	GetPeerMark(store id.Store) id.Position
 	DeleteRetiredStore(store id.Store)
@@ -97,6 +103,7 @@ type Agent struct {
 	heartbeat heartbeatState
 	admission admission
 	cleanStop cleanStop
+	clock     *clustertime.Follower
 	readiness readiness
 	watcher   *liveness.Watcher
 	routing   routingState
@@ -118,6 +125,7 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), now: now,
 		managers:  managerList{addresses: identity.ManagerAddresses},
 		heartbeat: heartbeatState{sendAt: now},
+		clock:     clustertime.NewFollower(now, identity.StoredTime),
 		admission: admission{isNew: identity.ClusterID == 0},
 		storeList: newStoreListState(&identity),
 		routing:   routingState{table: routing.New()},
@@ -205,6 +213,7 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 		}
 		return
 	}
+	a.updateClock(message)
 	if message.Assignment != nil {
 		a.handleAssignment(message.Assignment)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -59,6 +60,8 @@ func (h *testHost) DeleteRetiredStore(id.Store)             {}
 func (h *testHost) Stop(err error)                          { h.stopErr = err }
 func (h *testHost) StopReplicas()                           { h.calls = append(h.calls, "stop replicas") }
 func (h *testHost) Activate(*wire.ReplicaAdmission, uint64) { h.calls = append(h.calls, "activate") }
+func (h *testHost) GetWallTime() id.Time                    { return 0 }
+func (h *testHost) SetClusterClock(*clustertime.Clock)      {}
 func (h *testHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	h.calls = append(h.calls, fmt.Sprint("commands ", replicaCommands.Generation))
 }

@@ -151,6 +151,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
 	heartbeat.Quarantined = health.Quarantined
+	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())
 	heartbeat.AwaitsReadiness = !a.readiness.isRestored
 	heartbeat.AwaitsDownVoters = a.identity.AwaitsDownVoters
 	for _, store := range a.identity.RetiredStores {

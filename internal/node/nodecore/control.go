@@ -34,6 +34,7 @@ func (n *Node) createAgent() error {
 	identity.ClusterVersion = stored.FormatVersion
 	identity.Store = n.storeID
 	identity.StoreList = n.readStoreList()
+	identity.StoredTime = n.clock.stored
 	identity.RecoveredPosition = n.log.GetEnd()
 	identity.RetiredStores = retiredStores
 	identity.Incarnations, err = n.directory.LoadIncarnations()

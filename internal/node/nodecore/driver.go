@@ -38,6 +38,7 @@ const AllShards = ^ShardSet(0)
 type Driver interface {
 	// GetTime returns the monotonic time, which is positive.
 	GetTime() time.Duration
+	GetWallTime() id.Time
 	// ScheduleTask appends task to queue after delay, without blocking. Tasks without a delay keep their order. An
 	// error of task stops the node.
 	ScheduleTask(queue Queue, delay time.Duration, task func() error)

@@ -66,6 +66,7 @@ type Node struct {
 	checkpoints checkpointer
 	damage      damageTracker
 	control     controlState
+	clock       clockState
 	// peerMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
 	peerMarks   sync.Map
 	copyLimiter *rate.Limiter

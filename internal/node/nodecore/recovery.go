@@ -47,6 +47,7 @@ func (n *Node) replayRecord(start id.Position, data []byte) error {
 	if err := record.UnmarshalVT(data); err != nil {
 		return fmt.Errorf("%w: record at position %d: %w", wal.ErrCorrupt, start, err)
 	}
+	n.clock.replayRecord(record)
 	n.FindShard(id.Partition(record.Partition)).Replay(start, record)
 	return nil
 }

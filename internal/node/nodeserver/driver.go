@@ -16,6 +16,8 @@ type coreDriver struct{ *node }
 
 func (d coreDriver) GetTime() time.Duration { return d.getMonotonicTime() }
 
+func (d coreDriver) GetWallTime() id.Time { return id.Time(time.Now().UnixMicro()) }
+
 func (d coreDriver) ScheduleTask(queue nodecore.Queue, delay time.Duration, task func() error) {
 	if delay == 0 {
 		d.queues[queue].addTask(task)

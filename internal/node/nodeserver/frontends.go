@@ -2,6 +2,7 @@ package nodeserver
 
 import (
 	"context"
+	"crypto/rand"
 	"net"
 	"sync"
 
@@ -48,6 +49,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activatio
 	return activation.Config{
 		ShardIndex:         uint8(runner.index),
 		Output:             n.hub.NewOutput(func(target workerhub.Flusher) { runner.output.addFlusher(target) }),
+		Entropy:            rand.Reader,
 		MaxIdleActivations: int(n.config.MemoryBytes/bytesPerIdleActivation) / shardCount,
 	}
 }

@@ -67,8 +67,8 @@ type Primary struct {
 	loadTracker
 	// latest includes uncommitted puts and deletes.
 	latest rows
-	// Time is the partition time.
-	Time id.Time
+	// Time is the cluster's time, and Time minus TimeStep is the age.
+	Time, TimeStep, TimeUncertainty id.Time
 	// Capacity is the result of CheckCapacity.
 	Capacity wire.Code
 	// ClusterVersion is the result of GetClusterVersion. 0 selects the newest.
@@ -131,7 +131,7 @@ func (p *Primary) Stop(keepUncommitted bool) *Primary {
 	}
 	version := p.committedVersion + 1 // The new primary appends a configuration entry.
 	return attachReader(&Primary{
-		loadTracker: loadTracker{IsCold: p.IsCold}, committed: p.committed, Time: p.Time, table: p.table, number: p.number + 1,
+		loadTracker: loadTracker{IsCold: p.IsCold}, committed: p.committed, Time: p.Time, TimeStep: p.TimeStep, table: p.table, number: p.number + 1,
 		committedVersion: version, lastVersion: version,
 	})
 }
@@ -153,6 +153,12 @@ func (p *Primary) GetNumber() id.ConfigurationNumber { return p.number }
 
 // GetNextVersion implements partition.Primary.
 func (p *Primary) GetNextVersion() uint64 { return p.lastVersion + 1 }
+
+// GetAge implements partition.Primary.
+func (p *Primary) GetAge() id.Time { return p.Time - p.TimeStep }
+
+// GetTimeUncertainty implements partition.Primary.
+func (p *Primary) GetTimeUncertainty() id.Time { return p.TimeUncertainty }
 
 // GetTime implements partition.Primary.
 func (p *Primary) GetTime() id.Time { return p.Time }

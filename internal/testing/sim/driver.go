@@ -16,6 +16,7 @@ type nodeDriver struct{ *node }
 // taskQueue holds the tasks of one nodecore.Queue. The first one is running.
 type taskQueue []func() error
 
+func (d nodeDriver) GetWallTime() id.Time    { return d.getWallTime() }
 func (d nodeDriver) GetTime() time.Duration  { return d.process.getTime() }
 func (d nodeDriver) StopNode(cause error)    { d.stopOnError(cause) }
 func (d nodeDriver) FailProcess(cause error) { d.stopOnError(cause) }
@@ -63,6 +64,7 @@ func (d nodeDriver) startTask(queue nodecore.Queue) {
 func (d nodeDriver) AttachShard(attached *nodecore.Shard, config *shard.Config) nodecore.ShardOutput {
 	d.shards = append(d.shards, attached)
 	config.Workflows.Output = workflowOutput(d)
+	config.Workflows.Entropy = seededEntropy{d.world.random}
 	config.Workflows.IdleTimeout = time.Second
 	config.Workflows.MaxIdleActivations = 2
 	config.OnPrimaryStart = func(primary *replica.Primary) { d.world.oracle.observePrimary(d.node, primary) }

@@ -165,6 +165,8 @@ func newManagerServerCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().IntVar(&config.DefaultPartitionCount, "partitions", 64, `partition count of a new cluster's table "default" (0: no table)`)
 	command.Flags().IntVar(&config.DefaultReplicaCount, "replicas", 3, `replica count of a new cluster's table "default"`)
 	command.Flags().IntVar(&config.InitialNodeCount, "initial-nodes", 0, `create the table "default" once this many nodes are up (default: --replicas)`)
+	command.Flags().DurationVar(&config.ClockStepDelay, "clock-step-delay", 10*time.Minute,
+		"time for which most nodes' clocks disagree with the cluster's time before it follows them")
 	command.Flags().DurationVar(&config.ReplaceDelay, "replace-delay", 5*time.Minute, "time for which a node is down before its replicas are replaced")
 	command.Flags().DurationVar(&config.BalanceDelay, "balance-delay", 5*time.Second, "time for which the set of nodes is unchanged before rebalancing")
 	command.Flags().IntVar(&config.CopiesPerNode, "copies-per-node", 4, "maximum number of concurrent copies to one node")

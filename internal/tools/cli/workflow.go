@@ -18,7 +18,8 @@ const workflowStatusPrefix = "WORKFLOW_STATUS_"
 func newWorkflowCommand(connection *connectionFlags) *cobra.Command {
 	return newParentCommand("workflow", "Call and inspect workflows",
 		newWorkflowCallCommand(connection), newWorkflowSendCommand(connection), newWorkflowDescribeCommand(connection),
-		newWorkflowListCommand(connection), newWorkflowRetryCommand(connection), newWorkflowCancelCommand(connection))
+		newWorkflowListCommand(connection), newWorkflowRetryCommand(connection), newWorkflowCancelCommand(connection),
+		newDeleteDeadLettersCommand(connection))
 }
 
 func newWorkflowCallCommand(connection *connectionFlags) *cobra.Command {
@@ -76,13 +77,15 @@ func newWorkflowSendCommand(connection *connectionFlags) *cobra.Command {
 }
 
 func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
-	return &cobra.Command{
+	request := &keelsonv1.DescribeRequest{}
+	command := &cobra.Command{
 		Use:     "describe TYPE ID",
-		Short:   "Show a workflow's activation, inbox, timers, undelivered effects and last error",
+		Short:   "Show a workflow's activation, inbox, timers, undelivered effects, dead letters and last error",
 		Example: "  keelson workflow describe shipment shipment-42",
 		Args:    requireArguments,
 		RunE: connection.withSession(func(s *session, arguments []string) error {
-			workflow, err := invokeMethod(s, s.client.DescribeWorkflow, &keelsonv1.DescribeRequest{Table: s.table, Type: arguments[0], Id: arguments[1]})
+			request.Table, request.Type, request.Id = s.table, arguments[0], arguments[1]
+			workflow, err := invokeMethod(s, s.client.DescribeWorkflow, request)
 			if err != nil {
 				return err
 			}
@@ -108,10 +111,13 @@ func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
 				rows = append(rows, []any{"  " + cmp.Or(outbox.Sink, outbox.WorkflowType+"/"+outbox.WorkflowId),
 					fmt.Sprintf("%d effects, %d failures %s", outbox.EffectCount, outbox.FailureCount, outbox.LastError)})
 			}
+			rows = append(rows, formatDeadLetters(workflow)...)
 			rows = append(rows, []any{"Failures", workflow.FailureCount}, []any{"Last error", cmp.Or(workflow.LastError, "none")})
 			return s.printTable(workflow, rows)
 		}),
 	}
+	command.Flags().StringVar(&request.AfterDeadLetterId, "after-dead-letter", "", "list the dead letters that follow the one with this ID")
+	return command
 }
 
 func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
@@ -164,12 +170,12 @@ func newWorkflowRetryCommand(connection *connectionFlags) *cobra.Command {
   keelson workflow retry shipment shipment-42 --skip-message`,
 		Args: requireArguments,
 	}
-	skipMessage := command.Flags().Bool("skip-message", false, "first discard the message or timer that failed")
+	skipMessage := command.Flags().Bool("skip-message", false, "first turn the message or timer that failed into a dead letter")
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *session, arguments []string) error {
 		request := &keelsonv1.RetryRequest{Table: s.table, Type: arguments[0], Id: arguments[1], SkipMessage: *skipMessage}
 		if request.SkipMessage {
-			if err := confirm(fmt.Sprintf("This discards the failed message of %s workflow %q.", request.Type, request.Id)); err != nil {
+			if err := confirm(fmt.Sprintf("This skips the failed message of %s workflow %q.", request.Type, request.Id)); err != nil {
 				return err
 			}
 		}
@@ -185,8 +191,8 @@ func newWorkflowRetryCommand(connection *connectionFlags) *cobra.Command {
 func newWorkflowCancelCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "cancel TYPE ID",
-		Short:   "Fence a workflow and discard its inbox and timers",
-		Long:    "Fence a workflow and discard its inbox and timers. Committed effects are still delivered.",
+		Short:   "End a workflow and discard its timers",
+		Long:    "End a workflow and discard its timers. Pending messages become dead letters. Committed effects are still delivered.",
 		Example: "  keelson workflow cancel shipment shipment-42 --yes",
 		Args:    requireArguments,
 	}
@@ -194,11 +200,11 @@ func newWorkflowCancelCommand(connection *connectionFlags) *cobra.Command {
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *session, arguments []string) error {
 		request := &keelsonv1.CancelRequest{Table: s.table, Type: arguments[0], Id: arguments[1], Delete: *deleteState}
-		discarded := "inbox and timers"
+		discarded := "timers"
 		if request.Delete {
-			discarded = "state, inbox and timers"
+			discarded = "state and timers"
 		}
-		if err := confirm(fmt.Sprintf("This discards the %s of %s workflow %q.", discarded, request.Type, request.Id)); err != nil {
+		if err := confirm(fmt.Sprintf("This discards the %s of %s workflow %q, and leaves its messages unhandled.", discarded, request.Type, request.Id)); err != nil {
 			return err
 		}
 		response, err := invokeMethod(s, s.client.CancelWorkflow, request)

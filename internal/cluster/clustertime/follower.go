@@ -1,0 +1,69 @@
+package clustertime
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Follower is a node's copy of the cluster's time. It never reads the node's wall clock.
+type Follower struct {
+	// clock is replaced and never modified, so other goroutines may keep it.
+	clock *Clock
+	// heartbeatTime is the send time of the latest heartbeat that has been answered.
+	heartbeatTime time.Duration
+}
+
+// NewFollower returns a Follower that starts from the last reading in the node's WAL, which may be nil.
+func NewFollower(now time.Duration, stored *wire.ClusterTime) *Follower {
+	return &Follower{clock: ResumeClock(now, stored)}
+}
+
+// GetClock returns the current Clock, which may be nil.
+func (f *Follower) GetClock() *Clock { return f.clock }
+
+// MakeSample returns the sample for a heartbeat.
+func (f *Follower) MakeSample(now time.Duration, wallTime id.Time) *wire.ClockSample {
+	return &wire.ClockSample{WallTime: int64(wallTime), MonotonicTime: int64(now), ClusterTime: f.clock.EncodeReading(now)}
+}
+
+// HandleResponse moves the clock into the interval that a heartbeat's round trip allows.
+func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatResponse) {
+	heartbeatTime := time.Duration(response.HeartbeatTime)
+	switch {
+	case heartbeatTime == 0 && f.clock != nil && f.clock.hasGap:
+		// A manager of release 0.1.0 would never close the gap.
+		f.clock = nil
+		return
+	case response.ClusterTime == nil, heartbeatTime < f.heartbeatTime:
+		return
+	}
+	f.heartbeatTime = heartbeatTime
+	next := decodeClock(now, response.ClusterTime)
+	if f.clock != nil && next.revision < f.clock.revision {
+		return
+	}
+	if f.clock != nil && next.revision == f.clock.revision {
+		next.offset = clampOffset(f.clock.offset, next.offset, next.offset+ConvertDuration(now-heartbeatTime))
+	}
+	f.clock = next
+}
+
+// HandleReading raises the clock to a reading of unknown age, which may be nil.
+func (f *Follower) HandleReading(now time.Duration, reading *wire.ClusterTime) {
+	if reading == nil {
+		return
+	}
+	next := decodeClock(now, reading)
+	switch {
+	case f.clock == nil || next.revision > f.clock.revision:
+		f.clock = next
+	case next.revision == f.clock.revision && next.offset > f.clock.offset:
+		raised := *f.clock
+		raised.offset = next.offset
+		f.clock = &raised
+	}
+}
+
+func clampOffset(offset, lower, upper id.Time) id.Time { return min(max(offset, lower), upper) }

@@ -1,0 +1,48 @@
+package kv
+
+import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// sessionClock relates the issue times of sessions to the partition's age.
+//
+// Clients state issue times in the cluster's time, which is the same for all partitions. The horizon must follow the age
+// instead: a step forward may move it only SessionRetention later, and a step back never does, since a retry below an
+// earlier horizon could execute twice. The offsets are times minus ages.
+type sessionClock struct {
+	// settledOffset has been valid for at least SessionRetention. It never decreases.
+	settledOffset id.Time
+	// pendingOffset was the offset of the cluster's time at pendingAge.
+	pendingOffset, pendingAge id.Time
+}
+
+func makeSessionClock(primary partition.Primary, horizon id.Time) sessionClock {
+	age := primary.GetAge()
+	return sessionClock{settledOffset: horizon + SessionRetention - age, pendingOffset: primary.GetTime() - age, pendingAge: age}
+}
+
+// getIssueTime returns the issue time that a new operation should have. It exceeds the cluster's time only after a step back.
+func (c *sessionClock) getIssueTime(primary partition.Primary) id.Time {
+	return max(primary.GetTime(), primary.GetAge()+c.settledOffset)
+}
+
+// advanceHorizon returns the highest issue time that is at least SessionRetention old.
+func (c *sessionClock) advanceHorizon(primary partition.Primary, age id.Time) id.Time {
+	if age-c.pendingAge >= SessionRetention {
+		offset := primary.GetTime() - age
+		c.settledOffset = max(c.settledOffset, min(c.pendingOffset, offset))
+		c.pendingOffset = offset
+		c.pendingAge = age
+	}
+	return age + c.settledOffset - SessionRetention
+}
+
+// computeRequestExpiry returns the age at which a request ID that is stored now expires.
+func computeRequestExpiry(primary partition.Primary, age id.Time) id.Time {
+	if primary.GetClusterVersion() < id.ClusterVersion2 {
+		// A primary of release 0.1.0 raises the age to the wall clocks.
+		return max(age, primary.GetTime()) + RequestRetention
+	}
+	return age + RequestRetention
+}

@@ -1,0 +1,131 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// timeCommitInterval adds to the gap of a cold start, so it is well below clustertime.MaxRestartGap.
+const timeCommitInterval = 10 * time.Second
+
+// committedTime is the latest cluster time in State.
+type committedTime struct {
+	reading *wire.ClusterTime
+	// clock continues reading from the moment at which this member applied it. It is not replicated.
+	clock *clustertime.Clock
+}
+
+func (t *committedTime) applyReading(reading *wire.ClusterTime) {
+	if reading != nil {
+		*t = committedTime{reading: reading}
+	}
+}
+
+// AnchorClusterTime notes the monotonic time at which Apply has run, so that a new Leader loses no time to the election.
+func (s *State) AnchorClusterTime(now time.Duration) {
+	if s.time.clock == nil {
+		s.time.clock = clustertime.ResumeClock(now, s.time.reading)
+	}
+}
+
+// leaderClock is the cluster's time during one term.
+type leaderClock struct {
+	*clustertime.Estimator
+	// proposed is the latest reading that the Leader has put in a command, at proposalTime.
+	proposed     *wire.ClusterTime
+	proposalTime time.Duration
+}
+
+func (l *Leader) loadClock() {
+	l.state.AnchorClusterTime(l.now)
+	l.clock.Estimator = clustertime.NewEstimator(l.now, l.state.time.clock, l.state.identity.Rebuilt, l.options.ClockStepDelay)
+}
+
+// listClockSources returns the nodes over which the median is taken.
+func (l *Leader) listClockSources() []id.Node {
+	sources := make([]id.Node, 0, len(l.nodes))
+	for _, n := range l.nodes {
+		if n.isRegistered() && !n.record.Down && !n.record.Removed {
+			sources = append(sources, n.ID)
+		}
+	}
+	return sources
+}
+
+func (l *Leader) updateClock() {
+	isEmpty := len(l.tables) == 0 && !l.state.identity.Rebuilt
+	l.clock.UpdateClock(l.now, l.listClockSources(), isEmpty)
+	l.commitTime()
+}
+
+// commitTime commits each accepted step at once, and otherwise the time at an interval.
+func (l *Leader) commitTime() {
+	reading, previous := l.clock.EncodeReading(l.now), l.clock.proposed
+	if reading == nil {
+		return
+	}
+	isChanged := previous == nil || reading.Revision != previous.Revision || reading.HasGap != previous.HasGap
+	if !isChanged && l.now < l.clock.proposalTime+timeCommitInterval {
+		return
+	}
+	if previous != nil && reading.Revision != previous.Revision {
+		step := convertTime(id.Time(reading.Time-previous.Time)) - (l.now - l.clock.proposalTime)
+		l.options.Logger.Warn("the cluster's time has stepped", "step", step.Round(time.Millisecond).String())
+	}
+	l.clock.proposed = reading
+	l.clock.proposalTime = l.now
+	l.commands.getOpen().message.ClusterTime = reading
+}
+
+func convertTime(difference id.Time) time.Duration {
+	return time.Duration(difference) * time.Microsecond
+}
+
+// describeTime adds the cluster's time to the response to an admitted heartbeat.
+func (l *Leader) describeTime(heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
+	response.HeartbeatTime = heartbeat.Clock.GetMonotonicTime()
+	response.ClusterTime = l.clock.EncodeReading(l.now)
+}
+
+func (l *Leader) handleAcceptTime(call *adminCall, _ *keelsonv1.AcceptTimeRequest) {
+	step, succeeded := l.clock.AcceptStep(l.now, l.listClockSources())
+	if !succeeded {
+		call.respondWithError(wire.Code_CODE_UNAVAILABLE, "a majority of the running nodes have not reported their clocks yet")
+		return
+	}
+	l.commitTime()
+	call.respondWithResult(&keelsonv1.AcceptTimeResponse{StepSeconds: convertTime(step).Seconds()})
+}
+
+// describeClocks adds the cluster's time and the warnings about wall clocks to status.
+func (l *Leader) describeClocks(status *keelsonv1.GetStatusResponse) {
+	status.ClusterTime = l.clock.EncodeReading(l.now).GetTime()
+	if step := convertTime(l.clock.GetPendingStep()); step != 0 {
+		status.PendingClockStepSeconds = step.Seconds()
+		direction := "ahead of"
+		if step < 0 {
+			direction = "behind"
+		}
+		status.Warnings = append(status.Warnings, fmt.Sprintf("Most nodes' clocks are %v %s the cluster's time, which timers use. It steps to them in %v. "+
+			"If they are wrong, correct them first. If they are right, `keelson cluster accept-time` ends the wait.",
+			step.Abs().Round(time.Second), direction, max(l.clock.GetAcceptTime()-l.now, 0).Round(time.Second)))
+		return
+	}
+	var names []string
+	for _, source := range l.listClockSources() {
+		if l.clock.HasWrongClock(source) {
+			names = append(names, l.getNode(source).getName())
+		}
+	}
+	if len(names) > 0 {
+		slices.Sort(names)
+		status.Warnings = append(status.Warnings, fmt.Sprintf("Nodes with a clock that differs from the cluster's time by more than %v: %d, including %q.",
+			clustertime.StepThreshold, len(names), names[:min(len(names), maxNamedNodeCount)]))
+	}
+}

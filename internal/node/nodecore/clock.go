@@ -1,0 +1,33 @@
+package nodecore
+
+import (
+	"sync/atomic"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// clockState passes the cluster's time from the WAL to the agent, and from the agent to the shards.
+type clockState struct {
+	// stored is the last reading in the recovered WAL, or nil.
+	stored  *wire.ClusterTime
+	current atomic.Pointer[clustertime.Clock]
+}
+
+func (c *clockState) replayRecord(record *wire.LogRecord) {
+	if record.ClusterTime != nil {
+		c.stored = record.ClusterTime
+	}
+}
+
+// GetClusterClock returns the clock for the monotonic time of GetTime, or nil if the cluster's time is unknown.
+func (n *Node) GetClusterClock() *clustertime.Clock { return n.clock.current.Load() }
+
+func (h agentHost) GetWallTime() id.Time { return h.driver.GetWallTime() }
+
+func (h agentHost) SetClusterClock(clock *clustertime.Clock) { h.clock.current.Store(clock) }
+
+func (e replicaEnvironment) GetClusterClock() *clustertime.Clock {
+	return e.shard.node.GetClusterClock()
+}

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+func newAcceptTimeCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "accept-time",
+		Short:   "Set the cluster's time to the median of the nodes' clocks now",
+		Long:    "Set the cluster's time to the median of the nodes' clocks now. Use it after a long outage, or after correcting wrong clocks.",
+		Example: "  keelson cluster accept-time",
+		Args:    requireArguments,
+	}
+	confirm := requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *session, _ []string) error {
+		if err := confirm("Timers that are due by the nodes' clocks fire at once. `keelson status` shows the size of the step."); err != nil {
+			return err
+		}
+		response, err := invokeMethod(s, s.admin.AcceptTime, &keelsonv1.AcceptTimeRequest{})
+		if err != nil {
+			return err
+		}
+		step := time.Duration(response.StepSeconds * float64(time.Second))
+		return s.printResult(response, "The cluster's time moved by %v", step.Round(time.Millisecond))
+	})
+	return command
+}

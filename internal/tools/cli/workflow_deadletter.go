@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+func formatDeadLetters(workflow *keelsonv1.DescribeResponse) [][]any {
+	rows := [][]any{{"Dead letters", workflow.DeadLetterCount}}
+	for _, letter := range workflow.DeadLetters {
+		rows = append(rows, []any{"  " + letter.Id, fmt.Sprintf("%s at %s: %s", letter.Method, letter.Time.AsTime().Format(time.RFC3339), letter.Input)})
+	}
+	return rows
+}
+
+func newDeleteDeadLettersCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "delete-dead-letters TYPE ID LETTER_ID...",
+		Short:   "Delete dead letters that `workflow describe` lists",
+		Example: "  keelson workflow delete-dead-letters shipment shipment-42 690000000000000001 --yes",
+		Args:    requireArguments,
+	}
+	confirm := requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+		request := &keelsonv1.DeleteDeadLettersRequest{Table: s.table, Type: arguments[0], Id: arguments[1], DeadLetterIds: arguments[2:]}
+		subject := fmt.Sprintf("%d dead letters of %s workflow %q", len(request.DeadLetterIds), request.Type, request.Id)
+		if err := confirm("This deletes " + subject + "."); err != nil {
+			return err
+		}
+		response, err := invokeMethod(s, s.client.DeleteDeadLetters, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, "Deleted %s", subject)
+	})
+	return command
+}
