@@ -86,8 +86,8 @@ type cluster struct {
 	goroutines sync.WaitGroup
 
 	// clusterID is that of the first node that answered. Nodes of other clusters are refused afterwards.
-	clusterID   atomic.Uint64
-	clockOffset atomic.Int64
+	clusterID atomic.Uint64
+	clock     sessionClock
 	// tables is an immutable map from table names, replaced under mutex.
 	tables atomic.Pointer[map[string]*tableCache]
 	// The padding keeps the counters, which every operation writes, off the cache lines that every operation reads.

@@ -86,7 +86,7 @@ func (o *operation) executeAttempts(ctx context.Context) error {
 	if o.request.IsMutation() {
 		sequence = o.cluster.sequence.Add(1)
 	}
-	o.retry.Start(&o.request, o.cluster.sessionID, sequence, id.Time(o.cluster.clockOffset.Load()))
+	o.retry.Start(&o.request, o.cluster.sessionID, sequence, id.Time(o.cluster.clock.offset.Load()))
 
 	finished, err := o.runAttempt(now)
 	for !finished {
@@ -151,7 +151,8 @@ func (o *operation) sendAttempt(target *peer, connected *connection, now time.Ti
 	remaining := o.deadline.Sub(now)
 	o.request.Partition = uint64(o.partition)
 	o.request.TimeoutMs = uint32(min(remaining/time.Millisecond+1, math.MaxUint32))
-	o.retry.PrepareAttempt(&o.request, id.Time(now.UnixMicro()))
+	o.applyPartitionLead()
+	o.retry.PrepareAttempt(&o.request, o.cluster.getLocalTime(now))
 	if err := connected.startCall(o.ctx, &o.request, o.events); err != nil {
 		connected.limiter.finishCall(hasSlot, resultUnanswered)
 		if o.request.SizeVT() > transport.MaxClientFrameBytes {
@@ -233,7 +234,11 @@ func (o *operation) selectServer() *peer {
 // handleFailure acts on a response with a code other than CODE_OK.
 func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 	o.lastFailure = describeResponse(target, &o.response)
-	switch o.retry.HandleResponse(&o.response, id.Time(time.Now().UnixMicro())) {
+	action := o.retry.HandleResponse(&o.response, o.cluster.getLocalTime(time.Now()))
+	if o.response.Code == wire.Code_CODE_CLOCK_SKEW {
+		o.saveClockCorrection()
+	}
+	switch action {
 	case retry.Finish:
 		return true, &Error{Code: codesByWireCode[o.response.Code], Message: o.response.Message}
 	case retry.FinishUnknown:
@@ -248,7 +253,6 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 			return true, o.makeError(ErrResourceExhausted, o.lastFailure.Error())
 		}
 	case retry.RetryNow:
-		o.cluster.clockOffset.Store(int64(o.retry.GetClockOffset()))
 	}
 	return false, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -45,7 +46,7 @@ func (s *StepContext) StepCount() uint64 { return s.execution.task.StepCount }
 // GetFailureCount returns the number of consecutive failed attempts of this message or timer.
 func (s *StepContext) GetFailureCount() int { return int(s.execution.task.FailureCount) }
 
-// GetTime returns the partition time at the start of the step. It never decreases, and timers use it.
+// GetTime returns the cluster's time at the start of the step, which timers use. It moves back if wrong clocks are corrected.
 func (s *StepContext) GetTime() time.Time { return time.UnixMicro(s.execution.task.Time) }
 
 // Emit queues an effect. After the step commits, a sink gets it at least once, in order, with one idempotency key.
@@ -57,6 +58,20 @@ func (s *StepContext) Emit(sink string, payload any) {
 		s.err = errors.Join(s.err, errors.New("sink name is empty"))
 	}
 	s.execution.result.Effects = append(s.execution.result.Effects, &keelsonv1.Effect{Sink: sink, Payload: encoded})
+}
+
+// EmitWithKey is Emit with a key from the application, such as an invoice number. All effects of this workflow for sink
+// with businessKey get one idempotency key, also if their calls or payloads differ.
+func (s *StepContext) EmitWithKey(sink, businessKey string, payload any) {
+	s.Emit(sink, payload)
+	switch effects := s.execution.result.Effects; {
+	case businessKey == "" || !utf8.ValidString(businessKey):
+		s.err = errors.Join(s.err, fmt.Errorf("business key %q for sink %q is empty or not valid UTF-8", businessKey, sink))
+	case !s.execution.task.AcceptsBusinessKeys:
+		s.err = errors.Join(s.err, errors.New("a business key needs cluster version 2; run `keelson cluster finalize-upgrade`"))
+	default:
+		effects[len(effects)-1].BusinessKey = businessKey
+	}
 }
 
 // Send queues a message for a workflow in the same table. It arrives exactly once, and after this workflow's earlier
@@ -97,7 +112,8 @@ func (s *StepContext) CancelTimer(name string) {
 	s.execution.result.Timers = append(s.execution.result.Timers, &keelsonv1.TimerChange{Name: name, Cancel: true})
 }
 
-// Complete ends the workflow. Its state stays readable, its timers and inbox are discarded, and later changes are refused.
+// Complete ends the workflow. Its state stays readable, its timers are discarded, its pending messages become dead
+// letters, and later changes are refused.
 func (s *StepContext) Complete() {
 	s.execution.result.Disposition = keelsonv1.Disposition_DISPOSITION_COMPLETE
 }

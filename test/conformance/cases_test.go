@@ -22,7 +22,7 @@ var independentCases = map[string]func(s suite, workflowID string){
 	"effects": checkEffects, "parking": checkParking, "timeout": checkTimeout, "lifecycle": checkLifecycle,
 	"concurrency": checkConcurrency, "client": checkClient,
 	"unknown fields": checkUnknownFields, "defaults": checkDefaults, "inputs": checkInputs, "lossy state": checkLossyState,
-	"timer range": checkTimerRange,
+	"timer range": checkTimerRange, "business keys": checkBusinessKeys,
 }
 
 func makeAppend(value string) action { return action{Op: "append", Value: value} }
@@ -125,6 +125,20 @@ func checkEffects(s suite, workflowID string) {
 		}
 	}
 	s.expectStrings(values, "a", "b", "c", "d")
+}
+
+func checkBusinessKeys(s suite, workflowID string) {
+	s.expectFailure(workflowID, client.ErrHandlerFailed, "empty", action{Op: "emit_with_key", Value: "no key"})
+	s.callWorkflow(workflowID, action{Op: "emit_with_key", Key: "invoice-1", Value: "first"})
+	s.callWorkflow(workflowID, action{Op: "emit_with_key", Key: "invoice-1", Value: "repeated"}, action{Op: "emit_with_key", Key: "invoice-2", Value: "other"})
+	s.waitForDescription("conformance", workflowID, func(description *keelsonv1.DescribeResponse) bool { return description.UndeliveredEffectCount == 0 })
+	keysByValue := map[string]string{}
+	for _, delivered := range s.listEvents("delivered", workflowID) {
+		keysByValue[delivered.Value] = delivered.Key
+	}
+	if len(keysByValue) != 3 || keysByValue["first"] != keysByValue["repeated"] || keysByValue["first"] == keysByValue["other"] {
+		s.Fatalf("the idempotency keys are %v, expected one for each business key", keysByValue)
+	}
 }
 
 func checkParking(s suite, workflowID string) {

@@ -148,6 +148,8 @@ func (g *goWorker) runAction(step *workflow.Step[state], next action) (reads []s
 		err = g.recordEvent(event{Event: "cancelled", WorkflowID: step.GetWorkflowID()})
 	case "emit":
 		step.Emit("conformance", next.Value)
+	case "emit_with_key":
+		step.EmitWithKey("conformance", next.Key, next.Value)
 	case "send":
 		step.SendAfter(delay, next.Key, execute.With(next.Actions))
 	case "set_timer":

@@ -116,7 +116,7 @@ func (b *heldBilling) checkDelivery() {
 	b.t.Helper()
 	path := b.ledgerPath + ".jsonl"
 	b.worker.Argv = append(b.worker.Argv, "--billing-file", path)
-	b.installBinary(b.worker, b.newBinary)
+	b.worker.InstallBinary(b.newBinary)
 	b.StartProcesses(b.worker)
 	for _, shipment := range b.shipments {
 		b.WaitUntil(timeout, "the effects and the due timer are done", func() error {

@@ -17,7 +17,7 @@ import (
 // table is left either.
 func TestRebuildAtVersion1FindsForcedRecovery(t *testing.T) {
 	t.Parallel()
-	f := &fixture{t: t, oldBinary: getReleasedBinary(t), newBinary: harness.GetBinary()}
+	f := &fixture{t: t, oldBinary: harness.GetReleasedBinary(t), newBinary: harness.GetBinary()}
 	f.Cluster = harness.Start(t, harness.Options{
 		Shape:     devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 1},
 		Configure: func(spec *devcluster.Spec) { spec.Binary = f.oldBinary },
@@ -39,7 +39,7 @@ func TestRebuildAtVersion1FindsForcedRecovery(t *testing.T) {
 	f.Kill(f.ListProcesses()...)
 	f.WipeData(f.ListManagers()[0])
 	for _, process := range f.ListProcesses() {
-		f.installBinary(process, f.newBinary)
+		process.InstallBinary(f.newBinary)
 	}
 	f.StartProcesses(slices.Concat(f.ListManagers(), abandoned)...)
 	f.WaitForStatus(timeout, "the status asks for a rebuild", (*keelsonv1.GetStatusResponse).GetRebuildRequired)

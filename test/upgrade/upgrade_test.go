@@ -24,7 +24,7 @@ type fixture struct {
 }
 
 func startReleasedCluster(t *testing.T, workerCount int) *fixture {
-	f := &fixture{t: t, oldBinary: getReleasedBinary(t), newBinary: harness.GetBinary()}
+	f := &fixture{t: t, oldBinary: harness.GetReleasedBinary(t), newBinary: harness.GetBinary()}
 	f.Cluster = harness.Start(t, harness.Options{
 		Shape: devcluster.Shape{ManagerCount: 3, NodeCount: 4, WorkerCount: workerCount, PartitionCount: 4},
 		Configure: func(spec *devcluster.Spec) {
@@ -37,11 +37,6 @@ func startReleasedCluster(t *testing.T, workerCount int) *fixture {
 	return f
 }
 
-// installBinary selects the executable of the process's next start.
-func (f *fixture) installBinary(process *harness.Process, binary string) {
-	process.Argv[slices.IndexFunc(process.Argv, func(word string) bool { return word == f.oldBinary || word == f.newBinary })] = binary
-}
-
 // rollBinary restarts processes one at a time with binary. Every second one crashes instead of stopping.
 func (f *fixture) rollBinary(load *harness.Load, binary string, processes ...*harness.Process) {
 	f.t.Helper()
@@ -51,7 +46,7 @@ func (f *fixture) rollBinary(load *harness.Load, binary string, processes ...*ha
 		} else {
 			f.Kill(process)
 		}
-		f.installBinary(process, binary)
+		process.InstallBinary(binary)
 		f.StartProcesses(process)
 		f.waitForManagers()
 		f.WaitUntilHealthy()
@@ -113,7 +108,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 
 	for _, process := range []*harness.Process{f.ListNodes()[0], f.ListManagers()[0]} {
 		f.Kill(process)
-		f.installBinary(process, f.oldBinary)
+		process.InstallBinary(f.oldBinary)
 		f.StartProcesses(process)
 		process.AllowExit()
 		f.waitForLogText(process, "has format version 2, and this release reads version 1")
@@ -139,7 +134,7 @@ func TestFinalizationWaitsForRunningServersAndExcludesOthers(t *testing.T) {
 	load.WaitForProgress()
 
 	f.Kill(straggler)
-	f.installBinary(straggler, f.newBinary)
+	straggler.InstallBinary(f.newBinary)
 	f.StartProcesses(straggler)
 	f.WaitUntilHealthy()
 	load.WaitForProgress()

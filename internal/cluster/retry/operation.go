@@ -45,8 +45,10 @@ type Operation struct {
 	uncertain    bool
 	overloaded   bool
 	failureCount int
-	// clockOffset is the partition time minus the local wall time.
-	clockOffset    id.Time
+	// clockOffset is the cluster's time minus the local time.
+	clockOffset id.Time
+	// partitionLead is the partition's issue time minus the cluster's time.
+	partitionLead  id.Time
 	clockCorrected bool
 }
 
@@ -58,7 +60,7 @@ func (o *Operation) Start(request *wire.Request, sessionID, sequence uint64, clo
 }
 
 // PrepareAttempt sets request.Session, which points into o, and request.Retry.
-func (o *Operation) PrepareAttempt(request *wire.Request, wallTime id.Time) {
+func (o *Operation) PrepareAttempt(request *wire.Request, localTime id.Time) {
 	request.Retry = o.uncertain
 	if !o.isMutation || request.GetCallerRequestID() != "" {
 		return
@@ -66,7 +68,7 @@ func (o *Operation) PrepareAttempt(request *wire.Request, wallTime id.Time) {
 	// While every earlier attempt is known to have applied nothing, the operation can take a new issue time. It then
 	// has the whole deduplication retention, however long it has waited.
 	if !o.uncertain {
-		o.session.IssueTime = int64(wallTime + o.clockOffset)
+		o.session.IssueTime = int64(localTime + o.clockOffset + o.partitionLead)
 	}
 	request.Session = &o.session
 }
@@ -77,11 +79,14 @@ func (o *Operation) AbandonAttempt() { o.uncertain = o.isMutation }
 // IsUncertain reports whether an attempt of a state-changing operation may have been applied.
 func (o *Operation) IsUncertain() bool { return o.uncertain }
 
-// GetClockOffset returns the estimated partition time minus the local wall time.
+// SetPartitionLead applies the Response.PartitionTimeLead that an earlier operation on the partition has received.
+func (o *Operation) SetPartitionLead(lead id.Time) { o.partitionLead = lead }
+
+// GetClockOffset returns the estimated cluster's time minus the local time.
 func (o *Operation) GetClockOffset() id.Time { return o.clockOffset }
 
 // HandleResponse classifies the response to the latest attempt.
-func (o *Operation) HandleResponse(response *wire.Response, wallTime id.Time) Action {
+func (o *Operation) HandleResponse(response *wire.Response, localTime id.Time) Action {
 	o.overloaded = response.Code == wire.Code_CODE_OVERLOADED
 	switch response.Code {
 	case wire.Code_CODE_OK:
@@ -94,7 +99,8 @@ func (o *Operation) HandleResponse(response *wire.Response, wallTime id.Time) Ac
 	case wire.Code_CODE_OVERLOADED:
 		return Throttle
 	case wire.Code_CODE_CLOCK_SKEW:
-		o.clockOffset = id.Time(response.PartitionTime) - wallTime
+		o.partitionLead = id.Time(response.PartitionTimeLead)
+		o.clockOffset = id.Time(response.PartitionTime) - o.partitionLead - localTime
 		if o.clockCorrected {
 			return Relocate
 		}

@@ -1239,6 +1239,8 @@ type DeleteDeadLettersRequest struct {
 	Table string                 `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
 	// 1 to 100 values of DeadLetter.id. If one does not exist, the call deletes nothing and fails with failed_precondition.
 	DeadLetterIds []string `protobuf:"bytes,4,rep,name=dead_letter_ids,json=deadLetterIds,proto3" json:"dead_letter_ids,omitempty"`
+	// Optional. For 24 hours, a repeated request_id returns the first result.
+	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1299,6 +1301,13 @@ func (x *DeleteDeadLettersRequest) GetDeadLetterIds() []string {
 		return x.DeadLetterIds
 	}
 	return nil
+}
+
+func (x *DeleteDeadLettersRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type DeleteDeadLettersResponse struct {
@@ -1441,12 +1450,14 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x06delete\x18\x04 \x01(\bR\x06delete\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x0f \x01(\tR\trequestId\"\x10\n" +
-	"\x0eCancelResponse\"|\n" +
+	"\x0eCancelResponse\"\x9b\x01\n" +
 	"\x18DeleteDeadLettersRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\tR\x05table\x12&\n" +
-	"\x0fdead_letter_ids\x18\x04 \x03(\tR\rdeadLetterIds\"\x1b\n" +
+	"\x0fdead_letter_ids\x18\x04 \x03(\tR\rdeadLetterIds\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\"\x1b\n" +
 	"\x19DeleteDeadLettersResponse*\xa8\x01\n" +
 	"\x0eWorkflowStatus\x12\x1f\n" +
 	"\x1bWORKFLOW_STATUS_UNSPECIFIED\x10\x00\x12\x1b\n" +

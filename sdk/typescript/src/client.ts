@@ -241,7 +241,19 @@ export class Client {
     await this.#invokeOnce(options, request.requestId, ({ workflows }, call) => workflows.retry(request, call));
   }
 
-  /** Fences a workflow and discards its inbox and timers. */
+  /** Deletes up to 100 dead letters that describeWorkflow has listed. */
+  async deleteDeadLetters(
+    type: string,
+    id: string,
+    deadLetterIds: string[],
+    options: Omit<WriteOptions, "conditions"> = {},
+  ): Promise<void> {
+    const requestId = selectRequestId(options);
+    const request = { table: this.#table, ...checkStrings({ type, id }), deadLetterIds, requestId };
+    await this.#invokeOnce(options, requestId, ({ workflows }, call) => workflows.deleteDeadLetters(request, call));
+  }
+
+  /** Ends a workflow, discards its timers and turns its pending messages into dead letters. */
   async cancelWorkflow(
     type: string,
     id: string,

@@ -88,7 +88,7 @@ export class Step<State> {
     return this.#task.failureCount;
   }
 
-  /** The partition time, which never decreases. */
+  /** The cluster's time, which timers use. It moves back if wrong clocks are corrected. */
   get time(): Date {
     return new Date(Number(this.#task.time / 1000n));
   }
@@ -120,10 +120,18 @@ export class Step<State> {
     this.#openResult.conditions.push(encodeCondition({ sortKey, version }));
   }
 
-  /** Delivers payload to a sink after the step has committed. */
-  emit(sink: string, payload: unknown): void {
+  /**
+   * Delivers payload to a sink after the step has committed. All effects of this workflow for the sink with one
+   * businessKey, such as an invoice number, get one idempotency key, also if their calls or payloads differ.
+   */
+  emit(sink: string, payload: unknown, { businessKey }: { businessKey?: string } = {}): void {
     if (!checkString("sink", sink)) throw new TypeError("sink is empty");
-    this.#openResult.effects.push(create(EffectSchema, { sink, payload: encodeJson("payload", payload) }));
+    if (businessKey !== undefined) {
+      if (!checkString("businessKey", businessKey)) throw new TypeError("businessKey is empty");
+      if (!this.#task.acceptsBusinessKeys)
+        throw new Error("a business key needs cluster version 2; run `keelson cluster finalize-upgrade`");
+    }
+    this.#openResult.effects.push(create(EffectSchema, { sink, businessKey, payload: encodeJson("payload", payload) }));
   }
 
   /** Sends a message to a workflow in the same table, exactly once and in order. */
@@ -160,7 +168,7 @@ export class Step<State> {
     this.#openResult.timers.push(create(TimerChangeSchema, { name: checkString("name", name), cancel: true }));
   }
 
-  /** Keeps the state, discards the timers and the inbox, and refuses later changes. */
+  /** Keeps the state, discards the timers, turns pending messages into dead letters, and refuses later changes. */
   completeWorkflow(): void {
     this.#openResult.disposition = Disposition.COMPLETE;
   }

@@ -59,6 +59,8 @@ async function executeAction(
       return recordEvent("cancelled", step.id);
     case "emit":
       return step.emit("conformance", value);
+    case "emit_with_key":
+      return step.emit("conformance", value, { businessKey: key });
     case "send":
       return step.send(peer, key, "execute", actions, { delayMs: number });
     case "set_timer":

@@ -301,7 +301,7 @@ type Session struct {
 	// Random for each client instance.
 	Id       uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The client's estimate of the partition time at the first attempt, in Unix microseconds. A partition discards
+	// The client's estimate of the cluster's time at the first attempt, in Unix microseconds. A partition discards
 	// deduplication records by this value and refuses requests below the discarded range, so a wrong clock cannot
 	// cause a second execution.
 	IssueTime     int64 `protobuf:"varint,3,opt,name=issue_time,json=issueTime,proto3" json:"issue_time,omitempty"`
