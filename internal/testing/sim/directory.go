@@ -14,6 +14,8 @@ import (
 
 // nodeDisk is the content of a node's data directory apart from the WAL.
 type nodeDisk struct {
+	// hostPrefix tells the address of the machine that holds the directory from that of the original machine.
+	hostPrefix       string
 	storeList        *wire.StoreList
 	clusterID        uint64
 	generation       id.Generation

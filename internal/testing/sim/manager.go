@@ -179,6 +179,9 @@ func (n managerNetwork) SendConsensus(address string, message *wire.ConsensusMes
 
 func (n managerNetwork) SendToNode(to id.Node, _ string, message *wire.ControlMessage) {
 	w, receiver := n.world, n.world.nodesByID[to]
+	if w.interceptCloneMessage(message) {
+		return
+	}
 	for _, command := range message.ReplicaCommands.GetReplicaCommands() {
 		w.counters[commandCounterNames[int32(command.Type)]]++
 		w.oracle.observeCommand(command)

@@ -53,6 +53,8 @@ func newNode(w *world, index int) *node {
 	return n
 }
 
+func (n *node) getAddress() string { return n.hostPrefix + n.name + ":1" }
+
 func (n *node) findShard(partitionID uint64) *nodecore.Shard {
 	return n.setTime(n.core.FindShard(id.Partition(partitionID)))
 }
@@ -69,7 +71,7 @@ func (n *node) startProcess(*process) {
 	n.nodeProcess = nodeProcess{witnessedPositions: map[id.Store]id.Position{}}
 	n.core = nodecore.New(nodecore.Config{
 		Identity: agent.Identity{
-			Name: n.name, Rack: n.rack, Address: n.name + ":1", HTTPAddress: n.name + ":2", ManagerAddresses: w.listManagerAddresses(),
+			Name: n.name, Rack: n.rack, Address: n.getAddress(), HTTPAddress: n.name + ":2", ManagerAddresses: w.listManagerAddresses(),
 		},
 		Limits: nodecore.Limits{
 			CheckpointBytes: w.checkpointBytes, RetentionBytes: w.retentionBytes, BatchBytes: segmentSize / 4, BacklogBytes: maxBacklogBytes,

@@ -1,0 +1,217 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The identity family gives a node several data directories. It swaps them at any time, without regard to quorums, and
+// starts copies of them on other machines. No intact directory may lose its store for that.
+var _ = registerFamily(family{name: "identity", setUp: setUpIdentity, faults: []fault{
+	{"volume unmounted", 2, injectIdentityFault(unmountVolume)},
+	{"volume remounted", 2, injectIdentityFault(remountVolume)},
+	{"copy started beside the original", 1, injectIdentityFault(startClone)},
+	{"outdated copy started instead of the original", 1, injectIdentityFault(replaceByCopy)},
+}})
+
+const (
+	// maxDetachedCount bounds the detached volumes of a run, and so the operator's search for the best ones.
+	maxDetachedCount = 6
+	// ambiguityDuration is the time for which delayed heartbeats of another directory can make the manager refuse a node.
+	ambiguityDuration = 2*maxMessageDelay + maxFaultDuration
+	copyHost          = "copy-of-"
+)
+
+// volume is a data directory that its node does not run on. The oracle counts its store as damaged meanwhile.
+type volume struct {
+	nodeDisk
+	owner      *node
+	files      *memdisk.Disk
+	wasDamaged bool
+}
+
+type identityFaults struct {
+	isEnabled, hasSwapped bool
+	detached              []*volume
+	// ambiguousUntil holds, for each node, the time until which a refusal of its process is legitimate.
+	ambiguousUntil map[*node]time.Duration
+	clone          *cloneProcess
+}
+
+func setUpIdentity(w *world) {
+	state := getState[identityFaults](w)
+	state.isEnabled = slices.Contains(w.selection.Focus, "identity") || w.isSelected("identity") && w.drawChance(0.3)
+	state.ambiguousUntil = map[*node]time.Duration{}
+	w.hooks.explainsNodeExit.subscribe(func(exit nodeExit) bool {
+		return w.now < state.ambiguousUntil[exit.node] && strings.Contains(exit.cause.Error(), "belongs to the running node")
+	})
+	w.hooks.onFinalHeal.subscribe(func(*world) { state.mountBestVolumes(w) })
+	w.hooks.isUnrecoverable.subscribe(func(record *partitionRecord) bool { return state.hasSwapped && w.hasLostQuorum(record) })
+}
+
+// injectIdentityFault waits for the default table, because a cluster that has never served has nothing to lose.
+func injectIdentityFault(inject func(*injector, *identityFaults) bool) func(*injector) bool {
+	return func(i *injector) bool {
+		state := getState[identityFaults](i.world)
+		return state.isEnabled && i.world.oracle.isTableSettled() && inject(i, state)
+	}
+}
+
+// detachVolume takes the directory from a node that is down. The caller gives the node another one.
+func (s *identityFaults) detachVolume(n *node) *volume {
+	w := n.world
+	store := w.oracle.getStore(n.storeID)
+	detached := &volume{nodeDisk: n.nodeDisk, owner: n, files: n.device.files, wasDamaged: store.isDamaged}
+	w.writeTrace("the volume of %s with store %d is detached", n.name, n.storeID)
+	store.isDamaged = true
+	s.detached = append(s.detached, detached)
+	s.hasSwapped = true
+	s.ambiguousUntil[n] = w.now + ambiguityDuration
+	return detached
+}
+
+// attachVolume gives a node that is down a detached volume in place of its directory, which is lost.
+func (s *identityFaults) attachVolume(attached *volume) {
+	n := attached.owner
+	n.world.writeTrace("the volume of %s with store %d is attached", n.name, attached.storeID)
+	n.world.counters["path: volume returned"]++
+	s.detached = slices.DeleteFunc(s.detached, func(other *volume) bool { return other == attached })
+	n.nodeDisk = attached.nodeDisk
+	n.device.files = attached.files
+	n.world.oracle.getStore(n.storeID).isDamaged = attached.wasDamaged
+}
+
+// swapVolume gives a node that is down a detached volume, or an empty one for nil, and returns the previous one.
+func (s *identityFaults) swapVolume(n *node, attached *volume) *volume {
+	previous := s.detachVolume(n)
+	if attached != nil {
+		s.attachVolume(attached)
+		return previous
+	}
+	n.nodeDisk = nodeDisk{}
+	n.createStore()
+	return previous
+}
+
+func unmountVolume(i *injector, s *identityFaults) bool {
+	w := i.world
+	if len(s.detached) >= maxDetachedCount {
+		return false
+	}
+	target := chooseValue(w.random, w.nodes...)
+	target.restartAfter(w.drawTailDelay(time.Second), w.drawChance(0.5))
+	s.swapVolume(target, nil)
+	return true
+}
+
+func remountVolume(i *injector, s *identityFaults) bool {
+	w := i.world
+	if len(s.detached) == 0 {
+		return false
+	}
+	attached := chooseValue(w.random, s.detached...)
+	attached.owner.restartAfter(w.drawTailDelay(time.Second), w.drawChance(0.5))
+	s.swapVolume(attached.owner, attached)
+	return true
+}
+
+// copyVolume returns a crash-consistent copy of a running node's directory, for a machine with another address.
+func copyVolume(n *node) (copied *volume, end id.Position) {
+	copied = &volume{nodeDisk: n.nodeDisk, owner: n, files: n.device.files.Clone(), wasDamaged: true}
+	copied.hostPrefix = copyHost + n.hostPrefix
+	copied.data = n.data.cloneStore()
+	copied.data.loseUnflushedCalls(n.world.random)
+	copied.retiredStores = slices.Clone(n.retiredStores)
+	return copied, n.device.log.GetDurable()
+}
+
+// replaceByCopy runs an outdated copy while the original is down. As for any rollback, a holder of the original's
+// high-water mark must be reachable, so other faults pause until the copy has a verdict or the original returns.
+func replaceByCopy(i *injector, s *identityFaults) bool {
+	w := i.world
+	target := chooseValue(w.random, w.nodes...)
+	if !target.isActive {
+		return false
+	}
+	copied, end := copyVolume(target)
+	w.runAfter(w.drawDelay(time.Second), func() {
+		if !i.canSuspendFaults() || len(s.detached) >= maxDetachedCount || target.storeID != copied.storeID ||
+			w.oracle.getStore(target.storeID).isDamaged || w.oracle.findWitness(target, end) == nil {
+			return
+		}
+		w.counters["path: outdated copy ran instead of the original"]++
+		target.stopProcess(w.drawChance(0.5))
+		original, returnTime := s.swapVolume(target, copied), w.now+w.drawDelay(4*time.Second)
+		i.suspendFaults(func() bool {
+			if target.isActive && target.storeID == original.storeID {
+				// The copy has the writes of a running sync too, and so is complete. The node has moved.
+				s.detached = slices.DeleteFunc(s.detached, func(other *volume) bool { return other == original })
+				return true
+			}
+			if w.now < returnTime {
+				return false
+			}
+			target.stopProcess(false)
+			if target.storeID == original.storeID {
+				s.attachVolume(original)
+			} else {
+				s.swapVolume(target, original)
+			}
+			target.startMachine()
+			return true
+		})
+	})
+	return true
+}
+
+// mountBestVolumes is the operator who follows the status: each node gets the directory with which the most partitions
+// have a quorum. The others stay unavailable, and their answers are still checked.
+func (s *identityFaults) mountBestVolumes(w *world) {
+	var best []*volume
+	bestScore := -1
+	for subset := range 1 << len(s.detached) {
+		var chosen []*volume
+		for index, candidate := range s.detached {
+			if subset>>index&1 != 0 && !slices.ContainsFunc(chosen, func(other *volume) bool { return other.owner == candidate.owner }) {
+				chosen = append(chosen, candidate)
+			}
+		}
+		if score := w.scoreVolumes(chosen); score > bestScore {
+			best = chosen
+			bestScore = score
+		}
+	}
+	for _, attached := range best {
+		attached.owner.stopProcess(false)
+		s.swapVolume(attached.owner, attached)
+	}
+}
+
+// scoreVolumes ranks by the partitions that would have a quorum if chosen were attached, and then by their voters.
+func (w *world) scoreVolumes(chosen []*volume) (score int) {
+	const quorumWeight = 1000
+	isPresent := func(member *wire.Member) bool {
+		for _, attached := range chosen {
+			if attached.owner.id == id.Node(member.NodeId) {
+				return attached.storeID == id.Store(member.StoreId) && !attached.wasDamaged
+			}
+		}
+		return !w.oracle.getStore(id.Store(member.StoreId)).isDamaged
+	}
+	for _, record := range w.oracle.partitions {
+		hasQuorum := true
+		for _, voters := range record.listVoterSets() {
+			hasQuorum = hasQuorum && hasMajority(voters, isPresent)
+			score += len(slices.DeleteFunc(slices.Clone(voters), func(member *wire.Member) bool { return !isPresent(member) }))
+		}
+		if hasQuorum {
+			score += quorumWeight
+		}
+	}
+	return score
+}
