@@ -24,9 +24,6 @@ import (
 )
 
 const (
-	// The managers and the clients have machines of their own in production. Among hundreds of nodes, each would get
-	// too small a share of the CPU.
-	managerCoreCount = 3
 	// localBasePort is free, because the cluster has its own network namespace.
 	localBasePort      = 10_000
 	preloadConcurrency = 2048
@@ -40,9 +37,12 @@ const (
 type localCluster struct {
 	binary, directory, outputDirectory                   string
 	nodeCount, rackCount, partitionCount, generatorCount int
-	keyCount, workflowCount, rate, clientCoreCount       int
-	scenarioNames                                        []string
-	isIsolated                                           bool
+	keyCount, workflowCount, rate                        int
+	// The managers and the clients have machines of their own in production. Among hundreds of nodes, each would get
+	// too small a share of the CPU.
+	managerCoreCount, clientCoreCount int
+	scenarioNames                     []string
+	isIsolated                        bool
 
 	output                               io.Writer
 	managerCores, clientCores, nodeCores rig.Cores
@@ -54,7 +54,7 @@ func newLocalCommand() *cobra.Command {
 	var l localCluster
 	command := &cobra.Command{
 		Use: "local --keelson BINARY", Short: "Start a cluster on this machine and run scenarios under load", Args: cobra.NoArgs,
-		Long: "Starts a cluster in a network namespace and runs scenarios under load. The managers get 3 of the allowed cores, " +
+		Long: "Starts a cluster in a network namespace and runs scenarios under load. The managers get --manager-cores of the allowed cores, " +
 			"the generators and workers --client-cores, and the nodes the others. The data is in TMPDIR.",
 		RunE: func(command *cobra.Command, _ []string) error {
 			l.output = command.OutOrStdout()
@@ -69,6 +69,7 @@ func newLocalCommand() *cobra.Command {
 	flags.IntVar(&l.rackCount, "racks", 15, "racks")
 	flags.IntVar(&l.partitionCount, "partitions", 40_000, "partitions: 60% with 3 replicas, 20% with 4, 20% with 5")
 	flags.IntVar(&l.generatorCount, "generators", 4, "generator processes, and as many workers; client-storm needs about 10 files for each client")
+	flags.IntVar(&l.managerCoreCount, "manager-cores", 3, "cores of the manager members")
 	flags.IntVar(&l.clientCoreCount, "client-cores", 4, "cores of the generators and workers")
 	flags.IntVar(&l.keyCount, "keys", 200_000, "preloaded shipments")
 	flags.IntVar(&l.workflowCount, "workflows", 200_000, "preloaded workflows")
@@ -92,12 +93,12 @@ func (l *localCluster) validateFlags() error {
 		return err
 	case l.binary == "":
 		return errors.New("--keelson is required")
-	case len(cores) <= managerCoreCount+l.clientCoreCount:
-		return fmt.Errorf("%d cores are allowed, and the managers and clients alone take %d", len(cores), managerCoreCount+l.clientCoreCount)
-	case l.rackCount < 6 || min(l.generatorCount, l.keyCount, l.workflowCount, l.rate, l.clientCoreCount, l.partitionCount/5) < 1:
+	case len(cores) <= l.managerCoreCount+l.clientCoreCount:
+		return fmt.Errorf("%d cores are allowed, and the managers and clients alone take %d", len(cores), l.managerCoreCount+l.clientCoreCount)
+	case l.rackCount < 6 || min(l.generatorCount, l.keyCount, l.workflowCount, l.rate, l.managerCoreCount, l.clientCoreCount, l.partitionCount/5) < 1:
 		return errors.New("--racks must be at least 6, --partitions at least 5, and the other counts positive")
 	}
-	l.managerCores, cores = cores[:managerCoreCount], cores[managerCoreCount:]
+	l.managerCores, cores = cores[:l.managerCoreCount], cores[l.managerCoreCount:]
 	l.clientCores, l.nodeCores = cores[:l.clientCoreCount], cores[l.clientCoreCount:]
 	return nil
 }
