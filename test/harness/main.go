@@ -26,6 +26,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -70,7 +72,7 @@ func runTests(m *testing.M) (int, error) {
 			return 0, err
 		}
 		defer func() { _ = os.RemoveAll(directory) }()
-		binary, err := devcluster.BuildBinary(context.Background(), directory)
+		binary, err := devcluster.BuildBinary(context.Background(), directory, listBuildFlags()...)
 		if err != nil {
 			return 0, err
 		}
@@ -83,6 +85,14 @@ func runTests(m *testing.M) (int, error) {
 		return m.Run(), nil
 	}
 	return exitCode, nil
+}
+
+// listBuildFlags gives the servers the race detector if the tests have it.
+func listBuildFlags() []string {
+	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return []string{"-race"}
+	}
+	return nil
 }
 
 // GetBinary returns the path of the keelson executable.

@@ -16,7 +16,7 @@ func (s nativeStream) Enqueue(batch *keelsonv1.NodeBatch) bool {
 }
 
 func (s nativeStream) Flush()             { s.conn.Flush() }
-func (s nativeStream) Close(reason error) { s.conn.CloseWithError(reason) }
+func (s nativeStream) Close(reason error) { s.conn.CloseInBackground(reason) }
 
 // ServeConn serves an accepted connection with the worker role until it closes, and returns the reason.
 func (h *Hub) ServeConn(conn *transport.Conn) error {

@@ -79,11 +79,28 @@ func (c *Conn) Close() { c.CloseWithError(net.ErrClosed) }
 
 // CloseWithError is Close with the reason that Err and ReadFrames return. Only the first reason is kept.
 func (c *Conn) CloseWithError(reason error) {
+	c.markClosed(reason)
+	c.closeSocket()
+}
+
+// CloseInBackground is CloseWithError for a caller that must make no system call, such as one in a shard.
+func (c *Conn) CloseInBackground(reason error) {
+	if wasOpen := c.markClosed(reason); wasOpen {
+		go c.closeSocket()
+	}
+}
+
+func (c *Conn) markClosed(reason error) (wasOpen bool) {
 	c.cancel(reason)
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	wasOpen = !c.closed
 	c.closed = true
 	c.queue.chunks = c.queue.releaseChunks(c.queue.chunks)
-	c.mutex.Unlock()
+	return wasOpen
+}
+
+func (c *Conn) closeSocket() {
 	_ = c.socket.direct.Close() // The only possible error is a repeated close.
 }
 
@@ -112,7 +129,7 @@ func (c *Conn) Respond(response *wire.Response) {
 	}
 	substitute := &wire.Response{Id: response.Id, Code: wire.Code_CODE_INTERRUPTED, Message: "send queue is full"}
 	if !c.enqueueBelow(wire.FrameType_FRAME_TYPE_RESPONSE, substitute, c.limits.SendQueueBytes+MaxClientFrameBytes+responseReserveBytes) {
-		c.CloseWithError(errors.New("send queue is full: the remote does not read its responses"))
+		c.CloseInBackground(errors.New("send queue is full: the remote does not read its responses"))
 	}
 }
 

@@ -162,7 +162,7 @@ func (l *Link) Enqueue(frameType wire.FrameType, message Message) bool {
 	if conn := l.current.Load(); conn != nil {
 		accepted := conn.Enqueue(frameType, message)
 		if l.current.Load() != conn {
-			conn.Flush() // The caller's Flush goes to the connection that has just replaced this one.
+			go conn.Flush() // The caller's Flush goes to the connection that has just replaced this one.
 		}
 		return accepted
 	}
