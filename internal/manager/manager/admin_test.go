@@ -167,8 +167,9 @@ func TestDropReachesNodeThatWasDown(t *testing.T) {
 func TestLostQuorumIsExplainedAndRecoveredOnlyOnRequest(t *testing.T) {
 	c := startCluster(t, 5, 5, 1, Options{})
 	voters := c.listVoters(0)
-	c.requireWrite(0)
+	c.startCopyInPlace(0, voters[1])
 	c.killNodes(voters[:2]...)
+	c.holdsCopies = false
 	c.runFor(time.Hour)
 	description := &keelsonv1.DescribePartitionResponse{}
 	c.invokeMethod("DescribePartition", &keelsonv1.DescribePartitionRequest{}, description)
@@ -186,12 +187,11 @@ func TestLostQuorumIsExplainedAndRecoveredOnlyOnRequest(t *testing.T) {
 	firstCount := c.getPartition(0).recoveryCount
 
 	// The count still rises when every replica and the manager's state are lost.
-	partition, current := c.getPartition(0).id, c.listVoters(0)
-	c.killNodes(current...)
-	c.startNodes(voters[0])
-	voters[0].replicas[partition].isCopying = true
+	c.killNodes(c.listVoters(0)...)
+	c.startNodes(voters[1])
 	c.rebuildManager(1)
-	c.addNodes(2, 7)
+	// The recovery quarantines the incomplete replica, so its node cannot take a new one.
+	c.addNodes(3, 7)
 	c.continueWithout(c.nodes...)
 	c.runFor(time.Minute)
 	requireText(t, c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, nil).Message, "allow_empty")

@@ -1,13 +1,12 @@
 package manager
 
 import (
-	"maps"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -16,13 +15,13 @@ import (
 // fakeDirectory is the data directory of a fakeNode that is down.
 type fakeDirectory struct {
 	heartbeat *wire.Heartbeat
-	replicas  map[id.Partition]*fakeReplica
+	disk      *memhost.Disk
 }
 
 // unmountDirectory kills n, leaves it an empty directory, and returns the previous one.
 func (c *fakeCluster) unmountDirectory(n *fakeNode) fakeDirectory {
 	c.killNodes(n)
-	directory := fakeDirectory{proto.CloneOf(n.heartbeat), maps.Clone(n.replicas)}
+	directory := fakeDirectory{proto.CloneOf(n.heartbeat), n.disk}
 	c.wipeNode(n)
 	n.heartbeat.RecoveredPosition = 0
 	n.heartbeat.DurablePosition = 0
@@ -33,7 +32,7 @@ func (c *fakeCluster) unmountDirectory(n *fakeNode) fakeDirectory {
 func (c *fakeCluster) restartOnDirectory(n *fakeNode, directory fakeDirectory) fakeDirectory {
 	previous := c.unmountDirectory(n)
 	n.heartbeat = directory.heartbeat
-	n.replicas = directory.replicas
+	n.disk = directory.disk
 	c.startNodes(n)
 	return previous
 }

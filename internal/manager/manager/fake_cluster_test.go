@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -35,6 +36,8 @@ type fakeCluster struct {
 	nextHeartbeat time.Duration
 	proposals     [][]byte
 	deliveries    []func()
+	// busyNodes have events to finish, and scheduledNodes have timers.
+	busyNodes, scheduledNodes []*fakeNode
 
 	// The fields below inject faults.
 	holdsCommands, holdsCopies bool
@@ -43,7 +46,7 @@ type fakeCluster struct {
 
 	replicaCommands []*wire.ReplicaCommand
 	primaries       map[[2]uint64]*fakeNode
-	acknowledged    map[id.Partition][]int
+	acknowledged    map[id.Partition][]uint64
 }
 
 // startCluster returns an idle cluster with the table "default", of 3 replicas unless options say otherwise.
@@ -52,7 +55,7 @@ func startCluster(t *testing.T, nodeCount, rackCount, partitionCount int, option
 	c := &fakeCluster{
 		t: t, random: rand.New(rand.NewPCG(1, 2)), options: options, now: time.Second, nodesByID: map[id.Node]*fakeNode{},
 		state:     NewState(Identity{ClusterID: testClusterID, Generation: testGeneration}),
-		primaries: map[[2]uint64]*fakeNode{}, acknowledged: map[id.Partition][]int{},
+		primaries: map[[2]uint64]*fakeNode{}, acknowledged: map[id.Partition][]uint64{},
 	}
 	c.replaceLeader()
 	c.addNodes(nodeCount, rackCount)
@@ -63,7 +66,7 @@ func startCluster(t *testing.T, nodeCount, rackCount, partitionCount int, option
 func (c *fakeCluster) addNodes(count, rackCount int) {
 	for range count {
 		name := fmt.Sprintf("node-%d", len(c.nodes))
-		n := &fakeNode{cluster: c, replicas: map[id.Partition]*fakeReplica{}, heartbeat: &wire.Heartbeat{
+		n := &fakeNode{cluster: c, disk: memhost.NewDisk(), heartbeat: &wire.Heartbeat{
 			NodeId: uint64(id.HashNodeName(name)), Name: name, Rack: fmt.Sprintf("rack-%d", len(c.nodes)%rackCount),
 			StoreId: c.random.Uint64(), Incarnation: c.random.Uint64(), StoreListVersion: &wire.StoreListVersion{},
 		}}
@@ -93,9 +96,7 @@ func (c *fakeCluster) SendCommands(node id.Node, replicaCommands *wire.ReplicaCo
 			if c.dropsCommand != nil && c.dropsCommand(n, command) {
 				continue
 			}
-			if answer := n.executeCommand(command); answer != 0 {
-				c.sendResponse(n, n.makeResponse(answer, id.Partition(command.Partition), command.Number))
-			}
+			n.executeCommand(proto.CloneOf(command))
 		}
 	})
 }
@@ -116,7 +117,7 @@ func (c *fakeCluster) sendHeartbeat(n *fakeNode) {
 		}
 		n.heartbeat.ClusterId, n.heartbeat.Generation = response.ClusterId, response.Generation
 		if !n.heartbeat.Active {
-			n.heartbeat.Active = true
+			n.activateReplicas(response.ReplicaAdmission)
 			c.deliveries = append(c.deliveries, func() { c.sendHeartbeat(n) })
 		}
 	})
@@ -139,6 +140,8 @@ func (c *fakeCluster) runStep() {
 	for _, deliver := range deliveries {
 		deliver()
 	}
+	c.tickNodes()
+	c.runNodes()
 	if c.now >= c.nextHeartbeat {
 		c.nextHeartbeat = c.now + time.Second
 		for _, n := range c.nodes {
@@ -218,9 +221,7 @@ func (c *fakeCluster) killNodes(nodes ...*fakeNode) {
 	for _, n := range nodes {
 		n.isDown, n.heartbeat.Active, n.heartbeat.Stopping, n.heartbeat.Incarnation = true, false, false, c.random.Uint64()
 		n.heartbeat.RecoveredPosition = n.heartbeat.DurablePosition
-		for _, r := range n.replicas {
-			r.term, r.promotable, r.isFinalized = nil, 0, false
-		}
+		n.restartReplicas()
 		c.leader.SetAlive(c.now, n.getID(), false)
 	}
 }
@@ -235,7 +236,8 @@ func (c *fakeCluster) startNodes(nodes ...*fakeNode) {
 
 func (c *fakeCluster) wipeNode(n *fakeNode) {
 	n.heartbeat.StoreId, n.heartbeat.ClusterId, n.heartbeat.Generation = c.random.Uint64(), 0, 0
-	clear(n.replicas)
+	n.disk = memhost.NewDisk()
+	n.restartReplicas()
 }
 
 func (c *fakeCluster) getPartition(index int) *partitionState {
@@ -257,45 +259,11 @@ func (c *fakeCluster) listOthers(excluded ...*fakeNode) []*fakeNode {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *fakeNode) bool { return slices.Contains(excluded, n) })
 }
 
-// writeEntry offers a new value to every replica that believes it is the primary, and reports whether one committed it.
-func (c *fakeCluster) writeEntry(partition id.Partition) (isAcknowledged bool) {
-	for _, n := range c.nodes {
-		r := n.replicas[partition]
-		if r == nil || r.term == nil || !r.isReady {
-			continue
-		}
-		value := c.random.Int()
-		if r.log = append(r.log, fakeEntry{number: r.promised, value: value}); n.replicateLog(partition) {
-			c.requireAcknowledgedWrites(partition, r)
-			c.acknowledged[partition], isAcknowledged = append(c.acknowledged[partition], value), true
-		} else {
-			c.sendResponse(n, n.makeResponse(wire.ResponseType_RESPONSE_TYPE_STALLED, partition, r.promised))
-		}
-	}
-	return isAcknowledged
-}
-
 func (c *fakeCluster) requireWrite(index int) {
 	c.t.Helper()
 	if !c.writeEntry(c.getPartition(index).id) {
 		c.t.Fatalf("partition %d refused a write; status is {%v}", index, c.getStatus())
 	}
-}
-
-func (c *fakeCluster) requireAcknowledgedWrites(partition id.Partition, r *fakeReplica) {
-	for _, value := range c.acknowledged[partition] {
-		if !slices.ContainsFunc(r.log, func(entry fakeEntry) bool { return entry.value == value }) {
-			c.t.Fatalf("the primary of number %v of partition %v lacks an acknowledged write", id.ConfigurationNumber(r.promised), partition)
-		}
-	}
-}
-
-func (c *fakeCluster) recordPromotion(partition id.Partition, number uint64, n *fakeNode) {
-	key := [2]uint64{uint64(partition), number}
-	if c.primaries[key] != nil {
-		c.t.Fatalf("number %v of partition %v has a second primary", id.ConfigurationNumber(number), partition)
-	}
-	c.primaries[key] = n
 }
 
 // invokeMethod runs an admin call to its end. It returns the response, and on success decodes its body into result.

@@ -1,17 +1,22 @@
 package manager
 
 import (
-	"maps"
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/testing/memhost"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// fakeNode executes commands as command.proto specifies. Replication between fake nodes is immediate.
+// fakeNode stands for a node's agent and disk, and runs the real replica logic. Syncs and messages between nodes take no
+// time.
 type fakeNode struct {
-	storeList *wire.StoreList
-	cluster   *fakeCluster
+	cluster *fakeCluster
 	// heartbeat is the node's identity and state.
 	heartbeat *wire.Heartbeat
 	response  *wire.HeartbeatResponse
@@ -20,188 +25,185 @@ type fakeNode struct {
 	isMuted bool
 	// A cut-off node exchanges nothing with other nodes.
 	isCutOff          bool
-	replicas          map[id.Partition]*fakeReplica
+	storeList         *wire.StoreList
 	quarantinedStores []*wire.QuarantinedStore
-}
 
-type fakeEntry struct {
-	number        uint64
-	value         int
-	configuration *wire.Configuration
-}
-
-type fakeReplica struct {
-	id, promised, promotable        uint64
-	log                             []fakeEntry
-	isCopying, isTombstone, dropped bool
-	// term is the configuration of which the replica is the primary.
-	term                 *wire.Configuration
-	isReady, isFinalized bool
-	learners             []*wire.Member
+	disk *memhost.Disk
+	// host is nil until the first use of disk after a restart.
+	host *memhost.Host
+	// The node is in fakeCluster.busyNodes, and in fakeCluster.scheduledNodes.
+	isBusy, isScheduled bool
 }
 
 func (n *fakeNode) getID() id.Node { return id.Node(n.heartbeat.NodeId) }
 
-func (n *fakeNode) countReplicas() (count int) {
-	for _, r := range n.replicas {
-		if !r.isTombstone {
-			count++
-		}
-	}
-	return count
+func (n *fakeNode) getIdentity() replica.Peer {
+	return replica.Peer{Node: n.getID(), Store: id.Store(n.heartbeat.StoreId)}
 }
 
-func (r *fakeReplica) getConfiguration() *wire.Configuration {
-	for _, entry := range slices.Backward(r.log) {
-		if entry.configuration != nil {
-			return entry.configuration
-		}
+// getHost returns the replicas. The next runNodes completes the work that the caller causes.
+func (n *fakeNode) getHost() *memhost.Host {
+	c := n.cluster
+	if n.host == nil {
+		var err error
+		n.host, err = memhost.Start(n.getIdentity(), n.disk, n, c.now)
+		testutil.RequireNoError(c.t, err)
 	}
-	return nil
+	if !n.isBusy {
+		n.isBusy = true
+		c.busyNodes = append(c.busyNodes, n)
+	}
+	n.host.SetTime(c.now, id.Time(c.now/time.Microsecond))
+	return n.host
 }
 
-func (n *fakeNode) makeResponse(responseType wire.ResponseType, partition id.Partition, number uint64) *wire.ReplicaResponse {
-	response := &wire.ReplicaResponse{Type: responseType, Partition: uint64(partition), Number: number}
-	r := n.replicas[partition]
-	if r == nil {
-		return response
-	}
-	response.ReplicaId, response.Promised, response.Configuration = r.id, r.promised, r.getConfiguration()
-	response.LastNumber, response.LastIndex = r.log[len(r.log)-1].number, uint64(len(r.log))
-	response.Consistent, response.Promotable = !r.isCopying, r.promotable == number
-	response.Tombstone, response.TableDropped, response.Primary, response.Finalized = r.isTombstone, r.dropped, r.term != nil, r.isFinalized
-	if r.term == nil {
-		return response
-	}
-	for _, m := range slices.Concat(r.term.NewVoters, r.learners) {
-		if m.ReplicaId != r.id {
-			follower := n.findPeer(partition, m)
-			response.Followers = append(response.Followers, &wire.FollowerStatus{
-				Member: m, Learner: slices.Contains(r.learners, m), CaughtUp: follower != nil && !follower.isCopying,
-				Unresponsive: n.findPeerNode(m) == nil, MatchIndex: response.LastIndex, Consistent: follower == nil || !follower.isCopying,
-			})
-		}
-	}
-	return response
+// activateReplicas follows an admission.
+func (n *fakeNode) activateReplicas(admission *wire.ReplicaAdmission) {
+	n.heartbeat.Active = true
+	n.getHost().AdmitReplicas(admission, n.heartbeat.Incarnation|1, func(id.Partition) bool { return true })
 }
 
-func (n *fakeNode) listInventory() (replicaResponses []*wire.ReplicaResponse) {
-	for _, partition := range slices.Sorted(maps.Keys(n.replicas)) {
-		responseType := wire.ResponseType_RESPONSE_TYPE_STATUS
-		if n.replicas[partition].isTombstone {
-			responseType = wire.ResponseType_RESPONSE_TYPE_ABSENT
-		}
-		replicaResponses = append(replicaResponses, n.makeResponse(responseType, partition, n.replicas[partition].promised))
-	}
-	return replicaResponses
-}
+func (n *fakeNode) isRunning() bool { return !n.isDown && n.heartbeat.Active }
 
-func (n *fakeNode) findPeerNode(m *wire.Member) *fakeNode {
-	peer := n.cluster.nodesByID[id.Node(m.NodeId)]
-	if peer.isDown || peer.heartbeat.StoreId != m.StoreId || peer != n && (peer.isCutOff || n.isCutOff) {
-		return nil
-	}
-	return peer
-}
+func (n *fakeNode) countReplicas() int { return n.getHost().GetStatistics().Replicas }
 
-func (n *fakeNode) findPeer(partition id.Partition, m *wire.Member) *fakeReplica {
-	if peer := n.findPeerNode(m); peer != nil {
-		if r := peer.replicas[partition]; r != nil && r.id == m.ReplicaId && !r.isTombstone {
-			return r
+func (n *fakeNode) listInventory() []*wire.ReplicaResponse { return n.getHost().ListReplicas() }
+
+// getReplicaStatus returns nil if the node has neither a replica nor a tombstone of the partition.
+func (n *fakeNode) getReplicaStatus(partitionID id.Partition) *wire.ReplicaResponse {
+	for _, response := range n.listInventory() {
+		if id.Partition(response.Partition) == partitionID {
+			return response
 		}
 	}
 	return nil
 }
 
-// replicateLog copies the primary's log to its reachable members, and reports whether the required quorums have it.
-func (n *fakeNode) replicateLog(partition id.Partition) bool {
-	r := n.replicas[partition]
-	copyLog := func(members []*wire.Member) (hasMajority bool) {
-		count := 0
-		for _, m := range members {
-			if follower := n.findPeer(partition, m); follower != nil && follower.promised <= r.promised {
-				if follower != r {
-					follower.promised, follower.log, follower.term = r.promised, slices.Clip(r.log), nil
-				}
-				count++
+func makeValueKey(primary partition.Primary, value uint64) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clone(primary.GetRange().Start), value)
+}
+
+// StartPrimary requires that a number has one primary, and that it has every acknowledged write.
+func (n *fakeNode) StartPrimary(primary partition.Primary) {
+	c := n.cluster
+	key := [2]uint64{uint64(primary.GetID()), uint64(primary.GetNumber())}
+	if c.primaries[key] != nil {
+		c.t.Fatalf("number %v of partition %v has a second primary", primary.GetNumber(), primary.GetID())
+	}
+	c.primaries[key] = n
+	n.requireAcknowledgedWrites(primary)
+}
+
+func (n *fakeNode) StopPrimary(partition.Primary) {}
+
+func (n *fakeNode) requireAcknowledgedWrites(primary partition.Primary) {
+	for _, value := range n.cluster.acknowledged[primary.GetID()] {
+		if _, found := n.disk.Store.Rows.Get(makeValueKey(primary, value)); !found {
+			n.cluster.t.Fatalf("the primary of number %v of partition %v lacks an acknowledged write", primary.GetNumber(), primary.GetID())
+		}
+	}
+}
+
+// runNodes runs the replicas until they wait for a timer or the manager, and then passes their responses on.
+func (c *fakeCluster) runNodes() {
+	var senders []*fakeNode
+	for ; len(c.busyNodes) > 0; c.busyNodes = c.busyNodes[1:] {
+		n := c.busyNodes[0]
+		n.isBusy = false
+		if n.host == nil || !n.isRunning() {
+			continue
+		}
+		n.host.RunUntilIdle()
+		for _, message := range n.host.Messages {
+			c.deliverMessage(n, message)
+		}
+		n.host.Messages = nil
+		if len(n.host.Responses) > 0 {
+			senders = append(senders, n)
+		}
+		if n.host.GetDeadline() != 0 && !n.isScheduled {
+			n.isScheduled = true
+			c.scheduledNodes = append(c.scheduledNodes, n)
+		}
+	}
+	for _, n := range senders {
+		responses := n.host.Responses
+		n.host.Responses = nil
+		for _, response := range responses {
+			if !n.isMuted {
+				c.sendResponse(n, response)
 			}
 		}
-		return 2*count > len(members)
 	}
-	n.createLearners(partition, r)
-	copyLog(r.learners)
-	hasOld := r.isFinalized || copyLog(r.term.OldVoters)
-	return copyLog(r.term.NewVoters) && hasOld
 }
 
-// executeCommand returns the type of the answer, or 0 if there is none.
-func (n *fakeNode) executeCommand(command *wire.ReplicaCommand) wire.ResponseType {
-	partition := id.Partition(command.Partition)
-	r := n.replicas[partition]
-	if r == nil && command.Type == wire.CommandType_COMMAND_TYPE_SEAL && command.Configuration != nil {
-		r = &fakeReplica{id: command.ReplicaId, promised: 1, log: []fakeEntry{{number: 1, configuration: command.Configuration}}}
-		n.replicas[partition] = r
+func (c *fakeCluster) deliverMessage(sender *fakeNode, message memhost.Message) {
+	receiver := c.nodesByID[message.To]
+	isHeld := c.holdsCopies && message.Content.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST
+	if receiver.isRunning() && !sender.isCutOff && !receiver.isCutOff && !isHeld {
+		receiver.getHost().HandleMessage(sender.getIdentity(), message.Content)
 	}
-	switch {
-	case r != nil && command.Type == wire.CommandType_COMMAND_TYPE_DROP:
-		r.isTombstone, r.dropped, r.term = true, true, nil
-		return wire.ResponseType_RESPONSE_TYPE_ABSENT
-	case r == nil || r.isTombstone || r.id != command.ReplicaId:
-		return wire.ResponseType_RESPONSE_TYPE_ABSENT
-	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT:
-		return wire.ResponseType_RESPONSE_TYPE_STATUS
-	case command.Number < r.promised:
-		return wire.ResponseType_RESPONSE_TYPE_REFUSED
-	case command.Type == wire.CommandType_COMMAND_TYPE_DELETE:
-		*r = fakeReplica{id: r.id, promised: command.Number, isTombstone: true, log: []fakeEntry{{configuration: command.Configuration}}}
-		return wire.ResponseType_RESPONSE_TYPE_ABSENT
-	case command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
-		if command.Number > r.promised {
-			r.promised, r.promotable, r.term, r.isFinalized = command.Number, command.Number, nil, false
-		}
-		return wire.ResponseType_RESPONSE_TYPE_SEALED
-	case command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE:
-		return n.promoteReplica(partition, r, command)
-	case r.term == nil || r.promised != command.Number:
-		return wire.ResponseType_RESPONSE_TYPE_REFUSED
-	case command.Type == wire.CommandType_COMMAND_TYPE_SET_LEARNERS:
-		r.learners = command.Learners
-	case !r.isFinalized:
-		final := &wire.Configuration{
-			Number: r.term.Number, NewVoters: r.term.NewVoters, PrimaryNodeId: r.term.PrimaryNodeId, Table: r.term.Table, RecoveryCount: r.term.RecoveryCount,
-		}
-		r.log, r.isFinalized = append(r.log, fakeEntry{number: r.promised, configuration: final}), true
-	}
-	if !n.replicateLog(partition) {
-		return wire.ResponseType_RESPONSE_TYPE_STALLED
-	}
-	return wire.ResponseType_RESPONSE_TYPE_STATUS
 }
 
-func (n *fakeNode) promoteReplica(partition id.Partition, r *fakeReplica, command *wire.ReplicaCommand) wire.ResponseType {
-	if r.term == nil {
-		if r.promotable != command.Number || r.isCopying {
-			return wire.ResponseType_RESPONSE_TYPE_REFUSED
+// tickNodes runs the replicas' timers. They fire at the first step after their deadline, so up to tickInterval late.
+func (c *fakeCluster) tickNodes() {
+	c.scheduledNodes = slices.DeleteFunc(c.scheduledNodes, func(n *fakeNode) bool {
+		n.isScheduled = n.host != nil && n.isRunning() && n.host.GetDeadline() != 0
+		return !n.isScheduled
+	})
+	for _, n := range c.scheduledNodes {
+		if n.host.GetDeadline() <= c.now {
+			n.getHost().Tick()
 		}
-		source := n.findPeer(partition, command.Source)
-		if source == nil || source.promised != command.Number {
-			return 0
-		}
-		n.cluster.recordPromotion(partition, command.Number, n)
-		r.log = append(slices.Clip(source.log), fakeEntry{number: command.Number, configuration: command.Configuration})
-		r.term, r.promotable, r.isReady, r.isFinalized, r.learners = command.Configuration, 0, false, false, nil
 	}
-	if r.isReady = r.isReady || n.replicateLog(partition); !r.isReady {
-		return 0
-	}
-	n.cluster.requireAcknowledgedWrites(partition, r)
-	return wire.ResponseType_RESPONSE_TYPE_READY
 }
 
-func (n *fakeNode) createLearners(partition id.Partition, r *fakeReplica) {
-	for _, m := range r.learners {
-		if peer := n.findPeerNode(m); peer != nil && (peer.replicas[partition] == nil || peer.replicas[partition].id < m.ReplicaId) {
-			peer.replicas[partition] = &fakeReplica{id: m.ReplicaId, log: slices.Clip(r.log), isCopying: n.cluster.holdsCopies}
-		}
+// executeCommand truncates the log before a learner is added while copies are held, because a learner that gets the
+// whole log needs no copy.
+func (n *fakeNode) executeCommand(command *wire.ReplicaCommand) {
+	if n.cluster.holdsCopies && len(command.Learners) > 0 {
+		n.getHost().RunCheckpoint(true)
 	}
+	n.getHost().HandleCommand(command)
 }
+
+// writeEntry offers a new value to every replica that serves as the primary, and reports whether one committed it at once.
+func (c *fakeCluster) writeEntry(partitionID id.Partition) bool {
+	isAcknowledged := false
+	for _, n := range c.nodes {
+		if n.host == nil {
+			continue
+		}
+		primary, _ := n.host.FindPrimary(partitionID)
+		if primary == nil {
+			continue
+		}
+		n.getHost()
+		value := c.random.Uint64()
+		var batch partition.Batch
+		batch.Put(makeValueKey(primary, value), []byte{1})
+		primary.Propose(batch, func(succeeded bool) {
+			if succeeded {
+				n.requireAcknowledgedWrites(primary)
+				c.acknowledged[partitionID] = append(c.acknowledged[partitionID], value)
+				isAcknowledged = true
+			}
+		})
+	}
+	c.runNodes()
+	return isAcknowledged
+}
+
+// startCopyInPlace lets a voter fall behind the retained log, and holds the copy that rebuilds it.
+func (c *fakeCluster) startCopyInPlace(index int, lagging *fakeNode) {
+	c.holdsCopies = true
+	lagging.isCutOff = true
+	c.requireWrite(index)
+	c.requireWrite(index)
+	c.listVoters(index)[0].getHost().RunCheckpoint(true)
+	lagging.isCutOff = false
+	c.runUntil(10*time.Second, "the voter starts a copy", func() bool { return !lagging.getReplicaStatus(c.getPartition(index).id).Consistent })
+}
+
+// restartReplicas loses the replicas' volatile state, and tells the manager nothing.
+func (n *fakeNode) restartReplicas() { n.host = nil }

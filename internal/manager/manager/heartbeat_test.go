@@ -37,9 +37,7 @@ func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	c.runFor(3 * time.Second)
 	testutil.RequireValue(t, "the copy count", c.getStatus().CopiesActive, 4)
 	testutil.RequireValue(t, "the deletable store count during the copies", len(n.response.ObsoleteStores), 0)
-	for _, r := range n.replicas {
-		r.isCopying = false
-	}
+	c.holdsCopies = false
 	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(n.response.ObsoleteStores) == 1 })
 	testutil.RequireValue(t, "the admission of the retired store", c.requestAdmission(retired), wire.Admission_ADMISSION_STORE_RETIRED)
 }

@@ -38,7 +38,7 @@ func finalizeOnMajority(c *fakeCluster, kept, removed *fakeNode) {
 	c.dropCommands(wire.CommandType_COMMAND_TYPE_DELETE)
 	c.runUntil(time.Second, "the change is finalized", func() bool {
 		p := c.getPartition(0)
-		return p.pendingNumber == 0 && c.nodesByID[p.primary].replicas[p.id].isFinalized
+		return p.pendingNumber == 0 && c.nodesByID[p.primary].getReplicaStatus(p.id).Finalized
 	})
 	c.requireWrite(0)
 	kept.isCutOff, removed.isCutOff, c.dropsCommand = false, false, nil

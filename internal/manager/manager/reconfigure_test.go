@@ -71,7 +71,8 @@ func TestSourceIsChosenByNumberBeforeIndex(t *testing.T) {
 func TestCopyingVoterIsSourceButNotPrimary(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	voters := c.listVoters(0)
-	voters[1].replicas[c.getPartition(0).id].isCopying, voters[2].isCutOff = true, true
+	c.startCopyInPlace(0, voters[1])
+	voters[2].isCutOff = true
 	c.requireWrite(0)
 	voters[2].isCutOff = false
 	c.killNodes(voters[0])
@@ -127,7 +128,8 @@ func TestRestartBetweenSealAndPromoteTakesNewNumber(t *testing.T) {
 	p := c.getPartition(0)
 	promoted, number := c.nodesByID[p.task.attempt.primary.node], p.pendingNumber
 	// The manager hears of the restart only through the refusal.
-	promoted.replicas[p.id].promotable, c.dropsCommand = 0, nil
+	promoted.restartReplicas()
+	c.dropsCommand = nil
 	c.runUntilAvailable()
 	testutil.RequireValue(t, "the number", p.number, number+1)
 }
@@ -139,7 +141,8 @@ func TestLateReadyIsNotFinalized(t *testing.T) {
 	c.runUntil(time.Second, "READY is sent", hasDropped)
 	p := c.getPartition(0)
 	promoted, number := c.nodesByID[p.task.attempt.primary.node], p.pendingNumber
-	late := promoted.makeResponse(wire.ResponseType_RESPONSE_TYPE_READY, p.id, uint64(number))
+	late := promoted.getReplicaStatus(p.id)
+	late.Type = wire.ResponseType_RESPONSE_TYPE_READY
 	c.runUntil(5*time.Second, "the number is superseded", func() bool { return p.pendingNumber > number })
 	c.dropsCommand, c.dropsResponse = func(*fakeNode, *wire.ReplicaCommand) bool { return true }, nil
 	c.sendResponse(promoted, late)
@@ -289,7 +292,7 @@ func TestDrainingSourceIsPromotedWhenOtherCandidateRefuses(t *testing.T) {
 	c.drainNode(voters[1], true)
 	c.dropsCommand = func(n *fakeNode, command *wire.ReplicaCommand) bool {
 		if n == voters[2] && command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE {
-			n.replicas[id.Partition(command.Partition)].promotable = 0
+			n.restartReplicas()
 		}
 		return false
 	}
@@ -299,12 +302,21 @@ func TestDrainingSourceIsPromotedWhenOtherCandidateRefuses(t *testing.T) {
 	c.requireWrite(0)
 }
 
+// writeUntilStalled writes to every partition, and returns when the first primary reports that its write is stalled.
+func (c *fakeCluster) writeUntilStalled(partitionCount int) {
+	for index := range partitionCount {
+		c.writeEntry(c.getPartition(index).id)
+	}
+	c.runUntil(5*time.Second, "a primary reports a stall", func() bool { return len(c.leader.stalls.stalledNodes) > 0 })
+}
+
 func TestWidespreadStallsReplaceFewPrimariesAtATime(t *testing.T) {
 	const partitionCount = 600
 	c := startCluster(t, 30, 10, partitionCount, Options{})
 	for _, n := range c.nodes {
 		n.isCutOff = true
 	}
+	c.writeUntilStalled(partitionCount)
 	for range 40 {
 		for index := range partitionCount {
 			c.writeEntry(c.getPartition(index).id)
@@ -329,9 +341,7 @@ func TestWidespreadStallsEndIfReplacementsHelp(t *testing.T) {
 	for _, n := range c.nodes {
 		n.isCutOff = n.heartbeat.Rack == "rack-0"
 	}
-	for index := range partitionCount {
-		c.writeEntry(c.getPartition(index).id)
-	}
+	c.writeUntilStalled(partitionCount)
 	c.runFor(stallValidity / 2)
 	for index := range partitionCount {
 		c.requireWrite(index)

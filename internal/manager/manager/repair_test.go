@@ -78,7 +78,7 @@ func TestCopySurvivesFailoverAndLeaderChange(t *testing.T) {
 	c.replaceLeader()
 	c.runUntilAvailable()
 	c.startNodes(voters[0])
-	c.nodesByID[learner.node].replicas[c.getPartition(0).id].isCopying = false
+	c.holdsCopies = false
 	c.runUntilIdle()
 	testutil.RequireValue(t, "the membership of the first learner", slices.Contains(c.getPartition(0).voters, learner), true)
 }
@@ -158,8 +158,8 @@ func TestDelayedInventoryDoesNotDisturbLaterReplicaOnSameNode(t *testing.T) {
 func TestVoterRebuiltInPlaceCountsAsMissing(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	voters, p := c.listVoters(0), c.getPartition(0)
-	voters[1].replicas[p.id].isCopying = true
-	c.sendResponse(voters[0], voters[0].makeResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.id, uint64(p.number)))
+	c.startCopyInPlace(0, voters[1])
+	c.sendResponse(voters[0], voters[0].getReplicaStatus(p.id))
 	for range 2 {
 		c.runFor(time.Second)
 		testutil.RequireValue(t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 1)
@@ -168,6 +168,6 @@ func TestVoterRebuiltInPlaceCountsAsMissing(t *testing.T) {
 		testutil.RequireValue(t, "the number of nodes that must not restart", len(plan.Blockers), 2)
 		c.replaceLeader()
 	}
-	voters[1].replicas[p.id].isCopying = false
+	c.holdsCopies = false
 	c.runUntilIdle()
 }

@@ -1,0 +1,108 @@
+package memstore
+
+import (
+	"maps"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Store is a partition.Store. A Clone stands for the state that a flush has made durable.
+type Store struct {
+	Rows Rows
+	// IsCold makes every read miss the cache.
+	IsCold bool
+	// progress holds encoded messages, so that no caller shares memory with the Store.
+	progress map[id.Partition][]byte
+}
+
+var _ partition.Store = (*Store)(nil)
+
+// New returns an empty Store.
+func New() *Store { return &Store{Rows: NewRows(), progress: map[id.Partition][]byte{}} }
+
+// Clone returns an independent copy.
+func (s *Store) Clone() *Store {
+	return &Store{Rows: s.Rows.Clone(), IsCold: s.IsCold, progress: maps.Clone(s.progress)}
+}
+
+// Apply implements partition.Store.
+func (s *Store) Apply(partitionID id.Partition, batch partition.Batch, progress *wire.Progress) {
+	s.Rows.ApplyBatch(batch, nil)
+	encoded, err := progress.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	s.progress[partitionID] = encoded
+}
+
+// ReplaceRange implements partition.Store.
+func (s *Store) ReplaceRange(partitionID id.Partition, keyRange keys.Range, batch partition.Batch, progress *wire.Progress) {
+	s.Drop(partitionID, keyRange)
+	s.Apply(partitionID, batch, progress)
+}
+
+// Drop implements partition.Store.
+func (s *Store) Drop(partitionID id.Partition, keyRange keys.Range) {
+	for _, row := range s.Rows.List(keyRange) {
+		s.Rows.Set(Row{Key: row.Key})
+	}
+	delete(s.progress, partitionID)
+}
+
+// LoadProgress implements partition.Store.
+func (s *Store) LoadProgress(partitionID id.Partition) *wire.Progress {
+	encoded, found := s.progress[partitionID]
+	if !found {
+		return nil
+	}
+	progress := &wire.Progress{}
+	if err := progress.UnmarshalVT(encoded); err != nil {
+		panic(err)
+	}
+	return progress
+}
+
+// EstimateSize implements partition.Store.
+func (s *Store) EstimateSize(keyRange keys.Range) (byteCount uint64) {
+	s.Rows.Scan(keyRange, false, func(key, value []byte) bool {
+		byteCount += uint64(len(key) + len(value))
+		return true
+	})
+	return byteCount
+}
+
+// WaitForCapacity implements partition.Store.
+func (s *Store) WaitForCapacity() {}
+
+// GetCache implements partition.Store.
+func (s *Store) GetCache(id.Partition) partition.Cache { return rowCache{s} }
+
+// rowCache holds every row or none.
+type rowCache struct{ store *Store }
+
+func (c rowCache) Get(key []byte) (value []byte, found, isCached bool) {
+	if c.store.IsCold {
+		return nil, false, false
+	}
+	value, found = c.store.Rows.Get(key)
+	return value, found, true
+}
+
+func (c rowCache) Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) (isCached bool) {
+	if c.store.IsCold {
+		return false
+	}
+	c.store.Rows.Scan(keyRange, reverse, visit)
+	return true
+}
+
+func (c rowCache) AddRow(_, _ []byte, _ bool)                      {}
+func (c rowCache) AddRange(keys.Range, []partition.Mutation)       {}
+func (c rowCache) BeginRead(query *partition.Query) partition.Read { return c.BeginSnapshot(query) }
+
+func (c rowCache) BeginSnapshot(query *partition.Query) partition.Read {
+	return c.store.Rows.ReadQuery(query)
+}
