@@ -59,7 +59,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, items: kv.NewService(), primary: memprimary.New(1e15)}
 	f.service = NewService(Config{ShardIndex: 3, Items: f.items, Output: f, Entropy: rand.Reader, Now: func() time.Duration { return f.now }, MaxIdleActivations: 200})
-	f.primary.IsCold = true
+	f.primary.SetCold(true)
 	f.service.StartPrimary(f.primary)
 	return f
 }
@@ -224,8 +224,8 @@ func (f *fixture) expectCode(result *reply, code wire.Code) {
 // listKinds returns the kinds of the committed workflow records, without duplicates.
 func (f *fixture) listKinds() string {
 	var kinds []byte
-	f.primary.IsCold = false
-	defer func() { f.primary.IsCold = true }()
+	f.primary.SetCold(false)
+	defer func() { f.primary.SetCold(true) }()
 	f.primary.GetCommitted().TryScan(partition.Query{Range: f.primary.GetRange()}, func(key, _ []byte) bool {
 		if kind := key[keys.MeasurePrefix(key)-1]; kind >= 'a' && bytes.IndexByte(kinds, kind) < 0 {
 			kinds = append(kinds, kind)

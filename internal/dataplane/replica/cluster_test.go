@@ -1,8 +1,7 @@
 package replica
 
 import (
-	"bytes"
-	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -21,103 +21,12 @@ var (
 	testPartition = id.MakePartition(1, 0)
 )
 
-// mapStore is a partition.Store for one partition.
-type mapStore struct {
-	rows     map[string][]byte
-	progress *wire.Progress
-}
-
-func (s *mapStore) GetCache(id.Partition) partition.Cache { return mapCache{s} }
-func (s *mapStore) WaitForCapacity()                      {}
-
-// mapCache is a partition.Cache that holds every row.
-type mapCache struct{ store *mapStore }
-
-func (c mapCache) Get(key []byte) (value []byte, found, isCached bool) {
-	value, found = c.store.Get(key)
-	return value, found, true
-}
-
-func (c mapCache) Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) bool {
-	c.store.Scan(keyRange.Start, keyRange.End, reverse, visit)
-	return true
-}
-
-func (c mapCache) AddRow(_, _ []byte, _ bool)                      {}
-func (c mapCache) AddRange(keys.Range, []partition.Mutation)       {}
-func (c mapCache) BeginRead(query *partition.Query) partition.Read { return c.BeginSnapshot(query) }
-
-func (c mapCache) BeginSnapshot(query *partition.Query) partition.Read {
-	read := &completedRead{}
-	read.rows.ResetFor(query)
-	c.Scan(query.Range, query.Reverse, func(key, value []byte) bool { return read.rows.AddRow(query, key, value) })
-	return read
-}
-
-type completedRead struct{ rows partition.Rows }
-
-func (r *completedRead) WaitsForWrites() bool { return false }
-
-func (r *completedRead) Execute(rows *partition.Rows) bool {
-	*rows = r.rows
-	return true
-}
-
-func (s *mapStore) Get(key []byte) ([]byte, bool) {
-	value, found := s.rows[string(key)]
-	return value, found
-}
-
-func (s *mapStore) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
-	sorted := slices.Sorted(maps.Keys(s.rows))
-	if reverse {
-		slices.Reverse(sorted)
-	}
-	for _, key := range sorted {
-		if key >= string(start) && key < string(end) && !visit([]byte(key), s.rows[key]) {
-			return
-		}
-	}
-}
-
-func (s *mapStore) deleteRange(start, end []byte) {
-	maps.DeleteFunc(s.rows, func(key string, _ []byte) bool { return key >= string(start) && key < string(end) })
-}
-
-func (s *mapStore) Apply(_ id.Partition, batch partition.Batch, progress *wire.Progress) {
-	for mutation := range batch.IterateMutations() {
-		switch mutation.Operation {
-		case partition.OperationPut:
-			s.rows[string(mutation.Key)] = mutation.Value
-		case partition.OperationDelete:
-			delete(s.rows, string(mutation.Key))
-		case partition.OperationDeleteRange:
-			s.deleteRange(mutation.Key, mutation.Value)
-		}
-	}
-	s.progress = proto.CloneOf(progress)
-}
-
-func (s *mapStore) ReplaceRange(partitionID id.Partition, keyRange keys.Range, batch partition.Batch, progress *wire.Progress) {
-	s.deleteRange(keyRange.Start, keyRange.End)
-	s.Apply(partitionID, batch, progress)
-}
-
-func (s *mapStore) Drop(_ id.Partition, keyRange keys.Range) {
-	s.deleteRange(keyRange.Start, keyRange.End)
-	s.progress = nil
-}
-
-func (s *mapStore) LoadProgress(id.Partition) *wire.Progress { return s.progress }
-
-func (s *mapStore) EstimateSize(keys.Range) uint64 { return uint64(len(s.rows)) }
-
 // testNode drives one Host. The WAL position of a record is its index in records.
 type testNode struct {
 	cluster                  *testCluster
 	member                   *wire.Member
 	host                     *Host
-	store, flushedStore      mapStore
+	store, flushedStore      *memstore.Store
 	records                  []*wire.LogRecord
 	releasedCount, syncCount int
 	isCutOff, isSyncBlocked  bool
@@ -151,7 +60,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	for _, replicaID := range []uint64{1, 2, 3, 1000} {
 		nodeID := uint64(len(c.nodes) + 1)
 		node := &testNode{cluster: c, member: &wire.Member{NodeId: nodeID, StoreId: nodeID, ReplicaId: replicaID}}
-		node.flushedStore.rows = map[string][]byte{}
+		node.flushedStore = memstore.New()
 		c.nodes = append(c.nodes, node)
 		node.restartHost()
 	}
@@ -203,10 +112,11 @@ func (n *testNode) setTime() {
 
 // restartHost loses the unsynced records and the unflushed data.
 func (n *testNode) restartHost() {
-	n.records, n.store = n.records[:n.syncCount], mapStore{maps.Clone(n.flushedStore.rows), n.flushedStore.progress}
+	n.records = n.records[:n.syncCount]
+	n.store = n.flushedStore.Clone()
 	n.loads = nil
 	n.host = NewHost(Config{
-		Node: id.Node(n.member.NodeId), StoreID: id.Store(n.member.StoreId), Environment: n, Store: &n.store, Observer: n, ChunkBytes: 100,
+		Node: id.Node(n.member.NodeId), StoreID: id.Store(n.member.StoreId), Environment: n, Store: n.store, Observer: n, ChunkBytes: 100,
 	})
 	for position := n.releasedCount; position < len(n.records); position++ {
 		n.host.Replay(id.Position(position), proto.CloneOf(n.records[position]))
@@ -224,7 +134,7 @@ func (n *testNode) writeCheckpoint(isForced bool) int {
 		limit = end
 	}
 	n.host.BeginCheckpoint()
-	n.flushedStore = mapStore{maps.Clone(n.store.rows), n.store.progress}
+	n.flushedStore = n.store.Clone()
 	return int(min(end, n.finishCheckpoint(end, limit)))
 }
 
@@ -391,14 +301,17 @@ func (c *testCluster) requireOutcome(actual *outcome, expected outcome) {
 
 func (c *testCluster) requireValue(index int, name, expected string) {
 	c.t.Helper()
-	if actual, _ := c.nodes[index].store.Get(makeKey(name)); string(actual) != expected {
+	if actual, _ := c.nodes[index].store.Rows.Get(makeKey(name)); string(actual) != expected {
 		c.t.Fatalf("node %d has %q for key %q, expected %q", index, actual, name, expected)
 	}
 }
 
 func (c *testCluster) requireSameData(first, second int) {
 	c.t.Helper()
-	if firstRows, secondRows := c.nodes[first].store.rows, c.nodes[second].store.rows; !maps.EqualFunc(firstRows, secondRows, bytes.Equal) {
+	keyRange := keys.MakePartitionRange(testPartition, 1)
+	firstRows := c.nodes[first].store.Rows.List(keyRange)
+	secondRows := c.nodes[second].store.Rows.List(keyRange)
+	if !reflect.DeepEqual(firstRows, secondRows) {
 		c.t.Fatalf("node %d has %q, node %d has %q", first, firstRows, second, secondRows)
 	}
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -215,7 +215,7 @@ func TestCopyResumesUnderWritesAfterRestartAndSourceFailure(t *testing.T) {
 		case 20:
 			c.nodes[3].runCheckpoint(false)
 			c.nodes[3].restartHost()
-			if c.nodes[3].host.ListReplicas()[0].Consistent || c.nodes[3].store.progress.GetCopiedBytes() == 0 {
+			if c.nodes[3].host.ListReplicas()[0].Consistent || c.nodes[3].store.LoadProgress(testPartition).GetCopiedBytes() == 0 {
 				t.Fatal("the restart is not in the middle of the copy")
 			}
 		case 25:
@@ -285,7 +285,7 @@ func TestInterruptedRewriteLosesNoEntryAfterItsOriginalsAreReleased(t *testing.T
 		expected := node.host.ListReplicas()[0].LastIndex
 		// This checkpoint drops the first entries and leaves the others where they are.
 		node.host.BeginCheckpoint()
-		node.flushedStore = mapStore{maps.Clone(node.store.rows), node.store.progress}
+		node.flushedStore = node.store.Clone()
 		node.releasedCount = int(node.finishCheckpoint(releasedEnd, releasedEnd))
 		node.syncCount = len(node.records)
 		node.restartHost()
@@ -325,7 +325,7 @@ func TestScrubFindsDivergedReplica(t *testing.T) {
 		c := newTestCluster(t)
 		c.putValue(0, "a", "1")
 		c.advanceTime(time.Second)
-		c.nodes[damaged].store.rows[string(makeKey("a"))] = []byte("2")
+		c.nodes[damaged].store.Rows.Set(memstore.Row{Key: makeKey("a"), Value: []byte("2")})
 		c.nodes[0].host.StartScrub()
 		c.advanceTime(time.Second)
 		for index, node := range c.nodes {

@@ -14,7 +14,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Disk is what outlives a Host. Every write to it is durable at once.
+// Disk is what outlives a Host. It keeps every write, unless DiscardUnsyncedRecords is called.
 type Disk struct {
 	Store *memstore.Store
 	// records holds the encoded WAL records from position first on. Each takes one position.
@@ -39,8 +39,6 @@ type Host struct {
 	Messages  []Message
 	Responses []*wire.ReplicaResponse
 	Loads     []partition.Load
-	// ClusterVersion is the newest one at first.
-	ClusterVersion id.ClusterVersion
 
 	disk *Disk
 	// durable is the position that the replicas know to be durable.
@@ -50,7 +48,7 @@ type Host struct {
 // Start recovers a Host from disk at the monotonic time now.
 func Start(identity replica.Peer, disk *Disk, observer partition.Observer, now time.Duration) (*Host, error) {
 	const chunkBytes = 1 << 20
-	h := &Host{ClusterVersion: id.NewestClusterVersion, disk: disk, durable: disk.getEnd()}
+	h := &Host{disk: disk, durable: disk.getEnd()}
 	h.Host = replica.NewHost(replica.Config{
 		Node: identity.Node, StoreID: identity.Store, Environment: environment{h}, Store: disk.Store, Observer: observer, ChunkBytes: chunkBytes,
 	})
@@ -61,13 +59,14 @@ func Start(identity replica.Peer, disk *Disk, observer partition.Observer, now t
 	return h, h.Recover(disk.getEnd())
 }
 
-// SyncLog tells the replicas that their records are durable, and reports whether there were new ones.
-func (h *Host) SyncLog() (hadRecords bool) {
-	hadRecords = h.durable < h.disk.getEnd()
+// SyncLog tells the replicas that their records are durable.
+func (h *Host) SyncLog() {
 	h.durable = h.disk.getEnd()
 	h.HandleDurable(h.durable)
-	return hadRecords
 }
+
+// DiscardUnsyncedRecords removes the records since the last SyncLog from the Disk. The Host must not be used afterwards.
+func (h *Host) DiscardUnsyncedRecords() { h.disk.records = h.disk.records[:h.durable-h.disk.first] }
 
 // FinishLoad runs the load with the given index in Loads.
 func (h *Host) FinishLoad(index int) {
@@ -157,7 +156,7 @@ func (e environment) SendResponse(response *wire.ReplicaResponse) {
 }
 
 func (e environment) StartLoad(load partition.Load)          { e.Loads = append(e.Loads, load) }
-func (e environment) GetClusterVersion() id.ClusterVersion   { return e.ClusterVersion }
+func (e environment) GetClusterVersion() id.ClusterVersion   { return id.NewestClusterVersion }
 func (e environment) GetClusterClock() *clustertime.Clock    { return nil }
 func (e environment) GetDiskState() replica.DiskState        { return replica.DiskReady }
 func (e environment) GetSyncDuration() time.Duration         { return 0 }

@@ -1,72 +1,22 @@
-// Package memprimary implements partition.Primary in memory, for the handler test harness and for unit tests. It is
-// pure logic: its caller decides when batches commit and how time passes.
+// Package memprimary runs a real primary in memory, for the handler test harness and for unit tests. It is pure logic:
+// its caller decides when batches commit, when loads complete and how time passes.
 package memprimary
 
 import (
 	"cmp"
-	"github.com/google/btree"
+	"fmt"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-type row struct {
-	key   string
-	value []byte
-}
-
-type rows struct{ tree *btree.BTreeG[row] }
-
-func (r rows) getRow(key []byte) ([]byte, bool) {
-	found, exists := r.tree.Get(row{key: string(key)})
-	return found.value, exists
-}
-
-func (r rows) scanRows(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
-	first, limit := row{key: string(start)}, row{key: string(end)}
-	if !reverse {
-		r.tree.AscendRange(first, limit, func(next row) bool { return visit([]byte(next.key), next.value) })
-		return
-	}
-	r.tree.DescendLessOrEqual(limit, func(next row) bool {
-		return next.key == limit.key || next.key >= first.key && visit([]byte(next.key), next.value)
-	})
-}
-
-func (r rows) applyBatch(batch partition.Batch, includeRanges bool) {
-	for mutation := range batch.IterateMutations() {
-		switch {
-		case mutation.Operation == partition.OperationPut:
-			r.tree.ReplaceOrInsert(row{string(mutation.Key), mutation.Value})
-		case mutation.Operation == partition.OperationDelete:
-			r.tree.Delete(row{key: string(mutation.Key)})
-		case includeRanges:
-			var deleted []row
-			r.scanRows(mutation.Key, mutation.Value, false, func(key, _ []byte) bool {
-				deleted = append(deleted, row{key: string(key)})
-				return true
-			})
-			for _, next := range deleted {
-				r.tree.Delete(next)
-			}
-		}
-	}
-}
-
-// operation is a proposed batch, or a confirmation if batch is nil.
-type operation struct {
-	batch partition.Batch
-	done  partition.Completion
-}
-
-// Primary is the primary of a table with one partition.
+// Primary is the primary and only voter of a table with one partition. The fields replace its clocks and its limits.
 type Primary struct {
-	reader
-	loadTracker
-	// latest includes uncommitted puts and deletes.
-	latest rows
+	*replica.Primary
 	// Time is the cluster's time, and Time minus TimeStep is the age.
 	Time, TimeStep, TimeUncertainty id.Time
 	// Capacity is the result of CheckCapacity.
@@ -74,85 +24,95 @@ type Primary struct {
 	// ClusterVersion is the result of GetClusterVersion. 0 selects the newest.
 	ClusterVersion id.ClusterVersion
 
-	table                         *wire.Table
-	number                        id.ConfigurationNumber
-	committed                     rows
-	pending                       []operation
-	committedVersion, lastVersion uint64
+	disk *memhost.Disk
+	host *memhost.Host
+	// loadError replaces the result of the load that is finishing, unless it is nil.
+	loadError *partition.LoadError
 }
+
+type noObserver struct{}
+
+func (noObserver) StartPrimary(partition.Primary) {}
+func (noObserver) StopPrimary(partition.Primary)  {}
 
 // New returns the first primary of an empty table named "default".
 func New(now id.Time) *Primary {
-	const degree = 16
-	committed := rows{btree.NewG(degree, func(a, b row) bool { return a.key < b.key })}
-	return attachReader(&Primary{
-		committed: committed, Time: now, number: id.InitialNumber, committedVersion: 1, lastVersion: 1,
-		table: &wire.Table{Id: 1, Name: "default", PartitionCount: 1, ReplicaCount: 1},
-	})
-}
-
-func attachReader(p *Primary) *Primary {
-	p.latest = rows{p.committed.tree.Clone()}
-	p.reader = reader{&p.latest, &p.loadTracker}
+	p := &Primary{Time: now, disk: memhost.NewDisk()}
+	p.startTerm(id.MakeNumber(1, 1))
 	return p
 }
 
-// Commit completes the pending loads and operations, and those that their completions start.
-func (p *Primary) Commit() {
-	for p.FinishLoads(); len(p.pending) > 0; p.FinishLoads() {
-		next := p.pending[0]
-		p.pending = p.pending[1:]
-		if next.batch != nil {
-			p.committed.applyBatch(next.batch, true)
-			p.committedVersion++
-		}
-		if next.done != nil {
-			next.done(true)
-		}
+// startTerm recovers the replica from the disk, and plays the manager until it serves under number.
+func (p *Primary) startTerm(number id.ConfigurationNumber) {
+	var err error
+	p.host, err = memhost.Start(replica.Peer{Node: 1, Store: 1}, p.disk, noObserver{}, time.Second)
+	if err != nil {
+		panic(fmt.Sprintf("recover the replica: %v", err))
 	}
-	p.latest = rows{p.committed.tree.Clone()}
+	p.host.HandleCommand(makeCommand(wire.CommandType_COMMAND_TYPE_SEAL, number))
+	p.host.RunUntilIdle()
+	sealed := p.host.ListReplicas()[0]
+	promotion := makeCommand(wire.CommandType_COMMAND_TYPE_PROMOTE, number)
+	promotion.Configuration.OldVoters = promotion.Configuration.NewVoters
+	promotion.Source = promotion.Configuration.NewVoters[0]
+	promotion.LastNumber = sealed.LastNumber
+	promotion.LastIndex = sealed.LastIndex
+	p.host.HandleCommand(promotion)
+	p.host.RunUntilIdle()
+	p.Primary, _ = p.host.FindPrimary(id.Partition(promotion.Partition))
 }
+
+func makeCommand(commandType wire.CommandType, number id.ConfigurationNumber) *wire.ReplicaCommand {
+	return &wire.ReplicaCommand{
+		Type: commandType, Partition: uint64(id.MakePartition(1, 0)), ReplicaId: 1, Number: uint64(number),
+		Configuration: &wire.Configuration{
+			Number: uint64(id.InitialNumber), NewVoters: []*wire.Member{{NodeId: 1, StoreId: 1, ReplicaId: 1}},
+			Table: &wire.Table{Id: 1, Name: "default", PartitionCount: 1, ReplicaCount: 1},
+		},
+	}
+}
+
+// SetCold selects whether every read misses the cache. It also applies to later primaries.
+func (p *Primary) SetCold(isCold bool) { p.disk.Store.IsCold = isCold }
+
+// Commit completes the pending loads, confirmations and batches, and those that their completions start.
+func (p *Primary) Commit() { p.host.RunUntilIdle() }
 
 // Stop fails the pending operations and returns the next primary. If keepUncommitted is true, their batches commit
 // nevertheless.
 func (p *Primary) Stop(keepUncommitted bool) *Primary {
-	for _, next := range p.pending {
-		if keepUncommitted && next.batch != nil {
-			p.committed.applyBatch(next.batch, true)
-			p.committedVersion++
-		}
-		if next.done != nil {
-			next.done(false)
-		}
+	number := p.GetNumber() + 1
+	p.host.HandleCommand(makeCommand(wire.CommandType_COMMAND_TYPE_SEAL, number))
+	p.FinishLoads()
+	if !keepUncommitted {
+		p.host.DiscardUnsyncedRecords()
 	}
-	p.pending = nil
-	for p.CountLoads() > 0 {
-		p.FinishLoad(0, partition.ErrPrimaryStopped)
-	}
-	version := p.committedVersion + 1 // The new primary appends a configuration entry.
-	return attachReader(&Primary{
-		loadTracker: loadTracker{IsCold: p.IsCold}, committed: p.committed, Time: p.Time, TimeStep: p.TimeStep, table: p.table, number: p.number + 1,
-		committedVersion: version, lastVersion: version,
-	})
+	next := &Primary{Time: p.Time, TimeStep: p.TimeStep, disk: p.disk}
+	next.startTerm(number + 1)
+	return next
 }
 
-// GetCommitted implements partition.Primary.
-func (p *Primary) GetCommitted() partition.Reader { return reader{&p.committed, &p.loadTracker} }
+// CountLoads returns the number of pending loads.
+func (p *Primary) CountLoads() int { return len(p.host.Loads) }
 
-// GetID implements partition.Primary.
-func (p *Primary) GetID() id.Partition { return id.MakePartition(id.Table(p.table.Id), 0) }
+// FinishLoad completes the pending load with the given index. err is nil for success.
+func (p *Primary) FinishLoad(index int, err *partition.LoadError) {
+	p.loadError = err
+	p.host.FinishLoad(index)
+	p.loadError = nil
+}
 
-// GetTable implements partition.Primary.
-func (p *Primary) GetTable() *wire.Table { return p.table }
+// FinishLoads completes the pending loads, and those that their completions start.
+func (p *Primary) FinishLoads() {
+	for p.CountLoads() > 0 {
+		p.FinishLoad(0, nil)
+	}
+}
 
-// GetRange implements partition.Primary.
-func (p *Primary) GetRange() keys.Range { return keys.MakePartitionRange(p.GetID(), 1) }
-
-// GetNumber implements partition.Primary.
-func (p *Primary) GetNumber() id.ConfigurationNumber { return p.number }
-
-// GetNextVersion implements partition.Primary.
-func (p *Primary) GetNextVersion() uint64 { return p.lastVersion + 1 }
+// LoadMisses implements partition.Primary.
+func (p *Primary) LoadMisses(done partition.LoadCompletion) {
+	p.Primary.LoadMisses(func(err *partition.LoadError) { done(cmp.Or(err, p.loadError)) })
+}
 
 // GetAge implements partition.Primary.
 func (p *Primary) GetAge() id.Time { return p.Time - p.TimeStep }
@@ -162,22 +122,6 @@ func (p *Primary) GetTimeUncertainty() id.Time { return p.TimeUncertainty }
 
 // GetTime implements partition.Primary.
 func (p *Primary) GetTime() id.Time { return p.Time }
-
-// Propose implements partition.Primary.
-func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
-	p.assertNoMisses()
-	p.latest.applyBatch(batch, false)
-	p.lastVersion++
-	p.pending = append(p.pending, operation{append(partition.Batch{}, batch...), done})
-}
-
-// Confirm implements partition.Primary.
-func (p *Primary) Confirm(done partition.Completion) { p.AddBarrier(done) }
-
-// AddBarrier implements partition.Primary.
-func (p *Primary) AddBarrier(done partition.Completion) {
-	p.pending = append(p.pending, operation{done: done})
-}
 
 // CheckCapacity implements partition.Primary.
 func (p *Primary) CheckCapacity() (wire.Code, string) { return p.Capacity, "" }
