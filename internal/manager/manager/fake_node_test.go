@@ -26,6 +26,7 @@ type fakeNode struct {
 	// A cut-off node exchanges nothing with other nodes.
 	isCutOff          bool
 	storeList         *wire.StoreList
+	dropsStoreLists   bool
 	quarantinedStores []*wire.QuarantinedStore
 
 	disk *memhost.Disk

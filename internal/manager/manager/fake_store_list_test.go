@@ -12,7 +12,7 @@ import (
 
 // saveStoreList accepts nil. A node without Heartbeat.StoreListVersion runs release 0.1.0.
 func (n *fakeNode) saveStoreList(list *wire.StoreList) {
-	if n.heartbeat.StoreListVersion != nil && list.GetVersion().Compare(n.heartbeat.StoreListVersion) > 0 {
+	if n.heartbeat.StoreListVersion != nil && !n.dropsStoreLists && list.GetVersion().Compare(n.heartbeat.StoreListVersion) > 0 {
 		n.storeList = proto.CloneOf(list)
 		n.heartbeat.StoreListVersion = n.storeList.Version
 		n.cluster.sendHeartbeat(n)

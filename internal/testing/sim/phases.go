@@ -94,6 +94,10 @@ func (w *world) checkLivenessWithMajority() {
 			return w.hasQuorumIn(record, majority) && !w.hooks.waivesLiveness.isAnyTrue(livenessQuery{record, majority})
 		})
 	}
+	// The promised time starts once the manager has a quorum. After the loss of its state, that needs the operator.
+	if w.injector.hasLostManager && !w.runUntil(primaryTimeout, func() bool { return w.findLeader() != nil || findOverdue() < 0 }) {
+		w.reportViolation("liveness: the manager was not rebuilt within %v", primaryTimeout)
+	}
 	if !w.runUntil(primaryTimeout, func() bool { return findOverdue() < 0 }) {
 		w.reportViolation("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v", waiting[findOverdue()].id, primaryTimeout)
 	}

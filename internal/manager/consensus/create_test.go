@@ -1,0 +1,20 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestInitIsRefusedOnceNodeOfLostClusterIsHeard(t *testing.T) {
+	c := startCluster(t, 3)
+	for _, process := range c.processes {
+		process.restartWithDisk(testDisk{})
+	}
+	c.runFor(time.Second)
+	for _, process := range c.processes {
+		if err := process.member.CreateCluster(0); !errors.Is(err, ErrClusterExists) {
+			t.Fatalf("CreateCluster on %s returned %v, expected %v", process.address, err, ErrClusterExists)
+		}
+	}
+}
