@@ -1,0 +1,61 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// requireOnlyOperatorDeletes requires that the quarantined store of n survives full redundancy, until the operator's command.
+func (c *fakeCluster) requireOnlyOperatorDeletes(n *fakeNode) {
+	c.t.Helper()
+	c.runUntilIdle()
+	for range 20 {
+		c.runFor(500 * time.Millisecond)
+		testutil.RequireValue(c.t, "the obsolete store count", len(n.response.ObsoleteStores), 0)
+	}
+	recorded := c.leader.getNode(n.getID())
+	recorded.quarantinedStores[0].isDeletionRequested = true
+	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(n.response.ObsoleteStores) == 1 })
+}
+
+func TestQuarantinedStoreOutlivesForcedRecovery(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.requireWrite(0)
+	holder, emptied := c.nodes[0], c.nodes[1]
+	c.quarantineStore(holder)
+	c.unmountDirectory(emptied)
+	c.startNodes(holder, emptied)
+	c.runFor(10 * time.Second)
+	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, &keelsonv1.ForceRecoverResponse{})
+	c.requireOnlyOperatorDeletes(holder)
+}
+
+func TestQuarantinedStoreOutlivesManagerRebuild(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	c.requireWrite(0)
+	holder := c.nodes[0]
+	c.quarantineStore(holder)
+	c.startNodes(holder)
+	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
+	c.runFor(5 * time.Second)
+	c.rebuildManager(1)
+	c.requireOnlyOperatorDeletes(holder)
+}
+
+func TestIncompleteStoreWaitsForEveryPartition(t *testing.T) {
+	c := startCluster(t, 6, 6, 2, Options{ReplaceDelay: time.Hour})
+	holder, down := c.listVoters(0)[0], c.listOthers(c.listVoters(0)...)[0]
+	c.killNodes(down)
+	c.quarantineStore(holder)
+	holder.quarantinedStores[0].Incomplete = true
+	c.startNodes(holder)
+	for range 60 {
+		c.runFor(500 * time.Millisecond)
+		testutil.RequireValue(t, "the obsolete store count", len(holder.response.ObsoleteStores), 0)
+	}
+	c.startNodes(down)
+	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(holder.response.ObsoleteStores) == 1 })
+}

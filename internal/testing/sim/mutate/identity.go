@@ -1,0 +1,58 @@
+package main
+
+const (
+	admissionPath        = "manager/manager/admission.go"
+	storeHistoryPath     = "manager/manager/store_history.go"
+	quarantinedStorePath = "manager/manager/quarantined_store.go"
+)
+
+var _ = registerMutants([]mutant{
+	{name: "former-store-disowned", test: "TestQuorumReturnsWithItsVolumes", edits: []edit{
+		{storeHistoryPath, "previous.Former = true", "previous.Former = false"},
+	}},
+	{name: "former-mark-forgotten", test: "TestFormerStoreReturnsOnlyWithItsWholeHistory", testPackage: "manager/manager", edits: []edit{
+		{storeHistoryPath, "previous.FinalMark = r.Mark", "previous.FinalMark = 0"},
+	}},
+	{name: "removed-store-returns", test: "TestStoreOfRemovedNodeNeverVotesAgain", testPackage: "manager/manager", edits: []edit{
+		{storeHistoryPath, "r.StoreHistories = nil", "_ = r"},
+	}},
+	{name: "incarnation-not-compared", test: "TestOriginalWithLongerWALLacksWritesOfCopy", edits: []edit{
+		{storeHistoryPath, "case incarnation != 0 &&", "case false &&"},
+	}},
+	{name: "exact-copy-admitted-at-once", test: "TestCloneNeitherDisplacesNorHidesOriginal", edits: []edit{
+		{admissionPath, "mayBeDelayed || !isAtHome ||", "mayBeDelayed ||"},
+	}},
+	{name: "outdated-copy-does-not-wait", test: "TestCloneNeitherDisplacesNorHidesOriginal", edits: []edit{
+		{admissionPath, "l.now < n.heartbeatTime+l.options.ReplaceDelay", "false"},
+	}},
+	{name: "copy-counts-as-contact", test: "TestCloneNeitherDisplacesNorHidesOriginal", edits: []edit{
+		{"manager/managercore/member.go", "if !isOtherProcess {", "if true {"},
+	}},
+	{name: "votes-ignored", test: "TestStoreWithMoreVotesDisplacesRunningNode", testPackage: "manager/manager", edits: []edit{
+		{admissionPath, "&& l.now >= c.since+claimDelay:", "&& false:"},
+	}},
+	{name: "duplicate-address-admitted", test: "TestAddressOfRunningNodeIsRefused", testPackage: "manager/manager", edits: []edit{
+		{admissionPath, "return l.decideAddress(n, heartbeat)", "return admitted"},
+	}},
+	{name: "store-deleted-without-status", test: "TestQuarantinedStoreWaitsForFullRedundancy", edits: []edit{
+		{quarantinedStorePath, "!l.isFullyRedundant(p)", "false"},
+	}},
+	{name: "abandoned-store-deleted", test: "TestQuarantinedStoreOutlivesForcedRecovery", testPackage: "manager/manager", edits: []edit{
+		{quarantinedStorePath, "case replica.Configuration.GetRecoveryCount() != p.recoveryCount:", "case false:"},
+	}},
+	{name: "store-deleted-after-rebuild", test: "TestQuarantinedStoreOutlivesManagerRebuild", testPackage: "manager/manager", edits: []edit{
+		{quarantinedStorePath, "promised.GetGeneration() != l.getGeneration()", "false"},
+	}},
+	{name: "delayed-store-deletion-accepted", test: "TestDelayedListOfObsoleteStoresDeletesNothing", edits: []edit{
+		{"node/agent/quarantine.go", "response.Sequence != uint64(a.heartbeat.count)", "false"},
+	}},
+	{name: "obsolete-replica-deleted-early", test: "TestObsoleteReplicaWaitsForFullRedundancy", edits: []edit{
+		{"manager/manager/redundancy.go", "m == p.task.cancelledLearner || blocksRepair", "true || blocksRepair"},
+	}},
+	{name: "ready-before-rebuild", test: "TestEmptiedNodeIsReadyOnlyAsVoter", edits: []edit{
+		{"manager/manager/readiness.go", "case missingCount > 0:", "case false:"},
+	}},
+	{name: "exit-costs-quorum", test: "TestHandoverWaitsForRebuildOfOtherVoter", edits: []edit{
+		{"manager/manager/readiness.go", " || l.findStopBlocker(n) != nil", ""},
+	}},
+})
