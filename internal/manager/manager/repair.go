@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -195,11 +196,16 @@ func (l *Leader) chooseRepairTarget(p *partitionState, replaced member, copyLimi
 	}
 	if p.task != nil {
 		excluded = l.listLoads(excluded, p.task.obsoleteReplicas)
-		if p.task.silentLearner != 0 {
-			excluded = append(excluded, &l.getNode(p.task.silentLearner).Node)
+	}
+	excluded = l.listQuarantineNodes(excluded, p)
+	if p.task != nil && p.task.silentLearner != 0 {
+		// The node of a silent learner gets another attempt only if no other node can ever take the replica.
+		others := append(slices.Clip(excluded), &l.getNode(p.task.silentLearner).Node)
+		if placement.ChooseTarget(l.loads, kept, others, math.MaxInt) != nil {
+			excluded = others
 		}
 	}
-	return placement.ChooseTarget(l.loads, kept, l.listQuarantineNodes(excluded, p), copyLimit)
+	return placement.ChooseTarget(l.loads, kept, excluded, copyLimit)
 }
 
 func (l *Leader) startRepair(p *partitionState) bool {
