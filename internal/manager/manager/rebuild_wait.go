@@ -265,6 +265,11 @@ func (l *Leader) endRebuildWait() {
 	for _, info := range w.list.GetTables() {
 		l.discoverTable(info)
 	}
+	if !w.hasReliableList() {
+		for _, info := range w.routing.GetTables() {
+			l.discoverTable(info)
+		}
+	}
 	for _, recovery := range w.list.GetRecoveries() {
 		l.storeList.recoveries[id.Partition(recovery.Partition)] = recovery
 	}

@@ -41,8 +41,10 @@ type storeListState struct {
 	// comparedInputs and compareTime describe the last comparison of published with the records.
 	comparedInputs storeListInputs
 	compareTime    time.Duration
-	publishTime    time.Duration
-	// unconfirmedSince is the publishTime of the first list after confirmed.
+	// progressTime is when published was last sent to a node for the first time, or else when it was published. Superseding
+	// a list that is still being sent would keep a large cluster from ever confirming one.
+	progressTime time.Duration
+	// unconfirmedSince is when the first list after confirmed was published.
 	unconfirmedSince time.Duration
 	// hasNews is true if a commit or an acknowledgement may permit a send or a confirmation before the next tick.
 	hasNews bool
@@ -169,7 +171,7 @@ func (l *Leader) advanceStoreList(isTick bool) {
 		if isTick {
 			l.maybeEndRebuildWait()
 		}
-	} else if s.published == s.confirmed || l.now >= s.publishTime+storeListInterval {
+	} else if s.published == s.confirmed || l.now >= s.progressTime+storeListInterval {
 		l.maybePublishStoreList()
 	}
 }
@@ -242,7 +244,7 @@ func (l *Leader) publishStoreList(list *wire.StoreList) {
 		s.unconfirmedSince = l.now
 	}
 	s.published = indexList(list)
-	s.publishTime = l.now
+	s.progressTime = l.now
 	s.takenSequence = 0
 	l.writeStoreList()
 	l.commands.runAfterCommit(func() {

@@ -66,6 +66,9 @@ func (l *Leader) sendStoreList() {
 		if s.sendBudgetBytes <= 0 || !n.condition.isReachable || state.version == nil || isInFlight || l.hasPublishedList(n) {
 			continue
 		}
+		if state.sentVersion != s.published.Version {
+			s.progressTime = l.now
+		}
 		state.sentVersion = s.published.Version
 		state.sendTime = l.now
 		s.sendBudgetBytes -= s.published.SizeVT()
@@ -154,13 +157,16 @@ func (l *Leader) tallyQuorumSets() (blockingNodes []*node, hasMajorities bool) {
 
 func (l *Leader) listStoreListWarnings() []string {
 	s := &l.storeList
-	if s.published == s.confirmed || l.now < s.unconfirmedSince+storeListWarningDelay {
+	if s.published == s.confirmed || l.now < s.unconfirmedSince+storeListWarningDelay || s.sendBudgetBytes <= 0 {
 		return nil
 	}
 	blockingNodes, _ := l.tallyQuorumSets()
 	var names []string
 	for _, n := range blockingNodes {
 		names = append(names, n.getName())
+	}
+	if len(names) == 0 {
+		return nil
 	}
 	slices.Sort(names)
 	return []string{fmt.Sprintf("No majority of the nodes has stored the latest list of stores and tables, so new nodes and new tables get no replicas. "+

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -255,4 +256,22 @@ func TestNewStoresDoNotConfirmTheirOwnList(t *testing.T) {
 	c.addNodes(4, 11)
 	c.runFor(time.Minute)
 	testutil.RequireValue(t, "the listing of an added store", c.leader.isStoreListed(id.Store(c.nodes[7].heartbeat.StoreId)), false)
+}
+
+// Sending one list to a majority takes longer here than the interval between two changes.
+func TestContinuousChangesDoNotPreventConfirmation(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{BalanceDelay: time.Hour})
+	for index := range 50_000 {
+		c.leader.droppedTables[id.Table(1<<39+index)] = true
+	}
+	c.addNodes(60, 10)
+	c.runFor(20 * time.Second)
+	first := c.leader.createTable("first", 1, 3)
+	for index := 0; !c.leader.isTableListed(first); index++ {
+		if index == 50 {
+			t.Fatal("the first table is not listed after 50 later ones")
+		}
+		c.leader.createTable(fmt.Sprint("later-", index), 1, 3)
+		c.runFor(storeListInterval / 2)
+	}
 }

@@ -63,7 +63,9 @@ func (a *Agent) makeMembershipReport(inventoryID uint64) *wire.MembershipReport 
 	report := &wire.MembershipReport{StoreList: a.storeList.accepted}
 	isListReliable := id.ClusterVersion(report.StoreList.GetVersion().GetClusterVersion()) >= id.ClusterVersion2
 	if table := a.routing.table; !isListReliable && table.GetVersion() != 0 {
-		report.Routing = &wire.RoutingUpdate{Generation: table.GetGeneration(), Version: table.GetVersion(), Nodes: table.ListNodes()}
+		report.Routing = &wire.RoutingUpdate{
+			Generation: table.GetGeneration(), Version: table.GetVersion(), Nodes: table.ListNodes(), Tables: table.ListTables(),
+		}
 	}
 	return report
 }

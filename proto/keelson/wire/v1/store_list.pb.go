@@ -403,7 +403,7 @@ func (x *StoreListRecord) GetConfirmed() *StoreList {
 type MembershipReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	StoreList *StoreList             `protobuf:"bytes,1,opt,name=store_list,json=storeList,proto3" json:"store_list,omitempty"`
-	// The generation, version and nodes of the routing table in memory. Unset if store_list has cluster version 2 or higher.
+	// The routing table in memory, without its partitions. Unset if store_list has cluster version 2 or higher.
 	Routing       *RoutingUpdate `protobuf:"bytes,2,opt,name=routing,proto3" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
