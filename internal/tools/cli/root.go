@@ -54,7 +54,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root.SetErr(stderr)
 	validated := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		err := errors.Join(applyEnvironment(command.Flags()), command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		err := errors.Join(checkEmptyFlags(command.Flags()), applyEnvironment(command.Flags()), command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 		validated = err == nil
 		return err
 	}
@@ -141,6 +141,16 @@ func requireArguments(command *cobra.Command, arguments []string) error {
 	}
 	if len(arguments) > len(names) && !strings.Contains(command.Use, "...") {
 		return fmt.Errorf("unexpected argument %q after %q", arguments[len(names)], command.Use)
+	}
+	return nil
+}
+
+// checkEmptyFlags refuses what an unset shell variable expands to, where the flag's default would silently apply.
+func checkEmptyFlags(flags *pflag.FlagSet) error {
+	for _, name := range []string{"request-id", "table", "file"} {
+		if flag := flags.Lookup(name); flag != nil && flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty; give it a value, or omit it", name)
+		}
 	}
 	return nil
 }

@@ -1,0 +1,29 @@
+package main
+
+// These mutants weaken the treatment of resent requests, of users' values and of credential files.
+var _ = registerMutants([]mutant{
+	{name: "read-only-call-commits", focus: "resend", edits: []edit{
+		{"dataplane/activation/call.go", "added.isReadOnly = request.ReadOnly", "added.isReadOnly = false"},
+	}},
+	{name: "operator-change-ignores-request-id", testPackage: "dataplane/activation", test: "TestRepeatedCancelSparesLaterWorkflow", edits: []edit{
+		{"dataplane/activation/invocation.go", "RequestID: body.GetRequestId()", `RequestID: ""`},
+	}},
+	{name: "distant-timer-is-accepted", testPackage: "dataplane/activation", test: "TestDistantTimerFailsItsStep", edits: []edit{
+		{"dataplane/activation/timer.go", "id.Time(change.DueTime) > now+convertDuration(MaxDelay)", "false"},
+	}},
+	{name: "resent-refusal-is-not-applied", testPackage: "rpc/gateway", test: "TestHTTPRequests", edits: []edit{
+		{"rpc/gateway/resend.go", `count != "" && count != "1"`, `count == "never"`},
+	}},
+	{name: "unreadable-tokens-file-keeps-tokens", testPackage: "rpc/security", test: "TestEditedTokensFileRevokes", edits: []edit{
+		{"rpc/security/reload.go", `addWarning("All tokens are refused", err)`, `addWarning("All tokens are refused", err); next.tokens = previous.tokens`},
+	}},
+	{name: "unreadable-ca-file-keeps-authorities", testPackage: "rpc/security", test: "TestEditedAuthoritiesFileRevokes", edits: []edit{
+		{"rpc/security/reload.go", "next.authorities = makePool(authorities)", "next.authorities = makePool(authorities); if err != nil { next.authorities = previous.authorities }"},
+	}},
+	{name: "unknown-state-fields-are-dropped", testPackage: "../workflow/internal/codec", test: "TestUnknownFieldsSurvive", edits: []edit{
+		{"../workflow/internal/codec/state.go", "if !s.tree.containsUnknown {", "if s.tree != nil {"},
+	}},
+	{name: "unknown-fields-follow-the-index", testPackage: "../workflow/internal/codec", test: "TestUncertainOwnerIsAnError", edits: []edit{
+		{"../workflow/internal/codec/match.go", "after.address != nil && after.address == before.address", "after != nil"},
+	}},
+})
