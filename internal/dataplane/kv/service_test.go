@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -10,90 +9,46 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/memprimary"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// fakePrimary commits each batch at once.
-type fakePrimary struct {
-	partition.Primary
+// testPrimary is a primary with its item service.
+type testPrimary struct {
+	*memprimary.Primary
 	service *Service
-	rows    map[string][]byte
-	version uint64
-	now     id.Time
 }
 
-func newFakePrimary() *fakePrimary {
-	return &fakePrimary{service: NewService(), rows: map[string][]byte{}, now: 1e15}
+func newTestPrimary() *testPrimary {
+	return &testPrimary{Primary: memprimary.New(1e15), service: NewService()}
 }
 
-func (p *fakePrimary) GetID() id.Partition                  { return id.MakePartition(1, 0) }
-func (p *fakePrimary) GetRange() keys.Range                 { return keys.MakePartitionRange(p.GetID(), 1) }
-func (p *fakePrimary) GetCommitted() partition.Reader       { return p }
-func (p *fakePrimary) GetNextVersion() uint64               { return p.version + 1 }
-func (p *fakePrimary) GetAge() id.Time                      { return p.now }
-func (p *fakePrimary) GetTime() id.Time                     { return p.now }
-func (p *fakePrimary) Confirm(done partition.Completion)    { done(true) }
-func (p *fakePrimary) AddBarrier(done partition.Completion) { done(true) }
-func (p *fakePrimary) GetClusterVersion() id.ClusterVersion { return id.NewestClusterVersion }
-func (p *fakePrimary) CheckCapacity() (wire.Code, string)   { return wire.Code_CODE_OK, "" }
-
-func (p *fakePrimary) Get(key []byte) ([]byte, bool) {
-	value, found := p.rows[string(key)]
-	return value, found
+func (p *testPrimary) countRows() (count int) {
+	partition.AssertLoaded(p.TryScan(partition.Query{Range: p.GetRange()}, func(_, _ []byte) bool {
+		count++
+		return true
+	}))
+	return count
 }
 
-func (p *fakePrimary) TryGet(key []byte, _ partition.Summarizer) (value []byte, found, isLoaded bool) {
-	value, found = p.Get(key)
-	return value, found, true
-}
-
-func (p *fakePrimary) TryScan(query partition.Query, visit func(key, value []byte) bool) (isLoaded bool) {
-	sorted := slices.Sorted(maps.Keys(p.rows))
-	if query.Reverse {
-		slices.Reverse(sorted)
-	}
-	for _, key := range sorted {
-		if query.Contains([]byte(key)) && !visit([]byte(key), p.rows[key]) {
-			break
-		}
-	}
-	return true
-}
-
-func (p *fakePrimary) Propose(batch partition.Batch, done partition.Completion) {
-	for mutation := range batch.IterateMutations() {
-		switch mutation.Operation {
-		case partition.OperationPut:
-			p.rows[string(mutation.Key)] = mutation.Value
-		case partition.OperationDelete:
-			delete(p.rows, string(mutation.Key))
-		case partition.OperationDeleteRange:
-			maps.DeleteFunc(p.rows, func(key string, _ []byte) bool { return key >= string(mutation.Key) && key < string(mutation.Value) })
-		}
-	}
-	p.version++
-	done(true)
-}
-
-func (p *fakePrimary) makeRequest(mutations ...*keelsonv1.Mutation) *wire.Request {
+func (p *testPrimary) makeRequest(mutations ...*keelsonv1.Mutation) *wire.Request {
 	return &wire.Request{
-		Session: &wire.Session{Id: 1, Sequence: p.version, IssueTime: int64(p.now)},
+		Session: &wire.Session{Id: 1, Sequence: p.GetNextVersion(), IssueTime: int64(p.Time)},
 		Write:   &keelsonv1.WriteRequest{PartitionKey: "shipment", Mutations: mutations},
 	}
 }
 
-func (p *fakePrimary) sendWrite(request *wire.Request, isRetry bool) (response *wire.Response) {
+func (p *testPrimary) sendWrite(request *wire.Request, isRetry bool) (response *wire.Response) {
 	request.Retry = isRetry
 	p.service.HandleWrite(p, request, func(result *wire.Response) { response = proto.CloneOf(result) })
+	p.Commit()
 	return response
 }
 
-func (p *fakePrimary) readValue(sortKey string) string {
+func (p *testPrimary) readValue(sortKey string) string {
 	reads := p.service.OpenReadSet(1, "shipment")
 	defer p.service.CloseReadSet(reads)
 	item, _ := p.service.ReadItem(p, reads, sortKey)
@@ -113,7 +68,7 @@ func makeIncrement(sortKey string, delta int64) *keelsonv1.Mutation {
 }
 
 func TestMutationsSeeEarlierMutationsOfTheirWrite(t *testing.T) {
-	p := newFakePrimary()
+	p := newTestPrimary()
 	response := p.sendWrite(p.makeRequest(makeIncrement("a", 1), makeIncrement("b", 5), makeIncrement("a", 2), makePut("b", "10"),
 		makeIncrement("b", 1), makeDelete("a"), makeIncrement("a", -7)), false)
 	if expected := []int64{1, 5, 3, 11, -7}; !slices.Equal(response.Write.Counters, expected) {
@@ -123,7 +78,7 @@ func TestMutationsSeeEarlierMutationsOfTheirWrite(t *testing.T) {
 
 func TestFailedIncrementAppliesNothing(t *testing.T) {
 	for value, delta := range map[string]int64{"text": 1, "": 1, strconv.Itoa(math.MaxInt64): 1, "-2": math.MinInt64} {
-		p := newFakePrimary()
+		p := newTestPrimary()
 		p.sendWrite(p.makeRequest(makePut("counter", value)), false)
 		testutil.RequireEqual(t, p.sendWrite(p.makeRequest(makePut("other", "1"), makeIncrement("counter", delta)), false).Code, wire.Code_CODE_FAILED_PRECONDITION)
 		testutil.RequireEqual(t, p.readValue("other"), "")
@@ -132,7 +87,7 @@ func TestFailedIncrementAppliesNothing(t *testing.T) {
 
 func TestAttemptsExecuteOnceInEitherOrderAcrossFailover(t *testing.T) {
 	for _, isRetryFirst := range []bool{false, true} {
-		p := newFakePrimary()
+		p := newTestPrimary()
 		request := p.makeRequest(makeIncrement("a", 1))
 		first := p.sendWrite(request, isRetryFirst)
 		p.service = NewService()
@@ -142,7 +97,7 @@ func TestAttemptsExecuteOnceInEitherOrderAcrossFailover(t *testing.T) {
 }
 
 func TestFailedConditionOfRetryStopsDelayedFirstAttempt(t *testing.T) {
-	p := newFakePrimary()
+	p := newTestPrimary()
 	p.sendWrite(p.makeRequest(makePut("a", "1")), false)
 	request := p.makeRequest(makePut("a", "2"))
 	request.Write.Conditions = []*keelsonv1.Condition{{SortKey: "a"}}
@@ -152,38 +107,38 @@ func TestFailedConditionOfRetryStopsDelayedFirstAttempt(t *testing.T) {
 }
 
 func TestRetryAfterRetentionHasUnknownOutcome(t *testing.T) {
-	p := newFakePrimary()
+	p := newTestPrimary()
 	request := p.makeRequest(makeIncrement("a", 1))
 	p.sendWrite(request, false)
-	p.now += SessionRetention + expiryInterval
+	p.Time += SessionRetention + expiryInterval
 	p.sendWrite(p.makeRequest(makePut("b", "1")), false)
 	testutil.RequireEqual(t, p.sendWrite(request, true).Code, wire.Code_CODE_OUTCOME_UNKNOWN)
 	testutil.RequireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_CLOCK_SKEW)
 	testutil.RequireEqual(t, p.readValue("a"), "1")
 	// Two items, the bounds and the latest session record.
-	testutil.RequireEqual(t, len(p.rows), 4)
+	testutil.RequireEqual(t, p.countRows(), 4)
 }
 
 func TestRequestIDReturnsFirstResultUntilItExpires(t *testing.T) {
-	p := newFakePrimary()
+	p := newTestPrimary()
 	sendWithID := func(requestID string, delta int64) *wire.Response {
 		request := p.makeRequest(makeIncrement("a", delta))
 		request.Write.RequestId = requestID
 		return p.sendWrite(request, false)
 	}
 	sendWithID("first", 1)
-	p.now += RequestRetention - 1
+	p.Time += RequestRetention - 1
 	sendWithID("second", 1)
 	testutil.RequireEqual(t, sendWithID("first", 1).Write.Counters[0], 1)
 	testutil.RequireEqual(t, sendWithID("first", 2).Code, wire.Code_CODE_INVALID_ARGUMENT)
-	p.now += expiryInterval
+	p.Time += expiryInterval
 	sendWithID("third", 1)
 	testutil.RequireEqual(t, sendWithID("first", 1).Write.Counters[0], 4)
 	testutil.RequireEqual(t, sendWithID("second", 1).Write.Counters[0], 2)
 }
 
 func TestScanPagesCoverRangeOnce(t *testing.T) {
-	p := newFakePrimary()
+	p := newTestPrimary()
 	p.sendWrite(p.makeRequest(makePut("", "1"), makePut("a", "1"), makePut("a\x00", "1"), makePut("b", "1"), makePut("c", "1")), false)
 	for expected, request := range map[string]*keelsonv1.ScanRequest{
 		",a,a\x00,b,c": {Limit: 1},

@@ -95,13 +95,19 @@ func (w *world) checkLivenessWithMajority() {
 		})
 	}
 	// The promised time starts once the manager has a quorum. After the loss of its state, that needs the operator.
-	if w.injector.hasLostManager && !w.runUntil(primaryTimeout, func() bool { return w.findLeader() != nil || findOverdue() < 0 }) {
+	if w.injector.hasLostManager && !w.runUntil(primaryTimeout, func() bool { return w.isManagerServing() || findOverdue() < 0 }) {
 		w.reportViolation("liveness: the manager was not rebuilt within %v", primaryTimeout)
 	}
 	if !w.runUntil(primaryTimeout, func() bool { return findOverdue() < 0 }) {
 		w.reportViolation("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v", waiting[findOverdue()].id, primaryTimeout)
 	}
 	isOver = true
+}
+
+// isManagerServing reports whether the manager has a leader, and no rebuild waits for the operator to name missing nodes.
+func (w *world) isManagerServing() bool {
+	leader := w.findLeader()
+	return leader != nil && !leader.member.GetState().IsRebuildWaiting()
 }
 
 // probePartition repeats a write until it succeeds or isOver is set.

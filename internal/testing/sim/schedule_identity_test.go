@@ -108,7 +108,9 @@ func TestOriginalWithLongerWALLacksWritesOfCopy(t *testing.T) {
 		n := s.primary
 		copied, copyEnd := copyVolume(n)
 		isClientMessage := func(from, to *machine) bool { return from == s.clients[0].machine || to == s.clients[0].machine }
-		s.dropMessages(func(from, to *machine, _ any) bool { return (from == n.machine || to == n.machine) && !isClientMessage(from, to) })
+		s.dropMessages(func(from, to *machine, _ any) bool {
+			return (from == n.machine || to == n.machine) && !isClientMessage(from, to)
+		})
 		for range 50 {
 			s.probePartition(s.oracle.partitions[0].id, new(true), func() {})
 			s.runFor(2 * time.Millisecond)
