@@ -114,14 +114,29 @@ type nodeImage struct {
 	end   id.Position
 }
 
+func (n *node) captureImage() *nodeImage {
+	image := &nodeImage{nodeDisk: n.nodeDisk, files: n.device.files.Clone(), end: n.device.log.GetDurable()}
+	image.data = n.data.cloneStore()
+	image.retiredStores = slices.Clone(n.retiredStores)
+	return image
+}
+
+// restoreImage stops the node and replaces its disk.
+func (n *node) restoreImage(image *nodeImage) {
+	n.stopProcess(true)
+	n.nodeDisk = image.nodeDisk
+	n.device.files = image.files
+	n.data.loseUnflushedCalls(n.world.random)
+	n.world.oracle.getStore(image.storeID).isDamaged = true
+}
+
 // rollBackNodeDisk takes a snapshot of a disk and restores it a little later.
 func (i *injector) rollBackNodeDisk() bool {
 	w, faultTarget := i.world, i.chooseRedundantNode()
 	if faultTarget == nil || !faultTarget.isActive {
 		return false
 	}
-	image := &nodeImage{nodeDisk: faultTarget.nodeDisk, files: faultTarget.device.files.Clone(), end: faultTarget.device.log.GetDurable()}
-	image.data, image.retiredStores = faultTarget.data.cloneStore(), slices.Clone(faultTarget.retiredStores)
+	image := faultTarget.captureImage()
 	w.runAfter(w.drawDelay(chooseValue(w.random, 50*time.Millisecond, time.Second)), func() { i.restoreNodeImage(faultTarget, image) })
 	return true
 }
@@ -134,10 +149,7 @@ func (i *injector) restoreNodeImage(faultTarget *node, image *nodeImage) {
 	}
 	w.writeTrace("FAULT the disk of %s is rolled back to position %d", faultTarget.name, image.end)
 	w.counters["path: node disk rolled back"]++
-	faultTarget.stopProcess(true)
-	faultTarget.nodeDisk, faultTarget.device.files = image.nodeDisk, image.files
-	faultTarget.data.loseUnflushedCalls(w.random)
-	store.isDamaged = true
+	faultTarget.restoreImage(image)
 	i.suspendFaults(func() bool { return faultTarget.storeID != image.storeID || faultTarget.isActive })
 }
 

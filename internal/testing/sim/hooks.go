@@ -17,9 +17,11 @@ type hooks struct {
 	onLogRelease hook[*node]
 	// onStoreWrite follows each change of a replica's applied data.
 	onStoreWrite hook[replicaQuery]
-	onRecord     hook[recordEvent]
-	onCommand    hook[commandEvent]
-	onResponse   hook[responseEvent]
+	// onDeletion precedes the check of each tombstone, overwritten replica and deleted store.
+	onDeletion hook[deletion]
+	onRecord   hook[recordEvent]
+	onCommand  hook[commandEvent]
+	onResponse hook[responseEvent]
 	// onStatus passes each status to the simulated operator.
 	onStatus hook[*keelsonv1.GetStatusResponse]
 	// onFaultsStart begins the phase of faults. onHeal ends temporary faults, and can occur several times.

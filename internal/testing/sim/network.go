@@ -29,6 +29,8 @@ type network struct {
 	epoch int
 	// filter, if it is set, drops the messages for which it returns false. Scripted tests use it.
 	filter func(from, to *machine, message any) bool
+	// rewrite, if not nil, may change each message of a script before it is sent.
+	rewrite func(message any)
 }
 
 // wireMessage is a generated protobuf message.
@@ -58,6 +60,9 @@ func (w *world) isLinkUp(from, to *machine) bool {
 // returns false if the message is lost already.
 func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, message M, receive func(M)) bool {
 	w, network := from.world, &from.world.network
+	if network.rewrite != nil {
+		network.rewrite(message)
+	}
 	data, err := message.MarshalVT()
 	if err != nil {
 		w.reportViolation("%s cannot serialize %T: %v", from.name, message, err)

@@ -37,11 +37,13 @@ type partitionRecord struct {
 	current *wire.Configuration
 	// primaries holds the numbers under which a replica has written a ConfigChange entry as the primary.
 	primaries map[id.ConfigurationNumber]bool
+	forks     forkHistory
 }
 
 type committedEntry struct {
 	number    id.ConfigurationNumber
 	batchHash uint64
+	isWrite   bool
 	// digest is that of the data after the entry, if hasDigest is set.
 	digest    uint64
 	hasDigest bool
@@ -53,6 +55,8 @@ type storeRecord struct {
 	replicas map[id.Partition]*replicaRecord
 	// isDamaged means that a fault has corrupted, erased or rolled back the store.
 	isDamaged bool
+	// rolledBackIndexes is not nil after a rollback with stale marks. It holds the last index of each replica before that.
+	rolledBackIndexes map[id.Partition]id.Index
 }
 
 type replicaRecord struct {
@@ -130,7 +134,7 @@ func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position)
 // the last crash has lost, because their positions will be reused.
 func (o *oracle) checkActivation(n *node) {
 	store, end := o.getStore(n.storeID), n.device.log.GetEnd()
-	if witness := o.findWitness(n, end); witness != nil {
+	if witness := o.findWitness(n, end); witness != nil && store.rolledBackIndexes == nil {
 		o.world.reportViolation("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, witness.name, witness.witnessedPositions[n.storeID])
 	}
 	store.durable = end
@@ -171,12 +175,18 @@ func (o *oracle) checkRetirement(n *node, cause error) {
 func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPartition, batch partition.Batch, isEntry bool) {
 	record, index := o.getPartition(partitionID), id.Index(stored.progress.AppliedIndex)
 	entry, isKnown := record.entries[index]
+	store := o.getStore(n.storeID)
+	number := id.ConfigurationNumber(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
+	if number < record.forks.firstNumber {
+		if isEntry && !store.isDamaged {
+			o.checkEarlierEntry(n, record, entryID{number, index}, xxh3.Hash(batch))
+		}
+		return
+	}
 	if isEntry {
-		store := o.getStore(n.storeID)
-		number := id.ConfigurationNumber(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
 		switch hash := xxh3.Hash(batch); {
 		case !isKnown:
-			entry, isKnown = committedEntry{number: number, batchHash: hash}, true
+			entry, isKnown = committedEntry{number: number, batchHash: hash, isWrite: len(batch) > 0}, true
 			record.entries[index], record.lastIndex = entry, max(record.lastIndex, index)
 			o.checkQuorum(record, index)
 		case entry.batchHash != hash || entry.number != number && !store.isDamaged:
@@ -204,9 +214,13 @@ func (o *oracle) checkQuorum(record *partitionRecord, index id.Index) {
 }
 
 // hasWrittenEntry reports whether a member's store has made a committed entry durable, or a log that starts after it.
+// A later rollback does not count, and neither does an index before the true history.
 func (o *oracle) hasWrittenEntry(record *partitionRecord, member *wire.Member, index id.Index) bool {
 	store := o.getStore(id.Store(member.StoreId))
 	written := store.getReplica(record.id)
+	if record.forks.firstNumber != 0 && record.entries[index].number == 0 || index <= store.rolledBackIndexes[record.id] && index != 0 {
+		return true
+	}
 	return id.Index(findDurableValue(written.bases, store.durable)) >= index ||
 		id.ConfigurationNumber(findDurableValue(written.entries[index], store.durable)) == record.entries[index].number
 }
@@ -249,7 +263,8 @@ func (o *oracle) observeCommand(command *wire.ReplicaCommand) {
 // checkPromotion requires that the log on which a new primary starts holds every committed entry.
 func (o *oracle) checkPromotion(record *partitionRecord, command *wire.ReplicaCommand) {
 	committed := uint64(record.entries[record.lastIndex].number)
-	if command.Number > committed && (command.LastNumber < committed || id.Index(command.LastIndex) < record.lastIndex) {
+	isLossy := command.Number > committed && (command.LastNumber < committed || id.Index(command.LastIndex) < record.lastIndex)
+	if !getState[forkOracle](o.world).permitLoss(record, command, isLossy) && isLossy {
 		o.world.reportViolation("committed entry lost: %v of partition %v starts from entry (%v, %d), but (%v, %d) is committed",
 			id.ConfigurationNumber(command.Number), record.id, id.ConfigurationNumber(command.LastNumber), command.LastIndex, id.ConfigurationNumber(committed), record.lastIndex)
 	}

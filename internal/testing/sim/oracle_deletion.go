@@ -159,6 +159,7 @@ func (w *world) checkStoreDeletion(n *node, store id.Store) {
 
 func (o *deletionOracle) checkDeletion(deleted deletion, verb string) {
 	w := o.world
+	w.hooks.onDeletion.notify(deleted)
 	record := w.oracle.getPartition(deleted.partition)
 	if !slices.Contains(w.oracle.partitions, record) || w.hooks.permitsDeletion.isAnyTrue(deleted) {
 		return

@@ -13,47 +13,79 @@ var _ = registerFamily(family{name: "quarantine", setUp: setUpQuarantine})
 // quarantineOracle tracks the quarantined replicas, and is the operator who deletes those that block a repair.
 type quarantineOracle struct {
 	world *world
-	// quarantined holds the replicas whose latest state record is marked as quarantined.
+	// quarantined holds the replicas whose latest state record is marked as quarantined, and those deleted in that state.
 	quarantined map[copyKey]bool
 	// deletable holds the replicas whose deletion the operator has requested.
 	deletable map[copyKey]bool
+	// unverified holds the partitions that have had a promotion without an answer from every voter.
+	unverified map[id.Partition]bool
 }
 
 func setUpQuarantine(w *world) {
 	o := getState[quarantineOracle](w)
-	*o = quarantineOracle{world: w, quarantined: map[copyKey]bool{}, deletable: map[copyKey]bool{}}
+	*o = quarantineOracle{world: w, quarantined: map[copyKey]bool{}, deletable: map[copyKey]bool{}, unverified: map[id.Partition]bool{}}
 	w.hooks.onRecord.subscribe(o.observeRecord)
+	w.hooks.onCommand.subscribe(func(event commandEvent) {
+		if event.command.Unverified {
+			o.unverified[id.Partition(event.command.Partition)] = true
+		}
+	})
 	w.hooks.onStatus.subscribe(o.deleteBlockers)
-	w.hooks.permitsDeletion.subscribe(func(deleted deletion) bool { return o.deletable[copyKey{deleted.store, deleted.partition}] })
-	// A quarantined voter does not count, until the operator uses it or a new replica has replaced it.
+	w.hooks.permitsDeletion.subscribe(func(deleted deletion) bool {
+		key := copyKey{deleted.store, deleted.partition}
+		return o.deletable[key] && o.quarantined[key]
+	})
 	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool {
-		return slices.ContainsFunc(query.partition.listVoterSets(), func(voters []*wire.Member) bool {
-			isQuarantined := func(member *wire.Member) bool {
-				return o.quarantined[copyKey{id.Store(member.StoreId), query.partition.id}]
-			}
-			return slices.ContainsFunc(voters, isQuarantined) && !hasMajority(voters, func(member *wire.Member) bool {
-				return !isQuarantined(member) && slices.Contains(query.majority, w.nodesByID[id.Node(member.NodeId)].machine) &&
-					!w.oracle.getStore(id.Store(member.StoreId)).isDamaged
+		return w.hasQuarantinedVoter(query.partition) && slices.ContainsFunc(query.partition.listVoterSets(), func(voters []*wire.Member) bool {
+			return !hasMajority(voters, func(member *wire.Member) bool {
+				store := id.Store(member.StoreId)
+				return !o.quarantined[copyKey{store, query.partition.id}] && !w.oracle.getStore(store).isDamaged &&
+					slices.Contains(query.majority, w.nodesByID[id.Node(member.NodeId)].machine)
 			})
 		})
 	})
 }
 
+func (w *world) hasQuarantinedVoter(record *partitionRecord) bool {
+	return slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
+		return getState[quarantineOracle](w).quarantined[copyKey{id.Store(member.StoreId), record.id}]
+	})
+}
+
+// observeRecord requires a cause for each quarantine, since it waives liveness and would hide a conflict.
 func (o *quarantineOracle) observeRecord(event recordEvent) {
-	if state := event.record.State; state != nil && !state.Tombstone {
-		o.quarantined[copyKey{event.node.storeID, id.Partition(event.record.Partition)}] = state.Quarantine != nil
+	state := event.record.State
+	if state == nil || state.Tombstone {
+		return
 	}
+	w := o.world
+	key := copyKey{event.node.storeID, id.Partition(event.record.Partition)}
+	if state.Quarantine != nil && !o.quarantined[key] {
+		w.counters["path: replica quarantined"]++
+		if !o.unverified[key.partition] && !w.oracle.getPartition(key.partition).forks.isRecoveryRequested {
+			w.reportViolation("quarantine without a cause: %s set its replica of partition %v aside for %v", event.node.name, key.partition, state.Quarantine)
+		}
+	}
+	o.quarantined[key] = state.Quarantine != nil
+}
+
+func (w *world) listQuarantine(receive func([]*keelsonv1.QuarantineInfo)) {
+	w.operator.callAdmin("ListQuarantine", &keelsonv1.ListQuarantineRequest{}, func(body []byte) {
+		var response keelsonv1.ListQuarantineResponse
+		mustSucceed(response.UnmarshalVT(body))
+		receive(response.Entries)
+	})
 }
 
 func (o *quarantineOracle) deleteBlockers(status *keelsonv1.GetStatusResponse) {
 	w := o.world
-	if status.QuarantinedCount == 0 || status.PartitionsUnderReplicated == 0 {
+	// While faults are injected, the copies mostly stay, for later faults to meet them.
+	if status.QuarantinedCount == 0 || status.PartitionsUnderReplicated == 0 || w.injector.isEnabled && !w.drawChance(0.1) ||
+		w.isScripted && getState[recoveryOperator](w).healTime == 0 {
 		return
 	}
-	w.operator.callAdmin("ListQuarantine", &keelsonv1.ListQuarantineRequest{}, func(body []byte) {
-		var response keelsonv1.ListQuarantineResponse
-		mustSucceed(response.UnmarshalVT(body))
-		for _, entry := range response.Entries {
+	w.listQuarantine(func(entries []*keelsonv1.QuarantineInfo) {
+		for _, entry := range entries {
 			if !entry.BlocksRepair {
 				continue
 			}

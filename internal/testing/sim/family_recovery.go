@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// The recovery family is an operator who forces recoveries too early: the abandoned replicas are only down, paused or
+// cut off. In the healed cluster, the same operator recovers each partition that nothing else can.
+var _ = registerFamily(family{name: "recovery", setUp: setUpRecoveries, faults: []fault{
+	{"forced recovery", 2, forceRecoveryOfUnreachableQuorum},
+	{"forced recovery from quarantined data", 2, forceRecoveryFromQuarantine},
+}})
+
+// stuckDuration is the time without a primary, in the healed cluster, after which the operator forces a recovery.
+const stuckDuration = 25 * time.Second
+
+type recoveryOperator struct {
+	// isEnabled is true in few seeds, because a recovery exempts most of a history from the checks of its clients.
+	isEnabled bool
+	// healTime is the time of the final heal or of the latest recovery after it, or 0.
+	healTime time.Duration
+}
+
+func setUpRecoveries(w *world) {
+	o := getState[recoveryOperator](w)
+	o.isEnabled = slices.Contains(w.selection.Focus, "recovery") || w.isSelected("recovery") && w.drawChance(0.3)
+	w.hooks.onFinalHeal.subscribe(func(*world) { o.healTime = w.now })
+	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) {
+		if o.healTime != 0 && w.now > o.healTime+stuckDuration && status.PartitionsWithoutPrimary > 0 {
+			o.healTime = w.now - stuckDuration + 5*time.Second
+			w.recoverStuckPartitions()
+		}
+	})
+	// The oracle learns the voters of a recovery only from its promotion, and they may be outside the majority.
+	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool {
+		return query.partition.forks.isRecoveryRequested && w.findPendingRecovery(query.partition)
+	})
+}
+
+// findPendingRecovery reports whether the manager lists other nodes than the latest promotion.
+func (w *world) findPendingRecovery(record *partitionRecord) bool {
+	latest := record.configurations[len(record.configurations)-1]
+	current := w.findCurrentVoters(record.id)
+	isSame := func(size int) bool { return size == len(current) }
+	return (!isSame(len(latest.NewVoters)) || !haveSameNodes(current, latest.NewVoters)) &&
+		(!isSame(len(latest.OldVoters)) || !haveSameNodes(current, latest.OldVoters))
+}
+
+func (w *world) requestRecovery(record *partitionRecord, source string, allowsEmpty bool) {
+	getState[forkOracle](w).startSampling()
+	record.forks.isRecoveryRequested = true
+	request := &keelsonv1.ForceRecoverRequest{Partition: record.id.GetIndex(), Confirm: true, Source: source, AllowEmpty: allowsEmpty}
+	w.operator.callAdmin("ForceRecover", request, func(body []byte) {
+		var response keelsonv1.ForceRecoverResponse
+		mustSucceed(response.UnmarshalVT(body))
+		if response.Importing {
+			w.counters["path: quarantined store imported"]++
+			w.runAfter(200*time.Millisecond, func() {
+				if w.injector.isEnabled {
+					w.requestRecovery(record, source, allowsEmpty)
+				}
+			})
+		}
+	})
+}
+
+func (i *injector) chooseRecoverablePartition() *partitionRecord {
+	w := i.world
+	if !getState[recoveryOperator](w).isEnabled || !i.isEnabled || !w.oracle.isTableSettled() {
+		return nil
+	}
+	return chooseValue(w.random, w.oracle.partitions...)
+}
+
+// attemptRecovery asks for the recovery of any partition. The manager refuses if that has a quorum.
+func (i *injector) attemptRecovery() {
+	if record := i.chooseRecoverablePartition(); record != nil {
+		i.world.requestRecovery(record, "", false)
+	}
+}
+
+func forceRecoveryOfUnreachableQuorum(i *injector) bool {
+	w := i.world
+	record := i.chooseRecoverablePartition()
+	if record == nil || record.current == nil {
+		return false
+	}
+	voters := record.current.NewVoters
+	var abandoned []*machine
+	for _, index := range w.random.Perm(len(voters))[:(len(voters)+1)/2] {
+		abandoned = append(abandoned, w.nodesByID[id.Node(voters[index].NodeId)].machine)
+	}
+	if w.drawChance(0.5) {
+		// They keep serving a client.
+		abandoned = append(abandoned, chooseValue(w.random, w.clients...).machine)
+		w.cutLinks(maxFaultDuration, func(from, to *machine) bool {
+			return slices.Contains(abandoned, from) != slices.Contains(abandoned, to)
+		})
+	} else {
+		for _, stopped := range abandoned {
+			stopped.restartAfter(w.drawDelay(maxFaultDuration), false)
+		}
+	}
+	for range 3 {
+		w.runAfter(w.drawDelay(maxFaultDuration), func() {
+			if i.isEnabled {
+				w.requestRecovery(record, "", false)
+			}
+		})
+	}
+	return true
+}
+
+func forceRecoveryFromQuarantine(i *injector) bool {
+	w := i.world
+	record := i.chooseRecoverablePartition()
+	if record == nil || w.operator.status.GetQuarantinedCount() == 0 {
+		return false
+	}
+	w.listQuarantine(func(entries []*keelsonv1.QuarantineInfo) {
+		entries = slices.DeleteFunc(entries, func(entry *keelsonv1.QuarantineInfo) bool {
+			return entry.Table != "default" || entry.Partition != record.id.GetIndex() || !entry.Consistent
+		})
+		if len(entries) > 0 && i.isEnabled {
+			w.counters["path: recovery from quarantined data requested"]++
+			w.requestRecovery(record, chooseValue(w.random, entries...).Id, false)
+		}
+	})
+	return true
+}
+
+// recoverStuckPartitions acts only where the world explains the loss of the quorum, so that it hides no other failure.
+func (w *world) recoverStuckPartitions() {
+	for _, record := range w.oracle.partitions {
+		if record.forks.isRecoveryRequested || w.hasQuarantinedVoter(record) || getState[recoveryOperator](w).isEnabled && w.hasLostQuorum(record) {
+			w.requestRecovery(record, "", true)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
+
+// The rollback family restores old disks whose high-water marks are stale: the holders have restarted or are silent,
+// and the manager was down or cut off. Other faults continue meanwhile.
+var _ = registerFamily(family{name: "rollback", faults: []fault{
+	{"old node disk with stale marks", 2, rollBackNodeWithStaleMarks},
+	{"old manager disk with stale marks", 1, rollBackMemberWithStaleMarks},
+}})
+
+// longSilence exceeds the manager's wait for the holders of lost entries.
+const longSilence = 26 * time.Second
+
+func rollBackNodeWithStaleMarks(i *injector) bool {
+	w := i.world
+	target := i.chooseRedundantNode()
+	if target == nil || !target.isActive {
+		return false
+	}
+	image := target.captureImage()
+	duration := w.drawDelay(chooseValue(w.random, 100*time.Millisecond, time.Second))
+	lagging := chooseValue(w.random, w.nodes...)
+	isManagerCut := w.drawChance(0.8)
+	w.cutLinks(duration, func(from, to *machine) bool {
+		_, isToManager := to.program.(*managerMachine)
+		return isManagerCut && isToManager && from.index >= len(w.managers) || lagging != target && to == lagging.machine
+	})
+	w.runAfter(duration, func() {
+		store := w.oracle.getStore(image.storeID)
+		if !i.canSuspendFaults() || target.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) {
+			return
+		}
+		w.restoreImageUnseen(target, image)
+		target.restartAfter(w.drawDelay(100*time.Millisecond), true)
+		i.hideHolders(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == target || n == lagging }))
+	})
+	return true
+}
+
+// restoreImageUnseen stops a node and rolls its disk back, without the oracle's expectation that a peer detects that.
+func (w *world) restoreImageUnseen(target *node, image *nodeImage) {
+	w.writeTrace("FAULT the disk of %s is rolled back to position %d, with stale marks", target.name, image.end)
+	w.counters["path: node disk rolled back with stale marks"]++
+	getState[forkOracle](w).startSampling()
+	target.restoreImage(image)
+	store := w.oracle.getStore(image.storeID)
+	store.rolledBackIndexes = map[id.Partition]id.Index{}
+	for partitionID, written := range store.replicas {
+		for index := range written.entries {
+			store.rolledBackIndexes[partitionID] = max(store.rolledBackIndexes[partitionID], index)
+		}
+		for _, base := range written.bases {
+			store.rolledBackIndexes[partitionID] = max(store.rolledBackIndexes[partitionID], id.Index(base.value))
+		}
+	}
+}
+
+// hideHolders keeps the holders from showing their marks. One of them may stay down beyond the manager's wait.
+func (i *injector) hideHolders(holders []*node) {
+	w := i.world
+	for _, holder := range holders {
+		chooseValue(w.random, i.killProcess, i.killProcess, i.cutPower, i.pauseProcess, i.isolateMachine)(holder.machine)
+	}
+	silent := chooseValue(w.random, holders...)
+	if w.drawChance(0.3) {
+		// The recovery meets an unresolved rollback.
+		w.runAfter(w.drawDelay(time.Second), func() { i.attemptRecovery() })
+	}
+	if !w.drawChance(0.3) {
+		return
+	}
+	silent.isHeldDown = true
+	silent.stopProcess(w.drawChance(0.5))
+	i.suspensionCount++
+	w.runAfter(longSilence, func() {
+		i.suspensionCount--
+		silent.isHeldDown = false
+		silent.startMachine()
+	})
+}
+
+// rollBackMemberWithStaleMarks restarts every process, so that only the members' logs hold marks.
+func rollBackMemberWithStaleMarks(i *injector) bool {
+	w := i.world
+	if len(w.managers) == 1 || !w.areManagersIntact() {
+		return false
+	}
+	target := chooseValue(w.random, w.managers...)
+	lagging := chooseValue(w.random, w.managers...)
+	image := target.device.files.Clone()
+	memberID := target.memberID
+	duration := w.drawDelay(200 * time.Millisecond)
+	w.cutLinks(duration, func(_, to *machine) bool { return lagging != target && to == lagging.machine })
+	w.operator.movePrimary()
+	w.runAfter(duration, func() {
+		if !i.canSuspendFaults() || target.memberID != memberID || !w.areManagersIntact() {
+			return
+		}
+		w.writeTrace("FAULT the disk of %s is rolled back, with stale marks", target.name)
+		w.counters["path: manager disk rolled back with stale marks"]++
+		for _, stopped := range w.machines[:len(w.managers)+len(w.nodes)] {
+			stopped.restartAfter(w.drawTailDelay(maxFaultDuration), true)
+		}
+		target.device.files = image
+		target.isDamaged = true
+		// The holders answer within the member's wait.
+		i.suspensionCount++
+		w.runAfter(maxFaultDuration, func() {
+			i.suspensionCount--
+			i.suspendFaults(func() bool {
+				return !slices.ContainsFunc(w.managers, func(m *managerMachine) bool { return m.member == nil || m.member.GetConsensus().CheckReady() != nil })
+			})
+		})
+	})
+	return true
+}

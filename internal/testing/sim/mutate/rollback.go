@@ -1,0 +1,60 @@
+package main
+
+// The rules for replicas in doubt, for the manager members' high-water marks, and for quarantine.
+var _ = registerMutants([]mutant{
+	{name: "failover-rests-on-doubt", test: "TestFailoverWaitsForRestartedHolder", edits: []edit{{
+		"manager/manager/doubt.go", " && !findSlot(a.slots, m).response.InDoubt", "",
+	}}},
+	{name: "doubt-wait-counts-pause", test: "TestPauseOfManagerIsNoSilenceOfHolder", edits: []edit{{
+		"manager/manager/doubt.go", "if now-n.heartbeatTime > maxContactGap {", "if false {",
+	}}},
+	{name: "clean-stop-ends-doubt", test: "TestCleanStopDoesNotEndDoubt", edits: []edit{{
+		"dataplane/replica/doubt.go", "cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))", "cleanStop != nil",
+	}}},
+	{name: "clean-stop-ignored", test: "TestCleanStopNeedsNoWait", edits: []edit{{
+		"manager/manager/restart.go", "if n.hasStopped() && n.record.StoreId == heartbeat.StoreId {", "if false {",
+	}}},
+	{name: "match-index-survives-rollback", test: "TestRolledBackFollowerCatchesUpWithIdlePrimary", edits: []edit{{
+		"dataplane/replica/doubt.go", "if f.match > heldIndex {", "if false {",
+	}}},
+	{name: "admission-keeps-old-promise", test: "TestAdmissionRepeatsPromiseThatRollbackUndid", edits: []edit{{
+		"dataplane/replica/doubt.go", "if number > r.promised {", "if false {",
+	}}},
+	{name: "no-fork", test: "TestUnrecordedCommitIsNotOverwritten", edits: []edit{{
+		"dataplane/replica/lineage.go", "!promotion.Unverified && ", "",
+	}}},
+	{name: "fork-not-inherited", test: "TestLostWriteIsNotReplacedByCopy", edits: []edit{{
+		"dataplane/replica/lineage.go", "return previous.GetForks()", "return nil",
+	}}},
+	{name: "delete-ignores-fork", test: "TestLostWriteIsNotDeletedWithObsoleteReplica", edits: []edit{{
+		"dataplane/replica/lineage.go", "case r.conflictsWith(lineage):", "case false:",
+	}}},
+	{name: "promotion-ignores-fork", test: "TestLostWriteIsNotOverwrittenByFetch", edits: []edit{{
+		"dataplane/replica/commands.go", "if r.conflictsWith(command.Lineage) {", "if false {",
+	}}},
+	{name: "quarantined-voter-stays", test: "TestUnrecordedCommitIsNotOverwritten", edits: []edit{{
+		"manager/manager/quarantine.go", "if isMissing && l.isReachable(missing)", "if isMissing && false",
+	}}},
+	{name: "abandoned-quorum-serves", test: "TestAbandonedQuorumStopsServingWhenItIsReachable", edits: []edit{{
+		"manager/manager/quarantine.go", "findSlot(t.abandonedReplicas, m) == nil {", "false {",
+	}}},
+	{name: "unlisted-replica-acknowledges", test: "TestRestartedNodeDoesNotSupportAbandonedPrimary", edits: []edit{{
+		"dataplane/replica/doubt.go", "if !isListed {", "if !isListed && false {",
+	}}},
+	{name: "abandoned-replica-deleted", test: "TestForcedRecoveryKeepsAbandonedReplicas", edits: []edit{{
+		"dataplane/replica/quarantine.go", "r.enterQuarantine(wire.QuarantineReason_QUARANTINE_REASON_ABANDONED, command.RecoveryCount)",
+		"r.becomeTombstone(r.getConfiguration())",
+	}}},
+	{name: "member-trusts-restarted-nodes", testPackage: "manager/consensus", test: "TestMemberWaitsForHolderIfNodesHaveRestarted", edits: []edit{{
+		"manager/consensus/check.go", "m.check.nodes[node] || !response.Uninformed", "true",
+	}}},
+	{name: "member-elects-shorter-log", testPackage: "manager/consensus", test: "TestMemberWaitsForHolderIfNodesHaveRestarted", edits: []edit{{
+		"manager/consensus/doubt.go", "return !m.isInDoubt() || ", "return true || ",
+	}}},
+	{name: "late-mark-discards-serving-member", testPackage: "manager/consensus", test: "TestLateHolderCostsAtMostOneLog", edits: []edit{{
+		"manager/consensus/check.go", "case !m.hasJoinedLeader || ", "case true || ",
+	}}},
+	{name: "member-mark-without-incarnation", testPackage: "manager/consensus", test: "TestLongerLogOfAnotherIncarnationIsDiscarded", edits: []edit{{
+		"cluster/highwater/history.go", "if mark.Incarnation == 0 || ", "if true || ",
+	}}},
+})

@@ -1,0 +1,259 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// Two things may cost a partition committed entries: a forced recovery, and a rollback whose holders are all gone or
+// silent. The oracle then starts a new true history at that promotion, and requires that the copies of the old one
+// stay intact until the operator deletes or uses them.
+var _ = registerFamily(family{name: "fork", setUp: setUpForkChecks})
+
+const (
+	// minSilence is the manager's wait for a holder, less the longest disk stall and some delays, which the manager
+	// cannot tell from silence.
+	minSilence         = 15 * time.Second
+	forkSampleInterval = 50 * time.Millisecond
+)
+
+// forkHistory is the part of a partitionRecord that concerns permitted losses.
+type forkHistory struct {
+	// firstNumber is the number of the latest promotion that was permitted to lose entries, or 0.
+	firstNumber   id.ConfigurationNumber
+	recoveryCount uint32
+	// isRecoveryRequested means that the operator has confirmed a forced recovery.
+	isRecoveryRequested bool
+	// staleTime is the latest time at which a primary below firstNumber may have served.
+	staleTime time.Duration
+	// earlierHashes holds the batch hashes of the entries below firstNumber, of all histories.
+	earlierHashes map[entryID]uint64
+}
+
+type entryID struct {
+	number id.ConfigurationNumber
+	index  id.Index
+}
+
+// protectedCopy is a replica that only the operator may delete.
+type protectedCopy struct {
+	// lost is a committed write that the replica holds and the partition has lost. It is zero for a replica that is
+	// protected only because a forced recovery has abandoned it.
+	lost    entryID
+	replica id.Replica
+}
+
+type forkOracle struct {
+	world      *world
+	protected  map[copyKey]protectedCopy
+	isSampling bool
+	// contactTimes holds the latest time at which each node could answer the manager leader.
+	contactTimes map[*node]time.Duration
+}
+
+func setUpForkChecks(w *world) {
+	o := getState[forkOracle](w)
+	*o = forkOracle{world: w, protected: map[copyKey]protectedCopy{}, contactTimes: map[*node]time.Duration{}}
+	w.hooks.onRecord.subscribe(o.observeRecord)
+	w.hooks.onDeletion.subscribe(func(deleted deletion) { o.checkChange(deleted, "deletes") })
+	w.hooks.onFinalCheck.subscribe(func(*world) {
+		for _, record := range w.oracle.partitions {
+			if stale := o.findStalePrimary(record); stale != nil {
+				w.reportViolation("stale primary: %s still serves an abandoned history of partition %v in the healed cluster", stale.name, record.id)
+			}
+		}
+	})
+}
+
+// startSampling precedes the first rollback or forced recovery.
+func (o *forkOracle) startSampling() {
+	if !o.isSampling {
+		o.isSampling = true
+		for _, n := range o.world.nodes {
+			o.contactTimes[n] = o.world.now
+		}
+		o.sampleWorld()
+	}
+}
+
+func (o *forkOracle) sampleWorld() {
+	w := o.world
+	w.runAfter(forkSampleInterval, o.sampleWorld)
+	leader := w.findLeader()
+	for _, n := range w.nodes {
+		if leader != nil && n.isRunning() && n.isActive && w.isLinkUp(n.machine, leader.machine) && w.isLinkUp(leader.machine, n.machine) {
+			o.contactTimes[n] = w.now
+		}
+	}
+	for _, record := range w.oracle.partitions {
+		if o.findStalePrimary(record) != nil {
+			record.forks.staleTime = w.now + forkSampleInterval
+		}
+	}
+}
+
+// findStalePrimary returns a node that runs a primary of an earlier history together with a quorum of its replicas.
+func (o *forkOracle) findStalePrimary(record *partitionRecord) *node {
+	quarantined := getState[quarantineOracle](o.world).quarantined
+	for _, n := range o.world.nodes {
+		if record.forks.firstNumber == 0 || !n.isActive {
+			continue
+		}
+		primary, _ := n.core.FindShard(record.id).FindPrimary(record.id)
+		if primary != nil && primary.GetNumber() < record.forks.firstNumber && hasMajority(primary.GetConfiguration().NewVoters, func(member *wire.Member) bool {
+			store := o.world.oracle.getStore(id.Store(member.StoreId))
+			promised := findDurableValue(store.getReplica(record.id).promises, store.durable)
+			return id.ConfigurationNumber(promised) <= primary.GetNumber() && !quarantined[copyKey{id.Store(member.StoreId), record.id}]
+		}) {
+			return n
+		}
+	}
+	return nil
+}
+
+// permitLoss starts a new history if the world justifies that a promotion lacks committed entries.
+func (o *forkOracle) permitLoss(record *partitionRecord, command *wire.ReplicaCommand, isLossy bool) (isPermitted bool) {
+	o.releaseRestored(record, command)
+	recoveryCount := command.Configuration.RecoveryCount
+	isRecovery := record.forks.isRecoveryRequested && recoveryCount != record.forks.recoveryCount &&
+		(recoveryCount > record.forks.recoveryCount || o.areHoldersSilent(record))
+	isRollback := isLossy && slices.ContainsFunc(command.Configuration.OldVoters, func(member *wire.Member) bool {
+		return o.world.oracle.getStore(id.Store(member.StoreId)).rolledBackIndexes != nil
+	})
+	if id.ConfigurationNumber(command.Number) < record.forks.firstNumber || !isRecovery && (!isRollback || !o.areHoldersSilent(record)) {
+		return false
+	}
+	o.world.writeTrace("partition %v starts a new history at %v", record.id, id.ConfigurationNumber(command.Number))
+	if isRecovery {
+		o.world.counters["path: forced recovery promoted"]++
+	} else {
+		o.world.counters["path: entries lost to a rollback with silent holders"]++
+	}
+	o.protectCopies(record, command, isRecovery)
+	if record.forks.earlierHashes == nil {
+		record.forks.earlierHashes = map[entryID]uint64{}
+	}
+	for index, entry := range record.entries {
+		record.forks.earlierHashes[entryID{entry.number, index}] = entry.batchHash
+	}
+	record.forks.firstNumber = id.ConfigurationNumber(command.Number)
+	record.forks.recoveryCount = recoveryCount
+	record.forks.staleTime = o.world.now + forkSampleInterval
+	record.entries = map[id.Index]committedEntry{}
+	record.lastIndex = 0
+	return true
+}
+
+// areHoldersSilent reports whether no voter with the last committed entry could answer the manager for minSilence.
+func (o *forkOracle) areHoldersSilent(record *partitionRecord) bool {
+	w := o.world
+	return !slices.ContainsFunc(record.current.GetNewVoters(), func(member *wire.Member) bool {
+		n := w.nodesByID[id.Node(member.NodeId)]
+		return o.holdsEntry(n, member, record, entryID{record.entries[record.lastIndex].number, record.lastIndex}) && w.now-o.contactTimes[n] < minSilence
+	})
+}
+
+func (o *forkOracle) holdsEntry(n *node, member *wire.Member, record *partitionRecord, entry entryID) bool {
+	store := o.world.oracle.getStore(n.storeID)
+	held := getState[deletionOracle](o.world).copies[copyKey{n.storeID, record.id}]
+	return id.Store(member.StoreId) == n.storeID && !store.isDamaged && held != nil && !held.isTombstone && entry.index != 0 &&
+		id.ConfigurationNumber(findDurableValue(store.getReplica(record.id).entries[entry.index], store.durable)) == entry.number
+}
+
+func (o *forkOracle) protectCopies(record *partitionRecord, command *wire.ReplicaCommand, isRecovery bool) {
+	for _, member := range record.current.GetNewVoters() {
+		n := o.world.nodesByID[id.Node(member.NodeId)]
+		key := copyKey{id.Store(member.StoreId), record.id}
+		protection := protectedCopy{replica: id.Replica(member.ReplicaId)}
+		for index := record.lastIndex; record.entries[index].number != 0 && protection.lost.index == 0; index-- {
+			entry := entryID{record.entries[index].number, index}
+			isLost := uint64(entry.number) > command.LastNumber || uint64(entry.number) == command.LastNumber && uint64(index) > command.LastIndex
+			if isLost && record.entries[index].isWrite && o.holdsEntry(n, member, record, entry) {
+				protection.lost = entry
+			}
+		}
+		isLatest := listsStore(record.configurations[len(record.configurations)-1].NewVoters, key.store)
+		if protection.lost.index != 0 || isRecovery && isLatest && !listsStore(command.Configuration.NewVoters, key.store) {
+			o.protected[key] = protection
+		}
+	}
+}
+
+// releaseRestored ends the protection of the copies whose entries a promotion brings back.
+func (o *forkOracle) releaseRestored(record *partitionRecord, command *wire.ReplicaCommand) {
+	sourceKey := copyKey{id.Store(command.Source.StoreId), record.id}
+	source := o.world.oracle.getStore(sourceKey.store).getReplica(record.id)
+	for key, protection := range o.protected {
+		values := source.entries[protection.lost.index]
+		isRestored := protection.lost.index != 0 && len(values) > 0 && id.ConfigurationNumber(values[len(values)-1].value) == protection.lost.number
+		isVoter := protection.lost.index == 0 && listsStore(command.Configuration.NewVoters, key.store)
+		if key.partition == record.id && (key == sourceKey || isRestored || isVoter) {
+			delete(o.protected, key)
+		}
+	}
+}
+
+func (o *forkOracle) observeRecord(event recordEvent) {
+	changed := deletion{event.node, event.node.storeID, id.Partition(event.record.Partition)}
+	lost := o.protected[copyKey{changed.store, changed.partition}].lost
+	entry := event.record.Entry
+	switch {
+	case event.record.ClearLog && lost.index != 0:
+		o.checkChange(changed, "replaces the log of")
+	case entry != nil && lost.index != 0 && id.ConfigurationNumber(entry.Number) > lost.number && id.Index(entry.Index) <= lost.index:
+		o.checkChange(changed, "overwrites an entry of")
+	}
+}
+
+func (o *forkOracle) checkChange(changed deletion, verb string) {
+	w := o.world
+	key := copyKey{changed.store, changed.partition}
+	protection, isProtected := o.protected[key]
+	delete(o.protected, key)
+	isCurrentAndDamaged := changed.store == changed.node.storeID && w.oracle.getStore(changed.store).isDamaged
+	if isProtected && !isCurrentAndDamaged && slices.Contains(w.oracle.partitions, w.oracle.getPartition(changed.partition)) && !w.hooks.permitsDeletion.isAnyTrue(changed) {
+		w.reportViolation("abandoned copy lost: %s %s replica %d of partition %v, whose lost committed write is (%v, %d)",
+			changed.node.name, verb, protection.replica, changed.partition, protection.lost.number, protection.lost.index)
+	}
+}
+
+// checkEarlierEntry requires that all replicas apply the same batch for an entry that precedes the true history.
+func (o *oracle) checkEarlierEntry(n *node, record *partitionRecord, entry entryID, batchHash uint64) {
+	if known, isKnown := record.forks.earlierHashes[entry]; isKnown && known != batchHash && entry.number != 0 {
+		o.world.reportViolation("replicas diverged: %s applied another batch for entry (%v, %d) of partition %v", n.name, entry.number, entry.index, record.id)
+	}
+	record.forks.earlierHashes[entry] = batchHash
+}
+
+func (w *world) hasForks() bool {
+	return slices.ContainsFunc(w.oracle.partitions, func(record *partitionRecord) bool { return record.forks.firstNumber != 0 })
+}
+
+// getCheckedHistory omits the keys that were in use before a permitted loss, or while an abandoned quorum could still
+// serve. Workflows send each other messages across partitions, so it omits all of them after a loss.
+func (w *world) getCheckedHistory() *checker.History {
+	if !w.hasForks() {
+		return &w.history
+	}
+	omittedKeys := map[string]bool{}
+	for _, operation := range w.history.Operations {
+		forks := &w.oracle.getPartition(operation.Partition).forks
+		if operation.Step != nil || forks.firstNumber != 0 && operation.Start <= forks.staleTime {
+			omittedKeys[operation.Key] = true
+		}
+	}
+	deliveries := map[string]checker.Delivery{}
+	for _, delivery := range w.history.Deliveries {
+		// The keys of cluster version 1 hold a log index, which a new history can use again.
+		if first, isKnown := deliveries[delivery.IdempotencyKey]; isKnown && first != delivery && w.creationVersion != id.ClusterVersion1 {
+			w.reportViolation("history: one idempotency key names the effects %v and %v", first, delivery)
+		}
+		deliveries[delivery.IdempotencyKey] = delivery
+	}
+	isOmitted := func(operation checker.Operation) bool { return omittedKeys[operation.Key] }
+	return &checker.History{Primaries: w.history.Primaries, Operations: slices.DeleteFunc(slices.Clone(w.history.Operations), isOmitted)}
+}

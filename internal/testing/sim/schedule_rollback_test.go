@@ -1,0 +1,277 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// promptFailover is far below the wait for a silent voter.
+const promptFailover = 8 * time.Second
+
+// rollBackWrite leaves one acknowledged write only on the primary, which has not recorded its commit. It stops the
+// manager and all voters.
+func (s *script) rollBackWrite() (holder, rolledBack, lagging *node) {
+	holder, rolledBack, lagging = s.primary, s.secondaries[0], s.secondaries[1]
+	s.managers[0].stopProcess(false)
+	s.stopNodes(lagging)
+	image := rolledBack.captureImage()
+	s.commitWrite()
+	s.stopNodes(holder)
+	s.restoreImageUnseen(rolledBack, image)
+	return holder, rolledBack, lagging
+}
+
+func (s *script) startWithManager(nodes ...*node) {
+	s.managers[0].startMachine()
+	s.startNodes(nodes...)
+	s.waitUntil("the nodes are active", func() bool { return !slices.ContainsFunc(nodes, func(n *node) bool { return !n.isActive }) })
+}
+
+func (s *script) stopCleanly(stopped *node) {
+	stopped.process.runAction(func() { stopped.agent.BeginHandover(stopped.process.getTime()) })
+	s.waitUntil("the handover is complete", stopped.agent.IsHandoverComplete)
+	s.stopNodes(stopped)
+}
+
+func (s *script) requirePromptWrite() {
+	start := s.now
+	if s.commitWrite(); s.now-start > promptFailover {
+		s.reportViolation("liveness: a write took %v although no replica had a reason to be in doubt", s.now-start)
+	}
+}
+
+func (s *script) isQuarantined(n *node) bool {
+	return getState[quarantineOracle](s.world).quarantined[copyKey{n.storeID, s.oracle.partitions[0].id}]
+}
+
+func isPeerMarkRequest(_, _ *machine, message any) bool {
+	control, _ := message.(*wire.ControlMessage)
+	return control.GetMarkRequest() != nil && control.Manager == nil
+}
+
+func TestFailoverWaitsForRestartedHolder(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, rolledBack, lagging := s.rollBackWrite()
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(rolledBack, lagging)
+			s.runFor(10 * time.Second)
+		})
+		s.startNodes(holder)
+		s.requirePromptWrite()
+	})
+}
+
+func TestPauseOfManagerIsNoSilenceOfHolder(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, rolledBack, lagging := s.rollBackWrite()
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(rolledBack, lagging)
+			s.runFor(2 * time.Second)
+			paused := s.managers[0].process
+			paused.isPaused = true
+			s.runFor(25 * time.Second)
+			paused.resumeActions()
+			s.runFor(10 * time.Second)
+		})
+		s.startNodes(holder)
+		s.commitWrite()
+	})
+}
+
+func TestCleanStopDoesNotEndDoubt(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder, rolledBack, lagging := s.rollBackWrite()
+		s.requireNoNewPrimary(func() {
+			s.startWithManager(rolledBack, lagging)
+			s.stopCleanly(rolledBack)
+			s.stopCleanly(lagging)
+			s.startWithManager(rolledBack, lagging)
+			s.runFor(5 * time.Second)
+		})
+		s.startNodes(holder)
+		s.commitWrite()
+	})
+}
+
+func TestCleanStopNeedsNoWait(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.stopNodes(s.secondaries[1])
+		s.stopCleanly(s.primary)
+		s.stopCleanly(s.secondaries[0])
+		s.startNodes(s.primary, s.secondaries[0])
+		s.requirePromptWrite()
+	})
+}
+
+// The primary keeps its term and an outdated match index, because it is cut off while the follower is admitted.
+func TestRolledBackFollowerCatchesUpWithIdlePrimary(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		rolledBack := s.secondaries[0]
+		s.managers[0].stopProcess(false)
+		image := rolledBack.captureImage()
+		s.commitWrite()
+		s.runFor(time.Second)
+		s.restoreImageUnseen(rolledBack, image)
+		s.dropMessages(isPeerMarkRequest)
+		s.startWithManager(rolledBack)
+		s.runFor(3 * time.Second)
+		s.stopNodes(s.primary)
+		s.requirePromptWrite()
+	})
+}
+
+// The rollback undoes the promise that deposed the first primary, which has heard nothing since.
+func TestAdmissionRepeatsPromiseThatRollbackUndid(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		deposed, manager := s.primary, s.managers[0]
+		images := []*nodeImage{s.secondaries[0].captureImage(), s.secondaries[1].captureImage()}
+		isIsolated := func(from, to *machine, _ any) bool { return from == deposed.machine || to == deposed.machine }
+		// The manager learns no position, and the node that is rolled back hears from no holder.
+		s.network.rewrite = func(message any) {
+			if control, _ := message.(*wire.ControlMessage); control.GetHeartbeat() != nil {
+				control.Heartbeat.DurablePosition = 0
+			} else if control.GetReplicaResponses() != nil {
+				control.ReplicaResponses.DurablePosition = 0
+			}
+		}
+		s.dropMessages(isIsolated, isPeerMarkRequest)
+		s.commitWrite()
+		index := 1 - slices.Index(s.secondaries, s.findLatestPrimary())
+		rolledBack, successor := s.secondaries[index], s.secondaries[1-index]
+		s.stopNodes(successor)
+		s.restoreImageUnseen(rolledBack, images[index])
+		s.dropMessages(isIsolated, isPeerMarkRequest, matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
+		s.startWithManager(rolledBack)
+		s.dropMessages(func(from, to *machine, _ any) bool { return from == manager.machine || to == manager.machine })
+		s.requireNoAnswer(deposed)
+		s.network.rewrite = nil
+	})
+}
+
+// requireNoAnswer sends a read directly to a node whose replica is out of date.
+func (s *script) requireNoAnswer(stale *node) {
+	for range 10 {
+		request := &wire.Request{Partition: uint64(s.oracle.partitions[0].id), Get: &keelsonv1.GetRequest{PartitionKey: "key"}}
+		stale.sendRequest(s.clients[0].machine, request, func(response *wire.Response) {
+			if response.Code == wire.Code_CODE_OK {
+				s.reportViolation("stale primary: %s answered a read", stale.name)
+			}
+		})
+		s.runFor(200 * time.Millisecond)
+	}
+}
+
+// loseWrite lets the partition continue without the write that only the returned node holds.
+func (s *script) loseWrite() (holder *node) {
+	holder, rolledBack, lagging := s.rollBackWrite()
+	s.startWithManager(rolledBack, lagging)
+	s.commitWrite()
+	return holder
+}
+
+func (s *script) requireQuarantine(holder *node) {
+	s.startNodes(holder)
+	s.waitUntil("the replica is quarantined", func() bool { return s.isQuarantined(holder) })
+	holder.restartAfter(0, true)
+	s.runFor(5 * time.Second)
+	s.commitWrite()
+}
+
+func TestUnrecordedCommitIsNotOverwritten(t *testing.T) {
+	runScript(t, 3, func(s *script) { s.requireQuarantine(s.loseWrite()) })
+}
+
+// The holder returns two configurations later, when only a copy could bring it up to date.
+func TestLostWriteIsNotReplacedByCopy(t *testing.T) {
+	configure := func(p *parameters) {
+		p.checkpointBytes = 16 << 10
+		p.retentionBytes = 32 << 10
+	}
+	runScriptWith(t, 3, configure, func(s *script) {
+		holder := s.loseWrite()
+		s.stopCleanly(s.findLatestPrimary())
+		s.startNodes(s.secondaries...)
+		for range 60 {
+			s.commitWrite()
+		}
+		s.requireQuarantine(holder)
+	})
+}
+
+func TestLostWriteIsNotDeletedWithObsoleteReplica(t *testing.T) {
+	runScriptWith(t, 4, func(p *parameters) { p.replaceDelay = time.Second }, func(s *script) {
+		holder := s.loseWrite()
+		s.waitUntil("the holder is replaced", func() bool { return !listsStore(s.getCurrentVoters(), holder.storeID) })
+		s.requireQuarantine(holder)
+	})
+}
+
+// The primary fails before it has sent the holder anything, and the other voter drains, so the holder is promoted.
+func TestLostWriteIsNotOverwrittenByFetch(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		holder := s.loseWrite()
+		s.dropMessages(func(_, to *machine, message any) bool {
+			peer, _ := message.(*wire.PeerMessage)
+			return to == holder.machine && peer.GetType() == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND
+		})
+		s.stopNodes(s.findLatestPrimary())
+		for _, voter := range s.secondaries {
+			if voter.isRunning() {
+				s.drainUntil(voter, "the drain has begun", func() bool { return s.operator.status.GetNodesDraining() > 0 })
+			}
+		}
+		s.startNodes(holder)
+		s.waitUntil("the replica is quarantined", func() bool { return s.isQuarantined(holder) })
+	})
+}
+
+// recoverFromSecondary abandons the primary and one secondary, which keep running together behind a partition.
+func (s *script) recoverFromSecondary() (abandoned []*node) {
+	abandoned = []*node{s.primary, s.secondaries[0]}
+	isAbandoned := func(m *machine) bool { return m == abandoned[0].machine || m == abandoned[1].machine }
+	s.dropMessages(func(from, to *machine, _ any) bool { return isAbandoned(from) != isAbandoned(to) })
+	record := s.oracle.partitions[0]
+	for deadline := s.now + primaryTimeout; record.forks.firstNumber == 0 && s.now < deadline; {
+		s.requestRecovery(record, "", false)
+		s.runFor(statusInterval)
+	}
+	s.commitWrite()
+	return abandoned
+}
+
+func TestAbandonedQuorumStopsServingWhenItIsReachable(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		abandoned := s.recoverFromSecondary()
+		// A deletion needs the recovered partition, and that is down.
+		s.stopNodes(append(s.spares, s.secondaries[1])...)
+		s.network.filter = nil
+		s.runFor(5 * time.Second)
+		s.requireNoAnswer(abandoned[0])
+	})
+}
+
+func TestRestartedNodeDoesNotSupportAbandonedPrimary(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		abandoned := s.recoverFromSecondary()
+		s.stopNodes(abandoned[1])
+		s.dropMessages(func(from, to *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			return control.GetReplicaCommands() != nil || control != nil && (from == abandoned[0].machine || to == abandoned[0].machine)
+		})
+		s.startWithManager(abandoned[1])
+		s.requireNoAnswer(abandoned[0])
+	})
+}
+
+func TestForcedRecoveryKeepsAbandonedReplicas(t *testing.T) {
+	runScript(t, 5, func(s *script) {
+		abandoned := s.recoverFromSecondary()
+		s.network.filter = nil
+		s.waitUntil("the abandoned replicas are quarantined", func() bool { return s.isQuarantined(abandoned[0]) && s.isQuarantined(abandoned[1]) })
+		s.runFor(10 * time.Second)
+	})
+}
