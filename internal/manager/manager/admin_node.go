@@ -117,6 +117,8 @@ func (l *Leader) describeMember(p *partitionState, m member) string {
 	switch state := n.describeState(); {
 	case l.isLost(m):
 		return "lost"
+	case state == "up" && l.isQuarantined(p, m):
+		return "quarantined"
 	case state == "up" && p.isCopying(m):
 		return "copying"
 	case state == "up" && n.condition.isLeaving:

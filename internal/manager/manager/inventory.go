@@ -97,6 +97,7 @@ func (l *Leader) checkReplica(p *partitionState, m member, response *wire.Replic
 	l.checkPromise(p, id.ConfigurationNumber(response.Promised))
 	switch {
 	case response.Quarantine != nil:
+		l.recordQuarantinedVoter(p, m, response)
 	case len(p.voters) == 0:
 		if p.table.isDiscovered {
 			l.recordInventoryResponse(p, m, response)

@@ -61,16 +61,31 @@ func (n *node) hasQuarantinedReplica(p *partitionState) bool {
 	return n.listQuarantinedReplicas()[p.id] != nil
 }
 
+// isQuarantined reports whether the latest inventory lists m as quarantined, and no forced recovery has released it.
+func (l *Leader) isQuarantined(p *partitionState, m member) bool {
+	n := l.getNode(m.node)
+	response := n.listQuarantinedReplicas()[p.id]
+	return n.holdsStore(m.store) && id.Replica(response.GetReplicaId()) == m.replica && response.Quarantine.RecoveryCount >= p.recoveryCount
+}
+
+// recordQuarantinedVoter counts a voter as incomplete without waiting for its primary to notice.
+func (l *Leader) recordQuarantinedVoter(p *partitionState, m member, response *wire.ReplicaResponse) {
+	if response.Quarantine != nil && response.Quarantine.RecoveryCount >= p.recoveryCount {
+		l.recordConsistency(p, m, false)
+	}
+}
+
 // trackQuarantine handles the parts of a response that concern quarantine.
 func (l *Leader) trackQuarantine(n *node, p *partitionState, response *wire.ReplicaResponse) {
 	if n.hasQuarantinedReplica(p) != (response.Quarantine != nil) {
 		// The answer to an outstanding request may be older than this response.
 		n.inventory = inventory{isReceived: n.inventory.isReceived}
 	}
+	sender := member{n.ID, n.condition.store, id.Replica(response.ReplicaId)}
+	l.recordQuarantinedVoter(p, sender, response)
 	if p.task == nil || response.Type != wire.ResponseType_RESPONSE_TYPE_ABSENT && response.Type != wire.ResponseType_RESPONSE_TYPE_SEALED {
 		return
 	}
-	sender := member{n.ID, n.condition.store, id.Replica(response.ReplicaId)}
 	p.task.abandonedReplicas = slices.DeleteFunc(p.task.abandonedReplicas, func(s slot) bool {
 		// Release 0.1.0 only seals the replica, which also ends its service.
 		isSealed := response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED && s.member == sender && id.ConfigurationNumber(response.Number) >= p.number
@@ -110,7 +125,8 @@ func (l *Leader) waitForAbandoned(p *partitionState, a *attempt) (isWaiting bool
 func (l *Leader) planRemovalOfMissing(p *partitionState, status *wire.ReplicaResponse) []member {
 	for _, f := range status.Followers {
 		missing := decodeMember(f.Member)
-		if f.Missing && l.isReachable(missing) && slices.Contains(p.voters, missing) {
+		isMissing := f.Missing || l.isQuarantined(p, missing)
+		if isMissing && l.isReachable(missing) && slices.Contains(p.voters, missing) {
 			return slices.DeleteFunc(slices.Clone(p.voters), func(m member) bool { return m == missing })
 		}
 	}
