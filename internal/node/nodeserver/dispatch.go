@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/node/tuning"
 )
 
 const (
@@ -83,9 +84,9 @@ func (d *dispatcher) submitRequests(requests []*clientRequest) (shed []*clientRe
 	}
 	admittedCount := int64(len(requests) - len(shed))
 	isIdle := d.unansweredCount.Add(admittedCount) == 1 && d.activeCount == 0
-	startsExecutor := !n.batchLoop.isRunning.Load() && d.reserveExecutor(now)
+	startsExecutor := !n.batchLoop.IsRunning() && d.reserveExecutor(now)
 	d.mutex.Unlock()
-	n.batchLoop.startIfUseful(now)
+	n.batchLoop.StartIfUseful(now)
 	switch {
 	case startsExecutor && isIdle:
 		// Nothing can be batched with this request, so it saves the wake-up.
@@ -128,8 +129,8 @@ func (d *dispatcher) reserveExecutor(now time.Duration) bool {
 
 // runExecutor is one of as many goroutines as there are shards.
 func (d *dispatcher) runExecutor(ctx context.Context) error {
-	var yielder networkYielder
-	defer yielder.closeDescriptors()
+	var yielder tuning.NetworkYielder
+	defer yielder.Close()
 	for {
 		select {
 		case <-ctx.Done():
@@ -139,7 +140,7 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 		// The other connections that are ready submit their requests first.
 		runtime.Gosched()
 		for d.executeRequests() {
-			if err := yielder.yieldToNetwork(); err != nil {
+			if err := yielder.YieldToNetwork(); err != nil {
 				return err
 			}
 		}

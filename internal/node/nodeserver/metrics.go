@@ -16,7 +16,6 @@ type metrics struct {
 	get, scan, write, call, send prometheus.Observer
 	syncDuration                 prometheus.Observer
 	shedRequests                 prometheus.Counter
-	batchCycles, blockedCycles   prometheus.Counter
 }
 
 func newMetrics(n *node) *metrics {
@@ -49,13 +48,15 @@ func newMetrics(n *node) *metrics {
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.ScrubbedEntries }))
 	addDamageMetrics(n, addGauge, addCounter)
 	addCounter("keelson_checkpoints_total", "Store flushes followed by WAL recycling.", func() float64 { return float64(n.core.CountCheckpoints()) })
+	addCounter("keelson_batch_cycles_total", "Cycles in which a busy node served all connections together.",
+		func() float64 { return float64(n.batchLoop.CountCycles()) })
+	addCounter("keelson_blocked_cycles_total", "Batch cycles that blocked, so that the node stopped batching.",
+		func() float64 { return float64(n.batchLoop.CountBlockedCycles()) })
 	return &metrics{
 		get: latency.WithLabelValues("get"), scan: latency.WithLabelValues("scan"), write: latency.WithLabelValues("write"),
 		call: latency.WithLabelValues("call"), send: latency.WithLabelValues("send"),
-		syncDuration:  factory.NewHistogram(prometheus.HistogramOpts{Name: "keelson_wal_sync_duration_seconds", Help: "Duration of a group commit.", Buckets: buckets}),
-		shedRequests:  factory.NewCounter(prometheus.CounterOpts{Name: "keelson_requests_shed_total", Help: "Requests refused because of overload."}),
-		batchCycles:   factory.NewCounter(prometheus.CounterOpts{Name: "keelson_batch_cycles_total", Help: "Cycles in which a busy node served all connections together."}),
-		blockedCycles: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_blocked_cycles_total", Help: "Batch cycles that blocked, so that the node stopped batching."}),
+		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{Name: "keelson_wal_sync_duration_seconds", Help: "Duration of a group commit.", Buckets: buckets}),
+		shedRequests: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_requests_shed_total", Help: "Requests refused because of overload."}),
 	}
 }
 

@@ -15,9 +15,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"os"
-	"runtime"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -30,6 +27,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	"github.com/dilworth-freight/keelson/internal/node/controlclient"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
+	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
@@ -42,9 +40,6 @@ import (
 const (
 	// handoverTimeout bounds the wait for the manager to move the primaries at shutdown.
 	handoverTimeout = 30 * time.Second
-	// minProcessorCount applies even on one core. A sync, a compaction and the garbage collector each keep a processor
-	// for up to 10 ms, and the kernel switches between threads much sooner.
-	minProcessorCount = 4
 
 	minShardCount, maxShardCount = 4, 16
 )
@@ -64,10 +59,10 @@ type node struct {
 	log       *wal.Log
 	database  *store.DB
 
-	shards         []*shardRunner
-	dispatcher     dispatcher
-	rateController rateController
-	batchLoop      batchLoop
+	shards     []*shardRunner
+	dispatcher dispatcher
+	batchLoop  *tuning.BatchLoop
+	coreCount  int
 	// The I/O pool.
 	foregroundLoads, backgroundLoads loadPool
 
@@ -89,22 +84,17 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validateFields(); err != nil {
 		return err
 	}
-	heapBytes := config.MemoryBytes*7/8 - config.getStoreBytes()*store.ManualMemoryPercent/100
-	adviseHugePages(heapBytes * 6 / 7)
-	debug.SetMemoryLimit(heapBytes)
-	debug.SetGCPercent(maxGarbagePercent)
-	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-	if os.Getenv("GOMAXPROCS") == "" && coreCount < minProcessorCount {
-		runtime.GOMAXPROCS(minProcessorCount)
-	}
+	tuning.ConfigureHeap(config.MemoryBytes*7/8 - config.getStoreBytes()*store.ManualMemoryPercent/100)
 	directory, err := datadir.Open(config.DataDirectory, datadir.RoleNode, config.Name)
 	if err != nil {
 		return err
 	}
 	n := newNode(config, directory)
-	n.rateController.coreCount, n.rateController.startTime = coreCount, n.startTime
-	n.rateController.backgroundShare.Store(maxBackgroundShare)
-	if err := n.batchLoop.initialize(n); err != nil {
+	n.coreCount = tuning.ConfigureProcessors()
+	n.batchLoop, err = tuning.NewBatchLoop(tuning.BatchConfig{
+		CoreCount: n.coreCount, StartTime: n.startTime, RunRequests: n.dispatcher.runQueued, FlushPeerOutput: n.flushPeerOutput,
+	})
+	if err != nil {
 		return err
 	}
 	// A failed disk read blocks its goroutine forever, so this goroutine only waits for the result.
@@ -136,7 +126,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 }
 
 func (n *node) getShardCount() int {
-	return min(max(2*n.rateController.coreCount, minShardCount), maxShardCount)
+	return min(max(2*n.coreCount, minShardCount), maxShardCount)
 }
 
 // recoverCore creates the core, once the node's addresses are known.
@@ -206,13 +196,13 @@ func (n *node) servePorts(ctx context.Context) error {
 	for range n.shards {
 		go runTask(n.dispatcher.runExecutor)
 	}
-	n.foregroundLoads.startWorkers(running, foregroundLoadersPerCore*n.rateController.coreCount)
-	n.backgroundLoads.startWorkers(running, backgroundLoadersPerCore*n.rateController.coreCount)
-	go runTask(n.batchLoop.runSupervisor)
+	n.foregroundLoads.startWorkers(running, foregroundLoadersPerCore*n.coreCount)
+	n.backgroundLoads.startWorkers(running, backgroundLoadersPerCore*n.coreCount)
+	go runTask(n.batchLoop.RunSupervisor)
 	for queue := range n.queues {
 		go runTask(n.queues[queue].runTasks)
 	}
-	go runTask(n.runMemoryMonitor)
+	go tuning.RunMemoryMonitor(running, uint64(n.config.MemoryBytes/6))
 	go runTask(n.control.Run)
 	go runTask(n.hub.Run)
 	go runTask(func(ctx context.Context) error {
@@ -251,7 +241,7 @@ func (n *node) connectControlPlane() transport.Config {
 				ClusterVersion: uint32(n.core.GetClusterVersion()),
 			}
 		},
-		Security: n.config.Security, Poller: n.batchLoop.poller, Logger: n.logger, Metrics: transportmetrics.New(n.registry),
+		Security: n.config.Security, Poller: n.batchLoop.GetPoller(), Logger: n.logger, Metrics: transportmetrics.New(n.registry),
 		Limits: transport.Limits{ClientMemoryBytes: max(n.config.MemoryBytes/16, 2*transport.MaxClientFrameBytes)},
 	}
 	n.mesh = transport.NewMesh(transport.MeshConfig{

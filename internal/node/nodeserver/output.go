@@ -57,7 +57,7 @@ func (o *output) flushMessages() {
 	if o.responseCount > 0 {
 		n.dispatcher.unansweredCount.Add(-o.responseCount)
 	}
-	if (o.wakesSyncLoop || len(o.links) > 0) && !n.batchLoop.deferOutput(o.links, o.wakesSyncLoop) {
+	if (o.wakesSyncLoop || len(o.links) > 0) && !n.batchLoop.DeferOutput(o.links, o.wakesSyncLoop) {
 		n.flushPeerOutput(o.links, o.wakesSyncLoop)
 	}
 	n.startLoads(o.loads)

@@ -35,7 +35,7 @@ func (d *nodeDirectory) CheckSpace() (datadir.Space, error) { return d.space.Che
 func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	n := d.node
 	n.database, err = store.Open(d.GetPebblePath(), store.Options{
-		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.rateController.getBackgroundCores, Logger: n.logger,
+		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.batchLoop.GetBackgroundCores, Logger: n.logger,
 		OnDamage: n.core.HandleDamage,
 	})
 	return nodeDatabase{n.database}, err

@@ -1,4 +1,4 @@
-package nodeserver
+package tuning
 
 import (
 	"sync"
@@ -17,7 +17,7 @@ const (
 	maxCycleTime                           = 2500 * time.Microsecond
 )
 
-// rate controller sets the interval of the batch loops and the share of background work while the node is short of CPU time. With
+// rateController sets the interval of the batch loops and the share of background work while the node is short of CPU time. With
 // many clients and partitions most of that time goes to packets, wake-ups and syncs, which a larger batch shares. Below
 // half of lowUtilization there is no delay and no limit. journal/batch-loop.md has the measurements.
 type rateController struct {
@@ -33,6 +33,8 @@ type rateController struct {
 	sampleTime, cpuTime time.Duration
 }
 
+func (p *rateController) getTime() time.Duration { return time.Since(p.startTime) }
+
 // getDelay returns the interval of the batch loops. It samples on demand, so an idle node has no timer for it.
 func (p *rateController) getDelay(now time.Duration) time.Duration {
 	if p.mutex.TryLock() {
@@ -46,7 +48,7 @@ func (p *rateController) getDelay(now time.Duration) time.Duration {
 
 // getBackgroundCores limits the store's background work while the node is short of CPU time.
 func (p *rateController) getBackgroundCores() float64 {
-	if p.getDelay(time.Since(p.startTime)) == 0 {
+	if p.getDelay(p.getTime()) == 0 {
 		return 0
 	}
 	return float64(p.backgroundShare.Load()) / 1000 * float64(p.coreCount)

@@ -1,4 +1,4 @@
-package nodeserver
+package tuning
 
 import (
 	"errors"
@@ -6,15 +6,15 @@ import (
 	"syscall"
 )
 
-// networkYielder parks a goroutine until the scheduler has polled the network. runtime.Gosched does not do that: a
+// NetworkYielder parks a goroutine until the scheduler has polled the network. runtime.Gosched does not do that: a
 // processor that has any runnable goroutine leaves the sockets to the runtime's monitor, which polls every 10 ms.
-type networkYielder struct {
+type NetworkYielder struct {
 	reader, writer *os.File
 	raw            syscall.RawConn
 }
 
-// yieldToNetwork makes a pipe readable and waits for the poller to report it.
-func (y *networkYielder) yieldToNetwork() (err error) {
+// YieldToNetwork makes a pipe readable and waits for the poller to report it.
+func (y *NetworkYielder) YieldToNetwork() (err error) {
 	if y.raw == nil {
 		if y.reader, y.writer, err = os.Pipe(); err != nil {
 			return err
@@ -37,7 +37,8 @@ func (y *networkYielder) yieldToNetwork() (err error) {
 	return errors.Join(waitError, err)
 }
 
-func (y *networkYielder) closeDescriptors() {
+// Close frees the pipe.
+func (y *NetworkYielder) Close() {
 	// A pipe has no data to lose, and Close accepts nil.
 	_, _ = y.reader.Close(), y.writer.Close()
 }

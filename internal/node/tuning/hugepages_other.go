@@ -1,5 +1,5 @@
 //go:build !linux
 
-package nodeserver
+package tuning
 
 func adviseHugePages(int64) {}

@@ -1,4 +1,4 @@
-package nodeserver
+package tuning
 
 import (
 	"runtime/debug"
