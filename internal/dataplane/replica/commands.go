@@ -173,7 +173,7 @@ func (r *replica) makeResponse(responseType wire.ResponseType, number id.Configu
 		LastNumber: uint64(r.log.findRun(last).number), LastIndex: uint64(last), BaseIndex: r.log.base.Index,
 		Consistent: r.copy == nil && !r.isTombstone, Promotable: number != 0 && r.promotable == number,
 		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, InDoubt: r.doubt != nil, Quarantine: r.quarantine,
-		Damaged: r.damage.isReported, DamagedRanges: encodeRanges(r.damage.ranges),
+		Damaged: r.damage.isReported, DamagedRanges: wire.EncodeKeyRanges(r.damage.ranges),
 		Primary: r.primary != nil, Finalized: r.primary != nil && r.primary.isFinalized(),
 	}
 	isStatus := responseType == wire.ResponseType_RESPONSE_TYPE_STATUS

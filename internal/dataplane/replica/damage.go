@@ -192,7 +192,7 @@ func (r *replica) getSavedProgress() *wire.Progress {
 	if err := saved.UnmarshalVT(mustMarshal(&r.progress)); err != nil {
 		panic(err)
 	}
-	saved.DamagedRanges = encodeRanges(r.damage.ranges)
+	saved.DamagedRanges = wire.EncodeKeyRanges(r.damage.ranges)
 	saved.ActualCopyCursor = saved.CopyCursor
 	saved.CopyCursor = r.damage.ranges[0].Start
 	return saved
@@ -202,23 +202,8 @@ func (r *replica) getSavedProgress() *wire.Progress {
 func (r *replica) restoreDamage(saved *wire.Progress) {
 	if len(saved.DamagedRanges) > 0 {
 		r.progress.CopyCursor = saved.ActualCopyCursor
-		r.addDamage(DecodeRanges(saved.DamagedRanges)...)
+		r.addDamage(wire.DecodeKeyRanges(saved.DamagedRanges)...)
 	}
-}
-
-func encodeRanges(ranges keys.RangeSet) (encoded []*wire.KeyRange) {
-	for _, keyRange := range ranges {
-		encoded = append(encoded, &wire.KeyRange{StartKey: keyRange.Start, EndKey: keyRange.End})
-	}
-	return encoded
-}
-
-// DecodeRanges returns the union of encoded.
-func DecodeRanges(encoded []*wire.KeyRange) (ranges keys.RangeSet) {
-	for _, keyRange := range encoded {
-		ranges = ranges.Add(keys.Range{Start: keyRange.StartKey, End: keyRange.EndKey})
-	}
-	return ranges
 }
 
 // startRebuild continues without the store's data, whose applied index is unknown or precedes the log. The replica keeps
@@ -325,7 +310,7 @@ func (p *Primary) discardRanges(encoded []*wire.KeyRange) {
 		return
 	}
 	var batch partition.Batch
-	for _, keyRange := range r.damage.ranges.Intersect(DecodeRanges(encoded)) {
+	for _, keyRange := range r.damage.ranges.Intersect(wire.DecodeKeyRanges(encoded)) {
 		batch.DeleteRange(keyRange.Start, keyRange.End)
 	}
 	if len(batch) > 0 {

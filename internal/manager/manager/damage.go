@@ -63,6 +63,29 @@ func (l *Leader) findLostRanges(p *partitionState, answers []slot) (lost keys.Ra
 	return lost, undecided
 }
 
+func hasConsistentAnswer(answers []slot) bool {
+	return slices.ContainsFunc(answers, func(s slot) bool {
+		return s.response.GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS && s.response.Consistent
+	})
+}
+
+// isBlockedByRebuilds reports whether a quorum has answered, and each replica in it is incomplete or is behind the log
+// of one that is. Only the loss of applied data causes that.
+func (l *Leader) isBlockedByRebuilds(p *partitionState, answers []slot) bool {
+	var baseIndex uint64
+	for _, s := range answers {
+		if s.member != p.learner {
+			baseIndex = max(baseIndex, s.response.GetBaseIndex())
+		}
+	}
+	isAnswered := func(m member) bool {
+		return findSlot(answers, m).getResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS
+	}
+	return p.health.isUnavailable() && p.hasQuorum(isAnswered) && !slices.ContainsFunc(answers, func(s slot) bool {
+		return s.member != p.learner && isAnswered(s.member) && s.response.Consistent && s.response.LastIndex >= baseIndex
+	})
+}
+
 // explainDamage returns empty strings if no replica has reported damage.
 func (l *Leader) explainDamage(p *partitionState, answers []slot) (problem, remedy string) {
 	var names []string
@@ -72,6 +95,10 @@ func (l *Leader) explainDamage(p *partitionState, answers []slot) (problem, reme
 		}
 	}
 	switch lost, undecided := l.findLostRanges(p, answers); {
+	case l.isBlockedByRebuilds(p, answers):
+		return fmt.Sprintf("The voters with the latest entries have lost their applied data, and no other has answered with a recent copy: %s.", l.describeVoters(p)),
+			"Start the nodes that are down. If they are gone for good, `keelson partition force-recover` restarts the partition from an older " +
+				"copy with --source, or empty with --allow-empty."
 	case len(names) == 0 || p.health.isUnavailable():
 		return "", ""
 	case len(lost) == 0:

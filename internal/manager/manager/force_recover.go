@@ -38,7 +38,8 @@ func (l *Leader) recoverFromSurvivors(call *adminCall, p *partitionState, reques
 		return l.isReachable(m) && (!isAbsent || m.replica.IsInitial() && findSlot(call.answers, m).response.ReplicaId == 0)
 	}
 	// Voters that reach the manager but not each other have a quorum and never get a primary.
-	isStuck := request.Source != "" && p.health.isUnavailable() && p.task != nil && p.task.failureCount > 0
+	// Neither do voters whose stores have all lost their data.
+	isStuck := (request.Source != "" || !hasConsistentAnswer(call.answers)) && p.health.isUnavailable() && p.task != nil && p.task.failureCount > 0
 	if p.hasQuorum(canVote) && !isStuck || len(p.voters) == 0 && !p.table.isDiscovered {
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has not lost its quorum, so it recovers by itself", p.getName())
 		return

@@ -158,6 +158,9 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaRespo
 		target = t.moveTarget
 	} else if isLeaving && !isCatchingUp {
 		target = l.chooseSuccessor(p.voters, p.primary, isCaughtUp)
+	} else if len(status.DamagedRanges) > 0 {
+		// The repair of a large range takes minutes, during which this primary refuses the calls for it.
+		target = l.chooseSuccessor(p.voters, p.primary, func(m member) bool { return isCaughtUp(m) && l.isComplete(p, m) })
 	}
 	if target != 0 {
 		l.proposeRecord(p, p.record, &attempt{reason: reasonMove, preferred: target})
