@@ -11,6 +11,8 @@ type storedDamage struct {
 	// lost holds the ranges that are not acknowledged, if hasRecord is set.
 	lost                     keys.RangeSet
 	hasRecord, hasQuarantine bool
+	// isUnseen is true from damage to a running node until a shard asks for it.
+	isUnseen bool
 }
 
 // damageEvents is the volatile part of a nodeDatabase's partition.DamageLog.
@@ -34,6 +36,7 @@ func loadDamageEvents(stored storedDamage) damageEvents {
 
 func (s shardStore) GetDamage(after uint64) (ranges keys.RangeSet, sequence uint64) {
 	events := s.database.damage.events
+	s.damage.isUnseen = false
 	for _, event := range events[after:] {
 		for _, lost := range event {
 			ranges = ranges.Add(lost)
@@ -57,6 +60,10 @@ func (s shardStore) AcknowledgeDamage(sequence uint64, isRepaired bool) {
 		isRepaired = isRepaired && acknowledgement.isRepaired
 	}
 	stored := &database.node.data.damage
+	if stored.hasQuarantine && isRepaired {
+		database.node.world.counters["path: damage repaired"]++
+		database.node.checkQuarantineDeletion()
+	}
 	*stored = storedDamage{hasQuarantine: stored.hasQuarantine && !isRepaired}
 }
 

@@ -98,7 +98,8 @@ func (d nodeDirectory) OpenDatabase() (nodecore.Database, error) {
 		d.world.oracle.checkWrite(d.node, partitionID, stored, batch, isEntry)
 		d.world.hooks.onStoreWrite.notify(replicaQuery{d.node, partitionID})
 	}
-	return &nodeDatabase{node: d.node, damage: loadDamageEvents(d.data.damage), writtenBack: map[id.Partition]int{}}, nil
+	d.database = &nodeDatabase{node: d.node, damage: loadDamageEvents(d.data.damage), writtenBack: map[id.Partition]int{}}
+	return d.database, nil
 }
 
 func (d nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (nodecore.Log, error) {

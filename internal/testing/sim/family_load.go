@@ -64,9 +64,9 @@ func (o shardOutput) StartLoad(load partition.Load) {
 }
 
 // GetCache implements partition.Store.
-func (s shardStore) GetCache(id.Partition) partition.Cache {
+func (s shardStore) GetCache(partitionID id.Partition) partition.Cache {
 	w := s.database.node.world
-	return &memoryCache{store: s.memoryStore, world: w, state: getState[loadState](w)}
+	return &memoryCache{store: s.memoryStore, partition: partitionID, world: w, state: getState[loadState](w)}
 }
 
 // memoryCache is a partition.Cache whose content changes at random whenever the contract allows. It checks that the
@@ -75,7 +75,13 @@ type memoryCache struct {
 	store      *memoryStore
 	world      *world
 	state      *loadState
+	partition  id.Partition
 	offerCount int
+}
+
+// isGarbled is true for rows that only a load can return: a real cache holds those from before the damage.
+func (c *memoryCache) isGarbled(keyRange keys.Range) bool {
+	return c.store.isGarbled(c.partition, keyRange)
 }
 
 func (c *memoryCache) isCached(key []byte, missPercent uint64) bool {
@@ -83,7 +89,7 @@ func (c *memoryCache) isCached(key []byte, missPercent uint64) bool {
 }
 
 func (c *memoryCache) Get(key []byte) (value []byte, found, isCached bool) {
-	if !c.isCached(key, c.state.missPercent) {
+	if !c.isCached(key, c.state.missPercent) || c.isGarbled(keys.MakeKeyRange(key)) {
 		return nil, false, false
 	}
 	value, found = c.store.Get(key)
@@ -92,7 +98,7 @@ func (c *memoryCache) Get(key []byte) (value []byte, found, isCached bool) {
 
 // Scan can reach a row that is not cached after it has visited others.
 func (c *memoryCache) Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) (isCached bool) {
-	isCached = keys.FindItemPrefix(keyRange.Start) != nil && c.isCached(keyRange.Start, max(c.state.missPercent, 5))
+	isCached = keys.FindItemPrefix(keyRange.Start) != nil && c.isCached(keyRange.Start, max(c.state.missPercent, 5)) && !c.isGarbled(keyRange)
 	c.store.Scan(keyRange.Start, keyRange.End, reverse, func(key, value []byte) bool {
 		isCached = isCached && c.isCached(key, c.state.missPercent/4)
 		return isCached && visit(key, value)
@@ -102,6 +108,9 @@ func (c *memoryCache) Scan(keyRange keys.Range, reverse bool, visit func(key, va
 
 func (c *memoryCache) AddRow(key, value []byte, found bool) {
 	c.offerCount++
+	if c.isGarbled(keys.MakeKeyRange(key)) {
+		return
+	}
 	if expected, exists := c.store.Get(key); found != exists || !bytes.Equal(value, expected) {
 		c.world.reportViolation("a load ended with the value %q for key %x, which has %q", value, key, expected)
 	}
@@ -109,7 +118,7 @@ func (c *memoryCache) AddRow(key, value []byte, found bool) {
 
 func (c *memoryCache) AddRange(keyRange keys.Range, rows []partition.Mutation) {
 	c.offerCount++
-	if !slices.EqualFunc(rows, c.store.findRange(keyRange.Start, keyRange.End), func(row partition.Mutation, expected storedRow) bool {
+	if !c.isGarbled(keyRange) && !slices.EqualFunc(rows, c.store.findRange(keyRange.Start, keyRange.End), func(row partition.Mutation, expected storedRow) bool {
 		return bytes.Equal(row.Key, expected.key) && bytes.Equal(row.Value, expected.value)
 	}) {
 		c.world.reportViolation("a load ended with outdated rows for the range %x", keyRange)

@@ -34,6 +34,8 @@ type hooks struct {
 	explainsNodeExit predicateHook[nodeExit]
 	// hasDamagedData is true if a node has detected damage in a replica's data that it has not repaired.
 	hasDamagedData predicateHook[replicaQuery]
+	// lacksData is true if a voter's store exists but has lost applied data, so that the loss of another could lose keys.
+	lacksData predicateHook[voterQuery]
 	// permitsDeletion is true if the operator has asked for a deletion, or has dropped the table.
 	permitsDeletion predicateHook[deletion]
 	// waivesLiveness is true if a partition needs an operator or a machine outside the healed majority. It applies

@@ -22,6 +22,8 @@ type storedPartition struct {
 	progress *wire.Progress
 	// digest is the sum of the hashes of the partition's rows.
 	digest uint64
+	// garbled holds the ranges that a fault has changed and no range deletion has covered since.
+	garbled keys.RangeSet
 }
 
 // unflushedCall is what is needed to undo one call.
@@ -121,7 +123,7 @@ func (r storedRow) computeHash() uint64 {
 func (s *memoryStore) writeBatches(partitionID id.Partition, progress *wire.Progress, batches ...partition.Batch) storedPartition {
 	s.lastSequence++
 	call := unflushedCall{sequence: s.lastSequence, partition: partitionID, previous: s.partitions[partitionID]}
-	next := storedPartition{progress: cloneProgress(progress), digest: call.previous.digest}
+	next := storedPartition{progress: cloneProgress(progress), digest: call.previous.digest, garbled: call.previous.garbled}
 	writeRow := func(row storedRow) {
 		previous := s.setRow(row)
 		next.digest += row.computeHash() - previous.computeHash()
@@ -135,6 +137,7 @@ func (s *memoryStore) writeBatches(partitionID id.Partition, progress *wire.Prog
 			case partition.OperationDelete:
 				writeRow(storedRow{key: mutation.Key})
 			case partition.OperationDeleteRange:
+				next.garbled = next.garbled.Remove(keys.Range{Start: mutation.Key, End: mutation.Value})
 				for _, row := range slices.Clone(s.findRange(mutation.Key, mutation.Value)) {
 					writeRow(storedRow{key: row.key})
 				}

@@ -29,6 +29,7 @@ type node struct {
 // nodeProcess is the volatile state of a node.
 type nodeProcess struct {
 	core     *nodecore.Node
+	database *nodeDatabase
 	shards   []*nodecore.Shard
 	agent    *agent.Agent
 	isActive bool

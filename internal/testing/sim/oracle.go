@@ -194,7 +194,7 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 				n.name, number, index, partitionID, entry.number, index)
 		}
 	}
-	if !isKnown || len(stored.progress.CopyCursor) > 0 || stored.progress.AppliedIndex < stored.progress.CopyIndex {
+	if !isKnown || len(stored.garbled) > 0 || len(stored.progress.CopyCursor) > 0 || stored.progress.AppliedIndex < stored.progress.CopyIndex {
 		return
 	}
 	if entry.hasDigest && entry.digest != stored.digest {
@@ -346,7 +346,8 @@ func (o *oracle) canLoseStore(store id.Store) bool {
 	for _, record := range o.partitions {
 		for _, voters := range record.listVoterSets() {
 			if !hasMajority(voters, func(member *wire.Member) bool {
-				return id.Store(member.StoreId) != store && !o.getStore(id.Store(member.StoreId)).isDamaged
+				return id.Store(member.StoreId) != store && !o.getStore(id.Store(member.StoreId)).isDamaged &&
+					(store == 0 || !o.world.hooks.lacksData.isAnyTrue(voterQuery{member, record.id}))
 			}) {
 				return false
 			}

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -168,6 +169,8 @@ func (l *workload) executeRequest(c *client, key *keyState, operation *checker.O
 		case response.GetCode() == wire.Code_CODE_FAILED_PRECONDITION && len(operation.Conditions) > 0:
 			operation.Outcome = checker.OutcomeConditionFailed
 		case response == nil || response.Code == wire.Code_CODE_RESOURCE_EXHAUSTED || response.Code == wire.Code_CODE_HANDLER_FAILED:
+			operation.Outcome = checker.OutcomeNotApplied
+		case response.Code == wire.Code_CODE_DATA_LOSS && w.mayHaveLostRange(id.Partition(request.Partition)):
 			operation.Outcome = checker.OutcomeNotApplied
 		default:
 			w.reportViolation("request %v has the unexpected response %v", request, response)

@@ -1,0 +1,69 @@
+package main
+
+// These mutants remove the rules for damaged data.
+var _ = registerMutants(damageMutants)
+
+const (
+	damagePath = "dataplane/replica/damage.go"
+	repairPath = "dataplane/replica/repair.go"
+)
+
+var damageMutants = []mutant{
+	{name: "serve-damaged-range", test: "TestDamagedPrimaryAnswersNothingFromDamagedRange", edits: []edit{{
+		damagePath, "r.damage.ranges.FindOverlap(keyRange); !isDamaged {", "r.damage.ranges.FindOverlap(keyRange); true || !isDamaged {",
+	}}},
+	{name: "write-to-lost-range", test: "TestLostRangeFailsAloneUntilItIsDiscarded", edits: []edit{{
+		"dataplane/shard/shard.go", "if !primary.IsDamaged() {", "if true {",
+	}}},
+	{name: "damaged-primary-stays", test: "TestDamagedPrimaryHandsOverToIntactVoter", edits: []edit{{
+		"manager/manager/maintain.go", "len(status.DamagedRanges) > 0", "false",
+	}}},
+	{name: "repair-without-replay", test: "TestRepairReplaysWritesThatOvertakeItsChunk", edits: []edit{{
+		repairPath, "replayMutations(repaired, chunk.Data, attempt.mutations)", "replayMutations(repaired, chunk.Data, nil)",
+	}}},
+	{name: "repair-with-newer-chunk", test: "TestRepairHoldsChunkThatIsNewerThanReplica", edits: []edit{
+		{repairPath, " || p.replica.getApplied() < id.Index(p.attempt.response.Index) {", " {"},
+		{repairPath, "|| !r.sharesHistory(attempt) {", "{"},
+	}},
+	{name: "damaged-range-as-source", test: "TestDamagedRangeIsNoSourceAndOutvotesNoScrub", edits: []edit{
+		{repairPath, "damaged, found := r.findDamage(keyRange)", "damaged, found := keyRange, false"},
+		{"dataplane/replica/copy.go", "if isIntact {", "if true {"},
+	}},
+	{name: "damaged-range-in-scrub", test: "TestDamagedRangeIsNoSourceAndOutvotesNoScrub", edits: []edit{{
+		"dataplane/replica/scrub.go", "if isIntact {", "if true {",
+	}}},
+	{name: "damage-not-saved", test: "TestDamageSurvivesCrashAfterItsAcknowledgement", edits: []edit{{
+		damagePath, "h.config.DamageLog.SaveProgress(r.partition, r.getSavedProgress())", "",
+	}}},
+	{name: "quarantined-files-deleted-early", test: "TestDamageSurvivesCrashAfterItsAcknowledgement", edits: []edit{{
+		damagePath, "isRepaired && !r.damage.isReported && r.copy == nil", "isRepaired && r.copy == nil",
+	}}},
+	{name: "damage-ignored-at-start", test: "TestDamageThatPrecedesCrashIsRepaired", edits: []edit{{
+		"dataplane/replica/recovery.go", "if !lost.Contains(keys.MakeProgressKey(r.partition)) {", "if false {",
+	}}},
+	{name: "lost-progress-believed", test: "TestReplicaWithoutProgressIsRebuiltAndKeepsVoting", edits: []edit{{
+		"dataplane/replica/recovery.go", "case lost.Contains(keys.MakeProgressKey(r.partition)):", "case false:",
+	}}},
+	{name: "damage-not-reported", test: "TestDamagedSuccessorKeepsObsoleteReplica", edits: []edit{{
+		"dataplane/replica/secondary.go", "message.Damaged = r.damage.isReported", "",
+	}}},
+	{name: "rebuilt-voter-counts-as-complete", test: "TestRebuiltSuccessorKeepsObsoleteReplica", edits: []edit{{
+		"dataplane/replica/follower.go", "f.consistentMatch = 0", "",
+	}}},
+	{name: "last-intact-voter-dropped", test: "TestLastIntactVoterIsNotDrained", edits: []edit{
+		{"manager/manager/maintain.go", " && p.keepsUndamagedVoter(voters, status)", ""},
+		{"dataplane/replica/follower.go", "if f.isDamaged && p.isLearner(f) {", "if false {"},
+	}},
+	{name: "discard-despite-silent-voter", test: "TestRangeOfSilentVoterIsNotDiscarded", edits: []edit{{
+		"manager/manager/damage.go", "case len(undecided) > 0 && (len(lost) > 0 || !l.hasPrimary(p)):", "case false:",
+	}}},
+	{name: "divergence-ignored", test: "TestScrubRepairsDivergedRange", edits: []edit{{
+		damagePath, "r.addDamage(r.damage.scrubRange)", "",
+	}}},
+	{name: "manifest-size-unchecked", test: "TestTruncatedOrMissingFileLosesOnlyReportedKeys", testPackage: "storage/store", edits: []edit{{
+		"storage/store/open.go", "case name == syncedName && validSize < syncedSize:", "case validSize < 0 && syncedSize < 0:",
+	}}},
+	{name: "lost-ranges-not-durable", test: "TestIntactBlocksBetweenDamagedOnesSurvive", testPackage: "storage/store", edits: []edit{{
+		"storage/store/damagelog.go", "range unacknowledged {", "range unacknowledged[:0] {",
+	}}},
+}
