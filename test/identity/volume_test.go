@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,6 +27,25 @@ func TestServiceResumesAfterUnmountedVolumesReturn(t *testing.T) {
 	c.waitUntilRedundant()
 	c.requireItems()
 	c.writeItems("afterwards")
+}
+
+func TestManagerResumesAfterUnmountedVolumesReturn(t *testing.T) {
+	c := startCluster(t, 3)
+	memberIDs, unmounted := c.listMemberIDs(), c.managers[:2]
+	c.Kill(unmounted...)
+	volumes := []string{c.swapDirectory(unmounted[0], ""), c.swapDirectory(unmounted[1], "")}
+	c.StartProcesses(unmounted...)
+	c.waitForLog(c.managers[2], "a majority of the members has lost its log", func() {})
+	c.Kill(unmounted...)
+	for index, member := range unmounted {
+		c.swapDirectory(member, volumes[index])
+	}
+	c.StartProcesses(unmounted...)
+	c.waitUntilRedundant()
+	if actual := c.listMemberIDs(); !maps.Equal(actual, memberIDs) {
+		t.Fatalf("the members have the IDs %v, expected %v", actual, memberIDs)
+	}
+	c.requireItems()
 }
 
 func TestIntactVolumesSurviveManagerRebuild(t *testing.T) {

@@ -147,8 +147,12 @@ func (l *Leader) decideAddress(n *node, heartbeat *wire.Heartbeat) verdict {
 	return admitted
 }
 
-// countVotes returns the number of partitions in which a store of n is a voter.
+// countVotes returns the number of partitions in which a store of n is a voter. While a manager rebuild waits for nodes,
+// the voters are unknown, and a store on the list that it waits for has one vote.
 func (l *Leader) countVotes(n *node, store uint64) int {
+	if slices.ContainsFunc(l.rebuildWait.list.GetStores(), func(listed *wire.ListedStore) bool { return listed.StoreId == store }) {
+		return 1
+	}
 	count := 0
 	for _, p := range n.partitions {
 		if slices.ContainsFunc(p.voters, func(m member) bool { return m.node == n.ID && m.store == id.Store(store) }) {

@@ -188,3 +188,21 @@ func TestReplacedStoresServeNothingAndLoseNothing(t *testing.T) {
 	c.runUntilIdle()
 	c.requireWrite(0)
 }
+
+// An empty directory registers first with a rebuilt manager, while the original runs on another machine.
+func TestListedStoreKeepsItsNameInManagerRebuild(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	original, duplicate := c.nodes[0], c.cloneProcess(c.nodes[0])
+	duplicate.StoreId++
+	duplicate.ClusterId = 0
+	original.isMuted = true
+	c.rebuildManager(1)
+	testutil.RequireValue(t, "the admission of the first process", c.awaitVerdict(duplicate, time.Minute), wire.Admission_ADMISSION_ADMITTED)
+	original.isMuted = false
+	for range 100 {
+		c.requestAdmission(duplicate)
+		c.runFor(100 * time.Millisecond)
+	}
+	testutil.RequireValue(t, "the admission of the original", original.response.Admission, wire.Admission_ADMISSION_ADMITTED)
+	testutil.RequireValue(t, "the admission of the duplicate", c.requestAdmission(duplicate), wire.Admission_ADMISSION_REFUSED)
+}

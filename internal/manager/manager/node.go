@@ -220,6 +220,8 @@ func (l *Leader) refreshNode(n *node) {
 	}
 	next.isExpired = !next.isReachable && l.now-n.unreachableSince >= l.options.ReplaceDelay
 	n.Eligible = next.acceptsReplicas() && l.isStoreListed(next.store)
+	l.repairs.isDue = l.repairs.isDue || n.IsUninspected && n.inventory.isReceived
+	n.IsUninspected = !n.inventory.isReceived
 	if next == previous {
 		return
 	}

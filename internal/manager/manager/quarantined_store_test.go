@@ -11,11 +11,12 @@ import (
 // requireOnlyOperatorDeletes requires that the quarantined store of n survives full redundancy, until the operator's command.
 func (c *fakeCluster) requireOnlyOperatorDeletes(n *fakeNode) {
 	c.t.Helper()
-	c.runUntilIdle()
-	for range 20 {
+	c.runUntilAvailable()
+	for range 60 {
 		c.runFor(500 * time.Millisecond)
 		testutil.RequireValue(c.t, "the obsolete store count", len(n.response.ObsoleteStores), 0)
 	}
+	testutil.RequireValue(c.t, "the under-replicated count", c.getStatus().PartitionsUnderReplicated, 0)
 	recorded := c.leader.getNode(n.getID())
 	recorded.quarantinedStores[0].isDeletionRequested = true
 	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(n.response.ObsoleteStores) == 1 })

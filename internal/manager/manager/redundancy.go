@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/manager/placement"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -97,18 +96,4 @@ func (l *Leader) deleteObsoleteReplicas(p *partitionState) {
 			l.pollPrimary(p, pollInterval)
 		}
 	}
-}
-
-// listUninspectedNodes returns the nodes on which a learner of p could overwrite an obsolete replica that no inventory
-// has reported yet and that p may need.
-func (l *Leader) listUninspectedNodes(p *partitionState) (nodes []*placement.Node) {
-	if hasMajority(p.voters, func(m member) bool { return l.isIntact(p, m) }) {
-		return nil
-	}
-	for _, n := range l.nodes {
-		if !n.inventory.isReceived {
-			nodes = append(nodes, &n.Node)
-		}
-	}
-	return nodes
 }

@@ -185,8 +185,7 @@ func (l *Leader) canStartCopy(p *partitionState) bool {
 
 // chooseRepairTarget returns the node for a replica of p that replaces the voter replaced, or nil.
 func (l *Leader) chooseRepairTarget(p *partitionState, replaced member, copyLimit int) *placement.Node {
-	var kept []*placement.Node
-	excluded := l.listUninspectedNodes(p)
+	var kept, excluded []*placement.Node
 	for _, m := range p.voters {
 		if n := l.getNode(m.node); m != replaced && !l.isLost(m) {
 			kept = append(kept, &n.Node)

@@ -113,6 +113,8 @@ func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
 		}
 	}
 	warnAboutNodes("a full disk", func(n *node) bool { return n.isFull })
+	warnAboutNodes("a full disk and a quarantined store, which may take the space that their repair needs",
+		func(n *node) bool { return n.isFull && len(n.quarantinedStores) > 0 })
 	warnAboutNodes("a stalled disk", func(n *node) bool { return n.isStalled })
 	limit := len(warnings) + maxNodeWarningCount
 	for _, n := range l.nodes {

@@ -6,6 +6,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -21,6 +22,8 @@ type Node struct {
 	Rack string
 	// Eligible is true if the node may receive replicas.
 	Eligible bool
+	// IsUninspected is true until the node has listed its replicas. A new replica could overwrite an obsolete one.
+	IsUninspected bool
 	// CopyCount is the number of replicas that are being copied to the node.
 	CopyCount    int
 	PrimaryCount int
@@ -134,7 +137,8 @@ func FindCrowded(replicas []*Node, rackCount int) int {
 }
 
 // ChooseTarget returns the node for a new replica of a partition that keeps its replicas on kept, or nil if there is
-// none now. It never trades rack spread for a node with fewer than copyLimit copies.
+// none now. It never trades rack spread for an inspected node with fewer than copyLimit copies. With math.MaxInt it
+// returns a node that can take the replica now or later.
 func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 	var best *Node
 	bestCrowding, bestExcess := len(kept)+1, 0
@@ -146,7 +150,7 @@ func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 		if crowding < bestCrowding {
 			best, bestCrowding = nil, crowding
 		}
-		if crowding > bestCrowding || n.CopyCount >= copyLimit {
+		if crowding > bestCrowding || n.CopyCount >= copyLimit || n.IsUninspected && copyLimit != math.MaxInt {
 			continue
 		}
 		if best != nil && bestExcess == 0 && n.replicaCount >= best.replicaCount {

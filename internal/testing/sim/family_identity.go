@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/manager/consensus"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -15,6 +16,7 @@ import (
 var _ = registerFamily(family{name: "identity", setUp: setUpIdentity, faults: []fault{
 	{"volume unmounted", 2, injectIdentityFault(unmountVolume)},
 	{"volume remounted", 2, injectIdentityFault(remountVolume)},
+	{"manager member's volume swapped", 1, injectIdentityFault(swapMemberVolume)},
 	{"copy started beside the original", 1, injectIdentityFault(startClone)},
 	{"outdated copy started instead of the original", 1, injectIdentityFault(replaceByCopy)},
 }})
@@ -41,11 +43,14 @@ type identityFaults struct {
 	// ambiguousUntil holds, for each node, the time until which a refusal of its process is legitimate.
 	ambiguousUntil map[*node]time.Duration
 	clone          *cloneProcess
+	// memberVolumes holds the detached directory of each manager member that has one.
+	memberVolumes map[*managerMachine]memberVolume
 }
 
 func setUpIdentity(w *world) {
 	state := getState[identityFaults](w)
 	state.isEnabled = slices.Contains(w.selection.Focus, "identity") || w.isSelected("identity") && w.drawChance(0.3)
+	state.memberVolumes = map[*managerMachine]memberVolume{}
 	state.ambiguousUntil = map[*node]time.Duration{}
 	w.hooks.explainsNodeExit.subscribe(func(exit nodeExit) bool {
 		return w.now < state.ambiguousUntil[exit.node] && strings.Contains(exit.cause.Error(), "belongs to the running node")
@@ -117,6 +122,32 @@ func remountVolume(i *injector, s *identityFaults) bool {
 	attached := chooseValue(w.random, s.detached...)
 	attached.owner.restartAfter(w.drawTailDelay(time.Second), w.drawChance(0.5))
 	s.swapVolume(attached.owner, attached)
+	return true
+}
+
+type memberVolume struct {
+	files     *memdisk.Disk
+	versions  consensus.MemoryVersionStore
+	memberID  uint64
+	isDamaged bool
+}
+
+// swapMemberVolume restarts a manager member on its other directory, which is empty at first. A log whose member ID has
+// been replaced meanwhile is discarded, so the manager may lose its quorum and need a rebuild.
+func swapMemberVolume(i *injector, s *identityFaults) bool {
+	w := i.world
+	m := chooseValue(w.random, w.managers...)
+	i.hasLostManager = true
+	m.restartAfter(w.drawTailDelay(time.Second), w.drawChance(0.5))
+	attached, found := s.memberVolumes[m]
+	if !found {
+		attached = memberVolume{files: memdisk.New()}
+	}
+	s.memberVolumes[m] = memberVolume{m.device.files, m.versions, m.memberID, m.isDamaged}
+	m.device.files = attached.files
+	m.versions = attached.versions
+	m.memberID = attached.memberID
+	m.isDamaged = attached.isDamaged
 	return true
 }
 

@@ -232,3 +232,26 @@ func TestHandoverWaitsForRebuildOfOtherVoter(t *testing.T) {
 		s.requireVoter(emptied.storeID, "the next node exited")
 	})
 }
+
+// The returning node could take the repair at once, but only by overwriting its obsolete replica. Another node is free.
+func TestRepairOverwritesNoUnlistedReplica(t *testing.T) {
+	runScriptWith(t, 5, func(p *parameters) { p.replaceDelay = time.Second }, func(s *script) {
+		returning := s.secondaries[0]
+		s.stopNodes(returning)
+		s.waitUntil("the voter is replaced", func() bool { return !listsStore(s.getCurrentVoters(), returning.storeID) })
+		free := s.spares[slices.IndexFunc(s.spares, func(n *node) bool { return !listsStore(s.getCurrentVoters(), n.storeID) })]
+		s.stopNodes(free, s.secondaries[1])
+		s.runFor(5 * time.Second)
+		s.dropMessages(func(from, _ *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			return from == returning.machine && control.GetReplicaResponses().GetInventoryId() != 0
+		})
+		s.startNodes(returning)
+		s.runFor(5 * time.Second)
+		if !returning.isActive || listsStore(s.getCurrentVoters(), returning.storeID) {
+			s.reportViolation("%s is not active, or a repair has overwritten its obsolete replica before its inventory", returning.name)
+		}
+		s.startNodes(free)
+		s.waitUntil("the free node is a voter", func() bool { return listsStore(s.getCurrentVoters(), free.storeID) })
+	})
+}

@@ -49,6 +49,12 @@ var _ = registerMutants([]mutant{
 	{name: "obsolete-replica-deleted-early", test: "TestObsoleteReplicaWaitsForFullRedundancy", edits: []edit{
 		{"manager/manager/redundancy.go", "m == p.task.cancelledLearner || blocksRepair", "true || blocksRepair"},
 	}},
+	{name: "repair-before-inventory", test: "TestRepairOverwritesNoUnlistedReplica", edits: []edit{
+		{"manager/manager/node.go", "n.IsUninspected = !n.inventory.isReceived", "n.IsUninspected = false"},
+	}},
+	{name: "listed-store-has-no-vote", test: "TestListedStoreKeepsItsNameInManagerRebuild", testPackage: "manager/manager", edits: []edit{
+		{admissionPath, "return listed.StoreId == store", "return false"},
+	}},
 	{name: "ready-before-rebuild", test: "TestEmptiedNodeIsReadyOnlyAsVoter", edits: []edit{
 		{"manager/manager/readiness.go", "case missingCount > 0:", "case false:"},
 	}},
