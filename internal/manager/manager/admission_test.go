@@ -112,10 +112,6 @@ func TestLongerLogOfAnotherCopyIsBehind(t *testing.T) {
 
 func TestAddressOfRunningNodeIsRefused(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
-	c.killNodes(c.nodes[0])
-	c.nodes[0].heartbeat.Address = "node-0:7410"
-	c.startNodes(c.nodes[0])
-	c.runUntilIdle()
 	newcomer := &wire.Heartbeat{NodeId: 9, Name: "new", StoreId: 9, Incarnation: 9, Address: "node-0:7410"}
 	testutil.RequireValue(t, "the admission", c.awaitVerdict(newcomer, time.Minute), wire.Admission_ADMISSION_REFUSED)
 }

@@ -67,7 +67,7 @@ func (c *fakeCluster) addNodes(count, rackCount int) {
 	for range count {
 		name := fmt.Sprintf("node-%d", len(c.nodes))
 		n := &fakeNode{cluster: c, disk: memhost.NewDisk(), heartbeat: &wire.Heartbeat{
-			NodeId: uint64(id.HashNodeName(name)), Name: name, Rack: fmt.Sprintf("rack-%d", len(c.nodes)%rackCount),
+			NodeId: uint64(id.HashNodeName(name)), Name: name, Address: name + ":7410", Rack: fmt.Sprintf("rack-%d", len(c.nodes)%rackCount),
 			StoreId: c.random.Uint64(), Incarnation: c.random.Uint64(), StoreListVersion: &wire.StoreListVersion{},
 		}}
 		c.nodes, c.nodesByID[n.getID()] = append(c.nodes, n), n
