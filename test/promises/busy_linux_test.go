@@ -58,7 +58,7 @@ func (f *fixture) stallPrimaryDisk() {
 }
 
 // TestPromisesHoldOnBusyNodes reaches the code that runs only while a node is short of CPU time and memory: the batch
-// loop, the eviction of rows and range records, and prefetching. It needs 6 cores, and TMPDIR on a real disk.
+// loop, the eviction of rows and range records, and loads. It needs 6 cores, and TMPDIR on a real disk.
 func TestPromisesHoldOnBusyNodes(t *testing.T) {
 	if *busyDuration == 0 {
 		t.Skip("this test requires -promises.busy")
