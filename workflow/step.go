@@ -90,6 +90,8 @@ func (s *StepContext) SendAfter(delay time.Duration, workflowID string, message 
 // SetTimer delivers message to this workflow once, after delay. It replaces the timer with the same name.
 func (s *StepContext) SetTimer(name string, delay time.Duration, message Message) {
 	s.SetTimerAt(name, s.GetTime().Add(delay), message)
+	timers := s.execution.result.Timers
+	timers[len(timers)-1].Relative = true
 }
 
 // SetTimerAt is SetTimer with a due time. A time in the past is due at once. One that is more than 100 years from

@@ -35,20 +35,28 @@ func TestStepOfMostClocksExpiresNothing(t *testing.T) {
 	f.waitForTimeOffset(0, stepTolerance)
 }
 
-// runBacklog stores a message and an undelivered effect, changes the time while both wait, and requires that both finish.
+// runBacklog stores a message, an undelivered effect and two timers, and changes the time while they wait. All must then
+// finish, except for the distant timer, which must keep its delay.
 func (f *fixture) runBacklog(changeTime func()) {
 	f.t.Helper()
-	effectCents, messageCents := f.makeCents(), f.makeCents()
+	effectCents, messageCents, delayedCents := f.makeCents(), f.makeCents(), f.makeCents()
+	f.CallAccount("distant", "", account.Command{Cents: f.makeCents(), TimerDelay: distantDelay})
 	f.IsSinkDown.Store(true)
 	f.CallAccount("effect", "", account.Command{Cents: effectCents})
 	f.WaitForKey(effectCents)
 	f.StopWorker()
 	f.SendCommand("message", 0, account.Command{Cents: messageCents})
+	f.SendCommand("delayed", time.Second, account.Command{Cents: delayedCents})
 	changeTime()
 	f.IsSinkDown.Store(false)
 	f.StartWorker()
 	testutil.RequireValue(f.t, "the cents that a call sees after a message", f.CallAccount("message", "", account.Command{}).BilledCents, messageCents)
 	f.WaitForKey(messageCents)
+	f.runNearTimer()
+	f.WaitForKey(delayedCents)
+	f.WaitForAccount("distant", "has a timer with its original delay", func(description *keelsonv1.DescribeResponse) bool {
+		return description.TimerCount == 1 && (time.Until(description.Timers[0].Time.AsTime())-distantDelay).Abs() < stepTolerance
+	})
 	f.WaitForAccount("effect", "has delivered its effect", func(description *keelsonv1.DescribeResponse) bool {
 		return description.UndeliveredEffectCount == 0
 	})
@@ -83,11 +91,13 @@ func TestTimeThatReleaseStoredIsCorrected(t *testing.T) {
 	charge := account.Command{Cents: f.makeCents()}
 	first := f.CallAccount("account", "order", charge)
 
-	f.runBacklog(f.UpgradeServers)
+	f.runBacklog(func() {
+		f.UpgradeServers()
+		f.RunConfirmed("cluster", "finalize-upgrade")
+	})
 	f.waitForTimeOffset(0, stepTolerance)
 	f.runNearTimer()
 	testutil.RequireValue(t, "the result of a repeated request ID", f.CallAccount("account", "order", charge), first)
-	f.RunConfirmed("cluster", "finalize-upgrade")
 	f.addDayLongWork("after")()
 }
 

@@ -131,18 +131,19 @@ func (e *Estimator) findMedian(now time.Duration, nodes []id.Node) (median inter
 }
 
 // UpdateClock compares the cluster's time with the wall clocks of nodes, which are the nodes that are not known to be
-// down. A cluster that is empty has no timer, and follows a step at once.
-func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, isEmpty bool) {
+// down. A new cluster without tables has no timer, and follows a step at once.
+func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bool) {
 	elapsed := now - e.updateTime
 	e.updateTime = now
 	median, highest, found := e.findMedian(now, nodes)
 	switch {
 	case !found:
 	case e.clock == nil:
-		if !e.isRebuilt || now >= e.startTime+handoverDuration {
+		// After a rebuild, a node that holds a table has also stored a time, unless release 0.1.0 wrote its data.
+		if !e.isRebuilt || hasTables && now >= e.startTime+handoverDuration {
 			e.clock = &Clock{offset: median.lower}
 		}
-	case isEmpty && !median.isNear(e.clock.offset):
+	case !hasTables && !e.isRebuilt && !median.isNear(e.clock.offset):
 		e.applyStep(median)
 	default:
 		e.followMedian(now, elapsed, median)

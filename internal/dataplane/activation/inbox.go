@@ -39,6 +39,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	if !s.config.Items.Admit(primary.Primary, &operation, respond) {
 		return nil
 	}
+	recordTimeOffset(primary)
 	workflow, batch := s.loadInstance(primary, instanceKey{body.Type, body.Id}), s.beginBatch()
 	next := workflow.control
 	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: s.drawCause(primary)}
@@ -64,6 +65,7 @@ func (s *Service) storeMessage(workflow *instance, batch *partition.Batch, next 
 		if next.timerCount >= MaxTimers {
 			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.timerCount, MaxTimers)
 		}
+		message.Relative = true
 		readClocks(workflow.primary).protectDelay(message, id.Time(message.Time))
 		s.storeTimer(workflow, batch, next, makeDelayedMessageName(workflow.primary.GetNextVersion(), index), message)
 		return nil
@@ -111,6 +113,7 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 	if !s.requireInstance(primary, key) || !hasSender {
 		return errNotLoaded
 	}
+	recordTimeOffset(primary)
 	workflow, batch := s.loadInstance(primary, key), s.beginBatch()
 	stored, _ := primary.Get(senderKey)
 	next, result, last, advanced := workflow.control, &wire.TransferResponse{}, bytes.Clone(stored), false

@@ -278,6 +278,7 @@ func (w *instance) precedesCall(next work, queued *call) bool {
 // sendTask sends the task with the current state to the activation's worker.
 func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.TaskKind, input []byte) {
 	message := &s.taskMessage
+	recordTimeOffset(workflow.primary)
 	started.clocks = readClocks(workflow.primary)
 	message.Time = int64(started.clocks.time)
 	message.Table = workflow.primary.GetTable().GetName()

@@ -44,6 +44,8 @@ const (
 	kindNumberLimit keys.Kind = 'a'
 	// kindEffectCount holds the number of undelivered effects.
 	kindEffectCount keys.Kind = 'n'
+	// kindTimeOffset holds timerSweep.highestOffset. See timestep.go.
+	kindTimeOffset keys.Kind = 'z'
 )
 
 const (

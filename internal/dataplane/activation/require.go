@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -70,12 +71,14 @@ func (s *Service) requireCounters(primary *primaryState) bool {
 	}
 	numberLimit, hasNumberLimit := readCounter(primary, kindNumberLimit)
 	effectCount, hasEffectCount := readCounter(primary, kindEffectCount)
-	if !hasNumberLimit || !hasEffectCount {
+	timeOffset, hasTimeOffset := readCounter(primary, kindTimeOffset)
+	if !hasNumberLimit || !hasEffectCount || !hasTimeOffset {
 		return false
 	}
 	primary.hasCounters = true
 	primary.numbers = numberBlock{next: max(numberLimit, 1), limit: max(numberLimit, 1)}
 	primary.effectCount = effectCount
+	primary.sweep.highestOffset = id.Time(timeOffset)
 	s.stats.UndeliveredEffects += effectCount
 	return true
 }

@@ -30,6 +30,7 @@ import (
 const (
 	// queueBatchSize bounds the entries that one scan of a queue starts.
 	queueBatchSize = 256
+	dueTimeBytes   = 8
 	// expectedDueEntries sizes the first load of a scan. Most scans find few entries due.
 	expectedDueEntries = 8
 	// maxQueuesPerSlice bounds the queues that a new primary finds in one event.
@@ -73,7 +74,7 @@ func isTimerEntry(key poolKey, entry []byte) bool {
 	if key.kind != poolOfType {
 		return false
 	}
-	const dueTimeBytes, idLengthBytes = 8, 2
+	const idLengthBytes = 2
 	subject := entry[keys.MeasurePrefix(entry)+2+len(key.name)+dueTimeBytes:]
 	return len(subject) > idLengthBytes+int(binary.BigEndian.Uint16(subject))
 }
@@ -192,6 +193,9 @@ func (s *Service) runQueue(target *queue) {
 		return
 	}
 	primary, now := target.primary, target.getTime()
+	if target.isForTimers {
+		s.startSweepAfterStepBack(primary)
+	}
 	if target.getDueTime(target.cursor) > now {
 		s.delayQueue(target, time.Millisecond)
 		return
@@ -221,7 +225,7 @@ func (s *Service) runQueue(target *queue) {
 		if isTimerEntry(key, entry) != target.isForTimers {
 			continue
 		}
-		workflowID, rest := splitID(entry[target.prefixLength+8:])
+		workflowID, rest := splitID(entry[target.prefixLength+dueTimeBytes:])
 		if key.kind == poolOfType {
 			s.wakeInstance(primary, instanceKey{key.name, workflowID}, dueTimer{target.getDueTime(entry), string(rest)})
 		} else {
@@ -248,7 +252,7 @@ func (s *Service) readDueEntries(target *queue, now id.Time) (entries [][]byte, 
 			if isTimerEntry(key, entry) != target.isForTimers {
 				continue
 			}
-			workflowID, _ := splitID(entry[target.prefixLength+8:])
+			workflowID, _ := splitID(entry[target.prefixLength+dueTimeBytes:])
 			isLoaded = s.requireInstanceRows(target.primary, instanceKey{key.name, workflowID}) && isLoaded
 		}
 	}

@@ -125,9 +125,10 @@ type primaryState struct {
 	outboxes     map[outboxKey]*outbox
 	outboxList   list[*outbox]
 	queues       []*queue
-	// numbers and effectCount are valid once hasCounters is set.
+	// numbers, sweep and effectCount are valid once hasCounters is set.
 	hasCounters bool
 	numbers     numberBlock
+	sweep       timerSweep
 	effectCount uint64
 	// committedVersion is at least the version of every committed effect, and below that of every uncommitted one.
 	committedVersion uint64

@@ -100,7 +100,7 @@ func (s *Service) selectTimer(workflow *instance) (next work, isLoaded bool) {
 		if delay <= 0 {
 			return work{message: timer, timer: first}, true
 		}
-		s.postponeTimer(workflow, first, timer, delay)
+		s.moveTimer(workflow, first.name, timer, delay)
 	}
 	workflow.dueTimers = nil
 	return work{}, true
@@ -143,8 +143,11 @@ func (s *Service) changeTimers(step *task, cause []byte, batch *partition.Batch,
 				return fmt.Errorf("timer %q is due at %v; the limit is 100 years from now", change.Name, time.UnixMicro(change.DueTime).UTC())
 			}
 			dueTime := int64(max(id.Time(change.DueTime), now))
-			timer := &wire.StoredMessage{Method: change.Method, Payload: change.Input, Time: dueTime, Cause: s.deriveTimerCause(cause, workflow.key, change)}
-			step.clocks.protectDelay(timer, id.Time(min(change.DueTime, dueTime)))
+			timer := &wire.StoredMessage{
+				Method: change.Method, Payload: change.Input, Time: dueTime, Relative: change.Relative,
+				Cause: s.deriveTimerCause(cause, workflow.key, change),
+			}
+			step.clocks.protectDelay(timer, id.Time(change.DueTime))
 			s.storeTimer(workflow, batch, next, change.Name, timer)
 		}
 	}

@@ -54,6 +54,10 @@ func (p *Primary) GetTime() id.Time {
 	if clock := h.environment.GetClusterClock(); clock != nil {
 		now = clock.GetTime(h.now)
 	}
+	if p.GetClusterVersion() < id.ClusterVersion2 {
+		// A primary of release 0.1.0 would take the age for the time, and fire the timers below it at once.
+		now = max(now, p.GetAge())
+	}
 	// The time stands still during a small correction, and moves back only with a step.
 	if now > p.clock.latestTime || p.clock.latestTime-now > clustertime.ConvertDuration(clustertime.StepThreshold) {
 		p.clock.latestTime = now

@@ -59,8 +59,7 @@ func (l *Leader) listClockSources() []id.Node {
 }
 
 func (l *Leader) updateClock() {
-	isEmpty := len(l.tables) == 0 && !l.state.identity.Rebuilt
-	l.clock.UpdateClock(l.now, l.listClockSources(), isEmpty)
+	l.clock.UpdateClock(l.now, l.listClockSources(), len(l.tables) > 0)
 	l.commitTime()
 }
 

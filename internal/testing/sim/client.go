@@ -85,6 +85,7 @@ func (c *client) startCall(request *wire.Request, timeout time.Duration, finish 
 func (c *call) completeCall(response *wire.Response, isUncertain bool) {
 	c.client.callCount--
 	c.client.clockOffset = c.operation.GetClockOffset()
+	c.client.world.hooks.onCallEnd.notify(callEvent{c.request, response})
 	c.finish(response, isUncertain)
 }
 

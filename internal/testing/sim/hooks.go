@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -22,6 +23,12 @@ type hooks struct {
 	onRecord   hook[recordEvent]
 	onCommand  hook[commandEvent]
 	onResponse hook[responseEvent]
+	// onTask runs when a node sends a task, onResult when a handler has run, and onDelivery when the sink gets an effect.
+	onTask     hook[*keelsonv1.Task]
+	onResult   hook[handlerEvent]
+	onDelivery hook[checker.Delivery]
+	// onCallEnd follows each operation of a client.
+	onCallEnd hook[callEvent]
 	// onStatus passes each status to the simulated operator.
 	onStatus hook[*keelsonv1.GetStatusResponse]
 	// onFaultsStart begins the phase of faults. onHeal ends temporary faults, and can occur several times.
@@ -63,6 +70,17 @@ type commandEvent struct {
 type responseEvent struct {
 	sender   *node
 	response *wire.ReplicaResponse
+}
+
+type handlerEvent struct {
+	task   *keelsonv1.Task
+	result *keelsonv1.TaskResult
+}
+
+// callEvent has the request of the last attempt. response is nil after a timeout.
+type callEvent struct {
+	request  *wire.Request
+	response *wire.Response
 }
 
 type nodeExit struct {

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -57,8 +56,6 @@ var _ = registerFamily(family{name: "network", faults: []fault{
 	{"network split", 2, injectAlways(splitNetwork)},
 	{"partial partition", 2, injectAlways(cutRandomLinks)},
 }})
-
-var _ = registerFamily(family{name: "clock", faults: []fault{{"clock jump", 1, injectAlways(stepClock)}}})
 
 // startFaults enables a random subset of the faults. The selected families may have none.
 func (i *injector) startFaults() {
@@ -166,14 +163,6 @@ func cutAllPower(w *world) {
 	for _, faultTarget := range w.machines[:len(w.managers)+len(w.nodes)] {
 		faultTarget.restartAfter(w.drawTailDelay(time.Second), true)
 	}
-}
-
-func stepClock(w *world) {
-	faultTarget := chooseValue(w.random, w.machines...)
-	step := chooseValue(w.random, 10*time.Millisecond, time.Second, time.Minute, time.Hour)
-	step = chooseValue(w.random, step, -step)
-	faultTarget.wallOffset = id.Time(step / time.Microsecond)
-	w.writeTrace("the clock of %s is off by %v", faultTarget.name, step)
 }
 
 // runOnNode returns a fault that runs action on an active node.

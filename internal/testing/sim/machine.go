@@ -47,7 +47,7 @@ func (w *world) addMachine(name string, software program) *machine {
 }
 
 func (m *machine) getWallTime() id.Time {
-	return wallClockOrigin + id.Time(m.world.now/time.Microsecond) + m.wallOffset
+	return m.world.getTrueTime() + m.wallOffset
 }
 
 // isRunning reports whether the machine has a process that handles events.

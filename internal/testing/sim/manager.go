@@ -92,7 +92,7 @@ func (m *managerMachine) startProcess(started *process) {
 		Address: m.address, Peers: w.listManagerAddresses(), CheckpointBytes: w.managerCheckpointBytes, CreationVersion: w.creationVersion,
 		Options: manager.Options{
 			BootstrapPartitionCount: w.partitionCount, BootstrapReplicaCount: w.replicaCount,
-			ReplaceDelay: w.replaceDelay, BalanceDelay: w.balanceDelay,
+			ReplaceDelay: w.replaceDelay, BalanceDelay: w.balanceDelay, ClockStepDelay: w.getClockStepDelay(),
 		},
 		Versions: &m.versions, Disk: managerDisk{m}, Network: managerNetwork{m}, Random: w.random, Logger: m.newLogger(),
 	}, &recovery, m.device.log.GetEnd())

@@ -32,7 +32,7 @@ type Result struct {
 func Run(seed uint64, selection Selection, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	w.selection = selection
-	return w.runScenario(w.runPhases)
+	return continueAfterRestore(w, w.runScenario(w.runPhases))
 }
 
 // parameters are the properties of a run that its seed selects. Varying them widely reaches more states than any
@@ -119,6 +119,8 @@ type world struct {
 	counters   map[string]int
 	digest     uint64
 	storeCount int
+	// outageDuration is the true time that has passed, beyond now, while every server was down.
+	outageDuration time.Duration
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {

@@ -122,9 +122,11 @@ func (s *workerSession) handleBatch(batch *keelsonv1.NodeBatch) {
 	for _, delivery := range batch.Deliveries {
 		result := &keelsonv1.DeliveryResult{Id: delivery.Id}
 		for _, effect := range delivery.Effects {
-			w.history.Deliveries = append(w.history.Deliveries, checker.Delivery{
+			delivered := checker.Delivery{
 				IdempotencyKey: effect.IdempotencyKey, WorkflowID: delivery.WorkflowId, Cents: int64(binary.BigEndian.Uint64(effect.Payload)),
-			})
+			}
+			w.history.Deliveries = append(w.history.Deliveries, delivered)
+			w.hooks.onDelivery.notify(delivered)
 			if w.injector.isEnabled && w.drawChance(0.03) {
 				result.Error = "the sink failed after it had billed"
 				break
@@ -156,10 +158,14 @@ func runHandler(w *world, task *keelsonv1.Task) *keelsonv1.TaskResult {
 	case methodSetTimer:
 		result.Timers = []*keelsonv1.TimerChange{{
 			Name: fmt.Sprintf("%x", task.Input), DueTime: task.Time + w.drawTailDelay(time.Second).Microseconds(), Method: methodForward, Input: task.Input,
+			Relative: true,
 		}}
+	case methodSetCanary:
+		result.Timers = []*keelsonv1.TimerChange{makeCanaryTimer(task)}
 	case methodForward:
 		result.Effects = []*keelsonv1.Effect{{WorkflowType: shipmentType, WorkflowId: string(task.Input[8:]), Method: methodCharge, Payload: task.Input[:8]}}
 	}
+	w.hooks.onResult.notify(handlerEvent{task, result})
 	return result
 }
 
@@ -167,6 +173,9 @@ func runHandler(w *world, task *keelsonv1.Task) *keelsonv1.TaskResult {
 type workflowOutput struct{ *node }
 
 func (o workflowOutput) SendToWorker(workerID activation.WorkerID, batch *keelsonv1.NodeBatch) {
+	for _, task := range batch.Tasks {
+		o.world.hooks.onTask.notify(task)
+	}
 	session := o.sessions[workerID-1]
 	session.isBroken = session.isBroken || !sendMessage(o.machine, session.worker.machine, deliverInOrder, batch, session.handleBatch)
 }

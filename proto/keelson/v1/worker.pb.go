@@ -896,9 +896,11 @@ type TimerChange struct {
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Cancel bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// The cluster's time in Unix microseconds.
-	DueTime       int64  `protobuf:"fixed64,3,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
-	Method        string `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
-	Input         []byte `protobuf:"bytes,5,opt,name=input,proto3" json:"input,omitempty"`
+	DueTime int64  `protobuf:"fixed64,3,opt,name=due_time,json=dueTime,proto3" json:"due_time,omitempty"`
+	Method  string `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
+	Input   []byte `protobuf:"bytes,5,opt,name=input,proto3" json:"input,omitempty"`
+	// due_time is Task.time plus a delay. The timer keeps that delay if the cluster's time is corrected backwards.
+	Relative      bool `protobuf:"varint,6,opt,name=relative,proto3" json:"relative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +968,13 @@ func (x *TimerChange) GetInput() []byte {
 		return x.Input
 	}
 	return nil
+}
+
+func (x *TimerChange) GetRelative() bool {
+	if x != nil {
+		return x.Relative
+	}
+	return false
 }
 
 // Effect is a payload for a sink, or, if sink is empty, a message for a workflow in the same table.
@@ -1600,13 +1609,14 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x06timers\x18\a \x03(\v2\x17.keelson.v1.TimerChangeR\x06timers\x12,\n" +
 	"\aeffects\x18\b \x03(\v2\x12.keelson.v1.EffectR\aeffects\x129\n" +
 	"\vdisposition\x18\t \x01(\x0e2\x17.keelson.v1.DispositionR\vdispositionB\b\n" +
-	"\x06_state\"\x82\x01\n" +
+	"\x06_state\"\x9e\x01\n" +
 	"\vTimerChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x19\n" +
 	"\bdue_time\x18\x03 \x01(\x10R\adueTime\x12\x16\n" +
 	"\x06method\x18\x04 \x01(\tR\x06method\x12\x14\n" +
-	"\x05input\x18\x05 \x01(\fR\x05input\"\xd2\x01\n" +
+	"\x05input\x18\x05 \x01(\fR\x05input\x12\x1a\n" +
+	"\brelative\x18\x06 \x01(\bR\brelative\"\xd2\x01\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x04sink\x18\x01 \x01(\tR\x04sink\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12#\n" +

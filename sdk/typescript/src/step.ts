@@ -159,8 +159,9 @@ export class Step<State> {
       throw new RangeError(`timer "${name}" has the due time ${due}; the limit is 100 years from the step's time`);
     const dueTime =
       due instanceof Date ? BigInt(due.getTime()) * 1000n : this.#task.time + BigInt(Math.ceil(due * 1000));
+    const relative = !(due instanceof Date);
     this.#openResult.timers.push(
-      create(TimerChangeSchema, { name, dueTime, method, input: encodeJson("input", input) }),
+      create(TimerChangeSchema, { name, dueTime, relative, method, input: encodeJson("input", input) }),
     );
   }
 

@@ -175,10 +175,13 @@ type StoredMessage struct {
 	Cause []byte `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
 	// 16 bytes, for an effect for a sink. Empty at cluster version 1, where the key is made of version and effect_index.
 	IdempotencyKey []byte `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// Set for a timer whose due time was computed while the cluster's time may have been behind. The timer is due once the
-	// partition's age has reached min_age, or the cluster's time has reached latest_time.
-	MinAge        int64 `protobuf:"varint,9,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
-	LatestTime    int64 `protobuf:"varint,10,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	// The partition's age at which a timer's delay ends. Set if relative or latest_time is.
+	MinAge int64 `protobuf:"varint,9,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
+	// Set if the cluster's time may have been behind when time was computed. The timer then waits for min_age, but not
+	// beyond this time.
+	LatestTime int64 `protobuf:"varint,10,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
+	// The timer is due after a delay rather than at a date, so a step back of the cluster's time moves it along.
+	Relative      bool `protobuf:"varint,11,opt,name=relative,proto3" json:"relative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +284,13 @@ func (x *StoredMessage) GetLatestTime() int64 {
 		return x.LatestTime
 	}
 	return 0
+}
+
+func (x *StoredMessage) GetRelative() bool {
+	if x != nil {
+		return x.Relative
+	}
+	return false
 }
 
 // OutboxControl is the stored record of a workflow's undelivered effects for one destination.
@@ -658,7 +668,7 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"inbox_base\x18\n" +
 	" \x01(\x04R\tinboxBase\x12.\n" +
 	"\x13dead_letter_version\x18\v \x01(\x04R\x11deadLetterVersion\x12*\n" +
-	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\"\xa6\x02\n" +
+	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\"\xc2\x02\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +
@@ -671,7 +681,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\amin_age\x18\t \x01(\x03R\x06minAge\x12\x1f\n" +
 	"\vlatest_time\x18\n" +
 	" \x01(\x03R\n" +
-	"latestTime\"\x98\x01\n" +
+	"latestTime\x12\x1a\n" +
+	"\brelative\x18\v \x01(\bR\brelative\"\x98\x01\n" +
 	"\rOutboxControl\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\x04R\x04tail\x12\x1b\n" +

@@ -1,0 +1,257 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The clock family makes wall clocks wrong, and lets true time pass while the whole cluster is down. It checks against
+// the true time that no request ID is forgotten early and that no timer fires early.
+var _ = registerFamily(family{name: "clock", setUp: setUpClock, faults: []fault{
+	{"clock jump", 1, injectAlways(stepOneClock)},
+	{"clock jump on many machines", 1, injectAlways(stepManyClocks)},
+	{"cold start with wrong clocks", 1, injectAlways(startColdWithWrongClocks)},
+	{"long outage", 1, injectAlways(simulateLongOutage)},
+	{"cluster time accepted", 1, acceptTime},
+}})
+
+const (
+	// A canary is a timer or a delayed message that is due after canaryDelay, so within a run only after a long outage.
+	methodSetCanary = "set-canary"
+	methodCanary    = "canary"
+	canaryDelay     = 12 * time.Hour
+	longOutage      = 25 * time.Hour
+	// requestRetention is the promised life of a request ID.
+	requestRetention = 24 * time.Hour
+	// canaryTolerance allows for the downtime that each cold start takes from the wall clocks.
+	canaryTolerance = 10 * time.Minute
+)
+
+type clockFaults struct {
+	// shortStepDelay, if it is not 0, replaces the manager's delay of a step, which exceeds the duration of a run.
+	shortStepDelay time.Duration
+	// hasWrongClock is true once any node's clock has been wrong.
+	hasWrongClock bool
+	// mayFollowWrongClock is true once the manager was entitled to accept a wrong time.
+	mayFollowWrongClock bool
+	// canaryTimes holds the true time at which each canary was requested.
+	canaryTimes []id.Time
+	// requestTimes holds the true time at which each request ID was first appended to a log.
+	requestTimes map[string]id.Time
+	entries      map[entryName]entryTimes
+	// lastNumbers holds the configuration number of each entry in each store.
+	lastNumbers map[storedEntryName]uint64
+}
+
+type entryName struct{ partition, number, index uint64 }
+
+type storedEntryName struct {
+	store            id.Store
+	partition, index uint64
+}
+
+// entryTimes holds the age in an entry, and the true time at which it was created.
+type entryTimes struct{ age, trueTime id.Time }
+
+func (w *world) getTrueTime() id.Time {
+	return wallClockOrigin + clustertime.ConvertDuration(w.now+w.outageDuration)
+}
+
+// getClockStepDelay returns 0 for the default. At cluster version 1, a timer stays late after a step back.
+func (w *world) getClockStepDelay() time.Duration {
+	if w.creationVersion == id.ClusterVersion1 {
+		return 0
+	}
+	return getState[clockFaults](w).shortStepDelay
+}
+
+func setUpClock(w *world) {
+	c := getState[clockFaults](w)
+	c.requestTimes = map[string]id.Time{}
+	c.entries = map[entryName]entryTimes{}
+	c.lastNumbers = map[storedEntryName]uint64{}
+	w.hooks.onRecord.subscribe(func(event recordEvent) { c.checkRecord(w, event) })
+	w.hooks.onTask.subscribe(func(task *keelsonv1.Task) { c.checkTask(w, task) })
+	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) { c.checkStatus(w, status) })
+	if !w.isSelected("clock") {
+		return
+	}
+	c.shortStepDelay = chooseValue(w.random, 0, 0, time.Second, 3*time.Second)
+	w.hooks.onFaultsStart.subscribe(func(*world) { c.runCanaryLoad(w) })
+	w.hooks.onFinalHeal.subscribe(func(*world) {
+		if w.getClockStepDelay() != 0 {
+			setClocks(w, w.machines, 0)
+		}
+	})
+}
+
+func (w *world) listServers() []*machine { return w.machines[:len(w.managers)+len(w.nodes)] }
+
+func setClocks(w *world, machines []*machine, offset time.Duration) {
+	c := getState[clockFaults](w)
+	for _, stepped := range machines {
+		w.writeTrace("the clock of %s is off by %v", stepped.name, offset)
+		stepped.wallOffset = clustertime.ConvertDuration(offset)
+		if _, isNode := stepped.program.(*node); isNode && offset != 0 {
+			c.hasWrongClock = true
+			// A cluster without tables follows a step at once.
+			c.mayFollowWrongClock = c.mayFollowWrongClock || w.getClockStepDelay() != 0 || !w.oracle.isTableSettled()
+		}
+	}
+}
+
+func drawClockOffset(w *world) time.Duration {
+	offset := chooseValue(w.random, 10*time.Millisecond, time.Second, 40*time.Second, time.Hour, longOutage, longOutage, 365*24*time.Hour)
+	return chooseValue(w.random, offset, offset, -offset)
+}
+
+func stepOneClock(w *world) {
+	setClocks(w, []*machine{chooseValue(w.random, w.machines...)}, drawClockOffset(w))
+}
+
+// stepManyClocks steps most or all machines, and may correct them later.
+func stepManyClocks(w *world) {
+	share := chooseValue(w.random, 0.7, 1)
+	stepped := slices.DeleteFunc(slices.Clone(w.machines), func(*machine) bool { return !w.drawChance(share) })
+	setClocks(w, stepped, drawClockOffset(w))
+	if w.drawChance(0.7) {
+		w.runAfter(w.drawDelay(2*time.Second), func() { setClocks(w, stepped, 0) })
+	}
+}
+
+func startColdWithWrongClocks(w *world) {
+	cutAllPower(w)
+	stepManyClocks(w)
+}
+
+func simulateLongOutage(w *world) {
+	cutAllPower(w)
+	w.outageDuration += longOutage
+}
+
+// acceptTime is the operator's command. A delayed request can arrive after any later step of the clocks.
+func acceptTime(i *injector) bool {
+	if i.world.getClockStepDelay() == 0 {
+		return false
+	}
+	i.world.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{}, nil)
+	return true
+}
+
+func (c *clockFaults) runCanaryLoad(w *world) {
+	if !w.injector.isEnabled || len(w.workers) == 0 {
+		return
+	}
+	w.runAfter(w.drawDelay(500*time.Millisecond), func() { c.runCanaryLoad(w) })
+	if len(w.oracle.partitions) > 0 {
+		c.sendCanary(w, w.drawChance(0.5), func(bool) {})
+	}
+}
+
+// sendCanary asks a handler to set a timer, or else sends a delayed message.
+func (c *clockFaults) sendCanary(w *world, isTimer bool, done func(succeeded bool)) {
+	send := &keelsonv1.SendRequest{
+		Type: relayType, Id: fmt.Sprint("canary-", w.random.IntN(activeKeyCount)), Method: methodSetCanary,
+		Input: binary.BigEndian.AppendUint64(nil, uint64(len(c.canaryTimes))),
+	}
+	if !isTimer {
+		send.Method = methodCanary
+		send.Delay = durationpb.New(canaryDelay)
+	}
+	c.canaryTimes = append(c.canaryTimes, w.getTrueTime())
+	request := &wire.Request{Partition: uint64(w.findPartition(send.Id)), Send: send}
+	w.clients[0].startCall(request, operationTimeout, func(response *wire.Response, _ bool) {
+		done(response != nil && response.Code == wire.Code_CODE_OK)
+	})
+}
+
+func makeCanaryTimer(task *keelsonv1.Task) *keelsonv1.TimerChange {
+	return &keelsonv1.TimerChange{
+		Name: fmt.Sprintf("%x", task.Input), DueTime: task.Time + canaryDelay.Microseconds(), Relative: true, Method: methodCanary, Input: task.Input,
+	}
+}
+
+func convertTime(difference id.Time) time.Duration {
+	return time.Duration(difference) * time.Microsecond
+}
+
+func (c *clockFaults) checkTask(w *world, task *keelsonv1.Task) {
+	if lead := convertTime(id.Time(task.Time) - w.getTrueTime()); !c.hasWrongClock && lead > 10*time.Millisecond {
+		w.reportViolation("time ahead: every clock is right, but a task has the true time plus %v", lead)
+	}
+	if task.Method != methodCanary {
+		return
+	}
+	w.counters["path: timer fired after a long outage or an accepted step"]++
+	elapsed := convertTime(w.getTrueTime() - c.canaryTimes[binary.BigEndian.Uint64(task.Input)])
+	if elapsed < canaryDelay-canaryTolerance && !c.mayFollowWrongClock {
+		w.reportViolation("early timer: workflow %q ran a delay of %v after %v", task.WorkflowId, canaryDelay, elapsed)
+	}
+}
+
+// checkStatus requires that pauses, delays and short restarts never look like a step.
+func (c *clockFaults) checkStatus(w *world, status *keelsonv1.GetStatusResponse) {
+	if status.PendingClockStepSeconds == 0 {
+		return
+	}
+	w.counters["path: clock step pending"]++
+	// A manager that was down for this long, or that has lost its state, may see a long gap.
+	if !c.hasWrongClock && w.outageDuration == 0 && w.now < clustertime.MaxRestartGap {
+		w.reportViolation("false step: every clock is right, but the status has a pending step of %v s", status.PendingClockStepSeconds)
+	}
+}
+
+func (c *clockFaults) checkRecord(w *world, event recordEvent) {
+	entry, partitionID := event.record.Entry, event.record.Partition
+	if entry == nil {
+		// The next entry follows a new base, not the store's earlier entry at that index.
+		if event.record.ClearLog {
+			delete(c.lastNumbers, storedEntryName{event.node.storeID, partitionID, event.record.State.GetBase().GetIndex()})
+		}
+		return
+	}
+	c.lastNumbers[storedEntryName{event.node.storeID, partitionID, entry.Index}] = entry.Number
+	name := entryName{partitionID, entry.Number, entry.Index}
+	if _, isKnown := c.entries[name]; isKnown {
+		return
+	}
+	created := entryTimes{age: id.Time(entry.Time), trueTime: w.getTrueTime()}
+	c.entries[name] = created
+	previousNumber := c.lastNumbers[storedEntryName{event.node.storeID, partitionID, entry.Index - 1}]
+	if previous := c.entries[entryName{partitionID, previousNumber, entry.Index - 1}]; previous.age != 0 {
+		const roundingError = 2
+		if rise := created.age - previous.age; rise < 0 || rise > created.trueTime-previous.trueTime+roundingError {
+			w.reportViolation("age jump: entry %d of partition %v on %s is %v older than its predecessor, which was created %v ago",
+				entry.Index, id.Partition(partitionID), event.node.name, convertTime(rise), convertTime(created.trueTime-previous.trueTime))
+		}
+	}
+	if entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE {
+		c.checkRequestRecords(w, entry.Payload)
+	}
+}
+
+func (c *clockFaults) checkRequestRecords(w *world, batch partition.Batch) {
+	for mutation := range batch.IterateMutations() {
+		length := keys.MeasurePrefix(mutation.Key)
+		if length == 0 || keys.Kind(mutation.Key[length-1]) != keys.KindRequest {
+			continue
+		}
+		storeTime, isStored := c.requestTimes[string(mutation.Key)]
+		if !isStored {
+			c.requestTimes[string(mutation.Key)] = w.getTrueTime()
+		} else if life := convertTime(w.getTrueTime() - storeTime); mutation.Operation == partition.OperationDelete && life < requestRetention {
+			w.reportViolation("request ID forgotten: %q is deleted after %v", mutation.Key[length:], life)
+		}
+	}
+}
