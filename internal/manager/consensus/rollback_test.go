@@ -80,14 +80,22 @@ func TestLongerLogOfAnotherIncarnationIsDiscarded(t *testing.T) {
 	member.startMember()
 	c.commitCommand("second")
 	c.waitUntilConverged()
-	member.killMember()
+	c.commitCommand("third")
+	c.waitUntilConverged()
+	// Only the marks in the logs of the others remain, so Raft itself has nothing to compare.
+	for _, process := range c.processes {
+		process.killMember()
+	}
 	// The first copy receives records that no other process learns of.
 	other := original
 	for len(other.records) < len(member.disk.records)+10 {
 		other.records = append(other.records, original.records[len(original.records)-1])
 	}
 	other.durable = len(other.records)
-	member.restartWithDisk(other)
+	member.disk = other
+	for _, process := range c.processes {
+		process.startMember()
+	}
 	c.waitUntilConverged()
 	if member.discardCount != 1 {
 		t.Fatalf("the member discarded %d logs, expected 1", member.discardCount)

@@ -117,8 +117,10 @@ func (l *Leader) describeMember(p *partitionState, m member) string {
 	switch state := n.describeState(); {
 	case l.isLost(m):
 		return "lost"
-	case state == "up" && l.isQuarantined(p, m):
+	case state == "up" && p.isMissing(m) && n.hasQuarantinedReplica(p):
 		return "quarantined"
+	case state == "up" && p.isMissing(m):
+		return "missing"
 	case state == "up" && p.isCopying(m):
 		return "copying"
 	case state == "up" && n.condition.isLeaving:

@@ -139,8 +139,8 @@ func (l *Leader) explainHealth(p *partitionState) (problem, remedy string) {
 		}
 		return problem, fmt.Sprintf("Start %d of these nodes with their disks: %s. If they are gone for good, %s.",
 			missingCount, strings.Join(l.listNames(down), ", "), forceRecover)
-	case p.health.isUnavailable() && !p.hasQuorum(func(m member) bool { return l.isReachable(m) && !l.isQuarantined(p, m) }):
-		return fmt.Sprintf("A quarantined replica counts in no quorum, and too few other voters are up: %s.", l.describeVoters(p)),
+	case !p.hasQuorum(func(m member) bool { return l.canVote(p, m) }):
+		return fmt.Sprintf("A quarantined or missing replica counts in no quorum, and too few other voters are up: %s.", l.describeVoters(p)),
 			"Start the nodes that are down. If they are gone for good, " + forceRecover + "."
 	case p.isAwaitingHolders():
 		return l.explainDoubt(p)

@@ -22,7 +22,8 @@ const (
 	maxContactGap = 2500 * time.Millisecond
 )
 
-// doubtWait is a partition's wait for silent voters. It spans the attempts to replace one configuration.
+// doubtWait is a partition's wait for voters that are up but do not deliver their logs.
+// It spans the attempts to replace one configuration.
 type doubtWait struct {
 	number    id.ConfigurationNumber
 	startTime time.Duration
@@ -100,15 +101,24 @@ func (l *Leader) waitForHolders(p *partitionState, a *attempt, holders []member)
 	if wait.startTime == 0 || wait.number != p.number {
 		*wait = doubtWait{number: p.number, startTime: l.now}
 	}
-	startTime := wait.startTime
-	for _, m := range holders {
-		if n := l.getNode(m.node); !n.condition.isReachable {
-			startTime = max(startTime, n.unreachableSince)
+	startTime := never
+	for _, s := range a.slots {
+		if s.response.GetInDoubt() && l.isReachable(s.member) {
+			startTime = max(startTime, l.getNode(s.node).getContactStart(l.now))
 		}
 	}
-	for _, s := range a.slots {
-		if n := l.getNode(s.node); s.response.GetInDoubt() && l.isReachable(s.member) {
-			startTime = max(startTime, n.getContactStart(l.now))
+	if startTime == never {
+		startTime = wait.startTime
+	}
+	for _, m := range holders {
+		switch n := l.getNode(m.node); {
+		case l.isReachable(m):
+			startTime = max(startTime, wait.startTime)
+		case n.condition.isReachable:
+			// The node runs on another store.
+			startTime = max(startTime, n.reachableSince)
+		case n.isRegistered():
+			startTime = max(startTime, n.unreachableSince)
 		}
 	}
 	return l.waitUntil(p, startTime+doubtTimeout)

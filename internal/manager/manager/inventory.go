@@ -97,12 +97,13 @@ func (l *Leader) checkReplica(p *partitionState, m member, response *wire.Replic
 	l.checkPromise(p, id.ConfigurationNumber(response.Promised))
 	switch {
 	case response.Quarantine != nil:
-		l.recordQuarantinedVoter(p, m, response)
+		l.trackPresence(p, m, response)
 	case len(p.voters) == 0:
 		if p.table.isDiscovered {
 			l.recordInventoryResponse(p, m, response)
 		}
 	case response.Tombstone:
+		l.trackPresence(p, m, response)
 	case !slices.Contains(p.listMembers(), m) && response.Configuration.GetRecoveryCount() != p.recoveryCount:
 		l.abandonReplica(p, m)
 	case !slices.Contains(p.listMembers(), m):

@@ -52,6 +52,7 @@ func (l *Leader) maintainPartition(p *partitionState) {
 		}
 	}
 	t.copyingVoters = slices.DeleteFunc(t.copyingVoters, func(m member) bool { return !slices.Contains(p.voters, m) })
+	t.missingVoters = slices.DeleteFunc(t.missingVoters, func(m member) bool { return !slices.Contains(p.voters, m) })
 	isChanging := isResizing || t.needsStatus || len(t.copyingVoters) > 0
 	switch {
 	case isLeaving || t.moveTarget != 0:
@@ -136,7 +137,7 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaRespo
 	if !hasMajority(p.voters, isCaughtUp) {
 		return false
 	}
-	voters := l.planRemovalOfMissing(p, status)
+	voters := l.planRemovalOfMissing(p)
 	if voters == nil {
 		voters = l.planVoters(p, isCaughtUp)
 	}

@@ -62,6 +62,8 @@ type task struct {
 	pinEnd time.Duration
 	// copyingVoters lists the voters that are being rebuilt in place or are damaged. They vote, but lack data.
 	copyingVoters []member
+	// missingVoters lists the voters that are quarantined, deleted or lost in a rollback, on stores that still exist.
+	missingVoters []member
 	// obsoleteReplicas lists replicas that the record no longer names.
 	obsoleteReplicas []member
 	cancelledLearner member
@@ -269,7 +271,7 @@ func (l *Leader) updateHealth(p *partitionState) {
 		isServing = current.reason.isPlanned() && !current.hasFailed
 	}
 	switch {
-	case !p.hasQuorum(l.isReachable):
+	case !p.hasQuorum(func(m member) bool { return l.canVote(p, m) }):
 		next.state = keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM
 	case !isServing || p.pendingNumber != 0 && current == nil:
 		next.state = keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY

@@ -61,17 +61,34 @@ func (n *node) hasQuarantinedReplica(p *partitionState) bool {
 	return n.listQuarantinedReplicas()[p.id] != nil
 }
 
-// isQuarantined reports whether the latest inventory lists m as quarantined, and no forced recovery has released it.
-func (l *Leader) isQuarantined(p *partitionState, m member) bool {
-	n := l.getNode(m.node)
-	response := n.listQuarantinedReplicas()[p.id]
-	return n.holdsStore(m.store) && id.Replica(response.GetReplicaId()) == m.replica && response.Quarantine.RecoveryCount >= p.recoveryCount
+// isMissing reports whether the node of the voter m has no usable replica with its ID.
+func (p *partitionState) isMissing(m member) bool {
+	return p.task != nil && slices.Contains(p.task.missingVoters, m)
 }
 
-// recordQuarantinedVoter counts a voter as incomplete without waiting for its primary to notice.
-func (l *Leader) recordQuarantinedVoter(p *partitionState, m member, response *wire.ReplicaResponse) {
-	if response.Quarantine != nil && response.Quarantine.RecoveryCount >= p.recoveryCount {
+// canVote reports whether the voter m can be part of a quorum now.
+func (l *Leader) canVote(p *partitionState, m member) bool {
+	return l.isReachable(m) && !p.isMissing(m)
+}
+
+// recordPresence records whether the voter m exists and is not quarantined. A missing voter is also incomplete.
+func (l *Leader) recordPresence(p *partitionState, m member, isPresent bool) {
+	if isPresent && p.isMissing(m) {
+		p.task.missingVoters = slices.DeleteFunc(p.task.missingVoters, func(other member) bool { return other == m })
+	} else if !isPresent && !p.isMissing(m) && slices.Contains(p.voters, m) {
+		t := l.getTask(p)
+		t.missingVoters = append(t.missingVoters, m)
 		l.recordConsistency(p, m, false)
+		l.markDirty(p)
+	}
+}
+
+// trackPresence takes the presence of m from its own response. A forced recovery may have released it since.
+func (l *Leader) trackPresence(p *partitionState, m member, response *wire.ReplicaResponse) {
+	if response.Tombstone || response.Quarantine != nil && response.Quarantine.RecoveryCount >= p.recoveryCount {
+		l.recordPresence(p, m, false)
+	} else if response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED {
+		l.recordPresence(p, m, true)
 	}
 }
 
@@ -82,7 +99,7 @@ func (l *Leader) trackQuarantine(n *node, p *partitionState, response *wire.Repl
 		n.inventory = inventory{isReceived: n.inventory.isReceived}
 	}
 	sender := member{n.ID, n.condition.store, id.Replica(response.ReplicaId)}
-	l.recordQuarantinedVoter(p, sender, response)
+	l.trackPresence(p, sender, response)
 	if p.task == nil || response.Type != wire.ResponseType_RESPONSE_TYPE_ABSENT && response.Type != wire.ResponseType_RESPONSE_TYPE_SEALED {
 		return
 	}
@@ -120,17 +137,14 @@ func (l *Leader) waitForAbandoned(p *partitionState, a *attempt) (isWaiting bool
 	return a.reason == reasonRecover && len(p.task.abandonedReplicas) > 0 && l.waitUntil(p, a.startTime+abandonTimeout)
 }
 
-// planRemovalOfMissing returns the voters without one that status reports as missing, or nil. Such a voter never
-// acknowledges again, and its node can take a new replica only after it has left the configuration.
-func (l *Leader) planRemovalOfMissing(p *partitionState, status *wire.ReplicaResponse) []member {
-	for _, f := range status.Followers {
-		missing := decodeMember(f.Member)
-		isMissing := f.Missing || l.isQuarantined(p, missing)
-		if isMissing && l.isReachable(missing) && slices.Contains(p.voters, missing) {
-			return slices.DeleteFunc(slices.Clone(p.voters), func(m member) bool { return m == missing })
-		}
+// planRemovalOfMissing returns the voters without one that is missing, or nil. Such a voter never acknowledges again,
+// and its node can take a new replica only after it has left the configuration.
+func (l *Leader) planRemovalOfMissing(p *partitionState) []member {
+	index := slices.IndexFunc(p.voters, func(m member) bool { return p.isMissing(m) && l.isReachable(m) })
+	if index < 0 {
+		return nil
 	}
-	return nil
+	return slices.Delete(slices.Clone(p.voters), index, index+1)
 }
 
 // listQuarantineNodes appends the nodes that cannot take a replica of p because they hold a quarantined one.
@@ -145,7 +159,7 @@ func (l *Leader) listQuarantineNodes(nodes []*placement.Node, p *partitionState)
 
 // isRepairBlockedBy reports whether p lacks a replica that only a quarantined one keeps n from taking.
 func (l *Leader) isRepairBlockedBy(p *partitionState, n *node) bool {
-	if len(p.voters) == 0 || !n.Eligible || !n.hasQuarantinedReplica(p) || p.hasLearner() {
+	if p.health.isUnavailable() || len(p.voters) == 0 || !n.Eligible || !n.hasQuarantinedReplica(p) || p.hasLearner() {
 		return false
 	}
 	replaced, needsCopy := l.findDeficit(p)

@@ -94,6 +94,7 @@ func (l *Leader) handleAttemptResponse(p *partitionState, sender member, respons
 		for index := range a.slots {
 			if s := &a.slots[index]; s.response == nil && isReportedAbsent(s.member, sender, response) {
 				s.response = response
+				l.recordPresence(p, s.member, false)
 			}
 		}
 		if sender == a.primary && response.Quarantine != nil && !a.isReady && !a.hasFailed {
@@ -119,9 +120,13 @@ func (l *Leader) handlePrimaryResponse(p *partitionState, response *wire.Replica
 		// An inventory from before its promotion may have listed the primary as copying.
 		l.recordConsistency(p, p.getPrimaryMember(), response.Consistent && !response.Damaged)
 		for _, f := range response.Followers {
+			voter := decodeMember(f.Member)
+			if f.Missing || f.CaughtUp {
+				l.recordPresence(p, voter, !f.Missing)
+			}
 			// The primary knows nothing of a follower that has acknowledged nothing.
-			if f.MatchIndex != 0 || f.Missing {
-				l.recordConsistency(p, decodeMember(f.Member), f.Consistent && !f.Missing && !f.Damaged)
+			if f.MatchIndex != 0 && !p.isMissing(voter) {
+				l.recordConsistency(p, voter, f.Consistent && !f.Damaged)
 			}
 		}
 		if response.Primary && response.Finalized {

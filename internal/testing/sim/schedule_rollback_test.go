@@ -89,6 +89,8 @@ func TestCleanStopDoesNotEndDoubt(t *testing.T) {
 			s.startWithManager(rolledBack, lagging)
 			s.stopCleanly(rolledBack)
 			s.stopCleanly(lagging)
+			// A new leader has none of the earlier responses.
+			s.managers[0].stopProcess(false)
 			s.startWithManager(rolledBack, lagging)
 			s.runFor(5 * time.Second)
 		})

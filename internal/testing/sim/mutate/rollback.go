@@ -33,7 +33,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/commands.go", "if r.conflictsWith(command.Lineage) {", "if false {",
 	}}},
 	{name: "quarantined-voter-stays", test: "TestUnrecordedCommitIsNotOverwritten", edits: []edit{{
-		"manager/manager/quarantine.go", "if isMissing && l.isReachable(missing)", "if isMissing && false",
+		"manager/manager/quarantine.go", "return p.isMissing(m) && l.isReachable(m)", "return false",
 	}}},
 	{name: "abandoned-quorum-serves", test: "TestAbandonedQuorumStopsServingWhenItIsReachable", edits: []edit{{
 		"manager/manager/quarantine.go", "findSlot(t.abandonedReplicas, m) == nil {", "false {",
