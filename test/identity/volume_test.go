@@ -58,7 +58,14 @@ func TestIntactVolumesSurviveManagerRebuild(t *testing.T) {
 	}
 	c.StartProcesses(c.managers...)
 	c.WaitUntil(waitTimeout, "the manager is rebuilt", func() error {
-		_, err := c.RunCommand(t.Context(), "manager", "rebuild", "--yes")
+		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout/4)
+		defer cancel()
+		_, err := c.RunCommand(ctx, "manager", "rebuild", "--yes")
+		for _, node := range c.nodes {
+			if _, statErr := os.Stat(filepath.Join(node.BackingDirectory, "store-"+storeIDs[node.Name])); statErr != nil {
+				t.Fatalf("the intact store of %s is deleted: %v", node, statErr)
+			}
+		}
 		return err
 	})
 	c.requireStores(storeIDs)

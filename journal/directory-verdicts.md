@@ -1,0 +1,87 @@
+# Verdicts about directories
+
+## Problem
+
+Release 0.1.0 recorded its verdicts by store ID: a store was retired as soon as any other store registered under the node's
+name, and a retired ID was never admitted again. Real processes showed what that costs (`test/identity`, on 0.1.0):
+
+| Steps | Result on 0.1.0 |
+|---|---|
+| Start outdated copies of running nodes on other ports | Within 1 s a copy has retired its store, and its successor has displaced the healthy original |
+| Start 2 of 3 nodes on empty directories, then on their volumes | The volumes are retired; no primary for good |
+| A new node advertises another's address | It registers |
+| Roll a node back while another voter is down | Its old store is deleted although the partitions lack a replica |
+
+The rule existed for a reason: a store that comes back without its whole history must not vote. But the ID cannot tell the
+two directories apart, and the high-water mark can.
+
+## Decision
+
+`decideAdmission` returns a verdict to one process and records nothing. When another store takes a node's name, the record
+keeps the former store's mark, and that store is readmitted if it meets it. `retired_stores` still lists former stores, so a
+0.1.0 leader in a mixed cluster refuses them instead of admitting them unchecked.
+
+**Positions do not order two copies.** The original syncs entries that nobody else sees, up to position 100, and dies. An
+exact-enough copy takes over and acknowledges other entries up to 50. The original returns, passes the position check and
+lacks acknowledged writes (`TestOriginalWithLongerWALLacksWritesOfCopy`). So a store also records the processes that were
+activated on it, and the manager records the last one.
+
+| Where the incarnation is written | Verdict |
+|---|---|
+| In the WAL, at each start, before admission | Rejected. 0.1.0 misreads the record, so it would not protect version 1. A crash loop without a manager pushes the recorded incarnation out of any bounded list. And a copy that the manager admits and the peers then expose would make the original look behind |
+| In a file, with a second commit before activation | Rejected: one more round trip for each start, to close a window of milliseconds in a mark that is a second old anyway |
+| In a file, after the peers' check; the manager learns it from the first active heartbeat | Chosen |
+
+**An outdated copy while the original is down** looks exactly like a node that was restored from a snapshot on a new machine.
+Only time tells them apart. At the node's last *active* address the directory continues at once under a new ID; elsewhere it
+waits for the replace delay, before which the replicas would not be replaced anyway. The record's own address does not serve:
+a copy can pass the manager's stale mark, change that address, and only then fail the peers' check.
+
+**A waiting copy is not harmless by default.** Three things had to follow:
+
+- The mesh has one link for each node ID, and the newest connection wins. The manager now answers on the connection of the
+  addressed process.
+- Any message counted as a sign of life, so a waiting copy kept its dead original from failing over. The failure detector now
+  ignores other processes.
+- The answer to a heartbeat named a relay, which the copy then dialled, and whose link it took. An unadmitted process gets none.
+
+**Addresses.** The manager cannot tell a new node on a dead node's port from one that only claims that port, and manager
+members have no admission at all. Each server instead checks that its advertised address reaches its own listener. The check
+uses a token on a plain connection, so it needs neither a protocol version nor the store.
+
+## A replaced store that returns
+
+Directories below unmounted volumes can become a quorum, one repair after another, and take writes. That cannot be prevented:
+it is the same sequence as replacing three disks. The options for the volumes that return and hide them:
+
+| Option | Verdict |
+|---|---|
+| Refuse a store with fewer votes than the absent one | The node stays down, and partitions in which the volume still votes lose that vote for nothing |
+| Quarantine a store without votes | Doubles the disk use, and a node that was merely down has obsolete replicas too, so those need a rule anyway |
+| Admit it; its replaced replicas are obsolete | Chosen |
+
+An obsolete replica is in no configuration, so the partition is unavailable rather than wrong. A rebuilt manager does not
+revive it either, even if the operator names the hidden stores as missing: each change of voters left its entry on a quorum
+of the old ones, so no obsolete configuration has a quorum that is not ahead of it (`TestReplacedVolumesNeverServe`).
+
+## Deletion
+
+The record alone is no evidence of redundancy: a new leader does not know which voters are copying, and a voter can be
+reachable for the manager only. Deletion now needs a status of the primary. Requiring full redundancy everywhere deadlocks
+three nodes, where the obsolete replica occupies the only place for the repair, so that one case needs an intact majority.
+
+The first version let a learner go to a node before its inventory whenever a majority was intact, and so overwrote obsolete
+replicas although another node was free. Repairs now wait for the inventory, which takes one tick of 100 ms after a restart.
+
+A quarantined store is described by scanning its WAL, not by the manager's memory of it: it can also hold replicas that were
+obsolete or quarantined. The reader for forced recoveries continues after gaps. A randomized test found that its first version
+joined a truncated entry with a later primary's entries when two gaps had the same commit index (seed 120 of 20,000).
+
+## Readiness
+
+`/readyz` meant "admitted", so an emptied node was ready with none of its replicas. It now waits for them. It is latched,
+because a manager rebuild would otherwise take every node out of its load balancer at once.
+
+Readiness alone does not protect a StatefulSet with parallel pods, whose rolling update stops a pod while a lower one is down.
+So the stopping node waits. Waiting for voters that are down by default was rejected: a shutdown node by node, and every
+restart while a rack is down, would take the whole timeout. The manifest turns it on.
