@@ -138,7 +138,8 @@ func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, e
 	peers = append(slices.Clone(peers), self)
 	var highest uint64
 	for _, other := range peers {
-		if other.group.GetRebuilt() && m.group == nil && findSlot(other.status.Membership, m.config.Address).GetMemberId() == m.id {
+		if other.group.GetRebuilt() && m.group == nil && findSlot(other.status.Membership, m.config.Address).GetMemberId() == m.id &&
+			hasVoterQuorum(other.status.Membership, peers) {
 			return 0, ErrInProgress
 		}
 		if other.group != nil && other.group.ClusterId != clusterID {

@@ -37,16 +37,16 @@ func setUpRecoveries(w *world) {
 	})
 	// The oracle learns the voters of a recovery only from its promotion, and they may be outside the majority.
 	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool {
-		return query.partition.forks.isRecoveryRequested && w.findPendingRecovery(query.partition)
+		return query.partition.forks.isRecoveryRequested && w.isRecoveryPending(query.partition)
 	})
 }
 
-// findPendingRecovery reports whether the manager lists other nodes than the latest promotion.
-func (w *world) findPendingRecovery(record *partitionRecord) bool {
+// isRecoveryPending reports whether the manager lists other nodes than the latest promotion.
+func (w *world) isRecoveryPending(record *partitionRecord) bool {
 	latest := record.configurations[len(record.configurations)-1]
 	current := w.findCurrentVoters(record.id)
 	isSame := func(size int) bool { return size == len(current) }
-	return (!isSame(len(latest.NewVoters)) || !haveSameNodes(current, latest.NewVoters)) &&
+	return len(current) == 0 || (!isSame(len(latest.NewVoters)) || !haveSameNodes(current, latest.NewVoters)) &&
 		(!isSame(len(latest.OldVoters)) || !haveSameNodes(current, latest.OldVoters))
 }
 

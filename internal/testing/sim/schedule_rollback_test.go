@@ -277,3 +277,21 @@ func TestForcedRecoveryKeepsAbandonedReplicas(t *testing.T) {
 		s.runFor(10 * time.Second)
 	})
 }
+
+func TestRebuildDeposesAbandonedPrimary(t *testing.T) {
+	runScript(t, 7, func(s *script) {
+		abandoned := s.recoverFromSecondary()
+		s.waitUntil("the partition is repaired", func() bool { return len(s.getCurrentVoters()) == 3 })
+		var running []*node
+		for _, n := range s.nodes {
+			if !listsStore(s.getCurrentVoters(), n.storeID) {
+				running = append(running, n)
+			}
+		}
+		s.managers[0].stopProcess(false)
+		s.network.filter = nil
+		s.rebuildManagerWith(running...)
+		s.runFor(6 * time.Second)
+		s.requireNoAnswer(abandoned[0])
+	})
+}

@@ -38,6 +38,9 @@ var _ = registerMutants([]mutant{
 	{name: "abandoned-quorum-serves", test: "TestAbandonedQuorumStopsServingWhenItIsReachable", edits: []edit{{
 		"manager/manager/quarantine.go", "findSlot(t.abandonedReplicas, m) == nil {", "false {",
 	}}},
+	{name: "rebuild-lets-abandoned-primary-serve", test: "TestRebuildDeposesAbandonedPrimary", edits: []edit{{
+		"manager/manager/quarantine.go", "if response.Primary && !isInHistory(", "if false && !isInHistory(",
+	}}},
 	{name: "unlisted-replica-acknowledges", test: "TestRestartedNodeDoesNotSupportAbandonedPrimary", edits: []edit{{
 		"dataplane/replica/doubt.go", "if !isListed {", "if !isListed && false {",
 	}}},
