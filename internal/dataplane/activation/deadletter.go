@@ -70,7 +70,7 @@ func (s *Service) abandonMessages(workflow *instance, batch *partition.Batch, ne
 			continue
 		}
 		batch.Delete(makeWorkflowEntry(workflow, timer.time, timer.name))
-		next.timerCount--
+		decrementCount(&next.timerCount)
 		next.deadLetterVersion = workflow.primary.GetNextVersion()
 		messageCount++
 	}
@@ -199,7 +199,7 @@ func (s *Service) deleteDeadLetters(workflow *instance, batch *partition.Batch, 
 	next := workflow.control
 	for _, key := range slices.CompactFunc(letterKeys, bytes.Equal) {
 		batch.Delete(key)
-		next.deadLetterCount--
+		decrementCount(&next.deadLetterCount)
 	}
 	s.saveControl(workflow, batch, next)
 	return nil

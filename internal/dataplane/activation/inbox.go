@@ -174,6 +174,10 @@ func (s *Service) findOldestMessage(workflow *instance) (next work, isLoaded boo
 	if !isLoaded || !hasFirst {
 		return work{}, false
 	}
+	if first == nil {
+		s.skipDiscardedMessage(workflow)
+		return s.findOldestMessage(workflow)
+	}
 	if next.message == nil || first.Time <= next.message.Time {
 		return work{message: first}, true
 	}

@@ -83,10 +83,10 @@ func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.D
 	}
 	outboxes, isLoaded := s.listOutboxes(workflow)
 	for sequence := current.inboxHead; sequence < min(current.inboxTail, current.inboxHead+maxDescribedEntries); sequence++ {
-		if message, hasMessage := readMessage(workflow.primary, s.makeInboxKey(workflow, sequence), summarizeMessage); hasMessage {
-			description.Inbox = append(description.Inbox, describeMessage("", message))
-		} else {
+		if message, hasMessage := readMessage(workflow.primary, s.makeInboxKey(workflow, sequence), summarizeMessage); !hasMessage {
 			isLoaded = false
+		} else if message != nil {
+			description.Inbox = append(description.Inbox, describeMessage("", message))
 		}
 	}
 	hasTimers := s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {

@@ -133,6 +133,8 @@ func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, cause
 }
 
 func (s *Service) addEffectCount(primary *primaryState, batch *partition.Batch, delta int64) {
+	// The counter is too low after the operator has discarded it.
+	delta = max(delta, -int64(primary.effectCount))
 	primary.effectCount += uint64(delta)
 	s.stats.UndeliveredEffects += uint64(delta)
 	writeCounter(primary, batch, kindEffectCount, primary.effectCount)
@@ -210,6 +212,7 @@ func (s *Service) deliverOutbox(source *outbox) {
 		return
 	}
 	if len(effects) == 0 {
+		s.skipDiscardedEffect(source)
 		return
 	}
 	source.delivery, source.sentCount = &task{outbox: source, timeout: TransferTimeout}, uint32(len(effects))
@@ -256,7 +259,7 @@ func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMe
 			isLoaded = false
 			continue
 		}
-		if effect.Version > source.primary.committedVersion {
+		if effect == nil || effect.Version > source.primary.committedVersion {
 			break
 		}
 		effects = append(effects, effect)

@@ -117,7 +117,7 @@ func (s *Service) storeTimer(workflow *instance, batch *partition.Batch, next *c
 func (s *Service) removeTimer(workflow *instance, batch *partition.Batch, next *control, timer dueTimer) {
 	batch.Delete(s.makeTimerKey(workflow, timer.name))
 	batch.Delete(makeWorkflowEntry(workflow, timer.time, timer.name))
-	next.timerCount--
+	decrementCount(&next.timerCount)
 }
 
 // changeTimers removes the consumed timer, if it has a name, and applies the last change of each name.

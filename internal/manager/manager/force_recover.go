@@ -134,6 +134,9 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 	if len(p.voters) == 0 && len(survivors) > 0 && survivors[0].response.Configuration.GetRecoveryCount() != l.findLatestHistory(p).RecoveryCount {
 		response.Warning = "An earlier forced recovery has abandoned these survivors, so every write since then is lost. " + response.Warning
 	}
+	if lost, _ := l.findLostRanges(p, survivors); len(lost) > 0 {
+		response.Warning = fmt.Sprintf("%d key ranges are damaged on every survivor, and calls for them will fail. ", len(lost)) + response.Warning
+	}
 	if request.Confirm && next.voters == nil {
 		target := l.chooseEmptyTarget(p)
 		if !request.AllowEmpty || target == nil {

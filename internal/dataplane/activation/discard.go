@@ -1,0 +1,29 @@
+package activation
+
+// The operator can delete any key range that all replicas have lost. It can hold a part of a workflow's records, so a
+// control record may count messages, effects or timers that no longer exist, or be gone while they remain.
+
+// skipDiscardedMessage removes the first message of the inbox, whose record is missing.
+func (s *Service) skipDiscardedMessage(workflow *instance) {
+	next, batch := workflow.control, s.beginBatch()
+	s.removeFirstMessage(workflow, batch, &next)
+	next.clearFailures()
+	s.saveControl(workflow, batch, next)
+	proposeBatch(workflow.primary, batch, nil)
+}
+
+// skipDiscardedEffect continues an outbox that has no committed effect to send, if that is because a record is missing.
+// readCommittedEffects has loaded the rows.
+func (s *Service) skipDiscardedEffect(source *outbox) {
+	stored := s.readOutbox(source.primary, source.key)
+	if stored.Tail == 0 {
+		s.unloadOutbox(source)
+		return
+	}
+	if _, found := source.primary.Get(s.makeEffectKey(source.primary, source.key, stored.Head)); !found {
+		source.sentCount = 1
+		s.settleOutbox(source, 1, "")
+	}
+}
+
+func decrementCount[T uint32 | uint64](count *T) { *count -= min(*count, 1) }
