@@ -208,8 +208,8 @@ func damageBlock(i *injector) bool {
 	}
 	keyRange := w.findKeyRange(partitionID)
 	bounds := [][]byte{keyRange.Start}
-	for _, row := range target.data.findRange(keyRange.Start, keyRange.End) {
-		bounds = append(bounds, row.key)
+	for _, row := range target.data.rows.List(keyRange) {
+		bounds = append(bounds, row.Key)
 	}
 	bounds = append(bounds, keyRange.End)
 	first := w.random.IntN(len(bounds) - 1)
@@ -226,8 +226,8 @@ func damageBlock(i *injector) bool {
 func (n *node) garbleRange(partitionID id.Partition, keyRange keys.Range) {
 	n.world.writeTrace("%s loses the range %v of partition %v", n.name, keyRange, partitionID)
 	batch := makeRangeDeletion(keyRange)
-	if rows := n.data.findRange(keyRange.Start, keyRange.End); len(rows) > 1 {
-		batch.Put(rows[0].key, rows[1].value)
+	if rows := n.data.rows.List(keyRange); len(rows) > 1 {
+		batch.Put(rows[0].Key, rows[1].Value)
 	}
 	n.data.overwriteDurably(partitionID, n.data.partitions[partitionID].progress, batch)
 	n.data.markGarbled(partitionID, keyRange)

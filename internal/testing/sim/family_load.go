@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
+	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 )
 
 // The load family makes reads miss the cache, cuts their results short, and slows the loads of a node. In every world,
@@ -118,8 +119,8 @@ func (c *memoryCache) AddRow(key, value []byte, found bool) {
 
 func (c *memoryCache) AddRange(keyRange keys.Range, rows []partition.Mutation) {
 	c.offerCount++
-	if !c.isGarbled(keyRange) && !slices.EqualFunc(rows, c.store.findRange(keyRange.Start, keyRange.End), func(row partition.Mutation, expected storedRow) bool {
-		return bytes.Equal(row.Key, expected.key) && bytes.Equal(row.Value, expected.value)
+	if !c.isGarbled(keyRange) && !slices.EqualFunc(rows, c.store.rows.List(keyRange), func(row partition.Mutation, expected memstore.Row) bool {
+		return bytes.Equal(row.Key, expected.Key) && bytes.Equal(row.Value, expected.Value)
 	}) {
 		c.world.reportViolation("a load ended with outdated rows for the range %x", keyRange)
 	}
@@ -127,44 +128,28 @@ func (c *memoryCache) AddRange(keyRange keys.Range, rows []partition.Mutation) {
 
 // BeginRead reads either at once or in Execute.
 func (c *memoryCache) BeginRead(query *partition.Query) partition.Read {
-	read := &memoryRead{store: c.store, query: *query}
+	limited := *query
 	if query.End != nil && c.world.drawChance(c.state.shortReadRate) {
-		read.query.ByteLimit = 1 + c.world.random.IntN(200)
+		limited.ByteLimit = 1 + c.world.random.IntN(200)
 	}
 	if c.world.drawChance(0.5) {
-		read.collectRows()
+		return c.store.rows.ReadQuery(&limited)
 	}
-	return read
+	return deferredRead{c.store.rows, &limited}
 }
 
 func (c *memoryCache) BeginSnapshot(query *partition.Query) partition.Read {
-	read := &memoryRead{store: c.store, query: *query}
-	read.collectRows()
-	return read
+	return c.store.rows.ReadQuery(query)
 }
 
-type memoryRead struct {
-	store *memoryStore
-	query partition.Query
-	rows  *partition.Rows
+// deferredRead sees the rows as they are at Execute.
+type deferredRead struct {
+	rows  memstore.Rows
+	query *partition.Query
 }
 
-func (r *memoryRead) collectRows() {
-	r.rows = &partition.Rows{}
-	r.rows.ResetFor(&r.query)
-	end := r.query.End
-	if end == nil {
-		end = keys.MakeSuccessor(r.query.Start)
-	}
-	r.store.Scan(r.query.Start, end, r.query.Reverse, func(key, value []byte) bool { return r.rows.AddRow(&r.query, key, value) })
-}
+func (r deferredRead) WaitsForWrites() bool { return false }
 
-func (r *memoryRead) WaitsForWrites() bool { return false }
-
-func (r *memoryRead) Execute(rows *partition.Rows) bool {
-	if r.rows == nil {
-		r.collectRows()
-	}
-	*rows = *r.rows
-	return true
+func (r deferredRead) Execute(rows *partition.Rows) bool {
+	return r.rows.ReadQuery(r.query).Execute(rows)
 }

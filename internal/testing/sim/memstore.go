@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,11 +10,9 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
-
-// storedRow is immutable. A nil value means absent.
-type storedRow struct{ key, value []byte }
 
 // storedPartition is what a memoryStore holds for a partition besides its rows.
 type storedPartition struct {
@@ -31,13 +28,13 @@ type unflushedCall struct {
 	sequence     int
 	partition    id.Partition
 	previous     storedPartition
-	previousRows []storedRow
+	previousRows []memstore.Row
 }
 
 // memoryStore is a partition.Store that loses a suffix of each partition's unflushed calls in a crash. It overwrites
 // the keys and values that it has returned as soon as the contract allows.
 type memoryStore struct {
-	rows         []storedRow
+	rows         memstore.Rows
 	partitions   map[id.Partition]storedPartition
 	unflushed    []unflushedCall
 	lastSequence int
@@ -48,75 +45,41 @@ type memoryStore struct {
 }
 
 func newMemoryStore() *memoryStore {
-	return &memoryStore{partitions: map[id.Partition]storedPartition{}}
+	return &memoryStore{rows: memstore.NewRows(), partitions: map[id.Partition]storedPartition{}}
 }
 
 func (s *memoryStore) cloneStore() *memoryStore {
 	return &memoryStore{
-		rows: slices.Clone(s.rows), partitions: maps.Clone(s.partitions), unflushed: slices.Clone(s.unflushed), lastSequence: s.lastSequence,
+		rows: s.rows.Clone(), partitions: maps.Clone(s.partitions), unflushed: slices.Clone(s.unflushed), lastSequence: s.lastSequence,
 		damage: s.damage,
 	}
 }
 
-func (s *memoryStore) findRow(key []byte) (index int, found bool) {
-	return slices.BinarySearchFunc(s.rows, key, func(row storedRow, key []byte) int { return bytes.Compare(row.key, key) })
-}
-
-func (s *memoryStore) findRange(start, end []byte) []storedRow {
-	first, _ := s.findRow(start)
-	limit, _ := s.findRow(end)
-	return s.rows[first:max(first, limit)]
-}
-
 // copyToReadBuffer invalidates the previous result.
-func (s *memoryStore) copyToReadBuffer(row storedRow) (key, value []byte) {
+func (s *memoryStore) copyToReadBuffer(key, value []byte) (keyCopy, valueCopy []byte) {
 	clear(s.readBuffer)
-	s.readBuffer = append(append(s.readBuffer[:0], row.key...), row.value...)
-	return s.readBuffer[:len(row.key):len(row.key)], slices.Clip(s.readBuffer[len(row.key):])
+	s.readBuffer = append(append(s.readBuffer[:0], key...), value...)
+	return s.readBuffer[:len(key):len(key)], slices.Clip(s.readBuffer[len(key):])
 }
 
 func (s *memoryStore) Get(key []byte) (value []byte, found bool) {
-	index, found := s.findRow(key)
-	if !found {
-		return nil, false
+	value, found = s.rows.Get(key)
+	if found {
+		_, value = s.copyToReadBuffer(key, value)
 	}
-	_, value = s.copyToReadBuffer(s.rows[index])
-	return value, true
+	return value, found
 }
 
 func (s *memoryStore) Scan(start, end []byte, reverse bool, visit func(key, value []byte) bool) {
-	rows := s.findRange(start, end)
-	for offset := range rows {
-		if reverse {
-			offset = len(rows) - 1 - offset
-		}
-		if !visit(s.copyToReadBuffer(rows[offset])) {
-			break
-		}
-	}
+	s.rows.Scan(keys.Range{Start: start, End: end}, reverse, func(key, value []byte) bool { return visit(s.copyToReadBuffer(key, value)) })
 	clear(s.readBuffer)
 }
 
-// setRow returns the previous state of the key.
-func (s *memoryStore) setRow(row storedRow) storedRow {
-	previous := storedRow{key: row.key}
-	switch index, found := s.findRow(row.key); {
-	case found && row.value == nil:
-		previous = s.rows[index]
-		s.rows = slices.Delete(s.rows, index, index+1)
-	case found:
-		previous, s.rows[index] = s.rows[index], row
-	case row.value != nil:
-		s.rows = slices.Insert(s.rows, index, row)
-	}
-	return previous
-}
-
-func (r storedRow) computeHash() uint64 {
-	if r.value == nil {
+func computeRowHash(row memstore.Row) uint64 {
+	if row.Value == nil {
 		return 0
 	}
-	return xxh3.HashSeed(r.value, xxh3.Hash(r.key))
+	return xxh3.HashSeed(row.Value, xxh3.Hash(row.Key))
 }
 
 // writeBatches executes one atomic call.
@@ -124,23 +87,14 @@ func (s *memoryStore) writeBatches(partitionID id.Partition, progress *wire.Prog
 	s.lastSequence++
 	call := unflushedCall{sequence: s.lastSequence, partition: partitionID, previous: s.partitions[partitionID]}
 	next := storedPartition{progress: cloneProgress(progress), digest: call.previous.digest, garbled: call.previous.garbled}
-	writeRow := func(row storedRow) {
-		previous := s.setRow(row)
-		next.digest += row.computeHash() - previous.computeHash()
-		call.previousRows = append(call.previousRows, previous)
-	}
 	for _, batch := range batches {
+		s.rows.ApplyBatch(batch, func(previous, row memstore.Row) {
+			next.digest += computeRowHash(row) - computeRowHash(previous)
+			call.previousRows = append(call.previousRows, previous)
+		})
 		for mutation := range batch.IterateMutations() {
-			switch mutation.Operation {
-			case partition.OperationPut:
-				writeRow(storedRow{mutation.Key, mutation.Value})
-			case partition.OperationDelete:
-				writeRow(storedRow{key: mutation.Key})
-			case partition.OperationDeleteRange:
+			if mutation.Operation == partition.OperationDeleteRange {
 				next.garbled = next.garbled.Remove(keys.Range{Start: mutation.Key, End: mutation.Value})
-				for _, row := range slices.Clone(s.findRange(mutation.Key, mutation.Value)) {
-					writeRow(storedRow{key: row.key})
-				}
 			}
 		}
 	}
@@ -192,7 +146,7 @@ func (s *memoryStore) LoadProgress(partitionID id.Partition) *wire.Progress {
 
 func (s *memoryStore) EstimateSize(keyRange keys.Range) uint64 {
 	const typicalRowBytes = 64
-	return typicalRowBytes * uint64(len(s.findRange(keyRange.Start, keyRange.End)))
+	return typicalRowBytes * uint64(len(s.rows.List(keyRange)))
 }
 
 // loseUnflushedCalls undoes a random suffix of each partition's unflushed calls.
@@ -205,7 +159,7 @@ func (s *memoryStore) loseUnflushedCalls(random *rand.Rand) {
 		if index >= firstLost[call.partition] {
 			s.partitions[call.partition] = call.previous
 			for _, row := range slices.Backward(call.previousRows) {
-				s.setRow(row)
+				s.rows.Set(row)
 			}
 		}
 	}

@@ -19,10 +19,24 @@ func TestRestartedPrimaryRefusesRepeatedPromotion(t *testing.T) {
 		s.commitWrite()
 
 		promoted := s.findLatestPrimary()
-		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
+		// Without a reachable quorum the manager proposes no number, which the admission would make the replica promise.
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_SEAL), func(from, to *machine, _ any) bool {
+			return to == s.managers[0].machine && from != promoted.machine
+		})
+		s.runFor(15 * time.Second)
 		s.stopNodes(promoted)
 		s.startNodes(promoted)
 		s.waitUntil("the promoted node is active again", func() bool { return promoted.isActive })
+		// A retransmission by the manager is addressed to the new process.
+		var heartbeat capturedMessage
+		previousFilter := s.network.filter
+		captureHeartbeat := heartbeat.captureMatch(func(from, _ *machine, message any) bool {
+			control, _ := message.(*wire.ControlMessage)
+			return from == promoted.machine && control.GetHeartbeat() != nil
+		}, false)
+		s.dropMessages(captureHeartbeat, func(from, to *machine, message any) bool { return !previousFilter(from, to, message) })
+		s.waitUntil("the new process sends a heartbeat", heartbeat.isCaptured)
+		promotion.message.(*wire.ControlMessage).Incarnation = heartbeat.message.(*wire.ControlMessage).Heartbeat.Incarnation
 		s.requireNoNewPrimary(func() {
 			promotion.deliverControl()
 			s.runFor(time.Second)
@@ -91,6 +105,14 @@ func TestSupersededChangeIsNeverFinalized(t *testing.T) {
 	})
 }
 
+// requireNoPrimaryAfterRebuild watches for longer than a promotion waits for silent voters.
+func (s *script) requireNoPrimaryAfterRebuild(nodes ...*node) {
+	s.requireNoNewPrimary(func() {
+		s.rebuildManagerWith(nodes...)
+		s.runFor(time.Minute)
+	})
+}
+
 func TestTombstoneAndStaleReplicaAreNoQuorum(t *testing.T) {
 	runScript(t, 5, func(s *script) {
 		stale, removed := s.secondaries[0], s.secondaries[1]
@@ -99,7 +121,7 @@ func TestTombstoneAndStaleReplicaAreNoQuorum(t *testing.T) {
 		s.replaceVoter(removed)
 		s.commitWrite()
 		s.waitUntil("the removed replica is deleted", func() bool { return removed.shards[0].GetStatistics().Replicas == 0 })
-		s.requireNoNewPrimary(func() { s.rebuildManagerWith(stale, removed) })
+		s.requireNoPrimaryAfterRebuild(stale, removed)
 	})
 }
 
@@ -113,7 +135,7 @@ func TestRebuildNeedsQuorumOfNewVoters(t *testing.T) {
 		})
 		s.replaceVoter(leaving)
 		s.commitWrite()
-		s.requireNoNewPrimary(func() { s.rebuildManagerWith(leaving, lagging) })
+		s.requireNoPrimaryAfterRebuild(leaving, lagging)
 	})
 }
 
