@@ -71,7 +71,9 @@ func setUpDamage(w *world) {
 // mayHaveLostRange reports whether the faults so far can have destroyed the last copy of a key.
 func (w *world) mayHaveLostRange(partitionID id.Partition) bool {
 	hasExceeded, wasDamaged := getState[damageFaults](w).exceeded[partitionID]
-	return hasExceeded || wasDamaged && (getState[excessFaults](w).isInjected || w.hasLostStoreBeyondRedundancy(partitionID))
+	// A forced recovery and a quarantine take intact copies out of the partition.
+	hasSetAside := w.oracle.getPartition(partitionID).forks.isRecoveryRequested || getState[quarantineOracle](w).unverified[partitionID]
+	return hasExceeded || wasDamaged && (hasSetAside || getState[excessFaults](w).isInjected || w.hasLostStoreBeyondRedundancy(partitionID))
 }
 
 // hasLostStoreBeyondRedundancy reports whether a fault that does not ask canLoseStore has left no intact majority.
@@ -305,7 +307,8 @@ func (n *node) loseAllTables() {
 // requestNeedlessDiscard relies on the history to show a discard of a range that a replica still had.
 func requestNeedlessDiscard(i *injector) bool {
 	w := i.world
-	if getState[damageFaults](w).isUnguarded || getState[excessFaults](w).remainingCount > 0 || getState[excessFaults](w).isInjected {
+	if getState[damageFaults](w).isUnguarded || getState[recoveryOperator](w).isEnabled ||
+		getState[excessFaults](w).remainingCount > 0 || getState[excessFaults](w).isInjected {
 		return false
 	}
 	w.operator.callAdmin("DiscardLostRanges", &keelsonv1.DiscardLostRangesRequest{Partition: uint32(w.random.IntN(w.partitionCount)), Confirm: true}, nil)
