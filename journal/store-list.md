@@ -45,6 +45,11 @@ list does. Alternatives:
 Which history wins is not "the highest recovery count". With `--allow-minority`, a later generation can continue a history
 with a lower count, and a third rebuild would then undo that. The count of the highest configuration number wins.
 
+Ignoring an abandoned configuration is not enough. In 3 of 4,000 seeds its primary, which the lost manager had never reached,
+kept serving while the rebuild waited or could not recover the partition. The rebuild now seals such replicas with counter 0 of
+its generation. Quarantining them at that point would be wrong: a survivor that has not received the recovery's first entry
+reports the same configuration.
+
 ## Quorums
 
 Each list names the stores of its confirmed predecessor, and is confirmed by a majority of them. An unconfirmed list passes
@@ -92,4 +97,5 @@ On 5 real nodes, 4 cores of a busy machine, three alternating runs: `keelson dev
 
 If the manager is lost after a table is listed and before all its partitions exist, the rebuild cannot tell a partition that
 was never created from one whose replicas are gone. It keeps the name and waits for `table drop --force` or
-`force-recover --allow-empty`.
+`force-recover --allow-empty`. Likewise, a forced recovery that was listed and had no primary yet must be repeated. Resuming it
+from the list would be possible, but the abandoned replicas may have returned, and the repeated command then loses less.

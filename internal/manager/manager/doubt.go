@@ -85,7 +85,13 @@ func (l *Leader) isDiscoveryInDoubt(p *partitionState, a *attempt, source *slot)
 	if l.isSourceVerified(a, source, current) && l.isSourceVerified(a, source, joint) {
 		return false
 	}
-	if holders := l.listPossibleHolders(a, source, slices.Concat(current, joint)); l.waitForHolders(p, a, holders) {
+	holders := l.listPossibleHolders(a, source, slices.Concat(current, joint))
+	isAnyHolderUp := slices.ContainsFunc(holders, func(m member) bool { return l.getNode(m.node).condition.isReachable })
+	if p.task.doubtWait.startTime == 0 && !isAnyHolderUp {
+		// The rebuild's wait for nodes has already been a wait for these.
+		p.task.doubtWait = doubtWait{number: p.number, startTime: l.loadTime}
+	}
+	if l.waitForHolders(p, a, holders) {
 		a.awaitedVoters = holders
 		return true
 	}

@@ -81,8 +81,9 @@ type Leader struct {
 	// leavingCount is the highest leavingRank of any node.
 	leavingCount int
 
-	storeList   storeListState
-	rebuildWait rebuildWait
+	storeList         storeListState
+	rebuildWait       rebuildWait
+	nextAbandonedSeal time.Duration
 
 	rateController changeRateController
 	repairs        repairQueue
@@ -217,6 +218,7 @@ func (l *Leader) handleTick() {
 	l.commitMarks()
 	l.updateClock()
 	l.requestInventories()
+	l.sealAbandonedReplicas()
 	l.bootstrapCluster()
 	l.balanceCluster()
 }

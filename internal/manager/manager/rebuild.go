@@ -107,40 +107,6 @@ func meetsRequirement(configuration *wire.Configuration, matches func(member) bo
 	return hasMajority(current, matches) && (joint == nil || hasMajority(joint, matches))
 }
 
-// findLatestHistory returns the recovery count of the highest configuration of p that the store list or any report
-// shows. A forced recovery needs no quorum of the configuration that it abandons, so that quorum can answer a rebuild
-// without knowing of it. Tombstones count here: they hold the configuration that removed them.
-func (l *Leader) findLatestHistory(p *partitionState) *wire.ForcedRecovery {
-	listed := l.storeList.recoveries[p.id]
-	latest := &wire.ForcedRecovery{Partition: uint64(p.id), RecoveryCount: listed.GetRecoveryCount(), Number: listed.GetNumber()}
-	if p.task == nil {
-		return latest
-	}
-	reports := p.task.inventoryResponses
-	if a := p.task.attempt; a != nil {
-		reports = slices.Concat(reports, a.slots)
-	}
-	for _, s := range reports {
-		if configuration := s.response.GetConfiguration(); configuration.GetNumber() > latest.Number {
-			latest.RecoveryCount = configuration.RecoveryCount
-			latest.Number = configuration.Number
-		}
-	}
-	return latest
-}
-
-// isInHistory reports whether response describes a live replica whose configuration no forced recovery has abandoned.
-func isInHistory(response *wire.ReplicaResponse, history *wire.ForcedRecovery) bool {
-	return !response.Tombstone && response.Quarantine == nil && response.Configuration.GetRecoveryCount() == history.RecoveryCount
-}
-
-func (l *Leader) hasAbandonedReports(p *partitionState) bool {
-	history := l.findLatestHistory(p)
-	return p.task != nil && slices.ContainsFunc(p.task.inventoryResponses, func(s slot) bool {
-		return !s.response.Tombstone && s.response.Configuration.GetRecoveryCount() != history.RecoveryCount
-	})
-}
-
 // canRebuild reports whether the configuration of p is unknown and one of its latest history has a reachable quorum.
 func (l *Leader) canRebuild(p *partitionState) bool {
 	if len(p.voters) > 0 || p.task == nil {

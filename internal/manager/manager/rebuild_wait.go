@@ -21,7 +21,7 @@ const (
 	maxFormattedNameCount = 40
 )
 
-// rebuildWait is the first phase of a manager rebuild, which reconfigures nothing and publishes no routing. It collects
+// rebuildWait is the first phase of a manager rebuild, which promotes nothing and publishes no routing. It collects
 // what the nodes know about each other, until every store has answered or the operator has named it as missing. The
 // first store list of the generation ends it. A new Leader starts the collection again.
 type rebuildWait struct {
@@ -65,6 +65,9 @@ func (l *Leader) recordRebuildAnswer(n *node, inventory *wire.ReplicaResponses) 
 	w.configuredStores = nil
 	if list := report.GetStoreList(); list.GetVersion().Compare(w.list.GetVersion()) > 0 {
 		w.list = list
+		for _, recovery := range list.Recoveries {
+			l.storeList.recoveries[id.Partition(recovery.Partition)] = recovery
+		}
 		for _, listed := range list.Stores {
 			l.getNode(id.HashNodeName(listed.NodeName)).storeList.nodeName = listed.NodeName
 		}
@@ -269,9 +272,6 @@ func (l *Leader) endRebuildWait() {
 		for _, info := range w.routing.GetTables() {
 			l.discoverTable(info)
 		}
-	}
-	for _, recovery := range w.list.GetRecoveries() {
-		l.storeList.recoveries[id.Partition(recovery.Partition)] = recovery
 	}
 	for _, p := range l.active {
 		if latest := l.findLatestHistory(p); latest.RecoveryCount != 0 {

@@ -275,3 +275,26 @@ func TestContinuousChangesDoNotPreventConfirmation(t *testing.T) {
 		c.runFor(storeListInterval / 2)
 	}
 }
+
+// The manager has never reached the abandoned quorum, which keeps its primary.
+func TestWaitingRebuildDeposesAbandonedPrimary(t *testing.T) {
+	c, voters, _ := startSevenNodes(t, Options{})
+	partition := c.getPartition(0).id
+	for _, n := range voters[:2] {
+		n.isMuted = true
+		c.leader.SetAlive(c.now, n.getID(), false)
+	}
+	c.invokeMethod("ForceRecover", &keelsonv1.ForceRecoverRequest{Confirm: true}, &keelsonv1.ForceRecoverResponse{})
+	c.runUntilAvailable()
+	c.killNodes(c.listVoters(0)...)
+	c.runFor(time.Second)
+	c.killNodes(slices.DeleteFunc(c.listOthers(voters...), func(n *fakeNode) bool { return n.isDown || n.countReplicas() == 0 })...)
+	testutil.RequireValue(t, "a write of the abandoned primary before the rebuild", c.writeEntry(partition), true)
+	c.rebuildManager(1)
+	for _, n := range voters[:2] {
+		n.isMuted = false
+	}
+	c.runFor(3 * time.Second)
+	testutil.RequireValue(t, "the wait of the rebuild", c.getStatus().RebuildWaiting, true)
+	testutil.RequireValue(t, "a write of the abandoned primary", c.writeEntry(partition), false)
+}

@@ -31,17 +31,26 @@ type rebuildFaults struct {
 	initTime time.Duration
 	// recoveryCounts holds the highest recovery count that each partition has been promoted with.
 	recoveryCounts map[id.Partition]uint32
+	// finalizedCounts holds the highest one with which a primary has finalized.
+	finalizedCounts map[id.Partition]uint32
 }
 
 func setUpRebuild(w *world) {
 	setUpRebuildOperator(w)
 	state := getState[rebuildFaults](w)
 	state.recoveryCounts = map[id.Partition]uint32{}
+	state.finalizedCounts = map[id.Partition]uint32{}
 	if slices.Contains(w.selection.Focus, "rebuild") || w.isSelected("rebuild") && w.drawChance(0.3) {
 		state.remainingCount = 1 + w.random.IntN(2)
 	}
 	w.hooks.isUnrecoverable.subscribe(func(record *partitionRecord) bool { return state.hasLostStores && w.hasLostQuorum(record) })
 	w.hooks.onCommand.subscribe(func(event commandEvent) { state.observePromotion(w, event.command) })
+	w.hooks.onResponse.subscribe(func(event responseEvent) {
+		if partitionID := id.Partition(event.response.Partition); event.response.Finalized {
+			state.finalizedCounts[partitionID] = max(state.finalizedCounts[partitionID], event.response.Configuration.GetRecoveryCount())
+		}
+	})
+	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool { return state.isRecoveryInterrupted(w, query.partition) })
 	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) {
 		if status.InitRequired && !w.operator.hasSeenCluster {
 			state.initTime = w.now
@@ -52,6 +61,16 @@ func setUpRebuild(w *world) {
 			w.reportViolation("second cluster: %s has joined cluster %016x, but the operator created cluster %016x", n.name, n.clusterID, state.clusterID)
 		}
 		state.clusterID = n.clusterID
+	})
+}
+
+// isRecoveryInterrupted reports whether the manager was lost between the listing of a forced recovery and its
+// finalization. A rebuild cannot tell that from a recovery whose holders are missing, so the operator must repeat it.
+func (r *rebuildFaults) isRecoveryInterrupted(w *world, record *partitionRecord) bool {
+	return w.injector.hasLostManager && record.forks.isRecoveryRequested && slices.ContainsFunc(w.nodes, func(n *node) bool {
+		return slices.ContainsFunc(n.storeList.GetRecoveries(), func(listed *wire.ForcedRecovery) bool {
+			return id.Partition(listed.Partition) == record.id && listed.RecoveryCount > r.finalizedCounts[record.id]
+		})
 	})
 }
 
