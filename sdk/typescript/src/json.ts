@@ -20,54 +20,70 @@ interface Loss {
 
 const MAX_DEPTH = 1000;
 
-function findLoss(value: unknown, allowsToJson: boolean, depth: number): Loss | undefined {
-  let description: string | undefined;
-  if (typeof value === "string") {
-    if (!value.isWellFormed()) description = "a string with an unpaired surrogate";
-  } else if (typeof value === "number") {
-    if (!Number.isFinite(value)) description = String(value);
-  } else if (typeof value !== "object") {
-    if (typeof value !== "boolean") description = value === undefined ? "undefined" : `a ${typeof value}`;
-  } else if (depth === MAX_DEPTH) {
-    throw new TypeError(`the value is circular, or has more than ${MAX_DEPTH} levels`);
-  } else if (value !== null) {
-    return findLossInObject(value, allowsToJson, depth + 1);
-  }
-  return description === undefined ? undefined : { path: "", description };
+interface Rules {
+  /** An object may choose another form through its toJSON method. */
+  allowsToJson: boolean;
+  checksStrings: boolean;
 }
 
-function findLossInObject(value: object, allowsToJson: boolean, depth: number): Loss | undefined {
+function findLoss(value: unknown, rules: Rules, depth: number): Loss | undefined {
+  switch (typeof value) {
+    case "string":
+      return rules.checksStrings && !value.isWellFormed()
+        ? { path: "", description: "a string with an unpaired surrogate" }
+        : undefined;
+    case "number":
+      return Number.isFinite(value) ? undefined : { path: "", description: String(value) };
+    case "boolean":
+      return undefined;
+    case "object":
+      if (depth === MAX_DEPTH) throw new TypeError(`the value is circular, or has more than ${MAX_DEPTH} levels`);
+      return value === null ? undefined : findLossInObject(value, rules, depth + 1);
+    default:
+      return { path: "", description: value === undefined ? "undefined" : `a ${typeof value}` };
+  }
+}
+
+function findLossInObject(value: object, rules: Rules, depth: number): Loss | undefined {
   if (Array.isArray(value)) {
     for (let index = 0; index < value.length; index++) {
-      const loss = findLoss(value[index], allowsToJson, depth);
+      const loss = findLoss(value[index], rules, depth);
       if (loss) return { ...loss, path: `[${index}]${loss.path}` };
     }
     return undefined;
   }
-  if (allowsToJson && "toJSON" in value && typeof value.toJSON === "function") {
+  if (rules.allowsToJson && "toJSON" in value && typeof value.toJSON === "function") {
     if (value instanceof Date && Number.isNaN(value.getTime())) return { path: "", description: "an invalid Date" };
-    return findLoss(value.toJSON(), allowsToJson, depth);
+    return findLoss(value.toJSON(), rules, depth);
   }
   if (!isPlainObject(value)) return { path: "", description: `an instance of ${value.constructor?.name}` };
   for (const name in value) {
+    const field = value[name];
     // An absent field also reads as undefined.
-    if (value[name] === undefined) continue;
-    const loss = findLoss(name, false, 0) ?? findLoss(value[name], allowsToJson, depth);
+    if (field === undefined) continue;
+    const loss = (rules.checksStrings && findLoss(name, rules, depth)) || findLoss(field, rules, depth);
     if (loss) return { ...loss, path: `.${name}${loss.path}` };
   }
   return undefined;
 }
 
-/** Throws unless JSON restores value. With allowsToJson, an object may choose another form through its toJSON method. */
-export function checkJson(role: string, value: unknown, allowsToJson: boolean): void {
-  const loss = findLoss(value, allowsToJson, 0);
+function checkJson(role: string, value: unknown, rules: Rules): void {
+  const loss = findLoss(value, rules, 0);
   if (loss) throw new TypeError(`${role}${loss.path} is ${loss.description}, which JSON does not preserve`);
 }
 
-/** Encodes undefined as no bytes. role names the value in an error. */
+/** Is JSON.stringify, but throws unless JSON restores value. role names the value in an error. */
+export function stringifyJson(role: string, value: unknown, allowsToJson: boolean): string {
+  checkJson(role, value, { allowsToJson, checksStrings: false });
+  const text = JSON.stringify(value);
+  // JSON.stringify escapes a surrogate only if it is unpaired, and one search is cheaper than a check of each string.
+  if (text.includes("\\ud")) checkJson(role, value, { allowsToJson, checksStrings: true });
+  return text;
+}
+
+/** Encodes undefined as no bytes. */
 export function encodeJson(role: string, value: unknown): Uint8Array {
-  if (value !== undefined) checkJson(role, value, true);
-  return encoder.encode(JSON.stringify(value));
+  return encoder.encode(value === undefined ? "" : stringifyJson(role, value, true));
 }
 
 /** Matches at the start of a number that has 16 digits or an exponent of 3, and also in some strings. */

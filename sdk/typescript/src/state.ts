@@ -1,4 +1,4 @@
-import { checkJson, decodeText, isPlainObject, type JsonObject, parseJson } from "./json.js";
+import { decodeText, isPlainObject, type JsonObject, parseJson, stringifyJson } from "./json.js";
 
 /**
  * Lists the fields of createState that a handler has removed, as JSON Pointers. Without it they would look like new
@@ -11,7 +11,7 @@ const encoder = new TextEncoder();
 /** Returns a checked result of createState, which callers must not modify: createState may return a shared object. */
 export function getDefaults(createState: () => unknown): unknown {
   const defaults = createState();
-  if (defaults !== undefined) checkJson("createState()", defaults, false);
+  if (defaults !== undefined) stringifyJson("createState()", defaults, false);
   return defaults;
 }
 
@@ -125,12 +125,12 @@ export class StoredState<State> {
    */
   encodeChange(state: State, hasOtherChanges: boolean): Uint8Array | undefined {
     if (state === undefined && this.#text === undefined) return undefined;
-    checkJson("state", state, false);
     if (isPlainObject(state) && Object.hasOwn(state, REMOVED_FIELDS))
       throw new TypeError(`state has the field "${REMOVED_FIELDS}", which is reserved`);
     const complete = this.#objectsWithUnknownFields.reduce(restoreUnknownFields, state);
-    const text = JSON.stringify(complete);
-    if (!(hasOtherChanges && this.#hasUnstoredDefaults) && this.#isUnchanged(text)) return undefined;
+    const text = stringifyJson("state", complete, false);
+    if (!(hasOtherChanges && this.#hasUnstoredDefaults) && this.#text !== undefined && isSameJson(this.#text, text))
+      return undefined;
     const removedPointers = new Set(this.#removedPointers.filter((pointer) => isAbsent(complete, pointer)));
     visitMissingFields(
       complete,
@@ -141,16 +141,17 @@ export class StoredState<State> {
     if (removedPointers.size === 0) return encoder.encode(text);
     return encoder.encode(JSON.stringify({ ...(complete as JsonObject), [REMOVED_FIELDS]: [...removedPointers] }));
   }
+}
 
-  #isUnchanged(text: string): boolean {
-    if (text === this.#text) return true;
-    // Another SDK may have stored the same value with other escapes, spaces or number formats.
-    return (
-      this.#text !== undefined &&
-      /[\\\s]|\d[.eE]|"\d+":/.test(this.#text) &&
-      text === JSON.stringify(JSON.parse(this.#text))
-    );
-  }
+/** Compares the JSON of any SDK with that of JSON.stringify. */
+function isSameJson(stored: string, text: string): boolean {
+  if (stored === text) return true;
+  let index = 0;
+  while (stored.charCodeAt(index) === text.charCodeAt(index)) index++;
+  // Mostly the first difference proves a change. Otherwise it may be one of spaces, escapes, number formats, or the
+  // order of integer keys.
+  const mayBeFormat = [stored, text].some((json) => /^(?:[\s\\.eE0+-]|\d*":)/.test(json.slice(index, index + 16)));
+  return mayBeFormat && text === JSON.stringify(JSON.parse(stored));
 }
 
 /**

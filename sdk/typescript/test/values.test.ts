@@ -131,6 +131,18 @@ test("another encoding of the same state is no change", async () => {
   );
 });
 
+test("another order of integer keys is no change", async () => {
+  for (const stored of ['{"10":1,"9":2}', '{"a":1,"5":2}', '{"a":15e-1}'])
+    assert.equal(
+      await runStep(
+        stored,
+        () => ({}),
+        () => {},
+      ),
+      undefined,
+    );
+});
+
 test("a change after the handler has returned is an error", async () => {
   let leaked: Step<object> | undefined;
   await runStep(
