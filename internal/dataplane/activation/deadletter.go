@@ -180,20 +180,24 @@ func (s *Service) makeDeadLetterKey(workflow *instance, letterID string) []byte 
 // deleteDeadLetters deletes all of letterIDs, which are valid, or none.
 func (s *Service) deleteDeadLetters(workflow *instance, batch *partition.Batch, letterIDs []string) error {
 	var letterKeys [][]byte
+	var unknownIDs []string
 	areLoaded := true
 	for _, letterID := range letterIDs {
 		key, exists, isLoaded := s.makeDeadLetterKey(workflow, letterID), false, true
 		if key != nil {
 			_, exists, isLoaded = workflow.primary.TryGet(key, summarizeMessage)
 		}
-		if isLoaded && !exists {
-			return fmt.Errorf("workflow %q has no dead letter with ID %q", workflow.key.workflowID, letterID)
+		if !exists {
+			unknownIDs = append(unknownIDs, letterID)
 		}
 		areLoaded = areLoaded && isLoaded
 		letterKeys = append(letterKeys, key)
 	}
 	if !areLoaded {
 		return errNotLoaded
+	}
+	if len(unknownIDs) > 0 {
+		return fmt.Errorf("workflow %q has no dead letter with ID %q", workflow.key.workflowID, unknownIDs[0])
 	}
 	slices.SortFunc(letterKeys, bytes.Compare)
 	next := workflow.control

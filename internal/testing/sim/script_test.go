@@ -34,6 +34,11 @@ func runScript(t *testing.T, nodeCount int, steps func(s *script)) {
 // runScriptWith is runScript with parameters that configure has changed.
 func runScriptWith(t *testing.T, nodeCount int, configure func(p *parameters), steps func(s *script)) {
 	t.Parallel()
+	playScript(t, nodeCount, configure, steps)
+}
+
+// playScript is runScriptWith without t.Parallel.
+func playScript(t *testing.T, nodeCount int, configure func(p *parameters), steps func(s *script)) {
 	s := &script{world: newWorld(*scriptSeed, nil)}
 	s.isScripted = true
 	if *tracesScripts {

@@ -1,0 +1,228 @@
+package sim
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func addWorker(p *parameters) { p.workerCount = 1 }
+
+// retryUntilSuccess repeats an operation, one attempt at a time.
+func (s *script) retryUntilSuccess(description string, start func(done func(succeeded bool))) {
+	for hasSucceeded := false; !hasSucceeded; {
+		isDone := false
+		start(func(succeeded bool) { isDone, hasSucceeded = true, succeeded })
+		s.waitUntil(description, func() bool { return isDone })
+		if s.now > 10*time.Minute {
+			s.reportViolation("script step never succeeded: %s", description)
+		}
+	}
+}
+
+func (s *script) sendCanaries() {
+	for _, isTimer := range []bool{true, false} {
+		s.retryUntilSuccess("a canary is stored", func(done func(bool)) { getState[clockFaults](s.world).sendCanary(s.world, isTimer, done) })
+	}
+	s.runFor(time.Second)
+}
+
+// waitPastQueuePoll lets every primary compare its timers with the time.
+func (s *script) waitPastQueuePoll() { s.runFor(32 * time.Second) }
+
+func (s *script) restartServers(whileDown func()) {
+	for _, server := range s.listServers() {
+		server.stopProcess(false)
+	}
+	whileDown()
+	for _, server := range s.listServers() {
+		server.startMachine()
+	}
+	s.commitWrite()
+}
+
+func (s *script) acceptTime() {
+	s.repeatUntil("the time is accepted", func() { s.operator.callAdmin("AcceptTime", &keelsonv1.AcceptTimeRequest{}, nil) },
+		func() bool { return s.counters["admin: AcceptTime"] > 0 })
+	s.counters["admin: AcceptTime"] = 0
+	s.runFor(2 * time.Second)
+}
+
+func (s *script) requireTrueTime() {
+	for _, checked := range s.nodes {
+		clusterTime := checked.core.GetClusterClock().GetTime(checked.process.getTime())
+		if offset := convertTime(clusterTime - s.getTrueTime()); offset.Abs() > 100*time.Millisecond {
+			s.reportViolation("wrong time: %s has the true time plus %v", checked.name, offset)
+		}
+	}
+}
+
+func (s *script) writeWithRequestID(requestID string) {
+	s.retryUntilSuccess("a write commits", func(done func(bool)) {
+		write := &keelsonv1.WriteRequest{PartitionKey: "unchecked", RequestId: requestID, Mutations: []*keelsonv1.Mutation{
+			convertMutation(checker.Mutation{Action: checker.ActionPut, SortKey: "a"}),
+		}}
+		s.clients[0].startCall(&wire.Request{Partition: uint64(s.findPartition("unchecked")), Write: write}, operationTimeout,
+			func(response *wire.Response, _ bool) { done(response != nil && response.Code == wire.Code_CODE_OK) })
+	})
+}
+
+func TestStepOfAllClocksFiresNoTimer(t *testing.T) {
+	runScriptWith(t, 3, addWorker, func(s *script) {
+		s.sendCanaries()
+		setClocks(s.world, s.listServers(), longOutage)
+		s.waitPastQueuePoll()
+		// The next manager leader and the next primary start during the step.
+		s.managers[0].restartAfter(time.Second, false)
+		s.primary.restartAfter(time.Second, false)
+		s.waitPastQueuePoll()
+		s.requireTrueTime()
+	})
+}
+
+func TestAcceptedStepForgetsNoRequestID(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.writeWithRequestID("first")
+		setClocks(s.world, s.listServers(), longOutage)
+		s.runFor(2 * time.Second)
+		s.acceptTime()
+		s.primary.restartAfter(time.Second, false)
+		for _, requestID := range []string{"second", "third", "fourth"} {
+			s.writeWithRequestID(requestID)
+		}
+	})
+}
+
+func TestColdStartWithClocksAheadFiresNoTimer(t *testing.T) {
+	runScriptWith(t, 3, addWorker, func(s *script) {
+		s.sendCanaries()
+		s.restartServers(func() { setClocks(s.world, s.listServers(), longOutage) })
+		s.waitPastQueuePoll()
+	})
+}
+
+func TestColdRebuildWithClocksAheadFiresNoTimer(t *testing.T) {
+	runScriptWith(t, 3, addWorker, func(s *script) {
+		s.sendCanaries()
+		s.stopNodes(s.nodes...)
+		setClocks(s.world, s.listServers(), longOutage)
+		s.rebuildManagerWith(s.nodes...)
+		s.waitPastQueuePoll()
+	})
+}
+
+func TestShortRestartLosesNoTime(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.restartServers(func() { s.runFor(20 * time.Second) })
+		s.runFor(3 * time.Second)
+		s.requireTrueTime()
+	})
+}
+
+func TestAcceptedGapFiresNoLaterTimer(t *testing.T) {
+	runScriptWith(t, 3, addWorker, func(s *script) {
+		s.restartServers(func() { s.outageDuration += longOutage })
+		s.sendCanaries()
+		s.acceptTime()
+		s.waitPastQueuePoll()
+		s.requireTrueTime()
+	})
+}
+
+func TestPausesAreNoStep(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		getState[clockFaults](s.world).shortStepDelay = time.Millisecond
+		s.restartServers(func() {})
+		for _, paused := range [][]*machine{s.listServers()[:1], s.listServers()[1:], s.listServers()} {
+			for _, server := range paused {
+				server.process.isPaused = true
+				s.runAfter(4*time.Second, server.process.resumeActions)
+			}
+			s.runFor(4*time.Second + 10*time.Millisecond)
+			for range 30 {
+				s.requireTrueTime()
+				s.runFor(100 * time.Millisecond)
+			}
+		}
+	})
+}
+
+// A replica that kept running knows that the partition's last entry is old. The restarted ones do not, and serve with a
+// lower age while it is cut off.
+func TestAgeDoesNotJumpWhenRunningReplicaReturns(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.runFor(10 * time.Second)
+		s.dropMessages(func(from, to *machine, _ any) bool { return from == s.primary.machine || to == s.primary.machine })
+		s.stopNodes(s.secondaries...)
+		s.startNodes(s.secondaries...)
+		s.commitWrite()
+		s.dropMessages()
+		s.repeatUntil("the first primary returns", func() {
+			s.operator.callAdmin("MovePrimary", &keelsonv1.MovePrimaryRequest{Node: s.primary.name}, nil)
+		}, func() bool { return s.findLatestPrimary() == s.primary })
+		s.commitWrite()
+	})
+}
+
+// sendCharge stores a charge for a shipment through workflowType, and records it in the history.
+func (s *script) sendCharge(workflowType, method string) {
+	s.workload.sequence++
+	key := s.workload.chooseKey(&s.workload.workflows, "shipment-")
+	cents := int64(s.workload.sequence)
+	send := &keelsonv1.SendRequest{Type: workflowType, Id: key.name, Method: method, Input: binary.BigEndian.AppendUint64(nil, uint64(cents))}
+	if workflowType == relayType {
+		send.Input = append(send.Input, key.name...)
+	}
+	isDone := false
+	operation := &checker.Operation{Kind: checker.KindSend, Step: &checker.Step{Cents: cents}}
+	s.workload.executeRequest(s.clients[0], key, operation, &wire.Request{Send: send}, func(bool) { isDone = true })
+	s.waitUntil("a Send ends", func() bool { return isDone })
+}
+
+// The stored work runs in both histories, but at other log positions. A new charge follows it in each.
+func TestRestoreRepeatsStoredKeysAndReusesNone(t *testing.T) {
+	t.Parallel()
+	var undone *effectLedger
+	for _, history := range []string{"undone", "restored"} {
+		t.Run(history, func(t *testing.T) {
+			playScript(t, 3, addWorker, func(s *script) {
+				state := getState[restoreState](s.world)
+				state.undone = undone
+				hasSetTimer := false
+				s.hooks.onResult.subscribe(func(event handlerEvent) { hasSetTimer = hasSetTimer || event.task.Method == methodSetTimer })
+				s.dropMessages(func(_, _ *machine, message any) bool {
+					batch, _ := message.(*keelsonv1.NodeBatch)
+					return hasSetTimer && len(batch.GetTasks()) > 0
+				})
+				s.sendCharge(relayType, methodSetTimer)
+				s.waitUntil("the timer is set", func() bool { return hasSetTimer })
+				s.sendCharge(shipmentType, methodCharge)
+				s.sendCharge(relayType, methodForward)
+				s.runFor(10 * time.Millisecond)
+				state.takeSnapshot(s.world)
+				s.commitWrite()
+				s.dropMessages()
+				for range 10 {
+					s.sendCharge(shipmentType, methodCharge)
+					s.runFor(100 * time.Millisecond)
+				}
+				undone = state.ledger
+			})
+		})
+	}
+}
+
+
+// Idle nodes append nothing, so the time in their WALs is older than MaxRestartGap.
+func TestCommittedTimeCoversIdleNodes(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.runFor(2 * time.Minute)
+		s.restartServers(func() {})
+		s.runFor(3 * time.Second)
+		s.requireTrueTime()
+	})
+}
