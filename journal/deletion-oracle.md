@@ -15,7 +15,8 @@ partition kept a quorum, so it could not see one at all.
    knows whatever their nodes knew then. A successor counts if it was complete and free of detected damage at some time since that
    promotion, and has written every entry that was committed before it.
 
-An obsolete replica needs a majority of such successors in one later configuration. A replica in a quarantined store needs all of them.
+An obsolete replica needs a majority of such successors in one later configuration. For a replica in a quarantined store the other
+voters must be intact too. Requiring every entry of them as well failed 1 seed in 6,000: a new voter was three entries behind, as any voter may be.
 The facts come from the WAL records and store writes that the simulated disks see, never from a report of the code under test. A learner
 that overwrites an older replica in the same store is a deletion too.
 

@@ -172,7 +172,7 @@ func (o *deletionOracle) checkDeletion(deleted deletion, verb string) {
 }
 
 // explainNeed returns why a partition may still need a replica, or "". An obsolete replica needs a majority of successors.
-// A quarantined one needs all, because its loss has cost the partition its redundancy.
+// A quarantined one also needs every other voter to be intact, although a minority may lag by some entries.
 func (o *deletionOracle) explainNeed(record *partitionRecord, deleted deletion, replicaID id.Replica) string {
 	isDeleted := func(member *wire.Member) bool {
 		return id.Store(member.StoreId) == deleted.store && id.Replica(member.ReplicaId) == replicaID
@@ -194,16 +194,15 @@ func (o *deletionOracle) explainNeed(record *partitionRecord, deleted deletion, 
 	o.world.counters["path: deletion of a former voter checked"]++
 	o.samplePartition(record.id)
 	removal := promotions[first]
-	isSuccessor := func(member *wire.Member) bool {
+	isIncomplete := func(member *wire.Member) bool {
 		held := o.copies[copyKey{id.Store(member.StoreId), record.id}]
-		return held != nil && held.intactTimes[id.Replica(member.ReplicaId)] >= removal.time &&
-			o.world.oracle.hasWrittenEntry(record, member, min(removal.committedIndex, record.lastIndex))
+		return held == nil || held.intactTimes[id.Replica(member.ReplicaId)] < removal.time
+	}
+	isSuccessor := func(member *wire.Member) bool {
+		return !isIncomplete(member) && o.world.oracle.hasWrittenEntry(record, member, min(removal.committedIndex, record.lastIndex))
 	}
 	isSufficient := func(later promotion) bool {
-		if deleted.isQuarantined() {
-			return !slices.ContainsFunc(later.voters, func(member *wire.Member) bool { return !isSuccessor(member) })
-		}
-		return hasMajority(later.voters, isSuccessor)
+		return hasMajority(later.voters, isSuccessor) && (!deleted.isQuarantined() || !slices.ContainsFunc(later.voters, isIncomplete))
 	}
 	if slices.ContainsFunc(promotions[first:], isSufficient) {
 		return ""
