@@ -8,7 +8,7 @@ it shares no code with the servers. Real-process tests run about one schedule a 
 ## Choices
 
 - **Everything pure runs as it is,** including etcd's Raft and the WAL's recovery. Only the event loops are rewritten. The
-  price is that the node's checkpoint loop exists twice.
+  node's checkpoint loop existed twice at first; node-core.md has the price of that and its removal.
 - **Pebble is replaced** by an ordered map with an undo log. Pebble's goroutines would end exact replay. The store has its own
   model test against the same contract.
 - **An oracle checks invariants at the event that breaks them.** With only client histories, a missing quorum shows
@@ -50,7 +50,8 @@ received an APPEND or an acknowledgement since, and the bug is the mutant `no-ma
 
 ## Faults that went beyond the guarantees
 
-These combinations failed the liveness checks, and the simulator now avoids them. Each needs an operator.
+These combinations failed the liveness checks, and the simulator of release 0.1.0 avoided them. Each needs an operator. That also
+hid them from the safety checks, so the families `excess` and `rebuild` now draw them (deletion-oracle.md).
 
 - A corrupt store that still runs, together with a second lost store. The manager shrank five voters to four around both.
 - The manager erased while a change whose new voters have lost their majority is in a log. A rebuild needs both quorums.
@@ -85,3 +86,9 @@ At `491557a`, 100,000 seeds found two bugs that earlier runs had missed. Each no
 
 The repeat at `b2deeb5` had no violation, and all 19 mutants were caught. Two of the earlier samples each found something new, so
 one clean sample does not show that nothing is left.
+
+## Detectors that stopped detecting
+
+After the wait for replicas in doubt was added, three old mutants passed their schedules. Two schedules watched a rebuild for 6 s, and
+the wrong promotion now came after 20 s. The third replayed a Promote, which the agent now dropped because it named the previous process;
+and the admission had raised the promise anyway. Only a run of all mutants showed it, since a vacuous schedule still passes.
