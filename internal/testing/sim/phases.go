@@ -102,6 +102,11 @@ func (w *world) checkLivenessWithMajority() {
 		w.reportViolation("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v", waiting[findOverdue()].id, primaryTimeout)
 	}
 	isOver = true
+	for _, record := range waiting {
+		if w.hasQuorumIn(record, majority) {
+			w.counters["path: liveness waived with a bare majority"]++
+		}
+	}
 }
 
 // isManagerServing reports whether the manager has a leader, and no rebuild waits for the operator to name missing nodes.
