@@ -142,6 +142,9 @@ func (c *copier) handleResponse(from address, message *wire.PeerMessage) {
 	if c.requestID == 0 || message.Round != c.requestID || from != c.source {
 		return
 	}
+	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK && !c.isFromOwnHistory(message) {
+		message.Type = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED
+	}
 	c.recordSourceState(message)
 	if message.Damaged {
 		c.inheritDamage(keys.Range{Start: message.Chunk.GetStartKey(), End: message.Chunk.GetEndKey()})
@@ -158,6 +161,13 @@ func (c *copier) handleResponse(from address, message *wire.PeerMessage) {
 		c.abandonRequest(failedSourceDelay)
 	default:
 	}
+}
+
+// isFromOwnHistory reports whether the source's applied entry is in the log, or is one that the primary will send. A
+// voter that has yet to learn of a fork has other entries at the same indexes. Release 0.1.0 names no number.
+func (c *copier) isFromOwnHistory(response *wire.PeerMessage) bool {
+	number := id.ConfigurationNumber(response.IndexNumber)
+	return number == 0 || number == c.replica.promised || c.replica.log.containsEntry(number, id.Index(response.Index))
 }
 
 func (c *copier) installChunk(chunk *wire.Chunk, chunkIndex id.Index) {

@@ -15,11 +15,14 @@ func (e logEnd) isBefore(other logEnd) bool {
 
 // logDoubt protects the entries that a rollback has removed although no high-water mark shows it: a holder that has
 // restarted knows only the marks in its last record. A restarted member therefore votes as if it had the most advanced
-// log of any member that has answered. If that member does not win, the doubt ends holderTimeout after the diskCheck.
+// log of any member that has answered. The doubt ends when that member has been silent for holderTimeout, and at the
+// latest holderTimeout after the diskCheck.
 type logDoubt struct {
 	mostAdvanced logEnd
 	// endTick is the value of election.tickCount at which the doubt ends.
 	endTick int
+	// silenceTick is the value at which the holder of mostAdvanced counts as gone.
+	silenceTick int
 }
 
 func (m *Member) getLogEnd() logEnd {
@@ -31,14 +34,22 @@ func (m *Member) isInDoubt() bool { return m.check != nil || m.election.tickCoun
 
 func (m *Member) recordLogEnd(from *peer, status *wire.MemberStatus) {
 	end := logEnd{status.LastTerm, status.LastIndex}
-	if m.isInDoubt() && !m.hasJoinedLeader && isSameGroup(m.group, from.group) && m.doubt.mostAdvanced.isBefore(end) {
+	if m.isInDoubt() && !m.hasJoinedLeader && isSameGroup(m.group, from.group) && !end.isBefore(m.getRequiredEnd()) {
 		m.doubt.mostAdvanced = end
+		m.doubt.silenceTick = m.election.tickCount + int(holderTimeout/tickInterval)
 	}
+}
+
+func (m *Member) getRequiredEnd() logEnd {
+	if m.election.tickCount >= m.doubt.silenceTick {
+		return logEnd{}
+	}
+	return m.doubt.mostAdvanced
 }
 
 // mayElect reports whether this member may help a log that has the given end to win.
 func (m *Member) mayElect(end logEnd) bool {
-	return !m.isInDoubt() || !end.isBefore(m.doubt.mostAdvanced)
+	return !m.isInDoubt() || !end.isBefore(m.getRequiredEnd())
 }
 
 // refusesCandidate reports whether message asks for a vote that mayElect forbids.

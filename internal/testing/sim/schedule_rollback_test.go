@@ -295,3 +295,38 @@ func TestRebuildDeposesAbandonedPrimary(t *testing.T) {
 		s.requireNoAnswer(abandoned[0])
 	})
 }
+
+// The holder is a voter that has not heard from the new primary, and the only source that the learner reaches at first.
+func TestLearnerCopiesNothingFromConflictingVoter(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		holder, rolledBack, lagging := s.primary, s.secondaries[0], s.secondaries[1]
+		s.managers[0].stopProcess(false)
+		s.stopNodes(lagging)
+		image := rolledBack.captureImage()
+		for range 20 {
+			s.commitWrite()
+		}
+		s.stopNodes(holder)
+		s.restoreImageUnseen(rolledBack, image)
+		s.startWithManager(rolledBack, lagging)
+		s.commitWrite()
+		var chunk capturedMessage
+		matchType := func(messageType wire.PeerMessageType, isFromHolder bool) messagePredicate {
+			return func(from, _ *machine, message any) bool {
+				peer, _ := message.(*wire.PeerMessage)
+				return peer.GetType() == messageType && (from == holder.machine) == isFromHolder
+			}
+		}
+		s.dropMessages(matchType(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK, false),
+			chunk.captureMatch(matchType(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK, true), false),
+			func(from, to *machine, message any) bool {
+				return from != s.spares[0].machine && matchPeerMessageTo(holder)(from, to, message)
+			})
+		s.startNodes(holder)
+		s.drainUntil(lagging, "the holder sends a chunk", chunk.isCaptured)
+		s.network.filter = nil
+		for range 30 {
+			s.commitWrite()
+		}
+	})
+}

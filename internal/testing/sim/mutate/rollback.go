@@ -32,6 +32,9 @@ var _ = registerMutants([]mutant{
 	{name: "promotion-ignores-fork", test: "TestLostWriteIsNotOverwrittenByFetch", edits: []edit{{
 		"dataplane/replica/commands.go", "if r.conflictsWith(command.Lineage) {", "if false {",
 	}}},
+	{name: "copy-from-conflicting-voter", test: "TestLearnerCopiesNothingFromConflictingVoter", edits: []edit{{
+		"dataplane/replica/copy.go", "return number == 0 || ", "return true || ",
+	}}},
 	{name: "quarantined-voter-stays", test: "TestUnrecordedCommitIsNotOverwritten", edits: []edit{{
 		"manager/manager/quarantine.go", "return p.isMissing(m) && l.isReachable(m)", "return false",
 	}}},
