@@ -48,7 +48,7 @@ func (w *world) chooseMajority() []*machine {
 	managerCount := len(w.managers)/2 + 1
 	// Members that have lost their logs are not part of the manager's quorum, and a rebuild needs all members.
 	if w.injector.hasLostManager || w.operator.removalTime != 0 ||
-		!w.areManagersIntact() && w.counters["fault: empty, old or corrupt manager disk"] > 0 {
+		!w.areManagersIntact() && w.counters["fault: empty, old or corrupt manager disk"]+w.counters["fault: old manager disk with stale marks"] > 0 {
 		managerCount = len(w.managers)
 	}
 	var majority []*machine
@@ -124,10 +124,13 @@ func (w *world) probePartition(partitionID id.Partition, isOver *bool, onSuccess
 	w.workload.items = append(w.workload.items, key)
 	var sendWrite func()
 	sendWrite = func() {
+		if *isOver {
+			return
+		}
 		w.workload.startWrite(w.clients[0], key, func(succeeded bool) {
 			if succeeded {
 				onSuccess()
-			} else if !*isOver {
+			} else {
 				w.runAfter(100*time.Millisecond, sendWrite)
 			}
 		})

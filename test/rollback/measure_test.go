@@ -1,0 +1,84 @@
+package rollback
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+var isMeasuring = flag.Bool("measure", false, "log the times of failovers and of a rolling restart; needs idle cores")
+
+// The tests in this file only log times. HARNESS_BINARY selects the release to compare.
+
+// measuredKeyCount keys reach all partitions.
+const measuredKeyCount = 256
+
+func startMeasuredCluster(t *testing.T) (cluster *harness.Cluster, writeAllKeys func()) {
+	if !*isMeasuring {
+		t.Skip("needs -measure")
+	}
+	cluster = harness.Start(t, harness.Options{Shape: devcluster.Shape{PartitionCount: 32}})
+	store := cluster.NewClient()
+	return cluster, func() {
+		results := make(chan error, measuredKeyCount)
+		for index := range measuredKeyCount {
+			go func() {
+				_, err := store.Put(t.Context(), fmt.Sprint("key-", index), "", []byte("value"))
+				results <- err
+			}()
+		}
+		for range measuredKeyCount {
+			if err := <-results; err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// Each time runs from the fault until every partition has accepted a write.
+func TestMeasureFailover(t *testing.T) {
+	cluster, writeAllKeys := startMeasuredCluster(t)
+	measure := func(name string, inject, undo func(...*harness.Process)) {
+		writeAllKeys()
+		primary := cluster.FindPrimary(0)
+		start := time.Now()
+		inject(primary)
+		writeAllKeys()
+		t.Logf("MEASURED %s %d ms", name, time.Since(start).Milliseconds())
+		undo(primary)
+		cluster.WaitUntilHealthy()
+	}
+	// Each fault follows the restart of another voter at once.
+	for range 3 {
+		measure("kill", cluster.Kill, cluster.StartProcesses)
+	}
+	for range 2 {
+		measure("pause", cluster.Pause, cluster.Resume)
+	}
+}
+
+func TestMeasureRollingRestartWithRackDown(t *testing.T) {
+	cluster, writeAllKeys := startMeasuredCluster(t)
+	nodes := cluster.ListNodes()
+	cluster.Kill(nodes[0])
+	writeAllKeys()
+	start := time.Now()
+	for _, node := range nodes[1:] {
+		activationCount := countActivations(node)
+		cluster.Terminate(node)
+		cluster.StartProcesses(node)
+		cluster.WaitUntil(stepTimeout, "the node is active", func() error {
+			if countActivations(node) == activationCount {
+				return errors.New("it is starting")
+			}
+			return nil
+		})
+		writeAllKeys()
+	}
+	t.Logf("MEASURED rolling %d ms", time.Since(start).Milliseconds())
+}
