@@ -29,3 +29,21 @@ be able to send a peer's message.
   none was given. `GetClientCertificate` sends it, and the error names the unknown authority.
 - Connect's JSON codec discards unknown fields, so a misspelled `conditions` would have been an unconditional write. The
   gateway refuses them.
+
+## Files that cannot be read
+
+Release 0.1.0 reloaded all four files together and kept the previous set after any error. Commenting a token out, removing
+the file, or saving it as UTF-16 therefore revoked nothing, and a half-replaced key blocked every revocation.
+
+| File | Option | Assessment |
+|---|---|---|
+| Tokens | refuse all after any error | A typo in one record stops every application |
+| | skip every line that does not parse | The records between `/*` and `*/` stay valid |
+| | a bad record costs its token, other text costs all (chosen) | |
+| CA | trust nobody | The process leaves the cluster, and cannot report why |
+| | keep the previous authorities | The CA that the edit removed stays trusted |
+| | keep only the issuer of the own certificate (chosen) | Removing that issuer with a broken file has no effect, but the status shows it |
+
+Failing closed makes an editor's truncate-then-write dangerous, because a refused worker exits. A change is therefore read
+again after 100 ms. Only accepted connections were checked again; a client stayed with servers whose CA it had removed.
+Dialled connections now have the same check.

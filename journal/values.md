@@ -1,0 +1,68 @@
+# Users' values in the SDKs
+
+## Problem
+
+Release 0.1.0 passed values to `encoding/json` and `JSON.stringify`. A worker with old code erased the field `DutyBilled`, and
+the new code billed again. `{"amount_cents":500}` billed 0 cents, a `Set` became `{}`, and a timer for the year 9999 was
+clamped to 100 years. Every call succeeded. `test/values` and the conformance suite reproduce each.
+
+## Every conversion
+
+| Conversion | Found beyond the reported cases |
+|---|---|
+| Go state | conflicting embedded fields vanish; an embedded `time.Time` hides its siblings; a `big.Int` in a map becomes `{}`; an `int64` in an `any` is rounded; a local mean time shifts by its offset's seconds |
+| Go input, `Effect.Decode` | `null` becomes 0; the last duplicate field wins; a long array is cut; `WithDelay` on a call is ignored |
+| TypeScript state | a shared result of `createState` leaks between workflows; a random default is not stored by a step that only emits; an `int64` from Go is rounded; a `Date` returns as a string |
+| TypeScript arguments | keys that differ in an unpaired surrogate become one; an `undefined` sort key is the empty key; an `undefined` version means "absent"; a buffer can change before it is sent |
+| Times | `UnixMicro` wraps for the year 300,000; a negative or huge `HandlerTimeout` is clamped |
+| Command line | an unset shell variable in `--request-id`, `--table` or `--file` selects the default |
+| HTTP | nothing: protobuf JSON already refuses unknown fields, duplicates and invalid UTF-8 |
+
+## The Go codec
+
+`encoding/json` has no option for invalid UTF-8 or duplicate names, and a check after each step would need a second decode.
+`github.com/go-json-experiment/json` mirrors the `encoding/json/v2` of Go 1.27, has each of these as an option, and decodes
+faster. With its v1 options the bytes are the same, so no stored state is rewritten; a test compares them. It does not know
+the standard library's `json.Number` on Go 1.26, which needed a function of our own.
+
+| µs a step, three alternating runs | 21 B | 1 KB | 53 KB |
+|---|---|---|---|
+| 0.1.0 | 2.6, 1.8, 1.7 | 15, 21, 15 | 620, 616, 579 |
+| Now | 2.5, 1.5, 1.5 | 14, 8.4, 8.4 | 411, 280, 283 |
+| Now, with an unknown field | 15, 11, 12 | 118, 110, 116 | 6,267, 5,006, 6,015 |
+
+A strict decode detects unknown fields for free. Only then are the stored, the decoded and the changed state parsed and merged,
+and the result is decoded again as a check. That path is not optimized; an embedded map avoids it.
+
+## Whose unknown field is it?
+
+A Go value cannot carry what its type lacks, and the SDK sees only the state before and after.
+
+| Option, on paper | Assessment |
+|---|---|
+| Fail every step that meets an unknown field | Safe, but a rollback would stop those workflows for good |
+| Merge by path | Removing the first element of a queue gives its `DutyBilled` to the second. Worse than the bug |
+| Require a map for unknown fields in every struct | Exact, but not the default that users get. Kept as the remedy |
+| Merge where the owner is evident, and fail otherwise (chosen) | Unchanged elements match by value, and changed ones by address |
+
+JSON alone cannot tell `queue = append(queue[1:], next)` on one element from a change in place, hence the addresses.
+`queue[0] = other` keeps the address; it is refused if no string survives, and otherwise counts as a change, as does an
+assignment to a struct field. No comparison of two states can do better there.
+
+An `UnmarshalJSON` method hides unknown fields from the strict decode, so such types always compare encodings. A field that
+the method migrates looks unknown, and would be migrated again by every step. A decode without the field tells the two apart.
+
+## TypeScript defaults
+
+Merging `createState` into the stored state brings back every field that a handler has deleted, such as an entry of a
+dictionary or a field of another variant of a union. Refusing those deletions would break common code, so the state records
+them in `$removed`. States that 0.1.0 stored have no such record, and get those defaults once.
+
+The first version cost twice the CPU time of 0.1.0 for 53 KB: 987 to 1,347 µs against 618 to 688. It checked each string
+for surrogates, and parsed the stored text again whenever it had a space, to see through another SDK's formatting. It now
+searches the encoded text once and looks only at the first difference.
+
+| µs a step, four alternating runs | 21 B | 1 KB | 55 KB |
+|---|---|---|---|
+| 0.1.0 | 5.8, 9.2, 7.2, 11.8 | 24, 23, 27, 29 | 563, 764, 768, 691 |
+| Now | 11.1, 10.1, 8.3, 13.1 | 24, 23, 25, 30 | 560, 633, 814, 627 |
