@@ -216,7 +216,6 @@ func TestRestoreRepeatsStoredKeysAndReusesNone(t *testing.T) {
 	}
 }
 
-
 // Idle nodes append nothing, so the time in their WALs is older than MaxRestartGap.
 func TestCommittedTimeCoversIdleNodes(t *testing.T) {
 	runScript(t, 3, func(s *script) {

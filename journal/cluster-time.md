@@ -1,0 +1,77 @@
+# Age and cluster time
+
+## Problem
+
+Release 0.1.0 had one clock for each partition. It never decreased, and jumped forward to whatever a quorum of the replicas'
+wall clocks showed. The tests in test/clock, run against that binary, showed what follows:
+
+- Two of three clocks 25 h ahead: a repeated request ID ran again, and 12 h timers fired at once.
+- A slow clock and a node down after a long idle time: the time lagged, jumped when the node returned, and took the request
+  IDs and timers that were stored meanwhile with it. No clock was ahead.
+- After a step of a year, the time stayed there.
+
+## Age
+
+Records that must not expire early use an age that only monotonic clocks advance. The invariant is local to a log: between two
+entries, the age rises by at most the real time between them. The simulator checks it on every entry.
+
+The old code kept the *highest* offset that a replica had ever seen, and the highest time of any entry that its log had ever held.
+Both break the invariant. Restarted replicas serve with a lower age and stamp records with it; a replica that kept running, or that
+held a truncated entry, then jumps to its own higher age. A primary now continues only its last entry.
+
+The price is that idle time before a restart is lost, so request IDs live longer. Carrying the age in Seal responses would recover
+most of it. Nothing needs that yet.
+
+## Sessions
+
+| Option | Result |
+|---|---|
+| Issue times are ages | Ages differ between partitions after any restart. Each client would pay a round trip for each partition, and a 0.1.0 client, which has one offset, on nearly every write. |
+| Issue times and the horizon follow the cluster's time | A step forward discards live sessions. After a step back, every new write is below the horizon. |
+| Issue times follow the cluster's time, the horizon follows it two minutes of age later (chosen) | Clients need one offset. Only after a step back does a partition have a lead, which it names in its refusal. |
+
+## Telling a step from a delay
+
+The obvious sample, a node's wall clock minus the leader's clock at receipt, makes a paused leader see all clocks behind. A sample
+is therefore an interval. Its lower bound is that difference. Its upper bound is the node's wall clock minus the node's own copy of the
+cluster's time, read together, which no delay changes. A step needs a majority of intervals that exclude the cluster's time. With
+the upper bound removed, `TestPausesAreNoStep` fails.
+
+## Cold starts
+
+After a cold start nothing distinguishes an outage of 25 h from clocks that are 25 h ahead.
+
+| Option | Result |
+|---|---|
+| Trust the median | Fires timers early. |
+| Run no workflow until the gap is accepted | An outage of two minutes costs ten. |
+| Give handlers the median, fire timers by the stored time | Short timers wait ten minutes, and if the clocks are wrong, new timers are late by the error. |
+| Resume from the stored time, and accept the gap as a step (chosen) | Needs the protection below. |
+
+The first draft stopped there, and had the opposite bug: if the outage was real, a 12 h timer that is set in those ten minutes is
+computed from a time 25 h behind, and fires when the gap is accepted. Such timers now also store the age at which their delay
+ends, and are postponed. Applying that to all timers was rejected, because the age omits downtime: every restart would make
+timers late. For the same reason the postponement is bounded by the suspected lag.
+
+A rebuilt manager has no stored time, so nodes write it into their WAL records. It takes wall clocks only if it knows a table and
+no node has a time, which means data of 0.1.0. Otherwise a few empty nodes with wrong clocks could set it before the others answer.
+
+## Stepping back
+
+Making the time correctable broke four things that had relied on its never decreasing:
+
+- Wake entries and outbox backoffs shared the timers' index, and would have waited for a year. They now use the age. The index keeps
+  its format and has two cursors, so the entries of 0.1.0 need no migration.
+- A call was ordered after earlier messages by comparing times. It now counts messages.
+- A timer that the cursor had passed while its workflow was in backoff was never visited again.
+- Timers that were set while the time was ahead were late by the whole step. The first version accepted that. But a cluster that
+  0.1.0 had left a year ahead billed correctly, and the upgrade would have stopped all its invoices for a year. A sweep now moves
+  timers that have a delay. It protects them like timers set in doubt, since the step back may be the wrong one.
+
+0.1.0 did not record whether a timer has a delay or a date, or when it was set. A timer from before its wrong step and one from
+after it look alike, so one of them has to be wrong. They keep the moment at which 0.1.0 would have fired them.
+
+## What remains
+
+A wrong majority that lasts for the step delay is believed, and timers fire by it. A new leader starts that delay again. A cold
+start takes up to a minute from the wall clocks. The first start after the upgrade trusts the median, as it has nothing else.
