@@ -49,8 +49,13 @@ func (h *Host) AdmitReplicas(admission *wire.ReplicaAdmission, token uint64, isL
 		if !isListed {
 			r.minimumNumber = id.ConfigurationNumber(admission.GetUnlistedNumber())
 		}
-		if r.quarantine == nil && !isTrusted(r.partition) {
+		switch {
+		case r.quarantine != nil:
+		case !isTrusted(r.partition):
 			r.startDoubt(number)
+		case isListed:
+			r.needsAnnouncement = true
+			r.scheduleTick(h.now)
 		}
 	}
 	for partitionID, number := range numbers {
@@ -85,6 +90,18 @@ func (r *replica) noteSeal() {
 	r.minimumNumber = 0
 	if r.doubt != nil {
 		r.doubt.number = min(r.doubt.number, r.promised-1)
+	}
+}
+
+// tickRestart contacts the primary, whose probes of a node that was down have backed off.
+func (r *replica) tickRestart() {
+	switch {
+	case r.host.isStopped:
+	case r.doubt != nil:
+		r.tickDoubt()
+	case r.needsAnnouncement:
+		r.needsAnnouncement = false
+		r.requestCommit()
 	}
 }
 

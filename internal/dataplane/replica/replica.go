@@ -60,6 +60,8 @@ type replica struct {
 	promotable id.ConfigurationNumber
 	// doubt is nil unless the replica is in doubt.
 	doubt *doubt
+	// needsAnnouncement is true from the admission after a clean stop until the next tick.
+	needsAnnouncement bool
 	// minimumNumber fences a replica that the admission did not list: a forced recovery may have abandoned it.
 	minimumNumber id.ConfigurationNumber
 
@@ -125,9 +127,7 @@ func (r *replica) scheduleMaintenance() {
 }
 
 func (r *replica) handleTick() {
-	if r.doubt != nil && !r.host.isStopped {
-		r.tickDoubt()
-	}
+	r.tickRestart()
 	if r.damage.repair != nil && !r.host.isStopped {
 		r.damage.repair.handleTick()
 	}
