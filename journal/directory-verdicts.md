@@ -73,6 +73,11 @@ three nodes, where the obsolete replica occupies the only place for the repair, 
 The first version let a learner go to a node before its inventory whenever a majority was intact, and so overwrote obsolete
 replicas although another node was free. Repairs now wait for the inventory, which takes one tick of 100 ms after a restart.
 
+Full redundancy does not make a store redundant if the store has writes that the winning history lacks. Start copies of all
+nodes that are less than a second old, with the originals down: no mark and no peer exposes them. The originals are then behind
+by their incarnations, and the first version deleted them after their repair, although only they held the last acknowledged
+writes. The manager now keeps the WAL position at which each recent process started, and leaves such a store to the operator.
+
 A quarantined store is described by scanning its WAL, not by the manager's memory of it: it can also hold replicas that were
 obsolete or quarantined. The reader for forced recoveries continues after gaps. A randomized test found that its first version
 joined a truncated entry with a later primary's entries when two gaps had the same commit index (seed 120 of 20,000).

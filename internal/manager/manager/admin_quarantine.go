@@ -71,11 +71,14 @@ func (l *Leader) listQuarantineEntries(n *node) (entries []quarantineEntry) {
 }
 
 func (l *Leader) listStoreEntries(n *node, store *quarantinedStore) (entries []quarantineEntry) {
-	name := fmt.Sprintf("%016x", store.StoreId)
+	name, storeReason := fmt.Sprintf("%016x", store.StoreId), "other data of its store is still kept"
+	if n.mayHaveDiverged(store.QuarantinedStore) {
+		storeReason = "its store may have writes that another copy of the directory lacked"
+	}
 	for _, replica := range store.Replicas {
 		entry := l.makeQuarantineEntry(n, kindStore, name, replica)
 		entry.store = id.Store(store.StoreId)
-		entry.Reason = cmp.Or(l.explainQuarantinedReplica(replica), "other data of its store is still kept")
+		entry.Reason = cmp.Or(l.explainQuarantinedReplica(replica), storeReason)
 		entries = append(entries, entry)
 	}
 	if store.Incomplete || len(entries) == 0 {

@@ -90,7 +90,7 @@ func (l *Leader) explainQuarantinedReplica(replica *wire.ReplicaResponse) string
 // listDependentPartitions returns the partitions that must be fully redundant before store is deleted. isDeletable is
 // false if that would not suffice at present.
 func (l *Leader) listDependentPartitions(n *node, store *quarantinedStore) (partitions []*partitionState, isDeletable bool) {
-	if l.isRebuildStarting() || l.countRebuilding() > 0 || n.isMember(id.Store(store.StoreId)) {
+	if l.isRebuildStarting() || l.countRebuilding() > 0 || n.isMember(id.Store(store.StoreId)) || len(store.Replicas) > 0 && n.mayHaveDiverged(store.QuarantinedStore) {
 		return nil, false
 	}
 	for _, replica := range store.Replicas {

@@ -13,6 +13,8 @@ const (
 	// that may return. A store that a configuration names is exempt from both.
 	maxRetiredStoreCount = 256
 	maxStoreHistoryCount = 8
+	// maxProcessStartCount bounds the processes that the history of a store keeps.
+	maxProcessStartCount = 8
 )
 
 func (n *node) findHistory(store uint64) *wire.StoreHistory {
@@ -80,9 +82,28 @@ func (n *node) recordActivation(heartbeat *wire.Heartbeat) (hasChanged bool) {
 		incarnation = heartbeat.Incarnation
 	}
 	hasChanged = history.Incarnation != incarnation || history.Address != heartbeat.Address
+	if history.Incarnation != incarnation {
+		start := &wire.ProcessStart{Incarnation: incarnation, Position: heartbeat.RecoveredPosition}
+		history.Starts = append(history.Starts[max(0, len(history.Starts)+1-maxProcessStartCount):], start)
+	}
 	history.Incarnation = incarnation
 	history.Address = heartbeat.Address
 	return hasChanged
+}
+
+// mayHaveDiverged reports whether a quarantined store may have writes that the directory which continued under its ID
+// lacked. After a rollback that nobody could detect, it is then the only holder of acknowledged ones.
+func (n *node) mayHaveDiverged(store *wire.QuarantinedStore) bool {
+	if len(store.ActivatedIncarnations) == 0 {
+		return false // Release 0.1.0 wrote it, or it was never active.
+	}
+	starts := n.findHistory(store.StoreId).GetStarts()
+	for index, start := range slices.Backward(starts) {
+		if slices.Contains(store.ActivatedIncarnations, start.Incarnation) {
+			return index+1 < len(starts) && starts[index+1].Position < store.EndPosition
+		}
+	}
+	return true
 }
 
 // switchStore makes store the current one of n. The previous store stays a member of its configurations until repairs

@@ -1,6 +1,7 @@
 package nodecore
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,13 +12,13 @@ import (
 
 // StoreDirectory is the part of a Directory that concerns the history of its stores.
 type StoreDirectory interface {
-	// LoadIncarnations and SaveIncarnations keep the latest processes that were activated on the current store.
-	LoadIncarnations() ([]uint64, error)
+	// LoadIncarnations and SaveIncarnations keep the latest processes that were activated on a store.
+	LoadIncarnations(store id.Store) ([]uint64, error)
 	SaveIncarnations(incarnations []uint64) error
 	// The following methods read a quarantined store. They run on QueueCleanup, so they never overlap with its deletion.
 
 	MeasureStore(store id.Store) (sizeBytes uint64)
-	ScanQuarantinedLog(store id.Store, visit func(record []byte), visitGap func()) error
+	ScanQuarantinedLog(store id.Store, visit func(record []byte), visitGap func()) (end id.Position, err error)
 	OpenQuarantinedData(store id.Store) (quarantinedstore.Data, error)
 }
 
@@ -26,7 +27,7 @@ func (h agentHost) SaveIncarnations(incarnations []uint64) {
 }
 
 func (n *Node) makeLogScanner(store id.Store) quarantinedstore.LogScanner {
-	return func(visit func([]byte), visitGap func()) error {
+	return func(visit func([]byte), visitGap func()) (id.Position, error) {
 		return n.directory.ScanQuarantinedLog(store, visit, visitGap)
 	}
 }
@@ -35,8 +36,11 @@ func (n *Node) makeLogScanner(store id.Store) quarantinedstore.LogScanner {
 // the node does not wait for it.
 func (n *Node) scheduleStoreScan(store id.Store) {
 	n.driver.ScheduleTask(QueueCleanup, 0, func() error {
-		summary, err := quarantinedstore.Summarize(store, n.makeLogScanner(store))
-		if err != nil {
+		summary, scanErr := quarantinedstore.Summarize(store, n.makeLogScanner(store))
+		incarnations, loadErr := n.directory.LoadIncarnations(store)
+		summary.ActivatedIncarnations = incarnations
+		if err := errors.Join(scanErr, loadErr); err != nil {
+			summary.Incomplete = true
 			n.logger.Warn("a quarantined store is not fully readable", "store", fmt.Sprintf("%016x", uint64(store)), "error", err)
 		}
 		summary.SizeBytes = n.directory.MeasureStore(store)

@@ -16,7 +16,7 @@ import (
 // quarantinedMemoryBytes suffices for one sequential scan.
 const quarantinedMemoryBytes = 16 << 20
 
-func (d *nodeDirectory) ScanQuarantinedLog(storeID id.Store, visit func(record []byte), visitGap func()) error {
+func (d *nodeDirectory) ScanQuarantinedLog(storeID id.Store, visit func(record []byte), visitGap func()) (id.Position, error) {
 	return wal.Scan(d.GetWALPathOf(storeID), nil, visit, visitGap)
 }
 

@@ -42,7 +42,7 @@ func NewReader(partitionID id.Partition, data Data, scan LogScanner) (*Reader, e
 		return nil, err
 	}
 	tail := newLogTail(max(progress.GetAppliedIndex(), 1))
-	err = scanRecords(scan, func(record *wire.LogRecord) {
+	_, err = scanRecords(scan, func(record *wire.LogRecord) {
 		if id.Partition(record.Partition) == partitionID {
 			tail.addRecord(record)
 		}

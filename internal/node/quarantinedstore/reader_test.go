@@ -105,7 +105,7 @@ func (r *randomReplica) appendEntry() {
 
 // makeScanner loses each record with the given probability.
 func (r *randomReplica) makeScanner(lossRate float64) LogScanner {
-	return func(visit func([]byte), visitGap func()) error {
+	return func(visit func([]byte), visitGap func()) (id.Position, error) {
 		for _, record := range r.records {
 			if r.random.Float64() < lossRate {
 				visitGap()
@@ -113,11 +113,11 @@ func (r *randomReplica) makeScanner(lossRate float64) LogScanner {
 			}
 			data, err := record.MarshalVT()
 			if err != nil {
-				return err
+				return 0, err
 			}
 			visit(data)
 		}
-		return nil
+		return id.Position(len(r.records)), nil
 	}
 }
 

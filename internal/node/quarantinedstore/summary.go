@@ -12,10 +12,10 @@ import (
 )
 
 // LogScanner calls visit for each readable record of a WAL, and visitGap where records are missing. See wal.Scan.
-type LogScanner func(visit func(record []byte), visitGap func()) error
+type LogScanner func(visit func(record []byte), visitGap func()) (end id.Position, err error)
 
 // scanRecords decodes the records of scan. One that cannot be decoded is a gap.
-func scanRecords(scan LogScanner, visit func(*wire.LogRecord), visitGap func()) error {
+func scanRecords(scan LogScanner, visit func(*wire.LogRecord), visitGap func()) (end id.Position, err error) {
 	return scan(func(data []byte) {
 		record := &wire.LogRecord{}
 		if err := record.UnmarshalVT(data); err != nil {
@@ -43,7 +43,7 @@ func decodeConfiguration(entry *wire.Entry) *wire.Configuration {
 func Summarize(store id.Store, scan LogScanner) (*wire.QuarantinedStore, error) {
 	summary := &wire.QuarantinedStore{StoreId: uint64(store)}
 	replicas := map[uint64]*wire.ReplicaResponse{}
-	err := scanRecords(scan, func(record *wire.LogRecord) {
+	end, err := scanRecords(scan, func(record *wire.LogRecord) {
 		if record.State == nil && record.Entry == nil {
 			return
 		}
@@ -52,6 +52,7 @@ func Summarize(store id.Store, scan LogScanner) (*wire.QuarantinedStore, error) 
 		}
 		summarizeRecord(replicas[record.Partition], record)
 	}, func() { summary.Incomplete = true })
+	summary.EndPosition = uint64(end)
 	summary.Incomplete = summary.Incomplete || err != nil
 	for _, partition := range slices.Sorted(maps.Keys(replicas)) {
 		if replica := replicas[partition]; !replica.Tombstone {

@@ -7,16 +7,18 @@ import (
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
 // incarnationsName is a file of little-endian 64-bit values: the checksum of the rest, then the incarnations. It is
 // outside the WAL because release 0.1.0 would misread a new record.
 const incarnationsName = "incarnations"
 
-// LoadIncarnations returns the argument of the current store's last SaveIncarnations. It returns nothing for a damaged
+// LoadIncarnations returns the argument of the last SaveIncarnations on a store. It returns nothing for a damaged
 // file, which leaves the store's WAL position as its only credential.
-func (d *Directory) LoadIncarnations() (incarnations []uint64, err error) {
-	data, err := os.ReadFile(filepath.Join(d.GetStorePath(), incarnationsName))
+func (d *Directory) LoadIncarnations(store id.Store) (incarnations []uint64, err error) {
+	data, err := os.ReadFile(filepath.Join(d.getPathOfStore(store), incarnationsName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}

@@ -12,12 +12,12 @@ import (
 
 // Scan calls visit for each readable record of the log in directory, in order, and changes no file. Unlike Open it
 // continues after damage, and calls visitGap wherever synced records may be missing. A record is valid only during its
-// call. A missing directory is an empty log.
-func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) error {
+// call. A missing directory is an empty log. Scan returns the position after the last readable batch.
+func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (end id.Position, err error) {
 	segments := &segmentSet{fs: cmp.Or[FS](fs, systemFS{}), directory: directory}
 	names, err := segments.fs.ListDirectory(directory)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+		return 0, err
 	}
 	slices.Sort(names)
 	scanner := logScanner{visit: visit, visitGap: visitGap}
@@ -27,18 +27,18 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) e
 		}
 		start, identity, err := parseSegmentName(name)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		opened, err := segments.openSegment(start, name)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		scanner.scanSegment(&segmentReader{identity: identity, segment: opened})
 		if err := opened.file.Close(); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return scanner.end, nil
 }
 
 // logScanner passes the valid batches of consecutive segments to the visitors of Scan.

@@ -22,8 +22,10 @@ func TestScanReportsEachDamagedBatchAsGap(t *testing.T) {
 		if damagedIndex == recordCount-1 {
 			expected = expected[:damagedIndex] // It looks like a torn write.
 		}
-		testutil.RequireNoError(t, wal.Scan("wal", disk,
-			func(record []byte) { visited = append(visited, string(record)) }, func() { visited = append(visited, gap) }))
+		end, err := wal.Scan("wal", disk,
+			func(record []byte) { visited = append(visited, string(record)) }, func() { visited = append(visited, gap) })
+		testutil.RequireNoError(t, err)
+		testutil.RequireValue(t, "the end", int(end), len(expected)*wal.PageSize)
 		if !slices.Equal(visited, expected) {
 			t.Fatalf("the scan visited %q, expected %q", visited, expected)
 		}

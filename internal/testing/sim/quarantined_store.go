@@ -14,16 +14,17 @@ import (
 
 // storeFiles is the content of a quarantined store. Nothing modifies it, so copies of a directory share it.
 type storeFiles struct {
-	id    id.Store
-	files *memdisk.Disk
-	data  *memoryStore
+	id           id.Store
+	files        *memdisk.Disk
+	data         *memoryStore
+	incarnations []uint64
 }
 
 // keepStoreFiles moves the current store to the quarantined ones. The process is about to exit.
 func (n *node) keepStoreFiles() {
 	n.data.loseUnflushedCalls(n.world.random)
 	n.device.files.FailOperation(0)
-	n.quarantinedFiles = append(slices.Clip(n.quarantinedFiles), storeFiles{n.storeID, n.device.files, n.data})
+	n.quarantinedFiles = append(slices.Clip(n.quarantinedFiles), storeFiles{n.storeID, n.device.files, n.data, n.incarnations})
 }
 
 func (d nodeDirectory) findStoreFiles(store id.Store) (storeFiles, error) {
@@ -34,7 +35,13 @@ func (d nodeDirectory) findStoreFiles(store id.Store) (storeFiles, error) {
 	return d.quarantinedFiles[index], nil
 }
 
-func (d nodeDirectory) LoadIncarnations() ([]uint64, error) { return slices.Clone(d.incarnations), nil }
+func (d nodeDirectory) LoadIncarnations(store id.Store) ([]uint64, error) {
+	if store == d.storeID {
+		return slices.Clone(d.incarnations), nil
+	}
+	kept, err := d.findStoreFiles(store)
+	return kept.incarnations, err
+}
 
 func (d nodeDirectory) SaveIncarnations(incarnations []uint64) error {
 	d.incarnations = slices.Clone(incarnations)
@@ -48,10 +55,10 @@ func (d nodeDirectory) MeasureStore(store id.Store) (sizeBytes uint64) {
 	return 0
 }
 
-func (d nodeDirectory) ScanQuarantinedLog(store id.Store, visit func(record []byte), visitGap func()) error {
+func (d nodeDirectory) ScanQuarantinedLog(store id.Store, visit func(record []byte), visitGap func()) (id.Position, error) {
 	kept, err := d.findStoreFiles(store)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	return wal.Scan(walDirectory, kept.files, visit, visitGap)
 }

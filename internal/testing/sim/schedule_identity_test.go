@@ -136,6 +136,12 @@ func TestOriginalWithLongerWALLacksWritesOfCopy(t *testing.T) {
 		if n.storeID == original.storeID {
 			s.reportViolation("a directory without the writes of its copy kept store %d", n.storeID)
 		}
+		// Nothing tells the manager whether the original's last entries were acknowledged.
+		s.waitUntilReady(n)
+		s.runFor(10 * time.Second)
+		if len(n.retiredStores) == 0 {
+			s.reportViolation("a quarantined store was deleted although it has writes that its copy lacked")
+		}
 	})
 }
 

@@ -19,6 +19,9 @@ var _ = registerMutants([]mutant{
 	{name: "incarnation-not-compared", test: "TestOriginalWithLongerWALLacksWritesOfCopy", edits: []edit{
 		{storeHistoryPath, "case incarnation != 0 &&", "case false &&"},
 	}},
+	{name: "diverged-store-deleted", test: "TestOriginalWithLongerWALLacksWritesOfCopy", edits: []edit{
+		{storeHistoryPath, "starts[index+1].Position < store.EndPosition", "false"},
+	}},
 	{name: "exact-copy-admitted-at-once", test: "TestCloneNeitherDisplacesNorHidesOriginal", edits: []edit{
 		{admissionPath, "mayBeDelayed || !isAtHome ||", "mayBeDelayed ||"},
 	}},

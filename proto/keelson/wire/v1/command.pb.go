@@ -873,10 +873,13 @@ type QuarantinedStore struct {
 	// A STATUS for each replica in the store's WAL, without tombstones.
 	Replicas []*ReplicaResponse `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// A part of the WAL is unreadable, so the store may hold further replicas and later entries.
-	Incomplete    bool   `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	SizeBytes     uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incomplete bool   `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	SizeBytes  uint64 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// As in the Heartbeat of a process on this store.
+	ActivatedIncarnations []uint64 `protobuf:"fixed64,5,rep,packed,name=activated_incarnations,json=activatedIncarnations,proto3" json:"activated_incarnations,omitempty"`
+	EndPosition           uint64   `protobuf:"varint,6,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *QuarantinedStore) Reset() {
@@ -933,6 +936,20 @@ func (x *QuarantinedStore) GetIncomplete() bool {
 func (x *QuarantinedStore) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *QuarantinedStore) GetActivatedIncarnations() []uint64 {
+	if x != nil {
+		return x.ActivatedIncarnations
+	}
+	return nil
+}
+
+func (x *QuarantinedStore) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
 	}
 	return 0
 }
@@ -1030,7 +1047,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\x12)\n" +
 	"\x10durable_position\x18\x05 \x01(\x04R\x0fdurablePosition\x12P\n" +
 	"\x12quarantined_stores\x18( \x03(\v2!.keelson.wire.v1.QuarantinedStoreR\x11quarantinedStores\x12N\n" +
-	"\x11membership_report\x18\x1e \x01(\v2!.keelson.wire.v1.MembershipReportR\x10membershipReport\"\xaa\x01\n" +
+	"\x11membership_report\x18\x1e \x01(\v2!.keelson.wire.v1.MembershipReportR\x10membershipReport\"\x84\x02\n" +
 	"\x10QuarantinedStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12<\n" +
 	"\breplicas\x18\x02 \x03(\v2 .keelson.wire.v1.ReplicaResponseR\breplicas\x12\x1e\n" +
@@ -1038,7 +1055,9 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"incomplete\x18\x03 \x01(\bR\n" +
 	"incomplete\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes*\xbf\x02\n" +
+	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x125\n" +
+	"\x16activated_incarnations\x18\x05 \x03(\x06R\x15activatedIncarnations\x12!\n" +
+	"\fend_position\x18\x06 \x01(\x04R\vendPosition*\xbf\x02\n" +
 	"\vCommandType\x12\x1c\n" +
 	"\x18COMMAND_TYPE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COMMAND_TYPE_SEAL\x10\x01\x12\x18\n" +

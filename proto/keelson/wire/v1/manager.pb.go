@@ -413,8 +413,10 @@ type StoreHistory struct {
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Address     string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Another store has taken over the node's name, when this one's high-water mark was final_mark.
-	Former        bool   `protobuf:"varint,4,opt,name=former,proto3" json:"former,omitempty"`
-	FinalMark     uint64 `protobuf:"varint,5,opt,name=final_mark,json=finalMark,proto3" json:"final_mark,omitempty"`
+	Former    bool   `protobuf:"varint,4,opt,name=former,proto3" json:"former,omitempty"`
+	FinalMark uint64 `protobuf:"varint,5,opt,name=final_mark,json=finalMark,proto3" json:"final_mark,omitempty"`
+	// The latest processes that were active on the store, oldest first.
+	Starts        []*ProcessStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,66 @@ func (x *StoreHistory) GetFinalMark() uint64 {
 	return 0
 }
 
+func (x *StoreHistory) GetStarts() []*ProcessStart {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+type ProcessStart struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The end of the WAL when the process opened it.
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProcessStart) Reset() {
+	*x = ProcessStart{}
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProcessStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProcessStart) ProtoMessage() {}
+
+func (x *ProcessStart) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProcessStart.ProtoReflect.Descriptor instead.
+func (*ProcessStart) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProcessStart) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ProcessStart) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type StoreMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -495,7 +557,7 @@ type StoreMark struct {
 
 func (x *StoreMark) Reset() {
 	*x = StoreMark{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +569,7 @@ func (x *StoreMark) String() string {
 func (*StoreMark) ProtoMessage() {}
 
 func (x *StoreMark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +582,7 @@ func (x *StoreMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreMark.ProtoReflect.Descriptor instead.
 func (*StoreMark) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoreMark) GetNodeId() uint64 {
@@ -558,7 +620,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +632,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +645,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TableRecord) GetTable() *Table {
@@ -635,7 +697,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +709,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +722,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionRecord) GetPartition() uint64 {
@@ -770,7 +832,7 @@ type AdminCallRecord struct {
 
 func (x *AdminCallRecord) Reset() {
 	*x = AdminCallRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +844,7 @@ func (x *AdminCallRecord) String() string {
 func (*AdminCallRecord) ProtoMessage() {}
 
 func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +857,7 @@ func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCallRecord.ProtoReflect.Descriptor instead.
 func (*AdminCallRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdminCallRecord) GetSessionId() uint64 {
@@ -879,14 +941,18 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x14earlier_incarnations\x18\r \x03(\x06R\x13earlierIncarnations\x12F\n" +
 	"\x0fstore_histories\x18( \x03(\v2\x1d.keelson.wire.v1.StoreHistoryR\x0estoreHistories\x129\n" +
 	"\n" +
-	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\"\x9c\x01\n" +
+	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\"\xd3\x01\n" +
 	"\fStoreHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06former\x18\x04 \x01(\bR\x06former\x12\x1d\n" +
 	"\n" +
-	"final_mark\x18\x05 \x01(\x04R\tfinalMark\"[\n" +
+	"final_mark\x18\x05 \x01(\x04R\tfinalMark\x125\n" +
+	"\x06starts\x18\x06 \x03(\v2\x1d.keelson.wire.v1.ProcessStartR\x06starts\"L\n" +
+	"\fProcessStart\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"[\n" +
 	"\tStoreMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
@@ -937,42 +1003,44 @@ func file_keelson_wire_v1_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(DrainMode)(0),          // 0: keelson.wire.v1.DrainMode
 	(*ManagerCommand)(nil),  // 1: keelson.wire.v1.ManagerCommand
 	(*NodeRecord)(nil),      // 2: keelson.wire.v1.NodeRecord
 	(*StoreHistory)(nil),    // 3: keelson.wire.v1.StoreHistory
-	(*StoreMark)(nil),       // 4: keelson.wire.v1.StoreMark
-	(*TableRecord)(nil),     // 5: keelson.wire.v1.TableRecord
-	(*PartitionRecord)(nil), // 6: keelson.wire.v1.PartitionRecord
-	(*AdminCallRecord)(nil), // 7: keelson.wire.v1.AdminCallRecord
-	(*ClusterTime)(nil),     // 8: keelson.wire.v1.ClusterTime
-	(*StoreListRecord)(nil), // 9: keelson.wire.v1.StoreListRecord
-	(*CleanStop)(nil),       // 10: keelson.wire.v1.CleanStop
-	(*Table)(nil),           // 11: keelson.wire.v1.Table
-	(*Member)(nil),          // 12: keelson.wire.v1.Member
+	(*ProcessStart)(nil),    // 4: keelson.wire.v1.ProcessStart
+	(*StoreMark)(nil),       // 5: keelson.wire.v1.StoreMark
+	(*TableRecord)(nil),     // 6: keelson.wire.v1.TableRecord
+	(*PartitionRecord)(nil), // 7: keelson.wire.v1.PartitionRecord
+	(*AdminCallRecord)(nil), // 8: keelson.wire.v1.AdminCallRecord
+	(*ClusterTime)(nil),     // 9: keelson.wire.v1.ClusterTime
+	(*StoreListRecord)(nil), // 10: keelson.wire.v1.StoreListRecord
+	(*CleanStop)(nil),       // 11: keelson.wire.v1.CleanStop
+	(*Table)(nil),           // 12: keelson.wire.v1.Table
+	(*Member)(nil),          // 13: keelson.wire.v1.Member
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
-	4,  // 1: keelson.wire.v1.ManagerCommand.marks:type_name -> keelson.wire.v1.StoreMark
-	5,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
-	6,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
-	8,  // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	7,  // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
-	9,  // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
+	5,  // 1: keelson.wire.v1.ManagerCommand.marks:type_name -> keelson.wire.v1.StoreMark
+	6,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
+	7,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
+	9,  // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	8,  // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
+	10, // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
 	0,  // 7: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
 	3,  // 8: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
-	10, // 9: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	11, // 10: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	12, // 11: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	12, // 12: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	12, // 13: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 9: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	4,  // 10: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
+	12, // 11: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	13, // 12: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	13, // 13: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	13, // 14: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -991,7 +1059,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_manager_proto_rawDesc), len(file_keelson_wire_v1_manager_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
