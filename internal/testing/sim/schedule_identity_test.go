@@ -111,10 +111,12 @@ func TestOriginalWithLongerWALLacksWritesOfCopy(t *testing.T) {
 		s.dropMessages(func(from, to *machine, _ any) bool {
 			return (from == n.machine || to == n.machine) && !isClientMessage(from, to)
 		})
+		isOver := false
 		for range 50 {
-			s.probePartition(s.oracle.partitions[0].id, new(true), func() {})
+			s.probePartition(s.oracle.partitions[0].id, &isOver, func() {})
 			s.runFor(2 * time.Millisecond)
 		}
+		isOver = true
 		s.stopNodes(n)
 		s.runFor(operationTimeout)
 		s.dropMessages()
