@@ -53,6 +53,10 @@ computed from a time 25 h behind, and fires when the gap is accepted. Such timer
 ends, and are postponed. Applying that to all timers was rejected, because the age omits downtime: every restart would make
 timers late. For the same reason the postponement is bounded by the suspected lag.
 
+A leader that finds nodes with running clocks must not take even a short gap from the wall clocks, or every election would
+let a step of a minute through. At first one such report closed the gap. The simulator found a heartbeat from before a power loss that
+arrived after it, and hid 1.3 s of downtime, which then counted as a step. Reports now have to keep arriving for 5 s.
+
 A rebuilt manager has no stored time, so nodes write it into their WAL records. It takes wall clocks only if it knows a table and
 no node has a time, which means data of 0.1.0. Otherwise a few empty nodes with wrong clocks could set it before the others answer.
 

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// dayAndHour exceeds both the retention of request IDs and distantDelay.
-	dayAndHour   = 25 * time.Hour
+	// longStep exceeds both the retention of request IDs and distantDelay.
+	longStep     = 25 * time.Hour
 	year         = 365 * 24 * time.Hour
 	distantDelay = 12 * time.Hour
 	// stepTolerance tells a stepped time from an unstepped one, however slowly a test runs.

@@ -17,13 +17,13 @@ func TestColdStartWithClocksAheadFiresNoTimer(t *testing.T) {
 			if losesManager {
 				f.WipeData(f.ListManagers()[0])
 			}
-			f.StartWithClockOffset(dayAndHour, f.ListServers()...)
+			f.StartWithClockOffset(longStep, f.ListServers()...)
 			if losesManager {
 				f.RunConfirmed("manager", "rebuild")
 			}
 			f.WaitUntilHealthy()
 			requireIntact()
-			f.waitForPendingStep(dayAndHour)
+			f.waitForPendingStep(longStep)
 			requireIntact()
 
 			f.setClocks(0, f.ListServers()...)
@@ -40,12 +40,12 @@ func TestManagerRebuildWithClocksAheadFiresNoTimer(t *testing.T) {
 	manager := f.ListManagers()[0]
 	f.Kill(manager)
 	f.WipeData(manager)
-	f.setClocks(dayAndHour, f.ListNodes()...)
-	f.StartWithClockOffset(dayAndHour, manager)
+	f.setClocks(longStep, f.ListNodes()...)
+	f.StartWithClockOffset(longStep, manager)
 	f.RunConfirmed("manager", "rebuild")
 	f.WaitUntilHealthy()
 	requireIntact()
-	f.waitForPendingStep(dayAndHour)
+	f.waitForPendingStep(longStep)
 	requireIntact()
 }
 
@@ -57,17 +57,17 @@ func TestLongOutageShortensNothingThatStartsAfterIt(t *testing.T) {
 	f.CallAccount("overdue", "", account.Command{Cents: overdueCents, TimerDelay: distantDelay})
 	nodes := f.ListNodes()
 	f.Kill(f.ListServers()...)
-	f.StartWithClockOffset(dayAndHour, f.ListManagers()[0], nodes[0])
+	f.StartWithClockOffset(longStep, f.ListManagers()[0], nodes[0])
 	f.StartProcesses(nodes[1])
 	requireIntact := f.addDayLongWork("after")
-	f.StartWithClockOffset(dayAndHour, nodes[2])
+	f.StartWithClockOffset(longStep, nodes[2])
 	f.WaitUntilHealthy()
 	requireIntact()
 
-	f.waitForPendingStep(dayAndHour)
+	f.waitForPendingStep(longStep)
 	f.RunConfirmed("cluster", "accept-time")
 	f.WaitForKey(overdueCents)
-	f.waitForTimeOffset(dayAndHour, stepTolerance)
+	f.waitForTimeOffset(longStep, stepTolerance)
 	requireIntact()
 	f.Restart(f.FindPrimary(0))
 	requireIntact()

@@ -19,9 +19,9 @@ func TestStepOfMostClocksExpiresNothing(t *testing.T) {
 	f := startFixture(t, harness.Options{})
 	requireIntact := f.addDayLongWork("before")
 	stepped := f.ListVoters(0)[:2]
-	f.setClocks(dayAndHour, stepped...)
+	f.setClocks(longStep, stepped...)
 	requireIntact()
-	f.waitForPendingStep(dayAndHour)
+	f.waitForPendingStep(longStep)
 	requireIntactDuringStep := f.addDayLongWork("during")
 
 	// A primary with a wrong clock is promoted during the step.

@@ -67,9 +67,12 @@ func TestMinorityOfClocksHasNoEffect(t *testing.T) {
 	testutil.RequireEqual(t, [3]bool{c.leader.HasWrongClock(0), c.leader.HasWrongClock(1), c.leader.HasWrongClock(2)}, [3]bool{true, false, true})
 
 	// Of two running nodes, one is no majority.
-	c.nodes = c.nodes[:2]
-	c.runFor(2 * StepDelay)
-	c.requireOffset(0)
+	for _, other := range []id.Node{1, 2} {
+		c.clockErrors = [3]time.Duration{0, time.Hour, -time.Hour}
+		c.nodes = []id.Node{0, other}
+		c.runFor(2 * StepDelay)
+		c.requireOffset(0)
+	}
 }
 
 func TestStepIsAcceptedOnlyAfterUninterruptedDelay(t *testing.T) {
@@ -88,13 +91,13 @@ func TestStepIsAcceptedOnlyAfterUninterruptedDelay(t *testing.T) {
 }
 
 func TestSmallDifferenceIsSlewed(t *testing.T) {
-	for _, sign := range []time.Duration{1, -1} {
+	for _, unit := range []time.Duration{time.Millisecond, -time.Millisecond} {
 		c := newTestCluster(t)
-		c.clockErrors = [3]time.Duration{sign * 500 * time.Millisecond, sign * 500 * time.Millisecond}
+		c.clockErrors = [3]time.Duration{500 * unit, 500 * unit}
 		c.runFor(101 * time.Second)
-		c.requireOffset(sign * 100 * time.Millisecond)
+		c.requireOffset(100 * unit)
 		c.runFor(StepDelay)
-		c.requireOffset(sign * 500 * time.Millisecond)
+		c.requireOffset(500 * unit)
 	}
 }
 
@@ -112,6 +115,22 @@ func TestNewLeaderContinuesRunningClocks(t *testing.T) {
 		c.runFor(time.Minute)
 		c.requireOffset(0)
 	}
+}
+
+func TestHeartbeatFromBeforeColdStartHidesNoDowntime(t *testing.T) {
+	c := newTestCluster(t)
+	stored, delayed := c.leader.EncodeReading(c.now), c.makeSample(0)
+	c.now += 3 * time.Second
+	c.leader = NewEstimator(c.now, ResumeClock(c.now, stored), false, StepDelay)
+	for index := range c.followers {
+		c.followers[index] = NewFollower(c.now, stored)
+	}
+	c.leader.AddSample(c.now, 0, delayed)
+	for range 2 * sampleLifetime / time.Second {
+		c.runFor(time.Second)
+		testutil.RequireEqual(t, c.leader.GetPendingStep(), 0)
+	}
+	c.requireOffset(0)
 }
 
 func TestRebuiltManagerWaitsForStoredTime(t *testing.T) {

@@ -50,9 +50,11 @@ type Estimator struct {
 	isRebuilt bool
 	// resumedOffset is the highest offset that a stored or running clock supports. A gap is measured from it.
 	resumedOffset id.Time
-	samples       map[id.Node]sample
-	pending       *pendingStep
-	updateTime    time.Duration
+	// From runningSince until runningUntil, reports of running clocks keep the wall clocks from filling the gap.
+	runningSince, runningUntil time.Duration
+	samples                    map[id.Node]sample
+	pending                    *pendingStep
+	updateTime                 time.Duration
 }
 
 // NewEstimator returns the Estimator of a leader's term. committed is the manager's last committed clock, or nil.
@@ -92,18 +94,29 @@ func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.Cloc
 func (e *Estimator) adoptClock(now time.Duration, reported *Clock) {
 	switch {
 	case e.clock == nil, e.clock.hasGap && reported.revision > e.clock.revision:
-		e.clock = reported
+		e.clock = &Clock{offset: reported.offset, revision: reported.revision, hasGap: true}
 		e.resumedOffset = reported.offset
 	case reported.revision > e.clock.revision:
 		// The step that the node has seen was never committed.
 		e.clock.revision = reported.revision + 1
-	case reported.revision == e.clock.revision && now < e.startTime+handoverDuration,
-		reported.revision == e.clock.revision && e.clock.hasGap:
-		if reported.offset > e.clock.offset {
-			e.clock.offset = reported.offset
-			e.resumedOffset = reported.offset
-		}
-		e.clock.hasGap = e.clock.hasGap && reported.hasGap
+	case reported.revision == e.clock.revision && reported.offset > e.clock.offset && (e.clock.hasGap || now < e.startTime+handoverDuration):
+		e.clock.offset = reported.offset
+		e.resumedOffset = reported.offset
+	}
+	if e.clock.hasGap && !reported.hasGap && reported.revision == e.clock.revision {
+		e.noteRunningClock(now)
+	}
+}
+
+// noteRunningClock records evidence that the cluster has not been down. A single report may be the delayed one of a
+// process that has ended since, so only reports that keep arriving close the gap.
+func (e *Estimator) noteRunningClock(now time.Duration) {
+	if now >= e.runningUntil {
+		e.runningSince = now
+	}
+	e.runningUntil = now + sampleLifetime
+	if now-e.runningSince >= sampleLifetime {
+		e.clock.hasGap = false
 	}
 }
 
@@ -160,7 +173,11 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 func (e *Estimator) followMedian(now, elapsed time.Duration, median interval) {
 	clock := e.clock
 	if clock.hasGap && median.lower <= e.resumedOffset+ConvertDuration(MaxRestartGap) {
-		clock.offset = max(clock.offset, median.lower)
+		if now >= e.runningUntil {
+			clock.offset = max(clock.offset, median.lower)
+		} else if median.lower > clock.offset+ConvertDuration(StepThreshold) {
+			return
+		}
 		// A delayed sample hides a part of the gap, so the gap stays open until the upper bound rules that out.
 		clock.hasGap = median.upper > clock.offset+ConvertDuration(StepThreshold)
 	}

@@ -44,8 +44,12 @@ func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatRes
 	if f.clock != nil && next.revision < f.clock.revision {
 		return
 	}
+	roundTrip := now - heartbeatTime
+	next.hasGap = next.hasGap || roundTrip > StepThreshold/2
 	if f.clock != nil && next.revision == f.clock.revision {
-		next.offset = clampOffset(f.clock.offset, next.offset, next.offset+ConvertDuration(now-heartbeatTime))
+		next.offset = clampOffset(f.clock.offset, next.offset, next.offset+ConvertDuration(roundTrip))
+		// A clock that has kept running has no gap, whatever a new leader knows.
+		next.hasGap = next.hasGap && f.clock.hasGap
 	}
 	f.clock = next
 }
@@ -58,7 +62,7 @@ func (f *Follower) HandleReading(now time.Duration, reading *wire.ClusterTime) {
 	next := decodeClock(now, reading)
 	switch {
 	case f.clock == nil || next.revision > f.clock.revision:
-		f.clock = next
+		f.clock = ResumeClock(now, reading)
 	case next.revision == f.clock.revision && next.offset > f.clock.offset:
 		raised := *f.clock
 		raised.offset = next.offset

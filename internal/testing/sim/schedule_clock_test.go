@@ -137,13 +137,15 @@ func TestPausesAreNoStep(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		getState[clockFaults](s.world).shortStepDelay = time.Millisecond
 		s.restartServers(func() {})
+		s.runFor(3 * time.Second)
 		for _, paused := range [][]*machine{s.listServers()[:1], s.listServers()[1:], s.listServers()} {
+			// The manager pauses first and resumes first, so it finds only old heartbeats.
 			for _, server := range paused {
 				server.process.isPaused = true
-				s.runAfter(4*time.Second, server.process.resumeActions)
+				s.runAfter(8*time.Second, server.process.resumeActions)
+				s.runFor(time.Second)
 			}
-			s.runFor(4*time.Second + 10*time.Millisecond)
-			for range 30 {
+			for range 120 {
 				s.requireTrueTime()
 				s.runFor(100 * time.Millisecond)
 			}

@@ -26,7 +26,7 @@ var _ = registerMutants([]mutant{
 		{estimatorPath, "max(added.lower, wallTime-id.Time(report.ClusterTime.Time)+e.clock.offset)", "added.lower"},
 	}},
 	{name: "delayed-response-is-exact", test: "TestDelayedMessagesMoveNoClock", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, "next.offset+ConvertDuration(now-heartbeatTime)", "next.offset"},
+		{followerPath, "next.offset+ConvertDuration(roundTrip)", "next.offset"},
 	}},
 	{name: "reading-from-before-step", test: "TestReadingFromBeforeStepIsIgnored", testPackage: "cluster/clustertime", edits: []edit{
 		{followerPath, "case next.revision == f.clock.revision && next.offset > f.clock.offset:", "case next.offset > f.clock.offset:"},
@@ -35,7 +35,10 @@ var _ = registerMutants([]mutant{
 		{estimatorPath, "len(nodes)/2 + 1", "(len(nodes) + 1) / 2"},
 	}},
 	{name: "leader-change-is-cold-start", test: "TestNewLeaderContinuesRunningClocks", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "e.clock.hasGap = e.clock.hasGap && reported.hasGap", ""},
+		{estimatorPath, "e.noteRunningClock(now)\n", ""},
+	}},
+	{name: "delayed-report-closes-gap", test: "TestHeartbeatFromBeforeColdStartHidesNoDowntime", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "now-e.runningSince >= sampleLifetime", "true"},
 	}},
 	{name: "rebuild-trusts-empty-nodes", test: "TestRebuiltManagerWaitsForStoredTime", testPackage: "cluster/clustertime", edits: []edit{
 		{estimatorPath, "!e.isRebuilt || hasTables && now", "!e.isRebuilt || now"},

@@ -28,7 +28,7 @@ type ClusterTime struct {
 	Time int64 `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
 	// The number of steps that the manager has accepted. A higher revision replaces a lower one.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The time resumed from a stored value, and the manager has not accounted for the downtime yet.
+	// The time resumed from a stored or delayed value, and the time since that value is not accounted for yet.
 	HasGap bool `protobuf:"varint,3,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
 	// The microseconds by which some wall clocks are ahead, while the manager has neither accepted nor ruled that out.
 	SuspectedLag  int64 `protobuf:"varint,4,opt,name=suspected_lag,json=suspectedLag,proto3" json:"suspected_lag,omitempty"`
