@@ -124,7 +124,8 @@ func (l *Leader) waitForHolders(p *partitionState, a *attempt, holders []member)
 			// The node runs on another store.
 			startTime = max(startTime, n.reachableSince)
 		case n.isRegistered():
-			startTime = max(startTime, n.unreachableSince)
+			// The silence began before the failure detector's verdict.
+			startTime = max(startTime, min(n.unreachableSince, n.heartbeatTime))
 		}
 	}
 	return l.waitUntil(p, startTime+doubtTimeout)
