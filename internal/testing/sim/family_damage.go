@@ -8,7 +8,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -40,6 +39,7 @@ func setUpDamage(w *world) {
 	state := getState[damageFaults](w)
 	state.exceeded = map[id.Partition]bool{}
 	state.isUnguarded = w.isSelected("damage") && w.drawChance(0.15)
+	setUpDiscards(w)
 	w.hooks.lacksData.subscribe(func(query voterQuery) bool { return w.isVoterDamaged(query, keys.MakeFullRange()) })
 	w.hooks.hasDamagedData.subscribe(func(query replicaQuery) bool {
 		// A running node learns of damage when its shards ask the store.
@@ -304,14 +304,9 @@ func (n *node) loseAllTables() {
 	n.reportLoss(keys.MakeFullRange())
 }
 
-// requestNeedlessDiscard relies on the history to show a discard of a range that a replica still had.
+// requestNeedlessDiscard relies on observeDiscard to refuse the loss of a range that a replica still has.
 func requestNeedlessDiscard(i *injector) bool {
-	w := i.world
-	if getState[damageFaults](w).isUnguarded || getState[recoveryOperator](w).isEnabled ||
-		getState[excessFaults](w).remainingCount > 0 || getState[excessFaults](w).isInjected {
-		return false
-	}
-	w.operator.callAdmin("DiscardLostRanges", &keelsonv1.DiscardLostRangesRequest{Partition: uint32(w.random.IntN(w.partitionCount)), Confirm: true}, nil)
+	i.world.requestDiscard(i.world.random.IntN(i.world.partitionCount))
 	return true
 }
 

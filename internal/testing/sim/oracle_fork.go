@@ -236,13 +236,13 @@ func (w *world) hasForks() bool {
 // getCheckedHistory omits the keys that were in use before a permitted loss, or while an abandoned quorum could still
 // serve. Workflows send each other messages across partitions, so it omits all of them after a loss.
 func (w *world) getCheckedHistory() *checker.History {
-	if !w.hasForks() {
+	if !w.hasForks() && !w.hasDiscards() {
 		return &w.history
 	}
 	omittedKeys := map[string]bool{}
 	for _, operation := range w.history.Operations {
 		forks := &w.oracle.getPartition(operation.Partition).forks
-		if operation.Step != nil || forks.firstNumber != 0 && operation.Start <= forks.staleTime {
+		if operation.Step != nil || w.isKeyDiscarded(operation.Key) || forks.firstNumber != 0 && operation.Start <= forks.staleTime {
 			omittedKeys[operation.Key] = true
 		}
 	}

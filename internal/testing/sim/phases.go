@@ -206,7 +206,7 @@ func (w *world) checkFinalState() {
 // then no read is final.
 func (w *world) readFinalWorkflows() {
 	for deadline, delay := w.now+settleTimeout, 100*time.Millisecond; len(w.workload.workflows) > 0; delay = min(2*delay, 10*time.Second) {
-		isFinal := w.countUnrecoverablePartitions() == 0 && !w.hasForks()
+		isFinal := w.countUnrecoverablePartitions() == 0 && !w.hasForks() && !w.hasDiscards()
 		w.workload.hasOmittedFinalRead = w.workload.hasOmittedFinalRead || !isFinal
 		w.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) { w.workload.startWorkflowRead(w.clients[0], key, isFinal, done) })
 		if !isFinal || w.now > deadline || w.areWorkflowsSettled() {

@@ -218,7 +218,7 @@ func (s *script) writeUnrecordedItem() keys.Range {
 	return keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}
 }
 
-func (s *script) requestDiscard() (isDiscarded bool) {
+func (s *script) tryDiscard() (isDiscarded bool) {
 	for range 5 {
 		s.operator.callAdmin("DiscardLostRanges", &keelsonv1.DiscardLostRangesRequest{Confirm: true}, func(body []byte) {
 			response := &keelsonv1.DiscardLostRangesResponse{}
@@ -232,6 +232,7 @@ func (s *script) requestDiscard() (isDiscarded bool) {
 
 func TestLostRangeFailsAloneUntilItIsDiscarded(t *testing.T) {
 	runScript(t, 3, func(s *script) {
+		getState[damageFaults](s.world).exceeded[s.getPartitionID()] = true
 		s.damageRange(s.writeUnrecordedItem(), s.nodes...)
 		s.runFor(3 * time.Second)
 		s.commitWrite()
@@ -241,7 +242,7 @@ func TestLostRangeFailsAloneUntilItIsDiscarded(t *testing.T) {
 		if codeCounts[wire.Code_CODE_DATA_LOSS] != 1 {
 			s.reportViolation("a put to the lost range had the results %v", codeCounts)
 		}
-		if !s.requestDiscard() {
+		if !s.tryDiscard() {
 			s.reportViolation("the lost range was not discarded")
 		}
 		s.waitForDamageRepair(s.nodes...)
@@ -254,7 +255,7 @@ func TestRangeOfSilentVoterIsNotDiscarded(t *testing.T) {
 		keyRange := s.writeUnrecordedItem()
 		s.stopNodes(s.secondaries[0])
 		s.damageRange(keyRange, s.primary, s.secondaries[1])
-		if s.requestDiscard() {
+		if s.tryDiscard() {
 			s.reportViolation("a range was discarded that the stopped %s has intact", s.secondaries[0].name)
 		}
 	})

@@ -1,0 +1,63 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// discardOperator gives up lost ranges in some runs. The history of every other key is still checked.
+type discardOperator struct {
+	// discarded holds the ranges that a manager has told a primary to delete.
+	discarded keys.RangeSet
+}
+
+func setUpDiscards(w *world) {
+	isEnabled := w.isSelected("damage") && w.drawChance(0.5)
+	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) {
+		if isEnabled && strings.Contains(strings.Join(status.Warnings, " "), "discard-lost") {
+			w.requestDiscard(w.random.IntN(w.partitionCount))
+		}
+	})
+	w.hooks.onCommand.subscribe(func(event commandEvent) {
+		if event.command.Type == wire.CommandType_COMMAND_TYPE_DISCARD_RANGES {
+			w.observeDiscard(id.Partition(event.command.Partition), wire.DecodeKeyRanges(event.command.KeyRanges))
+		}
+	})
+}
+
+func (w *world) requestDiscard(partitionIndex int) {
+	w.operator.callAdmin("DiscardLostRanges", &keelsonv1.DiscardLostRangesRequest{Partition: uint32(partitionIndex), Confirm: true}, nil)
+}
+
+// observeDiscard requires that the faults can have destroyed every copy of the ranges.
+func (w *world) observeDiscard(partitionID id.Partition, ranges keys.RangeSet) {
+	o := getState[discardOperator](w)
+	w.counters["path: lost range discarded"]++
+	if !w.mayHaveLostRange(partitionID) {
+		w.reportViolation("needed copy deleted: the manager discards %v of partition %v, which a majority has intact", ranges, partitionID)
+	}
+	for _, keyRange := range ranges {
+		o.discarded = o.discarded.Add(keyRange)
+	}
+}
+
+func (w *world) hasDiscards() bool { return len(getState[discardOperator](w).discarded) > 0 }
+
+// isKeyDiscarded reports whether a discard has touched a partition key, or the records that deduplicate its writes.
+func (w *world) isKeyDiscarded(partitionKey string) bool {
+	partitionID := w.findPartition(partitionKey)
+	prefixes := [][]byte{
+		keys.AppendKeyPrefix(nil, partitionID.GetTable(), partitionKey, keys.KindItem),
+		keys.AppendPartitionPrefix(nil, w.findKeyRange(partitionID), keys.KindSession),
+	}
+	return slices.ContainsFunc(prefixes, func(prefix []byte) bool {
+		// Without its last byte, a prefix covers all kinds.
+		prefix = prefix[:len(prefix)-1]
+		return hasOverlap(getState[discardOperator](w).discarded, keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)})
+	})
+}
