@@ -27,6 +27,10 @@ func (p *partitionState) listKnownReplicas() []member {
 	if len(p.voters) == 0 && p.task != nil {
 		for _, s := range p.task.inventoryResponses {
 			current, joint := getRequiredVoters(s.response.Configuration)
+			if s.response.Quarantine == nil {
+				// The source of an interrupted forced recovery may be in no configuration.
+				current = append(current, s.member)
+			}
 			for _, m := range slices.Concat(current, joint) {
 				if !s.response.Tombstone && !slices.Contains(members, m) {
 					members = append(members, m)
