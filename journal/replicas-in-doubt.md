@@ -1,0 +1,71 @@
+# Rollbacks that no high-water mark shows
+
+## Problem
+
+A restarted node compares its WAL with the marks of the manager and its reachable peers. All of those can be stale. With C
+down and the managers stopped, snapshot B, write, restart A and restore B: A's restart erases the only current mark. B and C
+answer the seal first, and the promotion loses every write since the snapshot. A pause of A has the same effect. On release
+0.1.0, `test/rollback` keeps 0 of 20 acknowledged writes in both variants, and A then panics.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Peers store their marks | One more record for each acknowledgement, and a paused holder still says nothing |
+| A restarted node does not vote until all its peers answer | One dead node would block every partition of its peers, also those with a working primary |
+| The manager tracks doubt for each replica | A new leader loses it, and needs a status of every primary to clear it |
+| **The replica reports its doubt, and only a promotion waits** | Chosen. Steady-state messages gain no byte |
+
+A promotion needs a read quorum of responses that are not in doubt, or an answer from every voter, or 20 s of silence.
+
+## What the first design missed
+
+- **The 20 s cannot run in the node.** A node that starts 25 s before the manager would have waited for nobody. The leader
+  counts the time in which it handles the heartbeats of the replica in doubt without a gap, and hears none of the holder.
+- **An idle primary never contacts a restarted follower,** so its doubt would last until the next failover and delay that. The
+  follower asks, with a token of its process. The answer names the index to match, and lowers the primary's match index, which a
+  rollback leaves too high: the primary took every rejection for an old one and never repaired the follower.
+- **A rollback also undoes promises.** A deposed primary and the rolled-back replica would form a quorum. The admission lists the
+  highest issued number of each partition, including a pending one, since a primary serves before it is finalized.
+- **A clean stop would end a doubt** that the process had never resolved. It lists those partitions, and they stay in doubt.
+- **A replica that the admission does not list** may belong to a quorum that a forced recovery abandoned. It ignores its primary.
+
+## Liveness failures in the simulator
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 10 of 1,243 | A planned move followed the failover at once, while a follower was still in doubt, and waited 20 s again | A follower in doubt is not caught up. A SEAL proves that its term began after the restart |
+| a few with rebuilds | The wait began when the rebuild ended, although the holder had been silent throughout | It counts from the holder's last heartbeat |
+| 3 of 5,000 | A cold start: 6 s for the manager, 2.5 s for the failure detector's verdict, then 20 s | The same |
+
+## Manager members
+
+Members had the same hole, and "ask all other members" does not close it. A member stores its marks only with its next record,
+so a holder that has restarted answers with a stale one. A unit test lost a committed command that way, with every member
+answering. A restarted member now votes as if it had the most advanced log that any member has reported.
+
+A node that has restarted holds no mark, so its answer proves nothing. Without a majority of nodes that have heard from a leader,
+a member waits 6 s for the other members. It cannot wait 20 s: a cold start has both waits in a row, and 30 s for the two.
+Skipping the wait if another member reported a leader was wrong, because an isolated follower reports one that is dead.
+
+If the holder returns later still, the rolled-back member used to discard its log for the mark, and the holder for its conflict
+with the leader: two logs of three. A member that has joined a leader now keeps its log.
+
+Members' marks name an incarnation, and each process records its own in its first WAL record. A copy of a log that has grown past
+the mark on another timeline is detected that way.
+
+## Cost
+
+Five nodes, 32 partitions, 4 cores of a busy machine, alternating runs of `go test ./test/rollback -run Measure -measure`:
+
+| Time until every partition takes a write | 0.1.0 | With doubt |
+|---|---|---|
+| A primary's node is killed (15 runs) | 15 to 141 ms, median 74 | 14 to 33 ms, median 21 |
+| It is paused (10 runs) | 302 to 343 ms, median 331 | 268 to 374 ms, median 336 |
+| Rolling restart of 4 nodes with one rack down, first version (5 runs) | 258 to 445 ms | 605 to 745 ms |
+| The same, final version (6 runs) | 258 to 652 ms, median 326 | 247 to 355 ms, median 270 |
+
+The first version stopped its replicas a few milliseconds before the exit. The primary was left with unacknowledged entries, and
+its probes had backed off when the node returned. A cleanly restarted replica now announces itself once.
+
+The price is elsewhere: after a crash of a voter, a failover that needs it waits 20 s if another voter is silent.
