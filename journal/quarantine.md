@@ -17,7 +17,7 @@ later configuration inherits. Above 8 forks the two oldest merge into one that c
 way in which it can lose entries: an append, a reset, its own promotion, a deletion, and the creation of a learner over it. Four of the
 five have a script and a mutant. The comparison with the commit index remains, for primaries of release 0.1.0.
 
-A review found a sixth way for the histories to mix: a chunk request has no number, so a conflicting voter served chunks to a
+Reading the copy code showed a sixth way for the histories to mix: a chunk request has no number, so a conflicting voter served chunks to a
 learner until its primary reached it. A script showed diverged replicas. A chunk now names its source's applied entry.
 
 ## False positives

@@ -122,9 +122,7 @@ func forceRecoveryFromQuarantine(i *injector) bool {
 		return false
 	}
 	w.listQuarantine(func(entries []*keelsonv1.QuarantineInfo) {
-		entries = slices.DeleteFunc(entries, func(entry *keelsonv1.QuarantineInfo) bool {
-			return entry.Table != "default" || entry.Partition != record.id.GetIndex() || !entry.Consistent
-		})
+		entries = selectSources(entries, record)
 		if len(entries) > 0 && i.isEnabled {
 			w.counters["path: recovery from quarantined data requested"]++
 			w.requestRecovery(record, chooseValue(w.random, entries...).Id, false)
@@ -137,7 +135,32 @@ func forceRecoveryFromQuarantine(i *injector) bool {
 func (w *world) recoverStuckPartitions() {
 	for _, record := range w.oracle.partitions {
 		if record.forks.isRecoveryRequested || w.hasQuarantinedVoter(record) || getState[recoveryOperator](w).isEnabled && w.hasLostQuorum(record) {
-			w.requestRecovery(record, "", true)
+			w.recoverIfUnavailable(record)
 		}
 	}
+}
+
+// recoverIfUnavailable sometimes names a quarantined replica, since an empty partition needs a node without one.
+func (w *world) recoverIfUnavailable(record *partitionRecord) {
+	w.operator.callAdmin("DescribePartition", &keelsonv1.DescribePartitionRequest{Partition: record.id.GetIndex()}, func(body []byte) {
+		var description keelsonv1.DescribePartitionResponse
+		mustSucceed(description.UnmarshalVT(body))
+		if description.Health < keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY {
+			return
+		}
+		w.listQuarantine(func(entries []*keelsonv1.QuarantineInfo) {
+			sources := slices.DeleteFunc(selectSources(entries, record), func(entry *keelsonv1.QuarantineInfo) bool { return entry.Kind != "replica" })
+			if len(sources) > 0 && (len(sources) == len(w.nodes) || w.drawChance(0.5)) {
+				w.requestRecovery(record, chooseValue(w.random, sources...).Id, false)
+			} else {
+				w.requestRecovery(record, "", true)
+			}
+		})
+	})
+}
+
+func selectSources(entries []*keelsonv1.QuarantineInfo, record *partitionRecord) []*keelsonv1.QuarantineInfo {
+	return slices.DeleteFunc(entries, func(entry *keelsonv1.QuarantineInfo) bool {
+		return entry.Table != "default" || entry.Partition != record.id.GetIndex() || !entry.Consistent
+	})
 }
