@@ -27,7 +27,7 @@ func (h agentHost) SetNodeAddress(node id.Node, address string) {
 func (h agentHost) GetHealth() agent.Health {
 	return agent.Health{
 		DurablePosition: h.log.GetDurable(), Stalled: h.IsDiskStalled(), Full: h.IsDiskFull(), UsedBytes: h.space.usedBytes.Load(),
-		Warnings: append(h.damage.listWarnings(), h.driver.ListWarnings()...), Quarantined: h.listQuarantinedFiles(),
+		Warnings: append(h.listDamageWarnings(), h.driver.ListWarnings()...), Quarantined: h.listQuarantinedFiles(),
 	}
 }
 

@@ -121,7 +121,15 @@ func formatPartitionName(report replica.DamageReport) string {
 	return fmt.Sprintf("%s/%d", report.TableName, report.Partition.GetIndex())
 }
 
-// listWarnings returns the sentences for the cluster's status.
+// listDamageWarnings returns sentences for the cluster's status.
+func (n *Node) listDamageWarnings() []string {
+	warnings := n.damage.listWarnings()
+	if _, exists := n.database.MeasureQuarantine(); exists && n.IsDiskFull() {
+		warnings = append(warnings, "The disk is full, so quarantined files block the repair. `keelson quarantine delete` frees their space.")
+	}
+	return warnings
+}
+
 func (t *damageTracker) listWarnings() (warnings []string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,6 +106,19 @@ func (db *DB) hasSuspects() bool {
 	return len(db.access.suspects) > 0
 }
 
+// measureSuspects counts a table that cannot be examined as empty.
+func (db *DB) measureSuspects() (sizeBytes int64) {
+	db.access.suspectMutex.Lock()
+	names := slices.Collect(maps.Keys(db.access.suspects))
+	db.access.suspectMutex.Unlock()
+	for _, name := range names {
+		if info, err := db.options.FS.Stat(db.options.FS.PathJoin(db.directory, name)); err == nil {
+			sizeBytes += info.Size()
+		}
+	}
+	return sizeBytes
+}
+
 func (db *DB) takeSuspects() map[string]error {
 	db.access.suspectMutex.Lock()
 	defer db.access.suspectMutex.Unlock()
@@ -115,6 +130,10 @@ func (db *DB) takeSuspects() map[string]error {
 // runDamageHandler does the disk work that damage causes, until the store closes.
 func (db *DB) runDamageHandler() {
 	for range db.access.signal {
+		// Intact keys stay readable during this wait, unlike during the one with Pebble closed.
+		if sizeBytes := db.measureSuspects(); sizeBytes > 0 {
+			db.waitForSalvageSpace(sizeBytes)
+		}
 		if db.closing.Load() {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -364,6 +365,10 @@ func TestCompactionFindsDamageAndWritesContinue(t *testing.T) {
 	}
 	fixture.requireIntactRows(t, disk.CrashClone(vfs.CrashCloneCfg{}), "bit flip in the input of a compaction")
 
+	// Release 0.1.0 opens Pebble like this.
+	if _, err := pebble.Open(damagedDirectory, &pebble.Options{FS: disk.CrashClone(vfs.CrashCloneCfg{})}); !strings.Contains(fmt.Sprint(err), "unknown format major version") {
+		t.Errorf("Pebble alone opened a store with unacknowledged damage: %v", err)
+	}
 	shard.AcknowledgeDamage(sequence, true)
 	for deadline = time.Now().Add(time.Minute); getQuarantineBytes(db) != 0; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -371,6 +376,9 @@ func TestCompactionFindsDamageAndWritesContinue(t *testing.T) {
 		}
 	}
 	testutil.RequireNoError(t, db.Close())
+	instance, err := pebble.Open(damagedDirectory, &pebble.Options{FS: disk, ReadOnly: true})
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, instance.Close())
 	db, shard = openDamaged(t, disk)
 	if damage, _ = shard.GetDamage(0); len(damage) != 0 {
 		t.Errorf("the acknowledged damage %v is reported again", damage)
@@ -399,4 +407,42 @@ func TestDamagedManifestOfUnknownSizeDeletesNoTable(t *testing.T) {
 func getQuarantineBytes(db *DB) uint64 {
 	sizeBytes, _ := db.MeasureQuarantine()
 	return sizeBytes
+}
+
+// limitedFS reports availableBytes of free space.
+type limitedFS struct {
+	vfs.FS
+	availableBytes, queryCount *atomic.Uint64
+}
+
+func (l limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	l.queryCount.Add(1)
+	return vfs.DiskUsage{AvailBytes: l.availableBytes.Load()}, nil
+}
+
+func TestSalvageWaitsForSpaceWhileIntactKeysAreRead(t *testing.T) {
+	t.Parallel()
+	fixture := newDamageFixture(t)
+	disk, path := limitedFS{fixture.cloneDisk(), &atomic.Uint64{}, &atomic.Uint64{}}, findFirstTable(t, fixture.disk)
+	data := readWholeFile(t, disk, path)
+	data[len(data)/8] ^= 1
+	writeWholeFile(t, disk, path, data)
+	db, shard := openDamaged(t, disk)
+	done := make(chan struct{})
+	go func() {
+		readAllRows(db)
+		close(done)
+	}()
+	for !db.hasSuspects() {
+		time.Sleep(time.Millisecond)
+	}
+	for queryCount := disk.queryCount.Load(); disk.queryCount.Load() == queryCount; {
+		time.Sleep(time.Millisecond)
+	}
+	if progress := shard.LoadProgress(id.MakePartition(testTable, 0)); progress == nil || db.CountDamagedFiles() != 0 {
+		t.Errorf("on a full disk: progress %v and %d salvaged tables, expected a record and none", progress, db.CountDamagedFiles())
+	}
+	disk.availableBytes.Store(1 << 30)
+	<-done
+	testutil.RequireNoError(t, db.Close())
 }

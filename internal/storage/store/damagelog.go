@@ -164,7 +164,10 @@ func (db *DB) saveDamage(lost keys.RangeSet) error {
 	for _, keyRange := range unacknowledged {
 		data.DeleteRange(keyRange.Start, keyRange.End)
 	}
-	return db.writeFileAtomically(db.directory+lostRangesSuffix, appendChecksum(data))
+	if err := db.writeFileAtomically(db.directory+lostRangesSuffix, appendChecksum(data)); err != nil || len(lost) == 0 {
+		return err
+	}
+	return db.createDowngradeBarrier()
 }
 
 // releaseDamage deletes the lost ranges once every shard has acknowledged them, and the quarantined files once every
@@ -183,6 +186,9 @@ func (db *DB) releaseDamage() error {
 	}
 	log.mutex.Unlock()
 	if isAcknowledged && log.released < sequence {
+		if err := db.removeDowngradeBarrier(); err != nil {
+			return err
+		}
 		if err := errors.Join(fileSystem.RemoveAll(db.directory+lostRangesSuffix), db.syncDirectory(fileSystem.PathDir(db.directory))); err != nil {
 			return err
 		}

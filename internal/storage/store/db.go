@@ -81,7 +81,7 @@ type DB struct {
 func Open(directory string, options Options) (*DB, error) {
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, DefaultMemoryBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	options.FS = cmp.Or(options.FS, vfs.Default)
+	options.FS = barrierHidingFS{cmp.Or(options.FS, vfs.Default)}
 	if options.OnFailure == nil {
 		options.OnFailure = func(err error) { panic(err) }
 	}

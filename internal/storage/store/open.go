@@ -75,7 +75,7 @@ func (db *DB) quarantineDirectory(cause error) error {
 	if err := db.quarantineFile(db.directory); err != nil {
 		return err
 	}
-	return db.quarantineFile(db.directory + manifestSizeSuffix)
+	return errors.Join(db.quarantineFile(db.directory+manifestSizeSuffix), db.createDowngradeBarrier())
 }
 
 // checkFiles repairs what it can while Pebble is closed. suspects are tables whose reads have failed.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -73,6 +74,7 @@ func (db *DB) checkTableFile(table tableFile) (cause, err error) {
 
 // salvageTable replaces a table and quarantines the original. Pebble must be closed.
 func (db *DB) salvageTable(table tableFile, cause error) error {
+	db.waitForSalvageSpace(table.size)
 	options := db.makeOfflineOptions()
 	reader, err := db.openTable(table, options)
 	if err != nil {
@@ -95,6 +97,20 @@ func (db *DB) salvageTable(table tableFile, cause error) error {
 		return err
 	}
 	return db.renameFile(table.path+salvagedSuffix, table.path)
+}
+
+// waitForSalvageSpace returns when a replacement of sizeBytes fits next to its original, or the store closes.
+func (db *DB) waitForSalvageSpace(sizeBytes int64) {
+	for attemptCount := 0; !db.closing.Load(); attemptCount++ {
+		usage, err := db.options.FS.GetDiskUsage(db.directory)
+		if err != nil || usage.AvailBytes >= uint64(sizeBytes)+minMetadataSpace {
+			return
+		}
+		if attemptCount == 0 {
+			db.options.Logger.Warn("the disk is full; the salvage of a damaged table waits for space", "required_bytes", sizeBytes)
+		}
+		time.Sleep(diskFullRetryDelay)
+	}
 }
 
 // openTable returns nil if the file is missing, or if its footer, metaindex or properties are damaged.
