@@ -114,7 +114,7 @@ func (l *Leader) decideClaim(n *node, heartbeat *wire.Heartbeat) verdict {
 		heartbeat.Active && l.countVotes(n, heartbeat.StoreId) < l.countVotes(n, r.StoreId) && !r.Down:
 		return makeVerdict(wire.Admission_ADMISSION_REFUSED, "the name %q belongs to the running node at %s, whose store %016x votes in %d partitions",
 			heartbeat.Name, r.Address, r.StoreId, l.countVotes(n, r.StoreId))
-	case (lag != "" || isSuccessor) && !isAtHome && l.now < n.heartbeatTime+l.options.ReplaceDelay:
+	case (lag != "" || isSuccessor) && !isAtHome && n.mayHaveBeenActive() && l.now < n.heartbeatTime+l.options.ReplaceDelay:
 		// The original may be down only briefly. Its replicas would not be replaced any earlier either.
 		return makeVerdict(wire.Admission_ADMISSION_PENDING, "the data directory is an outdated copy of that of node %q, which ran at another address; "+
 			"it takes over the name only when that node has been down for %v", heartbeat.Name, l.options.ReplaceDelay)

@@ -202,3 +202,13 @@ func TestListedStoreKeepsItsNameInManagerRebuild(t *testing.T) {
 	testutil.RequireValue(t, "the admission of the original", original.response.Admission, wire.Admission_ADMISSION_ADMITTED)
 	testutil.RequireValue(t, "the admission of the duplicate", c.requestAdmission(duplicate), wire.Admission_ADMISSION_REFUSED)
 }
+
+func TestCopyThatWasNeverActiveDelaysNoSuccessor(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	n := c.nodes[0]
+	clone := c.cloneProcess(n)
+	c.quarantineStore(n)
+	c.rebuildManager(1)
+	testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_ADMITTED)
+	testutil.RequireValue(t, "the admission of the original", c.awaitVerdict(n.heartbeat, 10*time.Second), wire.Admission_ADMISSION_ADMITTED)
+}

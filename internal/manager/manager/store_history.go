@@ -44,6 +44,12 @@ func (n *node) isActiveAddress(address string) bool {
 	return address == n.record.Address
 }
 
+// mayHaveBeenActive is false if the current store has only been registered, which a copy can do after a manager rebuild.
+func (n *node) mayHaveBeenActive() bool {
+	history := n.findHistory(n.record.StoreId)
+	return history == nil || history.Address != ""
+}
+
 // explainLag returns what the sender's directory lacks of the history of its store ID, or "" if it is complete.
 func (n *node) explainLag(heartbeat *wire.Heartbeat, c *claim) string {
 	r, history := n.record, n.findHistory(heartbeat.StoreId)
