@@ -32,3 +32,5 @@ used to avoid. A partition that has lost a quorum is excused from liveness only;
 | A second manager rebuild waited for 30 s | 5 in 4,000 | The window in which a repeated request is idempotent also applied after the rebuilt group had lost its quorum |
 | The simulated operator created a second cluster | 1 in 3,000 | It had seen no status of the first one. The old nodes refused the new manager, as they should. The operator now remembers that a table has existed |
 | The oracle protected a replica that did not exist | 1 in 4,000 | The store had been rolled back to before the replica's first record |
+| A repair never started | 1 in 6,000, without a focus | The only free node held an obsolete replica. Its deletion waited for the repair of a damaged voter whose store was lost |
+| A learner was never created | 1 in 3,000, without a focus | Its store held the tombstone of an imported replica, whose ID was that of a voter in another store |

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -101,7 +103,11 @@ func canCreate(existing *replica, reset *wire.PeerMessage) bool {
 	if existing == nil {
 		return reset.Learner || replicaID.IsInitial()
 	}
+	// A replica that was imported from a quarantined store has the ID of a member of that store.
+	isExisting := func(voter *wire.Member) bool {
+		return id.Replica(voter.ReplicaId) == existing.id && voter.StoreId == reset.ToStore
+	}
 	return reset.Learner && !existing.isTableDropped && existing.quarantine == nil && replicaID > existing.id &&
 		id.ConfigurationNumber(reset.Number) >= existing.promised &&
-		!listsReplica(reset.Base.Configuration.NewVoters, existing.id)
+		!slices.ContainsFunc(reset.Base.Configuration.NewVoters, isExisting)
 }

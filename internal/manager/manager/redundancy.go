@@ -32,7 +32,15 @@ func (l *Leader) recordRedundancy(p *partitionState, status *wire.ReplicaRespons
 			return decodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
 		}))
 	})
-	p.redundancy = redundancy{expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount), hasDamage: hasDamage(status), forks: status.Configuration.GetForks()}
+	p.redundancy = redundancy{expiry: l.now + redundancyLifetime, intactCount: uint8(intactCount), hasDamage: l.hasRepairableDamage(status), forks: status.Configuration.GetForks()}
+}
+
+// hasRepairableDamage ignores a voter whose store is lost. The primary's last knowledge of it never changes, and it does
+// not count as intact anyway.
+func (l *Leader) hasRepairableDamage(status *wire.ReplicaResponse) bool {
+	return status.Damaged || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
+		return f.Damaged && !f.Learner && !l.isLost(decodeMember(f.Member))
+	})
 }
 
 // isIntact reports whether the voter m is reachable and has all its data.
