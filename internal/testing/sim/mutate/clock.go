@@ -32,7 +32,7 @@ var _ = registerMutants([]mutant{
 		{followerPath, "case next.revision == f.clock.revision && next.offset > f.clock.offset:", "case next.offset > f.clock.offset:"},
 	}},
 	{name: "minority-of-clocks", test: "TestMinorityOfClocksHasNoEffect", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "len(nodes)/2 + 1", "(len(nodes) + 1) / 2"},
+		{estimatorPath, "lower: lowers[len(lowers)-majority], upper: uppers[majority-1]", "lower: highest, upper: uppers[len(uppers)-1]"},
 	}},
 	{name: "leader-change-is-cold-start", test: "TestNewLeaderContinuesRunningClocks", testPackage: "cluster/clustertime", edits: []edit{
 		{estimatorPath, "e.noteRunningClock(now)\n", ""},
