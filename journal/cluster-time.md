@@ -71,6 +71,7 @@ Making the time correctable broke four things that had relied on its never decre
 - Timers that were set while the time was ahead were late by the whole step. The first version accepted that. But a cluster that
   0.1.0 had left a year ahead billed correctly, and the upgrade would have stopped all its invoices for a year. A sweep now moves
   timers that have a delay. It protects them like timers set in doubt, since the step back may be the wrong one.
+  A review of that sweep found two timers that it missed: one whose handler was running and then failed, and one that a running step set later.
 
 0.1.0 did not record whether a timer has a delay or a date, or when it was set. A timer from before its wrong step and one from
 after it look alike, so one of them has to be wrong. They keep the moment at which 0.1.0 would have fired them.

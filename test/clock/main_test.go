@@ -65,8 +65,9 @@ func (f *fixture) addDayLongWork(accountID string) (requireIntact func()) {
 	f.SendCommand(accountID+"-message", distantDelay, account.Command{Cents: f.makeCents()})
 	return func() {
 		f.t.Helper()
-		// Its write also removes the request IDs that have expired.
 		f.runNearTimer()
+		// A write removes the request IDs that have expired.
+		f.SendCommand("near", 0, account.Command{})
 		if repeated := f.CallAccount(accountID, "order", charge); repeated != first {
 			f.t.Errorf("a repeated request ID returned %+v, expected the first result %+v", repeated, first)
 		}

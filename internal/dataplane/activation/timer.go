@@ -148,6 +148,7 @@ func (s *Service) changeTimers(step *task, cause []byte, batch *partition.Batch,
 				Cause: s.deriveTimerCause(cause, workflow.key, change),
 			}
 			step.clocks.protectDelay(timer, id.Time(change.DueTime))
+			advanceNewTimer(workflow.primary, timer)
 			s.storeTimer(workflow, batch, next, change.Name, timer)
 		}
 	}

@@ -114,6 +114,11 @@ type sweptTimer struct {
 	name     string
 }
 
+func (p *primaryState) isTimerRunning(timer sweptTimer) bool {
+	workflow := p.instances[timer.workflow]
+	return workflow != nil && workflow.step != nil && workflow.step.timer.name == timer.name
+}
+
 // sweepTimers handles one slice of the schedule entries that have prefix, from start on.
 func (s *Service) sweepTimers(primary *primaryState, prefix, start []byte) {
 	retry := func() { s.sweepTimers(primary, prefix, start) }
@@ -124,6 +129,11 @@ func (s *Service) sweepTimers(primary *primaryState, prefix, start []byte) {
 	timers, next, isLoaded := s.readSweepSlice(primary, prefix, start)
 	if !isLoaded {
 		s.loadAndRetry(primary, retry)
+		return
+	}
+	if slices.ContainsFunc(timers, primary.isTimerRunning) {
+		// The step holds the timer's due time. If it fails, the timer has to move too.
+		s.deferWork(primary, sweepInterval, retry)
 		return
 	}
 	for _, timer := range timers {
@@ -164,25 +174,39 @@ func (s *Service) readSweepSlice(primary *primaryState, prefix, start []byte) (t
 	return timers, next, isLoaded
 }
 
-// advanceLateTimer makes a timer due at the end of its delay, if that is earlier than its due time.
+// advanceLateTimer makes a timer that is not running due at the end of its delay, if that is earlier than its due time.
 func (s *Service) advanceLateTimer(workflow *instance, name string) {
-	isRunning := workflow.step != nil && workflow.step.timer.name == name
-	if isRunning || slices.ContainsFunc(workflow.dueTimers, func(due dueTimer) bool { return due.name == name }) {
-		return
-	}
-	primary := workflow.primary
-	timer, isLoaded := readMessage(primary, s.makeTimerKey(workflow, name), nil)
+	timer, isLoaded := readMessage(workflow.primary, s.makeTimerKey(workflow, name), nil)
 	partition.AssertLoaded(isLoaded)
 	if timer.Cause == nil && timer.MinAge == 0 {
 		// Release 0.1.0 does not tell delays from times. It would run the timer at this age, and so does this release.
 		timer.Relative = true
 		timer.MinAge = timer.Time
 	}
-	delay := max(id.Time(timer.MinAge)-primary.GetAge(), 0)
-	if !timer.Relative || primary.GetTime()+delay >= id.Time(timer.Time)-offsetTolerance {
-		return
+	if delay, isLate := findLateDelay(workflow.primary, timer); isLate {
+		protectAdvancedTimer(timer)
+		s.moveTimer(workflow, name, timer, delay)
 	}
-	// The step back may itself be wrong. The step that corrects it must not make the timer early.
+}
+
+// advanceNewTimer corrects a timer from a step that began before a step back, whose sweep may have ended since.
+func advanceNewTimer(primary *primaryState, timer *wire.StoredMessage) {
+	if delay, isLate := findLateDelay(primary, timer); isLate {
+		protectAdvancedTimer(timer)
+		timer.Time = int64(primary.GetTime() + delay)
+	}
+}
+
+// findLateDelay returns the rest of a timer's delay, and whether that ends well before the timer's due time.
+func findLateDelay(primary *primaryState, timer *wire.StoredMessage) (delay id.Time, isLate bool) {
+	if !timer.Relative {
+		return 0, false
+	}
+	delay = max(id.Time(timer.MinAge)-primary.GetAge(), 0)
+	return delay, primary.GetTime()+delay < id.Time(timer.Time)-offsetTolerance
+}
+
+// protectAdvancedTimer allows for a step back that is itself wrong. The step that corrects it must not make the timer early.
+func protectAdvancedTimer(timer *wire.StoredMessage) {
 	timer.LatestTime = max(timer.LatestTime, timer.Time)
-	s.moveTimer(workflow, name, timer, delay)
 }

@@ -82,6 +82,25 @@ func TestStepForwardDuringStepKeepsDelay(t *testing.T) {
 	f.expectTaskAfter(time.Hour)
 }
 
+func TestStepBackDuringStepsKeepsDelays(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, func(registration *keelsonv1.Registration) { registration.Types[0].HandlerTimeoutMs = 3_600_000 })
+	f.stepTime(year)
+	f.setTimer("distant", 10*time.Hour, true)
+	f.setTimer("failing", time.Second, true)
+	failing := f.expectTaskAfter(time.Second)
+	f.submitRequest(makeCall("setting", ""))
+	setting, change := f.takeTask(), f.makeTimer("timer", time.Hour)
+	change.Relative = true
+	f.stepTime(-year)
+	f.advanceTime(time.Minute)
+	f.finishTask(failing, &keelsonv1.TaskResult{Error: "failure"})
+	f.advanceTime(time.Minute)
+	f.finishTask(f.takeTask(), makeState(""))
+	f.finishTask(setting, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{change}})
+	testutil.RequireEqual(t, f.expectTaskAfter(58*time.Minute).WorkflowId, "setting")
+}
+
 func TestLaggingAgePostponesTimerByAtMostItsUncertainty(t *testing.T) {
 	f := newFixture(t)
 	f.addWorker(1)

@@ -67,6 +67,9 @@ var _ = registerMutants([]mutant{
 	{name: "advanced-timer-unprotected", test: "TestWrongStepBackAndItsCorrectionFireNoTimerEarly", testPackage: "dataplane/activation", edits: []edit{
 		{timeStepPath, "timer.LatestTime = max(timer.LatestTime, timer.Time)", ""},
 	}},
+	{name: "new-timer-misses-sweep", test: "TestStepBackDuringStepsKeepsDelays", testPackage: "dataplane/activation", edits: []edit{
+		{"dataplane/activation/timer.go", "advanceNewTimer(workflow.primary, timer)", ""},
+	}},
 	{name: "call-ordered-by-time", test: "TestStepBackDelaysNoMessageOrEffectAndKeepsOrder", testPackage: "dataplane/activation", edits: []edit{
 		{"dataplane/activation/instance.go", "w.removedMessageCount < queued.inboxPosition", "id.Time(next.message.Time) <= queued.time"},
 	}},
