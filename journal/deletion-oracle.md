@@ -34,3 +34,5 @@ used to avoid. A partition that has lost a quorum is excused from liveness only;
 | The oracle protected a replica that did not exist | 1 in 4,000 | The store had been rolled back to before the replica's first record |
 | A repair never started | 1 in 6,000, without a focus | The only free node held an obsolete replica. Its deletion waited for the repair of a damaged voter whose store was lost |
 | A learner was never created | 1 in 3,000, without a focus | Its store held the tombstone of an imported replica, whose ID was that of a voter in another store |
+| A copy waited for five minutes | 1 in 15,000, without a focus | The learner's disk was rolled back to before its creation. The primary creates no replica that has acknowledged, and the manager took the learner for silent |
+| The history check timed out | 1 in 15,000, without a focus | Without a final scan, 11 writes with an unknown outcome stayed unresolved, and Porcupine tried their orders. The checker now tries to leave out all but a few first |

@@ -47,6 +47,7 @@ func (l *Leader) maintainPartition(p *partitionState) {
 	if status := t.status; status != nil {
 		t.status, t.needsStatus = nil, !l.hasRecordedLearner(p, status)
 		t.copy.updateSilence(l.now, status)
+		t.copy.updateLoss(p.learner, status)
 		if l.startPlannedChange(p, status, isLeaving) {
 			return
 		}

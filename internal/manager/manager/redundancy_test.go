@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/testing/memhost"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -24,4 +25,18 @@ func TestDamageOfLostVoterDoesNotBlockRepair(t *testing.T) {
 	c.restartOnDirectory(n, original)
 	c.runUntil(10*time.Minute, "a second copy replaces the lost voter", func() bool { return c.getStatus().CopiesTotal == 2 })
 	c.requireWrite(0)
+}
+
+// The learner's disk is rolled back to before its creation, and no high-water mark reveals that.
+func TestLearnerThatHasLostItsReplicaIsReplacedAtOnce(t *testing.T) {
+	c := startCluster(t, 4, 4, 1, Options{})
+	c.holdsCopies = true
+	c.drainNode(c.listVoters(0)[1], false)
+	c.runFor(time.Second)
+	learner := c.nodesByID[c.getPartition(0).learner.node]
+	c.killNodes(learner)
+	learner.disk = memhost.NewDisk()
+	c.holdsCopies = false
+	c.startNodes(learner)
+	c.runUntil(30*time.Second, "a copy completes", func() bool { return c.getStatus().CopiesTotal == 1 })
 }

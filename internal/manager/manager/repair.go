@@ -33,6 +33,8 @@ type repairQueue struct {
 
 // copyProgress is the latest state of a learner's copy.
 type copyProgress struct {
+	// isLost means that the learner has acknowledged entries and no longer exists. Its primary never creates it again.
+	isLost bool
 	startTime time.Duration
 	// silentSince is when the primary first reported that the learner does not answer, or 0.
 	silentSince             time.Duration
@@ -62,6 +64,12 @@ func (c *copyProgress) updateSilence(now time.Duration, status *wire.ReplicaResp
 	} else if c.silentSince == 0 {
 		c.silentSince = now
 	}
+}
+
+func (c *copyProgress) updateLoss(learner member, status *wire.ReplicaResponse) {
+	c.isLost = slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
+		return f.Missing && f.MatchIndex != 0 && decodeMember(f.Member) == learner
+	})
 }
 
 // estimateSecondsLeft returns 0 if the rate is unknown.
@@ -241,7 +249,8 @@ func (l *Leader) addLearner(p *partitionState, target id.Node, replaced id.Repli
 // isLearnerUseful is false if the learner cannot finish, or if the reason for its copy has gone.
 func (l *Leader) isLearnerUseful(p *partitionState) bool {
 	target := l.getNode(p.learner.node)
-	if l.isAbandoned(p.learner) || target.condition.isEvacuating || target.isFull || target.hasQuarantinedReplica(p) || l.isLearnerSilent(p) {
+	if l.isAbandoned(p.learner) || target.condition.isEvacuating || target.isFull || target.hasQuarantinedReplica(p) || l.isLearnerSilent(p) ||
+		p.task != nil && p.task.copy.isLost {
 		return false
 	}
 	_, needsCopy := l.findDeficit(p)

@@ -58,7 +58,7 @@ func buildModelHistory(operations []*Operation, versions versionIndex) ([]porcup
 func checkLinearizability(key string, operations []*Operation, versions versionIndex, timeout time.Duration) *Violation {
 	history, lateWrite := buildModelHistory(operations, versions)
 	if lateWrite == nil {
-		result := porcupine.CheckOperationsTimeout(keyModel, history, timeout)
+		result := searchLinearization(history, timeout)
 		if result == porcupine.Ok {
 			return nil
 		}
