@@ -18,6 +18,8 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
@@ -104,7 +106,7 @@ var errorCodes = map[wire.Code]client.Code{
 
 func (h *Harness) executeRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	responses := make(chan *wire.Response, 1)
-	respond := func(response *wire.Response) { responses <- response }
+	respond := func(response *wire.Response) { responses <- proto.CloneOf(response) }
 	h.runAction(func() {
 		h.sequence++
 		request.Session = &wire.Session{Id: 1, Sequence: h.sequence, IssueTime: int64(h.primary.Time)}

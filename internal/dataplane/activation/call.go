@@ -46,7 +46,8 @@ func (s *Service) handleCall(primary *primaryState, request *wire.Request, respo
 	if err := validateMessage(body.Type, body.Id, body.Method, body.Input); err != nil {
 		return err
 	}
-	added := &call{respond: respond, method: body.Method, input: body.Input, timeout: time.Duration(request.TimeoutMs) * time.Millisecond}
+	added := s.freeCalls.takeObject()
+	*added = call{respond: respond, method: body.Method, input: body.Input, timeout: time.Duration(request.TimeoutMs) * time.Millisecond}
 	added.operation = kv.Operation{PartitionKey: body.Id, RequestID: body.RequestId, Session: request.Session, Retry: request.Retry}
 	added.isReadOnly = request.ReadOnly
 	if body.RequestId != "" {

@@ -110,7 +110,7 @@ func (f *fixture) submitRequest(request *wire.Request) *reply {
 		if result.Response != nil {
 			f.Errorf("request {%v} was answered twice", request)
 		}
-		result.Response = response
+		result.Response = proto.CloneOf(response)
 	})
 	f.finishLoads()
 	return result

@@ -299,7 +299,8 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 }
 
 func (s *Service) startStep(workflow *instance, next work) {
-	workflow.step = &task{
+	workflow.step = s.freeTasks.takeObject()
+	*workflow.step = task{
 		method: next.getMethod(), call: next.call, timer: next.timer, timeout: defaultHandlerTimeout,
 		cause: next.message.GetCause(), messageTime: id.Time(next.message.GetTime()),
 	}

@@ -109,7 +109,12 @@ type Service struct {
 	queuedCallCount, queuedCallBytes int
 	stats                            Stats
 
+	freeCalls   freeList[call]
+	freeTasks   freeList[task]
+	freeReplies freeList[callReply]
 	// Scratch space that is reused between calls.
+	response               wire.Response
+	callResponse           keelsonv1.CallResponse
 	keyBuffer, valueBuffer []byte
 	batchBuffer            partition.Batch
 	digest                 digest
@@ -191,7 +196,7 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 }
 
 // Handle validates and executes a request that has Call, Send or Workflow set, on a started primary. It retains the
-// request. The caller checks that the workflow ID belongs to the partition only for Call and Send.
+// messages of the request until the response, and their strings and bytes longer. The caller checks that the workflow ID belongs to the partition only for Call and Send.
 func (s *Service) Handle(primary partition.Primary, request *wire.Request, respond partition.Responder) {
 	state := s.primaries[primary.GetID()]
 	var err error

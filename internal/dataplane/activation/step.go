@@ -64,6 +64,7 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 	} else {
 		workflow.step = nil
 		s.finishStep(finished, result)
+		s.freeTasks.releaseObject(finished)
 	}
 	s.advanceWorkflow(workflow)
 }
@@ -117,6 +118,7 @@ func hasChanges(result *keelsonv1.TaskResult) bool {
 // commitStep proposes the step as one log entry. If it returns an error, it has changed nothing.
 func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 	workflow, primary, changed := step.instance, step.instance.primary, hasChanges(result)
+	isMessage := step.call == nil
 	next, batch := workflow.control, s.beginBatch()
 	if changed && next.hasEnded() {
 		return makeEndedError(workflow)
@@ -126,14 +128,10 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 			return err
 		}
 	}
-	var response *wire.Response
-	if step.call != nil {
-		response = makeCallResponse(result.Output, step.number)
-		if !changed {
-			s.stats.Steps++
-			s.answerUnchanged(workflow, response)
-			return nil
-		}
+	if step.call != nil && !changed {
+		s.stats.Steps++
+		s.answerUnchanged(workflow, makeCallResponse(result.Output, step.number))
+		return nil
 	}
 	cause := s.findStepCause(step, result)
 	if err := s.applyChanges(step, cause, result, batch, &next); err != nil {
@@ -142,10 +140,13 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 	s.stats.Steps++
 	var done partition.Completion
 	if step.call != nil {
+		response := s.makeScratchResponse(result.Output, step.number)
 		if step.call.stepRequestID == 0 {
 			s.config.Items.RecordResult(primary.Primary, batch, &step.call.operation, response)
 		}
-		done = kv.RespondAfter(response, s.popCall(workflow).respond)
+		done = s.respondAfterCommit(response, s.popCall(workflow).respond)
+		s.freeCalls.releaseObject(step.call)
+		step.call = nil
 	}
 	if len(result.Effects) > 0 {
 		done = s.storeEffects(workflow, batch, cause, result.Effects, done)
@@ -154,7 +155,7 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 	if result.Disposition != keelsonv1.Disposition_DISPOSITION_CONTINUE {
 		s.fenceActivation(workflow, ReasonEnded)
 	}
-	if size := len(*batch); size > smallStepBytes || step.call == nil {
+	if size := len(*batch); size > smallStepBytes || isMessage {
 		done = primary.countUncommitted(size, done)
 	}
 	proposeBatch(primary, batch, done)

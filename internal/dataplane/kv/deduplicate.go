@@ -57,6 +57,9 @@ type deduplicationState struct {
 
 // loadDeduplicationState returns nil if the stored bounds are not loaded.
 func (s *Service) loadDeduplicationState(primary partition.Primary) *deduplicationState {
+	if primary == s.latestPrimary {
+		return s.latestState
+	}
 	state := s.states[primary.GetID()]
 	if state == nil {
 		stored, found, isLoaded := primary.TryGet(makeBoundsKey(primary), nil)
@@ -72,6 +75,8 @@ func (s *Service) loadDeduplicationState(primary partition.Primary) *deduplicati
 		state.clock = makeSessionClock(primary, state.horizon)
 		s.states[primary.GetID()] = state
 	}
+	s.latestPrimary = primary
+	s.latestState = state
 	return state
 }
 

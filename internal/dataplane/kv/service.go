@@ -13,7 +13,11 @@ import (
 
 // Service serves the primaries of one shard. Its methods take requests that passed validation.
 type Service struct {
-	states      map[id.Partition]*deduplicationState
+	states map[id.Partition]*deduplicationState
+	// latestState is that of latestPrimary. One request asks for it several times.
+	latestPrimary partition.Primary
+	latestState   *deduplicationState
+
 	readSets    map[readSetOwner][]*ReadSet
 	freeReplies []*reply
 	freePages   []*pageBuffer
@@ -32,7 +36,10 @@ func NewService() *Service {
 }
 
 // StopPrimary discards what the service holds for primary.
-func (s *Service) StopPrimary(primary partition.Primary) { delete(s.states, primary.GetID()) }
+func (s *Service) StopPrimary(primary partition.Primary) {
+	delete(s.states, primary.GetID())
+	s.latestPrimary = nil
+}
 
 // MakeError returns a response without a body.
 func MakeError(code wire.Code, message string) *wire.Response {

@@ -59,6 +59,9 @@ type Summarizer func(value []byte) []byte
 // minSummarizedBytes keeps small values complete, so that they can be cached.
 const minSummarizedBytes = 4 << 10
 
+// The first row of a result reserves memory for the others, up to maxReservedBytes.
+const rowOverheadBytes, maxReservedBytes = 8, 16 << 10
+
 // Query names the rows to read.
 type Query struct {
 	// Range has a nil End for the single key Start.
@@ -96,6 +99,10 @@ func (r *Rows) AddRow(query *Query, key, value []byte) bool {
 	if query.Summarize != nil && len(value) >= minSummarizedBytes {
 		value = query.Summarize(value)
 		r.HasSummaries = true
+	}
+	if cap(r.Puts) == 0 {
+		// Growing row by row would allocate and copy twice the result.
+		r.Puts = make(Batch, 0, min(max(query.RowLimit, 1)*(len(key)+len(value)+rowOverheadBytes), maxReservedBytes))
 	}
 	r.Puts.Put(key, value)
 	if r.RowCount == query.RowLimit {

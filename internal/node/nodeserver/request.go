@@ -31,10 +31,11 @@ const (
 	sessionField protowire.Number = 3
 	getField     protowire.Number = 6
 	writeField   protowire.Number = 8
+	callField    protowire.Number = 9
 )
 
-// clientRequest is a request from its arrival to its response. It is pooled with the messages of a get or a write,
-// which the item service does not retain beyond the response.
+// clientRequest is a request from its arrival to its response. It is pooled with the messages of a get, a write or a call,
+// which the services do not retain beyond the response.
 type clientRequest struct {
 	// The first fields share a cache line, because they are the ones that the response needs.
 	conn    *transport.Conn
@@ -53,6 +54,7 @@ type clientRequest struct {
 	envelope wire.Request
 	session  wire.Session
 	write    keelsonv1.WriteRequest
+	call     keelsonv1.CallRequest
 }
 
 var requestPool sync.Pool
@@ -80,12 +82,18 @@ func (r *clientRequest) decodeFrame(frame transport.Frame) error {
 		return fmt.Errorf("%w: %w", transport.ErrProtocol, err)
 	}
 	var err error
-	if len(frame.Payload) <= maxReusedPayloadBytes && r.presetMessages(frame.Payload) {
-		r.request, r.payload = &r.envelope, append(r.payload[:0], frame.Payload...)
-		err = r.request.UnmarshalVTUnsafe(r.payload)
-	} else {
+	switch {
+	case len(frame.Payload) > maxReusedPayloadBytes || !r.presetMessages(frame.Payload):
 		r.request = &wire.Request{}
 		err = r.request.UnmarshalVT(frame.Payload)
+	case r.envelope.Call != nil:
+		// A workflow keeps the strings of a call.
+		r.request = &r.envelope
+		err = r.request.UnmarshalVT(frame.Payload)
+	default:
+		r.request = &r.envelope
+		r.payload = append(r.payload[:0], frame.Payload...)
+		err = r.request.UnmarshalVTUnsafe(r.payload)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: malformed request of %d bytes: %w", transport.ErrProtocol, len(frame.Payload), err)
@@ -95,7 +103,7 @@ func (r *clientRequest) decodeFrame(frame transport.Frame) error {
 	return nil
 }
 
-// presetMessages reports whether the only body of the encoded request is a get or a write. It sets the fields that
+// presetMessages reports whether the only body of the encoded request is a get, a write or a call. It sets the fields that
 // the decoder then fills instead of allocating.
 func (r *clientRequest) presetMessages(encoded []byte) bool {
 	r.envelope = wire.Request{}
@@ -111,6 +119,9 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 		case field == writeField:
 			clear(r.write.Mutations)
 			r.envelope.Write, r.write = &r.write, keelsonv1.WriteRequest{Mutations: r.write.Mutations[:0]}
+		case field == callField:
+			r.call = keelsonv1.CallRequest{}
+			r.envelope.Call = &r.call
 		case field > getField:
 			return false
 		}

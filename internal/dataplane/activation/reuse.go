@@ -1,0 +1,84 @@
+package activation
+
+import (
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The objects of a step that ends normally are reused, so that it allocates little and works in memory that the processor
+// has cached. Those of any other outcome are left to the garbage collector.
+
+// maxFreeObjects bounds each freeList.
+const maxFreeObjects = 512
+
+// freeList holds objects that nothing refers to.
+type freeList[T any] []*T
+
+// takeObject returns a new or a released object.
+func (l *freeList[T]) takeObject() *T {
+	last := len(*l) - 1
+	if last < 0 {
+		return new(T)
+	}
+	taken := (*l)[last]
+	*l = (*l)[:last]
+	return taken
+}
+
+// releaseObject clears released, so that it keeps nothing else alive.
+func (l *freeList[T]) releaseObject(released *T) {
+	if len(*l) < maxFreeObjects {
+		*released = *new(T)
+		*l = append(*l, released)
+	}
+}
+
+// callReply is the response to a call that waits for its step's commit.
+type callReply struct {
+	service *Service
+	respond partition.Responder
+	output  []byte
+	number  uint64
+	// isLogged is wire.Response.Logged.
+	isLogged bool
+	// done is the method sendResponse.
+	done partition.Completion
+}
+
+// makeScratchResponse returns the response to a call. It is valid until the next call.
+func (s *Service) makeScratchResponse(output []byte, number uint64) *wire.Response {
+	s.callResponse = keelsonv1.CallResponse{Output: output, ActivationNumber: number}
+	s.response = wire.Response{Call: &s.callResponse}
+	return &s.response
+}
+
+// respondAfterCommit is kv.RespondAfter for a result of makeScratchResponse.
+func (s *Service) respondAfterCommit(result *wire.Response, respond partition.Responder) partition.Completion {
+	reply := s.freeReplies.takeObject()
+	if reply.done == nil {
+		reply.service = s
+		reply.done = reply.sendResponse
+	}
+	reply.respond = respond
+	reply.output = result.Call.Output
+	reply.number = result.Call.ActivationNumber
+	reply.isLogged = result.Logged
+	return reply.done
+}
+
+func (r *callReply) sendResponse(succeeded bool) {
+	s := r.service
+	if succeeded {
+		response := s.makeScratchResponse(r.output, r.number)
+		response.Logged = r.isLogged
+		r.respond(response)
+	} else {
+		r.respond(kv.MakeError(wire.Code_CODE_INTERRUPTED, ""))
+	}
+	*r = callReply{service: s, done: r.done}
+	if len(s.freeReplies) < maxFreeObjects {
+		s.freeReplies = append(s.freeReplies, r)
+	}
+}
