@@ -54,7 +54,8 @@ func setUpDamage(w *world) {
 			return !slices.Contains(query.majority, w.nodesByID[id.Node(member.NodeId)].machine) || w.oracle.getStore(id.Store(member.StoreId)).isDamaged
 		}
 		record := query.partition
-		return w.hasDamagedVoter(record) && (w.mayHaveLostRange(record.id) || slices.ContainsFunc(slices.Concat(record.listVoterSets()...), isAbsent))
+		_, wasDamaged := state.exceeded[record.id]
+		return wasDamaged && w.hasIncompleteVoter(record) && (w.mayHaveLostRange(record.id) || slices.ContainsFunc(slices.Concat(record.listVoterSets()...), isAbsent))
 	})
 	w.hooks.delaysFinalReads.subscribe(func(*world) bool {
 		return slices.ContainsFunc(w.oracle.partitions, func(record *partitionRecord) bool {
