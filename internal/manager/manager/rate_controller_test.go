@@ -40,6 +40,7 @@ func TestPacerFollowsDurationOfReconfigurations(t *testing.T) {
 }
 
 func TestAddedNodesReceiveReplicasInLargeCluster(t *testing.T) {
+	t.Parallel()
 	// At this size the rate controller's burst is over twice minBurstCredit.
 	const nodeCount = 2600
 	c := startCluster(t, nodeCount, 10, 4*nodeCount, Options{})

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -239,35 +240,43 @@ func TestWipedLearnerIsNotMadeVoter(t *testing.T) {
 }
 
 func TestRandomFaultsLoseNoWriteAndEndHealthy(t *testing.T) {
-	const partitionCount = 6
+	t.Parallel()
 	for seed := range uint64(150) {
-		c := startCluster(t, 7, 4, partitionCount, Options{ReplaceDelay: time.Second, BootstrapReplicaCount: 3 + int(seed%3)})
-		c.random = rand.New(rand.NewPCG(seed, 0))
-		table := c.getPartition(0).id.GetTable()
-		c.dropsCommand = func(*fakeNode, *wire.ReplicaCommand) bool { return c.random.IntN(8) == 0 }
-		c.dropsResponse = func(*fakeNode, *wire.ReplicaResponse) bool { return c.random.IntN(8) == 0 }
-		for range 1500 {
-			c.injectRandomFault()
-			c.writeEntry(id.MakePartition(table, c.random.Uint32N(partitionCount)))
-			c.runStep()
-		}
-		c.dropsCommand, c.dropsResponse = nil, nil
-		for _, n := range c.nodes {
-			n.isCutOff = false
-			c.startNodes(n)
-		}
-		c.runFor(2 * time.Second)
-		if c.getStatus().RebuildRequired {
-			c.rebuildManager(0)
-		}
-		c.runUntilAvailable()
-		c.runUntilIdle()
-		c.runFor(2 * inventoryInterval)
-		for index := range partitionCount {
-			c.requireWrite(index)
-		}
-		c.requireNoObsoleteReplicas()
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed)
+		})
 	}
+}
+
+func runRandomFaults(t *testing.T, seed uint64) {
+	const partitionCount = 6
+	c := startCluster(t, 7, 4, partitionCount, Options{ReplaceDelay: time.Second, BootstrapReplicaCount: 3 + int(seed%3)})
+	c.random = rand.New(rand.NewPCG(seed, 0))
+	table := c.getPartition(0).id.GetTable()
+	c.dropsCommand = func(*fakeNode, *wire.ReplicaCommand) bool { return c.random.IntN(8) == 0 }
+	c.dropsResponse = func(*fakeNode, *wire.ReplicaResponse) bool { return c.random.IntN(8) == 0 }
+	for range 1500 {
+		c.injectRandomFault()
+		c.writeEntry(id.MakePartition(table, c.random.Uint32N(partitionCount)))
+		c.runStep()
+	}
+	c.dropsCommand, c.dropsResponse = nil, nil
+	for _, n := range c.nodes {
+		n.isCutOff = false
+		c.startNodes(n)
+	}
+	c.runFor(2 * time.Second)
+	if c.getStatus().RebuildRequired {
+		c.rebuildManager(0)
+	}
+	c.runUntilAvailable()
+	c.runUntilIdle()
+	c.runFor(2 * inventoryInterval)
+	for index := range partitionCount {
+		c.requireWrite(index)
+	}
+	c.requireNoObsoleteReplicas()
 }
 
 func (c *fakeCluster) injectRandomFault() {

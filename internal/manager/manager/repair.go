@@ -34,7 +34,7 @@ type repairQueue struct {
 // copyProgress is the latest state of a learner's copy.
 type copyProgress struct {
 	// isLost means that the learner has acknowledged entries and no longer exists. Its primary never creates it again.
-	isLost bool
+	isLost    bool
 	startTime time.Duration
 	// silentSince is when the primary first reported that the learner does not answer, or 0.
 	silentSince             time.Duration
