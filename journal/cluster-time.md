@@ -57,8 +57,10 @@ A leader that finds nodes with running clocks must not take even a short gap fro
 let a step of a minute through. At first one such report closed the gap. The simulator found a heartbeat from before a power loss that
 arrived after it, and hid 1.3 s of downtime, which then counted as a step. Reports now have to keep arriving for 5 s.
 
-A rebuilt manager has no stored time, so nodes write it into their WAL records. It takes wall clocks only if it knows a table and
-no node has a time, which means data of 0.1.0. Otherwise a few empty nodes with wrong clocks could set it before the others answer.
+A rebuilt manager has no stored time, so nodes write it into their WAL records. If no node has one, it takes the wall clocks
+only after the step delay, or after 10 s at cluster version 1, where that is normal. With 10 s for both, the simulator fired a 12 h timer
+after 26 s: an empty node with a wrong clock was admitted first. The waiting nodes had also discarded their stored time, because a
+"pending" answer has no time and looked like one from a manager of 0.1.0.
 
 ## Stepping back
 

@@ -23,7 +23,7 @@ type testCluster struct {
 
 func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{T: t, now: time.Second, nodes: []id.Node{0, 1, 2}}
-	c.leader = NewEstimator(c.now, nil, false, StepDelay)
+	c.leader = NewEstimator(c.now, nil, OriginWallClocks, StepDelay)
 	for index := range c.followers {
 		c.followers[index] = NewFollower(c.now, nil)
 	}
@@ -36,7 +36,9 @@ func (c *testCluster) makeSample(node id.Node) *wire.ClockSample {
 }
 
 func (c *testCluster) makeResponse(report *wire.ClockSample) *wire.HeartbeatResponse {
-	return &wire.HeartbeatResponse{HeartbeatTime: report.MonotonicTime, ClusterTime: c.leader.EncodeReading(c.now)}
+	return &wire.HeartbeatResponse{
+		Admission: wire.Admission_ADMISSION_ADMITTED, HeartbeatTime: report.MonotonicTime, ClusterTime: c.leader.EncodeReading(c.now),
+	}
 }
 
 // runFor exchanges a heartbeat with each node every second.
@@ -102,16 +104,16 @@ func TestSmallDifferenceIsSlewed(t *testing.T) {
 }
 
 func TestNewLeaderContinuesRunningClocks(t *testing.T) {
-	for _, isRebuilt := range []bool{false, true} {
+	for _, origin := range []Origin{OriginWallClocks, OriginNodes} {
 		c := newTestCluster(t)
 		committed := c.leader.EncodeReading(c.now)
-		if isRebuilt {
+		if origin == OriginNodes {
 			committed = nil
 		}
 		c.runFor(time.Hour)
 		// This step is below MaxRestartGap, so it passes if the leader takes the restart for a cold start.
 		c.clockErrors = [3]time.Duration{30 * time.Second, 30 * time.Second, 30 * time.Second}
-		c.leader = NewEstimator(c.now, ResumeClock(c.now, committed), isRebuilt, StepDelay)
+		c.leader = NewEstimator(c.now, ResumeClock(c.now, committed), origin, StepDelay)
 		c.runFor(time.Minute)
 		c.requireOffset(0)
 	}
@@ -121,7 +123,7 @@ func TestHeartbeatFromBeforeColdStartHidesNoDowntime(t *testing.T) {
 	c := newTestCluster(t)
 	stored, delayed := c.leader.EncodeReading(c.now), c.makeSample(0)
 	c.now += 3 * time.Second
-	c.leader = NewEstimator(c.now, ResumeClock(c.now, stored), false, StepDelay)
+	c.leader = NewEstimator(c.now, ResumeClock(c.now, stored), OriginWallClocks, StepDelay)
 	for index := range c.followers {
 		c.followers[index] = NewFollower(c.now, stored)
 	}
@@ -134,14 +136,26 @@ func TestHeartbeatFromBeforeColdStartHidesNoDowntime(t *testing.T) {
 }
 
 func TestRebuiltManagerWaitsForStoredTime(t *testing.T) {
-	c := newTestCluster(t)
-	c.leader = NewEstimator(c.now, nil, true, StepDelay)
-	for range 2 * handoverDuration / time.Second {
-		c.now += time.Second
-		c.leader.AddSample(c.now, 0, &wire.ClockSample{WallTime: int64(2 * trueTimeOrigin)})
-		c.leader.UpdateClock(c.now, c.nodes[:1], false)
+	for _, origin := range []Origin{OriginNodesOrWallClocks, OriginNodes} {
+		c := newTestCluster(t)
+		c.leader = NewEstimator(c.now, nil, origin, StepDelay)
+		for range 2 * handoverDuration / time.Second {
+			c.now += time.Second
+			c.leader.AddSample(c.now, 0, &wire.ClockSample{WallTime: int64(2 * trueTimeOrigin)})
+			c.leader.UpdateClock(c.now, c.nodes[:1], origin == OriginNodes)
+		}
+		c.runFor(2 * time.Second)
+		c.requireOffset(0)
 	}
-	c.runFor(2 * time.Second)
+}
+
+func TestRebuiltManagerWithoutStoredTimeTakesMedianAfterStepDelay(t *testing.T) {
+	c := newTestCluster(t)
+	c.leader = NewEstimator(c.now, nil, OriginNodes, StepDelay)
+	for index := range c.followers {
+		c.followers[index] = NewFollower(c.now, nil)
+	}
+	c.runFor(StepDelay + time.Second)
 	c.requireOffset(0)
 }
 
@@ -172,8 +186,10 @@ func TestReadingFromBeforeStepIsIgnored(t *testing.T) {
 	c.requireOffset(-time.Hour)
 }
 
-func TestStoredTimeIsDroppedUnderReleasedManager(t *testing.T) {
+func TestStoredTimeIsDroppedOnlyUnderReleasedManager(t *testing.T) {
 	follower := NewFollower(time.Second, &wire.ClusterTime{Time: int64(trueTimeOrigin)})
-	follower.HandleResponse(time.Second, &wire.HeartbeatResponse{})
+	follower.HandleResponse(time.Second, &wire.HeartbeatResponse{Admission: wire.Admission_ADMISSION_PENDING})
+	testutil.RequireEqual(t, follower.GetClock() != nil, true)
+	follower.HandleResponse(time.Second, &wire.HeartbeatResponse{Admission: wire.Admission_ADMISSION_ADMITTED})
 	testutil.RequireEqual(t, follower.GetClock(), nil)
 }

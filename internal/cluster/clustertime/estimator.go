@@ -40,14 +40,26 @@ type pendingStep struct {
 	startTime time.Duration
 }
 
+// Origin tells where a manager that has committed no time can get one.
+type Origin int
+
+// The origins.
+const (
+	// OriginWallClocks applies to a new cluster, and to the first leader after an upgrade from release 0.1.0.
+	OriginWallClocks Origin = iota
+	// OriginNodesOrWallClocks applies after a rebuild at cluster version 1, where no node may have stored a time.
+	OriginNodesOrWallClocks
+	// OriginNodes applies after any other rebuild. Every node that holds a replica has stored a time.
+	OriginNodes
+)
+
 // Estimator is the manager leader's clock. It follows the median of the nodes' wall clocks slowly, and follows a step
 // of that median only after the step has persisted for the step delay.
 type Estimator struct {
 	clock     *Clock
 	stepDelay time.Duration
 	startTime time.Duration
-	// isRebuilt means that the manager has lost its state, so that the nodes may know a time although it does not.
-	isRebuilt bool
+	origin    Origin
 	// resumedOffset is the highest offset that a stored or running clock supports. A gap is measured from it.
 	resumedOffset id.Time
 	// From runningSince until runningUntil, reports of running clocks keep the wall clocks from filling the gap.
@@ -58,14 +70,17 @@ type Estimator struct {
 }
 
 // NewEstimator returns the Estimator of a leader's term. committed is the manager's last committed clock, or nil.
-func NewEstimator(now time.Duration, committed *Clock, isRebuilt bool, stepDelay time.Duration) *Estimator {
-	e := &Estimator{stepDelay: stepDelay, startTime: now, isRebuilt: isRebuilt, samples: map[id.Node]sample{}, updateTime: now}
+func NewEstimator(now time.Duration, committed *Clock, origin Origin, stepDelay time.Duration) *Estimator {
+	e := &Estimator{stepDelay: stepDelay, startTime: now, origin: origin, samples: map[id.Node]sample{}, updateTime: now}
 	if committed != nil {
 		e.clock = ResumeClock(now, committed.EncodeReading(now))
 		e.resumedOffset = e.clock.offset
 	}
 	return e
 }
+
+// SetOrigin replaces the argument of NewEstimator.
+func (e *Estimator) SetOrigin(origin Origin) { e.origin = origin }
 
 // EncodeReading returns the cluster's time, or nil if it is unknown.
 func (e *Estimator) EncodeReading(now time.Duration) *wire.ClusterTime {
@@ -88,6 +103,13 @@ func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.Cloc
 		}
 	}
 	e.samples[node] = added
+}
+
+// AddReading takes the cluster's time, which may be nil, from a node whose wall clock does not count yet.
+func (e *Estimator) AddReading(now time.Duration, reading *wire.ClusterTime) {
+	if reading != nil && (e.clock == nil || e.clock.hasGap) {
+		e.adoptClock(now, ResumeClock(now, reading))
+	}
 }
 
 // adoptClock continues from the clock of a node that has outlived the previous leader, or has stored a later time.
@@ -152,11 +174,10 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 	switch {
 	case !found:
 	case e.clock == nil:
-		// After a rebuild, a node that holds a table has also stored a time, unless release 0.1.0 wrote its data.
-		if !e.isRebuilt || hasTables && now >= e.startTime+handoverDuration {
+		if e.mayStartFromWallClocks(now, hasTables) {
 			e.clock = &Clock{offset: median.lower}
 		}
-	case !hasTables && !e.isRebuilt && !median.isNear(e.clock.offset):
+	case !hasTables && e.origin == OriginWallClocks && !median.isNear(e.clock.offset):
 		e.applyStep(median)
 	default:
 		e.followMedian(now, elapsed, median)
@@ -167,6 +188,18 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 		e.clock.suspectedLag = max(highest-e.clock.offset, e.GetPendingStep(), 0)
 	case found:
 		e.clock.suspectedLag = 0
+	}
+}
+
+// mayStartFromWallClocks keeps a few empty nodes from setting the time of a rebuilt manager before the others answer.
+func (e *Estimator) mayStartFromWallClocks(now time.Duration, hasTables bool) bool {
+	switch e.origin {
+	case OriginNodesOrWallClocks:
+		return hasTables && now >= e.startTime+handoverDuration
+	case OriginNodes:
+		return now >= e.startTime+e.stepDelay
+	default:
+		return true
 	}
 }
 
@@ -211,12 +244,15 @@ func (e *Estimator) applyStep(median interval) id.Time {
 	return e.clock.offset - previous.offset
 }
 
-// AcceptStep moves the cluster's time to the median at once, and returns the change. It fails if the time is unknown,
-// or if no majority of nodes have a recent sample.
+// AcceptStep moves the cluster's time to the median at once, and returns the change. It fails unless a majority of
+// nodes have a recent sample.
 func (e *Estimator) AcceptStep(now time.Duration, nodes []id.Node) (step id.Time, succeeded bool) {
 	median, _, found := e.findMedian(now, nodes)
-	if !found || e.clock == nil {
+	if !found {
 		return 0, false
+	}
+	if e.clock == nil {
+		e.clock = &Clock{offset: median.lower}
 	}
 	return e.applyStep(median), true
 }

@@ -32,6 +32,8 @@ func (f *Follower) MakeSample(now time.Duration, wallTime id.Time) *wire.ClockSa
 func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatResponse) {
 	heartbeatTime := time.Duration(response.HeartbeatTime)
 	switch {
+	case response.Admission != wire.Admission_ADMISSION_ADMITTED || response.HandoverComplete:
+		return
 	case heartbeatTime == 0 && f.clock != nil && f.clock.hasGap:
 		// A manager of release 0.1.0 would never close the gap.
 		f.clock = nil

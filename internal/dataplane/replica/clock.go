@@ -39,6 +39,10 @@ func (p *Primary) startClock() {
 	agreed := findAgreed(p, p.quorum, h.wallTime-h.getMonotonicTime(), func(f *follower) id.Time { return f.wallOffset })
 	p.clock.fallbackOffset = max(p.clock.ageOffset, agreed)
 	if p.replica.log.age == 0 {
+		if p.GetClusterVersion() >= id.ClusterVersion2 {
+			// The followers report no wall clocks, and a partition without data has no timer.
+			p.clock.fallbackOffset = h.wallTime - h.getMonotonicTime()
+		}
 		// No primary has served yet. Release 0.1.0 reads the age as a time, so it starts at one.
 		p.clock.ageOffset = max(p.GetTime(), 1) - h.getMonotonicTime()
 	}

@@ -44,7 +44,26 @@ type leaderClock struct {
 
 func (l *Leader) loadClock() {
 	l.state.AnchorClusterTime(l.now)
-	l.clock.Estimator = clustertime.NewEstimator(l.now, l.state.time.clock, l.state.identity.Rebuilt, l.options.ClockStepDelay)
+	l.clock.Estimator = clustertime.NewEstimator(l.now, l.state.time.clock, l.findClockOrigin(), l.options.ClockStepDelay)
+}
+
+// findClockOrigin can change during a term, when a rebuilt manager learns the cluster version from a node.
+func (l *Leader) findClockOrigin() clustertime.Origin {
+	switch {
+	case !l.state.identity.Rebuilt:
+		return clustertime.OriginWallClocks
+	case l.proposedClusterVersion < id.ClusterVersion2:
+		return clustertime.OriginNodesOrWallClocks
+	default:
+		return clustertime.OriginNodes
+	}
+}
+
+// addPendingReading takes the stored time of a node of this cluster whose admission has to wait.
+func (l *Leader) addPendingReading(heartbeat *wire.Heartbeat, admission wire.Admission) {
+	if admission == wire.Admission_ADMISSION_PENDING && heartbeat.ClusterId == l.state.identity.ClusterID {
+		l.clock.AddReading(l.now, heartbeat.Clock.GetClusterTime())
+	}
 }
 
 // listClockSources returns the nodes over which the median is taken.
@@ -59,6 +78,7 @@ func (l *Leader) listClockSources() []id.Node {
 }
 
 func (l *Leader) updateClock() {
+	l.clock.SetOrigin(l.findClockOrigin())
 	l.clock.UpdateClock(l.now, l.listClockSources(), len(l.tables) > 0)
 	l.commitTime()
 }

@@ -27,6 +27,7 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 	response.Error = decided.reason
 	response.Sequence = heartbeat.Sequence
 	if response.Admission != wire.Admission_ADMISSION_ADMITTED {
+		l.addPendingReading(heartbeat, response.Admission)
 		l.commands.runAfterCommit(func() { respond(response) })
 		return
 	}

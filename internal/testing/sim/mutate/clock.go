@@ -41,7 +41,10 @@ var _ = registerMutants([]mutant{
 		{estimatorPath, "now-e.runningSince >= sampleLifetime", "true"},
 	}},
 	{name: "rebuild-trusts-empty-nodes", test: "TestRebuiltManagerWaitsForStoredTime", testPackage: "cluster/clustertime", edits: []edit{
-		{estimatorPath, "!e.isRebuilt || hasTables && now", "!e.isRebuilt || now"},
+		{estimatorPath, "if e.mayStartFromWallClocks(now, hasTables) {", "if true {"},
+	}},
+	{name: "pending-node-drops-stored-time", test: "TestStoredTimeIsDroppedOnlyUnderReleasedManager", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, "response.Admission != wire.Admission_ADMISSION_ADMITTED || ", ""},
 	}},
 	{name: "age-follows-time", test: "TestAcceptedStepForgetsNoRequestID", edits: []edit{
 		{"dataplane/replica/clock.go", "if p.replica.log.age == 0 {", "if true {"},
