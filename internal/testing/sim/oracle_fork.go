@@ -107,7 +107,7 @@ func (o *forkOracle) findStalePrimary(record *partitionRecord) *node {
 		if primary != nil && primary.GetNumber() < record.forks.firstNumber && hasMajority(primary.GetConfiguration().NewVoters, func(member *wire.Member) bool {
 			store := o.world.oracle.getStore(id.Store(member.StoreId))
 			promised := findDurableValue(store.getReplica(record.id).promises, store.durable)
-			return id.ConfigurationNumber(promised) <= primary.GetNumber() && !quarantined[copyKey{id.Store(member.StoreId), record.id}]
+			return !store.isDamaged && id.ConfigurationNumber(promised) <= primary.GetNumber() && !quarantined[copyKey{id.Store(member.StoreId), record.id}]
 		}) {
 			return n
 		}
@@ -168,6 +168,9 @@ func (o *forkOracle) protectCopies(record *partitionRecord, command *wire.Replic
 	for _, member := range record.current.GetNewVoters() {
 		n := o.world.nodesByID[id.Node(member.NodeId)]
 		key := copyKey{id.Store(member.StoreId), record.id}
+		if held := getState[deletionOracle](o.world).copies[key]; held == nil || held.isTombstone || held.replica != id.Replica(member.ReplicaId) {
+			continue
+		}
 		protection := protectedCopy{replica: id.Replica(member.ReplicaId)}
 		for index := record.lastIndex; record.entries[index].number != 0 && protection.lost.index == 0; index-- {
 			entry := entryID{record.entries[index].number, index}
