@@ -29,12 +29,16 @@ type doubtWait struct {
 	startTime time.Duration
 }
 
+// matchTrusted is matchCovered without the replicas in doubt.
+func (a *attempt) matchTrusted(source *slot) func(member) bool {
+	isCovered := a.matchCovered(source)
+	return func(m member) bool { return isCovered(m) && !findSlot(a.slots, m).response.InDoubt }
+}
+
 // isSourceVerified reports whether the log of source holds every entry that a quorum of voters has acknowledged, even
 // if the replicas in doubt were rolled back.
 func (l *Leader) isSourceVerified(a *attempt, source *slot, voters []member) bool {
-	isCovered := a.matchCovered(source)
-	isTrusted := func(m member) bool { return isCovered(m) && !findSlot(a.slots, m).response.InDoubt }
-	return len(voters) == 0 || hasMajority(voters, isTrusted) || len(l.listPossibleHolders(a, source, voters)) == 0
+	return len(voters) == 0 || hasMajority(voters, a.matchTrusted(source)) || len(l.listPossibleHolders(a, source, voters)) == 0
 }
 
 // listPossibleHolders returns those of voters that may hold entries beyond the log of source.
@@ -52,6 +56,14 @@ func (l *Leader) listPossibleHolders(a *attempt, source *slot, voters []member) 
 // isVerified is isSourceVerified for each voter set of which p needs a read quorum.
 func (l *Leader) isVerified(p *partitionState, a *attempt, source *slot) bool {
 	return l.isSourceVerified(a, source, p.voters) && (!p.isJoint || l.isSourceVerified(a, source, p.pendingVoters))
+}
+
+// mayLackEntries reports whether a promotion from source must record a fork. The removal of a node ends the wait for it,
+// but its directory can still return as a quarantined store.
+func (l *Leader) mayLackEntries(p *partitionState, a *attempt, source *slot) bool {
+	isCovered := a.matchCovered(source)
+	isSkipped := func(m member) bool { return !isCovered(m) && l.getNode(m.node).condition.isRemoved }
+	return !l.isVerified(p, a, source) || !p.hasQuorum(a.matchTrusted(source)) && slices.ContainsFunc(p.listMembers(), isSkipped)
 }
 
 // chooseSafeSource returns the source of the promotion, or nil. It sets a.awaitedVoters if only doubt prevents one.

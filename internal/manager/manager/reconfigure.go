@@ -227,7 +227,7 @@ func (s *slot) getResponse() *wire.ReplicaResponse {
 
 func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source *slot) {
 	l.logStep(p, "quorum sealed", "primary", l.getNode(primary.node).record.Name, "source", l.getNode(source.node).record.Name)
-	a.isUnverified = !l.isVerified(p, a, source)
+	a.isUnverified = l.mayLackEntries(p, a, source)
 	if a.isUnverified && a.reason != reasonRecover {
 		l.options.Logger.Warn("a failover rests on a replica in doubt", "partition", p.getName(),
 			"silent_nodes", l.listNames(l.listPossibleHolders(a, source, p.voters)))

@@ -330,3 +330,20 @@ func TestLearnerCopiesNothingFromConflictingVoter(t *testing.T) {
 		}
 	})
 }
+
+func TestRemovalOfHolderEndsWaitAndRecordsFork(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		holder, rolledBack, lagging := s.rollBackWrite()
+		holder.mayBeRemoved = true
+		holder.eraseDisk()
+		s.startWithManager(rolledBack, lagging)
+		start := s.now
+		for s.oracle.partitions[0].forks.firstNumber == 0 && s.now < start+promptFailover {
+			s.operator.callAdmin("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: holder.name}, nil)
+			s.runFor(statusInterval)
+		}
+		if !getState[quarantineOracle](s.world).unverified[s.oracle.partitions[0].id] {
+			s.reportViolation("no fork: no promotion with a fork followed the removal within %v", promptFailover)
+		}
+	})
+}

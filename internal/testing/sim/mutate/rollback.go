@@ -23,6 +23,9 @@ var _ = registerMutants([]mutant{
 	{name: "no-fork", test: "TestUnrecordedCommitIsNotOverwritten", edits: []edit{{
 		"dataplane/replica/lineage.go", "!promotion.Unverified && ", "",
 	}}},
+	{name: "no-fork-after-removal", test: "TestRemovalOfHolderEndsWaitAndRecordsFork", edits: []edit{{
+		"manager/manager/doubt.go", "return !isCovered(m) && l.getNode(m.node).condition.isRemoved", "return false",
+	}}},
 	{name: "fork-not-inherited", test: "TestLostWriteIsNotReplacedByCopy", edits: []edit{{
 		"dataplane/replica/lineage.go", "return previous.GetForks()", "return nil",
 	}}},
