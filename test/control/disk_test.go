@@ -148,8 +148,8 @@ func TestManagerRecoversFromFullDisks(t *testing.T) {
 	load.Check()
 }
 
-// TestPeersWitnessRollbackOfNode rolls a node back to a position that the manager's mark does not exceed.
-func TestPeersWitnessRollbackOfNode(t *testing.T) {
+// TestPeersDetectRollbackOfNode rolls a node back to a position that the manager's mark does not exceed.
+func TestPeersDetectRollbackOfNode(t *testing.T) {
 	cluster := startCluster(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 1}})
 	load, voters := cluster.StartLoad(verify.Options{}), cluster.ListVoters(0)
 	faultTarget, other := voters[1], voters[2]

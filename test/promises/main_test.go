@@ -104,7 +104,7 @@ func (f *fixture) newHTTPTransport(node *harness.Process) transport {
 func TestFixedSchedules(t *testing.T) {
 	t.Parallel()
 	t.Run("ContractHoldsWithoutFaults", checkContractHoldsWithoutFaults)
-	t.Run("SecondaryWitnessesRollbackOfPrimary", checkSecondaryWitnessesRollbackOfPrimary)
+	t.Run("SecondaryDetectsRollbackOfPrimary", checkSecondaryDetectsRollbackOfPrimary)
 	t.Run("SlowClockFiresNoTimerEarly", checkSlowClockFiresNoTimerEarly)
 	t.Run("MessageOfDroppedTableMissesItsSuccessor", checkMessageOfDroppedTableMissesItsSuccessor)
 }

@@ -9,13 +9,13 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-// The only witness of the primary's lost suffix is a secondary, which has never received an acknowledgement from it.
-func checkSecondaryWitnessesRollbackOfPrimary(t *testing.T) {
+// The only holder of the primary's lost suffix is a secondary, which has never received an acknowledgement from it.
+func checkSecondaryDetectsRollbackOfPrimary(t *testing.T) {
 	f := startFixture(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 1}, DiskFaults: true}, 0)
 	_, err := f.client.Put(t.Context(), "key", "", []byte("old"))
 	f.requireNoError(err)
 	voters := f.ListVoters(0)
-	primary, witness, lagging := voters[0], voters[1], voters[2]
+	primary, holder, lagging := voters[0], voters[1], voters[2]
 	f.Kill(append(f.ListManagers(), lagging)...)
 	f.Pause(primary)
 	snapshot := t.TempDir()
@@ -30,8 +30,8 @@ func checkSecondaryWitnessesRollbackOfPrimary(t *testing.T) {
 	f.Kill(primary)
 	f.RollBackData(primary, snapshot)
 
-	// The witness answers its peers at once, but a seal only after the others.
-	witness.Disk.SetSyncDelay(300 * time.Millisecond)
+	// The holder answers its peers at once, but a seal only after the others.
+	holder.Disk.SetSyncDelay(300 * time.Millisecond)
 	f.StartProcesses(append(f.ListManagers(), primary, lagging)...)
 	found, err := f.client.Get(t.Context(), "key", "")
 	f.requireNoError(err)

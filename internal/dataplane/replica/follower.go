@@ -103,7 +103,7 @@ func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, f.address, r.promised)
 	message.Index, message.IndexNumber = uint64(f.next-1), uint64(r.log.findRun(f.next-1).number)
 	message.CommitIndex, message.StableIndex, message.RetainIndex = uint64(r.commit), uint64(r.stable), uint64(r.retain)
-	// A primary acknowledges nothing to its followers, so only this makes them witnesses of a rollback of its disk.
+	// A primary acknowledges nothing to its followers, so only this makes them holders of its high-water mark.
 	message.DurablePosition = uint64(p.host.durable)
 	message.Lineage = p.getLineage(f)
 	f.sentCommit, f.sentStable, f.sentRetain, f.lastSendTime = r.commit, r.stable, r.retain, p.host.now

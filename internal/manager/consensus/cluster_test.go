@@ -33,7 +33,7 @@ type testCluster struct {
 	// lossRate also sets the rate of duplicates and of delayed messages.
 	lossRate float64
 
-	// The nodes are modelled as one witness that hears the leader.
+	// The nodes are modelled as one holder that hears the leader.
 	nodeGroup   *wire.Group
 	nodeMarks   highwater.Set
 	nodesSilent bool

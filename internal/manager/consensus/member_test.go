@@ -124,7 +124,7 @@ func TestMemberWithOldOrEmptyDiskRejoinsUnderNewID(t *testing.T) {
 
 // The only other holder of the command is down, so the rolled-back member and the lagging one would elect a leader
 // without it. Only the nodes have seen the lost suffix.
-func TestNodesWitnessRollback(t *testing.T) {
+func TestNodesDetectRollback(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, followers := c.findLeader(), c.listFollowers()
 	disk := followers[0].copyDisk()
@@ -141,7 +141,7 @@ func TestNodesWitnessRollback(t *testing.T) {
 	c.waitUntilConverged()
 }
 
-func TestRestartedMemberWaitsForWitnesses(t *testing.T) {
+func TestRestartedMemberWaitsForMarkHolders(t *testing.T) {
 	c := startCluster(t, 3)
 	c.nodesSilent = true
 	c.processes[0].killMember()
@@ -296,9 +296,9 @@ func runFaultRound(c *testCluster) {
 		case 4:
 			damaged.restartWithDisk(testDisk{})
 		case 5:
-			// A rollback is detectable only while its witnesses are reachable.
-			for _, witness := range c.processes {
-				witness.paused, witness.isolated = false, false
+			// A rollback is detectable only while its holders are reachable.
+			for _, holder := range c.processes {
+				holder.paused, holder.isolated = false, false
 			}
 			damaged.restartWithDisk(oldDisk)
 			oldDisk.records = slices.Clone(oldDisk.records)

@@ -153,7 +153,7 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 	case message.GetTo() != m.id || message.GetFrom() != from.memberID:
 	case message.GetType() == raftpb.MsgTimeoutNow && !m.canLead(), m.refusesCandidate(message):
 	case m.contradictsLeader(message):
-		m.discardDisk("it contradicts the log of leader %s, after a disk rollback that no reachable witness had seen", from.address)
+		m.discardDisk("it contradicts the log of leader %s, after a disk rollback that no reachable holder had seen", from.address)
 	default:
 		if message.GetType() == raftpb.MsgTimeoutNow {
 			m.election.successorUntil = m.now + successorDuration

@@ -233,7 +233,7 @@ func (m *Member) Flush(now time.Duration) time.Duration {
 }
 
 // sendToNode attaches the members' marks to every message, so that a node that acts on a committed entry is also a
-// witness of the disks that hold it.
+// holder of the marks that cover it.
 func (m *Member) sendToNode(node id.Node, message *wire.ControlMessage) {
 	group := m.consensus.GetGroup()
 	message.ClusterId = group.GetClusterId()

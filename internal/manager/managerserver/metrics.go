@@ -35,6 +35,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("keelson_reconfigurations_active", "Reconfigurations in progress.", status.ReconfigurationsActive)
 	emitGauge("keelson_copies_active", "Replica copies in progress.", status.CopiesActive)
 	emitGauge("keelson_copies_queued", "Partitions that wait for a copy.", status.CopiesQueued)
+	emitGauge("keelson_quarantined", "Quarantined replicas, stores and files.", status.QuarantinedCount)
 	emitMetric("keelson_reconfigurations_total", "Finalized reconfigurations in this manager generation.",
 		prometheus.CounterValue, float64(status.ReconfigurationsTotal))
 	emitMetric("keelson_node_failures_total", "Verdicts that a node is down in this manager generation.",

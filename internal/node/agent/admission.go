@@ -87,7 +87,7 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wi
 	case wire.Admission_ADMISSION_ADMITTED:
 		a.admission.replicas = response.ReplicaAdmission
 		// The manager can be lost and rebuilt while the node waits for its table.
-		// A longer node list can name a witness that has registered since.
+		// A longer node list can name a holder that has registered since.
 		isListLonger := len(assignment.GetNodes()) > len(a.admission.registeredNodes)
 		if a.admission.phase == phaseRegistering || a.admission.phase == phaseLoadingRouting && (a.admission.registeredNodes == nil || isListLonger) {
 			a.beginPeerCheck(response, assignment)

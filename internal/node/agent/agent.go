@@ -111,7 +111,7 @@ type Agent struct {
 	lookups   tableLookups
 	stalls    stallBatch
 	storeList storeListState
-	// memberMarks makes the node a witness of the manager members' disks.
+	// memberMarks makes the node a holder of the manager members' high-water marks.
 	memberMarks highwater.Set
 	// quarantinedStores describes those of Identity.RetiredStores that have been scanned.
 	quarantinedStores []*wire.QuarantinedStore

@@ -9,7 +9,7 @@ import (
 )
 
 // The faults in this file stay within the limits of the guarantees: every partition keeps a quorum of undamaged
-// stores, and a rollback has a reachable witness.
+// stores, and a rollback has a reachable holder.
 
 // rollbackCheckTimeout bounds the wait for the verdict on a disk that was rolled back.
 const rollbackCheckTimeout = 30 * time.Second
@@ -144,7 +144,7 @@ func (i *injector) rollBackNodeDisk() bool {
 func (i *injector) restoreNodeImage(faultTarget *node, image *nodeImage) {
 	w, store := i.world, i.world.oracle.getStore(image.storeID)
 	if !i.canSuspendFaults() || faultTarget.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) ||
-		w.oracle.findWitness(faultTarget, image.end) == nil {
+		w.oracle.findMarkHolder(faultTarget, image.end) == nil {
 		return
 	}
 	w.writeTrace("FAULT the disk of %s is rolled back to position %d", faultTarget.name, image.end)

@@ -129,7 +129,7 @@ func (d nodeDriver) Send(to id.Node, _ wire.TrafficClass, message *wire.PeerMess
 		}
 		if id.Store(message.ToStore) == receiver.storeID && (message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND ||
 			message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED) {
-			receiver.witnessedPositions[sender.Store] = max(receiver.witnessedPositions[sender.Store], position)
+			receiver.seenPositions[sender.Store] = max(receiver.seenPositions[sender.Store], position)
 		}
 		receiver.findShard(message.Partition).HandleMessage(sender, message)
 	})

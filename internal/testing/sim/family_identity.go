@@ -172,7 +172,7 @@ func replaceByCopy(i *injector, s *identityFaults) bool {
 	copied, end := copyVolume(target)
 	w.runAfter(w.drawDelay(time.Second), func() {
 		if !i.canSuspendFaults() || len(s.detached) >= maxDetachedCount || target.storeID != copied.storeID ||
-			w.oracle.getStore(target.storeID).isDamaged || w.oracle.findWitness(target, end) == nil {
+			w.oracle.getStore(target.storeID).isDamaged || w.oracle.findMarkHolder(target, end) == nil {
 			return
 		}
 		w.counters["path: outdated copy ran instead of the original"]++

@@ -15,7 +15,7 @@ type injector struct {
 	isEnabled bool
 	// faults holds each enabled fault as often as its weight.
 	faults []fault
-	// suspensionCount is the number of disk rollbacks whose witnesses must stay reachable.
+	// suspensionCount is the number of disk rollbacks whose holders must stay reachable.
 	suspensionCount int
 	hasLostManager  bool
 	// resigned is the process of the latest leader that has resigned, or nil.

@@ -39,9 +39,9 @@ type nodeProcess struct {
 	syncLoop         syncLoop
 	replicaResponses []*wire.ReplicaResponse
 	sessions         []*workerSession
-	// witnessedPositions holds, for each store, the end of the latest durable record of a partition when that store sent
+	// seenPositions holds, for each store, the end of the latest durable record of a partition when that store sent
 	// an APPEND or an acknowledgement for the partition that this process has received.
-	witnessedPositions map[id.Store]id.Position
+	seenPositions map[id.Store]id.Position
 }
 
 func newNode(w *world, index int) *node {
@@ -69,7 +69,7 @@ func (n *node) setTime(target *nodecore.Shard) *nodecore.Shard {
 func (n *node) startProcess(*process) {
 	const maxBacklogBytes = 16 << 10
 	w := n.world
-	n.nodeProcess = nodeProcess{witnessedPositions: map[id.Store]id.Position{}}
+	n.nodeProcess = nodeProcess{seenPositions: map[id.Store]id.Position{}}
 	n.core = nodecore.New(nodecore.Config{
 		Identity: agent.Identity{
 			Name: n.name, Rack: n.rack, Address: n.getAddress(), HTTPAddress: n.name + ":2", ManagerAddresses: w.listManagerAddresses(),

@@ -130,12 +130,12 @@ func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position)
 	}
 }
 
-// checkActivation requires that an old disk is not activated if a witness can tell. It then forgets the records that
+// checkActivation requires that an old disk is not activated if a holder can tell. It then forgets the records that
 // the last crash has lost, because their positions will be reused.
 func (o *oracle) checkActivation(n *node) {
 	store, end := o.getStore(n.storeID), n.device.log.GetEnd()
-	if witness := o.findWitness(n, end); witness != nil && store.rolledBackIndexes == nil {
-		o.world.reportViolation("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, witness.name, witness.witnessedPositions[n.storeID])
+	if holder := o.findMarkHolder(n, end); holder != nil && store.rolledBackIndexes == nil {
+		o.world.reportViolation("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, holder.name, holder.seenPositions[n.storeID])
 	}
 	store.durable = end
 	isLost := func(written writtenValue) bool { return written.end > end }
@@ -147,10 +147,10 @@ func (o *oracle) checkActivation(n *node) {
 	}
 }
 
-// findWitness returns a node that has seen a position beyond end and is a voter of a partition together with n, or nil.
-func (o *oracle) findWitness(n *node, end id.Position) *node {
+// findMarkHolder returns a node that has seen a position beyond end and is a voter of a partition together with n, or nil.
+func (o *oracle) findMarkHolder(n *node, end id.Position) *node {
 	for _, peer := range o.world.nodes {
-		if peer.witnessedPositions[n.storeID] <= end || o.getStore(peer.storeID).isDamaged {
+		if peer.seenPositions[n.storeID] <= end || o.getStore(peer.storeID).isDamaged {
 			continue
 		}
 		for _, record := range o.partitions {

@@ -75,7 +75,7 @@ func (o *rebuildOperator) handleStatus(w *world, status *keelsonv1.GetStatusResp
 }
 
 // holdsMinorityFacts reports whether a drop or a forced recovery is on the disks of no majority of the nodes. An operator
-// can force either when no majority is reachable. Naming all its holders as missing is then a rollback without a witness.
+// can force either when no majority is reachable. Naming all its holders as missing is then a rollback without a holder.
 func (w *world) holdsMinorityFacts() bool {
 	return slices.ContainsFunc(w.nodes, func(holder *node) bool {
 		holderCount := 0

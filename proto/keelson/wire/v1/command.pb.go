@@ -778,7 +778,7 @@ type ReplicaResponses struct {
 	ReplicaResponses []*ReplicaResponse     `protobuf:"bytes,3,rep,name=replica_responses,json=replicaResponses,proto3" json:"replica_responses,omitempty"`
 	// If not 0, reports has a STATUS for every replica and an ABSENT for every tombstone on the store.
 	InventoryId uint64 `protobuf:"varint,4,opt,name=inventory_id,json=inventoryId,proto3" json:"inventory_id,omitempty"`
-	// The durable WAL position when the message was sent. It makes the manager a witness of the reported promises.
+	// The durable WAL position when the message was sent. It makes the manager a holder of a mark that covers the promises.
 	DurablePosition uint64 `protobuf:"varint,5,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`
 	// Part of an inventory: the other stores in the node's directory that it has scanned.
 	QuarantinedStores []*QuarantinedStore `protobuf:"bytes,40,rep,name=quarantined_stores,json=quarantinedStores,proto3" json:"quarantined_stores,omitempty"`

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Mark is the highest durable WAL position that a witness has seen from a store or a manager member.
+// Mark is the highest durable WAL position that a holder has seen from a store or a manager member.
 type Mark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`

@@ -238,7 +238,7 @@ type ManagerHeader struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The Raft term if the sender is the leader, otherwise 0.
 	LeaderTerm uint64 `protobuf:"varint,3,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	// Nodes keep these as witnesses of the members' disks.
+	// Nodes keep these as the high-water marks of the members' logs.
 	Marks         []*Mark `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
