@@ -132,15 +132,6 @@ func (l *Leader) sendAbandonCommands(p *partitionState) {
 	t.abandonedReplicas = slices.DeleteFunc(t.abandonedReplicas, func(s slot) bool { return !l.isReachable(s.member) })
 }
 
-// deposeAbandonedPrimary ends the service of an abandoned history while a manager rebuild has not found the winning
-// one, which may take an operator. It only seals, because m may be a survivor of a recovery that never began.
-func (l *Leader) deposeAbandonedPrimary(p *partitionState, m member, response *wire.ReplicaResponse) {
-	if response.Primary && !isInHistory(response, l.findLatestHistory(p)) {
-		// No configuration has counter 0.
-		l.sendCommand(p, m, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(id.MakeNumber(l.getGeneration(), 0))})
-	}
-}
-
 // waitForAbandoned reports whether a forced recovery must delay its promotion, and if so reconciles p again in time.
 func (l *Leader) waitForAbandoned(p *partitionState, a *attempt) (isWaiting bool) {
 	return a.reason == reasonRecover && len(p.task.abandonedReplicas) > 0 && l.waitUntil(p, a.startTime+abandonTimeout)

@@ -87,7 +87,6 @@ func (l *Leader) addDiscoveredTable(info *wire.Table) {
 func (l *Leader) recordInventoryResponse(p *partitionState, m member, response *wire.ReplicaResponse) {
 	t := l.getTask(p)
 	t.inventoryResponses = append(slices.DeleteFunc(t.inventoryResponses, func(s slot) bool { return s.node == m.node }), slot{member: m, response: response})
-	l.deposeAbandonedPrimary(p, m, response)
 	l.markDirty(p)
 }
 
