@@ -11,12 +11,12 @@ import (
 const maxMarkCount = 16
 
 // Set holds the highest position that its holder has seen from each member. The zero value is empty.
-type Set struct{ marks []*wire.Mark }
+type Set struct{ marks []*wire.HighWaterMark }
 
 // Merge raises the marks. It retains its arguments.
-func (s *Set) Merge(marks ...*wire.Mark) {
+func (s *Set) Merge(marks ...*wire.HighWaterMark) {
 	for _, mark := range marks {
-		if index := slices.IndexFunc(s.marks, func(known *wire.Mark) bool { return known.Id == mark.Id }); index >= 0 {
+		if index := slices.IndexFunc(s.marks, func(known *wire.HighWaterMark) bool { return known.Id == mark.Id }); index >= 0 {
 			if s.marks[index].Position > mark.Position {
 				mark = s.marks[index]
 			}
@@ -30,18 +30,18 @@ func (s *Set) Merge(marks ...*wire.Mark) {
 
 // Remove drops the marks of memberIDs.
 func (s *Set) Remove(memberIDs []uint64) {
-	s.marks = slices.DeleteFunc(s.marks, func(mark *wire.Mark) bool { return slices.Contains(memberIDs, mark.Id) })
+	s.marks = slices.DeleteFunc(s.marks, func(mark *wire.HighWaterMark) bool { return slices.Contains(memberIDs, mark.Id) })
 }
 
-// GetMark returns position 0 for an unknown member.
-func (s *Set) GetMark(memberID uint64) *wire.Mark {
+// GetHighWaterMark returns position 0 for an unknown member.
+func (s *Set) GetHighWaterMark(memberID uint64) *wire.HighWaterMark {
 	for _, mark := range s.marks {
 		if mark.Id == memberID {
 			return mark
 		}
 	}
-	return &wire.Mark{Id: memberID}
+	return &wire.HighWaterMark{Id: memberID}
 }
 
 // List returns a copy of the marks.
-func (s *Set) List() []*wire.Mark { return slices.Clone(s.marks) }
+func (s *Set) List() []*wire.HighWaterMark { return slices.Clone(s.marks) }

@@ -95,15 +95,15 @@ func (n *testNode) ReadRecord(start id.Position) *wire.LogRecord {
 	return n.records[start]
 }
 
-func (n *testNode) GetDiskState() DiskState                { return DiskReady }
-func (n *testNode) GetClusterVersion() id.ClusterVersion   { return id.NewestClusterVersion }
-func (n *testNode) GetSyncDuration() time.Duration         { return 0 }
-func (n *testNode) ReserveCopyBandwidth(int) time.Duration { return 10 * time.Millisecond }
-func (n *testNode) RaisePeerMark(id.Store, id.Position)    {}
-func (n *testNode) ReportDamage(DamageReport)              {}
-func (n *testNode) HandleDivergence(id.Partition)          { n.hasDiverged = true }
-func (n *testNode) StartPrimary(partition.Primary)         {}
-func (n *testNode) StopPrimary(partition.Primary)          {}
+func (n *testNode) GetDiskState() DiskState                      { return DiskReady }
+func (n *testNode) GetClusterVersion() id.ClusterVersion         { return id.NewestClusterVersion }
+func (n *testNode) GetSyncDuration() time.Duration               { return 0 }
+func (n *testNode) ReserveCopyBandwidth(int) time.Duration       { return 10 * time.Millisecond }
+func (n *testNode) RaisePeerHighWaterMark(id.Store, id.Position) {}
+func (n *testNode) ReportDamage(DamageReport)                    {}
+func (n *testNode) HandleDivergence(id.Partition)                { n.hasDiverged = true }
+func (n *testNode) StartPrimary(partition.Primary)               {}
+func (n *testNode) StopPrimary(partition.Primary)                {}
 
 func (n *testNode) setTime() {
 	const wallTimeOrigin = 1e15

@@ -51,8 +51,8 @@ type Environment interface {
 	GetSyncDuration() time.Duration
 	// ReserveCopyBandwidth accounts for a received chunk and returns the delay before the next request.
 	ReserveCopyBandwidth(byteCount int) time.Duration
-	// RaisePeerMark records that a peer's WAL was durable up to position, before its acknowledgement counts.
-	RaisePeerMark(store id.Store, position id.Position)
+	// RaisePeerHighWaterMark records that a peer's WAL was durable up to position, before its acknowledgement counts.
+	RaisePeerHighWaterMark(store id.Store, position id.Position)
 	// HandleDivergence is called if a quorum agrees that a local range is wrong. That range then counts as damaged.
 	HandleDivergence(partition id.Partition)
 	// ReportDamage is called when damage is found, turns out to be lost or is repaired. It may retain report.

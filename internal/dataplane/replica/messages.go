@@ -22,7 +22,7 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 		return
 	}
 	if message.DurablePosition != 0 {
-		h.environment.RaisePeerMark(peer.Store, id.Position(message.DurablePosition))
+		h.environment.RaisePeerHighWaterMark(peer.Store, id.Position(message.DurablePosition))
 	}
 	from := address{peer, id.Replica(message.FromReplica)}
 	r := h.replicas[id.Partition(message.Partition)]

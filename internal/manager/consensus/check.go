@@ -34,21 +34,21 @@ type diskCheck struct {
 	waitDuration, measureTime time.Duration
 }
 
-// GetMarkRequest returns the request that the owner should send to the nodes, or nil if no answer is needed.
-func (m *Member) GetMarkRequest() *wire.MarkRequest {
+// GetHighWaterMarkRequest returns the request that the owner should send to the nodes, or nil if no answer is needed.
+func (m *Member) GetHighWaterMarkRequest() *wire.HighWaterMarkRequest {
 	if m.check == nil || m.now < m.startTime+nodeRequestDelay {
 		return nil
 	}
-	return &wire.MarkRequest{Id: m.id, Incarnation: m.incarnation}
+	return &wire.HighWaterMarkRequest{Id: m.id, Incarnation: m.incarnation}
 }
 
-// HandleMarkResponse compares the log with the mark that node holds.
-func (m *Member) HandleMarkResponse(now time.Duration, node id.Node, response *wire.MarkResponse) {
+// HandleHighWaterMarkResponse compares the log with the mark that node holds.
+func (m *Member) HandleHighWaterMarkResponse(now time.Duration, node id.Node, response *wire.HighWaterMarkResponse) {
 	m.now = now
-	if m.check == nil || response.Incarnation != m.incarnation || response.Mark.GetId() != m.id {
+	if m.check == nil || response.Incarnation != m.incarnation || response.HighWaterMark.GetId() != m.id {
 		return
 	}
-	m.compareOwnMark(response.Mark, "a node")
+	m.compareOwnHighWaterMark(response.HighWaterMark, "a node")
 	if m.check.nodes == nil {
 		m.check.nodes = map[id.Node]bool{}
 	}
@@ -56,32 +56,32 @@ func (m *Member) HandleMarkResponse(now time.Duration, node id.Node, response *w
 	m.maybeFinishCheck()
 }
 
-func (m *Member) mergeMarks(received []*wire.Mark, holder string) {
+func (m *Member) mergeHighWaterMarks(received []*wire.HighWaterMark, holder string) {
 	for _, mark := range received {
 		if mark.Id == m.id {
-			m.compareOwnMark(mark, holder)
+			m.compareOwnHighWaterMark(mark, holder)
 		} else if !slices.Contains(m.membership.RetiredIds, mark.Id) {
 			m.marks.Merge(mark)
 		}
 	}
 }
 
-// getOwnMark names this process only once the log has durably recorded it. Before that, it has acknowledged nothing.
-func (m *Member) getOwnMark() *wire.Mark {
+// getOwnHighWaterMark names this process only once the log has durably recorded it. Before that, it has acknowledged nothing.
+func (m *Member) getOwnHighWaterMark() *wire.HighWaterMark {
 	history := m.log.history
 	if m.log.historyEnd != 0 && m.log.durable >= m.log.historyEnd {
-		return &wire.Mark{Id: m.id, Position: uint64(m.log.durable), Incarnation: m.incarnation}
+		return &wire.HighWaterMark{Id: m.id, Position: uint64(m.log.durable), Incarnation: m.incarnation}
 	}
-	mark := &wire.Mark{Id: m.id, Position: history[len(history)-1].Position}
+	mark := &wire.HighWaterMark{Id: m.id, Position: history[len(history)-1].Position}
 	if len(history) > 1 {
 		mark.Incarnation = history[len(history)-2].Incarnation
 	}
 	return mark
 }
 
-// compareOwnMark discards a log that lacks what holder has seen, unless the member has meanwhile joined a leader. Raft
+// compareOwnHighWaterMark discards a log that lacks what holder has seen, unless the member has meanwhile joined a leader. Raft
 // has then replaced the lost suffix, and the holder may have to discard its own log, so a second loss could end the quorum.
-func (m *Member) compareOwnMark(mark *wire.Mark, holder string) {
+func (m *Member) compareOwnHighWaterMark(mark *wire.HighWaterMark, holder string) {
 	switch {
 	case m.log.history.ContainsMark(mark, m.log.durable):
 	case !m.hasJoinedLeader || mark.Incarnation == m.incarnation:

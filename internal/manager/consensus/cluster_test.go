@@ -34,9 +34,9 @@ type testCluster struct {
 	lossRate float64
 
 	// The nodes are modelled as one holder that hears the leader.
-	nodeGroup   *wire.Group
-	nodeMarks   highwater.Set
-	nodesSilent bool
+	nodeGroup          *wire.Group
+	nodeHighWaterMarks highwater.Set
+	nodesSilent        bool
 	// isInitRequested makes the nodes forward InitCluster until they have joined a cluster.
 	isInitRequested bool
 
@@ -277,12 +277,12 @@ func (p *testProcess) exchangeWithNodes() {
 	}
 	if p.leading {
 		c.nodeGroup = p.group
-		c.nodeMarks.Merge(p.member.GetMarks()...)
+		c.nodeHighWaterMarks.Merge(p.member.GetHighWaterMarks()...)
 	}
-	if request := p.member.GetMarkRequest(); request != nil {
-		mark := c.nodeMarks.GetMark(request.Id)
+	if request := p.member.GetHighWaterMarkRequest(); request != nil {
+		mark := c.nodeHighWaterMarks.GetHighWaterMark(request.Id)
 		for node := range id.Node(testNodeCount) {
-			p.member.HandleMarkResponse(c.now, node, &wire.MarkResponse{Mark: mark, Incarnation: request.Incarnation, Uninformed: len(c.nodeMarks.List()) == 0})
+			p.member.HandleHighWaterMarkResponse(c.now, node, &wire.HighWaterMarkResponse{HighWaterMark: mark, Incarnation: request.Incarnation, Uninformed: len(c.nodeHighWaterMarks.List()) == 0})
 		}
 	}
 }

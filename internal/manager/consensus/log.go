@@ -87,7 +87,7 @@ func (r *Recovery) addRecord(data []byte) error {
 		*r = Recovery{memberID: record.MemberId, snapshot: record.Snapshot}
 	}
 	r.hardState = record.HardState
-	r.marks.Merge(record.Marks...)
+	r.marks.Merge(record.HighWaterMarks...)
 	if len(record.Incarnations) > 0 {
 		r.history = record.Incarnations
 	}
@@ -183,7 +183,7 @@ func (m *Member) writeToLog(message *raftpb.Message) {
 
 // appendRecord writes a checkpoint if checkpointPrefix is not nil. Protobuf merges concatenated messages.
 func (m *Member) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry) {
-	record := &wire.ConsensusRecord{HardState: mustGet(proto.Marshal(m.log.hardState)), Marks: m.marks.List()}
+	record := &wire.ConsensusRecord{HardState: mustGet(proto.Marshal(m.log.hardState)), HighWaterMarks: m.marks.List()}
 	if m.log.historyEnd == 0 || checkpointPrefix != nil {
 		record.Incarnations = m.log.history
 	}

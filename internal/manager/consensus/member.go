@@ -158,9 +158,9 @@ func (m *Member) GetError() error { return m.err }
 // GetGroup returns nil until the member holds a snapshot.
 func (m *Member) GetGroup() *wire.Group { return m.group }
 
-// GetMarks returns the highest durable position that this member has seen from each member.
-func (m *Member) GetMarks() []*wire.Mark {
-	m.marks.Merge(m.getOwnMark())
+// GetHighWaterMarks returns the highest durable position that this member has seen from each member.
+func (m *Member) GetHighWaterMarks() []*wire.HighWaterMark {
+	m.marks.Merge(m.getOwnHighWaterMark())
 	return m.marks.List()
 }
 

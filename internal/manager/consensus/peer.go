@@ -98,7 +98,7 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 	from.warnings = message.Warnings
 	from.maxClusterVersion = id.DecodeClusterVersion(message.MaxClusterVersion)
 	m.RaiseClusterVersion(id.ClusterVersion(message.ClusterVersion))
-	m.mergeMarks(message.Marks, "member "+message.Address)
+	m.mergeHighWaterMarks(message.HighWaterMarks, "member "+message.Address)
 	sameGroup := m.compareGroup(message)
 	if request := message.Status.GetRequest(); request != nil && request.Incarnation == m.incarnation && time.Duration(request.Time) >= from.changeTime {
 		m.handleStatus(from, message.Status)
@@ -166,7 +166,7 @@ func (m *Member) handleRaftFragment(from *peer, fragment *wire.Fragment) {
 
 func (m *Member) newMessage() *wire.ConsensusMessage {
 	message := &wire.ConsensusMessage{
-		Address: m.config.Address, MemberId: m.id, Group: m.group, Marks: m.GetMarks(),
+		Address: m.config.Address, MemberId: m.id, Group: m.group, HighWaterMarks: m.GetHighWaterMarks(),
 		NodesReachable: m.election.nodesReachable, Warnings: m.warnings,
 		ClusterVersion: m.GetClusterVersion().EncodeField(), MaxClusterVersion: uint32(id.NewestClusterVersion),
 	}

@@ -20,7 +20,7 @@ func (c *testCluster) rollBackWithoutHolders() (holder, rolledBack *testProcess)
 	c.runFor(tickInterval)
 	holder.killMember()
 	c.runFor(tickInterval) // Its last messages are lost.
-	c.nodeMarks = highwater.Set{}
+	c.nodeHighWaterMarks = highwater.Set{}
 	rolledBack.restartWithDisk(disk)
 	followers[1].isolated = false
 	return holder, rolledBack
@@ -55,7 +55,7 @@ func TestLateHolderCostsAtMostOneLog(t *testing.T) {
 	}
 	holder.killMember()
 	c.runFor(tickInterval) // Its last messages are lost.
-	c.nodeMarks = highwater.Set{}
+	c.nodeHighWaterMarks = highwater.Set{}
 	followers[0].restartWithDisk(disk)
 	followers[1].isolated = false
 	// The holder stays silent beyond holderTimeout, so these commands are lost.

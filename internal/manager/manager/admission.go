@@ -50,7 +50,7 @@ func (l *Leader) trackClaim(n *node, heartbeat *wire.Heartbeat) *claim {
 	if index := slices.IndexFunc(n.claims, func(c *claim) bool { return c.incarnation == heartbeat.Incarnation }); index >= 0 {
 		return n.claims[index]
 	}
-	started := &claim{incarnation: heartbeat.Incarnation, since: l.now, mark: n.record.Mark}
+	started := &claim{incarnation: heartbeat.Incarnation, since: l.now, mark: n.record.HighWaterMark}
 	n.claims = append(n.claims[max(0, len(n.claims)+1-maxClaimCount):], started)
 	return started
 }

@@ -79,7 +79,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	}
 	isHistoryChanged := false
 	if heartbeat.Active {
-		r.Mark = max(r.Mark, heartbeat.DurablePosition)
+		r.HighWaterMark = max(r.HighWaterMark, heartbeat.DurablePosition)
 		isHistoryChanged = n.recordActivation(heartbeat)
 	}
 	// A process never stops being active or stopping, so a reordered heartbeat does not clear either.
@@ -113,16 +113,16 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	l.writeNode(n)
 }
 
-func (l *Leader) commitMarks() {
-	if l.now < l.nextMarks {
+func (l *Leader) commitHighWaterMarks() {
+	if l.now < l.nextHighWaterMarks {
 		return
 	}
-	l.nextMarks = l.now + markInterval
+	l.nextHighWaterMarks = l.now + markInterval
 	for _, n := range l.nodes {
-		if n.record.Mark > n.committedMark {
-			n.committedMark = n.record.Mark
+		if n.record.HighWaterMark > n.committedHighWaterMark {
+			n.committedHighWaterMark = n.record.HighWaterMark
 			message := l.commands.getOpen().message
-			message.Marks = append(message.Marks, &wire.StoreMark{NodeId: n.record.Id, StoreId: n.record.StoreId, Position: n.record.Mark})
+			message.HighWaterMarks = append(message.HighWaterMarks, &wire.StoreHighWaterMark{NodeId: n.record.Id, StoreId: n.record.StoreId, Position: n.record.HighWaterMark})
 		}
 	}
 }

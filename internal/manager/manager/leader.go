@@ -42,11 +42,11 @@ type Leader struct {
 	commands commandLog
 	clock    leaderClock
 	// deferred holds the inputs that arrive before isLoaded is set.
-	deferred  []func()
-	isLoaded  bool
-	loadTime  time.Duration
-	nextTick  time.Duration
-	nextMarks time.Duration
+	deferred           []func()
+	isLoaded           bool
+	loadTime           time.Duration
+	nextTick           time.Duration
+	nextHighWaterMarks time.Duration
 	// failoverTime is the last time at which an unavailable partition became available.
 	failoverTime time.Duration
 
@@ -114,7 +114,7 @@ func (l *Leader) loadState() {
 	for _, nodeID := range slices.Sorted(maps.Keys(l.state.nodes)) {
 		n := l.getNode(nodeID)
 		n.record, n.isActive = proto.CloneOf(l.state.nodes[nodeID]), true
-		n.Rack, n.committedMark = n.record.Rack, n.record.Mark
+		n.Rack, n.committedHighWaterMark = n.record.Rack, n.record.HighWaterMark
 		l.refreshNode(n)
 		n.reachableSince, n.flaps = never, flapBackoff{}
 	}
@@ -215,7 +215,7 @@ func (l *Leader) handleTick() {
 	for _, n := range l.nodes {
 		l.refreshNode(n)
 	}
-	l.commitMarks()
+	l.commitHighWaterMarks()
 	l.updateClock()
 	l.requestInventories()
 	l.sealAbandonedReplicas()

@@ -27,8 +27,8 @@ const (
 type node struct {
 	placement.Node
 	// record is empty for a node that a configuration names but that has not registered in this generation.
-	record        *wire.NodeRecord
-	committedMark uint64
+	record                 *wire.NodeRecord
+	committedHighWaterMark uint64
 	// partitions lists every partition whose record names the node.
 	partitions []*partitionState
 	// sourceCount is the number of its partitions that have a learner.
@@ -185,7 +185,7 @@ func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
 func (l *Leader) writeNode(n *node) {
 	message := l.commands.getOpen().message
 	message.Nodes = append(message.Nodes, proto.CloneOf(n.record))
-	n.Rack, n.committedMark = n.record.Rack, n.record.Mark
+	n.Rack, n.committedHighWaterMark = n.record.Rack, n.record.HighWaterMark
 	l.refreshNode(n)
 }
 

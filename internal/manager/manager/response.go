@@ -20,7 +20,7 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 		return
 	}
 	// The mark rises first, so that a disk that later lacks one of these promises is retired.
-	n.record.Mark = max(n.record.Mark, replicaResponses.DurablePosition)
+	n.record.HighWaterMark = max(n.record.HighWaterMark, replicaResponses.DurablePosition)
 	l.handleDropEvidence(n, replicaResponses.ReplicaResponses)
 	if replicaResponses.InventoryId != 0 {
 		if replicaResponses.InventoryId == n.inventory.requestID {

@@ -134,9 +134,9 @@ func (s *State) applyNodes(command *wire.ManagerCommand, update *wire.RoutingUpd
 			update.Nodes = append(update.Nodes, route)
 		}
 	}
-	for _, mark := range command.Marks {
+	for _, mark := range command.HighWaterMarks {
 		if node := s.nodes[id.Node(mark.NodeId)]; node != nil && node.StoreId == mark.StoreId {
-			node.Mark = max(node.Mark, mark.Position)
+			node.HighWaterMark = max(node.HighWaterMark, mark.Position)
 		}
 	}
 }

@@ -53,14 +53,14 @@ func (n *node) mayHaveBeenActive() bool {
 // explainLag returns what the sender's directory lacks of the history of its store ID, or "" if it is complete.
 func (n *node) explainLag(heartbeat *wire.Heartbeat, c *claim) string {
 	r, history := n.record, n.findHistory(heartbeat.StoreId)
-	mark := history.GetFinalMark()
+	mark := history.GetFinalHighWaterMark()
 	switch {
 	case history.GetIncarnation() == heartbeat.Incarnation:
 		return "" // The high-water mark is the sender's own.
 	case heartbeat.StoreId == r.StoreId && heartbeat.Active:
 		mark = c.mark
 	case heartbeat.StoreId == r.StoreId:
-		mark = r.Mark
+		mark = r.HighWaterMark
 	case !slices.Contains(r.RetiredStores, heartbeat.StoreId):
 		return ""
 	case !history.GetFormer():
@@ -121,7 +121,7 @@ func (l *Leader) switchStore(n *node, store uint64) {
 			"store_id", fmt.Sprintf("%016x", store), "former_store_id", fmt.Sprintf("%016x", r.StoreId))
 		previous := n.ensureHistory()
 		previous.Former = true
-		previous.FinalMark = r.Mark
+		previous.FinalHighWaterMark = r.HighWaterMark
 		r.RetiredStores = append(r.RetiredStores, r.StoreId)
 	}
 	if r.Removed {
@@ -130,9 +130,9 @@ func (l *Leader) switchStore(n *node, store uint64) {
 	}
 	r.StoreId = store
 	current := n.ensureHistory()
-	r.Mark = current.FinalMark
+	r.HighWaterMark = current.FinalHighWaterMark
 	current.Former = false
-	current.FinalMark = 0
+	current.FinalHighWaterMark = 0
 	r.RetiredStores = slices.DeleteFunc(r.RetiredStores, func(retired uint64) bool { return retired == store })
 	n.replicaCommands = nil
 	l.trimFormerStores(n)

@@ -231,8 +231,8 @@ func (l *Leader) advanceDrop(d *tableDrop) {
 		l.drops = slices.DeleteFunc(l.drops, func(other *tableDrop) bool { return other == d })
 		l.options.Logger.Info("table dropped", "table", d.table.info.Name)
 		// No disk that is rolled back to before its tombstone may be admitted once the name is free.
-		l.nextMarks = l.now
-		l.commitMarks()
+		l.nextHighWaterMarks = l.now
+		l.commitHighWaterMarks()
 		l.dropTable(id.Table(d.table.info.Id))
 		return
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	markRequestInterval = 500 * time.Millisecond
+	highWaterMarkRequestInterval = 500 * time.Millisecond
 	// maxFlushRounds bounds the rounds of one Flush between Raft and the Leader, so that waiting events are handled.
 	maxFlushRounds = 4
 )
@@ -61,9 +61,9 @@ type Member struct {
 	// term is nil unless the member leads.
 	term *leadership
 	// hasNewInput is true if Raft has applied a command since the Leader last ran.
-	hasNewInput   bool
-	markRequestAt time.Duration
-	adminCalls    []*adminCall
+	hasNewInput            bool
+	highWaterMarkRequestAt time.Duration
+	adminCalls             []*adminCall
 }
 
 // New returns a member on the log that recovery has visited and that ends at end. If the error of New or of GetError
@@ -71,7 +71,7 @@ type Member struct {
 func New(now time.Duration, config Config, recovery *consensus.Recovery, end id.Position) (*Member, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Options.Logger = cmp.Or(config.Options.Logger, config.Logger)
-	m := &Member{config: config, now: now, markRequestAt: now}
+	m := &Member{config: config, now: now, highWaterMarkRequestAt: now}
 	m.detector = liveness.NewDetector(detectorOutput{m})
 	var err error
 	m.consensus, err = consensus.New(now, consensus.Config{
@@ -149,8 +149,8 @@ func (m *Member) HandleControl(now time.Duration, message *wire.ControlMessage) 
 	switch {
 	case message.Suspicion != nil:
 		m.detector.HandleSuspicion(now, message.Suspicion)
-	case message.MarkResponse != nil:
-		m.consensus.HandleMarkResponse(now, node, message.MarkResponse)
+	case message.HighWaterMarkResponse != nil:
+		m.consensus.HandleHighWaterMarkResponse(now, node, message.HighWaterMarkResponse)
 	case message.AdminRequest != nil:
 		m.handleAdmin(node, incarnation, message.ClusterId, message.AdminRequest)
 	case m.term == nil || isOtherProcess:
@@ -198,8 +198,8 @@ func (m *Member) handleHeartbeat(node id.Node, heartbeat *wire.Heartbeat) {
 			}
 			m.sendToNode(node, &wire.ControlMessage{Incarnation: heartbeat.Incarnation, HeartbeatResponse: response, Assignment: assignment})
 		})
-	} else if request := m.consensus.GetMarkRequest(); request != nil {
-		m.sendToNode(node, &wire.ControlMessage{Incarnation: heartbeat.Incarnation, MarkRequest: request})
+	} else if request := m.consensus.GetHighWaterMarkRequest(); request != nil {
+		m.sendToNode(node, &wire.ControlMessage{Incarnation: heartbeat.Incarnation, HighWaterMarkRequest: request})
 	} else {
 		m.sendToNode(node, &wire.ControlMessage{Incarnation: heartbeat.Incarnation, Assignment: &wire.Assignment{ManagerAddresses: m.consensus.ListAddresses()}})
 	}
@@ -223,10 +223,10 @@ func (m *Member) Flush(now time.Duration) time.Duration {
 			break
 		}
 	}
-	if request := m.consensus.GetMarkRequest(); request != nil && now >= m.markRequestAt {
-		m.markRequestAt = now + markRequestInterval
+	if request := m.consensus.GetHighWaterMarkRequest(); request != nil && now >= m.highWaterMarkRequestAt {
+		m.highWaterMarkRequestAt = now + highWaterMarkRequestInterval
 		for _, node := range m.getNodes().sorted {
-			m.sendToNode(id.Node(node.Id), &wire.ControlMessage{MarkRequest: request})
+			m.sendToNode(id.Node(node.Id), &wire.ControlMessage{HighWaterMarkRequest: request})
 		}
 	}
 	return deadline
@@ -239,7 +239,7 @@ func (m *Member) sendToNode(node id.Node, message *wire.ControlMessage) {
 	message.ClusterId = group.GetClusterId()
 	message.Incarnation = cmp.Or(message.Incarnation, m.getIncarnation(node))
 	message.ClusterVersion = m.consensus.GetClusterVersion().EncodeField()
-	message.Manager = &wire.ManagerHeader{Address: m.config.Address, Generation: group.GetGeneration(), Marks: m.consensus.GetMarks()}
+	message.Manager = &wire.ManagerHeader{Address: m.config.Address, Generation: group.GetGeneration(), HighWaterMarks: m.consensus.GetHighWaterMarks()}
 	if m.term != nil {
 		message.Manager.LeaderTerm = m.term.number
 	}

@@ -152,9 +152,9 @@ func (a *Agent) advancePeerCheck() {
 		a.host.Activate(check.replicas, a.incarnation)
 	} else if a.now >= check.retryAt {
 		check.retryAt = a.now + peerRetryInterval
-		request := &wire.MarkRequest{Id: uint64(a.identity.Store), Incarnation: a.incarnation}
+		request := &wire.HighWaterMarkRequest{Id: uint64(a.identity.Store), Incarnation: a.incarnation}
 		for _, peer := range check.pendingPeers {
-			a.sendToNode(id.Node(peer.Id), &wire.ControlMessage{MarkRequest: request})
+			a.sendToNode(id.Node(peer.Id), &wire.ControlMessage{HighWaterMarkRequest: request})
 		}
 	}
 }
@@ -189,11 +189,11 @@ func (a *Agent) listPeers() []*wire.NodeRoute {
 	return slices.DeleteFunc(table.ListNodes(), func(node *wire.NodeRoute) bool { return !isPeer[id.Node(node.Id)] })
 }
 
-func (a *Agent) handlePeerMark(peer id.Node, response *wire.MarkResponse) {
+func (a *Agent) handlePeerHighWaterMark(peer id.Node, response *wire.HighWaterMarkResponse) {
 	if a.admission.phase != phaseCheckingPeers || response.Incarnation != a.incarnation {
 		return
 	}
-	if position := id.Position(response.Mark.GetPosition()); position > a.identity.RecoveredPosition {
+	if position := id.Position(response.HighWaterMark.GetPosition()); position > a.identity.RecoveredPosition {
 		a.stopNode(fmt.Errorf("%w: the WAL of store %016x ends at position %d, but node %016x has seen position %d", ErrStoreRetired,
 			uint64(a.identity.Store), a.identity.RecoveredPosition, uint64(peer), position))
 		return

@@ -66,8 +66,8 @@ type Host interface {
 	GetWallTime() id.Time
 	// SetClusterClock takes effect at once. clock is nil if the cluster's time is unknown.
 	SetClusterClock(clock *clustertime.Clock)
-	// GetPeerMark returns the highest durable position that store has acknowledged.
-	GetPeerMark(store id.Store) id.Position
+	// GetPeerHighWaterMark returns the highest durable position that store has acknowledged.
+	GetPeerHighWaterMark(store id.Store) id.Position
 	DeleteRetiredStore(store id.Store)
 	// Stop ends the node. err wraps ErrStoreRetired if it must continue with a new store.
 	Stop(err error)
@@ -111,8 +111,8 @@ type Agent struct {
 	lookups   tableLookups
 	stalls    stallBatch
 	storeList storeListState
-	// memberMarks makes the node a holder of the manager members' high-water marks.
-	memberMarks highwater.Set
+	// memberHighWaterMarks makes the node a holder of the manager members' high-water marks.
+	memberHighWaterMarks highwater.Set
 	// quarantinedStores describes those of Identity.RetiredStores that have been scanned.
 	quarantinedStores []*wire.QuarantinedStore
 }
@@ -180,25 +180,25 @@ func (a *Agent) handleNodeMessage(from id.Node, message *wire.ControlMessage) {
 		a.serveSubscribers()
 	case message.RoutingUpdate != nil:
 		a.applyRouting(message.RoutingUpdate)
-	case message.MarkRequest != nil:
-		response := newMarkResponse(message.MarkRequest, a.host.GetPeerMark(id.Store(message.MarkRequest.Id)))
-		a.sendToNode(from, &wire.ControlMessage{MarkResponse: response})
-	case message.MarkResponse != nil:
-		a.handlePeerMark(from, message.MarkResponse)
+	case message.HighWaterMarkRequest != nil:
+		response := newHighWaterMarkResponse(message.HighWaterMarkRequest, a.host.GetPeerHighWaterMark(id.Store(message.HighWaterMarkRequest.Id)))
+		a.sendToNode(from, &wire.ControlMessage{HighWaterMarkResponse: response})
+	case message.HighWaterMarkResponse != nil:
+		a.handlePeerHighWaterMark(from, message.HighWaterMarkResponse)
 	}
 }
 
 func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 	header := message.Manager
-	a.memberMarks.Merge(header.Marks...)
+	a.memberHighWaterMarks.Merge(header.HighWaterMarks...)
 	switch {
 	case message.Probe:
 		a.sendToManager(header.Address, &wire.ControlMessage{ProbeResponse: true})
-	case message.MarkRequest != nil:
-		response := &wire.MarkResponse{
-			Mark: a.memberMarks.GetMark(message.MarkRequest.Id), Incarnation: message.MarkRequest.Incarnation, Uninformed: a.managers.term == 0,
+	case message.HighWaterMarkRequest != nil:
+		response := &wire.HighWaterMarkResponse{
+			HighWaterMark: a.memberHighWaterMarks.GetHighWaterMark(message.HighWaterMarkRequest.Id), Incarnation: message.HighWaterMarkRequest.Incarnation, Uninformed: a.managers.term == 0,
 		}
-		a.sendToManager(header.Address, &wire.ControlMessage{MarkResponse: response})
+		a.sendToManager(header.Address, &wire.ControlMessage{HighWaterMarkResponse: response})
 		return
 	case message.AdminResponse != nil:
 		a.handleAdminResponse(message.AdminResponse)
@@ -242,8 +242,8 @@ func (a *Agent) HandleNodeDisconnect(now time.Duration, node id.Node) {
 	a.handlePeerUnreachable(node)
 }
 
-func newMarkResponse(request *wire.MarkRequest, position id.Position) *wire.MarkResponse {
-	return &wire.MarkResponse{Mark: &wire.Mark{Id: request.Id, Position: uint64(position)}, Incarnation: request.Incarnation}
+func newHighWaterMarkResponse(request *wire.HighWaterMarkRequest, position id.Position) *wire.HighWaterMarkResponse {
+	return &wire.HighWaterMarkResponse{HighWaterMark: &wire.HighWaterMark{Id: request.Id, Position: uint64(position)}, Incarnation: request.Incarnation}
 }
 
 func (a *Agent) setSender(message *wire.ControlMessage) *wire.ControlMessage {

@@ -52,16 +52,16 @@ func (h *testHost) SendToManager(address string, message *wire.ControlMessage) {
 	h.sent[address] = append(h.sent[address], message)
 }
 
-func (h *testHost) SaveIncarnations([]uint64)               {}
-func (h *testHost) SetNodeAddress(id.Node, string)          {}
-func (h *testHost) GetHealth() Health                       { return Health{} }
-func (h *testHost) GetPeerMark(id.Store) id.Position        { return 0 }
-func (h *testHost) DeleteRetiredStore(id.Store)             {}
-func (h *testHost) Stop(err error)                          { h.stopErr = err }
-func (h *testHost) StopReplicas()                           { h.calls = append(h.calls, "stop replicas") }
-func (h *testHost) Activate(*wire.ReplicaAdmission, uint64) { h.calls = append(h.calls, "activate") }
-func (h *testHost) GetWallTime() id.Time                    { return 0 }
-func (h *testHost) SetClusterClock(*clustertime.Clock)      {}
+func (h *testHost) SaveIncarnations([]uint64)                 {}
+func (h *testHost) SetNodeAddress(id.Node, string)            {}
+func (h *testHost) GetHealth() Health                         { return Health{} }
+func (h *testHost) GetPeerHighWaterMark(id.Store) id.Position { return 0 }
+func (h *testHost) DeleteRetiredStore(id.Store)               {}
+func (h *testHost) Stop(err error)                            { h.stopErr = err }
+func (h *testHost) StopReplicas()                             { h.calls = append(h.calls, "stop replicas") }
+func (h *testHost) Activate(*wire.ReplicaAdmission, uint64)   { h.calls = append(h.calls, "activate") }
+func (h *testHost) GetWallTime() id.Time                      { return 0 }
+func (h *testHost) SetClusterClock(*clustertime.Clock)        {}
 func (h *testHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	h.calls = append(h.calls, fmt.Sprint("commands ", replicaCommands.Generation))
 }
@@ -106,16 +106,16 @@ func (h *testHost) admitNode() {
 	}})
 }
 
-func (h *testHost) receivePeerMark(position, incarnation uint64) {
-	h.HandleMessage(h.now, &wire.ControlMessage{NodeId: peerID, MarkResponse: &wire.MarkResponse{
-		Mark: &wire.Mark{Id: storeID, Position: position}, Incarnation: incarnation,
+func (h *testHost) receivePeerHighWaterMark(position, incarnation uint64) {
+	h.HandleMessage(h.now, &wire.ControlMessage{NodeId: peerID, HighWaterMarkResponse: &wire.HighWaterMarkResponse{
+		HighWaterMark: &wire.HighWaterMark{Id: storeID, Position: position}, Incarnation: incarnation,
 	}})
 }
 
 func startActiveHost() *testHost {
 	h := newTestHost()
 	h.admitNode()
-	h.receivePeerMark(recoveredPosition, h.incarnation)
+	h.receivePeerHighWaterMark(recoveredPosition, h.incarnation)
 	h.HandleActivated(h.now)
 	h.calls = nil
 	clear(h.sent)
@@ -133,7 +133,7 @@ func TestActivationWaitsForManagerAndPeers(t *testing.T) {
 	h := newTestHost()
 	h.runFor(time.Minute)
 	h.admitNode()
-	h.receivePeerMark(recoveredPosition, h.incarnation+1)
+	h.receivePeerHighWaterMark(recoveredPosition, h.incarnation+1)
 	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{ReplicaCommands: &wire.ReplicaCommands{Generation: generation, StoreId: storeID}})
 	h.runFor(peerCheckTimeout / 2)
 	if len(h.calls) != 0 {
@@ -148,7 +148,7 @@ func TestActivationWaitsForManagerAndPeers(t *testing.T) {
 func TestPeerMarkBeyondTheLogRetiresTheStore(t *testing.T) {
 	h := newTestHost()
 	h.admitNode()
-	h.receivePeerMark(recoveredPosition+1, h.incarnation)
+	h.receivePeerHighWaterMark(recoveredPosition+1, h.incarnation)
 	h.runFor(time.Minute)
 	if !errors.Is(h.stopErr, ErrStoreRetired) || len(h.calls) != 0 {
 		t.Fatalf("error %v and calls %v, expected %v and none", h.stopErr, h.calls, ErrStoreRetired)
@@ -170,9 +170,9 @@ func TestRebuiltManagerWithoutRoutingNamesThePeers(t *testing.T) {
 	h.HandleMessage(h.now, &wire.ControlMessage{NodeId: peerID, RoutingUpdate: &wire.RoutingUpdate{
 		Generation: generation - 1, Version: 1, Nodes: []*wire.NodeRoute{{Id: unregisteredID, Alive: true}},
 	}})
-	isMarkRequest := func(message *wire.ControlMessage) bool { return message.MarkRequest != nil }
-	h.receivePeerMark(0, h.incarnation)
-	if len(h.calls) != 0 || h.countSent(peerID, isMarkRequest) != 1 || h.countSent(unregisteredID, isMarkRequest) != 1 {
+	isHighWaterMarkRequest := func(message *wire.ControlMessage) bool { return message.HighWaterMarkRequest != nil }
+	h.receivePeerHighWaterMark(0, h.incarnation)
+	if len(h.calls) != 0 || h.countSent(peerID, isHighWaterMarkRequest) != 1 || h.countSent(unregisteredID, isHighWaterMarkRequest) != 1 {
 		t.Fatalf("calls %v and messages %v, expected no call and a mark request to each node", h.calls, h.sent)
 	}
 }

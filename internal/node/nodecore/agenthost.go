@@ -31,8 +31,8 @@ func (h agentHost) GetHealth() agent.Health {
 	}
 }
 
-func (h agentHost) GetPeerMark(store id.Store) id.Position {
-	if mark, found := h.peerMarks.Load(store); found {
+func (h agentHost) GetPeerHighWaterMark(store id.Store) id.Position {
+	if mark, found := h.peerHighWaterMarks.Load(store); found {
 		return id.Position(mark.(*atomic.Uint64).Load())
 	}
 	return 0

@@ -69,8 +69,8 @@ func (e replicaEnvironment) ReserveCopyBandwidth(byteCount int) (delay time.Dura
 	return delay
 }
 
-func (e replicaEnvironment) RaisePeerMark(store id.Store, position id.Position) {
-	marks := &e.shard.node.peerMarks
+func (e replicaEnvironment) RaisePeerHighWaterMark(store id.Store, position id.Position) {
+	marks := &e.shard.node.peerHighWaterMarks
 	stored, found := marks.Load(store)
 	if !found {
 		stored, _ = marks.LoadOrStore(store, &atomic.Uint64{})

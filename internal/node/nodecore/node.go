@@ -67,9 +67,9 @@ type Node struct {
 	damage      damageTracker
 	control     controlState
 	clock       clockState
-	// peerMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
-	peerMarks   sync.Map
-	copyLimiter *rate.Limiter
+	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
+	peerHighWaterMarks sync.Map
+	copyLimiter        *rate.Limiter
 }
 
 // New returns a Node that does nothing until Recover.

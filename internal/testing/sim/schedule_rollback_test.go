@@ -48,9 +48,9 @@ func (s *script) isQuarantined(n *node) bool {
 	return getState[quarantineOracle](s.world).quarantined[copyKey{n.storeID, s.oracle.partitions[0].id}]
 }
 
-func isPeerMarkRequest(_, _ *machine, message any) bool {
+func isPeerHighWaterMarkRequest(_, _ *machine, message any) bool {
 	control, _ := message.(*wire.ControlMessage)
-	return control.GetMarkRequest() != nil && control.Manager == nil
+	return control.GetHighWaterMarkRequest() != nil && control.Manager == nil
 }
 
 func TestFailoverWaitsForRestartedHolder(t *testing.T) {
@@ -118,7 +118,7 @@ func TestRolledBackFollowerCatchesUpWithIdlePrimary(t *testing.T) {
 		s.commitWrite()
 		s.runFor(time.Second)
 		s.restoreImageUnseen(rolledBack, image)
-		s.dropMessages(isPeerMarkRequest)
+		s.dropMessages(isPeerHighWaterMarkRequest)
 		s.startWithManager(rolledBack)
 		s.runFor(3 * time.Second)
 		s.stopNodes(s.primary)
@@ -140,13 +140,13 @@ func TestAdmissionRepeatsPromiseThatRollbackUndid(t *testing.T) {
 				control.ReplicaResponses.DurablePosition = 0
 			}
 		}
-		s.dropMessages(isIsolated, isPeerMarkRequest)
+		s.dropMessages(isIsolated, isPeerHighWaterMarkRequest)
 		s.commitWrite()
 		index := 1 - slices.Index(s.secondaries, s.findLatestPrimary())
 		rolledBack, successor := s.secondaries[index], s.secondaries[1-index]
 		s.stopNodes(successor)
 		s.restoreImageUnseen(rolledBack, images[index])
-		s.dropMessages(isIsolated, isPeerMarkRequest, matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
+		s.dropMessages(isIsolated, isPeerHighWaterMarkRequest, matchCommand(wire.CommandType_COMMAND_TYPE_SEAL))
 		s.startWithManager(rolledBack)
 		s.dropMessages(func(from, to *machine, _ any) bool { return from == manager.machine || to == manager.machine })
 		s.requireNoAnswer(deposed)

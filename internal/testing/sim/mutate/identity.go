@@ -11,7 +11,7 @@ var _ = registerMutants([]mutant{
 		{storeHistoryPath, "previous.Former = true", "previous.Former = false"},
 	}},
 	{name: "former-mark-forgotten", test: "TestFormerStoreReturnsOnlyWithItsWholeHistory", testPackage: "manager/manager", edits: []edit{
-		{storeHistoryPath, "previous.FinalMark = r.Mark", "previous.FinalMark = 0"},
+		{storeHistoryPath, "previous.FinalHighWaterMark = r.HighWaterMark", "previous.FinalHighWaterMark = 0"},
 	}},
 	{name: "removed-store-returns", test: "TestStoreOfRemovedNodeNeverVotesAgain", testPackage: "manager/manager", edits: []edit{
 		{storeHistoryPath, "r.StoreHistories = nil", "_ = r"},

@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Mark is the highest durable WAL position that a holder has seen from a store or a manager member.
-type Mark struct {
+// HighWaterMark is the highest durable WAL position that a holder has seen from a store or a manager member.
+type HighWaterMark struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Position uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
@@ -32,20 +32,20 @@ type Mark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Mark) Reset() {
-	*x = Mark{}
+func (x *HighWaterMark) Reset() {
+	*x = HighWaterMark{}
 	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mark) String() string {
+func (x *HighWaterMark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mark) ProtoMessage() {}
+func (*HighWaterMark) ProtoMessage() {}
 
-func (x *Mark) ProtoReflect() protoreflect.Message {
+func (x *HighWaterMark) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -57,26 +57,26 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
+// Deprecated: Use HighWaterMark.ProtoReflect.Descriptor instead.
+func (*HighWaterMark) Descriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Mark) GetId() uint64 {
+func (x *HighWaterMark) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *Mark) GetPosition() uint64 {
+func (x *HighWaterMark) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
 	return 0
 }
 
-func (x *Mark) GetIncarnation() uint64 {
+func (x *HighWaterMark) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
@@ -333,10 +333,10 @@ type ConsensusRecord struct {
 	// raftpb.HardState
 	HardState []byte `protobuf:"bytes,3,opt,name=hard_state,json=hardState,proto3" json:"hard_state,omitempty"`
 	// raftpb.Entry
-	Entries [][]byte `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
-	Marks   []*Mark  `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
+	Entries        [][]byte         `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
+	HighWaterMarks []*HighWaterMark `protobuf:"bytes,5,rep,name=high_water_marks,json=highWaterMarks,proto3" json:"high_water_marks,omitempty"`
 	// If not empty, the latest processes that wrote the log, oldest first, each with the position at which it began.
-	Incarnations  []*Mark `protobuf:"bytes,6,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Incarnations  []*HighWaterMark `protobuf:"bytes,6,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,14 +399,14 @@ func (x *ConsensusRecord) GetEntries() [][]byte {
 	return nil
 }
 
-func (x *ConsensusRecord) GetMarks() []*Mark {
+func (x *ConsensusRecord) GetHighWaterMarks() []*HighWaterMark {
 	if x != nil {
-		return x.Marks
+		return x.HighWaterMarks
 	}
 	return nil
 }
 
-func (x *ConsensusRecord) GetIncarnations() []*Mark {
+func (x *ConsensusRecord) GetIncarnations() []*HighWaterMark {
 	if x != nil {
 		return x.Incarnations
 	}
@@ -493,7 +493,7 @@ type ConsensusMessage struct {
 	// Unset if the sender's disk holds no snapshot.
 	Group *Group `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	// Includes the sender's own durable position.
-	Marks []*Mark `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
+	HighWaterMarks []*HighWaterMark `protobuf:"bytes,5,rep,name=high_water_marks,json=highWaterMarks,proto3" json:"high_water_marks,omitempty"`
 	// The Raft term if the sender is the leader, otherwise 0.
 	LeaderTerm uint64 `protobuf:"varint,6,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	// The sender has received a message from a node recently.
@@ -569,9 +569,9 @@ func (x *ConsensusMessage) GetGroup() *Group {
 	return nil
 }
 
-func (x *ConsensusMessage) GetMarks() []*Mark {
+func (x *ConsensusMessage) GetHighWaterMarks() []*HighWaterMark {
 	if x != nil {
-		return x.Marks
+		return x.HighWaterMarks
 	}
 	return nil
 }
@@ -784,8 +784,8 @@ var File_keelson_wire_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/consensus.proto\x12\x0fkeelson.wire.v1\"T\n" +
-	"\x04Mark\x12\x0e\n" +
+	"\x1fkeelson/wire/v1/consensus.proto\x12\x0fkeelson.wire.v1\"]\n" +
+	"\rHighWaterMark\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"`\n" +
@@ -810,26 +810,26 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x02 \x01(\v2\x1b.keelson.wire.v1.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05state\x18\x03 \x01(\fR\x05state\"\xeb\x01\n" +
+	"\x05state\x18\x03 \x01(\fR\x05state\"\x91\x02\n" +
 	"\x0fConsensusRecord\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"hard_state\x18\x03 \x01(\fR\thardState\x12\x18\n" +
-	"\aentries\x18\x04 \x03(\fR\aentries\x12+\n" +
-	"\x05marks\x18\x05 \x03(\v2\x15.keelson.wire.v1.MarkR\x05marks\x129\n" +
-	"\fincarnations\x18\x06 \x03(\v2\x15.keelson.wire.v1.MarkR\fincarnations\"f\n" +
+	"\aentries\x18\x04 \x03(\fR\aentries\x12H\n" +
+	"\x10high_water_marks\x18\x05 \x03(\v2\x1e.keelson.wire.v1.HighWaterMarkR\x0ehighWaterMarks\x12B\n" +
+	"\fincarnations\x18\x06 \x03(\v2\x1e.keelson.wire.v1.HighWaterMarkR\fincarnations\"f\n" +
 	"\bFragment\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xbc\x04\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xd9\x04\n" +
 	"\x10ConsensusMessage\x12\x1a\n" +
 	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12,\n" +
-	"\x05group\x18\x04 \x01(\v2\x16.keelson.wire.v1.GroupR\x05group\x12+\n" +
-	"\x05marks\x18\x05 \x03(\v2\x15.keelson.wire.v1.MarkR\x05marks\x12\x1f\n" +
+	"\x05group\x18\x04 \x01(\v2\x16.keelson.wire.v1.GroupR\x05group\x12H\n" +
+	"\x10high_water_marks\x18\x05 \x03(\v2\x1e.keelson.wire.v1.HighWaterMarkR\x0ehighWaterMarks\x12\x1f\n" +
 	"\vleader_term\x18\x06 \x01(\x04R\n" +
 	"leaderTerm\x12'\n" +
 	"\x0fnodes_reachable\x18\a \x01(\bR\x0enodesReachable\x12-\n" +
@@ -872,7 +872,7 @@ func file_keelson_wire_v1_consensus_proto_rawDescGZIP() []byte {
 
 var file_keelson_wire_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_keelson_wire_v1_consensus_proto_goTypes = []any{
-	(*Mark)(nil),              // 0: keelson.wire.v1.Mark
+	(*HighWaterMark)(nil),     // 0: keelson.wire.v1.HighWaterMark
 	(*Group)(nil),             // 1: keelson.wire.v1.Group
 	(*Membership)(nil),        // 2: keelson.wire.v1.Membership
 	(*ManagerSlot)(nil),       // 3: keelson.wire.v1.ManagerSlot
@@ -887,10 +887,10 @@ var file_keelson_wire_v1_consensus_proto_depIdxs = []int32{
 	3,  // 0: keelson.wire.v1.Membership.slots:type_name -> keelson.wire.v1.ManagerSlot
 	1,  // 1: keelson.wire.v1.ConsensusSnapshot.group:type_name -> keelson.wire.v1.Group
 	2,  // 2: keelson.wire.v1.ConsensusSnapshot.membership:type_name -> keelson.wire.v1.Membership
-	0,  // 3: keelson.wire.v1.ConsensusRecord.marks:type_name -> keelson.wire.v1.Mark
-	0,  // 4: keelson.wire.v1.ConsensusRecord.incarnations:type_name -> keelson.wire.v1.Mark
+	0,  // 3: keelson.wire.v1.ConsensusRecord.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
+	0,  // 4: keelson.wire.v1.ConsensusRecord.incarnations:type_name -> keelson.wire.v1.HighWaterMark
 	1,  // 5: keelson.wire.v1.ConsensusMessage.group:type_name -> keelson.wire.v1.Group
-	0,  // 6: keelson.wire.v1.ConsensusMessage.marks:type_name -> keelson.wire.v1.Mark
+	0,  // 6: keelson.wire.v1.ConsensusMessage.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
 	6,  // 7: keelson.wire.v1.ConsensusMessage.raft:type_name -> keelson.wire.v1.Fragment
 	8,  // 8: keelson.wire.v1.ConsensusMessage.status_request:type_name -> keelson.wire.v1.StatusRequest
 	9,  // 9: keelson.wire.v1.ConsensusMessage.status:type_name -> keelson.wire.v1.MemberStatus

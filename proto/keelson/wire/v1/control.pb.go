@@ -52,8 +52,8 @@ type ControlMessage struct {
 	// Node to node.
 	PeerHeartbeat *PeerHeartbeat `protobuf:"bytes,14,opt,name=peer_heartbeat,json=peerHeartbeat,proto3" json:"peer_heartbeat,omitempty"`
 	// A restarted node or member to a node.
-	MarkRequest  *MarkRequest  `protobuf:"bytes,15,opt,name=mark_request,json=markRequest,proto3" json:"mark_request,omitempty"`
-	MarkResponse *MarkResponse `protobuf:"bytes,16,opt,name=mark_response,json=markResponse,proto3" json:"mark_response,omitempty"`
+	HighWaterMarkRequest  *HighWaterMarkRequest  `protobuf:"bytes,15,opt,name=high_water_mark_request,json=highWaterMarkRequest,proto3" json:"high_water_mark_request,omitempty"`
+	HighWaterMarkResponse *HighWaterMarkResponse `protobuf:"bytes,16,opt,name=high_water_mark_response,json=highWaterMarkResponse,proto3" json:"high_water_mark_response,omitempty"`
 	// A node to its relay or to the leader. The answer is sent as soon as a newer version exists.
 	RoutingRequest *RoutingRequest `protobuf:"bytes,17,opt,name=routing_request,json=routingRequest,proto3" json:"routing_request,omitempty"`
 	RoutingUpdate  *RoutingUpdate  `protobuf:"bytes,18,opt,name=routing_update,json=routingUpdate,proto3" json:"routing_update,omitempty"`
@@ -203,16 +203,16 @@ func (x *ControlMessage) GetPeerHeartbeat() *PeerHeartbeat {
 	return nil
 }
 
-func (x *ControlMessage) GetMarkRequest() *MarkRequest {
+func (x *ControlMessage) GetHighWaterMarkRequest() *HighWaterMarkRequest {
 	if x != nil {
-		return x.MarkRequest
+		return x.HighWaterMarkRequest
 	}
 	return nil
 }
 
-func (x *ControlMessage) GetMarkResponse() *MarkResponse {
+func (x *ControlMessage) GetHighWaterMarkResponse() *HighWaterMarkResponse {
 	if x != nil {
-		return x.MarkResponse
+		return x.HighWaterMarkResponse
 	}
 	return nil
 }
@@ -239,9 +239,9 @@ type ManagerHeader struct {
 	// The Raft term if the sender is the leader, otherwise 0.
 	LeaderTerm uint64 `protobuf:"varint,3,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	// Nodes keep these as the high-water marks of the members' logs.
-	Marks         []*Mark `protobuf:"bytes,4,rep,name=marks,proto3" json:"marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HighWaterMarks []*HighWaterMark `protobuf:"bytes,4,rep,name=high_water_marks,json=highWaterMarks,proto3" json:"high_water_marks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ManagerHeader) Reset() {
@@ -295,9 +295,9 @@ func (x *ManagerHeader) GetLeaderTerm() uint64 {
 	return 0
 }
 
-func (x *ManagerHeader) GetMarks() []*Mark {
+func (x *ManagerHeader) GetHighWaterMarks() []*HighWaterMark {
 	if x != nil {
-		return x.Marks
+		return x.HighWaterMarks
 	}
 	return nil
 }
@@ -499,8 +499,8 @@ func (x *Suspicion) GetLagMs() uint32 {
 	return 0
 }
 
-// MarkRequest asks for the highest durable WAL position that the receiver has seen from a store or a manager member.
-type MarkRequest struct {
+// HighWaterMarkRequest asks for the highest durable WAL position that the receiver has seen from a store or a manager member.
+type HighWaterMarkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Random for each process of the sender.
@@ -509,20 +509,20 @@ type MarkRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MarkRequest) Reset() {
-	*x = MarkRequest{}
+func (x *HighWaterMarkRequest) Reset() {
+	*x = HighWaterMarkRequest{}
 	mi := &file_keelson_wire_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MarkRequest) String() string {
+func (x *HighWaterMarkRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MarkRequest) ProtoMessage() {}
+func (*HighWaterMarkRequest) ProtoMessage() {}
 
-func (x *MarkRequest) ProtoReflect() protoreflect.Message {
+func (x *HighWaterMarkRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_wire_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -534,49 +534,49 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
-func (*MarkRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use HighWaterMarkRequest.ProtoReflect.Descriptor instead.
+func (*HighWaterMarkRequest) Descriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *MarkRequest) GetId() uint64 {
+func (x *HighWaterMarkRequest) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *MarkRequest) GetIncarnation() uint64 {
+func (x *HighWaterMarkRequest) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-type MarkResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Mark        *Mark                  `protobuf:"bytes,1,opt,name=mark,proto3" json:"mark,omitempty"`
-	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+type HighWaterMarkResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HighWaterMark *HighWaterMark         `protobuf:"bytes,1,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// To a manager member: the process has not heard from a leader yet, so it holds no mark but the requester's own.
 	Uninformed    bool `protobuf:"varint,3,opt,name=uninformed,proto3" json:"uninformed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MarkResponse) Reset() {
-	*x = MarkResponse{}
+func (x *HighWaterMarkResponse) Reset() {
+	*x = HighWaterMarkResponse{}
 	mi := &file_keelson_wire_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MarkResponse) String() string {
+func (x *HighWaterMarkResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MarkResponse) ProtoMessage() {}
+func (*HighWaterMarkResponse) ProtoMessage() {}
 
-func (x *MarkResponse) ProtoReflect() protoreflect.Message {
+func (x *HighWaterMarkResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_wire_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -588,26 +588,26 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
-func (*MarkResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use HighWaterMarkResponse.ProtoReflect.Descriptor instead.
+func (*HighWaterMarkResponse) Descriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *MarkResponse) GetMark() *Mark {
+func (x *HighWaterMarkResponse) GetHighWaterMark() *HighWaterMark {
 	if x != nil {
-		return x.Mark
+		return x.HighWaterMark
 	}
 	return nil
 }
 
-func (x *MarkResponse) GetIncarnation() uint64 {
+func (x *HighWaterMarkResponse) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *MarkResponse) GetUninformed() bool {
+func (x *HighWaterMarkResponse) GetUninformed() bool {
 	if x != nil {
 		return x.Uninformed
 	}
@@ -671,7 +671,7 @@ var File_keelson_wire_v1_control_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/command.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x8e\t\n" +
+	"\x1dkeelson/wire/v1/control.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/wire/v1/consensus.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/command.proto\x1a\x1dkeelson/wire/v1/request.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xc8\t\n" +
 	"\x0eControlMessage\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -692,19 +692,19 @@ const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\r \x01(\v2\x1b.keelson.wire.v1.AssignmentR\n" +
 	"assignment\x12E\n" +
-	"\x0epeer_heartbeat\x18\x0e \x01(\v2\x1e.keelson.wire.v1.PeerHeartbeatR\rpeerHeartbeat\x12?\n" +
-	"\fmark_request\x18\x0f \x01(\v2\x1c.keelson.wire.v1.MarkRequestR\vmarkRequest\x12B\n" +
-	"\rmark_response\x18\x10 \x01(\v2\x1d.keelson.wire.v1.MarkResponseR\fmarkResponse\x12H\n" +
+	"\x0epeer_heartbeat\x18\x0e \x01(\v2\x1e.keelson.wire.v1.PeerHeartbeatR\rpeerHeartbeat\x12\\\n" +
+	"\x17high_water_mark_request\x18\x0f \x01(\v2%.keelson.wire.v1.HighWaterMarkRequestR\x14highWaterMarkRequest\x12_\n" +
+	"\x18high_water_mark_response\x18\x10 \x01(\v2&.keelson.wire.v1.HighWaterMarkResponseR\x15highWaterMarkResponse\x12H\n" +
 	"\x0frouting_request\x18\x11 \x01(\v2\x1f.keelson.wire.v1.RoutingRequestR\x0eroutingRequest\x12E\n" +
-	"\x0erouting_update\x18\x12 \x01(\v2\x1e.keelson.wire.v1.RoutingUpdateR\rroutingUpdate\"\x97\x01\n" +
+	"\x0erouting_update\x18\x12 \x01(\v2\x1e.keelson.wire.v1.RoutingUpdateR\rroutingUpdate\"\xb4\x01\n" +
 	"\rManagerHeader\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1f\n" +
 	"\vleader_term\x18\x03 \x01(\x04R\n" +
-	"leaderTerm\x12+\n" +
-	"\x05marks\x18\x04 \x03(\v2\x15.keelson.wire.v1.MarkR\x05marks\"\x85\x02\n" +
+	"leaderTerm\x12H\n" +
+	"\x10high_water_marks\x18\x04 \x03(\v2\x1e.keelson.wire.v1.HighWaterMarkR\x0ehighWaterMarks\"\x85\x02\n" +
 	"\n" +
 	"Assignment\x12+\n" +
 	"\x11manager_addresses\x18\x01 \x03(\tR\x10managerAddresses\x12\x19\n" +
@@ -718,12 +718,12 @@ const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\bR\x04last\";\n" +
 	"\tSuspicion\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x15\n" +
-	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\"?\n" +
-	"\vMarkRequest\x12\x0e\n" +
+	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\"H\n" +
+	"\x14HighWaterMarkRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"{\n" +
-	"\fMarkResponse\x12)\n" +
-	"\x04mark\x18\x01 \x01(\v2\x15.keelson.wire.v1.MarkR\x04mark\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xa1\x01\n" +
+	"\x15HighWaterMarkResponse\x12F\n" +
+	"\x0fhigh_water_mark\x18\x01 \x01(\v2\x1e.keelson.wire.v1.HighWaterMarkR\rhighWaterMark\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\n" +
 	"uninformed\x18\x03 \x01(\bR\n" +
@@ -748,24 +748,24 @@ func file_keelson_wire_v1_control_proto_rawDescGZIP() []byte {
 
 var file_keelson_wire_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_wire_v1_control_proto_goTypes = []any{
-	(*ControlMessage)(nil),    // 0: keelson.wire.v1.ControlMessage
-	(*ManagerHeader)(nil),     // 1: keelson.wire.v1.ManagerHeader
-	(*Assignment)(nil),        // 2: keelson.wire.v1.Assignment
-	(*PeerHeartbeat)(nil),     // 3: keelson.wire.v1.PeerHeartbeat
-	(*Suspicion)(nil),         // 4: keelson.wire.v1.Suspicion
-	(*MarkRequest)(nil),       // 5: keelson.wire.v1.MarkRequest
-	(*MarkResponse)(nil),      // 6: keelson.wire.v1.MarkResponse
-	(*AdminRequest)(nil),      // 7: keelson.wire.v1.AdminRequest
-	(*Heartbeat)(nil),         // 8: keelson.wire.v1.Heartbeat
-	(*ReplicaResponses)(nil),  // 9: keelson.wire.v1.ReplicaResponses
-	(*HeartbeatResponse)(nil), // 10: keelson.wire.v1.HeartbeatResponse
-	(*ReplicaCommands)(nil),   // 11: keelson.wire.v1.ReplicaCommands
-	(*Response)(nil),          // 12: keelson.wire.v1.Response
-	(*RoutingRequest)(nil),    // 13: keelson.wire.v1.RoutingRequest
-	(*RoutingUpdate)(nil),     // 14: keelson.wire.v1.RoutingUpdate
-	(*Mark)(nil),              // 15: keelson.wire.v1.Mark
-	(*NodeRoute)(nil),         // 16: keelson.wire.v1.NodeRoute
-	(*Invocation)(nil),        // 17: keelson.wire.v1.Invocation
+	(*ControlMessage)(nil),        // 0: keelson.wire.v1.ControlMessage
+	(*ManagerHeader)(nil),         // 1: keelson.wire.v1.ManagerHeader
+	(*Assignment)(nil),            // 2: keelson.wire.v1.Assignment
+	(*PeerHeartbeat)(nil),         // 3: keelson.wire.v1.PeerHeartbeat
+	(*Suspicion)(nil),             // 4: keelson.wire.v1.Suspicion
+	(*HighWaterMarkRequest)(nil),  // 5: keelson.wire.v1.HighWaterMarkRequest
+	(*HighWaterMarkResponse)(nil), // 6: keelson.wire.v1.HighWaterMarkResponse
+	(*AdminRequest)(nil),          // 7: keelson.wire.v1.AdminRequest
+	(*Heartbeat)(nil),             // 8: keelson.wire.v1.Heartbeat
+	(*ReplicaResponses)(nil),      // 9: keelson.wire.v1.ReplicaResponses
+	(*HeartbeatResponse)(nil),     // 10: keelson.wire.v1.HeartbeatResponse
+	(*ReplicaCommands)(nil),       // 11: keelson.wire.v1.ReplicaCommands
+	(*Response)(nil),              // 12: keelson.wire.v1.Response
+	(*RoutingRequest)(nil),        // 13: keelson.wire.v1.RoutingRequest
+	(*RoutingUpdate)(nil),         // 14: keelson.wire.v1.RoutingUpdate
+	(*HighWaterMark)(nil),         // 15: keelson.wire.v1.HighWaterMark
+	(*NodeRoute)(nil),             // 16: keelson.wire.v1.NodeRoute
+	(*Invocation)(nil),            // 17: keelson.wire.v1.Invocation
 }
 var file_keelson_wire_v1_control_proto_depIdxs = []int32{
 	1,  // 0: keelson.wire.v1.ControlMessage.manager:type_name -> keelson.wire.v1.ManagerHeader
@@ -778,13 +778,13 @@ var file_keelson_wire_v1_control_proto_depIdxs = []int32{
 	12, // 7: keelson.wire.v1.ControlMessage.admin_response:type_name -> keelson.wire.v1.Response
 	2,  // 8: keelson.wire.v1.ControlMessage.assignment:type_name -> keelson.wire.v1.Assignment
 	3,  // 9: keelson.wire.v1.ControlMessage.peer_heartbeat:type_name -> keelson.wire.v1.PeerHeartbeat
-	5,  // 10: keelson.wire.v1.ControlMessage.mark_request:type_name -> keelson.wire.v1.MarkRequest
-	6,  // 11: keelson.wire.v1.ControlMessage.mark_response:type_name -> keelson.wire.v1.MarkResponse
+	5,  // 10: keelson.wire.v1.ControlMessage.high_water_mark_request:type_name -> keelson.wire.v1.HighWaterMarkRequest
+	6,  // 11: keelson.wire.v1.ControlMessage.high_water_mark_response:type_name -> keelson.wire.v1.HighWaterMarkResponse
 	13, // 12: keelson.wire.v1.ControlMessage.routing_request:type_name -> keelson.wire.v1.RoutingRequest
 	14, // 13: keelson.wire.v1.ControlMessage.routing_update:type_name -> keelson.wire.v1.RoutingUpdate
-	15, // 14: keelson.wire.v1.ManagerHeader.marks:type_name -> keelson.wire.v1.Mark
+	15, // 14: keelson.wire.v1.ManagerHeader.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
 	16, // 15: keelson.wire.v1.Assignment.nodes:type_name -> keelson.wire.v1.NodeRoute
-	15, // 16: keelson.wire.v1.MarkResponse.mark:type_name -> keelson.wire.v1.Mark
+	15, // 16: keelson.wire.v1.HighWaterMarkResponse.high_water_mark:type_name -> keelson.wire.v1.HighWaterMark
 	17, // 17: keelson.wire.v1.AdminRequest.invocation:type_name -> keelson.wire.v1.Invocation
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type

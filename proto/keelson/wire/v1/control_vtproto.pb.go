@@ -89,8 +89,8 @@ func (m *ControlMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
-	if m.MarkResponse != nil {
-		size, err := m.MarkResponse.MarshalToSizedBufferVT(dAtA[:i])
+	if m.HighWaterMarkResponse != nil {
+		size, err := m.HighWaterMarkResponse.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -101,8 +101,8 @@ func (m *ControlMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if m.MarkRequest != nil {
-		size, err := m.MarkRequest.MarshalToSizedBufferVT(dAtA[:i])
+	if m.HighWaterMarkRequest != nil {
+		size, err := m.HighWaterMarkRequest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -276,9 +276,9 @@ func (m *ManagerHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Marks) > 0 {
-		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Marks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.HighWaterMarks) > 0 {
+		for iNdEx := len(m.HighWaterMarks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HighWaterMarks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -482,7 +482,7 @@ func (m *Suspicion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *MarkRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *HighWaterMarkRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -495,12 +495,12 @@ func (m *MarkRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *MarkRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *HighWaterMarkRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *MarkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *HighWaterMarkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -527,7 +527,7 @@ func (m *MarkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *MarkResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *HighWaterMarkResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -540,12 +540,12 @@ func (m *MarkResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *MarkResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *HighWaterMarkResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *MarkResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *HighWaterMarkResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -573,8 +573,8 @@ func (m *MarkResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Mark != nil {
-		size, err := m.Mark.MarshalToSizedBufferVT(dAtA[:i])
+	if m.HighWaterMark != nil {
+		size, err := m.HighWaterMark.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -693,12 +693,12 @@ func (m *ControlMessage) SizeVT() (n int) {
 		l = m.PeerHeartbeat.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.MarkRequest != nil {
-		l = m.MarkRequest.SizeVT()
+	if m.HighWaterMarkRequest != nil {
+		l = m.HighWaterMarkRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.MarkResponse != nil {
-		l = m.MarkResponse.SizeVT()
+	if m.HighWaterMarkResponse != nil {
+		l = m.HighWaterMarkResponse.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RoutingRequest != nil {
@@ -735,8 +735,8 @@ func (m *ManagerHeader) SizeVT() (n int) {
 	if m.LeaderTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderTerm))
 	}
-	if len(m.Marks) > 0 {
-		for _, e := range m.Marks {
+	if len(m.HighWaterMarks) > 0 {
+		for _, e := range m.HighWaterMarks {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -812,7 +812,7 @@ func (m *Suspicion) SizeVT() (n int) {
 	return n
 }
 
-func (m *MarkRequest) SizeVT() (n int) {
+func (m *HighWaterMarkRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -828,14 +828,14 @@ func (m *MarkRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *MarkResponse) SizeVT() (n int) {
+func (m *HighWaterMarkResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Mark != nil {
-		l = m.Mark.SizeVT()
+	if m.HighWaterMark != nil {
+		l = m.HighWaterMark.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Incarnation != 0 {
@@ -1316,7 +1316,7 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MarkRequest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMarkRequest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1343,16 +1343,16 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.MarkRequest == nil {
-				m.MarkRequest = &MarkRequest{}
+			if m.HighWaterMarkRequest == nil {
+				m.HighWaterMarkRequest = &HighWaterMarkRequest{}
 			}
-			if err := m.MarkRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.HighWaterMarkRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MarkResponse", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMarkResponse", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1379,10 +1379,10 @@ func (m *ControlMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.MarkResponse == nil {
-				m.MarkResponse = &MarkResponse{}
+			if m.HighWaterMarkResponse == nil {
+				m.HighWaterMarkResponse = &HighWaterMarkResponse{}
 			}
-			if err := m.MarkResponse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.HighWaterMarkResponse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1610,7 +1610,7 @@ func (m *ManagerHeader) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1637,8 +1637,8 @@ func (m *ManagerHeader) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Marks = append(m.Marks, &Mark{})
-			if err := m.Marks[len(m.Marks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.HighWaterMarks = append(m.HighWaterMarks, &HighWaterMark{})
+			if err := m.HighWaterMarks[len(m.HighWaterMarks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2032,7 +2032,7 @@ func (m *Suspicion) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *MarkRequest) UnmarshalVT(dAtA []byte) error {
+func (m *HighWaterMarkRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2055,10 +2055,10 @@ func (m *MarkRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: MarkRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: HighWaterMarkRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: MarkRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HighWaterMarkRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2103,7 +2103,7 @@ func (m *MarkRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *MarkResponse) UnmarshalVT(dAtA []byte) error {
+func (m *HighWaterMarkResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2126,15 +2126,15 @@ func (m *MarkResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: MarkResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: HighWaterMarkResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: MarkResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HighWaterMarkResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMark", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2161,10 +2161,10 @@ func (m *MarkResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.HighWaterMark == nil {
+				m.HighWaterMark = &HighWaterMark{}
 			}
-			if err := m.Mark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.HighWaterMark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2768,7 +2768,7 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 15:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MarkRequest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMarkRequest", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2795,16 +2795,16 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.MarkRequest == nil {
-				m.MarkRequest = &MarkRequest{}
+			if m.HighWaterMarkRequest == nil {
+				m.HighWaterMarkRequest = &HighWaterMarkRequest{}
 			}
-			if err := m.MarkRequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.HighWaterMarkRequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MarkResponse", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMarkResponse", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2831,10 +2831,10 @@ func (m *ControlMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.MarkResponse == nil {
-				m.MarkResponse = &MarkResponse{}
+			if m.HighWaterMarkResponse == nil {
+				m.HighWaterMarkResponse = &HighWaterMarkResponse{}
 			}
-			if err := m.MarkResponse.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.HighWaterMarkResponse.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3066,7 +3066,7 @@ func (m *ManagerHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3093,8 +3093,8 @@ func (m *ManagerHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Marks = append(m.Marks, &Mark{})
-			if err := m.Marks[len(m.Marks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.HighWaterMarks = append(m.HighWaterMarks, &HighWaterMark{})
+			if err := m.HighWaterMarks[len(m.HighWaterMarks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3496,7 +3496,7 @@ func (m *Suspicion) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *MarkRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *HighWaterMarkRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3519,10 +3519,10 @@ func (m *MarkRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: MarkRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: HighWaterMarkRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: MarkRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HighWaterMarkRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3567,7 +3567,7 @@ func (m *MarkRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *MarkResponse) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *HighWaterMarkResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3590,15 +3590,15 @@ func (m *MarkResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: MarkResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: HighWaterMarkResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: MarkResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: HighWaterMarkResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMark", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3625,10 +3625,10 @@ func (m *MarkResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Mark == nil {
-				m.Mark = &Mark{}
+			if m.HighWaterMark == nil {
+				m.HighWaterMark = &HighWaterMark{}
 			}
-			if err := m.Mark.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.HighWaterMark.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

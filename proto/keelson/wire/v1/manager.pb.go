@@ -79,12 +79,12 @@ type ManagerCommand struct {
 	// A command applies only directly after its predecessor.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The bootstrap table has been created, or a manager rebuild has heard from the nodes.
-	Bootstrapped  bool               `protobuf:"varint,3,opt,name=bootstrapped,proto3" json:"bootstrapped,omitempty"`
-	Nodes         []*NodeRecord      `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Marks         []*StoreMark       `protobuf:"bytes,5,rep,name=marks,proto3" json:"marks,omitempty"`
-	Tables        []*TableRecord     `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
-	DroppedTables []uint64           `protobuf:"varint,7,rep,packed,name=dropped_tables,json=droppedTables,proto3" json:"dropped_tables,omitempty"`
-	Partitions    []*PartitionRecord `protobuf:"bytes,8,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Bootstrapped   bool                  `protobuf:"varint,3,opt,name=bootstrapped,proto3" json:"bootstrapped,omitempty"`
+	Nodes          []*NodeRecord         `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	HighWaterMarks []*StoreHighWaterMark `protobuf:"bytes,5,rep,name=high_water_marks,json=highWaterMarks,proto3" json:"high_water_marks,omitempty"`
+	Tables         []*TableRecord        `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
+	DroppedTables  []uint64              `protobuf:"varint,7,rep,packed,name=dropped_tables,json=droppedTables,proto3" json:"dropped_tables,omitempty"`
+	Partitions     []*PartitionRecord    `protobuf:"bytes,8,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// Increments of the totals in the status.
 	ReconfigurationCount uint64 `protobuf:"varint,9,opt,name=reconfiguration_count,json=reconfigurationCount,proto3" json:"reconfiguration_count,omitempty"`
 	CopyCount            uint64 `protobuf:"varint,10,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
@@ -159,9 +159,9 @@ func (x *ManagerCommand) GetNodes() []*NodeRecord {
 	return nil
 }
 
-func (x *ManagerCommand) GetMarks() []*StoreMark {
+func (x *ManagerCommand) GetHighWaterMarks() []*StoreHighWaterMark {
 	if x != nil {
-		return x.Marks
+		return x.HighWaterMarks
 	}
 	return nil
 }
@@ -253,7 +253,7 @@ type NodeRecord struct {
 	StoreId     uint64                 `protobuf:"fixed64,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The highest durable WAL position that the store has reported.
-	Mark          uint64    `protobuf:"varint,8,opt,name=mark,proto3" json:"mark,omitempty"`
+	HighWaterMark uint64    `protobuf:"varint,8,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
 	RetiredStores []uint64  `protobuf:"fixed64,9,rep,packed,name=retired_stores,json=retiredStores,proto3" json:"retired_stores,omitempty"`
 	Drain         DrainMode `protobuf:"varint,10,opt,name=drain,proto3,enum=keelson.wire.v1.DrainMode" json:"drain,omitempty"`
 	Removed       bool      `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`
@@ -348,9 +348,9 @@ func (x *NodeRecord) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *NodeRecord) GetMark() uint64 {
+func (x *NodeRecord) GetHighWaterMark() uint64 {
 	if x != nil {
-		return x.Mark
+		return x.HighWaterMark
 	}
 	return 0
 }
@@ -412,9 +412,9 @@ type StoreHistory struct {
 	// directory that have both been written.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Address     string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// Another store has taken over the node's name, when this one's high-water mark was final_mark.
-	Former    bool   `protobuf:"varint,4,opt,name=former,proto3" json:"former,omitempty"`
-	FinalMark uint64 `protobuf:"varint,5,opt,name=final_mark,json=finalMark,proto3" json:"final_mark,omitempty"`
+	// Another store has taken over the node's name, when this one's high-water mark was final_high_water_mark.
+	Former             bool   `protobuf:"varint,4,opt,name=former,proto3" json:"former,omitempty"`
+	FinalHighWaterMark uint64 `protobuf:"varint,5,opt,name=final_high_water_mark,json=finalHighWaterMark,proto3" json:"final_high_water_mark,omitempty"`
 	// The latest processes that were active on the store, oldest first.
 	Starts        []*ProcessStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -479,9 +479,9 @@ func (x *StoreHistory) GetFormer() bool {
 	return false
 }
 
-func (x *StoreHistory) GetFinalMark() uint64 {
+func (x *StoreHistory) GetFinalHighWaterMark() uint64 {
 	if x != nil {
-		return x.FinalMark
+		return x.FinalHighWaterMark
 	}
 	return 0
 }
@@ -546,7 +546,7 @@ func (x *ProcessStart) GetPosition() uint64 {
 	return 0
 }
 
-type StoreMark struct {
+type StoreHighWaterMark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
@@ -555,20 +555,20 @@ type StoreMark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StoreMark) Reset() {
-	*x = StoreMark{}
+func (x *StoreHighWaterMark) Reset() {
+	*x = StoreHighWaterMark{}
 	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StoreMark) String() string {
+func (x *StoreHighWaterMark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StoreMark) ProtoMessage() {}
+func (*StoreHighWaterMark) ProtoMessage() {}
 
-func (x *StoreMark) ProtoReflect() protoreflect.Message {
+func (x *StoreHighWaterMark) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -580,26 +580,26 @@ func (x *StoreMark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StoreMark.ProtoReflect.Descriptor instead.
-func (*StoreMark) Descriptor() ([]byte, []int) {
+// Deprecated: Use StoreHighWaterMark.ProtoReflect.Descriptor instead.
+func (*StoreHighWaterMark) Descriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *StoreMark) GetNodeId() uint64 {
+func (x *StoreHighWaterMark) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
 	}
 	return 0
 }
 
-func (x *StoreMark) GetStoreId() uint64 {
+func (x *StoreHighWaterMark) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
 	}
 	return 0
 }
 
-func (x *StoreMark) GetPosition() uint64 {
+func (x *StoreHighWaterMark) GetPosition() uint64 {
 	if x != nil {
 		return x.Position
 	}
@@ -899,13 +899,13 @@ var File_keelson_wire_v1_manager_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\x1a keelson/wire/v1/store_list.proto\"\x8a\x06\n" +
+	"\x1dkeelson/wire/v1/manager.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1fkeelson/wire/v1/heartbeat.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a\x1dkeelson/wire/v1/routing.proto\x1a keelson/wire/v1/store_list.proto\"\xa7\x06\n" +
 	"\x0eManagerCommand\x12\x1b\n" +
 	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
 	"\fbootstrapped\x18\x03 \x01(\bR\fbootstrapped\x121\n" +
-	"\x05nodes\x18\x04 \x03(\v2\x1b.keelson.wire.v1.NodeRecordR\x05nodes\x120\n" +
-	"\x05marks\x18\x05 \x03(\v2\x1a.keelson.wire.v1.StoreMarkR\x05marks\x124\n" +
+	"\x05nodes\x18\x04 \x03(\v2\x1b.keelson.wire.v1.NodeRecordR\x05nodes\x12M\n" +
+	"\x10high_water_marks\x18\x05 \x03(\v2#.keelson.wire.v1.StoreHighWaterMarkR\x0ehighWaterMarks\x124\n" +
 	"\x06tables\x18\x06 \x03(\v2\x1c.keelson.wire.v1.TableRecordR\x06tables\x12%\n" +
 	"\x0edropped_tables\x18\a \x03(\x04R\rdroppedTables\x12@\n" +
 	"\n" +
@@ -922,7 +922,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
 	"adminCalls\x12?\n" +
 	"\n" +
-	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\x8f\x04\n" +
+	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xa3\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -931,8 +931,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12!\n" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x19\n" +
 	"\bstore_id\x18\x06 \x01(\x06R\astoreId\x12 \n" +
-	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x12\n" +
-	"\x04mark\x18\b \x01(\x04R\x04mark\x12%\n" +
+	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12&\n" +
+	"\x0fhigh_water_mark\x18\b \x01(\x04R\rhighWaterMark\x12%\n" +
 	"\x0eretired_stores\x18\t \x03(\x06R\rretiredStores\x120\n" +
 	"\x05drain\x18\n" +
 	" \x01(\x0e2\x1a.keelson.wire.v1.DrainModeR\x05drain\x12\x18\n" +
@@ -941,19 +941,18 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x14earlier_incarnations\x18\r \x03(\x06R\x13earlierIncarnations\x12F\n" +
 	"\x0fstore_histories\x18( \x03(\v2\x1d.keelson.wire.v1.StoreHistoryR\x0estoreHistories\x129\n" +
 	"\n" +
-	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\"\xd3\x01\n" +
+	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\"\xe7\x01\n" +
 	"\fStoreHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06former\x18\x04 \x01(\bR\x06former\x12\x1d\n" +
-	"\n" +
-	"final_mark\x18\x05 \x01(\x04R\tfinalMark\x125\n" +
+	"\x06former\x18\x04 \x01(\bR\x06former\x121\n" +
+	"\x15final_high_water_mark\x18\x05 \x01(\x04R\x12finalHighWaterMark\x125\n" +
 	"\x06starts\x18\x06 \x03(\v2\x1d.keelson.wire.v1.ProcessStartR\x06starts\"L\n" +
 	"\fProcessStart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"[\n" +
-	"\tStoreMark\x12\x17\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"d\n" +
+	"\x12StoreHighWaterMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\"w\n" +
@@ -1005,24 +1004,24 @@ func file_keelson_wire_v1_manager_proto_rawDescGZIP() []byte {
 var file_keelson_wire_v1_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_wire_v1_manager_proto_goTypes = []any{
-	(DrainMode)(0),          // 0: keelson.wire.v1.DrainMode
-	(*ManagerCommand)(nil),  // 1: keelson.wire.v1.ManagerCommand
-	(*NodeRecord)(nil),      // 2: keelson.wire.v1.NodeRecord
-	(*StoreHistory)(nil),    // 3: keelson.wire.v1.StoreHistory
-	(*ProcessStart)(nil),    // 4: keelson.wire.v1.ProcessStart
-	(*StoreMark)(nil),       // 5: keelson.wire.v1.StoreMark
-	(*TableRecord)(nil),     // 6: keelson.wire.v1.TableRecord
-	(*PartitionRecord)(nil), // 7: keelson.wire.v1.PartitionRecord
-	(*AdminCallRecord)(nil), // 8: keelson.wire.v1.AdminCallRecord
-	(*ClusterTime)(nil),     // 9: keelson.wire.v1.ClusterTime
-	(*StoreListRecord)(nil), // 10: keelson.wire.v1.StoreListRecord
-	(*CleanStop)(nil),       // 11: keelson.wire.v1.CleanStop
-	(*Table)(nil),           // 12: keelson.wire.v1.Table
-	(*Member)(nil),          // 13: keelson.wire.v1.Member
+	(DrainMode)(0),             // 0: keelson.wire.v1.DrainMode
+	(*ManagerCommand)(nil),     // 1: keelson.wire.v1.ManagerCommand
+	(*NodeRecord)(nil),         // 2: keelson.wire.v1.NodeRecord
+	(*StoreHistory)(nil),       // 3: keelson.wire.v1.StoreHistory
+	(*ProcessStart)(nil),       // 4: keelson.wire.v1.ProcessStart
+	(*StoreHighWaterMark)(nil), // 5: keelson.wire.v1.StoreHighWaterMark
+	(*TableRecord)(nil),        // 6: keelson.wire.v1.TableRecord
+	(*PartitionRecord)(nil),    // 7: keelson.wire.v1.PartitionRecord
+	(*AdminCallRecord)(nil),    // 8: keelson.wire.v1.AdminCallRecord
+	(*ClusterTime)(nil),        // 9: keelson.wire.v1.ClusterTime
+	(*StoreListRecord)(nil),    // 10: keelson.wire.v1.StoreListRecord
+	(*CleanStop)(nil),          // 11: keelson.wire.v1.CleanStop
+	(*Table)(nil),              // 12: keelson.wire.v1.Table
+	(*Member)(nil),             // 13: keelson.wire.v1.Member
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
-	5,  // 1: keelson.wire.v1.ManagerCommand.marks:type_name -> keelson.wire.v1.StoreMark
+	5,  // 1: keelson.wire.v1.ManagerCommand.high_water_marks:type_name -> keelson.wire.v1.StoreHighWaterMark
 	6,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
 	7,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
 	9,  // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime

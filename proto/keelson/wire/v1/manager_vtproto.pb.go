@@ -157,9 +157,9 @@ func (m *ManagerCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if len(m.Marks) > 0 {
-		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Marks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.HighWaterMarks) > 0 {
+		for iNdEx := len(m.HighWaterMarks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HighWaterMarks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -304,8 +304,8 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x4a
 	}
-	if m.Mark != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Mark))
+	if m.HighWaterMark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighWaterMark))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -400,8 +400,8 @@ func (m *StoreHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.FinalMark != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalMark))
+	if m.FinalHighWaterMark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalHighWaterMark))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -481,7 +481,7 @@ func (m *ProcessStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *StoreMark) MarshalVT() (dAtA []byte, err error) {
+func (m *StoreHighWaterMark) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -494,12 +494,12 @@ func (m *StoreMark) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *StoreMark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *StoreHighWaterMark) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *StoreMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *StoreHighWaterMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -813,8 +813,8 @@ func (m *ManagerCommand) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Marks) > 0 {
-		for _, e := range m.Marks {
+	if len(m.HighWaterMarks) > 0 {
+		for _, e := range m.HighWaterMarks {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -902,8 +902,8 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 9
 	}
-	if m.Mark != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Mark))
+	if m.HighWaterMark != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighWaterMark))
 	}
 	if len(m.RetiredStores) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RetiredStores)*8)) + len(m.RetiredStores)*8
@@ -953,8 +953,8 @@ func (m *StoreHistory) SizeVT() (n int) {
 	if m.Former {
 		n += 2
 	}
-	if m.FinalMark != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FinalMark))
+	if m.FinalHighWaterMark != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FinalHighWaterMark))
 	}
 	if len(m.Starts) > 0 {
 		for _, e := range m.Starts {
@@ -982,7 +982,7 @@ func (m *ProcessStart) SizeVT() (n int) {
 	return n
 }
 
-func (m *StoreMark) SizeVT() (n int) {
+func (m *StoreHighWaterMark) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1217,7 +1217,7 @@ func (m *ManagerCommand) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1244,8 +1244,8 @@ func (m *ManagerCommand) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Marks = append(m.Marks, &StoreMark{})
-			if err := m.Marks[len(m.Marks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.HighWaterMarks = append(m.HighWaterMarks, &StoreHighWaterMark{})
+			if err := m.HighWaterMarks[len(m.HighWaterMarks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -1805,9 +1805,9 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMark", wireType)
 			}
-			m.Mark = 0
+			m.HighWaterMark = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1817,7 +1817,7 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Mark |= uint64(b&0x7F) << shift
+				m.HighWaterMark |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2180,9 +2180,9 @@ func (m *StoreHistory) UnmarshalVT(dAtA []byte) error {
 			m.Former = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinalMark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalHighWaterMark", wireType)
 			}
-			m.FinalMark = 0
+			m.FinalHighWaterMark = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2192,7 +2192,7 @@ func (m *StoreHistory) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FinalMark |= uint64(b&0x7F) << shift
+				m.FinalHighWaterMark |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2333,7 +2333,7 @@ func (m *ProcessStart) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StoreMark) UnmarshalVT(dAtA []byte) error {
+func (m *StoreHighWaterMark) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2356,10 +2356,10 @@ func (m *StoreMark) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StoreMark: wiretype end group for non-group")
+			return fmt.Errorf("proto: StoreHighWaterMark: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StoreMark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StoreHighWaterMark: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3119,7 +3119,7 @@ func (m *ManagerCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMarks", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3146,8 +3146,8 @@ func (m *ManagerCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Marks = append(m.Marks, &StoreMark{})
-			if err := m.Marks[len(m.Marks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.HighWaterMarks = append(m.HighWaterMarks, &StoreHighWaterMark{})
+			if err := m.HighWaterMarks[len(m.HighWaterMarks)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3723,9 +3723,9 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HighWaterMark", wireType)
 			}
-			m.Mark = 0
+			m.HighWaterMark = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3735,7 +3735,7 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Mark |= uint64(b&0x7F) << shift
+				m.HighWaterMark |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4102,9 +4102,9 @@ func (m *StoreHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Former = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinalMark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalHighWaterMark", wireType)
 			}
-			m.FinalMark = 0
+			m.FinalHighWaterMark = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4114,7 +4114,7 @@ func (m *StoreHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FinalMark |= uint64(b&0x7F) << shift
+				m.FinalHighWaterMark |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4255,7 +4255,7 @@ func (m *ProcessStart) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *StoreMark) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *StoreHighWaterMark) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4278,10 +4278,10 @@ func (m *StoreMark) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: StoreMark: wiretype end group for non-group")
+			return fmt.Errorf("proto: StoreHighWaterMark: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: StoreMark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: StoreHighWaterMark: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
