@@ -107,7 +107,7 @@ func (c *connector) discoverNodes(ctx context.Context, endpoint string, attempt 
 	}
 }
 
-// followDirections opens streams to the nodes of an assignment or of invitations.
+// followDirections opens streams to the nodes of an assignment or of connect requests.
 func (c *connector) followDirections(ctx context.Context, batch *keelsonv1.NodeBatch) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -154,7 +154,7 @@ func (c *connector) serveStream(ctx context.Context, stream Stream, address stri
 	defer c.addOpenCount(-1)
 	registration := c.worker.makeRegistration()
 	registration.RetiredTaskCount = uint32(retiredCount)
-	served := &session{worker: c.worker, stream: stream, follow: func(batch *keelsonv1.NodeBatch) { c.followDirections(ctx, batch) }}
+	served := &streamSession{worker: c.worker, stream: stream, follow: func(batch *keelsonv1.NodeBatch) { c.followDirections(ctx, batch) }}
 	retiredCount, err := served.serveStream(ctx, registration)
 	if errors.Is(err, ErrRefused) {
 		c.stop(err)

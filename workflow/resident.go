@@ -60,7 +60,7 @@ func (r *Resident[S]) Commit(body func(step *Step[S]) error) error {
 	}
 }
 
-func (s *session) runResidentStep(current *execution) error {
+func (s *streamSession) runResidentStep(current *execution) error {
 	s.mutex.Lock()
 	pending := s.requests[current.task.StepRequestId]
 	s.mutex.Unlock()

@@ -31,11 +31,11 @@ var errDrained = errors.New("the worker has drained")
 // ErrRefused means that a node refused the worker's registration.
 var ErrRefused = errors.New("the node refused the worker")
 
-// session runs the tasks of one stream.
-type session struct {
+// streamSession runs the tasks of one stream.
+type streamSession struct {
 	worker *Worker
 	stream Stream
-	// follow receives assignments and invitations. It may be nil.
+	// follow receives assignments and connect requests. It may be nil.
 	follow func(batch *keelsonv1.NodeBatch)
 
 	mutex         sync.Mutex
@@ -46,7 +46,7 @@ type session struct {
 
 // execution is a task or a delivery in progress.
 type execution struct {
-	session *session
+	session *streamSession
 	// Exactly one of task and delivery is set.
 	task     *keelsonv1.Task
 	delivery *keelsonv1.Delivery
@@ -71,7 +71,7 @@ type pendingRequest struct {
 
 // serveStream registers and runs tasks until the stream closes. When ctx ends it asks for a drain. It returns the number of
 // executions that the end of the stream cancelled.
-func (s *session) serveStream(ctx context.Context, registration *keelsonv1.Registration) (retiredCount int, _ error) {
+func (s *streamSession) serveStream(ctx context.Context, registration *keelsonv1.Registration) (retiredCount int, _ error) {
 	s.executions, s.requests = map[uint64]*execution{}, map[uint64]*pendingRequest{}
 	s.stream.Send(&keelsonv1.WorkerBatch{Registration: registration})
 	finished, finish := context.WithCancel(context.Background())
@@ -99,13 +99,13 @@ func (s *session) serveStream(ctx context.Context, registration *keelsonv1.Regis
 	return retiredCount, err
 }
 
-func (s *session) countExecutions() int {
+func (s *streamSession) countExecutions() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.executions)
 }
 
-func (s *session) handleBatch(batch *keelsonv1.NodeBatch) {
+func (s *streamSession) handleBatch(batch *keelsonv1.NodeBatch) {
 	if batch.Ping {
 		s.stream.Send(&keelsonv1.WorkerBatch{})
 	}
@@ -145,7 +145,7 @@ func (s *session) handleBatch(batch *keelsonv1.NodeBatch) {
 	}
 }
 
-func (s *session) answerLocked(requestID uint64, readResult *keelsonv1.ItemReadResult, outcome *keelsonv1.StepOutcome) {
+func (s *streamSession) answerLocked(requestID uint64, readResult *keelsonv1.ItemReadResult, outcome *keelsonv1.StepOutcome) {
 	if pending := s.requests[requestID]; pending != nil {
 		delete(s.requests, requestID)
 		pending.readResult, pending.outcome = readResult, outcome
@@ -154,7 +154,7 @@ func (s *session) answerLocked(requestID uint64, readResult *keelsonv1.ItemReadR
 }
 
 // exchangeRequest sends a request of owner and waits for its answer. It returns ErrFenced if owner is cancelled first.
-func (s *session) exchangeRequest(owner *execution, pending *pendingRequest, makeBatch func(requestID uint64) *keelsonv1.WorkerBatch) error {
+func (s *streamSession) exchangeRequest(owner *execution, pending *pendingRequest, makeBatch func(requestID uint64) *keelsonv1.WorkerBatch) error {
 	ctx := owner.getContext()
 	if ctx.Err() != nil {
 		return ErrFenced

@@ -110,7 +110,7 @@ func (w *Worker) makeRegistration() *keelsonv1.Registration {
 func (w *Worker) Serve(ctx context.Context, stream Stream) error {
 	w.runners.addUsers(1)
 	defer w.runners.addUsers(-1)
-	if _, err := (&session{worker: w, stream: stream}).serveStream(ctx, w.makeRegistration()); !errors.Is(err, errDrained) {
+	if _, err := (&streamSession{worker: w, stream: stream}).serveStream(ctx, w.makeRegistration()); !errors.Is(err, errDrained) {
 		return err
 	}
 	return nil

@@ -45,7 +45,7 @@ func (v violations) addViolation(violated promise, key *keyHistory, format strin
 }
 
 // checkRecord checks every promise. It also returns the longest time from a quorum time to a commit on every key.
-func checkRecord(recorded *record) (found violations, maxRecoveryTime time.Duration) {
+func checkRecord(recorded *roundRecord) (found violations, maxRecoveryTime time.Duration) {
 	found = violations{}
 	for _, key := range recorded.Keys {
 		for _, current := range key.Operations {

@@ -17,7 +17,7 @@ type committedStep struct {
 	version uint64
 }
 
-func (v violations) checkWorkflows(recorded *record) {
+func (v violations) checkWorkflows(recorded *roundRecord) {
 	// sent and received hold the nonces of the messages of each (sender, receiver) pair, in commit order.
 	sent, received := map[[2]string][]string{}, map[[2]string][]string{}
 	events, noncesByKey := map[string][]workerEvent{}, map[string]string{}

@@ -29,7 +29,7 @@ type load struct {
 	goroutines  sync.WaitGroup
 
 	mutex  sync.Mutex
-	record record
+	record roundRecord
 	// progressTimes holds, for each key, the start of its latest successful write or step.
 	progressTimes map[*keyHistory]time.Duration
 	// versions holds the last version that any client has read, for the conditions of later writes.

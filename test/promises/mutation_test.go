@@ -9,7 +9,7 @@ import (
 
 // example is a small valid record with one register key and one workflow. Its operation i runs from i to i+0.5 s.
 type example struct {
-	record
+	roundRecord
 	register, account *keyHistory
 	operations        map[string]*operation
 	steps             []stepEntry
@@ -76,7 +76,7 @@ func (e *example) checkRecord() violations {
 	for index, step := range e.steps {
 		e.account.FinalItems = append(e.account.FinalItems, item{stepPrefix + step.Nonce, encodeJSON(step), uint64(index + 1)})
 	}
-	found, _ := checkRecord(&e.record)
+	found, _ := checkRecord(&e.roundRecord)
 	return found
 }
 

@@ -146,8 +146,8 @@ type isolation struct {
 	Clients    []string
 }
 
-// record is everything that one round has observed.
-type record struct {
+// roundRecord is everything that one round has observed.
+type roundRecord struct {
 	Keys         []*keyHistory
 	WorkerEvents []workerEvent
 	Isolations   []isolation

@@ -36,7 +36,7 @@ func TestResidentsRestartAfterSilentDeath(t *testing.T) {
 	}
 }
 
-// The cluster has more nodes than one worker is assigned, so the others must recruit it.
+// The cluster has more nodes than one worker is assigned, so the others must discover it.
 func TestEveryPrimaryFindsWorkerWithoutManager(t *testing.T) {
 	nodeCount := selectSize(40, 120)
 	f := startFixture(t, harness.Options{

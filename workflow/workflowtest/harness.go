@@ -117,7 +117,7 @@ func (h *Harness) executeRequest(ctx context.Context, request *wire.Request) (*w
 			// A node would wait for a worker, but simulated time does not pass during a call.
 			respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, "the worker has no workflow type "+workflowType))
 		default:
-			h.service.Handle(h.primary, request, respond)
+			h.service.HandleRequest(h.primary, request, respond)
 		}
 	})
 	select {

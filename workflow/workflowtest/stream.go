@@ -66,7 +66,7 @@ func (s *stream) deferInvocation(method string, request interface{ MarshalVT() (
 		panic(err)
 	}
 	h.deferred = append(h.deferred, func() {
-		h.service.Handle(h.primary, &wire.Request{Workflow: &wire.Invocation{Method: method, Body: body}}, respond)
+		h.service.HandleRequest(h.primary, &wire.Request{Workflow: &wire.Invocation{Method: method, Body: body}}, respond)
 	})
 }
 

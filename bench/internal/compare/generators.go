@@ -17,7 +17,7 @@ const trackingClientCount, overloadClientCount = 256, 8
 // runGenerators runs the measurement l. On the tracking and overload rigs it divides an open loop's rate and clients
 // among several processes. One Go process polls at most 128 sockets at a time and starves them when it is saturated,
 // and its garbage collector delays all of its arrivals together.
-func (s *session) runGenerators(ctx context.Context, l load) (*loadgen.Report, error) {
+func (s *clusterSession) runGenerators(ctx context.Context, l load) (*loadgen.Report, error) {
 	cores, rateIndex := s.layout.generatorCores, slices.Index(l, "--rate")+1
 	isOverloadRig := s.layout.name == rigOverload
 	if len(s.nodes) != trackingNodeCount && !isOverloadRig || rateIndex == 0 {

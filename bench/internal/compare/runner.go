@@ -117,7 +117,7 @@ func (r *runner) runSession(ctx context.Context, s system, l layout, round int) 
 		return err
 	}
 	defer func() { err = errors.Join(err, c.close()) }()
-	current := &session{
+	current := &clusterSession{
 		cluster: c, options: r.options, layout: &l, results: &r.results, systemName: s.getName(), round: round,
 		directory: directory, log: r.log, preloaded: map[string]bool{}, epoch: time.Now(),
 	}

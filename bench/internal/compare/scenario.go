@@ -16,24 +16,24 @@ type scenario struct {
 	isGoal bool
 	// keelsonOnly is set if the peers of the rig cannot run the scenario.
 	keelsonOnly bool
-	run         func(*session, context.Context) error
+	run         func(*clusterSession, context.Context) error
 }
 
 // scenarios is in execution order. On each rig, the scenarios that disturb the cluster come last.
 var scenarios = []scenario{
-	{"latency", rigKeyValue, "read and write p50 of one client", true, false, (*session).measureLatency},
-	{"kv", rigKeyValue, "peak throughput of kv over a concurrency sweep", true, false, (*session).measureKeyValue},
-	{"kv-write", rigKeyValue, "peak throughput of kv-write over a concurrency sweep", true, false, (*session).measureKeyValueWrites},
-	{"hot-key", rigKeyValue, "increments of one key, and their effect on other keys", false, true, (*session).measureHotKey},
-	{"sigstop", rigKeyValue, "write stall after SIGSTOP of a leader", true, false, (*session).measurePauseStall},
-	{"sigkill", rigKeyValue, "write stall after SIGKILL of a leader", true, false, (*session).measureCrashStall},
-	{"idle", rigIdle, "CPU and memory of a node with 2,000 idle replicas", true, false, (*session).measureIdleCost},
-	{"workflow", rigWorkflow, "peak steps/s, and the step p50 of one caller", true, false, (*session).measureWorkflow},
-	{"tracking", rigTracking, "highest tracking rate a core with p99 <= 20 ms", true, true, (*session).measureTracking},
-	{"sustained", rigTracking, "p99 at the start and the end of a long tracking run", false, true, (*session).measureSustainedLoad},
-	{"tracking-cold", rigCold, "tracking-cold with the servers in a memory cgroup", false, true, (*session).measureColdTracking},
-	{"overload", rigOverload, "goodput, memory and recovery at three times the peak", false, true, (*session).measureOverload},
-	{"matrix", rigMatrix, "each interface at a small and a ten-times-larger size", false, true, (*session).measureMatrix},
+	{"latency", rigKeyValue, "read and write p50 of one client", true, false, (*clusterSession).measureLatency},
+	{"kv", rigKeyValue, "peak throughput of kv over a concurrency sweep", true, false, (*clusterSession).measureKeyValue},
+	{"kv-write", rigKeyValue, "peak throughput of kv-write over a concurrency sweep", true, false, (*clusterSession).measureKeyValueWrites},
+	{"hot-key", rigKeyValue, "increments of one key, and their effect on other keys", false, true, (*clusterSession).measureHotKey},
+	{"sigstop", rigKeyValue, "write stall after SIGSTOP of a leader", true, false, (*clusterSession).measurePauseStall},
+	{"sigkill", rigKeyValue, "write stall after SIGKILL of a leader", true, false, (*clusterSession).measureCrashStall},
+	{"idle", rigIdle, "CPU and memory of a node with 2,000 idle replicas", true, false, (*clusterSession).measureIdleCost},
+	{"workflow", rigWorkflow, "peak steps/s, and the step p50 of one caller", true, false, (*clusterSession).measureWorkflow},
+	{"tracking", rigTracking, "highest tracking rate a core with p99 <= 20 ms", true, true, (*clusterSession).measureTracking},
+	{"sustained", rigTracking, "p99 at the start and the end of a long tracking run", false, true, (*clusterSession).measureSustainedLoad},
+	{"tracking-cold", rigCold, "tracking-cold with the servers in a memory cgroup", false, true, (*clusterSession).measureColdTracking},
+	{"overload", rigOverload, "goodput, memory and recovery at three times the peak", false, true, (*clusterSession).measureOverload},
+	{"matrix", rigMatrix, "each interface at a small and a ten-times-larger size", false, true, (*clusterSession).measureMatrix},
 }
 
 // selectScenarios resolves scenario names, "goals" and "all".

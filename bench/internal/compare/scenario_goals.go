@@ -15,11 +15,11 @@ import (
 const maxP99 = 20
 
 // newKeyValueLoad gives kv and kv-write the same keys, so that they share one preload.
-func (s *session) newKeyValueLoad(workload string) load {
+func (s *clusterSession) newKeyValueLoad(workload string) load {
 	return newLoad(workload, "--key-prefix", "kv", "--keys", s.options.scaleCount(200_000))
 }
 
-func (s *session) measureLatency(ctx context.Context) error {
+func (s *clusterSession) measureLatency(ctx context.Context) error {
 	l := s.newKeyValueLoad("kv")
 	if err := s.preloadOnce(ctx, l); err != nil {
 		return err
@@ -33,14 +33,14 @@ func (s *session) measureLatency(ctx context.Context) error {
 	return nil
 }
 
-func (s *session) measureKeyValue(ctx context.Context) error {
+func (s *clusterSession) measureKeyValue(ctx context.Context) error {
 	if err := s.preloadOnce(ctx, s.newKeyValueLoad("kv")); err != nil {
 		return err
 	}
 	return s.sweepConcurrency(ctx, "kv", s.newKeyValueLoad("kv"), s.options.Concurrencies)
 }
 
-func (s *session) measureKeyValueWrites(ctx context.Context) error {
+func (s *clusterSession) measureKeyValueWrites(ctx context.Context) error {
 	if err := s.preloadOnce(ctx, s.newKeyValueLoad("kv")); err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (s *session) measureKeyValueWrites(ctx context.Context) error {
 
 // findPeak runs a closed loop at each concurrency and records the curve under name. boundedPeak is the highest
 // throughput at which each class had a p99 of at most maxP99.
-func (s *session) findPeak(ctx context.Context, name string, l load, concurrencies []int) (peak *measurement, boundedPeak float64, _ error) {
+func (s *clusterSession) findPeak(ctx context.Context, name string, l load, concurrencies []int) (peak *measurement, boundedPeak float64, _ error) {
 	for _, concurrency := range concurrencies {
 		m, err := s.measureLoad(ctx, l.addFlags("--concurrency", concurrency))
 		if err != nil {
@@ -67,7 +67,7 @@ func (s *session) findPeak(ctx context.Context, name string, l load, concurrenci
 }
 
 // sweepConcurrency records the peaks of l and their costs.
-func (s *session) sweepConcurrency(ctx context.Context, name string, l load, concurrencies []int) error {
+func (s *clusterSession) sweepConcurrency(ctx context.Context, name string, l load, concurrencies []int) error {
 	peak, boundedPeak, err := s.findPeak(ctx, name, l, concurrencies)
 	if err != nil {
 		return err
@@ -77,14 +77,14 @@ func (s *session) sweepConcurrency(ctx context.Context, name string, l load, con
 	return s.recordCosts(name, peak)
 }
 
-func (s *session) recordPoint(name string, m *measurement) {
+func (s *clusterSession) recordPoint(name string, m *measurement) {
 	s.results.Points = append(s.results.Points, CurvePoint{
 		Curve: name, System: s.systemName, Round: s.round, Throughput: m.Throughput, P99: loadgen.Milliseconds(m.getWorstP99()),
 	})
 }
 
 // recordCosts records the latency of each class and the servers' resources at the peak.
-func (s *session) recordCosts(name string, peak *measurement) error {
+func (s *clusterSession) recordCosts(name string, peak *measurement) error {
 	for _, class := range peak.Result.ListClasses() {
 		s.recordFigure(Figure{Name: fmt.Sprintf("%s, %s p99 at the peak", name, class), Unit: "ms"}, float64(peak.Summaries[class].P99))
 	}
@@ -94,17 +94,17 @@ func (s *session) recordCosts(name string, peak *measurement) error {
 	return err
 }
 
-func (s *session) measurePauseStall(ctx context.Context) error {
+func (s *clusterSession) measurePauseStall(ctx context.Context) error {
 	return s.measureStall(ctx, syscall.SIGSTOP, figurePauseStall)
 }
 
-func (s *session) measureCrashStall(ctx context.Context) error {
+func (s *clusterSession) measureCrashStall(ctx context.Context) error {
 	return s.measureStall(ctx, syscall.SIGKILL, figureCrashStall)
 }
 
 // measureStall signals a leader during a closed loop of writes. The stall is the longest latency of any write, retries
 // included; the 16 writers reach the victim's partitions within a millisecond.
-func (s *session) measureStall(ctx context.Context, signal syscall.Signal, figure Figure) error {
+func (s *clusterSession) measureStall(ctx context.Context, signal syscall.Signal, figure Figure) error {
 	const signalDelay, duration, recoveryTime = 300 * time.Millisecond, 2500 * time.Millisecond, 2 * time.Second
 	l := newLoad("kv-write", "--key-prefix", "stall", "--keys", 2000, "--concurrency", 16)
 	if err := s.preloadOnce(ctx, l); err != nil {
@@ -134,7 +134,7 @@ func (s *session) measureStall(ctx context.Context, signal syscall.Signal, figur
 	return err
 }
 
-func (s *session) measureIdleCost(ctx context.Context) error {
+func (s *clusterSession) measureIdleCost(ctx context.Context) error {
 	const duration = 4 * time.Second
 	settleTime := 3 * time.Second
 	if s.systemName == systemDragonboat {
@@ -153,7 +153,7 @@ func (s *session) measureIdleCost(ctx context.Context) error {
 	return errors.Join(err, ctx.Err())
 }
 
-func (s *session) measureWorkflow(ctx context.Context) error {
+func (s *clusterSession) measureWorkflow(ctx context.Context) error {
 	l := newLoad("workflow", "--keys", s.options.scaleCount(100_000))
 	if err := s.preloadOnce(ctx, l); err != nil {
 		return err

@@ -26,7 +26,7 @@ var matrixCases = []matrixCase{
 	{"timers", "--keys", "workflows", 1000, nil},
 }
 
-func (s *session) measureMatrix(ctx context.Context) error {
+func (s *clusterSession) measureMatrix(ctx context.Context) error {
 	for _, c := range matrixCases {
 		for _, size := range []int{c.smallSize, 10 * c.smallSize} {
 			for _, protocol := range []loadgen.Protocol{loadgen.ProtocolNative, loadgen.ProtocolGRPC, loadgen.ProtocolHTTP} {
@@ -39,7 +39,7 @@ func (s *session) measureMatrix(ctx context.Context) error {
 	return s.measureCommandLine(ctx)
 }
 
-func (s *session) measureMatrixCell(ctx context.Context, c matrixCase, size int, protocol loadgen.Protocol) error {
+func (s *clusterSession) measureMatrixCell(ctx context.Context, c matrixCase, size int, protocol loadgen.Protocol) error {
 	l := newLoad(c.workload, c.sizeFlag, size, "--key-prefix", fmt.Sprintf("%s-%d", c.workload, size)).addFlags(c.flags...)
 	definition, err := loadgen.GetDefinition(c.workload)
 	if err != nil {
@@ -69,7 +69,7 @@ func (s *session) measureMatrixCell(ctx context.Context, c matrixCase, size int,
 }
 
 // measureCommandLine times whole runs of the CLI. The scans read the data of the scan workload.
-func (s *session) measureCommandLine(ctx context.Context) error {
+func (s *clusterSession) measureCommandLine(ctx context.Context) error {
 	for _, factor := range []int{1, 10} {
 		value, itemCount := strings.Repeat("v", 10_000*factor), strconv.Itoa(100*factor)
 		for _, c := range []struct {
@@ -92,7 +92,7 @@ func (s *session) measureCommandLine(ctx context.Context) error {
 }
 
 // timeKeelson returns the median time of a command in milliseconds.
-func (s *session) timeKeelson(ctx context.Context, arguments []string, minOutputSize int) (float64, error) {
+func (s *clusterSession) timeKeelson(ctx context.Context, arguments []string, minOutputSize int) (float64, error) {
 	durations := make([]time.Duration, 9)
 	for index := range durations {
 		start := time.Now()

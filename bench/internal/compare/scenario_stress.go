@@ -17,7 +17,7 @@ import (
 
 // measureHotKey measures the peak of one key, and the p99 of kv traffic without and with that key's load. The kv
 // traffic covers all partitions, the hot one included, so the second p99 is an upper bound for the other partitions.
-func (s *session) measureHotKey(ctx context.Context) error {
+func (s *clusterSession) measureHotKey(ctx context.Context) error {
 	const hotRatePerCore, backgroundRatePerCore = 25_000, 5000
 	hot := newLoad("hot-key", "--phases", loadgen.PhaseRun+","+loadgen.PhaseVerify)
 	background := s.newKeyValueLoad("kv")
@@ -54,7 +54,7 @@ func (s *session) measureHotKey(ctx context.Context) error {
 }
 
 // measureOverload offers half the peak of kv, then three times the peak, then half again.
-func (s *session) measureOverload(ctx context.Context) error {
+func (s *clusterSession) measureOverload(ctx context.Context) error {
 	const begin, end, duration = 3 * time.Second, 11 * time.Second, 17 * time.Second
 	const interval, timeout, maxInFlight = 250 * time.Millisecond, time.Second, 1 << 20
 	l := s.newKeyValueLoad("kv")
@@ -113,7 +113,7 @@ func findRecoverySeconds(result *loadgen.Result, end time.Duration, normalP99 lo
 }
 
 // countReconfigurations returns the manager's total. A live node that is declared dead raises it.
-func (s *session) countReconfigurations(ctx context.Context) (float64, error) {
+func (s *clusterSession) countReconfigurations(ctx context.Context) (float64, error) {
 	output, err := s.runKeelson(ctx, "status")
 	if err != nil {
 		return 0, err
@@ -125,7 +125,7 @@ func (s *session) countReconfigurations(ctx context.Context) (float64, error) {
 	return status.Total, err
 }
 
-func (s *session) writeTimeline(name string, result *loadgen.Result) error {
+func (s *clusterSession) writeTimeline(name string, result *loadgen.Result) error {
 	path := filepath.Join(s.options.OutputDirectory, fmt.Sprintf("%s-%s-%d.svg", name, s.systemName, s.round))
 	return chart.WriteSVG(path, chart.BuildTimeline(name, result)...)
 }

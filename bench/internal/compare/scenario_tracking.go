@@ -12,7 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 )
 
-func (s *session) newTrackingLoad() load {
+func (s *clusterSession) newTrackingLoad() load {
 	return newLoad("tracking", "--keys", s.options.scaleCount(1_000_000))
 }
 
@@ -44,7 +44,7 @@ func searchRate(firstRate float64, holdsRate func(rate float64) (bool, error)) (
 }
 
 // findHighestRate records the highest open-loop rate of l at which each class has a p99 of at most maxP99.
-func (s *session) findHighestRate(ctx context.Context, name string, l load, firstRatePerCore float64) (float64, error) {
+func (s *clusterSession) findHighestRate(ctx context.Context, name string, l load, firstRatePerCore float64) (float64, error) {
 	coreCount := float64(len(s.layout.serverCores))
 	figure := Figure{Name: name + ", p99 <= 20 ms", Unit: "ops/s a server core", HigherIsBetter: true}
 	if earlier := s.results.listValues(figure, s.systemName); len(earlier) > 0 && earlier[len(earlier)-1] > 0 {
@@ -74,7 +74,7 @@ func (s *session) findHighestRate(ctx context.Context, name string, l load, firs
 }
 
 // waitUntilIdle waits for the end of the flushes and compactions that a preload has left.
-func (s *session) waitUntilIdle(ctx context.Context) {
+func (s *clusterSession) waitUntilIdle(ctx context.Context) {
 	const interval, maxWait = time.Second, time.Minute
 	for start := time.Now(); time.Since(start) < maxWait && ctx.Err() == nil; {
 		before := sumCPUTime(s.servers)
@@ -84,7 +84,7 @@ func (s *session) waitUntilIdle(ctx context.Context) {
 	}
 }
 
-func (s *session) measureTracking(ctx context.Context) (err error) {
+func (s *clusterSession) measureTracking(ctx context.Context) (err error) {
 	if err := s.preloadOnce(ctx, s.newTrackingLoad()); err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (s *session) measureTracking(ctx context.Context) (err error) {
 }
 
 // measureSustainedLoad compares the p99 of the last quarter of a long run with that of its first quarter.
-func (s *session) measureSustainedLoad(ctx context.Context) error {
+func (s *clusterSession) measureSustainedLoad(ctx context.Context) error {
 	const loadFraction = 0.7
 	rate := s.options.SustainedRate
 	if rate == 0 && s.trackingRate == 0 {
@@ -128,7 +128,7 @@ func (s *session) measureSustainedLoad(ctx context.Context) error {
 }
 
 // measureColdTracking limits the servers' memory, page cache included, after the preload.
-func (s *session) measureColdTracking(ctx context.Context) error {
+func (s *clusterSession) measureColdTracking(ctx context.Context) error {
 	// A preloaded shipment occupies about this many bytes of sorted tables on three replicas.
 	const bytesPerShipment, dataToMemoryRatio = 14_000, 10
 	limitBytes := s.options.ColdMemoryMiB << 20

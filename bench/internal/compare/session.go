@@ -24,8 +24,8 @@ import (
 // generatorStartTime is the time that a generator gets to start and connect before its warmup.
 const generatorStartTime = 200 * time.Millisecond
 
-// session is one cluster of one system in one round.
-type session struct {
+// clusterSession is one cluster of one system in one round.
+type clusterSession struct {
 	*cluster
 	options    *Options
 	layout     *layout
@@ -67,7 +67,7 @@ func (m *measurement) getWorstP99() float64 {
 }
 
 // runGenerator runs one generator process to its end. A wrong answer makes it fail.
-func (s *session) runGenerator(ctx context.Context, cores rig.Cores, l load) (*loadgen.Report, error) {
+func (s *clusterSession) runGenerator(ctx context.Context, cores rig.Cores, l load) (*loadgen.Report, error) {
 	argv := slices.Concat(cores.FormatPrefix(), s.loadCommand, l, []string{"--json"})
 	output, err := runCommand(ctx, argv...)
 	if err != nil {
@@ -90,7 +90,7 @@ func runCommand(ctx context.Context, argv ...string) ([]byte, error) {
 }
 
 // checkServers fails if a server has exited.
-func (s *session) checkServers() error {
+func (s *clusterSession) checkServers() error {
 	for _, process := range s.servers {
 		if !process.IsRunning() {
 			return fmt.Errorf("%s has exited; end of its log:\n%s", process.Name, process.ReadLogTail(20))
@@ -100,7 +100,7 @@ func (s *session) checkServers() error {
 }
 
 // preloadOnce writes the data of l, unless this session has already done so.
-func (s *session) preloadOnce(ctx context.Context, l load) error {
+func (s *clusterSession) preloadOnce(ctx context.Context, l load) error {
 	name := strings.Join(l, " ")
 	if s.preloaded[name] {
 		return nil
@@ -115,7 +115,7 @@ func (s *session) preloadOnce(ctx context.Context, l load) error {
 }
 
 // getWarmup is longer on the rigs with 256 clients, whose 3,840 connections open during the warmup.
-func (s *session) getWarmup() time.Duration {
+func (s *clusterSession) getWarmup() time.Duration {
 	if len(s.nodes) == trackingNodeCount {
 		return 3 * s.options.Warmup
 	}
@@ -123,17 +123,17 @@ func (s *session) getWarmup() time.Duration {
 }
 
 // planStart returns the earliest time at which a generator that starts now can begin its measurement.
-func (s *session) planStart() time.Time {
+func (s *clusterSession) planStart() time.Time {
 	return time.Now().Add(generatorStartTime + s.getWarmup())
 }
 
 // measureLoad runs l for the configured duration.
-func (s *session) measureLoad(ctx context.Context, l load) (*measurement, error) {
+func (s *clusterSession) measureLoad(ctx context.Context, l load) (*measurement, error) {
 	return s.measureLoadAt(ctx, l, s.planStart(), s.options.Duration)
 }
 
 // measureLoadAt runs only the run phase, unless l names other phases that need no preload.
-func (s *session) measureLoadAt(ctx context.Context, l load, start time.Time, duration time.Duration) (*measurement, error) {
+func (s *clusterSession) measureLoadAt(ctx context.Context, l load, start time.Time, duration time.Duration) (*measurement, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cpuTimes := make(chan time.Duration, 1)
@@ -184,7 +184,7 @@ func sumCPUTime(processes []*devcluster.Process) time.Duration {
 }
 
 // measureNodeMemory returns the highest current and the highest peak resident set size of any node, in MiB.
-func (s *session) measureNodeMemory() (current, peak float64, err error) {
+func (s *clusterSession) measureNodeMemory() (current, peak float64, err error) {
 	for _, node := range s.nodes {
 		currentBytes, peakBytes, err := rig.ReadResidentBytes(node.GetPID())
 		if err != nil {
@@ -196,7 +196,7 @@ func (s *session) measureNodeMemory() (current, peak float64, err error) {
 }
 
 // saveProfile stores a CPU profile of the first node. A failure is logged, because it does not affect the figures.
-func (s *session) saveProfile(ctx context.Context, l load, duration time.Duration) {
+func (s *clusterSession) saveProfile(ctx context.Context, l load, duration time.Duration) {
 	name := strings.NewReplacer("--", "", "/", "_").Replace(strings.Join(l[1:], "-"))
 	path := filepath.Join(s.options.OutputDirectory, fmt.Sprintf("%s-%d-%s.prof", s.systemName, s.round, name))
 	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", s.nodes[0].HTTPAddress, max(int(duration.Seconds()-0.5), 1))
@@ -226,11 +226,11 @@ func downloadFile(ctx context.Context, url, path string) error {
 }
 
 // runKeelson runs a client command of the session's Keelson binary.
-func (s *session) runKeelson(ctx context.Context, arguments ...string) ([]byte, error) {
+func (s *clusterSession) runKeelson(ctx context.Context, arguments ...string) ([]byte, error) {
 	return runCommand(ctx, slices.Concat(s.layout.generatorCores.FormatPrefix(), []string{s.keelsonBinary}, arguments,
 		[]string{"--json", "--endpoints", s.nodes[0].Address})...)
 }
 
-func (s *session) recordFigure(figure Figure, value float64) {
+func (s *clusterSession) recordFigure(figure Figure, value float64) {
 	s.results.addValue(figure, s.systemName, value)
 }

@@ -59,7 +59,7 @@ func (s *Service) handleCall(primary *primaryState, request *wire.Request, respo
 	if !s.requireRequest(primary, instanceKey{body.Type, body.Id}, &added.operation) {
 		return errNotLoaded
 	}
-	if !s.config.Items.Admit(primary.Primary, &added.operation, respond) {
+	if !s.config.Items.AdmitOperation(primary.Primary, &added.operation, respond) {
 		return nil
 	}
 	if s.queuedCallCount >= maxCallsPerShard || s.queuedCallBytes >= maxCallBytesPerShard {
@@ -161,5 +161,5 @@ func (s *Service) rejectCall(primary partition.Primary, rejected *call, result *
 			return
 		}
 	}
-	s.config.Items.Reject(primary, &rejected.operation, result, rejected.respond)
+	s.config.Items.RejectOperation(primary, &rejected.operation, result, rejected.respond)
 }

@@ -106,7 +106,7 @@ func (f *fixture) submitRequest(request *wire.Request) *reply {
 		request.Session = &wire.Session{Id: 1, Sequence: f.sequence, IssueTime: int64(f.primary.Time)}
 	}
 	result := &reply{}
-	f.service.Handle(f.primary, request, func(response *wire.Response) {
+	f.service.HandleRequest(f.primary, request, func(response *wire.Response) {
 		if result.Response != nil {
 			f.Errorf("request {%v} was answered twice", request)
 		}

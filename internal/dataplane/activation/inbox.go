@@ -36,7 +36,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	if !s.requireRequest(primary, instanceKey{body.Type, body.Id}, &operation) {
 		return errNotLoaded
 	}
-	if !s.config.Items.Admit(primary.Primary, &operation, respond) {
+	if !s.config.Items.AdmitOperation(primary.Primary, &operation, respond) {
 		return nil
 	}
 	recordTimeOffset(primary)
@@ -44,7 +44,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	next := workflow.control
 	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: s.drawCause(primary)}
 	if next.hasEnded() {
-		s.config.Items.Reject(primary.Primary, &operation, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, makeEndedError(workflow).Error()), respond)
+		s.config.Items.RejectOperation(primary.Primary, &operation, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, makeEndedError(workflow).Error()), respond)
 	} else if err := s.storeMessage(workflow, batch, &next, message, delay, 0); err != nil {
 		// Like a full disk, a full inbox is not logged, so the same request ID can be used again.
 		primary.AddBarrier(kv.RespondAfter(kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error()), respond))

@@ -24,7 +24,7 @@ type instance struct {
 
 	// number and member describe the live activation. They are 0 and nil if there is none.
 	number uint64
-	member *member
+	member *poolMember
 	// isSuspended is true while the instance waits for a load, or for a quorum: for its activation, or for room for a step.
 	isSuspended bool
 	step, run   *task
@@ -193,7 +193,7 @@ type numberBlock struct {
 }
 
 // activateWorkflow raises the fence at once, and advances the workflow after a quorum has confirmed the primary.
-func (s *Service) activateWorkflow(workflow *instance, chosen *member) {
+func (s *Service) activateWorkflow(workflow *instance, chosen *poolMember) {
 	primary := workflow.primary
 	block := &primary.numbers
 	if block.next == block.limit {

@@ -52,7 +52,7 @@ func (s *Service) handleInvocation(primary *primaryState, request *wire.Request,
 
 func invokeHandler[T any, P interface {
 	*T
-	record
+	protobufRecord
 }](body []byte, handle func(P) error) error {
 	decoded := P(new(T))
 	if err := decoded.UnmarshalVT(body); err != nil {
@@ -105,7 +105,7 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 	if !s.requireRequest(primary, key, &operation) {
 		return errNotLoaded
 	}
-	if !s.config.Items.Admit(primary.Primary, &operation, respond) {
+	if !s.config.Items.AdmitOperation(primary.Primary, &operation, respond) {
 		return nil
 	}
 	workflow, batch, response := s.loadInstance(primary, key), s.beginBatch(), &wire.Response{}

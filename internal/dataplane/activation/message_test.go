@@ -217,7 +217,7 @@ func TestPartitionWithoutQuorumBlocksNoOther(t *testing.T) {
 	for index := range maxPoolSlots {
 		request := makeSend(fmt.Sprint(index), "stalled")
 		request.Send.RequestId = "request"
-		f.service.Handle(stalled, request, func(*wire.Response) {})
+		f.service.HandleRequest(stalled, request, func(*wire.Response) {})
 	}
 	stalled.Capacity = wire.Code_CODE_UNAVAILABLE
 	f.submitRequest(makeSend("a", "healthy"))

@@ -41,7 +41,7 @@ type outbox struct {
 	slot        link[*primaryState]
 	// delivery carries the first sentCount effects, to member unless it is a transfer.
 	delivery  *task
-	member    *member
+	member    *poolMember
 	sentCount uint32
 	// isLoading is true while the start or the end of a delivery waits for a load.
 	isLoading bool

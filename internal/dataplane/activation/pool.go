@@ -52,7 +52,7 @@ type pool struct {
 	link link[*pool]
 	// referenceCount counts the queues, instances and outboxes.
 	referenceCount int
-	members        []*member
+	members        []*poolMember
 	// loadSum is the sum of member.load.
 	loadSum   int
 	waiters   list[waiter]
@@ -66,8 +66,8 @@ type pool struct {
 	pausedUntil  time.Duration
 }
 
-// member is a worker's membership in a pool.
-type member struct {
+// poolMember is a worker's membership in a pool.
+type poolMember struct {
 	worker *worker
 	pool   *pool
 	// definition is nil for a sink.
@@ -77,7 +77,7 @@ type member struct {
 	removed bool
 }
 
-func (m *member) addLoad(delta int) {
+func (m *poolMember) addLoad(delta int) {
 	if !m.removed {
 		m.load += delta
 		m.pool.loadSum += delta
@@ -85,7 +85,7 @@ func (m *member) addLoad(delta int) {
 }
 
 // supportsMethod reports whether the worker has a handler for method. Every member supports the empty method.
-func (m *member) supportsMethod(method string) bool {
+func (m *poolMember) supportsMethod(method string) bool {
 	return method == "" || slices.Contains(m.definition.GetMethods(), method)
 }
 
@@ -123,8 +123,8 @@ func (p *pool) acceptsNewWork(now time.Duration) bool {
 }
 
 // chooseMember returns the member with the lowest load, among those that support method if any does, or nil.
-func (p *pool) chooseMember(workflowID, method string) *member {
-	var best *member
+func (p *pool) chooseMember(workflowID, method string) *poolMember {
+	var best *poolMember
 	bestSupports, offset := false, xxh3.HashString(workflowID)>>1
 	for index := range p.members {
 		candidate := p.members[(offset+uint64(index))%uint64(len(p.members))]
@@ -137,7 +137,7 @@ func (p *pool) chooseMember(workflowID, method string) *member {
 }
 
 // hasBetterMember reports whether an activation on current must move before it runs method.
-func (p *pool) hasBetterMember(current *member, workflowID, method string, balance bool) bool {
+func (p *pool) hasBetterMember(current *poolMember, workflowID, method string, balance bool) bool {
 	if !current.supportsMethod(method) {
 		return p.chooseMember(workflowID, method).supportsMethod(method)
 	}
@@ -201,7 +201,7 @@ func (s *Service) reportWaiting(target *pool) {
 func (s *Service) sweepPool(target *pool, now time.Duration) {
 	if target.referenceCount == 0 {
 		for _, left := range target.members {
-			left.worker.members = slices.DeleteFunc(left.worker.members, func(candidate *member) bool { return candidate == left })
+			left.worker.members = slices.DeleteFunc(left.worker.members, func(candidate *poolMember) bool { return candidate == left })
 		}
 		delete(s.pools, target.poolID)
 		target.link.unlinkEntry()

@@ -127,14 +127,14 @@ func (s *Service) scanRecords(workflow *instance, kind keys.Kind, firstSuffix st
 	return workflow.primary.TryScan(query, func(key, value []byte) bool { return visit(key[len(prefix):], value) })
 }
 
-type record interface {
+type protobufRecord interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
 }
 
 // encodeRecord returns an encoding that is valid until the next call.
-func (s *Service) encodeRecord(value record) []byte {
+func (s *Service) encodeRecord(value protobufRecord) []byte {
 	size := value.SizeVT()
 	s.valueBuffer = slices.Grow(s.valueBuffer[:0], size)[:size]
 	if _, err := value.MarshalToSizedBufferVT(s.valueBuffer); err != nil {
@@ -144,7 +144,7 @@ func (s *Service) encodeRecord(value record) []byte {
 }
 
 // decodeRecord panics on malformed data: storage has verified its checksum, so that is a bug.
-func decodeRecord(data []byte, value record) {
+func decodeRecord(data []byte, value protobufRecord) {
 	if err := value.UnmarshalVT(data); err != nil {
 		panic(fmt.Errorf("decode %T: %w", value, err))
 	}

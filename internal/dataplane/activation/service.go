@@ -195,9 +195,9 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 	s.requestSweep()
 }
 
-// Handle validates and executes a request that has Call, Send or Workflow set, on a started primary. It retains the
+// HandleRequest validates and executes a request that has Call, Send or Workflow set, on a started primary. It retains the
 // messages of the request until the response, and their strings and bytes longer. The caller checks that the workflow ID belongs to the partition only for Call and Send.
-func (s *Service) Handle(primary partition.Primary, request *wire.Request, respond partition.Responder) {
+func (s *Service) HandleRequest(primary partition.Primary, request *wire.Request, respond partition.Responder) {
 	state := s.primaries[primary.GetID()]
 	var err error
 	switch {
@@ -211,7 +211,7 @@ func (s *Service) Handle(primary partition.Primary, request *wire.Request, respo
 	switch {
 	case err == nil:
 	case errors.Is(err, errNotLoaded):
-		kv.LoadAndRetry(primary, respond, func() { s.Handle(primary, request, respond) })
+		kv.LoadAndRetry(primary, respond, func() { s.HandleRequest(primary, request, respond) })
 	default:
 		respond(kv.MakeError(wire.Code_CODE_INVALID_ARGUMENT, err.Error()))
 	}

@@ -25,7 +25,7 @@ const (
 	smallStepBytes      = 1 << 10
 )
 
-func getMaxAttempts(owner *member) uint32 {
+func getMaxAttempts(owner *poolMember) uint32 {
 	if owner.definition.MaxAttempts == 0 {
 		return defaultMaxAttempts
 	}
@@ -124,7 +124,7 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 		return makeEndedError(workflow)
 	}
 	if len(result.Conditions)+len(result.Mutations) > 0 {
-		if _, err := s.config.Items.Evaluate(primary.Primary, batch, workflow.key.workflowID, result.Conditions, result.Mutations); err != nil {
+		if _, err := s.config.Items.EvaluateChanges(primary.Primary, batch, workflow.key.workflowID, result.Conditions, result.Mutations); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ type worker struct {
 	registration *keelsonv1.Registration
 	// link is in Service.workerList until the worker drains or is removed.
 	link    link[*worker]
-	members []*member
+	members []*poolMember
 	// tasks are unanswered and not fenced. taskBytes is the sum of their sizes.
 	tasks     list[*task]
 	taskBytes int
@@ -35,7 +35,7 @@ func (w *worker) joinPool(target *pool) {
 	if tables := w.registration.Tables; len(tables) > 0 && !slices.Contains(tables, target.table) {
 		return
 	}
-	joined := &member{worker: w, pool: target}
+	joined := &poolMember{worker: w, pool: target}
 	for _, definition := range w.registration.Types {
 		if target.key == (poolKey{poolOfType, definition.Name}) {
 			joined.definition = definition
@@ -68,7 +68,7 @@ func (s *Service) AddWorker(workerID WorkerID, registration *keelsonv1.Registrat
 // so the cost does not depend on the number of idle activations.
 func (s *Service) leavePools(leaving *worker, reason Reason) {
 	for _, left := range leaving.members {
-		left.pool.members = slices.DeleteFunc(left.pool.members, func(candidate *member) bool { return candidate == left })
+		left.pool.members = slices.DeleteFunc(left.pool.members, func(candidate *poolMember) bool { return candidate == left })
 		if left.definition != nil {
 			s.stats.Deactivations[reason] += uint64(left.load)
 		}

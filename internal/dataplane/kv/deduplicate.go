@@ -106,9 +106,9 @@ func (s *Service) makeRecordKey(primary partition.Primary, operation *Operation)
 	return key
 }
 
-// Admit reports whether a newly arrived operation must be executed. If not, it has arranged the response: the
+// AdmitOperation reports whether a newly arrived operation must be executed. If not, it has arranged the response: the
 // logged result, or a refusal. RequireOperation must have succeeded.
-func (s *Service) Admit(primary partition.Primary, operation *Operation, respond partition.Responder) bool {
+func (s *Service) AdmitOperation(primary partition.Primary, operation *Operation, respond partition.Responder) bool {
 	if operation.RequestID == "" {
 		if operation.Session == nil {
 			respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, "request has neither a request ID nor a session"))
@@ -197,9 +197,9 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 	state.expiry.removeExpiredRequests(primary, batch, age)
 }
 
-// Reject answers an admitted operation with an error that depends on the partition's state. The error is logged if
+// RejectOperation answers an admitted operation with an error that depends on the partition's state. The error is logged if
 // another attempt of the operation may still arrive.
-func (s *Service) Reject(primary partition.Primary, operation *Operation, result *wire.Response, respond partition.Responder) {
+func (s *Service) RejectOperation(primary partition.Primary, operation *Operation, result *wire.Response, respond partition.Responder) {
 	if operation.RequestID == "" && !operation.Retry {
 		primary.AddBarrier(func(succeeded bool) {
 			if !succeeded {

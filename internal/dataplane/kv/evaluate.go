@@ -9,10 +9,10 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// Evaluate checks validated conditions against the primary's applied and uncommitted state, and appends the results
+// EvaluateChanges checks validated conditions against the primary's applied and uncommitted state, and appends the results
 // of the mutations to batch, which must be the next one that the primary proposes. It returns the value of each
 // increment. An error is a failed precondition; batch is then unchanged. RequireChanges must have succeeded.
-func (s *Service) Evaluate(primary partition.Primary, batch *partition.Batch, partitionKey string,
+func (s *Service) EvaluateChanges(primary partition.Primary, batch *partition.Batch, partitionKey string,
 	conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation,
 ) (counters []int64, err error) {
 	table := primary.GetID().GetTable()

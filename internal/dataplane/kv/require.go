@@ -25,7 +25,7 @@ func LoadAndRetry(primary partition.Primary, respond partition.Responder, retry 
 	})
 }
 
-// RequireOperation names the rows of Admit, FindResult, RecordResult and Reject.
+// RequireOperation names the rows of AdmitOperation, FindResult, RecordResult and RejectOperation.
 func (s *Service) RequireOperation(primary partition.Primary, operation *Operation) bool {
 	state := s.loadDeduplicationState(primary)
 	// Whether a session's record is needed depends on the state.
@@ -36,7 +36,7 @@ func (s *Service) RequireOperation(primary partition.Primary, operation *Operati
 	return state != nil
 }
 
-// RequireChanges names the rows of Evaluate.
+// RequireChanges names the rows of EvaluateChanges.
 func (s *Service) RequireChanges(primary partition.Primary, partitionKey string, conditions []*keelsonv1.Condition, mutations []*keelsonv1.Mutation) bool {
 	areLoaded := true
 	requireItem := func(sortKey string) {

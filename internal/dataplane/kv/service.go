@@ -96,13 +96,13 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 	if operation.RequestID != "" {
 		operation.BodyHash = HashBody(&keelsonv1.WriteRequest{Conditions: write.Conditions, Mutations: write.Mutations})
 	}
-	if !s.Admit(primary, &operation, respond) {
+	if !s.AdmitOperation(primary, &operation, respond) {
 		return
 	}
 	s.batchBuffer = s.batchBuffer[:0]
-	counters, err := s.Evaluate(primary, &s.batchBuffer, write.PartitionKey, write.Conditions, write.Mutations)
+	counters, err := s.EvaluateChanges(primary, &s.batchBuffer, write.PartitionKey, write.Conditions, write.Mutations)
 	if err != nil {
-		s.Reject(primary, &operation, MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error()), respond)
+		s.RejectOperation(primary, &operation, MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error()), respond)
 		return
 	}
 	r := s.takeReply(respond, wire.Code_CODE_INTERRUPTED)

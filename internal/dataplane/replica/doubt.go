@@ -128,8 +128,8 @@ func (r *replica) tickDoubt() {
 }
 
 func (r *replica) listPossiblePrimaries() (targets []address) {
-	if r.leader.replica != 0 {
-		return []address{r.leader}
+	if r.primaryAddress.replica != 0 {
+		return []address{r.primaryAddress}
 	}
 	for _, member := range r.getConfiguration().GetNewVoters() {
 		if target := getAddress(member); target.replica != r.id {

@@ -238,8 +238,8 @@ func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHin
 		return r.primary, nil
 	case r.isTombstone && r.log.base.Configuration.GetPrimaryNodeId() != 0:
 		return nil, &wire.PrimaryHint{Number: r.log.base.Configuration.Number, NodeId: r.log.base.Configuration.PrimaryNodeId}
-	case r.leader.replica != 0:
-		return nil, &wire.PrimaryHint{Number: uint64(r.promised), NodeId: uint64(r.leader.Node)}
+	case r.primaryAddress.replica != 0:
+		return nil, &wire.PrimaryHint{Number: uint64(r.promised), NodeId: uint64(r.primaryAddress.Node)}
 	default:
 		return nil, nil
 	}

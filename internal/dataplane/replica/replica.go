@@ -66,7 +66,7 @@ type replica struct {
 	minimumNumber id.ConfigurationNumber
 
 	// The primary of promised, once it has sent a message, and the indexes known to match its log and reported to it.
-	leader                address
+	primaryAddress        address
 	matched, acknowledged id.Index
 	isProbed              bool
 
@@ -192,7 +192,7 @@ func (r *replica) leaveTerm() {
 		r.primary.stopServing()
 	}
 	r.fetch, r.promotable, r.pendingResponse = nil, 0, nil
-	r.leader, r.matched, r.acknowledged, r.isProbed = address{}, 0, 0, false
+	r.primaryAddress, r.matched, r.acknowledged, r.isProbed = address{}, 0, 0, false
 	if r.doubt != nil {
 		r.doubt.index = 0
 	}

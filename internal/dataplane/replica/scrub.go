@@ -59,7 +59,7 @@ func (h *Host) StartScrub() {
 
 // scrubRange executes a scrub entry. Every consistent replica has the same data when it applies that entry.
 func (r *replica) scrubRange(entry *wire.Entry) {
-	if r.copy != nil || r.primary == nil && r.leader.replica == 0 {
+	if r.copy != nil || r.primary == nil && r.primaryAddress.replica == 0 {
 		return
 	}
 	scrubRange := &wire.ScrubRange{}
@@ -102,11 +102,11 @@ func (r *replica) reportDigest(index id.Index, scrubbed keys.Range, digest uint6
 	r.host.statistics.ScrubbedEntries++
 	if r.primary != nil {
 		r.primary.countDigest(address{replica: r.id}, index, digest)
-	} else if r.leader.replica != 0 {
-		message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIGEST, r.leader, r.promised)
+	} else if r.primaryAddress.replica != 0 {
+		message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_DIGEST, r.primaryAddress, r.promised)
 		message.Index = uint64(index)
 		message.Digest = digest
-		r.sendMessage(r.leader, message)
+		r.sendMessage(r.primaryAddress, message)
 	}
 }
 

@@ -15,8 +15,8 @@ func (r *replica) followPrimary(from address, message *wire.PeerMessage) {
 		r.quarantineForConflict(message.Lineage)
 		return
 	}
-	isNewPrimary := r.leader.replica == 0
-	r.leader = from
+	isNewPrimary := r.primaryAddress.replica == 0
+	r.primaryAddress = from
 	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET {
 		r.handleReset(message.Base)
 		return
@@ -54,9 +54,9 @@ func (r *replica) rejectAppend(previous id.Index) {
 	if previous <= hint {
 		hint = max(r.commit, r.log.findRun(previous).first-1)
 	}
-	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED, r.leader, r.promised)
+	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED, r.primaryAddress, r.promised)
 	response.Index, response.HintIndex = uint64(previous), uint64(hint)
-	r.sendMessage(r.leader, response)
+	r.sendMessage(r.primaryAddress, response)
 }
 
 // sendAcknowledgement reports the entries that match the primary's log and are durable.
@@ -67,7 +67,7 @@ func (r *replica) sendAcknowledgement() {
 		return
 	}
 	r.acknowledged, r.isProbed = index, false
-	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.leader, r.promised)
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.primaryAddress, r.promised)
 	message.Index = uint64(index)
 	message.DurablePosition = uint64(h.durable)
 	if h.environment.GetClusterVersion() < id.ClusterVersion2 {
@@ -78,7 +78,7 @@ func (r *replica) sendAcknowledgement() {
 	if r.doubt != nil {
 		message.DoubtToken = h.doubtToken
 	}
-	r.sendMessage(r.leader, message)
+	r.sendMessage(r.primaryAddress, message)
 }
 
 // handleReset restarts the log at the committed entry base and starts a copy, unless the log holds that entry.
@@ -99,7 +99,7 @@ func (h *Host) createFollower(r *replica, from address, reset *wire.PeerMessage)
 		return
 	}
 	r.leaveTerm()
-	r.id, r.promised, r.leader = id.Replica(reset.ToReplica), id.ConfigurationNumber(reset.Number), from
+	r.id, r.promised, r.primaryAddress = id.Replica(reset.ToReplica), id.ConfigurationNumber(reset.Number), from
 	r.isTombstone, r.needsDrop = false, false
 	r.restartAt(reset.Base)
 	r.admitCreatedReplica()

@@ -122,7 +122,7 @@ func (s *Shard) HandleRequest(request *wire.Request, respond partition.Responder
 	case request.Write != nil:
 		s.items.HandleWrite(primary, request, respond)
 	default:
-		s.Workflows.Handle(primary, request, respond)
+		s.Workflows.HandleRequest(primary, request, respond)
 	}
 }
 

@@ -83,7 +83,7 @@ func (l *Leader) setDrainMode(n *node, mode wire.DrainMode) {
 func (l *Leader) explainDrainBlocker(p *partitionState, n *node) string {
 	if n.record.Drain == wire.DrainMode_DRAIN_MODE_PRIMARIES {
 		// A node whose drain began earlier may stop at any time. One whose drain began later waits for this one.
-		isStaying := func(m member) bool {
+		isStaying := func(m replicaMember) bool {
 			other := l.getNode(m.node)
 			return other != n && l.isComplete(p, m) && (!other.condition.isLeaving || other.leavingRank > n.leavingRank)
 		}
@@ -112,7 +112,7 @@ func (l *Leader) describeVoters(p *partitionState) string {
 	return strings.Join(parts, ", ")
 }
 
-func (l *Leader) describeMember(p *partitionState, m member) string {
+func (l *Leader) describeMember(p *partitionState, m replicaMember) string {
 	n := l.getNode(m.node)
 	switch state := n.describeState(); {
 	case l.isLost(m):
@@ -152,8 +152,8 @@ func (l *Leader) handleRemoveNode(call *adminCall, request *keelsonv1.RemoveNode
 		return
 	}
 	for _, p := range n.partitions {
-		isNeeded := slices.ContainsFunc(p.listMembers(), func(m member) bool { return m.node == n.ID && m != p.learner && l.mayReturn(m) })
-		if !request.Force && isNeeded && !p.hasQuorum(func(m member) bool { return m.node != n.ID && l.isReachable(m) }) {
+		isNeeded := slices.ContainsFunc(p.listMembers(), func(m replicaMember) bool { return m.node == n.ID && m != p.learner && l.mayReturn(m) })
+		if !request.Force && isNeeded && !p.hasQuorum(func(m replicaMember) bool { return m.node != n.ID && l.isReachable(m) }) {
 			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has no quorum without node %q (%s); a removed node can never return its data",
 				p.getName(), n.getName(), l.describeVoters(p))
 			return
@@ -185,7 +185,7 @@ func (l *Leader) handlePlanUpgrade(call *adminCall, request *keelsonv1.PlanUpgra
 		findBroken := func(batchIndex int) int {
 			return slices.IndexFunc(n.partitions, func(p *partitionState) bool {
 				// A development table with one replica is unavailable during any restart.
-				return n.condition.isReachable && p.table.info.ReplicaCount > 1 && !p.hasQuorum(func(m member) bool {
+				return n.condition.isReachable && p.table.info.ReplicaCount > 1 && !p.hasQuorum(func(m replicaMember) bool {
 					index, isPlanned := batchIndexes[l.getNode(m.node)]
 					return m.node != n.ID && l.isComplete(p, m) && (!isPlanned || index != batchIndex)
 				})

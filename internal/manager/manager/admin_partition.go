@@ -22,14 +22,14 @@ const (
 )
 
 // listKnownReplicas returns the replicas of the record or, if the configuration is unknown, of the inventories.
-func (p *partitionState) listKnownReplicas() []member {
+func (p *partitionState) listKnownReplicas() []replicaMember {
 	members := p.listMembers()
 	if len(p.voters) == 0 && p.task != nil {
 		for _, s := range p.task.inventoryResponses {
 			current, joint := getRequiredVoters(s.response.Configuration)
 			if s.response.Quarantine == nil {
 				// The source of an interrupted forced recovery may be in no configuration.
-				current = append(current, s.member)
+				current = append(current, s.replicaMember)
 			}
 			for _, m := range slices.Concat(current, joint) {
 				if !s.response.Tombstone && !slices.Contains(members, m) {
@@ -46,7 +46,7 @@ func (c *adminCall) inspectReplicas(p *partitionState, done func()) {
 	l, deadline := c.leader, c.leader.now+inspectionTimeout
 	c.inspected = p
 	for _, m := range p.listKnownReplicas() {
-		c.answers = append(c.answers, slot{member: m})
+		c.answers = append(c.answers, slot{replicaMember: m})
 		if l.isReachable(m) {
 			l.inspectReplica(p, m)
 		}
@@ -60,11 +60,11 @@ func (c *adminCall) inspectReplicas(p *partitionState, done func()) {
 	}
 }
 
-func (c *adminCall) recordInspection(sender member, response *wire.ReplicaResponse) {
+func (c *adminCall) recordInspection(sender replicaMember, response *wire.ReplicaResponse) {
 	for index := range c.answers {
 		s := &c.answers[index]
-		if response.Type == wire.ResponseType_RESPONSE_TYPE_STATUS && s.member == sender ||
-			response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT && isReportedAbsent(s.member, sender, response) {
+		if response.Type == wire.ResponseType_RESPONSE_TYPE_STATUS && s.replicaMember == sender ||
+			response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT && isReportedAbsent(s.replicaMember, sender, response) {
 			s.response = response
 		}
 	}
@@ -134,7 +134,7 @@ func (l *Leader) explainHealth(p *partitionState) (problem, remedy string) {
 		}
 		missingCount := quorum.CountMajority(len(voters)) - countMembers(voters, l.isReachable)
 		problem = fmt.Sprintf("A quorum needs %d of %d voters: %s.", quorum.CountMajority(len(voters)), len(voters), l.describeVoters(p))
-		down := slices.DeleteFunc(slices.Clone(voters), func(m member) bool { return l.isReachable(m) || l.isLost(m) })
+		down := slices.DeleteFunc(slices.Clone(voters), func(m replicaMember) bool { return l.isReachable(m) || l.isLost(m) })
 		if len(down) < missingCount {
 			if absent := l.describeAbsentStores(p); absent != "" {
 				return problem, absent + "If too many of its stores are lost for good, " + forceRecover + "."
@@ -143,7 +143,7 @@ func (l *Leader) explainHealth(p *partitionState) (problem, remedy string) {
 		}
 		return problem, fmt.Sprintf("Start %d of these nodes with their disks: %s. If they are gone for good, %s.",
 			missingCount, strings.Join(l.listNames(down), ", "), forceRecover)
-	case !p.hasQuorum(func(m member) bool { return l.canVote(p, m) }):
+	case !p.hasQuorum(func(m replicaMember) bool { return l.canVote(p, m) }):
 		return fmt.Sprintf("A quarantined or missing replica counts in no quorum, and too few other voters are up: %s.", l.describeVoters(p)),
 			"Start the nodes that are down. If they are gone for good, " + forceRecover + "."
 	case p.isAwaitingHolders():
@@ -182,7 +182,7 @@ func (l *Leader) handleMovePrimary(call *adminCall, request *keelsonv1.MovePrima
 	switch {
 	case n == nil:
 		return
-	case !slices.ContainsFunc(p.voters, func(m member) bool { return m.node == n.ID && !l.isLost(m) }):
+	case !slices.ContainsFunc(p.voters, func(m replicaMember) bool { return m.node == n.ID && !l.isLost(m) }):
 		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q is not a voter of partition %s: %s", request.Node, p.getName(), l.describeVoters(p))
 		return
 	}

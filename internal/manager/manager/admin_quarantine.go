@@ -213,7 +213,7 @@ func (l *Leader) handleDeleteQuarantine(call *adminCall, request *keelsonv1.Dele
 func (l *Leader) isRecoverySource(entry quarantineEntry) bool {
 	p := l.findPartition(id.Partition(entry.replica.GetPartition()))
 	return entry.Kind == kindReplica && p != nil && p.recoveryCount > entry.replica.Quarantine.RecoveryCount &&
-		slices.Contains(p.voters, member{entry.node.ID, entry.node.condition.store, id.Replica(entry.replica.ReplicaId)})
+		slices.Contains(p.voters, replicaMember{entry.node.ID, entry.node.condition.store, id.Replica(entry.replica.ReplicaId)})
 }
 
 func (l *Leader) requestDeletion(entry quarantineEntry) {

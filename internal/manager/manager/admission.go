@@ -155,7 +155,7 @@ func (l *Leader) countVotes(n *node, store uint64) int {
 	}
 	count := 0
 	for _, p := range n.partitions {
-		if slices.ContainsFunc(p.voters, func(m member) bool { return m.node == n.ID && m.store == id.Store(store) }) {
+		if slices.ContainsFunc(p.voters, func(m replicaMember) bool { return m.node == n.ID && m.store == id.Store(store) }) {
 			count++
 		}
 	}

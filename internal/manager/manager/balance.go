@@ -82,7 +82,7 @@ func (m mover) MoveReplica(partition id.Partition, from, to *placement.Node) {
 	if m.leader.getNode(to.ID).hasQuarantinedReplica(p) {
 		return
 	}
-	replaced := p.voters[slices.IndexFunc(p.voters, func(voter member) bool { return voter.node == from.ID })]
+	replaced := p.voters[slices.IndexFunc(p.voters, func(voter replicaMember) bool { return voter.node == from.ID })]
 	m.leader.addLearner(p, to.ID, replaced.replica, true)
 }
 

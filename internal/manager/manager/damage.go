@@ -28,7 +28,7 @@ func hasDamage(status *wire.ReplicaResponse) bool {
 
 // keepsUndamagedVoter reports whether voters can repair the present damage without the members that they leave out. A
 // replica outside the configuration gets no entries, so it cannot be a source.
-func (p *partitionState) keepsUndamagedVoter(voters []member, status *wire.ReplicaResponse) bool {
+func (p *partitionState) keepsUndamagedVoter(voters []replicaMember, status *wire.ReplicaResponse) bool {
 	return !hasDamage(status) || !status.Damaged && slices.Contains(voters, p.getPrimaryMember()) ||
 		slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
 			return f.CaughtUp && !f.Unresponsive && !f.Damaged && slices.Contains(voters, decodeMember(f.Member))
@@ -53,7 +53,7 @@ func (l *Leader) findLostRanges(p *partitionState, answers []slot) (lost keys.Ra
 		case isAnswered && s.response.Consistent:
 			lost = lost.Intersect(wire.DecodeKeyRanges(s.response.DamagedRanges))
 			answerCount++
-		case isAnswered, s.response == nil && s.member != p.learner && l.mayReturn(s.member):
+		case isAnswered, s.response == nil && s.replicaMember != p.learner && l.mayReturn(s.replicaMember):
 			undecided = append(undecided, l.getNode(s.node).getName())
 		}
 	}
@@ -74,15 +74,15 @@ func hasConsistentAnswer(answers []slot) bool {
 func (l *Leader) isBlockedByRebuilds(p *partitionState, answers []slot) bool {
 	var baseIndex uint64
 	for _, s := range answers {
-		if s.member != p.learner {
+		if s.replicaMember != p.learner {
 			baseIndex = max(baseIndex, s.response.GetBaseIndex())
 		}
 	}
-	isAnswered := func(m member) bool {
+	isAnswered := func(m replicaMember) bool {
 		return findSlot(answers, m).getResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS
 	}
 	return p.health.isUnavailable() && p.hasQuorum(isAnswered) && !slices.ContainsFunc(answers, func(s slot) bool {
-		return s.member != p.learner && isAnswered(s.member) && s.response.Consistent && s.response.LastIndex >= baseIndex
+		return s.replicaMember != p.learner && isAnswered(s.replicaMember) && s.response.Consistent && s.response.LastIndex >= baseIndex
 	})
 }
 

@@ -30,19 +30,19 @@ type doubtWait struct {
 }
 
 // matchTrusted is matchCovered without the replicas in doubt.
-func (a *attempt) matchTrusted(source *slot) func(member) bool {
+func (a *attempt) matchTrusted(source *slot) func(replicaMember) bool {
 	isCovered := a.matchCovered(source)
-	return func(m member) bool { return isCovered(m) && !findSlot(a.slots, m).response.InDoubt }
+	return func(m replicaMember) bool { return isCovered(m) && !findSlot(a.slots, m).response.InDoubt }
 }
 
 // isSourceVerified reports whether the log of source holds every entry that a quorum of voters has acknowledged, even
 // if the replicas in doubt were rolled back.
-func (l *Leader) isSourceVerified(a *attempt, source *slot, voters []member) bool {
+func (l *Leader) isSourceVerified(a *attempt, source *slot, voters []replicaMember) bool {
 	return len(voters) == 0 || hasMajority(voters, a.matchTrusted(source)) || len(l.listPossibleHolders(a, source, voters)) == 0
 }
 
 // listPossibleHolders returns those of voters that may hold entries beyond the log of source.
-func (l *Leader) listPossibleHolders(a *attempt, source *slot, voters []member) (holders []member) {
+func (l *Leader) listPossibleHolders(a *attempt, source *slot, voters []replicaMember) (holders []replicaMember) {
 	isCovered := a.matchCovered(source)
 	for _, m := range voters {
 		isAbsent := findSlot(a.slots, m).getResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT
@@ -62,7 +62,7 @@ func (l *Leader) isVerified(p *partitionState, a *attempt, source *slot) bool {
 // but its directory can still return as a quarantined store.
 func (l *Leader) mayLackEntries(p *partitionState, a *attempt, source *slot) bool {
 	isCovered := a.matchCovered(source)
-	isSkipped := func(m member) bool { return !isCovered(m) && l.getNode(m.node).condition.isRemoved }
+	isSkipped := func(m replicaMember) bool { return !isCovered(m) && l.getNode(m.node).condition.isRemoved }
 	return !l.isVerified(p, a, source) || !p.hasQuorum(a.matchTrusted(source)) && slices.ContainsFunc(p.listMembers(), isSkipped)
 }
 
@@ -98,7 +98,7 @@ func (l *Leader) isDiscoveryInDoubt(p *partitionState, a *attempt, source *slot)
 		return false
 	}
 	holders := l.listPossibleHolders(a, source, slices.Concat(current, joint))
-	isAnyHolderUp := slices.ContainsFunc(holders, func(m member) bool { return l.getNode(m.node).condition.isReachable })
+	isAnyHolderUp := slices.ContainsFunc(holders, func(m replicaMember) bool { return l.getNode(m.node).condition.isReachable })
 	if p.task.doubtWait.startTime == 0 && !isAnyHolderUp {
 		// The rebuild's wait for nodes has already been a wait for these.
 		p.task.doubtWait = doubtWait{number: p.number, startTime: l.loadTime}
@@ -114,14 +114,14 @@ func (l *Leader) isDiscoveryInDoubt(p *partitionState, a *attempt, source *slot)
 
 // waitForHolders reports whether holders have been silent for less than doubtTimeout, and if so reconciles p again
 // when that changes. Only the time counts in which the Leader has been in contact with every replica in doubt.
-func (l *Leader) waitForHolders(p *partitionState, a *attempt, holders []member) (isWaiting bool) {
+func (l *Leader) waitForHolders(p *partitionState, a *attempt, holders []replicaMember) (isWaiting bool) {
 	wait := &p.task.doubtWait
 	if wait.startTime == 0 || wait.number != p.number {
 		*wait = doubtWait{number: p.number, startTime: l.now}
 	}
 	startTime := never
 	for _, s := range a.slots {
-		if s.response.GetInDoubt() && l.isReachable(s.member) {
+		if s.response.GetInDoubt() && l.isReachable(s.replicaMember) {
 			startTime = max(startTime, l.getNode(s.node).getContactStart(l.now))
 		}
 	}

@@ -32,7 +32,7 @@ func (l *Leader) handleForceRecover(call *adminCall, request *keelsonv1.ForceRec
 
 // recoverFromSurvivors recovers from every consistent replica that has answered, or only from that on request.Source.
 func (l *Leader) recoverFromSurvivors(call *adminCall, p *partitionState, request *keelsonv1.ForceRecoverRequest) {
-	canVote := func(m member) bool {
+	canVote := func(m replicaMember) bool {
 		isAbsent := findSlot(call.answers, m).getResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_ABSENT
 		// The next SEAL creates an initial member that has neither a replica nor a tombstone.
 		return l.isReachable(m) && (!isAbsent || m.replica.IsInitial() && findSlot(call.answers, m).response.ReplicaId == 0)
@@ -75,7 +75,7 @@ func (l *Leader) recoverFromQuarantine(call *adminCall, p *partitionState, reque
 	}
 	entry := entries[index]
 	n := entry.node
-	source := slot{member: member{n.ID, n.condition.store, id.Replica(entry.replica.ReplicaId)}, response: entry.replica}
+	source := slot{replicaMember: replicaMember{n.ID, n.condition.store, id.Replica(entry.replica.ReplicaId)}, response: entry.replica}
 	if entry.Kind == kindStore && request.Confirm {
 		if source.response = l.importReplica(call, p, entry); source.response == nil {
 			return
@@ -91,7 +91,7 @@ func (l *Leader) importReplica(call *adminCall, p *partitionState, entry quarant
 	existing := n.listQuarantinedReplicas()[p.id]
 	isImport := existing.GetQuarantine().GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED &&
 		existing.ReplicaId == entry.replica.ReplicaId && compareLogs(existing, entry.replica) <= 0
-	isOnNode := func(m member) bool { return m.node == n.ID && n.holdsStore(m.store) }
+	isOnNode := func(m replicaMember) bool { return m.node == n.ID && n.holdsStore(m.store) }
 	switch {
 	case isImport && existing.Consistent:
 		return existing
@@ -119,15 +119,15 @@ func (l *Leader) importReplica(call *adminCall, p *partitionState, entry quarant
 func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *keelsonv1.ForceRecoverRequest, survivors []slot) {
 	// Each generation starts above the counts of the earlier ones, which the survivors may not have seen.
 	firstCount := uint32(l.getGeneration()>>id.NonceBits) << (recoveryCountBits - id.EpochBits)
-	next := record{counter: p.counter, number: p.number, recoveryCount: max(p.recoveryCount, firstCount), change: noChange}
+	next := partitionRecord{counter: p.counter, number: p.number, recoveryCount: max(p.recoveryCount, firstCount), change: noChange}
 	response := &keelsonv1.ForceRecoverResponse{Started: request.Confirm}
 	for _, s := range survivors {
-		next.voters = append(next.voters, s.member)
+		next.voters = append(next.voters, s.replicaMember)
 		next.recoveryCount = max(next.recoveryCount, s.response.Configuration.GetRecoveryCount(), s.response.Quarantine.GetRecoveryCount())
 		response.LastIndex = max(response.LastIndex, s.response.LastIndex)
 	}
 	next.recoveryCount++
-	abandoned := slices.DeleteFunc(slices.Clone(p.listKnownReplicas()), func(m member) bool { return slices.Contains(next.voters, m) })
+	abandoned := slices.DeleteFunc(slices.Clone(p.listKnownReplicas()), func(m replicaMember) bool { return slices.Contains(next.voters, m) })
 	response.SurvivingNodes = l.listNames(next.voters)
 	response.AbandonedNodes = l.listNames(abandoned)
 	response.Warning = l.describeLoss(p, request, response)
@@ -144,7 +144,7 @@ func (l *Leader) recoverPartition(call *adminCall, p *partitionState, request *k
 				"partition needs allow_empty and a node that is up.%s", p.getName(), l.describeOtherSources(p, request))
 			return
 		}
-		next.voters = []member{{target.ID, l.getNode(target.ID).condition.store, 1}}
+		next.voters = []replicaMember{{target.ID, l.getNode(target.ID).condition.store, 1}}
 	}
 	if request.Confirm {
 		l.options.Logger.Warn("forced recovery", "partition", p.getName(), "voters", l.listNames(next.voters), "recovery_count", next.recoveryCount)
@@ -191,7 +191,7 @@ func (l *Leader) chooseEmptyTarget(p *partitionState) *placement.Node {
 	known := p.listKnownReplicas()
 	candidates := slices.DeleteFunc(slices.Clone(l.loads), func(n *placement.Node) bool {
 		return !n.Eligible || l.getNode(n.ID).hasQuarantinedReplica(p) ||
-			slices.ContainsFunc(known, func(m member) bool { return m.node == n.ID && !l.isLost(m) })
+			slices.ContainsFunc(known, func(m replicaMember) bool { return m.node == n.ID && !l.isLost(m) })
 	})
 	if len(candidates) == 0 {
 		return nil

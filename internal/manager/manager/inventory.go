@@ -68,7 +68,7 @@ func (l *Leader) handleInventory(n *node, replicaResponses *wire.ReplicaResponse
 	for _, response := range replicaResponses.ReplicaResponses {
 		partition := id.Partition(response.Partition)
 		if p := l.findPartition(partition); p != nil {
-			l.checkReplica(p, member{n.ID, n.condition.store, id.Replica(response.ReplicaId)}, response)
+			l.checkReplica(p, replicaMember{n.ID, n.condition.store, id.Replica(response.ReplicaId)}, response)
 		} else if l.droppedTables[partition.GetTable()] && !response.TableDropped {
 			dropCommands = append(dropCommands, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_DROP, Partition: response.Partition})
 		}
@@ -93,7 +93,7 @@ func (l *Leader) handleInventory(n *node, replicaResponses *wire.ReplicaResponse
 // checkReplica compares an inventory's report with the record. The response may be old, so it only starts a check with
 // the primary. A replica that the record does not name never becomes a member again, since its ID is committed before
 // it is created.
-func (l *Leader) checkReplica(p *partitionState, m member, response *wire.ReplicaResponse) {
+func (l *Leader) checkReplica(p *partitionState, m replicaMember, response *wire.ReplicaResponse) {
 	l.checkPromise(p, id.ConfigurationNumber(response.Promised))
 	switch {
 	case response.Quarantine != nil:
@@ -119,11 +119,11 @@ func (l *Leader) checkReplica(p *partitionState, m member, response *wire.Replic
 	}
 }
 
-func (l *Leader) inspectReplica(p *partitionState, m member) {
+func (l *Leader) inspectReplica(p *partitionState, m replicaMember) {
 	l.sendCommand(p, m, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_INSPECT, Number: uint64(inspectionNumber)})
 }
 
-func (l *Leader) handleInspection(p *partitionState, sender member, response *wire.ReplicaResponse) {
+func (l *Leader) handleInspection(p *partitionState, sender replicaMember, response *wire.ReplicaResponse) {
 	if sender == p.learner && response.Type == wire.ResponseType_RESPONSE_TYPE_STATUS {
 		l.getTask(p).copy.applyResponse(l.now, response)
 	}

@@ -52,8 +52,8 @@ func (l *Leader) maintainPartition(p *partitionState) {
 			return
 		}
 	}
-	t.copyingVoters = slices.DeleteFunc(t.copyingVoters, func(m member) bool { return !slices.Contains(p.voters, m) })
-	t.missingVoters = slices.DeleteFunc(t.missingVoters, func(m member) bool { return !slices.Contains(p.voters, m) })
+	t.copyingVoters = slices.DeleteFunc(t.copyingVoters, func(m replicaMember) bool { return !slices.Contains(p.voters, m) })
+	t.missingVoters = slices.DeleteFunc(t.missingVoters, func(m replicaMember) bool { return !slices.Contains(p.voters, m) })
 	isChanging := isResizing || t.needsStatus || len(t.copyingVoters) > 0
 	switch {
 	case isLeaving || t.moveTarget != 0:
@@ -73,14 +73,14 @@ func (l *Leader) maintainPartition(p *partitionState) {
 
 // hasRecordedLearner reports whether the primary's learners are those of the record. If not, it corrects them.
 func (l *Leader) hasRecordedLearner(p *partitionState, status *wire.ReplicaResponse) bool {
-	var reported, recorded []member
+	var reported, recorded []replicaMember
 	for _, follower := range status.Followers {
 		if follower.Learner {
 			reported = append(reported, decodeMember(follower.Member))
 		}
 	}
 	if p.hasLearner() {
-		recorded = []member{p.learner}
+		recorded = []replicaMember{p.learner}
 	}
 	if slices.Equal(reported, recorded) {
 		return true
@@ -113,13 +113,13 @@ func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 // mustMovePrimary reports whether the primary's node is leaving, or refuses writes that a quorum of others would take.
 func (l *Leader) mustMovePrimary(p *partitionState) bool {
 	c := &l.getNode(p.primary).condition
-	isWritable := func(m member) bool { return l.isReachable(m) && !l.getNode(m.node).isFull }
+	isWritable := func(m replicaMember) bool { return l.isReachable(m) && !l.getNode(m.node).isFull }
 	return (c.isLeaving || c.isFull && p.hasQuorum(isWritable)) && l.canMovePrimary(p, p.primary)
 }
 
 // canMovePrimary reports whether p has a quorum, and a possible primary on another node than from.
 func (l *Leader) canMovePrimary(p *partitionState, from id.Node) bool {
-	return p.hasQuorum(l.isReachable) && slices.ContainsFunc(p.voters, func(m member) bool {
+	return p.hasQuorum(l.isReachable) && slices.ContainsFunc(p.voters, func(m replicaMember) bool {
 		return m.node != from && l.isComplete(p, m) && l.getNode(m.node).canLead()
 	})
 }
@@ -130,7 +130,7 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaRespo
 	if t.failureCount > 0 && l.now < t.failureTime+retry.DoubleDelay(pollInterval/4, t.failureCount, failureMemory/2) {
 		return false
 	}
-	isCaughtUp := func(m member) bool {
+	isCaughtUp := func(m replicaMember) bool {
 		return l.isReachable(m) && (m == p.getPrimaryMember() || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
 			return decodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
 		}))
@@ -147,7 +147,7 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaRespo
 		if !slices.Contains(voters, p.getPrimaryMember()) || isLeaving {
 			preferred = l.chooseSuccessor(voters, p.primary, isCaughtUp)
 		}
-		next := p.record
+		next := p.partitionRecord
 		next.editChange().pendingVoters = voters
 		l.proposeRecord(p, next, &attempt{reason: reasonMembers, preferred: preferred})
 		return true
@@ -156,22 +156,22 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaRespo
 	primary := l.getNode(p.primary)
 	isCatchingUp := primary.isStopping && l.now < primary.stoppingSince+catchUpTimeout &&
 		countMembers(p.voters, isCaughtUp) < l.countComplete(p)
-	if slices.ContainsFunc(p.voters, func(m member) bool { return m.node == t.moveTarget && isCaughtUp(m) }) {
+	if slices.ContainsFunc(p.voters, func(m replicaMember) bool { return m.node == t.moveTarget && isCaughtUp(m) }) {
 		target = t.moveTarget
 	} else if isLeaving && !isCatchingUp {
 		target = l.chooseSuccessor(p.voters, p.primary, isCaughtUp)
 	} else if len(status.DamagedRanges) > 0 {
 		// The repair of a large range takes minutes, during which this primary refuses the calls for it.
-		target = l.chooseSuccessor(p.voters, p.primary, func(m member) bool { return isCaughtUp(m) && l.isComplete(p, m) })
+		target = l.chooseSuccessor(p.voters, p.primary, func(m replicaMember) bool { return isCaughtUp(m) && l.isComplete(p, m) })
 	}
 	if target != 0 {
-		l.proposeRecord(p, p.record, &attempt{reason: reasonMove, preferred: target})
+		l.proposeRecord(p, p.partitionRecord, &attempt{reason: reasonMove, preferred: target})
 	}
 	return target != 0
 }
 
 // chooseSuccessor returns the caught up voter on another node than primary that has the fewest primaries, or 0.
-func (l *Leader) chooseSuccessor(voters []member, primary id.Node, isCaughtUp func(member) bool) id.Node {
+func (l *Leader) chooseSuccessor(voters []replicaMember, primary id.Node, isCaughtUp func(replicaMember) bool) id.Node {
 	var best *node
 	for _, m := range voters {
 		n := l.getNode(m.node)
@@ -191,22 +191,22 @@ func (l *Leader) chooseSuccessor(voters []member, primary id.Node, isCaughtUp fu
 
 // planVoters returns the voters that p should change to now, or nil. It chooses the voter to drop only now, so a copy
 // that began for balance replaces a voter that has died since.
-func (l *Leader) planVoters(p *partitionState, isCaughtUp func(member) bool) []member {
+func (l *Leader) planVoters(p *partitionState, isCaughtUp func(replicaMember) bool) []replicaMember {
 	replicaCount, voters := int(p.table.info.ReplicaCount), slices.Clone(p.voters)
-	var learner []member
+	var learner []replicaMember
 	if p.hasLearner() {
 		if !isCaughtUp(p.learner) {
 			return nil
 		}
-		learner = []member{p.learner}
+		learner = []replicaMember{p.learner}
 		// A node's retired store leaves when its new store joins.
-		voters = slices.DeleteFunc(voters, func(m member) bool { return m.node == p.learner.node })
+		voters = slices.DeleteFunc(voters, func(m replicaMember) bool { return m.node == p.learner.node })
 	} else if len(voters) <= replicaCount {
 		return nil
 	}
 	for len(voters)+len(learner) > replicaCount {
 		nodes := l.listLoads(nil, slices.Concat(voters, learner))
-		surplus := slices.MinFunc(voters, func(a, b member) int {
+		surplus := slices.MinFunc(voters, func(a, b replicaMember) int {
 			nodeA, nodeB := l.getNode(a.node), l.getNode(b.node)
 			return cmp.Or(
 				orderTrueFirst(l.isAbandoned(a), l.isAbandoned(b)),
@@ -217,20 +217,20 @@ func (l *Leader) planVoters(p *partitionState, isCaughtUp func(member) bool) []m
 				nodeB.CountReplicas()-nodeA.CountReplicas(),
 			)
 		})
-		voters = slices.DeleteFunc(voters, func(m member) bool { return m == surplus })
+		voters = slices.DeleteFunc(voters, func(m replicaMember) bool { return m == surplus })
 	}
 	return append(voters, learner...)
 }
 
 // listLoads appends the nodes of members to nodes.
-func (l *Leader) listLoads(nodes []*placement.Node, members []member) []*placement.Node {
+func (l *Leader) listLoads(nodes []*placement.Node, members []replicaMember) []*placement.Node {
 	for _, m := range members {
 		nodes = append(nodes, &l.getNode(m.node).Node)
 	}
 	return nodes
 }
 
-func (l *Leader) sendDeleteCommand(p *partitionState, m member) {
+func (l *Leader) sendDeleteCommand(p *partitionState, m replicaMember) {
 	l.sendCommand(p, m, &wire.ReplicaCommand{
 		Type: wire.CommandType_COMMAND_TYPE_DELETE, Number: uint64(p.number),
 		Lineage: &wire.Lineage{RecoveryCount: p.recoveryCount, Forks: p.redundancy.forks},

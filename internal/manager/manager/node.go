@@ -236,23 +236,23 @@ func (l *Leader) refreshNode(n *node) {
 }
 
 // isReachable reports whether the replica m executes commands.
-func (l *Leader) isReachable(m member) bool {
+func (l *Leader) isReachable(m replicaMember) bool {
 	c := &l.getNode(m.node).condition
 	return c.isReachable && c.store == m.store
 }
 
 // isLost reports whether the node of the replica m is removed or runs on another store. See also mayReturn.
-func (l *Leader) isLost(m member) bool {
+func (l *Leader) isLost(m replicaMember) bool {
 	c := &l.getNode(m.node).condition
 	return c.isRemoved || c.store != 0 && c.store != m.store
 }
 
 // isAbandoned reports whether the replica m is lost, or has been unreachable for Options.ReplaceDelay.
-func (l *Leader) isAbandoned(m member) bool {
+func (l *Leader) isAbandoned(m replicaMember) bool {
 	return l.isLost(m) || l.getNode(m.node).condition.isExpired
 }
 
-func countMembers(members []member, matches func(member) bool) int {
+func countMembers(members []replicaMember, matches func(replicaMember) bool) int {
 	count := 0
 	for _, m := range members {
 		if matches(m) {
@@ -262,7 +262,7 @@ func countMembers(members []member, matches func(member) bool) int {
 	return count
 }
 
-func hasMajority(voters []member, matches func(member) bool) bool {
+func hasMajority(voters []replicaMember, matches func(replicaMember) bool) bool {
 	return countMembers(voters, matches) >= quorum.CountMajority(len(voters))
 }
 
@@ -277,7 +277,7 @@ func (l *Leader) findNode(name string) *node {
 	return nil
 }
 
-func (l *Leader) listNames(members []member) []string {
+func (l *Leader) listNames(members []replicaMember) []string {
 	names := make([]string, len(members))
 	for index, m := range members {
 		names[index] = l.getNode(m.node).getName()

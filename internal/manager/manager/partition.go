@@ -14,7 +14,7 @@ import (
 
 // partitionState is the Leader's view of a partition.
 type partitionState struct {
-	record
+	partitionRecord
 	id    id.Partition
 	table *table
 	// sequence is the command that holds the latest record. The partition is not reconciled until it is applied.
@@ -61,12 +61,12 @@ type task struct {
 	// The task lasts until pinEnd, which keeps balancing from undoing an operator's move.
 	pinEnd time.Duration
 	// copyingVoters lists the voters that are being rebuilt in place or are damaged. They vote, but lack data.
-	copyingVoters []member
+	copyingVoters []replicaMember
 	// missingVoters lists the voters that are quarantined, deleted or lost in a rollback, on stores that still exist.
-	missingVoters []member
+	missingVoters []replicaMember
 	// obsoleteReplicas lists replicas that the record no longer names.
-	obsoleteReplicas []member
-	cancelledLearner member
+	obsoleteReplicas []replicaMember
+	cancelledLearner replicaMember
 	deleteTime       time.Duration
 	copy             copyProgress
 	// silentLearner is the node of a recent learner that the primary could not reach.
@@ -145,14 +145,14 @@ func (l *Leader) hasPrimary(p *partitionState) bool {
 	return c.isReachable && c.incarnation == p.incarnation
 }
 
-func (p *partitionState) isCopying(m member) bool {
+func (p *partitionState) isCopying(m replicaMember) bool {
 	return p.task != nil && slices.Contains(p.task.copyingVoters, m)
 }
 
 // recordConsistency records whether the replica m has all its data.
-func (l *Leader) recordConsistency(p *partitionState, m member, isConsistent bool) {
+func (l *Leader) recordConsistency(p *partitionState, m replicaMember, isConsistent bool) {
 	if p.isCopying(m) && isConsistent {
-		p.task.copyingVoters = slices.DeleteFunc(p.task.copyingVoters, func(other member) bool { return other == m })
+		p.task.copyingVoters = slices.DeleteFunc(p.task.copyingVoters, func(other replicaMember) bool { return other == m })
 	} else if !p.isCopying(m) && !isConsistent && slices.Contains(p.voters, m) {
 		t := l.getTask(p)
 		t.copyingVoters = append(t.copyingVoters, m)
@@ -161,26 +161,26 @@ func (l *Leader) recordConsistency(p *partitionState, m member, isConsistent boo
 }
 
 // isComplete reports whether the replica m is reachable and has all its data.
-func (l *Leader) isComplete(p *partitionState, m member) bool {
+func (l *Leader) isComplete(p *partitionState, m replicaMember) bool {
 	return l.isReachable(m) && !p.isCopying(m)
 }
 
 func (l *Leader) countComplete(p *partitionState) int {
-	return countMembers(p.voters, func(m member) bool { return l.isComplete(p, m) })
+	return countMembers(p.voters, func(m replicaMember) bool { return l.isComplete(p, m) })
 }
 
 // hasQuorum reports whether the voters that match can elect a primary.
-func (p *partitionState) hasQuorum(matches func(member) bool) bool {
+func (p *partitionState) hasQuorum(matches func(replicaMember) bool) bool {
 	return hasMajority(p.voters, matches) && (!p.isJoint || hasMajority(p.pendingVoters, matches))
 }
 
-func (p *partitionState) getPrimaryMember() member {
+func (p *partitionState) getPrimaryMember() replicaMember {
 	// A store that was retired and its successor on the same node are never voters together after a finalization.
-	return p.voters[slices.IndexFunc(p.voters, func(m member) bool { return m.node == p.primary })]
+	return p.voters[slices.IndexFunc(p.voters, func(m replicaMember) bool { return m.node == p.primary })]
 }
 
 // writeRecord changes the record of p and adds it to the open command.
-func (l *Leader) writeRecord(p *partitionState, next record) {
+func (l *Leader) writeRecord(p *partitionState, next partitionRecord) {
 	next.compactMembers()
 	l.replaceRecord(p, next)
 	open := l.commands.getOpen()
@@ -190,12 +190,12 @@ func (l *Leader) writeRecord(p *partitionState, next record) {
 }
 
 // replaceRecord changes the record of p and everything that is derived from it.
-func (l *Leader) replaceRecord(p *partitionState, next record) {
+func (l *Leader) replaceRecord(p *partitionState, next partitionRecord) {
 	l.trackRecovery(p, &next)
 	p.redundancy = redundancy{}
 	if slices.Equal(p.voters, next.voters) && slices.Equal(p.pendingVoters, next.pendingVoters) &&
 		p.learner == next.learner && p.replaced == next.replaced {
-		p.record = next
+		p.partitionRecord = next
 		return
 	}
 	before, after := p.listMembers(), next.listMembers()
@@ -216,7 +216,7 @@ func (l *Leader) replaceRecord(p *partitionState, next record) {
 		p.table.voterlessCount--
 	}
 	l.adjustLoads(p, -1)
-	p.record = next
+	p.partitionRecord = next
 	l.adjustLoads(p, 1)
 }
 
@@ -271,7 +271,7 @@ func (l *Leader) updateHealth(p *partitionState) {
 		isServing = current.reason.isPlanned() && !current.hasFailed
 	}
 	switch {
-	case !p.hasQuorum(func(m member) bool { return l.canVote(p, m) }):
+	case !p.hasQuorum(func(m replicaMember) bool { return l.canVote(p, m) }):
 		next.state = keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM
 	case !isServing || p.pendingNumber != 0 && current == nil:
 		next.state = keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY

@@ -31,8 +31,8 @@ func compareLogs(a, b *wire.ReplicaResponse) int {
 
 // matchCovered returns a predicate for the replicas that are sealed and not ahead of source. If they include a read
 // quorum, the log of source holds every committed entry.
-func (a *attempt) matchCovered(source *slot) func(member) bool {
-	return func(m member) bool {
+func (a *attempt) matchCovered(source *slot) func(replicaMember) bool {
+	return func(m replicaMember) bool {
 		s := findSlot(a.slots, m)
 		return s.isSealed() && compareLogs(s.response, source.response) <= 0
 	}
@@ -40,7 +40,7 @@ func (a *attempt) matchCovered(source *slot) func(member) bool {
 
 // isAwaiting reports whether a reachable replica has not answered.
 func (l *Leader) isAwaiting(slots []slot) bool {
-	return slices.ContainsFunc(slots, func(s slot) bool { return s.response == nil && l.isReachable(s.member) })
+	return slices.ContainsFunc(slots, func(s slot) bool { return s.response == nil && l.isReachable(s.replicaMember) })
 }
 
 // tryPromotion promotes a replica if the responses allow it and no better choice is expected soon.
@@ -61,7 +61,7 @@ func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
 	}
 	unconfirmed := l.findUnconfirmedVoter(p, a)
 	isPreferredAwaited := primary.node != a.preferred && slices.ContainsFunc(a.slots, func(s slot) bool {
-		return s.node == a.preferred && s.response == nil && l.isReachable(s.member)
+		return s.node == a.preferred && s.response == nil && l.isReachable(s.replicaMember)
 	})
 	// The choice is final when the preferred replica is sealed; any other report could only name a later source.
 	isFinal := primary.node == a.preferred && !a.reason.isPlanned() && unconfirmed == nil
@@ -115,8 +115,8 @@ func (l *Leader) chooseSource(p *partitionState, a *attempt, isAcceptable func(*
 	var best *slot
 	for index := range a.slots {
 		s := &a.slots[index]
-		isVoter := slices.Contains(p.voters, s.member) || slices.Contains(p.pendingVoters, s.member)
-		if !s.isSealed() || !isVoter || !l.isReachable(s.member) || !p.hasQuorum(a.matchCovered(s)) || !isAcceptable(s) {
+		isVoter := slices.Contains(p.voters, s.replicaMember) || slices.Contains(p.pendingVoters, s.replicaMember)
+		if !s.isSealed() || !isVoter || !l.isReachable(s.replicaMember) || !p.hasQuorum(a.matchCovered(s)) || !isAcceptable(s) {
 			continue
 		}
 		if best == nil || cmp.Or(p.task.compareFailures(s.node, best.node), compareLogs(best.response, s.response)) < 0 {

@@ -62,19 +62,19 @@ func (n *node) hasQuarantinedReplica(p *partitionState) bool {
 }
 
 // isMissing reports whether the node of the voter m has no usable replica with its ID.
-func (p *partitionState) isMissing(m member) bool {
+func (p *partitionState) isMissing(m replicaMember) bool {
 	return p.task != nil && slices.Contains(p.task.missingVoters, m)
 }
 
 // canVote reports whether the voter m can be part of a quorum now.
-func (l *Leader) canVote(p *partitionState, m member) bool {
+func (l *Leader) canVote(p *partitionState, m replicaMember) bool {
 	return l.isReachable(m) && !p.isMissing(m)
 }
 
 // recordPresence records whether the voter m exists and is not quarantined. A missing voter is also incomplete.
-func (l *Leader) recordPresence(p *partitionState, m member, isPresent bool) {
+func (l *Leader) recordPresence(p *partitionState, m replicaMember, isPresent bool) {
 	if isPresent && p.isMissing(m) {
-		p.task.missingVoters = slices.DeleteFunc(p.task.missingVoters, func(other member) bool { return other == m })
+		p.task.missingVoters = slices.DeleteFunc(p.task.missingVoters, func(other replicaMember) bool { return other == m })
 	} else if !isPresent && !p.isMissing(m) && slices.Contains(p.voters, m) {
 		t := l.getTask(p)
 		t.missingVoters = append(t.missingVoters, m)
@@ -84,7 +84,7 @@ func (l *Leader) recordPresence(p *partitionState, m member, isPresent bool) {
 }
 
 // trackPresence takes the presence of m from its own response. A forced recovery may have released it since.
-func (l *Leader) trackPresence(p *partitionState, m member, response *wire.ReplicaResponse) {
+func (l *Leader) trackPresence(p *partitionState, m replicaMember, response *wire.ReplicaResponse) {
 	if response.Tombstone || response.Quarantine != nil && response.Quarantine.RecoveryCount >= p.recoveryCount {
 		l.recordPresence(p, m, false)
 	} else if response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED {
@@ -98,22 +98,22 @@ func (l *Leader) trackQuarantine(n *node, p *partitionState, response *wire.Repl
 		// The answer to an outstanding request may be older than this response.
 		n.inventory = inventory{isReceived: n.inventory.isReceived}
 	}
-	sender := member{n.ID, n.condition.store, id.Replica(response.ReplicaId)}
+	sender := replicaMember{n.ID, n.condition.store, id.Replica(response.ReplicaId)}
 	l.trackPresence(p, sender, response)
 	if p.task == nil || response.Type != wire.ResponseType_RESPONSE_TYPE_ABSENT && response.Type != wire.ResponseType_RESPONSE_TYPE_SEALED {
 		return
 	}
 	p.task.abandonedReplicas = slices.DeleteFunc(p.task.abandonedReplicas, func(s slot) bool {
 		// Release 0.1.0 only seals the replica, which also ends its service.
-		isSealed := response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED && s.member == sender && id.ConfigurationNumber(response.Number) >= p.number
-		return isSealed || response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT && isReportedAbsent(s.member, sender, response)
+		isSealed := response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED && s.replicaMember == sender && id.ConfigurationNumber(response.Number) >= p.number
+		return isSealed || response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT && isReportedAbsent(s.replicaMember, sender, response)
 	})
 }
 
 // abandonReplica makes m stop serving and enter quarantine. Unlike a deletion, that waits for no primary.
-func (l *Leader) abandonReplica(p *partitionState, m member) {
+func (l *Leader) abandonReplica(p *partitionState, m replicaMember) {
 	if t := l.getTask(p); findSlot(t.abandonedReplicas, m) == nil {
-		t.abandonedReplicas = append(t.abandonedReplicas, slot{member: m})
+		t.abandonedReplicas = append(t.abandonedReplicas, slot{replicaMember: m})
 		l.markDirty(p)
 	}
 }
@@ -121,15 +121,15 @@ func (l *Leader) abandonReplica(p *partitionState, m member) {
 // sendAbandonCommands forgets the replicas of unreachable nodes after one command. Their next inventory finds them again.
 func (l *Leader) sendAbandonCommands(p *partitionState) {
 	t := p.task
-	t.abandonedReplicas = slices.DeleteFunc(t.abandonedReplicas, func(s slot) bool { return slices.Contains(p.listMembers(), s.member) })
+	t.abandonedReplicas = slices.DeleteFunc(t.abandonedReplicas, func(s slot) bool { return slices.Contains(p.listMembers(), s.replicaMember) })
 	for index := range t.abandonedReplicas {
-		if s := &t.abandonedReplicas[index]; l.isDue(p, s.member, &s.seal) {
-			l.sendCommand(p, s.member, &wire.ReplicaCommand{
+		if s := &t.abandonedReplicas[index]; l.isDue(p, s.replicaMember, &s.seal) {
+			l.sendCommand(p, s.replicaMember, &wire.ReplicaCommand{
 				Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(max(p.number, p.pendingNumber)), Abandon: true, RecoveryCount: p.recoveryCount,
 			})
 		}
 	}
-	t.abandonedReplicas = slices.DeleteFunc(t.abandonedReplicas, func(s slot) bool { return !l.isReachable(s.member) })
+	t.abandonedReplicas = slices.DeleteFunc(t.abandonedReplicas, func(s slot) bool { return !l.isReachable(s.replicaMember) })
 }
 
 // waitForAbandoned reports whether a forced recovery must delay its promotion, and if so reconciles p again in time.
@@ -139,8 +139,8 @@ func (l *Leader) waitForAbandoned(p *partitionState, a *attempt) (isWaiting bool
 
 // planRemovalOfMissing returns the voters without one that is missing, or nil. Such a voter never acknowledges again,
 // and its node can take a new replica only after it has left the configuration.
-func (l *Leader) planRemovalOfMissing(p *partitionState) []member {
-	index := slices.IndexFunc(p.voters, func(m member) bool { return p.isMissing(m) && l.isReachable(m) })
+func (l *Leader) planRemovalOfMissing(p *partitionState) []replicaMember {
+	index := slices.IndexFunc(p.voters, func(m replicaMember) bool { return p.isMissing(m) && l.isReachable(m) })
 	if index < 0 {
 		return nil
 	}

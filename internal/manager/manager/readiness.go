@@ -18,7 +18,7 @@ func (l *Leader) explainUnreadiness(n *node) string {
 	}
 	missingCount := 0
 	for _, p := range n.partitions {
-		if slices.ContainsFunc(p.voters, func(m member) bool { return m.node == n.ID && !l.isComplete(p, m) }) {
+		if slices.ContainsFunc(p.voters, func(m replicaMember) bool { return m.node == n.ID && !l.isComplete(p, m) }) {
 			missingCount++
 		}
 	}
@@ -57,17 +57,17 @@ func (l *Leader) delaysHandover(p *partitionState, n *node) bool {
 
 // findStopBlocker returns a partition that would lose its quorum if n exited now, and would keep it later; or nil.
 func (l *Leader) findStopBlocker(n *node) *partitionState {
-	isStaying := func(m member) bool {
+	isStaying := func(m replicaMember) bool {
 		other := l.getNode(m.node)
 		return other != n && l.isReachable(m) && !other.mayExit
 	}
 	// A voter that is down returns only if someone starts it, which a shutdown of the cluster does not.
-	isExpected := func(m member) bool {
+	isExpected := func(m replicaMember) bool {
 		other := l.getNode(m.node)
 		isRunning := other.isRegistered() && !other.record.Down && !other.isStopping
 		return other != n && (isStaying(m) || isRunning || n.awaitsDownVoters)
 	}
-	isServing := func(m member) bool { return l.isReachable(m) && !l.getNode(m.node).isStopping }
+	isServing := func(m replicaMember) bool { return l.isReachable(m) && !l.getNode(m.node).isStopping }
 	for _, p := range n.partitions {
 		if p.hasQuorum(l.isReachable) && !p.hasQuorum(isStaying) && p.hasQuorum(isExpected) && slices.ContainsFunc(p.voters, isServing) {
 			return p

@@ -84,16 +84,16 @@ func (l *Leader) addDiscoveredTable(info *wire.Table) {
 	l.writeTable(t)
 }
 
-func (l *Leader) recordInventoryResponse(p *partitionState, m member, response *wire.ReplicaResponse) {
+func (l *Leader) recordInventoryResponse(p *partitionState, m replicaMember, response *wire.ReplicaResponse) {
 	t := l.getTask(p)
-	t.inventoryResponses = append(slices.DeleteFunc(t.inventoryResponses, func(s slot) bool { return s.node == m.node }), slot{member: m, response: response})
+	t.inventoryResponses = append(slices.DeleteFunc(t.inventoryResponses, func(s slot) bool { return s.node == m.node }), slot{replicaMember: m, response: response})
 	l.markDirty(p)
 }
 
 // getRequiredVoters returns the voters whose quorums a log that ends under configuration requires. After a ConfigFinal
 // they are its New. After a ConfigChange they are its Old and, as joint, its New, since the lost manager may have
 // finalized it.
-func getRequiredVoters(configuration *wire.Configuration) (current, joint []member) {
+func getRequiredVoters(configuration *wire.Configuration) (current, joint []replicaMember) {
 	oldVoters, newVoters := decodeMembers(configuration.GetOldVoters()), decodeMembers(configuration.GetNewVoters())
 	if oldVoters == nil || slices.Equal(oldVoters, newVoters) {
 		return newVoters, nil
@@ -101,7 +101,7 @@ func getRequiredVoters(configuration *wire.Configuration) (current, joint []memb
 	return oldVoters, newVoters
 }
 
-func meetsRequirement(configuration *wire.Configuration, matches func(member) bool) bool {
+func meetsRequirement(configuration *wire.Configuration, matches func(replicaMember) bool) bool {
 	current, joint := getRequiredVoters(configuration)
 	return hasMajority(current, matches) && (joint == nil || hasMajority(joint, matches))
 }
@@ -143,15 +143,15 @@ func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 	if l.isDiscoveryInDoubt(p, a, best) {
 		return
 	}
-	configuration, next := best.response.Configuration, p.record
+	configuration, next := best.response.Configuration, p.partitionRecord
 	l.adoptReplicaCount(p.table, configuration.Table)
 	c := next.editChange()
 	next.voters, c.pendingVoters = getRequiredVoters(configuration)
 	next.number, next.recoveryCount, c.isJoint = id.ConfigurationNumber(configuration.Number), configuration.RecoveryCount, c.pendingVoters != nil
 	a.preferred = id.Node(configuration.PrimaryNodeId)
 	for _, s := range p.task.inventoryResponses {
-		if !s.response.Tombstone && !slices.Contains(next.listMembers(), s.member) {
-			p.task.obsoleteReplicas = append(p.task.obsoleteReplicas, s.member)
+		if !s.response.Tombstone && !slices.Contains(next.listMembers(), s.replicaMember) {
+			p.task.obsoleteReplicas = append(p.task.obsoleteReplicas, s.replicaMember)
 		}
 	}
 	l.writeRecord(p, next)

@@ -64,8 +64,8 @@ func (l *Leader) sealAbandonedReplicas() {
 	number := id.MakeNumber(l.getGeneration(), 0)
 	for _, p := range l.active {
 		for _, s := range l.listAbandonedReports(p) {
-			if id.ConfigurationNumber(s.response.Promised) < number && s.response.Quarantine == nil && l.isReachable(s.member) {
-				l.sendCommand(p, s.member, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(number)})
+			if id.ConfigurationNumber(s.response.Promised) < number && s.response.Quarantine == nil && l.isReachable(s.replicaMember) {
+				l.sendCommand(p, s.replicaMember, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(number)})
 			}
 		}
 	}

@@ -62,10 +62,10 @@ type attempt struct {
 	// quorumTime is when a primary could first be chosen, or 0.
 	quorumTime time.Duration
 	// awaitedVoters lists the voters for which the attempt waits because other replicas are in doubt.
-	awaitedVoters []member
+	awaitedVoters []replicaMember
 
 	// The fields below are set by the promotion.
-	primary     member
+	primary     replicaMember
 	incarnation uint64
 	source      slot
 	promoteTime time.Duration
@@ -77,7 +77,7 @@ type attempt struct {
 
 // slot is a replica and its answer.
 type slot struct {
-	member
+	replicaMember
 	// report is nil until the replica answers.
 	response *wire.ReplicaResponse
 	seal     resender
@@ -91,7 +91,7 @@ type resender struct {
 
 // isDue reports whether the command for m is to be sent now, and records the send. The first send goes even to a node
 // that seems down: if the suspicion is wrong, its replica then redirects clients at once.
-func (l *Leader) isDue(p *partitionState, m member, r *resender) bool {
+func (l *Leader) isDue(p *partitionState, m replicaMember, r *resender) bool {
 	if r.sendCount > 0 {
 		if !l.isReachable(m) {
 			return false
@@ -109,13 +109,13 @@ func (l *Leader) isDue(p *partitionState, m member, r *resender) bool {
 }
 
 // takeNumber returns the next unused number of r.
-func (l *Leader) takeNumber(r *record) id.ConfigurationNumber {
+func (l *Leader) takeNumber(r *partitionRecord) id.ConfigurationNumber {
 	r.counter++
 	return id.MakeNumber(l.getGeneration(), r.counter)
 }
 
 // proposeRecord writes next with a new pending number, which supersedes any earlier one.
-func (l *Leader) proposeRecord(p *partitionState, next record, a *attempt) {
+func (l *Leader) proposeRecord(p *partitionState, next partitionRecord, a *attempt) {
 	number := l.takeNumber(&next)
 	next.editChange().pendingNumber = number
 	t := l.getTask(p)
@@ -138,7 +138,7 @@ func (l *Leader) retryAttempt(p *partitionState, why reason) {
 	if l.waitForSlot(p) {
 		return
 	}
-	next, a := p.record, &attempt{reason: why}
+	next, a := p.partitionRecord, &attempt{reason: why}
 	if !next.isJoint {
 		next.editChange().pendingVoters = nil
 	}
@@ -189,11 +189,11 @@ func (l *Leader) advanceAttempt(p *partitionState) {
 
 // sealReplicas sends SEAL to those of members that have not answered. An initial member that has missed every earlier SEAL is
 // created with creationVoters, which must be the voters of a configuration that was once current, or nil.
-func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVoters []member) {
+func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVoters []replicaMember) {
 	for _, m := range members {
 		s := findSlot(a.slots, m)
 		if s == nil {
-			a.slots = append(a.slots, slot{member: m})
+			a.slots = append(a.slots, slot{replicaMember: m})
 			s = &a.slots[len(a.slots)-1]
 		}
 		if s.response != nil || !l.isDue(p, m, &s.seal) {
@@ -209,9 +209,9 @@ func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVo
 	}
 }
 
-func findSlot(slots []slot, m member) *slot {
+func findSlot(slots []slot, m replicaMember) *slot {
 	for index := range slots {
-		if slots[index].member == m {
+		if slots[index].replicaMember == m {
 			return &slots[index]
 		}
 	}
@@ -232,7 +232,7 @@ func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source
 		l.options.Logger.Warn("a failover rests on a replica in doubt", "partition", p.getName(),
 			"silent_nodes", l.listNames(l.listPossibleHolders(a, source, p.voters)))
 	}
-	a.primary, a.source, a.promoteTime = primary.member, *source, l.now
+	a.primary, a.source, a.promoteTime = primary.replicaMember, *source, l.now
 	a.incarnation, a.slots = l.getNode(primary.node).condition.incarnation, nil
 	l.awaitReady(p, a)
 }
@@ -244,7 +244,7 @@ func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 	switch {
 	case !l.isReachable(a.primary) || n.condition.incarnation != a.incarnation:
 		l.failAttempt(p, 0, "the promoted replica is down or has restarted")
-	case !l.isReachable(a.source.member):
+	case !l.isReachable(a.source.replicaMember):
 		l.failAttempt(p, 0, "the source is down")
 	case !p.isJoint && p.pendingVoters != nil && !hasMajority(p.pendingVoters, l.isReachable):
 		l.failAttempt(p, 0, "the new voters have lost their majority")
@@ -282,7 +282,7 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	if a.reason.isPlanned() {
 		l.rateController.recordDuration(l.now - a.startTime)
 	}
-	t, next := p.task, p.record
+	t, next := p.task, p.partitionRecord
 	next.number, next.voters, next.recoveryCount = p.pendingNumber, p.getNewVoters(), a.getRecoveryCount(p)
 	next.primary, next.incarnation = a.primary.node, a.incarnation
 	c := next.editChange()

@@ -227,7 +227,7 @@ func TestWipedLearnerIsNotMadeVoter(t *testing.T) {
 		t.Errorf("the partition was sealed for %v", elapsed)
 	}
 	if slices.ContainsFunc(c.replicaCommands, func(command *wire.ReplicaCommand) bool {
-		return slices.ContainsFunc(decodeMembers(command.Configuration.GetNewVoters()), func(m member) bool { return m.store == wipedStore })
+		return slices.ContainsFunc(decodeMembers(command.Configuration.GetNewVoters()), func(m replicaMember) bool { return m.store == wipedStore })
 	}) {
 		t.Fatal("a command made the wiped store a voter")
 	}

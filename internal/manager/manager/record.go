@@ -7,36 +7,36 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// member is one replica of a partition. The zero value means none.
-type member struct {
+// replicaMember is one replica of a partition. The zero value means none.
+type replicaMember struct {
 	node    id.Node
 	store   id.Store
 	replica id.Replica
 }
 
-func decodeMember(m *wire.Member) member {
-	return member{id.Node(m.GetNodeId()), id.Store(m.GetStoreId()), id.Replica(m.GetReplicaId())}
+func decodeMember(m *wire.Member) replicaMember {
+	return replicaMember{id.Node(m.GetNodeId()), id.Store(m.GetStoreId()), id.Replica(m.GetReplicaId())}
 }
 
-func (m member) encodeMember() *wire.Member {
+func (m replicaMember) encodeMember() *wire.Member {
 	return &wire.Member{NodeId: uint64(m.node), StoreId: uint64(m.store), ReplicaId: uint64(m.replica)}
 }
 
-func decodeMembers(encoded []*wire.Member) []member {
+func decodeMembers(encoded []*wire.Member) []replicaMember {
 	if len(encoded) == 0 {
 		return nil
 	}
-	members := make([]member, len(encoded))
+	members := make([]replicaMember, len(encoded))
 	for index, m := range encoded {
 		members[index] = decodeMember(m)
 	}
 	return members
 }
 
-func encodeMembers(members []member) []*wire.Member { return reuseMembers(nil, members) }
+func encodeMembers(members []replicaMember) []*wire.Member { return reuseMembers(nil, members) }
 
 // reuseMembers is encodeMembers, but overwrites the messages within the capacity of encoded if they suffice.
-func reuseMembers(encoded []*wire.Member, members []member) []*wire.Member {
+func reuseMembers(encoded []*wire.Member, members []replicaMember) []*wire.Member {
 	if cap(encoded) < len(members) {
 		messages := make([]wire.Member, len(members))
 		encoded = make([]*wire.Member, len(members))
@@ -51,19 +51,19 @@ func reuseMembers(encoded []*wire.Member, members []member) []*wire.Member {
 	return encoded
 }
 
-func containsNode(members []member, node id.Node) bool {
-	return slices.ContainsFunc(members, func(m member) bool { return m.node == node })
+func containsNode(members []replicaMember, node id.Node) bool {
+	return slices.ContainsFunc(members, func(m replicaMember) bool { return m.node == node })
 }
 
-// record is the replicated state of one partition; wire.PartitionRecord describes its fields. Copies of a record
+// partitionRecord is the replicated state of one partition; wire.PartitionRecord describes its fields. Copies of a record
 // share its voters and its change, so neither is modified in place.
-type record struct {
+type partitionRecord struct {
 	counter       uint32
 	recoveryCount uint32
 	number        id.ConfigurationNumber
 	primary       id.Node
 	incarnation   uint64
-	voters        []member
+	voters        []replicaMember
 	*change
 }
 
@@ -71,10 +71,10 @@ type record struct {
 type change struct {
 	pendingNumber id.ConfigurationNumber
 	// pendingVoters is nil if it equals the current voters.
-	pendingVoters []member
+	pendingVoters []replicaMember
 	isJoint       bool
 	isBalancing   bool
-	learner       member
+	learner       replicaMember
 	replaced      id.Replica
 }
 
@@ -82,21 +82,21 @@ type change struct {
 var noChange = &change{}
 
 // editChange gives r its own change and returns it.
-func (r *record) editChange() *change {
+func (r *partitionRecord) editChange() *change {
 	edited := *r.change
 	r.change = &edited
 	return r.change
 }
 
-func (r *record) hasLearner() bool { return r.learner.replica != 0 }
+func (r *partitionRecord) hasLearner() bool { return r.learner.replica != 0 }
 
-func (r *record) clearLearner() {
+func (r *partitionRecord) clearLearner() {
 	c := r.editChange()
-	c.learner, c.replaced, c.isBalancing = member{}, 0, false
+	c.learner, c.replaced, c.isBalancing = replicaMember{}, 0, false
 }
 
 // getNewVoters returns the voters of the pending configuration, or else the current ones.
-func (r *record) getNewVoters() []member {
+func (r *partitionRecord) getNewVoters() []replicaMember {
 	if r.pendingVoters != nil {
 		return r.pendingVoters
 	}
@@ -104,7 +104,7 @@ func (r *record) getNewVoters() []member {
 }
 
 // listMembers returns every replica that r names. The caller must not modify the result.
-func (r *record) listMembers() []member {
+func (r *partitionRecord) listMembers() []replicaMember {
 	members := slices.Clip(r.voters)
 	for _, m := range r.pendingVoters {
 		if !slices.Contains(members, m) {
@@ -118,14 +118,14 @@ func (r *record) listMembers() []member {
 }
 
 // compactMembers releases a change that holds nothing.
-func (r *record) compactMembers() {
+func (r *partitionRecord) compactMembers() {
 	if r.pendingNumber == 0 && r.pendingVoters == nil && !r.hasLearner() {
 		r.change = noChange
 	}
 }
 
-func decodeRecord(encoded *wire.PartitionRecord) record {
-	r := record{
+func decodeRecord(encoded *wire.PartitionRecord) partitionRecord {
+	r := partitionRecord{
 		counter: encoded.Counter, recoveryCount: encoded.RecoveryCount, number: id.ConfigurationNumber(encoded.Number),
 		primary: id.Node(encoded.PrimaryNodeId), incarnation: encoded.PrimaryIncarnation,
 		voters: decodeMembers(encoded.Voters),
@@ -140,7 +140,7 @@ func decodeRecord(encoded *wire.PartitionRecord) record {
 }
 
 // encodeRecord overwrites encoded and returns it.
-func (r *record) encodeRecord(partition id.Partition, encoded *wire.PartitionRecord) *wire.PartitionRecord {
+func (r *partitionRecord) encodeRecord(partition id.Partition, encoded *wire.PartitionRecord) *wire.PartitionRecord {
 	*encoded = wire.PartitionRecord{
 		Partition: uint64(partition), Counter: r.counter, RecoveryCount: r.recoveryCount, Number: uint64(r.number),
 		PrimaryNodeId: uint64(r.primary), PrimaryIncarnation: r.incarnation, Voters: reuseMembers(encoded.Voters, r.voters),
@@ -153,7 +153,7 @@ func (r *record) encodeRecord(partition id.Partition, encoded *wire.PartitionRec
 	return encoded
 }
 
-func (r *record) makeRoute(partition id.Partition) *wire.PartitionRoute {
+func (r *partitionRecord) makeRoute(partition id.Partition) *wire.PartitionRoute {
 	route := &wire.PartitionRoute{Partition: uint64(partition), Number: uint64(r.number), Voters: make([]uint64, len(r.voters))}
 	for index, m := range r.voters {
 		route.Voters[index] = uint64(m.node)

@@ -27,7 +27,7 @@ type redundancy struct {
 
 // recordRedundancy evaluates the status of the finalized primary of the current configuration.
 func (l *Leader) recordRedundancy(p *partitionState, status *wire.ReplicaResponse) {
-	intactCount := countMembers(p.voters, func(m member) bool {
+	intactCount := countMembers(p.voters, func(m replicaMember) bool {
 		return l.isIntact(p, m) && (m == p.getPrimaryMember() || slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
 			return decodeMember(f.Member) == m && f.CaughtUp && !f.Unresponsive
 		}))
@@ -44,12 +44,12 @@ func (l *Leader) hasRepairableDamage(status *wire.ReplicaResponse) bool {
 }
 
 // isIntact reports whether the voter m is reachable and has all its data.
-func (l *Leader) isIntact(p *partitionState, m member) bool { return l.isComplete(p, m) }
+func (l *Leader) isIntact(p *partitionState, m replicaMember) bool { return l.isComplete(p, m) }
 
 // mayHaveIntactVoters reports whether p is serving and at least count voters are intact, as far as the Leader knows.
 func (l *Leader) mayHaveIntactVoters(p *partitionState, count int) bool {
 	return !l.isOutdated && p.pendingNumber == 0 && p.sequence <= l.commands.appliedSequence && l.hasPrimary(p) &&
-		countMembers(p.voters, func(m member) bool { return l.isIntact(p, m) }) >= count
+		countMembers(p.voters, func(m replicaMember) bool { return l.isIntact(p, m) }) >= count
 }
 
 // hasIntactVoters is mayHaveIntactVoters, confirmed by a recent status of the primary.
@@ -77,7 +77,7 @@ func (l *Leader) requestRedundancy(p *partitionState) {
 
 // countRequiredVoters returns how many voters must be intact before the obsolete replica m is deleted. A majority
 // suffices for a learner that never voted, and for a replica that occupies the only node on which p can be repaired.
-func (l *Leader) countRequiredVoters(p *partitionState, m member) int {
+func (l *Leader) countRequiredVoters(p *partitionState, m replicaMember) int {
 	replaced, needsCopy := l.findDeficit(p)
 	blocksRepair := needsCopy && !p.hasLearner() && l.getNode(m.node).Eligible && l.chooseRepairTarget(p, replaced, math.MaxInt) == nil
 	if m == p.task.cancelledLearner || blocksRepair {
@@ -90,7 +90,7 @@ func (l *Leader) countRequiredVoters(p *partitionState, m member) int {
 // inventory finds again.
 func (l *Leader) deleteObsoleteReplicas(p *partitionState) {
 	t := p.task
-	t.obsoleteReplicas = slices.DeleteFunc(t.obsoleteReplicas, func(m member) bool { return !l.isReachable(m) || slices.Contains(p.listMembers(), m) })
+	t.obsoleteReplicas = slices.DeleteFunc(t.obsoleteReplicas, func(m replicaMember) bool { return !l.isReachable(m) || slices.Contains(p.listMembers(), m) })
 	if len(t.obsoleteReplicas) == 0 || l.waitUntil(p, t.deleteTime+pollInterval) {
 		return
 	}

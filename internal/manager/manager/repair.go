@@ -66,7 +66,7 @@ func (c *copyProgress) updateSilence(now time.Duration, status *wire.ReplicaResp
 	}
 }
 
-func (c *copyProgress) updateLoss(learner member, status *wire.ReplicaResponse) {
+func (c *copyProgress) updateLoss(learner replicaMember, status *wire.ReplicaResponse) {
 	c.isLost = slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
 		return f.Missing && f.MatchIndex != 0 && decodeMember(f.Member) == learner
 	})
@@ -127,16 +127,16 @@ func (q *repairQueue) getDeadline(fallback time.Duration) time.Duration {
 
 // findDeficit reports whether p needs a new replica, and which voter that replaces. It replaces none if the partition
 // has too few voters.
-func (l *Leader) findDeficit(p *partitionState) (replaced member, needsCopy bool) {
+func (l *Leader) findDeficit(p *partitionState) (replaced replicaMember, needsCopy bool) {
 	replicaCount := int(p.table.info.ReplicaCount)
 	if len(p.voters) > replicaCount {
-		return member{}, false
+		return replicaMember{}, false
 	}
 	if index := slices.IndexFunc(p.voters, l.isAbandoned); index >= 0 {
 		return p.voters[index], true
 	}
 	if len(p.voters) < replicaCount {
-		return member{}, true
+		return replicaMember{}, true
 	}
 	var buffer [id.MaxInitialReplica]*placement.Node
 	nodes := buffer[:0]
@@ -150,7 +150,7 @@ func (l *Leader) findDeficit(p *partitionState) (replaced member, needsCopy bool
 	if index := placement.FindCrowded(nodes, l.balancer.rackCount); index >= 0 {
 		return p.voters[index], true
 	}
-	return member{}, false
+	return replicaMember{}, false
 }
 
 // scheduleRepairs starts copies, for the partitions with the fewest live voters first.
@@ -184,7 +184,7 @@ func (l *Leader) canStartCopy(p *partitionState) bool {
 	if p.change != noChange || p.sequence > l.commands.appliedSequence || p.health.isUnavailable() {
 		return false
 	}
-	return !slices.ContainsFunc(p.voters, func(m member) bool {
+	return !slices.ContainsFunc(p.voters, func(m replicaMember) bool {
 		n := l.getNode(m.node)
 		return n.condition.isReachable && n.condition.store == m.store && !n.condition.isEvacuating &&
 			n.sourceCount >= sourceLimitFactor*l.options.CopiesPerNode
@@ -192,7 +192,7 @@ func (l *Leader) canStartCopy(p *partitionState) bool {
 }
 
 // chooseRepairTarget returns the node for a replica of p that replaces the voter replaced, or nil.
-func (l *Leader) chooseRepairTarget(p *partitionState, replaced member, copyLimit int) *placement.Node {
+func (l *Leader) chooseRepairTarget(p *partitionState, replaced replicaMember, copyLimit int) *placement.Node {
 	var kept, excluded []*placement.Node
 	for _, m := range p.voters {
 		if n := l.getNode(m.node); m != replaced && !l.isLost(m) {
@@ -225,7 +225,7 @@ func (l *Leader) startRepair(p *partitionState) bool {
 	if target == nil {
 		return false
 	}
-	if index := slices.IndexFunc(p.voters, func(m member) bool { return m.node == target.ID }); index >= 0 {
+	if index := slices.IndexFunc(p.voters, func(m replicaMember) bool { return m.node == target.ID }); index >= 0 {
 		replaced = p.voters[index]
 	} else if replaced.replica != 0 && !l.isAbandoned(replaced) && !l.getNode(replaced.node).condition.isEvacuating &&
 		placement.CountInRack(l.listLoads(nil, p.voters), target.Rack, nil) > 0 {
@@ -237,8 +237,8 @@ func (l *Leader) startRepair(p *partitionState) bool {
 
 func (l *Leader) addLearner(p *partitionState, target id.Node, replaced id.Replica, isBalancing bool) {
 	l.rateController.spendCredit(l.now, 1)
-	next := p.record
-	learner := member{target, l.getNode(target).condition.store, id.Replica(l.takeNumber(&next))}
+	next := p.partitionRecord
+	learner := replicaMember{target, l.getNode(target).condition.store, id.Replica(l.takeNumber(&next))}
 	c := next.editChange()
 	c.learner, c.replaced, c.isBalancing = learner, replaced, isBalancing
 	t := l.getTask(p)
@@ -267,7 +267,7 @@ func (l *Leader) isLearnerSilent(p *partitionState) bool {
 }
 
 func (l *Leader) cancelLearner(p *partitionState) {
-	t, next := l.getTask(p), p.record
+	t, next := l.getTask(p), p.partitionRecord
 	if l.isLearnerSilent(p) {
 		l.recordFailure(p, p.learner.node)
 		t.silentLearner = p.learner.node

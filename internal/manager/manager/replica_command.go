@@ -36,14 +36,14 @@ func (b *nodeBatch) addNode(now time.Duration, n *node) {
 }
 
 // sendCommand addresses command to the replica m of p. A command for a retired store is dropped.
-func (l *Leader) sendCommand(p *partitionState, m member, command *wire.ReplicaCommand) {
+func (l *Leader) sendCommand(p *partitionState, m replicaMember, command *wire.ReplicaCommand) {
 	if n := l.addressCommand(p, m, command); n != nil {
 		l.queueCommand(n, command)
 	}
 }
 
 // sendLazyCommand is sendCommand for a command that no client waits for.
-func (l *Leader) sendLazyCommand(p *partitionState, m member, command *wire.ReplicaCommand) {
+func (l *Leader) sendLazyCommand(p *partitionState, m replicaMember, command *wire.ReplicaCommand) {
 	if n := l.addressCommand(p, m, command); n != nil {
 		if len(n.replicaCommands) == 0 {
 			l.replicaCommands.lazy.addNode(l.now, n)
@@ -53,7 +53,7 @@ func (l *Leader) sendLazyCommand(p *partitionState, m member, command *wire.Repl
 }
 
 // addressCommand returns the node of m, or nil if its store is retired.
-func (l *Leader) addressCommand(p *partitionState, m member, command *wire.ReplicaCommand) *node {
+func (l *Leader) addressCommand(p *partitionState, m replicaMember, command *wire.ReplicaCommand) *node {
 	command.Partition, command.ReplicaId = uint64(p.id), uint64(m.replica)
 	if n := l.getNode(m.node); n.holdsStore(m.store) {
 		return n

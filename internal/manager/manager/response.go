@@ -37,7 +37,7 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 }
 
 func (l *Leader) handleResponse(n *node, p *partitionState, response *wire.ReplicaResponse) {
-	sender, number := member{n.ID, n.condition.store, id.Replica(response.ReplicaId)}, id.ConfigurationNumber(response.Number)
+	sender, number := replicaMember{n.ID, n.condition.store, id.Replica(response.ReplicaId)}, id.ConfigurationNumber(response.Number)
 	l.checkPromise(p, id.ConfigurationNumber(response.Promised))
 	l.trackQuarantine(n, p, response)
 	l.markDirty(p)
@@ -53,7 +53,7 @@ func (l *Leader) handleResponse(n *node, p *partitionState, response *wire.Repli
 		l.getTask(p).isDeposed = true
 	case response.Type == wire.ResponseType_RESPONSE_TYPE_ABSENT:
 		if p.task != nil {
-			p.task.obsoleteReplicas = slices.DeleteFunc(p.task.obsoleteReplicas, func(m member) bool { return isReportedAbsent(m, sender, response) })
+			p.task.obsoleteReplicas = slices.DeleteFunc(p.task.obsoleteReplicas, func(m replicaMember) bool { return isReportedAbsent(m, sender, response) })
 		}
 	case p.pendingNumber == 0 && p.incarnation != 0 && sender == p.getPrimaryMember():
 		l.handlePrimaryResponse(p, response)
@@ -71,11 +71,11 @@ func (l *Leader) checkPromise(p *partitionState, promised id.ConfigurationNumber
 }
 
 // isReportedAbsent reports whether an ABSENT report from sender shows that m does not exist.
-func isReportedAbsent(m, sender member, response *wire.ReplicaResponse) bool {
+func isReportedAbsent(m, sender replicaMember, response *wire.ReplicaResponse) bool {
 	return m.node == sender.node && m.store == sender.store && (response.Tombstone || response.Quarantine != nil || m.replica != sender.replica)
 }
 
-func (l *Leader) handleAttemptResponse(p *partitionState, sender member, response *wire.ReplicaResponse) {
+func (l *Leader) handleAttemptResponse(p *partitionState, sender replicaMember, response *wire.ReplicaResponse) {
 	a := p.task.attempt
 	if response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED || response.Type == wire.ResponseType_RESPONSE_TYPE_READY {
 		l.getNode(sender.node).readyTime = l.now
@@ -92,9 +92,9 @@ func (l *Leader) handleAttemptResponse(p *partitionState, sender member, respons
 		}
 	case wire.ResponseType_RESPONSE_TYPE_ABSENT:
 		for index := range a.slots {
-			if s := &a.slots[index]; s.response == nil && isReportedAbsent(s.member, sender, response) {
+			if s := &a.slots[index]; s.response == nil && isReportedAbsent(s.replicaMember, sender, response) {
 				s.response = response
-				l.recordPresence(p, s.member, false)
+				l.recordPresence(p, s.replicaMember, false)
 			}
 		}
 		if sender == a.primary && response.Quarantine != nil && !a.isReady && !a.hasFailed {

@@ -52,7 +52,7 @@ func (l *Leader) recordStall(p *partitionState) {
 // isStalled reports whether the primary makes no progress although a quorum has been reachable for a while.
 func (l *Leader) isStalled(p *partitionState) bool {
 	t := p.task
-	isEstablished := func(m member) bool {
+	isEstablished := func(m replicaMember) bool {
 		return l.isReachable(m) && l.getNode(m.node).reachableSince+stallValidity <= t.stallTime
 	}
 	return l.now < t.stallTime+stallValidity && hasMajority(p.voters, isEstablished) &&
@@ -74,7 +74,7 @@ func (l *Leader) replaceStalledPrimary(p *partitionState) {
 	}
 	s.replacing = append(s.replacing, replacement{p, l.now})
 	l.recordFailure(p, p.primary)
-	l.proposeRecord(p, p.record, &attempt{reason: reasonStall})
+	l.proposeRecord(p, p.partitionRecord, &attempt{reason: reasonStall})
 }
 
 // advanceStalls expires reports, and passes the slots of finished replacements on.

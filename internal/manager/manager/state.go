@@ -44,7 +44,7 @@ type State struct {
 
 type tableState struct {
 	*wire.TableRecord
-	records []record
+	records []partitionRecord
 }
 
 // NewState returns the state before the first command.
@@ -153,7 +153,7 @@ func (s *State) applyTables(command *wire.ManagerCommand, update *wire.RoutingUp
 			continue
 		}
 		if s.tables[tableID] == nil {
-			s.tables[tableID] = &tableState{records: slices.Repeat([]record{{change: noChange}}, int(encoded.Table.GetPartitionCount()))}
+			s.tables[tableID] = &tableState{records: slices.Repeat([]partitionRecord{{change: noChange}}, int(encoded.Table.GetPartitionCount()))}
 		}
 		s.tables[tableID].TableRecord = encoded
 		update.Tables = append(update.Tables, encoded.Table)
@@ -164,7 +164,7 @@ func (s *State) applyTables(command *wire.ManagerCommand, update *wire.RoutingUp
 type Snapshot struct {
 	// command lacks the partitions. records[i] holds those of command.Tables[i].
 	command *wire.ManagerCommand
-	records [][]record
+	records [][]partitionRecord
 }
 
 // Capture copies the state without serializing it.
@@ -181,7 +181,7 @@ func (s *State) Capture() Snapshot {
 	for _, table := range slices.Sorted(maps.Keys(s.droppedTables)) {
 		command.DroppedTables = append(command.DroppedTables, uint64(table))
 	}
-	var records [][]record
+	var records [][]partitionRecord
 	for _, table := range slices.Sorted(maps.Keys(s.tables)) {
 		command.Tables, records = append(command.Tables, s.tables[table].TableRecord), append(records, slices.Clone(s.tables[table].records))
 	}

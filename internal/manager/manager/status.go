@@ -204,7 +204,7 @@ func (l *Leader) describeCopy(p *partitionState) *keelsonv1.Copy {
 	if p.isBalancing {
 		description.Reason = "balance"
 	}
-	if index := slices.IndexFunc(p.voters, func(m member) bool { return m.replica == p.replaced }); index >= 0 {
+	if index := slices.IndexFunc(p.voters, func(m replicaMember) bool { return m.replica == p.replaced }); index >= 0 {
 		description.ReplacedNode = l.getNode(p.voters[index].node).getName()
 	}
 	return description

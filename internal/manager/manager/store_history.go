@@ -155,7 +155,7 @@ func (l *Leader) trimFormerStores(n *node) {
 // isMember reports whether any partition's record names a store of n.
 func (n *node) isMember(store id.Store) bool {
 	return slices.ContainsFunc(n.partitions, func(p *partitionState) bool {
-		return slices.ContainsFunc(p.listMembers(), func(m member) bool { return m.node == n.ID && m.store == store })
+		return slices.ContainsFunc(p.listMembers(), func(m replicaMember) bool { return m.node == n.ID && m.store == store })
 	})
 }
 
@@ -171,7 +171,7 @@ func (l *Leader) listStores(n *node) []id.Store {
 }
 
 // mayReturn reports whether the replica m votes again if a directory with the whole history of its store is started.
-func (l *Leader) mayReturn(m member) bool {
+func (l *Leader) mayReturn(m replicaMember) bool {
 	n := l.getNode(m.node)
 	isRetired := slices.Contains(n.record.RetiredStores, uint64(m.store))
 	return !n.record.Removed && (!isRetired || n.findHistory(uint64(m.store)).GetFormer())

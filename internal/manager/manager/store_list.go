@@ -133,7 +133,7 @@ func (l *Leader) isDropListed(tableID id.Table) bool {
 }
 
 // trackRecovery adds the forced recovery in next, the new record of p, to the next list.
-func (l *Leader) trackRecovery(p *partitionState, next *record) {
+func (l *Leader) trackRecovery(p *partitionState, next *partitionRecord) {
 	s := &l.storeList
 	if next.recoveryCount == 0 || s.recoveries[p.id].GetRecoveryCount() == next.recoveryCount {
 		return

@@ -43,7 +43,7 @@ func (l *Leader) addTable(encoded *wire.TableRecord) *table {
 	}
 	for index := range t.partitions {
 		p := &t.partitions[index]
-		*p = partitionState{record: record{change: noChange}, id: id.MakePartition(id.Table(t.info.Id), uint32(index)), table: t}
+		*p = partitionState{partitionRecord: partitionRecord{change: noChange}, id: id.MakePartition(id.Table(t.info.Id), uint32(index)), table: t}
 		p.setHealth(health{state: keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM, isUnderReplicated: true})
 	}
 	l.tablesByID[id.Table(t.info.Id)], l.tables = t, append(l.tables, t)
@@ -138,11 +138,11 @@ func (l *Leader) placePartitions(t *table) {
 
 // createPartition makes nodes the initial members of p, with the first one as the preferred primary.
 func (l *Leader) createPartition(p *partitionState, nodes []*placement.Node) {
-	r := p.record
+	r := p.partitionRecord
 	r.number, r.primary, r.incarnation = id.InitialNumber, nodes[0].ID, 0
-	r.voters = make([]member, len(nodes))
+	r.voters = make([]replicaMember, len(nodes))
 	for index, n := range nodes {
-		r.voters[index] = member{n.ID, l.getNode(n.ID).condition.store, id.Replica(index + 1)}
+		r.voters[index] = replicaMember{n.ID, l.getNode(n.ID).condition.store, id.Replica(index + 1)}
 	}
 	l.proposeRecord(p, r, &attempt{reason: reasonCreate, preferred: r.primary})
 }

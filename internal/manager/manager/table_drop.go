@@ -192,17 +192,17 @@ func (l *Leader) handleDropEvidence(n *node, responses []*wire.ReplicaResponse) 
 	}
 }
 
-func (d *tableDrop) hasTombstone(p *partitionState, m member) bool {
+func (d *tableDrop) hasTombstone(p *partitionState, m replicaMember) bool {
 	return slices.Contains(d.tombstones[p.id], m.store)
 }
 
 func (d *tableDrop) hasTombstoneQuorum(p *partitionState) bool {
-	return len(p.voters) > 0 && p.hasQuorum(func(m member) bool { return d.hasTombstone(p, m) })
+	return len(p.voters) > 0 && p.hasQuorum(func(m replicaMember) bool { return d.hasTombstone(p, m) })
 }
 
 // isFenced reports whether the drop needs nothing more from p.
 func (l *Leader) isFenced(d *tableDrop, p *partitionState) bool {
-	isAwaited := slices.ContainsFunc(p.listMembers(), func(m member) bool { return l.isReachable(m) && !d.hasTombstone(p, m) })
+	isAwaited := slices.ContainsFunc(p.listMembers(), func(m replicaMember) bool { return l.isReachable(m) && !d.hasTombstone(p, m) })
 	switch {
 	case len(p.voters) == 0:
 		return d.isForced || !p.table.isDiscovered

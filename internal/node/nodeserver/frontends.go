@@ -32,7 +32,7 @@ func (n *node) createFrontEnds() {
 			return tableID
 		},
 		ListNodes: func() []*wire.NodeRoute { return n.control.ListNodes() },
-		SendRecruit: func(to id.Node, request *wire.RecruitRequest) {
+		SendDiscoveryRequest: func(to id.Node, request *wire.WorkerDiscoveryRequest) {
 			n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_DEFAULT).Send(wire.FrameType_FRAME_TYPE_WORKER, request)
 		},
 		Invoke: func(ctx context.Context, table, workflowID, method string, body []byte) ([]byte, error) {

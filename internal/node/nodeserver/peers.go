@@ -65,7 +65,7 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 		case frame.Type == wire.FrameType_FRAME_TYPE_CONTROL:
 			err = n.control.HandleFrame(frame.Payload)
 		case frame.Type == wire.FrameType_FRAME_TYPE_WORKER:
-			err = n.hub.HandleRecruit(frame.Payload)
+			err = n.hub.HandleDiscoveryRequest(frame.Payload)
 		case frame.Type != wire.FrameType_FRAME_TYPE_PEER:
 			err = transport.ErrProtocol
 		case n.core.IsActive():

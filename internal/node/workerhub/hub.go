@@ -34,8 +34,8 @@ type Config struct {
 	ListNodes func() []*wire.NodeRoute
 	// FindTableID returns the ID that a table name has in the routing table, or 0.
 	FindTableID func(name string) id.Table
-	// SendRecruit sends request to another node in a WORKER frame, whose payload that node passes to HandleRecruit.
-	SendRecruit func(to id.Node, request *wire.RecruitRequest)
+	// SendDiscoveryRequest sends request to another node in a WORKER frame, whose payload that node passes to HandleDiscoveryRequest.
+	SendDiscoveryRequest func(to id.Node, request *wire.WorkerDiscoveryRequest)
 	// Invoke runs an idempotent wire.Request.Workflow invocation on the primary of workflowID, until ctx ends.
 	Invoke     func(ctx context.Context, table, workflowID, method string, body []byte) ([]byte, error)
 	Logger     *slog.Logger
@@ -69,18 +69,18 @@ type Hub struct {
 	mutex        sync.Mutex
 	lastWorkerID activation.WorkerID
 	sessionCount int
-	needs        map[need]*needState
+	demands      map[workerDemand]*demandState
 }
 
 // New returns a Hub. It calls no function of config until Run or a connection.
 func New(config Config) *Hub {
-	h := &Hub{config: config, wake: wait.NewSignal(), needs: map[need]*needState{}}
+	h := &Hub{config: config, wake: wait.NewSignal(), demands: map[workerDemand]*demandState{}}
 	h.lifetime, h.stop = context.WithCancel(context.Background())
 	h.metrics = newMetrics(h)
 	return h
 }
 
-// Run checks liveness and recruits workers until ctx ends. It does not wake up while the node has and needs no worker.
+// Run checks liveness and discovers workers until ctx ends. It does not wake up while the node has and needs no worker.
 func (h *Hub) Run(ctx context.Context) error {
 	defer h.stop()
 	group, ctx := errgroup.WithContext(ctx)
@@ -91,7 +91,7 @@ func (h *Hub) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return group.Wait()
 		case <-h.wake:
-			h.recruitWorkers()
+			h.discoverWorkers()
 			tickSignal.Notify()
 		}
 	}
@@ -107,10 +107,10 @@ func (h *Hub) runTicks(ctx context.Context, resumeSignal wait.Signal) error {
 			topology = h.refreshAssignments(topology)
 			h.refreshStuckHandlers()
 		}
-		h.forEachSession(func(s *session) { s.checkLiveness() })
-		h.recruitWorkers()
+		h.forEachSession(func(s *workerSession) { s.checkLiveness() })
+		h.discoverWorkers()
 		h.mutex.Lock()
-		isIdle := h.sessionCount == 0 && len(h.needs) == 0 && h.ListStuckHandlers() == nil
+		isIdle := h.sessionCount == 0 && len(h.demands) == 0 && h.ListStuckHandlers() == nil
 		h.mutex.Unlock()
 		if isIdle {
 			select {
@@ -126,9 +126,9 @@ func (h *Hub) wakeLoop() {
 	h.wake.Notify()
 }
 
-func (h *Hub) forEachSession(visit func(*session)) {
+func (h *Hub) forEachSession(visit func(*workerSession)) {
 	h.sessions.Range(func(_, value any) bool {
-		visit(value.(*session))
+		visit(value.(*workerSession))
 		return true
 	})
 }
@@ -144,7 +144,7 @@ func (h *Hub) ListStuckHandlers() []string {
 // refreshStuckHandlers does not wait for the shards, because a stalled disk can hold their locks.
 func (h *Hub) refreshStuckHandlers() {
 	hasTasks := false
-	h.forEachSession(func(s *session) { hasTasks = hasTasks || s.unansweredCount.Load() > 0 })
+	h.forEachSession(func(s *workerSession) { hasTasks = hasTasks || s.unansweredCount.Load() > 0 })
 	if !hasTasks {
 		h.stuckHandlers.Store(nil)
 		return
@@ -179,20 +179,20 @@ func (h *Hub) NewOutput(addFlusher func(Flusher)) activation.Output { return &ou
 
 func (o *output) SendToWorker(worker activation.WorkerID, batch *keelsonv1.NodeBatch) {
 	if value, found := o.hub.sessions.Load(worker); found {
-		receiver := value.(*session)
+		receiver := value.(*workerSession)
 		receiver.enqueueBatch(batch)
 		o.addFlusher(receiver.stream)
 	}
 }
 
 func (o *output) ReportDrained(worker activation.WorkerID) {
-	if value, found := o.hub.sessions.Load(worker); found && value.(*session).undrainedCount.Add(-1) == 0 {
+	if value, found := o.hub.sessions.Load(worker); found && value.(*workerSession).undrainedCount.Add(-1) == 0 {
 		o.SendToWorker(worker, &keelsonv1.NodeBatch{Drained: true})
 	}
 }
 
 func (o *output) RequestWorker(table, workflowType, sink string) {
-	o.hub.addNeed(need{table, workflowType, sink})
+	o.hub.addDemand(workerDemand{table, workflowType, sink})
 }
 
 func (o *output) SendTransfer(transferID uint64, table *wire.Table, request *wire.TransferRequest) {

@@ -15,17 +15,17 @@ func TestIdleHubResumesWithoutFreeFileDescriptor(t *testing.T) {
 	defer cancel()
 	result := make(chan error, 1)
 	go func() { result <- hub.Run(ctx) }()
-	// A need that is not reported again is forgotten by a tick, after which the hub is idle.
+	// A demand that is not reported again is forgotten by a tick, after which the hub is idle.
 	waitUntilNeedIsForgotten := func() {
-		hub.addNeed(need{"default", "account", ""})
-		for needCount := 1; needCount > 0; {
+		hub.addDemand(workerDemand{"default", "account", ""})
+		for demandCount := 1; demandCount > 0; {
 			select {
 			case err := <-result:
 				t.Fatalf("Run returned %v", err)
 			case <-time.After(tickInterval):
 			}
 			hub.mutex.Lock()
-			needCount = len(hub.needs)
+			demandCount = len(hub.demands)
 			hub.mutex.Unlock()
 		}
 	}

@@ -31,7 +31,7 @@ func (s *fakeStream) Enqueue(batch *keelsonv1.NodeBatch) bool {
 func (s *fakeStream) Flush()             {}
 func (s *fakeStream) Close(reason error) { s.reason = reason }
 
-// fakeCluster is a set of hubs without shards, and workers that follow assignments and invitations.
+// fakeCluster is a set of hubs without shards, and workers that follow assignments and connect requests.
 type fakeCluster struct {
 	t       *testing.T
 	nodes   []*wire.NodeRoute
@@ -47,24 +47,24 @@ func newFakeCluster(t *testing.T, nodeCount int) *fakeCluster {
 		node := &wire.NodeRoute{Id: uint64(index + 1), Address: fmt.Sprint(index + 1), Alive: true}
 		c.nodes = append(c.nodes, node)
 		c.hubs[node.Address] = New(Config{
-			Node: id.Node(node.Id), Logger: slog.New(slog.DiscardHandler), SendRecruit: c.sendRecruit,
+			Node: id.Node(node.Id), Logger: slog.New(slog.DiscardHandler), SendDiscoveryRequest: c.sendDiscoveryRequest,
 			RunOnShards: func(uint64, func(*activation.Service)) {}, ListNodes: func() []*wire.NodeRoute { return c.nodes },
 		})
 	}
 	return c
 }
 
-func (c *fakeCluster) sendRecruit(to id.Node, request *wire.RecruitRequest) {
+func (c *fakeCluster) sendDiscoveryRequest(to id.Node, request *wire.WorkerDiscoveryRequest) {
 	payload, err := request.MarshalVT()
 	if err == nil && !c.unreachable[fmt.Sprint(to)] {
-		err = c.hubs[fmt.Sprint(to)].HandleRecruit(payload)
+		err = c.hubs[fmt.Sprint(to)].HandleDiscoveryRequest(payload)
 	}
 	if err != nil {
 		c.t.Fatal(err)
 	}
 }
 
-func (c *fakeCluster) attachWorker(address string, identity *security.Identity, registration *keelsonv1.Registration) (*session, *fakeStream) {
+func (c *fakeCluster) attachWorker(address string, identity *security.Identity, registration *keelsonv1.Registration) (*workerSession, *fakeStream) {
 	output := &fakeStream{received: &keelsonv1.NodeBatch{}}
 	served := c.hubs[address].newSession(output, identity)
 	c.t.Cleanup(func() { served.finishSession(nil) })
@@ -88,22 +88,22 @@ func (c *fakeCluster) addWorker(name string) {
 	c.connectWorker(name, discovery.received.Assignment.Nodes)
 }
 
-// recruitWorkers runs one round on each reachable node that has no worker, and returns how many of them there were.
-func (c *fakeCluster) recruitWorkers() (lackingCount int) {
+// discoverWorkers runs one round on each reachable node that has no worker, and returns how many of them there were.
+func (c *fakeCluster) discoverWorkers() (lackingCount int) {
 	for address, hub := range c.hubs {
 		if hub.sessionCount == 0 && !c.unreachable[address] {
 			lackingCount++
-			hub.addNeed(need{sink: "sink"})
-			hub.needs[need{sink: "sink"}].nextRequest = time.Time{}
-			hub.recruitWorkers()
+			hub.addDemand(workerDemand{sink: "sink"})
+			hub.demands[workerDemand{sink: "sink"}].nextRequest = time.Time{}
+			hub.discoverWorkers()
 		}
 	}
 	for name, streams := range c.streams {
-		var invitations []*keelsonv1.NodeAddress
+		var connectRequests []*keelsonv1.NodeAddress
 		for _, output := range streams {
-			invitations, output.received.Invitations = append(invitations, output.received.Invitations...), nil
+			connectRequests, output.received.Invitations = append(connectRequests, output.received.Invitations...), nil
 		}
-		c.connectWorker(name, invitations)
+		c.connectWorker(name, connectRequests)
 	}
 	return lackingCount
 }
@@ -115,10 +115,10 @@ func TestEveryNodeGetsWorkerWithBoundedConnections(t *testing.T) {
 		for index := range workerCount {
 			c.addWorker(fmt.Sprint("worker-", index))
 		}
-		if c.recruitWorkers(); c.recruitWorkers() != 0 {
+		if c.discoverWorkers(); c.discoverWorkers() != 0 {
 			t.Fatalf("with %d workers, some nodes have none after one round", workerCount)
 		}
-		limit, maxCount := assignedNodeCount+directoryCount+invitedCount*nodeCount/workerCount, 0
+		limit, maxCount := assignedNodeCount+directoryCount+connectRequestCount*nodeCount/workerCount, 0
 		for _, streams := range c.streams {
 			maxCount = max(maxCount, len(streams))
 		}
@@ -129,14 +129,14 @@ func TestEveryNodeGetsWorkerWithBoundedConnections(t *testing.T) {
 }
 
 // With the manager down, the routing table keeps listing the dead directory nodes as alive.
-func TestRecruitmentSurvivesLossOfDirectories(t *testing.T) {
+func TestWorkerDiscoverySurvivesLossOfDirectories(t *testing.T) {
 	c := newFakeCluster(t, 1000)
 	for _, directory := range newTopology(c.nodes).directories {
 		c.unreachable[directory.Address] = true
 	}
 	c.addWorker("worker")
 	roundCount := 0
-	for ; c.recruitWorkers() > 0; roundCount++ {
+	for ; c.discoverWorkers() > 0; roundCount++ {
 		if roundCount == 20 {
 			t.Fatalf("some nodes have no worker after %d rounds", roundCount)
 		}

@@ -31,8 +31,8 @@ type stream interface {
 	Close(reason error)
 }
 
-// session is one stream of a worker.
-type session struct {
+// workerSession is one stream of a worker.
+type workerSession struct {
 	hub      *Hub
 	stream   stream
 	identity *security.Identity
@@ -57,26 +57,26 @@ type session struct {
 	isAssignmentChecked                  bool
 }
 
-func (h *Hub) newSession(output stream, identity *security.Identity) *session {
-	return &session{hub: h, stream: output, identity: identity, registrationTimer: time.AfterFunc(closeDelay, func() {
+func (h *Hub) newSession(output stream, identity *security.Identity) *workerSession {
+	return &workerSession{hub: h, stream: output, identity: identity, registrationTimer: time.AfterFunc(closeDelay, func() {
 		output.Close(errors.New("the worker did not enroll"))
 	})}
 }
 
-func (s *session) enqueueBatch(batch *keelsonv1.NodeBatch) {
+func (s *workerSession) enqueueBatch(batch *keelsonv1.NodeBatch) {
 	s.unansweredCount.Add(int64(len(batch.Tasks) + len(batch.Deliveries)))
 	if !s.stream.Enqueue(batch) {
 		s.stream.Close(errors.New("the send queue to the worker is full"))
 	}
 }
 
-func (s *session) sendBatch(batch *keelsonv1.NodeBatch) {
+func (s *workerSession) sendBatch(batch *keelsonv1.NodeBatch) {
 	s.enqueueBatch(batch)
 	s.stream.Flush()
 }
 
 // handleBatch is called by one goroutine at a time. An error ends the stream.
-func (s *session) handleBatch(batch *keelsonv1.WorkerBatch) error {
+func (s *workerSession) handleBatch(batch *keelsonv1.WorkerBatch) error {
 	if (s.registration == nil) != (batch.Registration != nil) {
 		return errors.New("the first batch of a stream, and no other, must have a registration")
 	}
@@ -115,7 +115,7 @@ func findShards(batch *keelsonv1.WorkerBatch) (mask uint64) {
 	return mask
 }
 
-func (s *session) registerWorker(registration *keelsonv1.Registration) {
+func (s *workerSession) registerWorker(registration *keelsonv1.Registration) {
 	h := s.hub
 	s.registration = registration
 	if err := errors.Join(activation.ValidateRegistration(registration), authorizeTables(s.identity, registration)); err != nil {
@@ -178,7 +178,7 @@ func authorizeTables(identity *security.Identity, registration *keelsonv1.Regist
 }
 
 // drainWorker holds one count of its own, so that the total cannot reach 0 before every shard has been asked.
-func (s *session) drainWorker() {
+func (s *workerSession) drainWorker() {
 	s.undrainedCount.Add(1)
 	s.hub.config.RunOnShards(allShards, func(service *activation.Service) {
 		s.undrainedCount.Add(1)
@@ -190,7 +190,7 @@ func (s *session) drainWorker() {
 }
 
 // finishSession fences the worker's activations. It is called once, after the last handleBatch.
-func (s *session) finishSession(reason error) {
+func (s *workerSession) finishSession(reason error) {
 	s.registrationTimer.Stop()
 	if s.id == 0 {
 		return
@@ -206,7 +206,7 @@ func (s *session) finishSession(reason error) {
 }
 
 // checkLiveness runs once per tick. Only a worker with unanswered tasks is pinged often, so idle connections are cheap.
-func (s *session) checkLiveness() {
+func (s *workerSession) checkLiveness() {
 	s.silentTicks++
 	s.ticksSincePing++
 	if s.hasReceived.Swap(false) || s.isHandling.Load() {

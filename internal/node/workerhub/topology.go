@@ -16,18 +16,18 @@ import (
 )
 
 // A worker is assigned assignedNodeCount nodes by rendezvous hashing, and the directory nodes, which therefore know
-// every worker. A node that lacks a worker asks the directory nodes to invite one. The cluster thus has
+// every worker. A node that lacks a worker asks the directory nodes to send one a connect request. The cluster thus has
 // O(nodes + workers) worker connections, and none of this involves the manager.
 const (
 	assignedNodeCount = 32
 	directoryCount    = 3
-	// invitedCount is above 1 so that the death of an invited worker leaves another one connected.
-	invitedCount    = 2
-	recruitInterval = 250 * time.Millisecond
+	// connectRequestCount is above 1 so that the death of a discovered worker leaves another one connected.
+	connectRequestCount = 2
+	discoveryInterval   = 250 * time.Millisecond
 	// probeCount other nodes are asked in each round after the first, in case the directory nodes are unreachable.
 	probeCount = 4
-	// maxNeeds bounds the types and sinks that are recruited at once. Clients can name any type.
-	maxNeeds = 256
+	// maxDemandCount bounds the types and sinks for which workers are discovered at once. Clients can name any type.
+	maxDemandCount = 256
 )
 
 // topology is a snapshot of the nodes, in ID order.
@@ -95,7 +95,7 @@ func (h *Hub) refreshAssignments(previous *topology) *topology {
 	} else {
 		previous = &topology{}
 	}
-	h.forEachSession(func(s *session) {
+	h.forEachSession(func(s *workerSession) {
 		name := s.registration.WorkerName
 		indexes, isKnown := previous.ranking[name]
 		if isKnown {
@@ -113,55 +113,55 @@ func (h *Hub) refreshAssignments(previous *topology) *topology {
 	return current
 }
 
-// need is a workflow type or a sink for which this node has work and no worker.
-type need struct{ table, workflowType, sink string }
+// workerDemand is a workflow type or a sink for which this node has work and no worker.
+type workerDemand struct{ table, workflowType, sink string }
 
-type needState struct {
-	// isReported is true if a shard has reported the need since the last request.
+type demandState struct {
+	// isReported is true if a shard has reported the demand since the last request.
 	isReported  bool
 	nextRequest time.Time
 	round       uint32
 }
 
-// addNeed runs under a shard's lock. A shard repeats it for as long as its work waits.
-func (h *Hub) addNeed(added need) {
+// addDemand runs under a shard's lock. A shard repeats it for as long as its work waits.
+func (h *Hub) addDemand(added workerDemand) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if state := h.needs[added]; state != nil {
+	if state := h.demands[added]; state != nil {
 		state.isReported = true
-	} else if len(h.needs) < maxNeeds {
-		h.needs[added] = &needState{isReported: true}
+	} else if len(h.demands) < maxDemandCount {
+		h.demands[added] = &demandState{isReported: true}
 		h.wakeLoop()
 	}
 }
 
-// takeDueNeeds forgets the needs that are no longer reported, and returns a request for each one that is due.
-func (h *Hub) takeDueNeeds() (requests []*wire.RecruitRequest) {
+// takeDueDemands forgets the demands that are no longer reported, and returns a request for each one that is due.
+func (h *Hub) takeDueDemands() (requests []*wire.WorkerDiscoveryRequest) {
 	// After a few rounds the worker probably does not exist, so the interval grows.
 	const fastRoundCount, slowFactor = 8, 4
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := time.Now()
-	for key, state := range h.needs {
+	for key, state := range h.demands {
 		switch {
 		case now.Before(state.nextRequest):
 		case !state.isReported:
-			delete(h.needs, key)
+			delete(h.demands, key)
 		default:
-			requests = append(requests, &wire.RecruitRequest{
+			requests = append(requests, &wire.WorkerDiscoveryRequest{
 				Table: key.table, Type: key.workflowType, Sink: key.sink, NodeId: uint64(h.config.Node), Round: state.round,
 			})
-			state.isReported, state.nextRequest = false, now.Add(recruitInterval)
+			state.isReported, state.nextRequest = false, now.Add(discoveryInterval)
 			if state.round++; state.round > fastRoundCount {
-				state.nextRequest = now.Add(slowFactor * recruitInterval)
+				state.nextRequest = now.Add(slowFactor * discoveryInterval)
 			}
 		}
 	}
 	return requests
 }
 
-func (h *Hub) recruitWorkers() {
-	requests := h.takeDueNeeds()
+func (h *Hub) discoverWorkers() {
+	requests := h.takeDueDemands()
 	if len(requests) == 0 {
 		return
 	}
@@ -174,13 +174,13 @@ func (h *Hub) recruitWorkers() {
 		}
 		for _, target := range targets {
 			if target.Id != uint64(h.config.Node) {
-				h.config.SendRecruit(id.Node(target.Id), request)
+				h.config.SendDiscoveryRequest(id.Node(target.Id), request)
 			}
 		}
 	}
 }
 
-func (s *session) satisfiesRequest(request *wire.RecruitRequest) bool {
+func (s *workerSession) satisfiesRequest(request *wire.WorkerDiscoveryRequest) bool {
 	if tables := s.registration.Tables; s.isDraining.Load() || len(tables) > 0 && !slices.Contains(tables, request.Table) {
 		return false
 	}
@@ -188,12 +188,12 @@ func (s *session) satisfiesRequest(request *wire.RecruitRequest) bool {
 		slices.ContainsFunc(s.registration.Types, func(definition *keelsonv1.WorkflowType) bool { return definition.Name == request.Type })
 }
 
-// HandleRecruit handles the payload of a WORKER frame from another node. It does not retain payload. All directory
+// HandleDiscoveryRequest handles the payload of a WORKER frame from another node. It does not retain payload. All directory
 // nodes choose the same workers for one request, and different ones for different nodes.
-func (h *Hub) HandleRecruit(payload []byte) error {
-	request := &wire.RecruitRequest{}
+func (h *Hub) HandleDiscoveryRequest(payload []byte) error {
+	request := &wire.WorkerDiscoveryRequest{}
 	if err := request.UnmarshalVT(payload); err != nil {
-		return fmt.Errorf("malformed recruit request: %w", err)
+		return fmt.Errorf("malformed worker discovery request: %w", err)
 	}
 	nodes := h.config.ListNodes()
 	index, found := slices.BinarySearchFunc(nodes, request.NodeId, func(node *wire.NodeRoute, target uint64) int { return cmp.Compare(node.Id, target) })
@@ -202,17 +202,17 @@ func (h *Hub) HandleRecruit(payload []byte) error {
 	}
 	type candidate struct {
 		score   uint64
-		session *session
+		session *workerSession
 	}
 	var candidates []candidate
-	h.forEachSession(func(s *session) {
+	h.forEachSession(func(s *workerSession) {
 		if s.satisfiesRequest(request) {
 			candidates = append(candidates, candidate{xxh3.HashStringSeed(s.registration.WorkerName, request.NodeId+uint64(request.Round)), s})
 		}
 	})
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
-	for _, invited := range candidates[:min(len(candidates), invitedCount)] {
-		invited.session.sendBatch(&keelsonv1.NodeBatch{Invitations: []*keelsonv1.NodeAddress{makeAddress(nodes[index])}})
+	for _, selected := range candidates[:min(len(candidates), connectRequestCount)] {
+		selected.session.sendBatch(&keelsonv1.NodeBatch{Invitations: []*keelsonv1.NodeAddress{makeAddress(nodes[index])}})
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func (c *recordCache) setBudget(budget int64) {
 
 func (c *recordCache) getSegment(at address) *segment { return &c.segments[at>>offsetBits] }
 
-func (c *recordCache) getRecord(at address) record {
+func (c *recordCache) getRecord(at address) cacheRecord {
 	return makeRecord(c.getSegment(at).data[at&(1<<offsetBits-1)*recordAlignment:])
 }
 
@@ -62,7 +62,7 @@ func (c *recordCache) findRecord(key []byte, isRange bool) address {
 }
 
 // appendRecord adds a record with an empty value, for a key that has none. It moves no other record.
-func (c *recordCache) appendRecord(key []byte, valueCapacity int, epoch uint32, flags recordFlags) (address, record) {
+func (c *recordCache) appendRecord(key []byte, valueCapacity int, epoch uint32, flags recordFlags) (address, cacheRecord) {
 	size := (recordHeaderSize + len(key) + valueCapacity + recordAlignment - 1) &^ (recordAlignment - 1)
 	index := c.openIndex
 	switch {

@@ -49,7 +49,7 @@ type bypassedRange struct {
 }
 
 // findRecord returns the valid row or range record of key, or nil.
-func (p *partitionStore) findRecord(key []byte, isRange bool) (address, record) {
+func (p *partitionStore) findRecord(key []byte, isRange bool) (address, cacheRecord) {
 	cache := &p.shard.cache
 	at := cache.findRecord(key, isRange)
 	if at == noAddress {
@@ -98,7 +98,7 @@ func (p *partitionStore) writeKey(key, value []byte, absent bool) {
 	}
 	// A session record is cached only while it is pinned.
 	isBypassed := !absent && !p.cacheSessions && isSessionKey(key)
-	at, row := noAddress, record(nil)
+	at, row := noAddress, cacheRecord(nil)
 	if !isBypassed || p.pinned.sessionCount > 0 {
 		at, row = p.findRecord(key, false)
 	}

@@ -104,7 +104,7 @@ func (p *pinnedRows) updateOrder() {
 }
 
 // visitRange visits the rows in keyRange until visit returns false.
-func (p *pinnedRows) visitRange(keyRange keys.Range, reverse bool, visit func(record) bool) {
+func (p *pinnedRows) visitRange(keyRange keys.Range, reverse bool, visit func(cacheRecord) bool) {
 	if len(p.addresses) == 0 {
 		return
 	}

@@ -65,7 +65,7 @@ func isClosed(done <-chan struct{}) bool {
 
 func (r *pebbleRead) copyPinnedRows(pinned *pinnedRows) {
 	var rowCount, putCount int
-	pinned.visitRange(r.query.Range, r.query.Reverse, func(row record) bool {
+	pinned.visitRange(r.query.Range, r.query.Reverse, func(row cacheRecord) bool {
 		rowCount++
 		if row.hasFlag(flagAbsent) {
 			r.pinned.Delete(row.getKey())

@@ -2,9 +2,9 @@ package store
 
 import "encoding/binary"
 
-// record is an entry of the cache, in place in its segment: a header, a key, a value and unused capacity. The value of
+// cacheRecord is an entry of the cache, in place in its segment: a header, a key, a value and unused capacity. The value of
 // a row is the latest state of its key. That of a range record is a cachedRange.
-type record []byte
+type cacheRecord []byte
 
 // The header consists of four little-endian 32-bit fields. The flags are the low byte of the key length's field.
 const (
@@ -27,45 +27,45 @@ const (
 	flagRange
 )
 
-func makeRecord(data []byte) record {
+func makeRecord(data []byte) cacheRecord {
 	size := binary.LittleEndian.Uint32(data[sizeOffset:])
 	return data[:size:size]
 }
 
-func (r record) hasFlag(flag recordFlags) bool { return recordFlags(r[flagsOffset])&flag != 0 }
+func (r cacheRecord) hasFlag(flag recordFlags) bool { return recordFlags(r[flagsOffset])&flag != 0 }
 
-func (r record) setFlag(flag recordFlags, isSet bool) {
+func (r cacheRecord) setFlag(flag recordFlags, isSet bool) {
 	if r[flagsOffset] &^= byte(flag); isSet {
 		r[flagsOffset] |= byte(flag)
 	}
 }
 
-func (r record) getEpoch() uint32      { return binary.LittleEndian.Uint32(r[epochOffset:]) }
-func (r record) setEpoch(epoch uint32) { binary.LittleEndian.PutUint32(r[epochOffset:], epoch) }
+func (r cacheRecord) getEpoch() uint32      { return binary.LittleEndian.Uint32(r[epochOffset:]) }
+func (r cacheRecord) setEpoch(epoch uint32) { binary.LittleEndian.PutUint32(r[epochOffset:], epoch) }
 
-func (r record) getKeyEnd() int {
+func (r cacheRecord) getKeyEnd() int {
 	return recordHeaderSize + int(binary.LittleEndian.Uint32(r[flagsOffset:])>>8)
 }
 
-func (r record) getKey() []byte { return r[recordHeaderSize:r.getKeyEnd():r.getKeyEnd()] }
+func (r cacheRecord) getKey() []byte { return r[recordHeaderSize:r.getKeyEnd():r.getKeyEnd()] }
 
-func (r record) getValue() []byte {
+func (r cacheRecord) getValue() []byte {
 	end := r.getKeyEnd() + int(binary.LittleEndian.Uint32(r[valueLengthOffset:]))
 	return r[r.getKeyEnd():end:end]
 }
 
-func (r record) getValueCapacity() int { return len(r) - r.getKeyEnd() }
+func (r cacheRecord) getValueCapacity() int { return len(r) - r.getKeyEnd() }
 
 // resizeValue returns the value with a new length, which is at most its capacity.
-func (r record) resizeValue(length int) []byte {
+func (r cacheRecord) resizeValue(length int) []byte {
 	binary.LittleEndian.PutUint32(r[valueLengthOffset:], uint32(length))
 	return r.getValue()
 }
 
-func (r record) setValue(value []byte) { copy(r.resizeValue(len(value)), value) }
+func (r cacheRecord) setValue(value []byte) { copy(r.resizeValue(len(value)), value) }
 
 // initializeRecord fills data with a record that has an empty value.
-func initializeRecord(data, key []byte, epoch uint32, flags recordFlags) record {
+func initializeRecord(data, key []byte, epoch uint32, flags recordFlags) cacheRecord {
 	binary.LittleEndian.PutUint32(data[sizeOffset:], uint32(len(data)))
 	binary.LittleEndian.PutUint32(data[epochOffset:], epoch)
 	binary.LittleEndian.PutUint32(data[flagsOffset:], uint32(len(key))<<8|uint32(flags))

@@ -169,7 +169,7 @@ func (s *Shard) writeBackPartition(p *partitionStore) {
 	s.jobs.pushJob(job)
 }
 
-func (j *commitJob) addRow(at address, row record) {
+func (j *commitJob) addRow(at address, row cacheRecord) {
 	row.setFlag(flagDirty, false)
 	if isSessionKey(row.getKey()) {
 		j.sessionRows = append(j.sessionRows, at)

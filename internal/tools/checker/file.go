@@ -12,8 +12,8 @@ import (
 // formatVersion is the version of the history file format.
 const formatVersion = 1
 
-// record is one line of a history file. Exactly one field is set, and the first line sets Format.
-type record struct {
+// historyLine is one line of a history file. Exactly one field is set, and the first line sets Format.
+type historyLine struct {
 	Format    int        `json:"format,omitempty"`
 	Operation *Operation `json:"operation,omitempty"`
 	Delivery  *Delivery  `json:"delivery,omitempty"`
@@ -38,15 +38,15 @@ func (h *History) encodeRecords(output io.Writer) error {
 		return err
 	}
 	encoder := json.NewEncoder(compressor)
-	err = encoder.Encode(record{Format: formatVersion})
+	err = encoder.Encode(historyLine{Format: formatVersion})
 	for index := 0; err == nil && index < len(h.Operations); index++ {
-		err = encoder.Encode(record{Operation: &h.Operations[index]})
+		err = encoder.Encode(historyLine{Operation: &h.Operations[index]})
 	}
 	for index := 0; err == nil && index < len(h.Deliveries); index++ {
-		err = encoder.Encode(record{Delivery: &h.Deliveries[index]})
+		err = encoder.Encode(historyLine{Delivery: &h.Deliveries[index]})
 	}
 	for index := 0; err == nil && index < len(h.Primaries); index++ {
-		err = encoder.Encode(record{Primary: &h.Primaries[index]})
+		err = encoder.Encode(historyLine{Primary: &h.Primaries[index]})
 	}
 	return errors.Join(err, compressor.Close())
 }
@@ -73,7 +73,7 @@ func (h *History) decodeRecords(input io.Reader) error {
 	}
 	decoder := json.NewDecoder(decompressor)
 	for lineNumber := 1; ; lineNumber++ {
-		var line record
+		var line historyLine
 		err := decoder.Decode(&line)
 		switch {
 		case errors.Is(err, io.EOF) && lineNumber > 1:

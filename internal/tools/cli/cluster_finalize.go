@@ -14,7 +14,7 @@ func newFinalizeUpgradeCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, _ []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
 		if err := confirm("This starts to write the new formats. No earlier release can be installed afterwards."); err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ Run it once, by hand. Do not put it into a unit, a manifest or a start script: a
 disks, it would create an empty cluster beside the unreachable nodes that hold the data.`,
 		Example: "  keelson cluster init --endpoints 10.0.1.10:7410",
 		Args:    requireArguments,
-		RunE: connection.withSession(func(s *session, _ []string) error {
+		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			response, err := invokeMethod(s, s.admin.InitCluster, &keelsonv1.InitClusterRequest{})
 			if err != nil {
 				return err

@@ -17,7 +17,7 @@ func newAcceptTimeCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, _ []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
 		if err := confirm("Timers that are due by the nodes' clocks fire at once. `keelson status` shows the size of the step."); err != nil {
 			return err
 		}

@@ -16,12 +16,12 @@ func registerChoices(command *cobra.Command, flagName string, choices ...string)
 }
 
 // completeNames completes with names from the cluster, or with nothing if it does not answer.
-func (c *connectionFlags) completeNames(listNames func(*session) []string) cobra.CompletionFunc {
+func (c *connectionFlags) completeNames(listNames func(*commandSession) []string) cobra.CompletionFunc {
 	return func(command *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
 		var names []string
 		if applyEnvironment(command.Flags()) == nil {
 			c.timeout = completionTimeout
-			_ = c.withSession(func(s *session, _ []string) error {
+			_ = c.withSession(func(s *commandSession, _ []string) error {
 				names = listNames(s)
 				return nil
 			})(command, nil)
@@ -30,7 +30,7 @@ func (c *connectionFlags) completeNames(listNames func(*session) []string) cobra
 	}
 }
 
-func listTableNames(s *session) (names []string) {
+func listTableNames(s *commandSession) (names []string) {
 	response, _ := invokeMethod(s, s.admin.ListTables, &keelsonv1.ListTablesRequest{})
 	for _, table := range response.GetTables() {
 		names = append(names, table.Name)
@@ -38,7 +38,7 @@ func listTableNames(s *session) (names []string) {
 	return names
 }
 
-func listNodeNames(s *session) (names []string) {
+func listNodeNames(s *commandSession) (names []string) {
 	response, _ := invokeMethod(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
 	for _, node := range response.GetNodes() {
 		names = append(names, node.Name)

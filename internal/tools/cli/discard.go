@@ -19,7 +19,7 @@ func newDiscardLostCommand(connection *connectionFlags) *cobra.Command {
 	}
 	dryRun := command.Flags().Bool("dry-run", false, "only list the ranges")
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		index, err := parseCount("INDEX", arguments[0])
 		if err != nil {
 			return err

@@ -32,7 +32,7 @@ func newGetCommand(connection *connectionFlags) *cobra.Command {
 		Args: requireArguments,
 	}
 	raw := command.Flags().Bool("raw", false, "write the value's exact bytes, without escaping or a line feed")
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request := &keelsonv1.GetRequest{Table: s.table, PartitionKey: arguments[0], SortKey: getArgument(arguments, 1)}
 		reply, err := s.executeRequest(&wire.Request{Get: request})
 		if err != nil {
@@ -94,10 +94,10 @@ func addPayloadFlag(command *cobra.Command, argumentName string, required bool) 
 }
 
 // addWriteFlags adds the flags of a write to command, and returns a function that sends one mutation.
-func addWriteFlags(command *cobra.Command) func(s *session, partitionKey, sortKey string, mutation *keelsonv1.Mutation) error {
+func addWriteFlags(command *cobra.Command) func(s *commandSession, partitionKey, sortKey string, mutation *keelsonv1.Mutation) error {
 	requestID := addRequestIDFlag(command)
 	expectedVersion := command.Flags().Uint64("if-version", 0, "write only if the item has this version (0: only if it is absent)")
-	return func(s *session, partitionKey, sortKey string, mutation *keelsonv1.Mutation) error {
+	return func(s *commandSession, partitionKey, sortKey string, mutation *keelsonv1.Mutation) error {
 		request := &keelsonv1.WriteRequest{
 			Table: s.table, PartitionKey: partitionKey, RequestId: *requestID, Mutations: []*keelsonv1.Mutation{mutation},
 		}
@@ -130,7 +130,7 @@ func newPutCommand(connection *connectionFlags) *cobra.Command {
 		Args: requireArguments,
 	}
 	readValue, write := addPayloadFlag(command, "VALUE", true), addWriteFlags(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		value, err := readValue(arguments[2:])
 		if err != nil {
 			return err
@@ -149,7 +149,7 @@ func newDeleteCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	write := addWriteFlags(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		deletion := &keelsonv1.Delete{SortKey: arguments[1]}
 		return write(s, arguments[0], deletion.SortKey, &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Delete{Delete: deletion}})
 	})
@@ -169,7 +169,7 @@ func newIncrementCommand(connection *connectionFlags) *cobra.Command {
 		return errors.Join(err, errors.New("a negative DELTA follows --, as in: keelson incr depot-7 parcels -- -3"))
 	})
 	write := addWriteFlags(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		increment := &keelsonv1.Increment{SortKey: arguments[1], Delta: 1}
 		if len(arguments) > 2 {
 			var err error
@@ -197,7 +197,7 @@ func newScanCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().BoolVar(&request.Reverse, "reverse", false, "list in descending order")
 	command.Flags().StringVar(&request.PageToken, "page-token", "", "continue after the next_page_token of an earlier --json result")
 	limit := command.Flags().Uint32("limit", 0, "maximum number of items (0: all)")
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request.Table, request.PartitionKey = s.table, arguments[0]
 		result := &keelsonv1.ScanResponse{}
 		rows := [][]any{{"SORT KEY", "VERSION", "VALUE"}}

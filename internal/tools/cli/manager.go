@@ -16,7 +16,7 @@ func newManagerCommand(connection *connectionFlags) *cobra.Command {
 func newManagerListCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "List the manager's members", Example: "  keelson manager list", Args: requireArguments,
-		RunE: connection.withSession(func(s *session, _ []string) error {
+		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			response, err := invokeMethod(s, s.admin.ListManagers, &keelsonv1.ListManagersRequest{})
 			if err != nil {
 				return err
@@ -42,7 +42,7 @@ func newManagerAddCommand(connection *connectionFlags) *cobra.Command {
 		Short:   "Add a member to the manager",
 		Example: "  keelson manager add 10.0.4.10:7400",
 		Args:    requireArguments,
-		RunE: connection.withSession(func(s *session, arguments []string) error {
+		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
 			response, err := invokeMethod(s, s.admin.AddManager, &keelsonv1.AddManagerRequest{Address: arguments[0]})
 			if err != nil {
 				return err
@@ -60,7 +60,7 @@ func newManagerRemoveCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		if err := confirm("This removes manager member " + arguments[0] + "."); err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ command and name those that are gone, or whose disk was replaced, in --missing.`
 	command.Flags().BoolVar(&request.AllowMinority, "allow-minority", false, "continue although --missing leaves no majority of the disks")
 	command.Flags().Uint32Var(&request.NodeCount, "node-count", 0, "number of nodes that held replicas, if no node has a list of the nodes")
 	wait, confirm := addWaitFlag(command), requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, _ []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
 		if err := confirm(describeRebuild(request)); err != nil {
 			return err
 		}
@@ -63,7 +63,7 @@ func describeRebuild(request *keelsonv1.ContinueRebuildRequest) string {
 
 // rebuildProgress follows one rebuild.
 type rebuildProgress struct {
-	session   *session
+	session   *commandSession
 	request   *keelsonv1.ContinueRebuildRequest
 	startTime time.Time
 	// awaitsPartitions is false for --wait=false, which only waits until the manager has accepted request.

@@ -20,7 +20,7 @@ func newNodeCommand(connection *connectionFlags) *cobra.Command {
 func newNodeListCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "List the nodes", Example: "  keelson node list", Args: requireArguments,
-		RunE: connection.withSession(func(s *session, _ []string) error {
+		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			response, err := invokeMethod(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
 			if err != nil {
 				return err
@@ -63,7 +63,7 @@ It continues if this command is interrupted; "keelson node undrain" ends it.`,
 	request := &keelsonv1.DrainNodeRequest{}
 	command.Flags().BoolVar(&request.KeepReplicas, "keep-replicas", false, "move only the primaries, for a restart")
 	wait := addWaitFlag(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request.Node = arguments[0]
 		response, err := s.drainNode(request, *wait)
 		if err != nil {
@@ -78,7 +78,7 @@ It continues if this command is interrupted; "keelson node undrain" ends it.`,
 	return command
 }
 
-func (s *session) drainNode(request *keelsonv1.DrainNodeRequest, wait bool) (*keelsonv1.DrainNodeResponse, error) {
+func (s *commandSession) drainNode(request *keelsonv1.DrainNodeRequest, wait bool) (*keelsonv1.DrainNodeResponse, error) {
 	var response *keelsonv1.DrainNodeResponse
 	totalCount := 0
 	err := s.waitUntil(func() (waitState, error) {
@@ -106,7 +106,7 @@ func newNodeUndrainCommand(connection *connectionFlags) *cobra.Command {
 		Example:           "  keelson node undrain node-3",
 		Args:              requireArguments,
 		ValidArgsFunction: connection.completeNames(listNodeNames),
-		RunE: connection.withSession(func(s *session, arguments []string) error {
+		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
 			response, err := invokeMethod(s, s.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: arguments[0]})
 			if err != nil {
 				return err
@@ -127,7 +127,7 @@ func newNodeRemoveCommand(connection *connectionFlags) *cobra.Command {
 	}
 	force := command.Flags().Bool("force", false, "remove a dead node even if a partition needs it for a quorum")
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, names []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, names []string) error {
 		if err := confirm(fmt.Sprintf("This removes %s. The data on a removed node is never used again.", strings.Join(names, ", "))); err != nil {
 			return err
 		}

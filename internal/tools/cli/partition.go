@@ -27,7 +27,7 @@ func newPartitionListCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	unhealthy := command.Flags().Bool("unhealthy", false, "omit the healthy partitions")
-	command.RunE = connection.withSession(func(s *session, _ []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
 		response, err := invokeMethod(s, s.admin.GetPartitionMap, &keelsonv1.GetPartitionMapRequest{Table: s.table})
 		if err != nil {
 			return err
@@ -56,7 +56,7 @@ func newPartitionDescribeCommand(connection *connectionFlags) *cobra.Command {
 		Args: requireArguments,
 	}
 	partitionKey := command.Flags().StringP("partition-key", "k", "", "select the partition that holds this partition key or workflow ID")
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request := &keelsonv1.DescribePartitionRequest{Table: s.table, PartitionKey: *partitionKey}
 		if (len(arguments) == 0) == (*partitionKey == "") {
 			return newUsageError("exactly one of INDEX and --partition-key is required")
@@ -112,7 +112,7 @@ func newMovePrimaryCommand(connection *connectionFlags) *cobra.Command {
 		Short:   "Make another voter the primary of a partition",
 		Example: "  keelson partition move-primary 17 node-3",
 		Args:    requireArguments,
-		RunE: connection.withSession(func(s *session, arguments []string) error {
+		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
 			index, err := parseCount("INDEX", arguments[0])
 			if err != nil {
 				return err
@@ -140,7 +140,7 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().StringVar(&request.Source, "source", "", `restart from this one copy: an ID of "keelson quarantine list", or a surviving node`)
 	dryRun := command.Flags().Bool("dry-run", false, "only show what may be lost")
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		var err error
 		if request.Partition, err = parseCount("INDEX", arguments[0]); err != nil {
 			return err

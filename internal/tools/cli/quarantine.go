@@ -23,7 +23,7 @@ func newQuarantineListCommand(connection *connectionFlags) *cobra.Command {
 "keelson partition force-recover INDEX --source ID" restarts a partition from a consistent copy.`,
 		Example: "  keelson quarantine list",
 		Args:    requireArguments,
-		RunE: connection.withSession(func(s *session, _ []string) error {
+		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			response, err := invokeMethod(s, s.admin.ListQuarantine, &keelsonv1.ListQuarantineRequest{})
 			if err != nil {
 				return err
@@ -59,7 +59,7 @@ func newQuarantineDeleteCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		if err := confirm(fmt.Sprintf("%s may hold the only copy of acknowledged writes. Its deletion cannot be undone.", arguments[0])); err != nil {
 			return err
 		}
@@ -73,7 +73,7 @@ func newQuarantineDeleteCommand(connection *connectionFlags) *cobra.Command {
 }
 
 // startRecovery repeats a confirmed request while the node reads its source from a quarantined store.
-func (s *session) startRecovery(request *keelsonv1.ForceRecoverRequest) (response *keelsonv1.ForceRecoverResponse, err error) {
+func (s *commandSession) startRecovery(request *keelsonv1.ForceRecoverRequest) (response *keelsonv1.ForceRecoverResponse, err error) {
 	err = s.waitUntil(func() (waitState, error) {
 		if response, err = invokeMethod(s, s.admin.ForceRecover, request); err != nil {
 			return waitState{}, err

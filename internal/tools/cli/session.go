@@ -79,8 +79,8 @@ func (c *connectionFlags) newClient() (*client.Client, error) {
 		client.WithCredentialFiles(c.files.CAFile, c.files.CertFile, c.files.KeyFile))
 }
 
-// session is one run of a client command.
-type session struct {
+// commandSession is one run of a client command.
+type commandSession struct {
 	output
 	command *cobra.Command
 	client  *client.Client
@@ -90,14 +90,14 @@ type session struct {
 }
 
 // withSession returns a RunE function that calls run with a client.
-func (c *connectionFlags) withSession(run func(s *session, arguments []string) error) func(*cobra.Command, []string) error {
+func (c *connectionFlags) withSession(run func(s *commandSession, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		connected, err := c.newClient()
 		if err != nil {
 			return err
 		}
 		defer connected.Close()
-		err = run(&session{
+		err = run(&commandSession{
 			output: c.newOutput(command), command: command, client: connected, admin: connected.GetAdmin(), table: c.table, timeout: c.timeout,
 		}, arguments)
 		if errors.Is(err, client.ErrDeadlineExceeded) && strings.Contains(err.Error(), syscall.ECONNREFUSED.Error()) &&
@@ -109,13 +109,13 @@ func (c *connectionFlags) withSession(run func(s *session, arguments []string) e
 }
 
 // invokeMethod calls method with the deadline of --timeout.
-func invokeMethod[Request, Response any](s *session, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
+func invokeMethod[Request, Response any](s *commandSession, method func(context.Context, Request) (Response, error), request Request) (Response, error) {
 	ctx, cancel := context.WithTimeout(s.command.Context(), s.timeout)
 	defer cancel()
 	return method(ctx, request)
 }
 
 // executeRequest sends an item or workflow request.
-func (s *session) executeRequest(request *wire.Request) (*wire.Response, error) {
+func (s *commandSession) executeRequest(request *wire.Request) (*wire.Response, error) {
 	return invokeMethod(s, s.client.Do, request)
 }

@@ -20,7 +20,7 @@ func newStatusCommand(connection *connectionFlags) *cobra.Command {
 		Args: requireArguments,
 	}
 	wait := command.Flags().Bool("wait", false, "first wait until every partition has a primary and all its replicas")
-	command.RunE = connection.withSession(func(s *session, _ []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
 		if *wait {
 			if err := s.waitUntil(s.checkFullyReplicated); err != nil {
 				return err
@@ -45,7 +45,7 @@ func newStatusCommand(connection *connectionFlags) *cobra.Command {
 	return command
 }
 
-func (s *session) checkFullyReplicated() (waitState, error) {
+func (s *commandSession) checkFullyReplicated() (waitState, error) {
 	status, err := invokeMethod(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
 	if err != nil {
 		return waitState{}, err

@@ -26,7 +26,7 @@ func newTableCreateCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().Uint32Var(&request.PartitionCount, "partitions", 64, "partition count, which cannot change later")
 	command.Flags().Uint32Var(&request.ReplicaCount, "replicas", 3, "replica count: 3 to 5, or 1 for development")
 	wait := addWaitFlag(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request.Name = arguments[0]
 		response, err := invokeMethod(s, s.admin.CreateTable, request)
 		if err == nil && *wait {
@@ -42,7 +42,7 @@ func newTableCreateCommand(connection *connectionFlags) *cobra.Command {
 }
 
 // waitForTable waits until countPending returns 0 for the table.
-func (s *session) waitForTable(name, description string, countPending func(*keelsonv1.TableInfo) uint32) (*keelsonv1.TableInfo, error) {
+func (s *commandSession) waitForTable(name, description string, countPending func(*keelsonv1.TableInfo) uint32) (*keelsonv1.TableInfo, error) {
 	var table *keelsonv1.TableInfo
 	err := s.waitUntil(func() (waitState, error) {
 		var err error
@@ -58,7 +58,7 @@ func (s *session) waitForTable(name, description string, countPending func(*keel
 	return table, err
 }
 
-func (s *session) findTable(name string) (*keelsonv1.TableInfo, error) {
+func (s *commandSession) findTable(name string) (*keelsonv1.TableInfo, error) {
 	response, err := invokeMethod(s, s.admin.ListTables, &keelsonv1.ListTablesRequest{})
 	if err != nil {
 		return nil, err
@@ -74,7 +74,7 @@ func (s *session) findTable(name string) (*keelsonv1.TableInfo, error) {
 func newTableListCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
 		Use: "list", Short: "List the tables", Example: "  keelson table list", Args: requireArguments,
-		RunE: connection.withSession(func(s *session, _ []string) error {
+		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			response, err := invokeMethod(s, s.admin.ListTables, &keelsonv1.ListTablesRequest{})
 			if err != nil {
 				return err
@@ -102,7 +102,7 @@ func newTableSetReplicasCommand(connection *connectionFlags) *cobra.Command {
 		ValidArgsFunction: connection.completeNames(listTableNames),
 	}
 	wait, confirm := addWaitFlag(command), requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		replicaCount, err := parseCount("COUNT", arguments[1])
 		if err != nil {
 			return err
@@ -144,7 +144,7 @@ func newTableDropCommand(connection *connectionFlags) *cobra.Command {
 	}
 	isForced := command.Flags().Bool("force", false, "skip partitions that have lost their quorum; their nodes must be stopped")
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		table, err := s.findTable(arguments[0])
 		if err != nil {
 			return err

@@ -25,7 +25,7 @@ const restartOutputTimeout = 100 * time.Millisecond
 
 // rollingUpgrade restarts every node once, in batches that the manager considers safe.
 type rollingUpgrade struct {
-	*session
+	*commandSession
 	request        *keelsonv1.PlanUpgradeRequest
 	restartCommand string
 	restartTimeout time.Duration
@@ -50,8 +50,8 @@ command gets the variables NODE_NAME, NODE_RACK and NODE_ADDRESS.`,
 	command.Flags().StringVar(&upgrade.restartCommand, "restart-command", "", "shell command that restarts the node $NODE_NAME")
 	command.Flags().DurationVar(&upgrade.restartTimeout, "restart-timeout", 10*time.Minute, "time in which a batch must be up again")
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, _ []string) error {
-		upgrade.session = s
+	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
+		upgrade.commandSession = s
 		plan, err := invokeMethod(s, s.admin.PlanUpgrade, upgrade.request)
 		if err != nil {
 			return err
@@ -89,7 +89,7 @@ func formatUpgradePlan(plan *keelsonv1.PlanUpgradeResponse) [][]any {
 	return rows
 }
 
-func (s *session) getNodesByName() (map[string]*keelsonv1.NodeInfo, error) {
+func (s *commandSession) getNodesByName() (map[string]*keelsonv1.NodeInfo, error) {
 	response, err := invokeMethod(s, s.admin.ListNodes, &keelsonv1.ListNodesRequest{})
 	if err != nil {
 		return nil, err
@@ -127,7 +127,7 @@ func (u rollingUpgrade) restartNodes(nodes map[string]*keelsonv1.NodeInfo) (*kee
 func (u rollingUpgrade) waitForSafeBatch(pending map[string]*keelsonv1.NodeInfo) ([]string, error) {
 	var largest []string
 	err := u.waitUntil(func() (waitState, error) {
-		plan, err := invokeMethod(u.session, u.admin.PlanUpgrade, &keelsonv1.PlanUpgradeRequest{BatchPercent: u.request.BatchPercent})
+		plan, err := invokeMethod(u.commandSession, u.admin.PlanUpgrade, &keelsonv1.PlanUpgradeRequest{BatchPercent: u.request.BatchPercent})
 		if err != nil {
 			return waitState{}, err
 		}
@@ -170,7 +170,7 @@ func (u rollingUpgrade) restartBatch(names []string) error {
 		return err
 	}
 	for _, name := range undrained {
-		if _, err := invokeMethod(u.session, u.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: name}); err != nil {
+		if _, err := invokeMethod(u.commandSession, u.admin.UndrainNode, &keelsonv1.UndrainNodeRequest{Node: name}); err != nil {
 			return err
 		}
 	}

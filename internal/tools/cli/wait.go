@@ -32,7 +32,7 @@ func addWaitFlag(command *cobra.Command) *bool {
 }
 
 // waitUntil polls check until it is done or fails. It shows the progress, and each blocker once.
-func (s *session) waitUntil(check func() (waitState, error)) error {
+func (s *commandSession) waitUntil(check func() (waitState, error)) error {
 	progress := newProgress(s.command)
 	defer progress.finishDisplay()
 	shownBlockers := map[string]bool{}

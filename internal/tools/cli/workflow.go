@@ -31,7 +31,7 @@ func newWorkflowCallCommand(connection *connectionFlags) *cobra.Command {
 		Args: requireArguments,
 	}
 	readInput, requestID := addPayloadFlag(command, "INPUT", false), addRequestIDFlag(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		input, err := readInput(arguments[3:])
 		if err != nil {
 			return err
@@ -59,7 +59,7 @@ func newWorkflowSendCommand(connection *connectionFlags) *cobra.Command {
 	}
 	readInput, requestID := addPayloadFlag(command, "INPUT", false), addRequestIDFlag(command)
 	delay := command.Flags().Duration("delay", 0, "deliver the message after this time")
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		input, err := readInput(arguments[3:])
 		if err != nil {
 			return err
@@ -83,7 +83,7 @@ func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
 		Short:   "Show a workflow's activation, inbox, timers, undelivered effects, dead letters and last error",
 		Example: "  keelson workflow describe shipment shipment-42",
 		Args:    requireArguments,
-		RunE: connection.withSession(func(s *session, arguments []string) error {
+		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
 			request.Table, request.Type, request.Id = s.table, arguments[0], arguments[1]
 			workflow, err := invokeMethod(s, s.client.DescribeWorkflow, request)
 			if err != nil {
@@ -134,7 +134,7 @@ func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
 	registerChoices(command, "status", statusNames...)
 	limit := command.Flags().Uint32("limit", 1000, "maximum number of workflows (0: all)")
 	command.Flags().StringVar(&request.PageToken, "page-token", "", "continue after the next_page_token of an earlier --json result")
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request.Table, request.Type = s.table, getArgument(arguments, 0)
 		request.Status = keelsonv1.WorkflowStatus(keelsonv1.WorkflowStatus_value[workflowStatusPrefix+strings.ToUpper(*status)])
 		if *status != "" && request.Status == keelsonv1.WorkflowStatus_WORKFLOW_STATUS_UNSPECIFIED {
@@ -172,7 +172,7 @@ func newWorkflowRetryCommand(connection *connectionFlags) *cobra.Command {
 	}
 	skipMessage := command.Flags().Bool("skip-message", false, "first turn the message or timer that failed into a dead letter")
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request := &keelsonv1.RetryRequest{Table: s.table, Type: arguments[0], Id: arguments[1], SkipMessage: *skipMessage}
 		if request.SkipMessage {
 			if err := confirm(fmt.Sprintf("This skips the failed message of %s workflow %q.", request.Type, request.Id)); err != nil {
@@ -198,7 +198,7 @@ func newWorkflowCancelCommand(connection *connectionFlags) *cobra.Command {
 	}
 	deleteState := command.Flags().Bool("delete", false, "also delete the state, so that the next message creates the workflow again")
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request := &keelsonv1.CancelRequest{Table: s.table, Type: arguments[0], Id: arguments[1], Delete: *deleteState}
 		discarded := "timers"
 		if request.Delete {

@@ -25,7 +25,7 @@ func newDeleteDeadLettersCommand(connection *connectionFlags) *cobra.Command {
 		Args:    requireArguments,
 	}
 	confirm := requireConfirmation(command)
-	command.RunE = connection.withSession(func(s *session, arguments []string) error {
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request := &keelsonv1.DeleteDeadLettersRequest{Table: s.table, Type: arguments[0], Id: arguments[1], DeadLetterIds: arguments[2:]}
 		subject := fmt.Sprintf("%d dead letters of %s workflow %q", len(request.DeadLetterIds), request.Type, request.Id)
 		if err := confirm("This deletes " + subject + "."); err != nil {

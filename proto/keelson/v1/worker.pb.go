@@ -225,7 +225,7 @@ type NodeBatch struct {
 	CancelledIds []uint64 `protobuf:"varint,5,rep,packed,name=cancelled_ids,json=cancelledIds,proto3" json:"cancelled_ids,omitempty"`
 	// The first batch of a stream has one. A later one replaces the earlier ones of all streams.
 	Assignment *Assignment `protobuf:"bytes,6,opt,name=assignment,proto3" json:"assignment,omitempty"`
-	// Nodes that have no worker for one of this worker's types or sinks. The worker opens a stream to each, unless it
+	// Connect requests: nodes that have no worker for one of this worker's types or sinks. The worker opens a stream to each, unless it
 	// has one, and does not reopen it after a failure.
 	Invitations []*NodeAddress `protobuf:"bytes,7,rep,name=invitations,proto3" json:"invitations,omitempty"`
 	// The worker answers at once, with any batch. The node closes the stream after about 800 ms without an answer.

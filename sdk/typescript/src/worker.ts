@@ -55,7 +55,7 @@ class Worker {
   readonly #stopping: AbortSignal;
   /** The HTTP addresses of the assigned nodes. */
   #assigned = new Set<string>();
-  /** The reconnection loop of each assigned or inviting node. */
+  /** The reconnection loop of each node that is assigned or has sent a connect request. */
   readonly #attachments = new Map<string, Promise<void>>();
   /** Every stream, by node address. `isOpen` is set once the node has answered. */
   readonly #streams = new Map<Stream, { address: string; isOpen: boolean }>();

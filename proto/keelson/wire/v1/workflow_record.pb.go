@@ -565,8 +565,8 @@ func (x *StartResidentRequest) GetId() string {
 	return ""
 }
 
-// RecruitRequest asks a node to invite some of its workers to the sender. It is the payload of a WORKER frame between nodes.
-type RecruitRequest struct {
+// WorkerDiscoveryRequest asks a node to send some of its workers a connect request for the sender. It is the payload of a WORKER frame between nodes.
+type WorkerDiscoveryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exactly one of type and sink is set.
 	Type   string `protobuf:"bytes,1,opt,name=type,proto3" json:"type,omitempty"`
@@ -579,20 +579,20 @@ type RecruitRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecruitRequest) Reset() {
-	*x = RecruitRequest{}
+func (x *WorkerDiscoveryRequest) Reset() {
+	*x = WorkerDiscoveryRequest{}
 	mi := &file_keelson_wire_v1_workflow_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecruitRequest) String() string {
+func (x *WorkerDiscoveryRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecruitRequest) ProtoMessage() {}
+func (*WorkerDiscoveryRequest) ProtoMessage() {}
 
-func (x *RecruitRequest) ProtoReflect() protoreflect.Message {
+func (x *WorkerDiscoveryRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_keelson_wire_v1_workflow_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -604,40 +604,40 @@ func (x *RecruitRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecruitRequest.ProtoReflect.Descriptor instead.
-func (*RecruitRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use WorkerDiscoveryRequest.ProtoReflect.Descriptor instead.
+func (*WorkerDiscoveryRequest) Descriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_workflow_record_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *RecruitRequest) GetType() string {
+func (x *WorkerDiscoveryRequest) GetType() string {
 	if x != nil {
 		return x.Type
 	}
 	return ""
 }
 
-func (x *RecruitRequest) GetSink() string {
+func (x *WorkerDiscoveryRequest) GetSink() string {
 	if x != nil {
 		return x.Sink
 	}
 	return ""
 }
 
-func (x *RecruitRequest) GetNodeId() uint64 {
+func (x *WorkerDiscoveryRequest) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
 	}
 	return 0
 }
 
-func (x *RecruitRequest) GetRound() uint32 {
+func (x *WorkerDiscoveryRequest) GetRound() uint32 {
 	if x != nil {
 		return x.Round
 	}
 	return 0
 }
 
-func (x *RecruitRequest) GetTable() string {
+func (x *WorkerDiscoveryRequest) GetTable() string {
 	if x != nil {
 		return x.Table
 	}
@@ -703,8 +703,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\tR\x05error\":\n" +
 	"\x14StartResidentRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"}\n" +
-	"\x0eRecruitRequest\x12\x12\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x85\x01\n" +
+	"\x16WorkerDiscoveryRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x06R\x06nodeId\x12\x14\n" +
@@ -725,14 +725,14 @@ func file_keelson_wire_v1_workflow_record_proto_rawDescGZIP() []byte {
 
 var file_keelson_wire_v1_workflow_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_keelson_wire_v1_workflow_record_proto_goTypes = []any{
-	(*WorkflowControl)(nil),      // 0: keelson.wire.v1.WorkflowControl
-	(*StoredMessage)(nil),        // 1: keelson.wire.v1.StoredMessage
-	(*OutboxControl)(nil),        // 2: keelson.wire.v1.OutboxControl
-	(*TransferRequest)(nil),      // 3: keelson.wire.v1.TransferRequest
-	(*TransferResponse)(nil),     // 4: keelson.wire.v1.TransferResponse
-	(*StartResidentRequest)(nil), // 5: keelson.wire.v1.StartResidentRequest
-	(*RecruitRequest)(nil),       // 6: keelson.wire.v1.RecruitRequest
-	(v1.WorkflowStatus)(0),       // 7: keelson.v1.WorkflowStatus
+	(*WorkflowControl)(nil),        // 0: keelson.wire.v1.WorkflowControl
+	(*StoredMessage)(nil),          // 1: keelson.wire.v1.StoredMessage
+	(*OutboxControl)(nil),          // 2: keelson.wire.v1.OutboxControl
+	(*TransferRequest)(nil),        // 3: keelson.wire.v1.TransferRequest
+	(*TransferResponse)(nil),       // 4: keelson.wire.v1.TransferResponse
+	(*StartResidentRequest)(nil),   // 5: keelson.wire.v1.StartResidentRequest
+	(*WorkerDiscoveryRequest)(nil), // 6: keelson.wire.v1.WorkerDiscoveryRequest
+	(v1.WorkflowStatus)(0),         // 7: keelson.v1.WorkflowStatus
 }
 var file_keelson_wire_v1_workflow_record_proto_depIdxs = []int32{
 	7, // 0: keelson.wire.v1.WorkflowControl.status:type_name -> keelson.v1.WorkflowStatus

@@ -457,7 +457,7 @@ func (m *StartResidentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	return len(dAtA) - i, nil
 }
 
-func (m *RecruitRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *WorkerDiscoveryRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -470,12 +470,12 @@ func (m *RecruitRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RecruitRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *WorkerDiscoveryRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RecruitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *WorkerDiscoveryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -712,7 +712,7 @@ func (m *StartResidentRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *RecruitRequest) SizeVT() (n int) {
+func (m *WorkerDiscoveryRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1961,7 +1961,7 @@ func (m *StartResidentRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecruitRequest) UnmarshalVT(dAtA []byte) error {
+func (m *WorkerDiscoveryRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1984,10 +1984,10 @@ func (m *RecruitRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecruitRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: WorkerDiscoveryRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecruitRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: WorkerDiscoveryRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3389,7 +3389,7 @@ func (m *StartResidentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RecruitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *WorkerDiscoveryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3412,10 +3412,10 @@ func (m *RecruitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RecruitRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: WorkerDiscoveryRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RecruitRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: WorkerDiscoveryRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
