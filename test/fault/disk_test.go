@@ -119,7 +119,8 @@ func TestFailoverCompletesWithSlowReads(t *testing.T) {
 	load := cluster.StartLoad(verify.Options{Rate: 2000, ValueBytes: 10})
 	voters := cluster.ListVoters(0)
 	primary, source, lagging := voters[0], voters[1], voters[2]
-	cluster.Kill(lagging)
+	// After a crash, the replica would be in doubt, and the wait for the primary would use most of the time allowed.
+	cluster.Terminate(lagging)
 	start := load.GetTime()
 	cluster.WaitUntil(harness.RecoveryTimeout, "the dead voter lags", func() error {
 		if summary := verify.Summarize(load.ListOperations(start), checker.KindWrite); summary.ResultCount < lagEntryCount {
