@@ -49,6 +49,10 @@ a copy can pass the manager's stale mark, change that address, and only then fai
 members have no admission at all. Each server instead checks that its advertised address reaches its own listener. The check
 uses a token on a plain connection, so it needs neither a protocol version nor the store.
 
+**Manager members** had a verdict by ID too, which the real-process test showed in 3 of 4 runs on two cores. A leader whose two
+followers restarted empty proposed the retirement of one. That entry could commit only when the intact directories returned, and
+then made one of them discard its log. The leader now proposes a retirement only while it can commit it.
+
 ## A replaced store that returns
 
 Directories below unmounted volumes can become a quorum, one repair after another, and take writes. That cannot be prevented:

@@ -34,6 +34,13 @@ func TestManagerResumesAfterUnmountedVolumesReturn(t *testing.T) {
 	memberIDs, unmounted := c.listMemberIDs(), c.managers[:2]
 	c.Kill(unmounted...)
 	volumes := []string{c.swapDirectory(unmounted[0], ""), c.swapDirectory(unmounted[1], "")}
+	// A leader that has not noticed the second exit yet may replace the first member, which is harmless.
+	c.WaitUntil(waitTimeout, "the manager has no leader", func() error {
+		if page, err := c.managers[2].FetchPage("/readyz"); err == nil || !strings.Contains(page, "no leader") {
+			return errors.Join(fmt.Errorf("the remaining member answers %q", page), err)
+		}
+		return nil
+	})
 	c.StartProcesses(unmounted...)
 	c.waitForLog(c.managers[2], "a majority of the members has lost its log", func() {})
 	c.Kill(unmounted...)

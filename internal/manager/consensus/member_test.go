@@ -122,6 +122,23 @@ func TestMemberWithOldOrEmptyDiskRejoinsUnderNewID(t *testing.T) {
 	}
 }
 
+func TestMajorityKeepsItsIDsAfterRunningOnEmptyDisks(t *testing.T) {
+	c := startCluster(t, 3)
+	leader, followers := c.findLeader(), c.listFollowers()
+	c.runFor(time.Second)
+	disks := []testDisk{followers[0].copyDisk(), followers[1].copyDisk()}
+	followers[0].restartWithDisk(testDisk{})
+	followers[1].restartWithDisk(testDisk{})
+	c.runFor(3 * time.Second)
+	followers[0].killMember()
+	followers[1].restartWithDisk(disks[1])
+	followers[0].restartWithDisk(disks[0])
+	c.waitUntilConverged()
+	if retired := leader.member.membership.RetiredIds; len(retired) > 0 {
+		t.Fatalf("the intact members %x were retired", retired)
+	}
+}
+
 // The only other holder of the command is down, so the rolled-back member and the lagging one would elect a leader
 // without it. Only the nodes have seen the lost suffix.
 func TestNodesDetectRollback(t *testing.T) {

@@ -96,7 +96,7 @@ func (m *Member) repairMembership() {
 		switch {
 		case slot.MemberId == 0 && isJoining:
 			m.proposeChange(raftpb.ConfChangeAddLearnerNode, other.memberID, &wire.ManagerSlot{Address: slot.Address, MemberId: other.memberID})
-		case isJoining:
+		case isJoining && m.hasQuorumWithout(slot):
 			m.proposeChange(raftpb.ConfChangeRemoveNode, slot.MemberId, &wire.ManagerSlot{Address: slot.Address})
 		case slot.MemberId == 0 || other.memberID != slot.MemberId:
 			m.requestStatus(slot.Address)
@@ -106,6 +106,21 @@ func (m *Member) repairMembership() {
 			}
 		}
 	}
+}
+
+// hasQuorumWithout reports whether the reachable voters can commit a change without the member of slot. Otherwise its
+// retirement would commit only when a directory returns, which may be the member's own and intact.
+func (m *Member) hasQuorumWithout(slot *wire.ManagerSlot) bool {
+	voterCount, reachableCount := 0, 0
+	for _, other := range m.membership.Slots {
+		if other.Voter {
+			voterCount++
+		}
+		if other.Voter && other != slot && m.isReachable(other) {
+			reachableCount++
+		}
+	}
+	return 2*reachableCount > voterCount
 }
 
 // proposeChange proposes a Raft change with the membership that results from it. slot replaces the slot with its

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -26,7 +27,9 @@ const (
 	maxDetachedCount = 6
 	// ambiguityDuration is the time for which delayed heartbeats of another directory can make the manager refuse a node.
 	ambiguityDuration = 2*maxMessageDelay + maxFaultDuration
-	copyHost          = "copy-of-"
+	// copyEraseDelay exceeds the time in which a healed cluster admits every directory that need not wait.
+	copyEraseDelay = 15 * time.Second
+	copyHost       = "copy-of-"
 )
 
 // volume is a data directory that its node does not run on. The oracle counts its store as damaged meanwhile.
@@ -55,7 +58,10 @@ func setUpIdentity(w *world) {
 	w.hooks.explainsNodeExit.subscribe(func(exit nodeExit) bool {
 		return w.now < state.ambiguousUntil[exit.node] && strings.Contains(exit.cause.Error(), "belongs to the running node")
 	})
-	w.hooks.onFinalHeal.subscribe(func(*world) { state.mountBestVolumes(w) })
+	w.hooks.onFinalHeal.subscribe(func(*world) {
+		state.mountBestVolumes(w)
+		w.runAfter(copyEraseDelay, func() { state.eraseWaitingCopies(w) })
+	})
 	w.hooks.isUnrecoverable.subscribe(func(record *partitionRecord) bool { return state.hasSwapped && w.hasLostQuorum(record) })
 }
 
@@ -220,6 +226,16 @@ func (s *identityFaults) mountBestVolumes(w *world) {
 	for _, attached := range best {
 		attached.owner.stopProcess(false)
 		s.swapVolume(attached.owner, attached)
+	}
+}
+
+// eraseWaitingCopies is the operator who does not wait for the replace delay of a node that runs on an outdated copy.
+func (s *identityFaults) eraseWaitingCopies(w *world) {
+	for _, n := range w.nodes {
+		if n.hostPrefix != "" && n.process != nil && strings.Contains(fmt.Sprint(n.agent.CheckReady()), "outdated copy") {
+			n.restartAfter(0, false)
+			n.eraseDisk()
+		}
 	}
 }
 

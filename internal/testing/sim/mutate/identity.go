@@ -58,6 +58,9 @@ var _ = registerMutants([]mutant{
 	{name: "listed-store-has-no-vote", test: "TestListedStoreKeepsItsNameInManagerRebuild", testPackage: "manager/manager", edits: []edit{
 		{admissionPath, "return listed.StoreId == store", "return false"},
 	}},
+	{name: "member-retired-without-quorum", test: "TestMajorityKeepsItsIDsAfterRunningOnEmptyDisks", testPackage: "manager/consensus", edits: []edit{
+		{"manager/consensus/membership.go", "isJoining && m.hasQuorumWithout(slot)", "isJoining"},
+	}},
 	{name: "ready-before-rebuild", test: "TestEmptiedNodeIsReadyOnlyAsVoter", edits: []edit{
 		{"manager/manager/readiness.go", "case missingCount > 0:", "case false:"},
 	}},
