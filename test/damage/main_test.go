@@ -33,7 +33,7 @@ const (
 	waitTimeout              = 90 * time.Second
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) { harness.MainWithRelease(m) }
 
 // fixture is a cluster with incompressible data.
 type fixture struct {
@@ -47,8 +47,14 @@ type fixture struct {
 func startFixture(t *testing.T, nodeCount, partitionCount int, hasDiskFaults bool) *fixture {
 	t.Helper()
 	t.Parallel()
+	return startFixtureWith(t, harness.GetBinary(), nodeCount, partitionCount, hasDiskFaults)
+}
+
+func startFixtureWith(t *testing.T, binary string, nodeCount, partitionCount int, hasDiskFaults bool) *fixture {
+	t.Helper()
 	cluster := harness.Start(t, harness.Options{
 		Shape: devcluster.Shape{NodeCount: nodeCount, PartitionCount: partitionCount}, DiskFaults: hasDiskFaults, NodeFlags: []string{"--log-retention", "8MiB"},
+		Configure: func(spec *devcluster.Spec) { spec.Binary = binary },
 	})
 	f := &fixture{Cluster: cluster, t: t, store: cluster.NewClient(), partitionCount: partitionCount}
 	for key := range keyCount {

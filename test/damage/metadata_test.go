@@ -3,6 +3,7 @@ package damage_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -151,12 +152,24 @@ func TestPartitionThatLostAllStoresFailsClearlyAndCanBeDiscarded(t *testing.T) {
 		f.waitForMetric(node, "keelson_replicas_with_lost_ranges", isPositive)
 		f.waitForMetric(node, "keelson_quarantined_file_bytes", isPositive)
 	}
+	var fileID string
 	f.WaitUntil(waitTimeout, "the quarantined files are listed", func() error {
-		if output := f.runCommand("quarantine", "list"); strings.Count(output, "damaged-files") < len(nodes) {
-			return errors.New(output)
+		words := strings.Fields(f.runCommand("quarantine", "list"))
+		index := slices.IndexFunc(words, func(word string) bool { return strings.Contains(word, nodes[0].Name) && strings.Contains(word, "damaged-files") })
+		if index < 0 {
+			return fmt.Errorf("the list is %v", words)
+		}
+		fileID = words[index]
+		return nil
+	})
+	f.WaitUntil(waitTimeout, "the operator has deleted the files of one node", func() error {
+		_, deleteErr := f.RunCommand(t.Context(), "quarantine", "delete", fileID, "--yes")
+		if sizeBytes, err := nodes[0].ReadMetric("keelson_quarantined_file_bytes"); err != nil || sizeBytes > 0 {
+			return errors.Join(errors.New("they remain"), deleteErr, err)
 		}
 		return nil
 	})
+	f.waitForMetric(nodes[1], "keelson_quarantined_file_bytes", isPositive)
 	f.runCommand("partition", "discard-lost", "0", "--yes")
 	f.writeKey(0)
 	f.requireItem(0, 0)
