@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"maps"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,7 +51,7 @@ func (db *DB) read(readPebble func(*pebble.DB) error) {
 		db.access.readMutex.RLock()
 		reopened := db.access.reopened
 		err := readPebble(db.pebble)
-		isSalvageable := pebble.IsCorruptionError(err) && db.hasSuspects()
+		isSalvageable := err != nil && db.scheduleSalvage(err)
 		db.access.readMutex.RUnlock()
 		if !isSalvageable {
 			db.failOnError("read", err)
@@ -98,6 +99,21 @@ func (db *DB) suspectTable(path string, cause error) {
 		db.access.suspects[name] = cause
 		db.access.signal.Notify()
 	}
+}
+
+// tableNumberPattern finds the table in the error of a failed block read.
+var tableNumberPattern = regexp.MustCompile(`pebble: file (\d+)`)
+
+// scheduleSalvage reports whether err is damage that the next reopening removes. Pebble names the table to its listener
+// only for iterators. Its size estimates and table statistics name it only in the text of the error.
+func (db *DB) scheduleSalvage(err error) bool {
+	if !pebble.IsCorruptionError(err) {
+		return false
+	}
+	if match := tableNumberPattern.FindStringSubmatch(err.Error()); match != nil {
+		db.suspectTable(match[1]+tableSuffix, err)
+	}
+	return db.hasSuspects()
 }
 
 func (db *DB) hasSuspects() bool {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -444,5 +445,32 @@ func TestSalvageWaitsForSpaceWhileIntactKeysAreRead(t *testing.T) {
 	}
 	disk.availableBytes.Store(1 << 30)
 	<-done
+	testutil.RequireNoError(t, db.Close())
+}
+
+func TestSizeEstimateFindsDamagedIndex(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	db, _ := openDamaged(t, disk)
+	// The table has no progress record, so the start does not read it.
+	for index := range damageItemCount {
+		key := keys.AppendKeyPrefix(nil, testTable, fmt.Sprint("item", index), keys.KindItem)
+		testutil.RequireNoError(t, db.write(func(instance *pebble.DB) error { return instance.Set(key, key, pebble.NoSync) }))
+	}
+	testutil.RequireNoError(t, db.Flush())
+	path := findFirstTable(t, disk)
+	data := readWholeFile(t, disk, path)
+	reader, err := db.openTable(tableFile{path: path, size: int64(len(data))}, db.makeOfflineOptions())
+	testutil.RequireNoError(t, err)
+	layout, err := reader.Layout()
+	testutil.RequireNoError(t, errors.Join(err, reader.Close(), db.Close()))
+	data[layout.Index[0].Offset] ^= 1
+	writeWholeFile(t, disk, path, data)
+
+	db, shard := openDamaged(t, disk)
+	shard.EstimateSize(keys.MakePartitionRange(id.MakePartition(testTable, 1), 4))
+	if damage, _ := shard.GetDamage(0); len(damage) == 0 {
+		t.Error("no damage is reported")
+	}
 	testutil.RequireNoError(t, db.Close())
 }

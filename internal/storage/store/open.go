@@ -40,7 +40,7 @@ func (db *DB) openFiles() error {
 		if err == nil {
 			return nil
 		}
-		if !db.hasSuspects() {
+		if !db.scheduleSalvage(err) {
 			return errors.Join(err, db.pebble.Close())
 		}
 		if err := db.reopenPebble(); err != nil {

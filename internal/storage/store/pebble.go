@@ -82,7 +82,7 @@ func (db *DB) makePebbleOptions() *pebble.Options {
 }
 
 func (db *DB) handleBackgroundError(err error) {
-	if errors.Is(err, errReopening) || pebble.IsCorruptionError(err) && db.hasSuspects() {
+	if errors.Is(err, errReopening) || db.scheduleSalvage(err) {
 		return
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, pebble.ErrCancelledCompaction) {
