@@ -107,7 +107,9 @@ func (o *forkOracle) findStalePrimary(record *partitionRecord) *node {
 		if primary != nil && primary.GetNumber() < record.forks.firstNumber && hasMajority(primary.GetConfiguration().NewVoters, func(member *wire.Member) bool {
 			store := o.world.oracle.getStore(id.Store(member.StoreId))
 			promised := findDurableValue(store.getReplica(record.id).promises, store.durable)
-			return !store.isDamaged && id.ConfigurationNumber(promised) <= primary.GetNumber() && !quarantined[copyKey{id.Store(member.StoreId), record.id}]
+			// A store with undetected damage still acknowledges.
+			isPresent := o.world.nodesByID[id.Node(member.NodeId)].storeID == id.Store(member.StoreId)
+			return isPresent && id.ConfigurationNumber(promised) <= primary.GetNumber() && !quarantined[copyKey{id.Store(member.StoreId), record.id}]
 		}) {
 			return n
 		}
