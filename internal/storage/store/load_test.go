@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // testReader reads a partition as a primary does. The test decides when its loads run.
@@ -189,4 +191,32 @@ func TestLoadsThatOverlapWritesMatchModel(t *testing.T) {
 			testutil.RequireNoError(t, db.Close())
 		})
 	}
+}
+
+func TestWritesDoNotWaitWhilePebbleIsStalled(t *testing.T) {
+	db, err := Open("store", Options{MemoryBytes: 1 << 20, FS: vfs.NewMem()})
+	testutil.RequireNoError(t, err)
+	shard, model := db.NewShard(), newPartitionModel(0)
+	db.access.writeMutex.Lock()
+	makeKey := func(index int) []byte { return fmt.Append(bytes.Clone(model.prefixes[2]), index) }
+	value := make([]byte, 1<<10)
+	count := 0
+	for ; !shard.IsOverloaded(); count++ {
+		if count*len(value) > 2*minOverloadBytes {
+			t.Fatalf("the shard is not overloaded after %d writes", count)
+		}
+		var batch partition.Batch
+		batch.Put(makeKey(count), value)
+		shard.Apply(model.id, batch, &wire.Progress{})
+	}
+	testutil.RequireValue(t, "the result of IsCongested", shard.IsCongested(), true)
+	for index := range count {
+		_, found, _ := shard.GetCache(model.id).Get(makeKey(index))
+		testutil.RequireValue(t, "the presence of an uncommitted row", found, true)
+	}
+
+	// Without further writes, the shard must accept writes again.
+	db.access.writeMutex.Unlock()
+	testutil.WaitUntil(t, time.Minute, "the backlog ends", func() bool { return !shard.IsCongested() && !shard.IsOverloaded() })
+	testutil.RequireNoError(t, db.Close())
 }

@@ -1,0 +1,44 @@
+package main
+
+// These mutants remove the rules that keep a read outside the shard correct.
+var _ = registerMutants([]mutant{
+	{name: "load-ignores-writes", test: "TestPinnedRowsFollowWritesAcrossRounds", testPackage: "dataplane/replica", edits: []edit{{
+		"dataplane/replica/replica.go", "r.primary.loader.ApplyBatch(batch)", "",
+	}}},
+	{name: "load-overrides-write", focus: "load", edits: []edit{{
+		"dataplane/loading/pinned.go", "state > r.pinState", "true",
+	}}},
+	{name: "loaded-range-ignores-writes", focus: "load", edits: []edit{{
+		"dataplane/loading/loader.go", "pinned.recordMutation(mutation)", "_ = pinned",
+	}}},
+	{name: "earlier-round-not-pinned", test: "TestPinnedRowsFollowWritesAcrossRounds", testPackage: "dataplane/replica", edits: []edit{{
+		"dataplane/loading/loader.go", "parent: l.current, ", "",
+	}}},
+	{name: "load-outlives-primary", test: "TestLoadEndsWithItsPrimary", testPackage: "dataplane/replica", edits: []edit{{
+		"dataplane/replica/primary.go", "p.loader.Stop()", "",
+	}}},
+	{name: "loaded-entries-sent-at-any-position", test: "TestLoadedEntriesAreSentOnlyAtTheirPosition", testPackage: "dataplane/replica", edits: []edit{{
+		"dataplane/replica/follower.go", "f.next == first && ", "",
+	}}},
+	{name: "rewrite-in-one-round", test: "TestRewriteIncludesEntriesAppendedDuringItsRead", testPackage: "dataplane/replica", edits: []edit{{
+		"dataplane/replica/rewrite.go", "maxRewriteRounds = 4", "maxRewriteRounds = 1",
+	}}},
+	{name: "read-before-bypassed-writes", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
+		"storage/store/read.go", "includesSessions && p.hasLoggedSessions", "false",
+	}}},
+	{name: "read-without-pinned-rows", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
+		"storage/store/read.go", "read.copyPinnedRows(&p.pinned)", "",
+	}}},
+	{name: "snapshot-without-write-back", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
+		"storage/store/read.go", "if p.dirty {", "if false {",
+	}}},
+	{name: "unbounded-store-backlog", test: "TestWritesDoNotWaitWhilePebbleIsStalled", testPackage: "storage/store", edits: []edit{{
+		"storage/store/writeback.go", "if uncommittedBytes == 0 {", "if true {",
+	}}},
+	{name: "step-ignores-conflict", test: "TestStepRunsAgainAfterConflict", testPackage: "dataplane/activation", edits: []edit{{
+		"dataplane/kv/evaluate.go", "len(s.readSets) > 0", "false",
+	}}},
+	{name: "outbox-row-not-named", focus: "load", edits: []edit{{
+		"dataplane/activation/require.go", "s.requireOutbox(primary, makeEffectOutboxKey(workflow, effect))", "effect != nil",
+	}}},
+})
