@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -82,8 +81,16 @@ func (s suite) startStateWriter() {
 	s.waitForWorkers(3)
 }
 
-func (s suite) callValues(workflowID, method, input string) error {
-	_, err := s.client.Call(context.Background(), client.Message{Type: valuesType, ID: workflowID, Method: method, Input: []byte(input)})
+// callValues waits for a worker that has method. While those reconnect, the node falls back to the others.
+func (s suite) callValues(workflowID, method, input string) (err error) {
+	s.Helper()
+	s.waitUntil("a worker has the method "+method, func() error {
+		_, err = s.client.Call(s.Context(), client.Message{Type: valuesType, ID: workflowID, Method: method, Input: []byte(input)})
+		if err != nil && strings.Contains(err.Error(), "has no method") {
+			return err
+		}
+		return nil
+	})
 	return err
 }
 
