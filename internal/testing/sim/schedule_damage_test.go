@@ -63,10 +63,9 @@ func TestDamagedPrimaryHandsOverToIntactVoter(t *testing.T) {
 	runScript(t, 3, func(s *script) {
 		s.dropMessages(matchChunkRequestTo())
 		s.damagePartition(s.primary, s.secondaries[0])
+		// A write that reads nothing can commit before the handover.
 		s.commitWrite()
-		if primary := s.findLatestPrimary(); primary != s.secondaries[1] {
-			s.reportViolation("%s is the primary, expected the intact %s", primary.name, s.secondaries[1].name)
-		}
+		s.waitUntil("the intact voter is the primary", func() bool { return s.findLatestPrimary() == s.secondaries[1] })
 	})
 }
 

@@ -162,6 +162,7 @@ func TestRebuildsThatHearDifferentNodesReuseNoNumber(t *testing.T) {
 		s.rebuildManagerWith(s.primary, shared)
 		s.commitWrite()
 		s.rebuildManagerWith(uninformed)
+		s.waitUntil("the rebuild no longer waits for the missing nodes", s.isManagerServing)
 		// The node's inventory would reveal its promise before the manager has used a number.
 		s.dropMessages(func(from, _ *machine, message any) bool {
 			control, _ := message.(*wire.ControlMessage)
