@@ -44,7 +44,7 @@ for 271, 258 and 286 ms, and commits for 309, 302 and 335 ms. The lost range hel
   `DebugCurrentVersion` does not.
 - The first test expected each flip in a data block to cost rows. Blocks under a range deletion are never read. The first
   block of a flushed table also holds the progress records, so its loss rebuilds the replicas instead.
-- The `DataCorruption` listener was to name every damaged table. Size estimates and the background table statistics read index blocks
+- The `DataCorruption` listener was to name every damaged table. The background table statistics read index blocks
   without it, and 2 of 5 runs with random flips on a saturated machine still retired the store. Their errors name the file only in their text.
 - The first version called the lost-range file enough for a downgrade. Release 0.1.0 ignores it and would answer "absent" for
   the salvaged rows. A marker of an unknown Pebble format now keeps it from starting until the progress records have the ranges.

@@ -105,7 +105,7 @@ func (db *DB) suspectTable(path string, cause error) {
 var tableNumberPattern = regexp.MustCompile(`pebble: file (\d+)`)
 
 // scheduleSalvage reports whether err is damage that the next reopening removes. Pebble names the table to its listener
-// only for iterators. Its size estimates and table statistics name it only in the text of the error.
+// only for iterators. Its table statistics name it only in the text of the error.
 func (db *DB) scheduleSalvage(err error) bool {
 	if !pebble.IsCorruptionError(err) {
 		return false

@@ -448,7 +448,7 @@ func TestSalvageWaitsForSpaceWhileIntactKeysAreRead(t *testing.T) {
 	testutil.RequireNoError(t, db.Close())
 }
 
-func TestSizeEstimateFindsDamagedIndex(t *testing.T) {
+func TestTableStatisticsFindDamagedIndex(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
 	db, _ := openDamaged(t, disk)
@@ -457,7 +457,9 @@ func TestSizeEstimateFindsDamagedIndex(t *testing.T) {
 		key := keys.AppendKeyPrefix(nil, testTable, fmt.Sprint("item", index), keys.KindItem)
 		testutil.RequireNoError(t, db.write(func(instance *pebble.DB) error { return instance.Set(key, key, pebble.NoSync) }))
 	}
-	testutil.RequireNoError(t, db.Flush())
+	testutil.RequireNoError(t, db.pebble.Compact(t.Context(), keys.MakeFullRange().Start, keys.MakeFullRange().End, false))
+	testutil.RequireNoError(t, db.Close())
+	db, _ = openDamaged(t, disk)
 	path := findFirstTable(t, disk)
 	data := readWholeFile(t, disk, path)
 	reader, err := db.openTable(tableFile{path: path, size: int64(len(data))}, db.makeOfflineOptions())
@@ -467,10 +469,16 @@ func TestSizeEstimateFindsDamagedIndex(t *testing.T) {
 	data[layout.Index[0].Offset] ^= 1
 	writeWholeFile(t, disk, path, data)
 
+	// Pebble estimates from the index how much a new range deletion covers.
 	db, shard := openDamaged(t, disk)
-	shard.EstimateSize(keys.MakePartitionRange(id.MakePartition(testTable, 1), 4))
-	if damage, _ := shard.GetDamage(0); len(damage) == 0 {
-		t.Error("no damage is reported")
+	partitionID := id.MakePartition(testTable, 1)
+	shard.Drop(partitionID, keys.MakePartitionRange(partitionID, 4))
+	shard.WriteBack()
+	testutil.RequireNoError(t, db.Flush())
+	for deadline := time.Now().Add(time.Minute); db.CountDamagedFiles() == 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("no damage is reported")
+		}
 	}
 	testutil.RequireNoError(t, db.Close())
 }
