@@ -13,13 +13,18 @@ import (
 
 // startWorkload starts a random operation at each interval, until the returned function is called.
 func (s *script) startWorkload(interval time.Duration) (stop func()) {
+	// The cost of the linearizability check is exponential in the number of concurrent calls for one key.
+	const maxCallCount = 16
 	isStopped := false
 	var startNext func()
 	startNext = func() {
-		if !isStopped {
-			s.workload.startOperation(s.clients[0])
-			s.runAfter(interval, startNext)
+		if isStopped {
+			return
 		}
+		if s.clients[0].callCount < maxCallCount {
+			s.workload.startOperation(s.clients[0])
+		}
+		s.runAfter(interval, startNext)
 	}
 	startNext()
 	return func() { isStopped = true }
