@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -481,4 +482,66 @@ func TestTableStatisticsFindDamagedIndex(t *testing.T) {
 		}
 	}
 	testutil.RequireNoError(t, db.Close())
+}
+
+// Flips hit a store that flushes, compacts and collects statistics, in tables of every level.
+func TestRepeatedBitFlipsInRunningStoreLoseOnlyReportedKeys(t *testing.T) {
+	t.Parallel()
+	directory, random := filepath.Join(t.TempDir(), "pebble"), rand.New(rand.NewPCG(4, 4))
+	db, err := Open(directory, Options{MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler)})
+	testutil.RequireNoError(t, err)
+	shard, model := db.NewShard(), newPartitionModel(0)
+	expected := map[string]string{}
+	var sequence uint64
+	for round := range 40 {
+		var batch partition.Batch
+		deleted := keys.MakePartitionRange(id.MakePartition(testTable, random.Uint32N(32)), 32)
+		batch.DeleteRange(deleted.Start, deleted.End)
+		maps.DeleteFunc(expected, func(key, _ string) bool { return deleted.Contains([]byte(key)) })
+		for range 300 {
+			key, value := keys.AppendKeyPrefix(nil, testTable, fmt.Sprint(random.IntN(5000)), keys.KindItem), fmt.Sprintf("%0300x", random.Uint64())
+			batch.Put(key, []byte(value))
+			expected[string(key)] = value
+		}
+		shard.Apply(model.id, batch, &wire.Progress{AppliedIndex: 2})
+		shard.WriteBack()
+		testutil.RequireNoError(t, db.Flush())
+		flipBitInRandomTable(t, directory, random)
+		rows := readAllRows(db)
+		var damage keys.RangeSet
+		damage, sequence = shard.GetDamage(sequence)
+		// The lost ranges are emptied below, in place of a repair.
+		isIgnored := func(key, _ string) bool { return damage.Contains([]byte(key)) || keys.FindItemPrefix([]byte(key)) == nil }
+		maps.DeleteFunc(rows, isIgnored)
+		maps.DeleteFunc(expected, isIgnored)
+		if !maps.Equal(rows, expected) {
+			t.Fatalf("round %d: the %d rows outside the damage %v differ from the %d expected ones", round, len(rows), damage, len(expected))
+		}
+		for _, lost := range damage {
+			if items := lost.Intersect(keys.MakePartitionRange(model.id, 1)); !items.IsEmpty() {
+				shard.ReplaceRange(model.id, items, nil, &wire.Progress{AppliedIndex: 2})
+			}
+		}
+	}
+	testutil.RequireNoError(t, db.Close())
+}
+
+func flipBitInRandomTable(t *testing.T, directory string, random *rand.Rand) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	testutil.RequireNoError(t, err)
+	if len(paths) == 0 {
+		return
+	}
+	// A compaction may have deleted the file, or not have written it yet.
+	file, err := os.OpenFile(paths[random.IntN(len(paths))], os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if content, err := io.ReadAll(file); err == nil && len(content) > 0 {
+		offset := len(content) - 1 - random.IntN(min(len(content), 1<<(8+random.IntN(12))))
+		_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+		testutil.RequireNoError(t, err)
+	}
 }

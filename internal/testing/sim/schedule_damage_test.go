@@ -300,3 +300,34 @@ func TestOperatorCanRecoverVotersThatAllLackData(t *testing.T) {
 		})
 	})
 }
+
+// The abandoned replica has entries that the survivor lacks, and its chunk waits until the new history reaches its index.
+func TestChunkOfAbandonedHistoryRepairsNothing(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		survivor, abandoned := s.secondaries[0], s.secondaries[1]
+		keyRange := s.writeUnrecordedItem()
+		s.dropMessages(matchPeerMessageTo(survivor))
+		s.writeUnrecordedItem()
+		s.stopNodes(s.primary)
+		s.cutLinks(noDeadline, func(from, to *machine) bool {
+			return slices.Contains([]*machine{from, to}, abandoned.machine) && !slices.Contains([]*machine{from, to}, survivor.machine)
+		})
+		s.runFor(5 * time.Second)
+		s.dropMessages(matchCommand(wire.CommandType_COMMAND_TYPE_PROMOTE))
+		record := s.oracle.partitions[0]
+		s.waitUntil("the recovery waits for its promotion", func() bool {
+			s.requestRecovery(record, survivor.name, false)
+			s.runFor(time.Second)
+			return record.forks.firstNumber != 0
+		})
+		getState[damageFaults](s.world).exceeded[record.id] = true
+		s.damageRange(keyRange, survivor)
+		s.runFor(5 * time.Second)
+		s.dropMessages()
+		s.commitWrite()
+		s.runFor(time.Second)
+		if !survivor.data.isGarbled(record.id, keyRange) {
+			s.reportViolation("%s has repaired a range with rows of the abandoned history", survivor.name)
+		}
+	})
+}

@@ -25,6 +25,9 @@ var damageMutants = []mutant{
 		{repairPath, " || p.replica.getApplied() < id.Index(p.attempt.response.Index) {", " {"},
 		{repairPath, "|| !r.sharesHistory(attempt) {", "{"},
 	}},
+	{name: "repair-from-abandoned-history", test: "TestChunkOfAbandonedHistoryRepairsNothing", edits: []edit{{
+		repairPath, "|| !r.sharesHistory(attempt) {", "{",
+	}}},
 	{name: "damaged-range-as-source", test: "TestDamagedRangeIsNoSourceAndOutvotesNoScrub", edits: []edit{
 		{repairPath, "damaged, found := r.findDamage(keyRange)", "damaged, found := keyRange, false"},
 		{"dataplane/replica/copy.go", "if isIntact {", "if true {"},
