@@ -47,3 +47,6 @@ the file, or saving it as UTF-16 therefore revoked nothing, and a half-replaced 
 Failing closed makes an editor's truncate-then-write dangerous, because a refused worker exits. A change is therefore read
 again after 100 ms. Only accepted connections were checked again; a client stayed with servers whose CA it had removed.
 Dialled connections now have the same check.
+
+The first version removed every line that starts with `//` from a CA file. That is also valid base64, so about one new CA in
+500 was refused, which showed as a random failure of a transport test. A test now parses 20,000 random certificates.

@@ -14,8 +14,12 @@ import (
 
 const byteOrderMark = "\uFEFF"
 
-// commentLine matches a line that an operator has commented out.
-var commentLine = regexp.MustCompile(`(?m)^[ \t]*(#|//).*$`)
+// These match a line that an operator has commented out. A line of base64 can start with //, so in PEM that counts only
+// before a marker. The rest of such a block is then text between blocks, which PEM ignores.
+var (
+	tokenCommentLine = regexp.MustCompile(`(?m)^[ \t]*(#|//).*$`)
+	pemCommentLine   = regexp.MustCompile(`(?m)^[ \t]*(#|//.*-----).*$`)
+)
 
 // Files names the credential files of a process.
 type Files struct {
@@ -66,14 +70,16 @@ func (f textFile) getError() error {
 }
 
 // removeComments keeps the line numbers.
-func (f textFile) removeComments() []byte { return commentLine.ReplaceAll([]byte(f.content), nil) }
+func (f textFile) removeComments(commentLine *regexp.Regexp) []byte {
+	return commentLine.ReplaceAll([]byte(f.content), nil)
+}
 
 // parseAuthorities returns the well-formed certificates, also with an error. crypto/x509 would skip the others silently.
 func parseAuthorities(file textFile) (authorities []*x509.Certificate, err error) {
 	if file.problem != "" {
 		return nil, fmt.Errorf("read CA file: %w", file.getError())
 	}
-	content := file.removeComments()
+	content := file.removeComments(pemCommentLine)
 	malformedCount := bytes.Count(content, []byte("-----BEGIN "))
 	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type != "CERTIFICATE" {

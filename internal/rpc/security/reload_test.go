@@ -1,6 +1,11 @@
 package security
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,11 +62,12 @@ func TestEditedTokensFileRevokes(t *testing.T) {
 
 func TestEditedAuthoritiesFileRevokes(t *testing.T) {
 	for name, edit := range map[string]func(own, old string) string{
-		"comment":         func(own, old string) string { return own + "# " + strings.ReplaceAll(old, "\n", "\n# ") },
-		"broken marker":   func(own, old string) string { return own + strings.Replace(old, "-----END", "END", 1) },
-		"broken content":  func(own, old string) string { return own + strings.Replace(old, "\nMII", "\nAAA", 1) },
-		"empty":           func(string, string) string { return "" },
-		"another charset": func(own, _ string) string { return strings.Join(strings.Split(own, ""), "\x00") },
+		"comment":              func(own, old string) string { return own + "# " + strings.ReplaceAll(old, "\n", "\n# ") },
+		"comment with slashes": func(own, old string) string { return own + "//" + strings.ReplaceAll(old, "\n", "\n//") },
+		"broken marker":        func(own, old string) string { return own + strings.Replace(old, "-----END", "END", 1) },
+		"broken content":       func(own, old string) string { return own + strings.Replace(old, "\nMII", "\nAAA", 1) },
+		"empty":                func(string, string) string { return "" },
+		"another charset":      func(own, _ string) string { return strings.Join(strings.Split(own, ""), "\x00") },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ownDirectory, oldDirectory := createAuthority(t), createAuthority(t)
@@ -77,7 +83,7 @@ func TestEditedAuthoritiesFileRevokes(t *testing.T) {
 			_, _, keptError := connectPeers(server, requireValue(Load(kept, nil)), "")
 			_, _, revokedError := connectPeers(server, requireValue(Load(revoked, nil)), "")
 			warnings := strings.Join(server.ListWarnings(), " ")
-			if keptError != nil || revokedError == nil || strings.Contains(warnings, "CA file") == (name == "comment") {
+			if keptError != nil || revokedError == nil || strings.Contains(warnings, "CA file") == strings.HasPrefix(name, "comment") {
 				t.Errorf("%s: the errors are %v and %v, and the warnings %q", name, keptError, revokedError, warnings)
 			}
 		})
@@ -108,4 +114,23 @@ func TestExpiringCertificateHasWarning(t *testing.T) {
 		}
 		time.Sleep(reloadInterval) // ListWarnings has started a reload.
 	})
+}
+
+// About one certificate in 500 has a base64 line that starts like a comment.
+func TestEveryAuthorityIsParsed(t *testing.T) {
+	_, key, _ := ed25519.GenerateKey(nil)
+	slashLineCount := 0
+	for range 20_000 {
+		template := &x509.Certificate{IsCA: true, BasicConstraintsValid: true, SubjectKeyId: make([]byte, 200)}
+		_, _ = rand.Read(template.SubjectKeyId)
+		encoded := requireValue(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
+		content := string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}))
+		slashLineCount += strings.Count(content, "\n//")
+		if authorities, err := parseAuthorities(textFile{path: "ca.crt", content: content}); err != nil || !bytes.Equal(authorities[0].Raw, encoded) {
+			t.Fatalf("parse %s: %v", content, err)
+		}
+	}
+	if slashLineCount == 0 {
+		t.Fatal("no certificate had a line that starts with //")
+	}
 }

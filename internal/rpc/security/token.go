@@ -51,7 +51,7 @@ func parseTokens(file textFile) (tokens tokenSet, firstError error) {
 	}
 	tokens = tokenSet{}
 	var refusedDigests [][sha256.Size]byte
-	for index, line := range bytes.Split(file.removeComments(), []byte("\n")) {
+	for index, line := range bytes.Split(file.removeComments(tokenCommentLine), []byte("\n")) {
 		line = bytes.TrimSpace(line)
 		if len(line) == 0 {
 			continue
