@@ -64,6 +64,8 @@ type replicaRecord struct {
 	entries map[id.Index][]writtenValue
 	// bases and promises hold the log bases and the promised numbers that were appended, oldest first.
 	bases, promises []writtenValue
+	// importedBase is the last entry of the log from which the replica was imported. It need not have committed.
+	importedBase entryID
 }
 
 // writtenValue is a value with the WAL position at which it becomes durable.
@@ -121,6 +123,12 @@ func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position)
 	written := o.getStore(n.storeID).getReplica(partitionID)
 	if state := record.State; state != nil {
 		written.promises = append(written.promises, writtenValue{state.Promised, end})
+		if record.ClearLog {
+			written.importedBase = entryID{}
+		}
+		if record.ClearLog && state.Quarantine.GetReason() == wire.QuarantineReason_QUARANTINE_REASON_IMPORTED {
+			written.importedBase = entryID{id.ConfigurationNumber(state.Base.Number), id.Index(state.Base.Index)}
+		}
 		if !state.Tombstone {
 			written.bases = append(written.bases, writtenValue{state.Base.GetIndex(), end})
 		}
@@ -195,6 +203,9 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 		}
 	}
 	if !isKnown || len(stored.garbled) > 0 || len(stored.progress.CopyCursor) > 0 || stored.progress.AppliedIndex < stored.progress.CopyIndex {
+		return
+	}
+	if imported := store.getReplica(partitionID).importedBase; imported.index == index && imported.number != entry.number {
 		return
 	}
 	if entry.hasDigest && entry.digest != stored.digest {

@@ -68,11 +68,19 @@ func (d nodeDirectory) OpenQuarantinedData(store id.Store) (quarantinedstore.Dat
 }
 
 func (s storeFiles) LoadProgress(partition id.Partition) (*wire.Progress, error) {
-	return s.data.LoadProgress(partition), nil
+	return s.data.LoadProgress(partition), s.checkDamage(keys.MakeKeyRange(keys.MakeProgressKey(partition)))
 }
 
 func (s storeFiles) ScanRows(_ id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error {
 	s.data.Scan(keyRange.Start, keyRange.End, false, visit)
+	return s.checkDamage(keyRange)
+}
+
+// checkDamage fails for a lost range that the store's replicas had not saved, as the server does.
+func (s storeFiles) checkDamage(keyRange keys.Range) error {
+	if overlap, found := s.data.damage.lost.FindOverlap(keyRange); found {
+		return fmt.Errorf("the key range %v is damaged", overlap)
+	}
 	return nil
 }
 

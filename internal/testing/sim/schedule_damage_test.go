@@ -331,3 +331,34 @@ func TestChunkOfAbandonedHistoryRepairsNothing(t *testing.T) {
 		}
 	})
 }
+
+// An import applies the whole log of a quarantined store, so its data can differ from the committed data at that index.
+func TestImportOfUncommittedEntryIsNoDivergence(t *testing.T) {
+	runScriptWith(t, 4, func(p *parameters) { p.replaceDelay = 2 * time.Second }, func(s *script) {
+		holder := s.secondaries[0]
+		s.dropMessages(matchPeerMessageTo(s.secondaries[1]))
+		s.primary.device.stalledUntil = s.now + time.Second
+		s.sendPut(s.primary, 10, map[wire.Code]int{})
+		s.runFor(100 * time.Millisecond)
+		s.primary.stopProcess(true)
+		s.stopNodes(holder)
+		s.oracle.getStore(holder.storeID).isDamaged = true
+		mustSucceed(nodeDirectory{holder}.RetireStore())
+		// The learner on the spare node does not finish, so the quarantined store stays.
+		s.dropMessages(matchChunkRequestTo())
+		s.startNodes(s.primary)
+		s.runFor(25 * time.Second)
+		s.commitWrite()
+		s.runFor(5 * time.Second)
+		s.startNodes(holder)
+		s.waitUntil("the replica is imported", func() bool {
+			s.listQuarantine(func(entries []*keelsonv1.QuarantineInfo) {
+				for _, entry := range selectSources(entries, s.oracle.partitions[0]) {
+					s.requestRecovery(s.oracle.partitions[0], entry.Id, false)
+				}
+			})
+			s.runFor(2 * time.Second)
+			return holder.data.partitions[s.getPartitionID()].progress != nil
+		})
+	})
+}
