@@ -44,8 +44,9 @@ Members had the same hole, and "ask all other members" does not close it. A memb
 so a holder that has restarted answers with a stale one. A unit test lost a committed command that way, with every member
 answering. A restarted member now votes as if it had the most advanced log that any member has reported.
 
-A node that has restarted holds no mark, so its answer proves nothing. Without a majority of nodes that have heard from a leader,
-a member waits 6 s for the other members. It cannot wait 20 s: a cold start has both waits in a row, and 30 s for the two.
+A node that has restarted holds no mark, so its answer proves nothing. If any such node answers, a member waits 6 s for the other
+members. A majority of nodes with marks sufficed at first, until one seed in 100,000 showed that all of those can be stale.
+It cannot wait 20 s: a cold start has both waits in a row, and 30 s for the two.
 Skipping the wait if another member reported a leader was wrong, because an isolated follower reports one that is dead.
 
 If the holder returns later still, the rolled-back member used to discard its log for the mark, and the holder for its conflict

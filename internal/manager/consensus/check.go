@@ -17,7 +17,7 @@ const (
 	nodeAnswerDelay = 150 * time.Millisecond
 	// unknownNodesDelay gives nodes time to contact a member that knows of none.
 	unknownNodesDelay = 2 * time.Second
-	// holderTimeout is how long a member waits for the others if most nodes hold no mark. Together with the wait of a
+	// holderTimeout is how long a member waits for the others if a node has lost its marks. Together with the wait of a
 	// replica in doubt, it stays within the 30 s in which a majority must have primaries.
 	holderTimeout = 6 * time.Second
 	// maxMeasureInterval exceeds the interval between the ticks of a process that is not paused.
@@ -92,8 +92,9 @@ func (m *Member) compareOwnHighWaterMark(mark *wire.HighWaterMark, holder string
 	}
 }
 
-// maybeFinishCheck requires answers from all other members, or from a majority of the nodes that hold marks. A bare
-// majority of all machines must make progress too, but only after holderTimeout: a restarted node holds no mark.
+// maybeFinishCheck requires answers from all other members, or from a majority of the nodes of which none has lost its
+// marks in a restart: it may have been the only node that saw an entry. Any other majority of all machines must make
+// progress too, but only after holderTimeout.
 func (m *Member) maybeFinishCheck() {
 	if m.check == nil || m.err != nil {
 		return
@@ -117,7 +118,7 @@ func (m *Member) maybeFinishCheck() {
 	nodeCount = max(nodeCount, nodeAnswerCount)
 	hasMajority := 2*nodeAnswerCount > nodeCount || 2*(nodeAnswerCount+memberAnswerCount) > nodeCount+memberCount
 	m.check.measureWait(m.now, hasMajority)
-	hasHolders := memberAnswerCount == memberCount || 2*m.check.countInformedNodes() > nodeCount ||
+	hasHolders := memberAnswerCount == memberCount || 2*nodeAnswerCount > nodeCount && m.check.countInformedNodes() == nodeAnswerCount ||
 		hasMajority && m.check.waitDuration >= holderTimeout
 	if hasHolders && m.now >= m.startTime+delay {
 		m.config.Logger.Info("manager log checked", "position", m.log.durable,

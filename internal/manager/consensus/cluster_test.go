@@ -37,6 +37,8 @@ type testCluster struct {
 	nodeGroup          *wire.Group
 	nodeHighWaterMarks highwater.Set
 	nodesSilent        bool
+	// hasFirstNodeRestarted makes one node answer that it has not heard from a leader.
+	hasFirstNodeRestarted bool
 	// isInitRequested makes the nodes forward InitCluster until they have joined a cluster.
 	isInitRequested bool
 
@@ -282,7 +284,8 @@ func (p *testProcess) exchangeWithNodes() {
 	if request := p.member.GetHighWaterMarkRequest(); request != nil {
 		mark := c.nodeHighWaterMarks.GetHighWaterMark(request.Id)
 		for node := range id.Node(testNodeCount) {
-			p.member.HandleHighWaterMarkResponse(c.now, node, &wire.HighWaterMarkResponse{HighWaterMark: mark, Incarnation: request.Incarnation, Uninformed: len(c.nodeHighWaterMarks.List()) == 0})
+			isUninformed := len(c.nodeHighWaterMarks.List()) == 0 || node == 0 && c.hasFirstNodeRestarted
+			p.member.HandleHighWaterMarkResponse(c.now, node, &wire.HighWaterMarkResponse{HighWaterMark: mark, Incarnation: request.Incarnation, Uninformed: isUninformed})
 		}
 	}
 }

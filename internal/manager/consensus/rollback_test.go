@@ -101,3 +101,18 @@ func TestLongerLogOfAnotherIncarnationIsDiscarded(t *testing.T) {
 		t.Fatalf("the member discarded %d logs, expected 1", member.discardCount)
 	}
 }
+
+// The other nodes still run, but only the one that has restarted had heard from the leader since the snapshot.
+func TestMemberWaitsForHolderIfOneNodeHasRestarted(t *testing.T) {
+	c := startCluster(t, 3)
+	staleMarks := c.nodeHighWaterMarks.List()
+	holder, rolledBack := c.rollBackWithoutHolders()
+	c.nodeHighWaterMarks.Merge(staleMarks...)
+	c.hasFirstNodeRestarted = true
+	c.runFor(5 * time.Second)
+	if c.findLeader() != nil || rolledBack.discardCount != 0 {
+		t.Fatalf("the leader is %v after %d discards, expected none after 0", c.findLeader(), rolledBack.discardCount)
+	}
+	holder.startMember()
+	c.waitUntilConverged()
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,11 @@ import (
 // promptFailover is far below the wait for a silent voter.
 const promptFailover = 8 * time.Second
 
+// firstChoiceSource makes every IntN of a small bound return 0.
+type firstChoiceSource struct{}
+
+func (firstChoiceSource) Uint64() uint64 { return 1 << 32 }
+
 // rollBackWrite leaves one acknowledged write only on the primary, which has not recorded its commit. It stops the
 // manager and all voters.
 func (s *script) rollBackWrite() (holder, rolledBack, lagging *node) {
@@ -20,6 +26,8 @@ func (s *script) rollBackWrite() (holder, rolledBack, lagging *node) {
 	s.stopNodes(lagging)
 	image := rolledBack.captureImage()
 	s.commitWrite()
+	// The crash loses the applied index too, which would prove the commit.
+	holder.data.loseUnflushedCalls(rand.New(firstChoiceSource{}))
 	s.stopNodes(holder)
 	s.restoreImageUnseen(rolledBack, image)
 	return holder, rolledBack, lagging

@@ -24,7 +24,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/lineage.go", "!promotion.Unverified && ", "",
 	}}},
 	{name: "no-fork-after-removal", test: "TestRemovalOfHolderEndsWaitAndRecordsFork", edits: []edit{{
-		"manager/manager/doubt.go", "return !isCovered(m) && l.getNode(m.node).condition.isRemoved", "return false",
+		"manager/manager/doubt.go", "return !isCovered(m) && l.getNode(m.node).condition.isRemoved", "return !isCovered(m) && false",
 	}}},
 	{name: "fork-not-inherited", test: "TestLostWriteIsNotReplacedByCopy", edits: []edit{{
 		"dataplane/replica/lineage.go", "return previous.GetForks()", "return nil",
@@ -56,6 +56,9 @@ var _ = registerMutants([]mutant{
 	}}},
 	{name: "member-trusts-restarted-nodes", testPackage: "manager/consensus", test: "TestMemberWaitsForHolderIfNodesHaveRestarted", edits: []edit{{
 		"manager/consensus/check.go", "m.check.nodes[node] || !response.Uninformed", "true",
+	}}},
+	{name: "member-ignores-one-restarted-node", testPackage: "manager/consensus", test: "TestMemberWaitsForHolderIfOneNodeHasRestarted", edits: []edit{{
+		"manager/consensus/check.go", "m.check.countInformedNodes() == nodeAnswerCount", "2*m.check.countInformedNodes() > nodeCount",
 	}}},
 	{name: "member-elects-shorter-log", testPackage: "manager/consensus", test: "TestMemberWaitsForHolderIfNodesHaveRestarted", edits: []edit{{
 		"manager/consensus/doubt.go", "return !m.isInDoubt() || ", "return true || ",
