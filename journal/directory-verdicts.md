@@ -37,6 +37,10 @@ Only time tells them apart. At the node's last *active* address the directory co
 waits for the replace delay, before which the replicas would not be replaced anyway. The record's own address does not serve:
 a copy can pass the manager's stale mark, change that address, and only then fail the peers' check.
 
+**Votes decide only between two addresses.** The first version also applied them at one address. Two delayed heartbeats of a
+process that had since quarantined its store then displaced its own successor, which had no votes yet and exited (2 of 100,000
+seeds). At one address only one process can be alive, so silence decides.
+
 **A waiting copy is not harmless by default.** Three things had to follow:
 
 - The mesh has one link for each node ID, and the newest connection wins. The manager now answers on the connection of the

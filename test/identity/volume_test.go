@@ -65,9 +65,15 @@ func TestIntactVolumesSurviveManagerRebuild(t *testing.T) {
 	}
 	c.StartProcesses(c.managers...)
 	c.WaitUntil(waitTimeout, "the manager is rebuilt", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), waitTimeout/4)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*callTimeout)
 		defer cancel()
-		_, err := c.RunCommand(ctx, "manager", "rebuild", "--yes")
+		arguments := []string{"manager", "rebuild", "--yes"}
+		// The nodes' store list may still name the empty directories, which the operator then declares gone.
+		status, _ := harness.TryAdmin(c.Cluster, keelsonv1connect.AdminServiceClient.GetStatus, &keelsonv1.GetStatusRequest{})
+		if awaited := status.GetRebuildAwaitedNodes(); len(awaited) > 0 {
+			arguments = append(arguments, "--allow-minority", "--missing", strings.Join(awaited, ","))
+		}
+		_, err := c.RunCommand(ctx, arguments...)
 		for _, node := range c.nodes {
 			if _, statErr := os.Stat(filepath.Join(node.BackingDirectory, "store-"+storeIDs[node.Name])); statErr != nil {
 				t.Fatalf("the intact store of %s is deleted: %v", node, statErr)
@@ -75,8 +81,8 @@ func TestIntactVolumesSurviveManagerRebuild(t *testing.T) {
 		}
 		return err
 	})
-	c.requireStores(storeIDs)
 	c.waitUntilRedundant()
+	c.requireStores(storeIDs)
 	c.requireItems()
 }
 

@@ -107,11 +107,13 @@ func (l *Leader) decideClaim(n *node, heartbeat *wire.Heartbeat) verdict {
 	isAtHome := n.isActiveAddress(heartbeat.Address)
 	isSuccessor := slices.Contains(heartbeat.RetiredStores, r.StoreId) && !slices.Contains(r.RetiredStores, heartbeat.StoreId)
 	lag := n.explainLag(heartbeat, c)
+	// Two processes cannot listen on one address, so there the heartbeats of one were delayed, and silence tells which.
+	mayBothRun := heartbeat.Address != r.Address
 	switch {
-	case lag == "" && l.countVotes(n, heartbeat.StoreId) > l.countVotes(n, r.StoreId) && l.now >= c.since+claimDelay:
+	case mayBothRun && lag == "" && l.countVotes(n, heartbeat.StoreId) > l.countVotes(n, r.StoreId) && l.now >= c.since+claimDelay:
 		return admitted
-	case c.isContradicted(n) && heartbeat.Address != r.Address,
-		heartbeat.Active && l.countVotes(n, heartbeat.StoreId) < l.countVotes(n, r.StoreId) && !r.Down:
+	case mayBothRun && c.isContradicted(n),
+		mayBothRun && heartbeat.Active && l.countVotes(n, heartbeat.StoreId) < l.countVotes(n, r.StoreId) && !r.Down:
 		return makeVerdict(wire.Admission_ADMISSION_REFUSED, "the name %q belongs to the running node at %s, whose store %016x votes in %d partitions",
 			heartbeat.Name, r.Address, r.StoreId, l.countVotes(n, r.StoreId))
 	case (lag != "" || isSuccessor) && !isAtHome && n.mayHaveBeenActive() && l.now < n.heartbeatTime+l.options.ReplaceDelay:

@@ -212,3 +212,17 @@ func TestCopyThatWasNeverActiveDelaysNoSuccessor(t *testing.T) {
 	testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_ADMITTED)
 	testutil.RequireValue(t, "the admission of the original", c.awaitVerdict(n.heartbeat, 10*time.Second), wire.Admission_ADMISSION_ADMITTED)
 }
+
+// The process that ran on the store before its quarantine has more votes than the new store, but it has exited.
+func TestDelayedHeartbeatsOfFormerStoreDisplaceNothing(t *testing.T) {
+	c := startCluster(t, 3, 3, 4, Options{})
+	c.holdsCopies = true
+	n := c.nodes[0]
+	delayed := proto.CloneOf(n.heartbeat)
+	c.quarantineStore(n)
+	c.startNodes(n)
+	for range 3 {
+		c.runFor(2 * claimDelay)
+		testutil.RequireValue(t, "the admission of the exited process", c.requestAdmission(delayed), wire.Admission_ADMISSION_PENDING)
+	}
+}

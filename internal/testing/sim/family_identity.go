@@ -56,7 +56,8 @@ func setUpIdentity(w *world) {
 	state.memberVolumes = map[*managerMachine]memberVolume{}
 	state.ambiguousUntil = map[*node]time.Duration{}
 	w.hooks.explainsNodeExit.subscribe(func(exit nodeExit) bool {
-		return w.now < state.ambiguousUntil[exit.node] && strings.Contains(exit.cause.Error(), "belongs to the running node")
+		_, winner, isDisplaced := strings.Cut(exit.cause.Error(), "belongs to the running node at ")
+		return w.now < state.ambiguousUntil[exit.node] && isDisplaced && !strings.HasPrefix(winner, exit.node.getAddress())
 	})
 	w.hooks.onFinalHeal.subscribe(func(*world) {
 		state.mountBestVolumes(w)

@@ -34,6 +34,9 @@ var _ = registerMutants([]mutant{
 	{name: "votes-ignored", test: "TestStoreWithMoreVotesDisplacesRunningNode", testPackage: "manager/manager", edits: []edit{
 		{admissionPath, "&& l.now >= c.since+claimDelay:", "&& false:"},
 	}},
+	{name: "votes-decide-at-one-address", test: "TestDelayedHeartbeatsOfFormerStoreDisplaceNothing", testPackage: "manager/manager", edits: []edit{
+		{admissionPath, "mayBothRun := heartbeat.Address != r.Address", "mayBothRun := true"},
+	}},
 	{name: "duplicate-address-admitted", test: "TestAddressOfRunningNodeIsRefused", testPackage: "manager/manager", edits: []edit{
 		{admissionPath, "return l.decideAddress(n, heartbeat)", "return admitted"},
 	}},
