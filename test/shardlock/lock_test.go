@@ -86,6 +86,7 @@ func (r *traceReader) hasVerdict() bool {
 
 func TestNothingUnderShardLockWaitsForIO(t *testing.T) {
 	const maxRoundCount, maxPrintedCount = 5, 10
+	t.Parallel()
 	s := startScenario(t, 200, 2)
 	reader := startTraceReader(t, s.ListNodes())
 	// An event can fall between two traces.

@@ -59,18 +59,23 @@ type scenario struct {
 	round int
 }
 
-func startScenario(t *testing.T, rate, clientCount int) *scenario {
-	cluster := harness.Start(t, harness.Options{
-		Shape:     devcluster.Shape{ManagerCount: 1, NodeCount: 3, WorkerCount: 1, PartitionCount: partitionCount},
-		NodeFlags: []string{"--memory", "64MiB", "--log-retention", "64MiB"},
-	})
+// startIdleScenario has the cold data, and no load.
+func startIdleScenario(t *testing.T, options harness.Options) *scenario {
+	options.Shape = devcluster.Shape{ManagerCount: 1, NodeCount: 3, WorkerCount: 1, PartitionCount: partitionCount}
+	options.NodeFlags = []string{"--memory", "64MiB", "--log-retention", "64MiB"}
+	cluster := harness.Start(t, options)
 	s := &scenario{Cluster: cluster, t: t, store: cluster.NewClient()}
 	s.writeData(keyCount)
+	return s
+}
+
+func startScenario(t *testing.T, rate, clientCount int) *scenario {
+	s := startIdleScenario(t, harness.Options{})
 	var clients []verify.Client
 	for range clientCount {
-		clients = append(clients, cluster.NewLoadClient(nil))
+		clients = append(clients, s.NewLoadClient(nil))
 	}
-	s.load = cluster.StartLoad(verify.Options{Rate: rate}, clients...)
+	s.load = s.StartLoad(verify.Options{Rate: rate}, clients...)
 	return s
 }
 

@@ -19,8 +19,8 @@ const (
 	// took longer than maxLoadDelay.
 	maxServiceLoads, minShedLoads = 1024, 16
 	maxLoadDelay                  = 50 * time.Millisecond
-	// maxLoadedEntries bounds the WAL reads for one message.
-	maxLoadedEntries = 256
+	// maxLoadedEntries bounds the WAL reads for one message, so that a slow disk still shows progress before a timeout.
+	maxLoadedEntries = 64
 )
 
 var errTooManyLoads = &partition.LoadError{Code: wire.Code_CODE_OVERLOADED, Message: "too many requests wait for the disk"}

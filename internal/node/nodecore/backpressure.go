@@ -64,7 +64,7 @@ func (n *Node) IsDiskStalled() bool {
 	// After a slow sync, a somewhat slower one is no stall, and a failover would only add load.
 	timeout := DiskStallTimeout + min(2*n.GetSyncDuration(), DiskStallTimeout)
 	start := time.Duration(n.commit.syncStart.Load())
-	return start != 0 && n.driver.GetTime()-start > timeout || n.driver.AreLoadsStalled(timeout)
+	return start != 0 && n.driver.GetTime()-start > timeout || n.driver.AreReadsStalled(timeout)
 }
 
 // IsDiskFull reports whether the node refuses writes for lack of space.

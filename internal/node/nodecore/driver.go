@@ -59,8 +59,9 @@ type Driver interface {
 	// RecoverShards runs action on every shard after BeginEvents, before any event and without the shard's lock, so that it
 	// may wait for the disk. It may run on several shards at once.
 	RecoverShards(action func(*Shard))
-	// AreLoadsStalled reports whether loads have waited for longer than timeout without any read ending.
-	AreLoadsStalled(timeout time.Duration) bool
+	// AreReadsStalled reports whether disk reads have been running for longer than timeout without any of them ending.
+	// The duration of a whole load is no evidence, because it can consist of any number of reads.
+	AreReadsStalled(timeout time.Duration) bool
 
 	// The following methods run under the agent's lock and must not block. See agent.Host.
 

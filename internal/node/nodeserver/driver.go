@@ -52,8 +52,8 @@ func (d coreDriver) RecoverShards(action func(*nodecore.Shard)) {
 	group.Wait()
 }
 
-func (d coreDriver) AreLoadsStalled(timeout time.Duration) bool {
-	return d.foregroundLoads.isStalled(timeout)
+func (d coreDriver) AreReadsStalled(timeout time.Duration) bool {
+	return d.database.AreReadsStalled(timeout) || d.logReads.IsStalled(timeout)
 }
 
 func (d coreDriver) SendToNode(node id.Node, message *wire.ControlMessage) {

@@ -3,8 +3,6 @@ package nodeserver
 import (
 	"context"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -24,15 +22,11 @@ type shardLoad struct {
 
 // loadPool is the I/O pool: it reads for the shards, and returns each load to its shard.
 type loadPool struct {
-	node    *node
 	wakeups chan struct{}
 
 	mutex     sync.Mutex
 	queue     []shardLoad
 	idleCount int
-	// unfinishedCount is the number of loads that have not been read, and progressTime the monotonic time at which one was
-	// last read or the first was added.
-	unfinishedCount, progressTime atomic.Int64
 }
 
 func (p *loadPool) startWorkers(ctx context.Context, workerCount int) {
@@ -64,10 +58,6 @@ func (l shardLoad) finishInShard() {
 }
 
 func (p *loadPool) addLoad(load shardLoad) {
-	if p.unfinishedCount.Load() == 0 {
-		p.progressTime.Store(int64(p.node.getMonotonicTime()))
-	}
-	p.unfinishedCount.Add(1)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.queue = append(p.queue, load)
@@ -93,8 +83,6 @@ func (p *loadPool) runWorker(ctx context.Context) {
 	for {
 		for load, found := p.takeLoad(); found; load, found = p.takeLoad() {
 			load.Read()
-			p.progressTime.Store(int64(p.node.getMonotonicTime()))
-			p.unfinishedCount.Add(-1)
 			load.finishInShard()
 		}
 		select {
@@ -103,9 +91,4 @@ func (p *loadPool) runWorker(ctx context.Context) {
 		case <-p.wakeups:
 		}
 	}
-}
-
-// isStalled reports whether loads wait and none has been read for longer than timeout.
-func (p *loadPool) isStalled(timeout time.Duration) bool {
-	return p.unfinishedCount.Load() > 0 && p.node.getMonotonicTime()-time.Duration(p.progressTime.Load()) > timeout
 }

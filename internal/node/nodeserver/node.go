@@ -57,6 +57,7 @@ type node struct {
 
 	directory *datadir.Directory
 	log       *wal.Log
+	logReads  wait.StallDetector
 	database  *store.DB
 
 	shards     []*shardRunner
@@ -119,8 +120,6 @@ func newNode(config Config, directory *datadir.Directory) *node {
 		n.queues[queue].signal = wait.NewSignal()
 	}
 	n.dispatcher.node, n.dispatcher.wakeups = n, make(chan struct{}, maxShardCount)
-	n.foregroundLoads.node = n
-	n.backgroundLoads.node = n
 	n.metrics = newMetrics(n)
 	return n
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
@@ -44,7 +45,19 @@ func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 func (d *nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (_ nodecore.Log, err error) {
 	options := wal.Options{SegmentSize: min(wal.DefaultSegmentSize, int64(d.retentionBytes/8))}
 	d.node.log, err = wal.Open(d.GetWALPath(), options, visit)
-	return d.node.log, err
+	return nodeLog{d.node.log, &d.node.logReads}, err
+}
+
+// nodeLog is a wal.Log whose reads are watched.
+type nodeLog struct {
+	*wal.Log
+	reads *wait.StallDetector
+}
+
+func (l nodeLog) Read(start id.Position) ([]byte, error) {
+	l.reads.BeginOperation()
+	defer l.reads.EndOperation()
+	return l.Log.Read(start)
 }
 
 // nodeDatabase is a store.DB as a nodecore.Database.

@@ -511,7 +511,9 @@ func TestRepeatedBitFlipsInRunningStoreLoseOnlyReportedKeys(t *testing.T) {
 		var damage keys.RangeSet
 		damage, sequence = shard.GetDamage(sequence)
 		// The lost ranges are emptied below, in place of a repair.
-		isIgnored := func(key, _ string) bool { return damage.Contains([]byte(key)) || keys.FindItemPrefix([]byte(key)) == nil }
+		isIgnored := func(key, _ string) bool {
+			return damage.Contains([]byte(key)) || keys.FindItemPrefix([]byte(key)) == nil
+		}
 		maps.DeleteFunc(rows, isIgnored)
 		maps.DeleteFunc(expected, isIgnored)
 		if !maps.Equal(rows, expected) {

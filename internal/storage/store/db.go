@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,6 +54,7 @@ type Options struct {
 // DB is the store of a node. Its methods are safe for concurrent use.
 type DB struct {
 	directory string
+	reads     wait.StallDetector
 	// pebble is used only through read and write.
 	pebble        *pebble.DB
 	access        pebbleAccess
@@ -103,6 +105,9 @@ func Open(directory string, options Options) (*DB, error) {
 	db.RebalanceMemory()
 	return db, nil
 }
+
+// AreReadsStalled reports whether reads of tables have been running for longer than timeout without any of them ending.
+func (db *DB) AreReadsStalled(timeout time.Duration) bool { return db.reads.IsStalled(timeout) }
 
 // NewShard adds a shard. All shards have an equal part of the memory.
 func (db *DB) NewShard() *Shard {

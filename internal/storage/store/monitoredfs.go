@@ -66,7 +66,9 @@ type monitoredTable struct {
 }
 
 func (t monitoredTable) ReadAt(buffer []byte, offset int64) (int, error) {
+	t.db.reads.BeginOperation()
 	count, err := t.File.ReadAt(buffer, offset)
+	t.db.reads.EndOperation()
 	if err != nil {
 		err = t.db.classifyTableError(t.path, err)
 	}

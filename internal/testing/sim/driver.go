@@ -23,8 +23,8 @@ func (d nodeDriver) FailProcess(cause error) { d.stopOnError(cause) }
 func (d nodeDriver) RequestSync()            { d.requestSync() }
 func (d nodeDriver) ListWarnings() []string  { return nil }
 
-// AreLoadsStalled returns false, because a simulated disk stalls its syncs together with its reads.
-func (d nodeDriver) AreLoadsStalled(time.Duration) bool { return false }
+// AreReadsStalled returns false, because a simulated disk stalls its syncs together with its reads.
+func (d nodeDriver) AreReadsStalled(time.Duration) bool { return false }
 
 // SetNodeAddress does nothing, because the simulated network routes by ID.
 func (d nodeDriver) SetNodeAddress(id.Node, string) {}
