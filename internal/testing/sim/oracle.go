@@ -162,7 +162,8 @@ func (o *oracle) findMarkHolder(n *node, end id.Position) *node {
 			continue
 		}
 		for _, record := range o.partitions {
-			if !slices.ContainsFunc(record.listVoterSets(), func(voters []*wire.Member) bool {
+			// A forced recovery changes the voters before the oracle sees its promotion.
+			if !record.forks.isRecoveryRequested && !slices.ContainsFunc(record.listVoterSets(), func(voters []*wire.Member) bool {
 				return !listsStore(voters, peer.storeID) || !listsStore(voters, n.storeID)
 			}) {
 				return peer
