@@ -33,9 +33,13 @@ most of it. Nothing needs that yet.
 ## Telling a step from a delay
 
 The obvious sample, a node's wall clock minus the leader's clock at receipt, makes a paused leader see all clocks behind. A sample
-is therefore an interval. Its lower bound is that difference. Its upper bound is the node's wall clock minus the node's own copy of the
-cluster's time, read together, which no delay changes. A step needs a majority of intervals that exclude the cluster's time. With
+is therefore an interval. Its lower bound is that difference. For the upper bound, the node continues the leader's monotonic clock from
+its last response and reports it beside its wall clock, as in NTP. A step needs a majority of intervals that exclude the cluster's time. With
 the upper bound removed, `TestPausesAreNoStep` fails.
+
+The first upper bound used the node's copy of the cluster's time, which needs no extra field. That copy is a lower bound only if it
+came from this leader. After a cold start it can be ahead of the leader's, so a delayed heartbeat looked fresh, and 3 of 100,000
+seeds took one or two seconds of downtime for a step.
 
 ## Cold starts
 

@@ -96,5 +96,5 @@ type Index uint64
 // Position is a logical byte offset in a node's WAL. It is also the WAL's sequence number.
 type Position uint64
 
-// Time is a partition time or a wall-clock time, in Unix microseconds.
+// Time is the cluster's time or a wall-clock time in Unix microseconds, or a partition's age in microseconds.
 type Time int64

@@ -23,7 +23,7 @@ type testCluster struct {
 
 func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{T: t, now: time.Second, nodes: []id.Node{0, 1, 2}}
-	c.leader = NewEstimator(c.now, nil, OriginWallClocks, StepDelay)
+	c.leader = NewEstimator(c.now, uint64(c.now), nil, OriginWallClocks, StepDelay)
 	for index := range c.followers {
 		c.followers[index] = NewFollower(c.now, nil)
 	}
@@ -36,9 +36,9 @@ func (c *testCluster) makeSample(node id.Node) *wire.ClockSample {
 }
 
 func (c *testCluster) makeResponse(report *wire.ClockSample) *wire.HeartbeatResponse {
-	return &wire.HeartbeatResponse{
-		Admission: wire.Admission_ADMISSION_ADMITTED, HeartbeatTime: report.MonotonicTime, ClusterTime: c.leader.EncodeReading(c.now),
-	}
+	response := &wire.HeartbeatResponse{Admission: wire.Admission_ADMISSION_ADMITTED}
+	c.leader.DescribeTime(c.now, report, response)
+	return response
 }
 
 // runFor exchanges a heartbeat with each node every second.
@@ -113,7 +113,7 @@ func TestNewLeaderContinuesRunningClocks(t *testing.T) {
 		c.runFor(time.Hour)
 		// This step is below MaxRestartGap, so it passes if the leader takes the restart for a cold start.
 		c.clockErrors = [3]time.Duration{30 * time.Second, 30 * time.Second, 30 * time.Second}
-		c.leader = NewEstimator(c.now, ResumeClock(c.now, committed), origin, StepDelay)
+		c.leader = NewEstimator(c.now, uint64(c.now), ResumeClock(c.now, committed), origin, StepDelay)
 		c.runFor(time.Minute)
 		c.requireOffset(0)
 	}
@@ -123,11 +123,12 @@ func TestHeartbeatFromBeforeColdStartHidesNoDowntime(t *testing.T) {
 	c := newTestCluster(t)
 	stored, delayed := c.leader.EncodeReading(c.now), c.makeSample(0)
 	c.now += 3 * time.Second
-	c.leader = NewEstimator(c.now, ResumeClock(c.now, stored), OriginWallClocks, StepDelay)
+	c.leader = NewEstimator(c.now, uint64(c.now), ResumeClock(c.now, stored), OriginWallClocks, StepDelay)
 	for index := range c.followers {
 		c.followers[index] = NewFollower(c.now, stored)
 	}
 	c.leader.AddSample(c.now, 0, delayed)
+	c.leader.UpdateClock(c.now, c.nodes[:1], true)
 	for range 2 * sampleLifetime / time.Second {
 		c.runFor(time.Second)
 		testutil.RequireEqual(t, c.leader.GetPendingStep(), 0)
@@ -138,7 +139,7 @@ func TestHeartbeatFromBeforeColdStartHidesNoDowntime(t *testing.T) {
 func TestRebuiltManagerWaitsForStoredTime(t *testing.T) {
 	for _, origin := range []Origin{OriginNodesOrWallClocks, OriginNodes} {
 		c := newTestCluster(t)
-		c.leader = NewEstimator(c.now, nil, origin, StepDelay)
+		c.leader = NewEstimator(c.now, uint64(c.now), nil, origin, StepDelay)
 		for range 2 * handoverDuration / time.Second {
 			c.now += time.Second
 			c.leader.AddSample(c.now, 0, &wire.ClockSample{WallTime: int64(2 * trueTimeOrigin)})
@@ -151,7 +152,7 @@ func TestRebuiltManagerWaitsForStoredTime(t *testing.T) {
 
 func TestRebuiltManagerWithoutStoredTimeTakesMedianAfterStepDelay(t *testing.T) {
 	c := newTestCluster(t)
-	c.leader = NewEstimator(c.now, nil, OriginNodes, StepDelay)
+	c.leader = NewEstimator(c.now, uint64(c.now), nil, OriginNodes, StepDelay)
 	for index := range c.followers {
 		c.followers[index] = NewFollower(c.now, nil)
 	}

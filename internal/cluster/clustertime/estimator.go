@@ -56,6 +56,7 @@ const (
 // Estimator is the manager leader's clock. It follows the median of the nodes' wall clocks slowly, and follows a step
 // of that median only after the step has persisted for the step delay.
 type Estimator struct {
+	leaderID  uint64
 	clock     *Clock
 	stepDelay time.Duration
 	startTime time.Duration
@@ -69,9 +70,10 @@ type Estimator struct {
 	updateTime                 time.Duration
 }
 
-// NewEstimator returns the Estimator of a leader's term. committed is the manager's last committed clock, or nil.
-func NewEstimator(now time.Duration, committed *Clock, origin Origin, stepDelay time.Duration) *Estimator {
-	e := &Estimator{stepDelay: stepDelay, startTime: now, origin: origin, samples: map[id.Node]sample{}, updateTime: now}
+// NewEstimator returns the Estimator of a leader's term. leaderID names the term and is not 0. committed is the
+// manager's last committed clock, or nil.
+func NewEstimator(now time.Duration, leaderID uint64, committed *Clock, origin Origin, stepDelay time.Duration) *Estimator {
+	e := &Estimator{leaderID: leaderID, stepDelay: stepDelay, startTime: now, origin: origin, samples: map[id.Node]sample{}, updateTime: now}
 	if committed != nil {
 		e.clock = ResumeClock(now, committed.EncodeReading(now))
 		e.resumedOffset = e.clock.offset
@@ -87,6 +89,13 @@ func (e *Estimator) EncodeReading(now time.Duration) *wire.ClusterTime {
 	return e.clock.EncodeReading(now)
 }
 
+// DescribeTime adds the cluster's time to the response to the heartbeat that carried report.
+func (e *Estimator) DescribeTime(now time.Duration, report *wire.ClockSample, response *wire.HeartbeatResponse) {
+	response.HeartbeatTime = report.GetMonotonicTime()
+	response.ClusterTime = e.clock.EncodeReading(now)
+	response.LeaderClock = &wire.LeaderClock{LeaderId: e.leaderID, MonotonicTime: int64(ConvertDuration(now))}
+}
+
 // AddSample records the clocks in a node's heartbeat. A node of release 0.1.0 reports nil.
 func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.ClockSample) {
 	if report == nil {
@@ -94,13 +103,11 @@ func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.Cloc
 	}
 	wallTime := id.Time(report.WallTime)
 	added := sample{interval{lower: wallTime - ConvertDuration(now), upper: unbounded}, now}
+	if report.LeaderClock.GetLeaderId() == e.leaderID {
+		added.upper = max(added.lower, wallTime-id.Time(report.LeaderClock.MonotonicTime))
+	}
 	if report.ClusterTime != nil {
-		reported := decodeClock(now, report.ClusterTime)
-		e.adoptClock(now, reported)
-		if reported.revision == e.clock.revision {
-			// The node read both clocks at once, and its copy of the cluster's time is a lower bound.
-			added.upper = max(added.lower, wallTime-id.Time(report.ClusterTime.Time)+e.clock.offset)
-		}
+		e.adoptClock(now, decodeClock(now, report.ClusterTime))
 	}
 	e.samples[node] = added
 }

@@ -13,6 +13,9 @@ type Follower struct {
 	clock *Clock
 	// heartbeatTime is the send time of the latest heartbeat that has been answered.
 	heartbeatTime time.Duration
+	// leaderOffset is at most the monotonic time of the leader leaderID minus the node's.
+	leaderID     uint64
+	leaderOffset id.Time
 }
 
 // NewFollower returns a Follower that starts from the last reading in the node's WAL, which may be nil.
@@ -25,7 +28,11 @@ func (f *Follower) GetClock() *Clock { return f.clock }
 
 // MakeSample returns the sample for a heartbeat.
 func (f *Follower) MakeSample(now time.Duration, wallTime id.Time) *wire.ClockSample {
-	return &wire.ClockSample{WallTime: int64(wallTime), MonotonicTime: int64(now), ClusterTime: f.clock.EncodeReading(now)}
+	report := &wire.ClockSample{WallTime: int64(wallTime), MonotonicTime: int64(now), ClusterTime: f.clock.EncodeReading(now)}
+	if f.leaderID != 0 {
+		report.LeaderClock = &wire.LeaderClock{LeaderId: f.leaderID, MonotonicTime: int64(ConvertDuration(now) + f.leaderOffset)}
+	}
+	return report
 }
 
 // HandleResponse moves the clock into the interval that a heartbeat's round trip allows.
@@ -38,10 +45,15 @@ func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatRes
 		// A manager of release 0.1.0 would never close the gap.
 		f.clock = nil
 		return
-	case response.ClusterTime == nil, heartbeatTime < f.heartbeatTime:
+	case heartbeatTime < f.heartbeatTime:
 		return
 	}
 	f.heartbeatTime = heartbeatTime
+	f.leaderID = response.LeaderClock.GetLeaderId()
+	f.leaderOffset = id.Time(response.LeaderClock.GetMonotonicTime()) - ConvertDuration(now)
+	if response.ClusterTime == nil {
+		return
+	}
 	next := decodeClock(now, response.ClusterTime)
 	if f.clock != nil && next.revision < f.clock.revision {
 		return

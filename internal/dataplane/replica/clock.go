@@ -8,8 +8,9 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// timeRecordInterval is the time between two entry records of a Host that carry the cluster's time.
-const timeRecordInterval = time.Second
+// timeRecordInterval is the time between two entry records of a Host that carry the cluster's time. It is shorter
+// than a restart, so that a cold start never resumes below the time of a committed step.
+const timeRecordInterval = 10 * time.Millisecond
 
 // primaryClock is the time of one term. The offsets are relative to the monotonic time.
 type primaryClock struct {

@@ -44,7 +44,7 @@ type leaderClock struct {
 
 func (l *Leader) loadClock() {
 	l.state.AnchorClusterTime(l.now)
-	l.clock.Estimator = clustertime.NewEstimator(l.now, l.state.time.clock, l.findClockOrigin(), l.options.ClockStepDelay)
+	l.clock.Estimator = clustertime.NewEstimator(l.now, l.commands.leaderID, l.state.time.clock, l.findClockOrigin(), l.options.ClockStepDelay)
 }
 
 // findClockOrigin can change during a term, when a rebuilt manager learns the cluster version from a node.
@@ -108,8 +108,7 @@ func convertTime(difference id.Time) time.Duration {
 
 // describeTime adds the cluster's time to the response to an admitted heartbeat.
 func (l *Leader) describeTime(heartbeat *wire.Heartbeat, response *wire.HeartbeatResponse) {
-	response.HeartbeatTime = heartbeat.Clock.GetMonotonicTime()
-	response.ClusterTime = l.clock.EncodeReading(l.now)
+	l.clock.DescribeTime(l.now, heartbeat.Clock, response)
 }
 
 func (l *Leader) handleAcceptTime(call *adminCall, _ *keelsonv1.AcceptTimeRequest) {

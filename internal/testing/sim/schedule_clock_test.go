@@ -54,6 +54,9 @@ func (s *script) acceptTime() {
 
 func (s *script) requireTrueTime() {
 	for _, checked := range s.nodes {
+		if checked.core.GetClusterClock() == nil {
+			s.reportViolation("wrong time: %s has none", checked.name)
+		}
 		clusterTime := checked.core.GetClusterClock().GetTime(checked.process.getTime())
 		if offset := convertTime(clusterTime - s.getTrueTime()); offset.Abs() > 100*time.Millisecond {
 			s.reportViolation("wrong time: %s has the true time plus %v", checked.name, offset)
@@ -112,6 +115,14 @@ func TestColdRebuildWithClocksAheadFiresNoTimer(t *testing.T) {
 		setClocks(s.world, s.listServers(), longOutage)
 		s.rebuildManagerWith(s.nodes...)
 		s.waitPastQueuePoll()
+	})
+}
+
+func TestColdRebuildResumesStoredTime(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.stopNodes(s.nodes...)
+		s.rebuildManagerWith(s.nodes...)
+		s.requireTrueTime()
 	})
 }
 

@@ -16,14 +16,17 @@ var _ = registerMutants([]mutant{
 	{name: "short-gap-is-step", test: "TestShortRestartLosesNoTime", edits: []edit{
 		{estimatorPath, "e.resumedOffset+ConvertDuration(MaxRestartGap)", "e.resumedOffset"},
 	}},
-	{name: "time-not-stored-on-nodes", test: "TestColdRebuildWithClocksAheadFiresNoTimer", edits: []edit{
+	{name: "time-not-stored-on-nodes", test: "TestColdRebuildResumesStoredTime", edits: []edit{
 		{"node/nodecore/clock.go", "c.stored = record.ClusterTime", "c.stored = nil"},
 	}},
 	{name: "time-not-committed", test: "TestCommittedTimeCoversIdleNodes", edits: []edit{
 		{"manager/manager/clock.go", "l.commands.getOpen().message.ClusterTime = reading", ""},
 	}},
 	{name: "delayed-sample-is-exact", test: "TestPausesAreNoStep", edits: []edit{
-		{estimatorPath, "max(added.lower, wallTime-id.Time(report.ClusterTime.Time)+e.clock.offset)", "added.lower"},
+		{estimatorPath, "max(added.lower, wallTime-id.Time(report.LeaderClock.MonotonicTime))", "added.lower"},
+	}},
+	{name: "sample-for-earlier-leader", test: "TestHeartbeatFromBeforeColdStartHidesNoDowntime", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "if report.LeaderClock.GetLeaderId() == e.leaderID {", "if added.upper = added.lower; false {"},
 	}},
 	{name: "delayed-response-is-exact", test: "TestDelayedMessagesMoveNoClock", testPackage: "cluster/clustertime", edits: []edit{
 		{followerPath, "next.offset+ConvertDuration(roundTrip)", "next.offset"},

@@ -102,7 +102,9 @@ type ClockSample struct {
 	// Nanoseconds. The manager repeats it in its response.
 	MonotonicTime int64 `protobuf:"varint,2,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
 	// Unset if the node does not know the cluster's time.
-	ClusterTime   *ClusterTime `protobuf:"bytes,3,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	ClusterTime *ClusterTime `protobuf:"bytes,3,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
+	// Unset until a leader has answered.
+	LeaderClock   *LeaderClock `protobuf:"bytes,4,opt,name=leader_clock,json=leaderClock,proto3" json:"leader_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,69 @@ func (x *ClockSample) GetClusterTime() *ClusterTime {
 	return nil
 }
 
+func (x *ClockSample) GetLeaderClock() *LeaderClock {
+	if x != nil {
+		return x.LeaderClock
+	}
+	return nil
+}
+
+// LeaderClock is a lower bound of a manager leader's monotonic clock. A node continues it from a heartbeat response and
+// returns it, which bounds the age of its ClockSample.
+type LeaderClock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each leadership term.
+	LeaderId uint64 `protobuf:"fixed64,1,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// Microseconds.
+	MonotonicTime int64 `protobuf:"varint,2,opt,name=monotonic_time,json=monotonicTime,proto3" json:"monotonic_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderClock) Reset() {
+	*x = LeaderClock{}
+	mi := &file_keelson_wire_v1_clock_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderClock) ProtoMessage() {}
+
+func (x *LeaderClock) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_clock_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderClock.ProtoReflect.Descriptor instead.
+func (*LeaderClock) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_clock_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LeaderClock) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *LeaderClock) GetMonotonicTime() int64 {
+	if x != nil {
+		return x.MonotonicTime
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_clock_proto_rawDesc = "" +
@@ -167,11 +232,15 @@ const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
 	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\x12#\n" +
-	"\rsuspected_lag\x18\x04 \x01(\x03R\fsuspectedLag\"\x92\x01\n" +
+	"\rsuspected_lag\x18\x04 \x01(\x03R\fsuspectedLag\"\xd3\x01\n" +
 	"\vClockSample\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x10R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x12?\n" +
-	"\fcluster_time\x18\x03 \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTimeB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\fcluster_time\x18\x03 \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\x12?\n" +
+	"\fleader_clock\x18\x04 \x01(\v2\x1c.keelson.wire.v1.LeaderClockR\vleaderClock\"Q\n" +
+	"\vLeaderClock\x12\x1b\n" +
+	"\tleader_id\x18\x01 \x01(\x06R\bleaderId\x12%\n" +
+	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTimeB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_clock_proto_rawDescOnce sync.Once
@@ -185,18 +254,20 @@ func file_keelson_wire_v1_clock_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_clock_proto_rawDescData
 }
 
-var file_keelson_wire_v1_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_keelson_wire_v1_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_keelson_wire_v1_clock_proto_goTypes = []any{
 	(*ClusterTime)(nil), // 0: keelson.wire.v1.ClusterTime
 	(*ClockSample)(nil), // 1: keelson.wire.v1.ClockSample
+	(*LeaderClock)(nil), // 2: keelson.wire.v1.LeaderClock
 }
 var file_keelson_wire_v1_clock_proto_depIdxs = []int32{
 	0, // 0: keelson.wire.v1.ClockSample.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: keelson.wire.v1.ClockSample.leader_clock:type_name -> keelson.wire.v1.LeaderClock
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_clock_proto_init() }
@@ -210,7 +281,7 @@ func file_keelson_wire_v1_clock_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_clock_proto_rawDesc), len(file_keelson_wire_v1_clock_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

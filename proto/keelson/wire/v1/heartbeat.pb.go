@@ -377,7 +377,8 @@ type HeartbeatResponse struct {
 	// Unset if the manager does not know the cluster's time.
 	ClusterTime *ClusterTime `protobuf:"bytes,57,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The clock.monotonic_time of the Heartbeat that this answers.
-	HeartbeatTime int64 `protobuf:"varint,58,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
+	HeartbeatTime int64        `protobuf:"varint,58,opt,name=heartbeat_time,json=heartbeatTime,proto3" json:"heartbeat_time,omitempty"`
+	LeaderClock   *LeaderClock `protobuf:"bytes,87,opt,name=leader_clock,json=leaderClock,proto3" json:"leader_clock,omitempty"`
 	// Answers an inactive node that is admitted. Unset if the leader runs release 0.1.0.
 	ReplicaAdmission *ReplicaAdmission `protobuf:"bytes,59,opt,name=replica_admission,json=replicaAdmission,proto3" json:"replica_admission,omitempty"`
 	// Heartbeat.clean_stop is committed.
@@ -505,6 +506,13 @@ func (x *HeartbeatResponse) GetHeartbeatTime() int64 {
 		return x.HeartbeatTime
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetLeaderClock() *LeaderClock {
+	if x != nil {
+		return x.LeaderClock
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetReplicaAdmission() *ReplicaAdmission {
@@ -758,7 +766,7 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
 	"clean_stop\x18: \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12B\n" +
 	"\vquarantined\x18; \x03(\v2 .keelson.wire.v1.QuarantinedDataR\vquarantined\x12O\n" +
-	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\"\x95\x05\n" +
+	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\"\xd6\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -775,7 +783,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x0eunready_reason\x18* \x01(\tR\runreadyReason\x12!\n" +
 	"\fstop_blocker\x18+ \x01(\tR\vstopBlocker\x12?\n" +
 	"\fcluster_time\x189 \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\x12%\n" +
-	"\x0eheartbeat_time\x18: \x01(\x03R\rheartbeatTime\x12N\n" +
+	"\x0eheartbeat_time\x18: \x01(\x03R\rheartbeatTime\x12?\n" +
+	"\fleader_clock\x18W \x01(\v2\x1c.keelson.wire.v1.LeaderClockR\vleaderClock\x12N\n" +
 	"\x11replica_admission\x18; \x01(\v2!.keelson.wire.v1.ReplicaAdmissionR\x10replicaAdmission\x120\n" +
 	"\x14clean_stop_committed\x18< \x01(\bR\x12cleanStopCommitted\"\x87\x01\n" +
 	"\tCleanStop\x12 \n" +
@@ -825,6 +834,7 @@ var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(*ClockSample)(nil),       // 6: keelson.wire.v1.ClockSample
 	(*StoreListVersion)(nil),  // 7: keelson.wire.v1.StoreListVersion
 	(*ClusterTime)(nil),       // 8: keelson.wire.v1.ClusterTime
+	(*LeaderClock)(nil),       // 9: keelson.wire.v1.LeaderClock
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
 	6, // 0: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
@@ -833,13 +843,14 @@ var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
 	7, // 3: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
 	0, // 4: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
 	8, // 5: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	4, // 6: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	3, // 7: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9, // 6: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
+	4, // 7: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	3, // 8: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }

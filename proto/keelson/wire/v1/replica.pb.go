@@ -757,7 +757,7 @@ type LogRecord struct {
 	// Set in each entry of a checkpoint's copy of a whole log, to the index of its last entry. The copy takes effect only
 	// with that entry.
 	RewriteLastIndex uint64 `protobuf:"varint,6,opt,name=rewrite_last_index,json=rewriteLastIndex,proto3" json:"rewrite_last_index,omitempty"`
-	// Set in every state record, and in about one entry record a second. A restarted node resumes from the last one.
+	// Set in every state record, and in an entry record every 10 ms. A restarted node resumes from the last one.
 	ClusterTime   *ClusterTime `protobuf:"bytes,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
