@@ -155,7 +155,9 @@ func TestPartitionThatLostAllStoresFailsClearlyAndCanBeDiscarded(t *testing.T) {
 	var fileID string
 	f.WaitUntil(waitTimeout, "the quarantined files are listed", func() error {
 		words := strings.Fields(f.runCommand("quarantine", "list"))
-		index := slices.IndexFunc(words, func(word string) bool { return strings.Contains(word, nodes[0].Name) && strings.Contains(word, "damaged-files") })
+		index := slices.IndexFunc(words, func(word string) bool {
+			return strings.Contains(word, nodes[0].Name) && strings.Contains(word, "damaged-files")
+		})
 		if index < 0 {
 			return fmt.Errorf("the list is %v", words)
 		}
