@@ -36,3 +36,16 @@ used to avoid. A partition that has lost a quorum is excused from liveness only;
 | A learner was never created | 1 in 3,000, without a focus | Its store held the tombstone of an imported replica, whose ID was that of a voter in another store |
 | A copy waited for five minutes | 1 in 15,000, without a focus | The learner's disk was rolled back to before its creation. The primary creates no replica that has acknowledged, and the manager took the learner for silent |
 | The history check timed out | 1 in 15,000, without a focus | Without a final scan, 11 writes with an unknown outcome stayed unresolved, and Porcupine tried their orders. The checker now tries to leave out all but a few first |
+
+## A rebuild in place overwrote the last intact copy
+
+One seed in 100,000 lost a key range after a single damaged block. The primary was damaged. One voter was behind its log, was rebuilt
+from it and inherited the damage. Those two formed a quorum of consistent voters, so the log was truncated past the third, intact voter,
+which was then rebuilt from them as well. The deletion checks did not see it, because the replica ID stayed; the final liveness check did.
+
+1. **Count damaged voters as behind when the stable index advances.** Built first, as a second index on the primary. The script still
+   failed with 18 of 30 seeds: the index advances for some milliseconds before a replica learns of its damage, and it only rises.
+2. **A damaged replica does not truncate its log.** Chosen. It is local, and holds for whichever replica becomes the primary.
+
+The price is a WAL beyond its retention limit while a range has no reachable intact source and some voter has not answered. A voter that
+was already behind the retained log when the damage occurred is still rebuilt; its rows are too old to use without that log.

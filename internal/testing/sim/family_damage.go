@@ -81,9 +81,13 @@ func (w *world) mayHaveLostRange(partitionID id.Partition) bool {
 func (w *world) hasLostStoreBeyondRedundancy(partitionID id.Partition) bool {
 	isLost := func(member *wire.Member) bool { return w.oracle.getStore(id.Store(member.StoreId)).isDamaged }
 	return slices.ContainsFunc(w.oracle.getPartition(partitionID).listVoterSets(), func(voters []*wire.Member) bool {
-		return slices.ContainsFunc(voters, isLost) && !hasMajority(voters, func(member *wire.Member) bool {
-			return !isLost(member) && !w.isVoterDamaged(voterQuery{member, partitionID}, keys.MakeFullRange())
+		// A voter that had fallen behind the retained log is no copy either, although it starts its rebuild only later.
+		hasCompleteVoter := slices.ContainsFunc(voters, func(member *wire.Member) bool {
+			return !isLost(member) && !w.isVoterCopying(voterQuery{member, partitionID})
 		})
+		return slices.ContainsFunc(voters, isLost) && (!hasCompleteVoter || !hasMajority(voters, func(member *wire.Member) bool {
+			return !isLost(member) && !w.isVoterDamaged(voterQuery{member, partitionID}, keys.MakeFullRange())
+		}))
 	})
 }
 
