@@ -36,6 +36,7 @@ used to avoid. A partition that has lost a quorum is excused from liveness only;
 | A learner was never created | 1 in 3,000, without a focus | Its store held the tombstone of an imported replica, whose ID was that of a voter in another store |
 | A copy waited for five minutes | 1 in 15,000, without a focus | The learner's disk was rolled back to before its creation. The primary creates no replica that has acknowledged, and the manager took the learner for silent |
 | The history check timed out | 1 in 15,000, without a focus | Without a final scan, 11 writes with an unknown outcome stayed unresolved, and Porcupine tried their orders. The checker now tries to leave out all but a few first |
+| A table's name was free after a rebuild | 1 in 8,000 with `-focus damage` | The manager and every store that had held the table were erased, and the operator had accepted a minority. The check now excuses exactly that |
 
 ## A rebuild in place overwrote the last intact copy
 

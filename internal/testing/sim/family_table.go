@@ -83,11 +83,24 @@ func observeEndOfTables(w *world, startTime time.Duration, owner *extraTable) {
 		if t == owner || t.seenTime >= startTime || t.endTime != 0 {
 			continue
 		}
-		if !t.isDropRequested {
+		if !t.isDropRequested && !w.isTableDestroyed(t.id) {
 			w.reportViolation("table lost: table %010x has existed since %v, but a call that began at %v found its name free", t.id, t.seenTime, startTime)
 		}
 		t.endTime = w.now
 	}
+}
+
+// isTableDestroyed reports whether faults have taken the manager's state, a majority of the store list's holders, and
+// every store that had a replica of the table. No disk then needs to know that the table existed.
+func (w *world) isTableDestroyed(tableID id.Table) bool {
+	for _, store := range w.oracle.stores {
+		for partitionID, written := range store.replicas {
+			if partitionID.GetTable() == tableID && len(written.promises) > 0 && !store.isDamaged {
+				return false
+			}
+		}
+	}
+	return getState[rebuildOperator](w).hasAcceptedMinority
 }
 
 func createExtraTable(w *world) bool {

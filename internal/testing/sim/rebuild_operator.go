@@ -15,6 +15,8 @@ type rebuildOperator struct {
 	// scripted, if not nil, replaces the operator's own requests.
 	scripted *keelsonv1.ContinueRebuildRequest
 	isHealed bool
+	// hasAcceptedMinority is true once the operator has accepted the loss of what only the missing majority knew.
+	hasAcceptedMinority bool
 
 	// generation has been waiting since waitStart. refusalTime is that of the latest refused request.
 	generation             string
@@ -63,6 +65,7 @@ func (o *rebuildOperator) handleStatus(w *world, status *keelsonv1.GetStatusResp
 		o.refusalTime = w.now
 		return
 	}
+	o.hasAcceptedMinority = o.hasAcceptedMinority || request.AllowMinority
 	w.operator.callAdmin("ContinueRebuild", request, func(body []byte) {
 		var response keelsonv1.ContinueRebuildResponse
 		mustSucceed(response.UnmarshalVT(body))
