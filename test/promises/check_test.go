@@ -35,6 +35,11 @@ const (
 	promiseMessages       promise = "messages between workflows"
 	promiseEffectDelivery promise = "effect delivery"
 	promiseIdempotencyKey promise = "idempotency key"
+	promiseChargeOnce     promise = "one key for a charge"
+	promiseClusterTime    promise = "time follows no clock step"
+	promiseRisingNumbers  promise = "numbers rise across a forced recovery"
+	promiseEqualReplicas  promise = "replicas are equal"
+	promiseTableDrop      promise = "table drop and creation"
 )
 
 // violations holds the descriptions of the violations of each promise.
@@ -47,7 +52,14 @@ func (v violations) addViolation(violated promise, key *keyHistory, format strin
 // checkRecord checks every promise. It also returns the longest time from a quorum time to a commit on every key.
 func checkRecord(recorded *roundRecord) (found violations, maxRecoveryTime time.Duration) {
 	found = violations{}
+	found.checkIdempotencyKeys(recorded.WorkerEvents)
+	found.checkTables(recorded.Tables)
+	if recorded.Rollback != nil {
+		found.checkRisingNumbers(recorded)
+		recorded = omitUndoneResults(recorded)
+	}
 	for _, key := range recorded.Keys {
+		found.checkVoterDigests(key)
 		for _, current := range key.Operations {
 			found.checkAttempts(key, current, recorded.Isolations)
 		}

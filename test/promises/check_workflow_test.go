@@ -11,6 +11,10 @@ import (
 // precedes its execution, and the clocks of the replicas agree only approximately.
 const clockTolerance = 100 * time.Millisecond
 
+// maxTimeLead bounds how far the handlers' time may jump ahead between two steps. It exceeds every outage of a
+// scenario, and is far below every step of most clocks.
+const maxTimeLead = 10 * time.Minute
+
 // committedStep is a stepEntry from the final items.
 type committedStep struct {
 	stepEntry
@@ -22,7 +26,9 @@ func (v violations) checkWorkflows(recorded *roundRecord) {
 	sent, received := map[[2]string][]string{}, map[[2]string][]string{}
 	events, noncesByKey := map[string][]workerEvent{}, map[string]string{}
 	for _, event := range recorded.WorkerEvents {
-		events[event.WorkflowID] = append(events[event.WorkflowID], event)
+		if event.Charge == "" {
+			events[event.WorkflowID] = append(events[event.WorkflowID], event)
+		}
 	}
 	for _, key := range recorded.Keys {
 		if key.WorkflowType == "" {
@@ -46,6 +52,9 @@ func (v violations) checkWorkflows(recorded *roundRecord) {
 	}
 	pairs := maps.Clone(sent)
 	maps.Copy(pairs, received)
+	if recorded.Rollback != nil {
+		omitUndoneMessages(recorded, sent, received)
+	}
 	for pair := range pairs {
 		if !slices.Equal(sent[pair], received[pair]) {
 			v.addViolation(promiseMessages, &keyHistory{Key: pair[1]}, "the %d messages from %s differ from the %d that it sent",
@@ -64,6 +73,9 @@ func (v violations) checkStepChain(key *keyHistory, steps []committedStep) {
 		}
 		if step.PartitionTime < previous.PartitionTime {
 			v.addViolation(promisePartitionTime, key, "step %+v follows %+v", step, previous)
+		}
+		if lead := time.Duration(step.PartitionTime-previous.PartitionTime)*time.Microsecond - (step.Time - previous.Time); previous.Number > 0 && lead > maxTimeLead {
+			v.addViolation(promiseClusterTime, key, "the time of step %+v is %v ahead of that of %+v", step, lead, previous)
 		}
 		var counterVersion uint64
 		if count := sort.Search(len(writes), func(index int) bool { return writes[index].Version > step.version }); count > 0 {

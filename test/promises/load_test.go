@@ -21,12 +21,14 @@ var registerKeys = []string{"", "a", "b", "c"}
 
 // load runs random operations and records them.
 type load struct {
-	prefix      string
-	transports  []transport
-	accountIDs  []string
-	operationID atomic.Uint64
-	isStopping  atomic.Bool
-	goroutines  sync.WaitGroup
+	prefix     string
+	transports []transport
+	accountIDs []string
+	// usesBusinessKeys makes each call and message of a client emit a charge with a business key.
+	usesBusinessKeys bool
+	operationID      atomic.Uint64
+	isStopping       atomic.Bool
+	goroutines       sync.WaitGroup
 
 	mutex  sync.Mutex
 	record roundRecord
@@ -57,6 +59,30 @@ func (l *load) startClients(seed uint64, goroutinesPerKey int, meanPause time.Du
 func (l *load) stopClients() {
 	l.isStopping.Store(true)
 	l.goroutines.Wait()
+}
+
+// repeatRequestIDs repeats some operations of each key that have a result, after all faults of the round.
+func (l *load) repeatRequestIDs(random *rand.Rand) {
+	const sampleCount, timeout = 40, 5 * time.Second
+	var repeats sync.WaitGroup
+	for _, key := range l.record.Keys {
+		if key.IsBulk || len(key.Operations) == 0 {
+			continue
+		}
+		var sample []*operation
+		for range sampleCount {
+			current := key.Operations[random.IntN(len(key.Operations))]
+			if definite, _, _ := current.summarizeAttempts(); definite != nil && current.Request.RequestID != "" {
+				sample = append(sample, current)
+			}
+		}
+		repeats.Go(func() {
+			for _, current := range sample {
+				l.runAttempt(key, current, l.transports[0], timeout)
+			}
+		})
+	}
+	repeats.Wait()
 }
 
 func (l *load) newOperation(key *keyHistory, method string) *operation {
@@ -99,7 +125,7 @@ func (l *load) makeOperation(random *rand.Rand, key *keyHistory) *operation {
 
 func (l *load) makeWorkflowOperation(random *rand.Rand, key *keyHistory) *operation {
 	created := l.newOperation(key, methodCall)
-	body, input := &created.Request, command{ID: created.ID, ReadsCounter: random.IntN(4) == 0}
+	body, input := &created.Request, command{ID: created.ID, ReadsCounter: random.IntN(4) == 0, HasBusinessKey: l.usesBusinessKeys}
 	body.Type, body.WorkflowID, body.Method = key.WorkflowType, key.Key, applyMethod
 	if random.IntN(2) == 0 {
 		body.RequestID = created.ID

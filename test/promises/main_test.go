@@ -66,6 +66,8 @@ type fixture struct {
 	load      *load
 	// bulkTransports, if there are any, add a saturating load on bulkKeyCount more keys.
 	bulkTransports []transport
+	// combined is nil except in TestPromisesHoldUnderCombinedFaults.
+	combined *combinedRun
 }
 
 func startFixture(t *testing.T, options harness.Options, workerCount int) *fixture {
@@ -124,7 +126,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDuration time.Duration) {
 	f.faults = injector.New(f.t, f.Cluster, resizedTable)
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable,
-		&keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 2, ReplicaCount: 4})
+		&keelsonv1.CreateTableRequest{Name: resizedTable, PartitionCount: 2, ReplicaCount: uint32(min(4, len(f.ListNodes())))})
 	transports := []transport{
 		newNativeTransport("native-0", f.NewClient()), newNativeTransport("native-1", f.NewClient()),
 		newNativeTransport(minorityClientName, f.NewClient(client.WithDialer(f.faults.ClientHost.Dial))),
@@ -134,19 +136,23 @@ func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDurati
 	}
 	var earlierKeys []*keyHistory
 	pending := slices.Clone(firstScenarios)
+	scenarioCount := scenariosPerRound
+	if f.combined != nil {
+		scenarioCount = f.combined.scenariosPerRound
+	}
 	for round, start := 0, time.Now(); round == 0 || time.Since(start) < minDuration; round++ {
-		for len(pending) < scenariosPerRound {
+		for len(pending) < scenarioCount {
 			for _, index := range f.Random.Perm(len(laterScenarios)) {
 				pending = append(pending, laterScenarios[index])
 			}
 		}
 		f.startLoad(fmt.Sprintf("r%d-", round), transports)
-		for _, current := range pending[:scenariosPerRound] {
+		for _, current := range pending[:scenarioCount] {
 			f.waitUntilRecovered()
 			f.Logf("scenario: %s", current.name)
 			current.run(f)
 		}
-		pending = pending[scenariosPerRound:]
+		pending = pending[scenarioCount:]
 		f.waitUntilRecovered()
 		f.finishRound()
 		for _, key := range f.load.record.Keys {
@@ -184,6 +190,9 @@ func (f *fixture) startLoad(prefix string, transports []transport) {
 		}
 		started.startBulkClients(f.Random.Uint64(), f.bulkTransports)
 	}
+	if f.combined != nil {
+		f.startCombinedLoad(started)
+	}
 	started.record.Keys = append(started.record.Keys, &keyHistory{Table: "default", Key: prefix + residentType, WorkflowType: residentType})
 	started.startClients(f.Random.Uint64(), goroutinesPerKey, *meanPause)
 	f.t.Cleanup(started.stopClients)
@@ -209,14 +218,20 @@ func (f *fixture) waitUntilRecovered() {
 func (f *fixture) finishRound() {
 	const maxReportedCount = 5
 	f.load.stopClients()
+	f.load.repeatRequestIDs(f.Random)
 	recorded := &f.load.record
 	f.stopResident(recorded.Keys[len(recorded.Keys)-1])
 	f.WaitUntil(drainTimeout, "no workflow has pending work", f.readFinalState)
+	if f.combined != nil {
+		f.readEveryVoter()
+	}
 	found, maxRecoveryTime := checkRecord(recorded)
 	for violated, descriptions := range found {
 		f.t.Errorf("%d violations of %q:\n%s", len(descriptions), violated, strings.Join(descriptions[:min(len(descriptions), maxReportedCount)], "\n"))
 	}
-	counts := map[string]int{"worker events": len(recorded.WorkerEvents)}
+	counts := map[string]int{
+		"worker events": len(recorded.WorkerEvents), "repeated charges": countRepeatedCharges(recorded), "tables": len(recorded.Tables),
+	}
 	for _, key := range recorded.Keys {
 		counts["steps"] += len(listByVersion(key, stepPrefix))
 		for _, current := range key.Operations {

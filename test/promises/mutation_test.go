@@ -85,11 +85,13 @@ func (e *example) swapAttempts(firstID, secondID string) {
 	first.Start, first.End, second.Start, second.End = second.Start, second.End, first.Start, first.End
 }
 
-var recordMutations = []struct {
+type recordMutation struct {
 	name     string
 	violated promise
 	mutate   func(e *example)
-}{
+}
+
+var recordMutations = []recordMutation{
 	{"lost write", promiseDurability, func(e *example) { e.register.FinalItems = e.register.FinalItems[:3] }},
 	{"stale get", promiseLinearizable, func(e *example) { e.getResult("get").Item = item{"a", []byte("first"), 10} }},
 	{"get of a later write", promiseLinearizable, func(e *example) { e.swapAttempts("second", "get") }},
@@ -129,8 +131,12 @@ var recordMutations = []struct {
 	{"reordered messages", promiseMessages, func(e *example) { e.steps[4].Command, e.steps[5].Command = e.steps[5].Command, e.steps[4].Command }},
 	{"lost effect", promiseEffectDelivery, func(e *example) { e.WorkerEvents = e.WorkerEvents[:len(e.WorkerEvents)-1] }},
 	{"reordered effects", promiseEffectDelivery, func(e *example) { slices.Reverse(e.WorkerEvents) }},
-	{"effect of a fenced step", promiseEffectDelivery, func(e *example) { e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "fenced", "key"}) }},
-	{"second key", promiseIdempotencyKey, func(e *example) { e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "nonce-1", "key"}) }},
+	{"effect of a fenced step", promiseEffectDelivery, func(e *example) {
+		e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "fenced", "key", ""})
+	}},
+	{"second key", promiseIdempotencyKey, func(e *example) {
+		e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "nonce-1", "key", ""})
+	}},
 	{"reused key", promiseIdempotencyKey, func(e *example) { e.WorkerEvents[1].IdempotencyKey = e.WorkerEvents[0].IdempotencyKey }},
 }
 

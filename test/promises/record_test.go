@@ -132,12 +132,16 @@ type keyHistory struct {
 	IsBulk     bool
 	Operations []*operation
 	FinalItems []item
+	// VoterDigests holds the digest of the items that each voter returned as the primary, after the load.
+	VoterDigests map[string]uint64 `json:",omitempty"`
 }
 
 // workerEvent is a delivery to the sink or, without an idempotency key, a commit acknowledged to a Run function.
 type workerEvent struct {
 	Time                              time.Duration
 	WorkflowID, Nonce, IdempotencyKey string
+	// Charge is the payload of a delivery to chargeSinkName, which has no Nonce.
+	Charge string `json:",omitempty"`
 }
 
 // isolation is an interval in which Clients reach one node, and that node reaches no other process.
@@ -153,4 +157,24 @@ type roundRecord struct {
 	Isolations   []isolation
 	// QuorumTimes are the times from which the manager and every partition had a connected quorum.
 	QuorumTimes []time.Duration
+	// Rollback is set if an operator has undone a part of this round's history.
+	Rollback *rollback `json:",omitempty"`
+	Tables   []*tableHistory
+}
+
+// rollback is the interval whose commits a restore or a forced recovery may have undone.
+type rollback struct {
+	Start, End time.Duration
+	// KeepsVersions is set for a forced recovery, after which no version or activation number is reused.
+	KeepsVersions bool
+}
+
+// tableHistory is one table from the return of its creation until the creation of the next with its name.
+type tableHistory struct {
+	Name string
+	// DropStart and DropEnd are the start of the first drop command and the end of the last.
+	DropStart, DropEnd time.Duration
+	// Puts write distinct sort keys of one partition key, and Scans read them all.
+	Puts  map[string]attempt
+	Scans []attempt
 }

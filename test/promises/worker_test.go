@@ -21,6 +21,8 @@ const (
 	applyMethod  = "apply"
 	queryMethod  = "query"
 	sinkName     = "ledger"
+	// chargeSinkName receives payloads that every execution for one timer, message or business key repeats.
+	chargeSinkName = "charges"
 	// stepPrefix starts the sort key of the item that each step stores.
 	stepPrefix = "step/"
 )
@@ -40,6 +42,8 @@ type command struct {
 	Sleep time.Duration `json:",omitempty"`
 	// ReadsCounter reads countKey. Fails returns an error after all changes are queued. Stops ends a Run function.
 	ReadsCounter, Fails, Stops bool `json:",omitempty"`
+	// HasBusinessKey emits a charge with ID as its business key.
+	HasBusinessKey bool `json:",omitempty"`
 }
 
 // accountState is the state of both workflow types, and the output of their methods.
@@ -91,6 +95,14 @@ func applyCommand(step *workflow.Step[accountState], input command) (accountStat
 	step.State = accountState{StepCount: entry.Number, Nonce: entry.Nonce, IsStopped: step.State.IsStopped || input.Stops}
 	step.PutItem(stepPrefix+entry.Nonce, encodeJSON(entry))
 	step.Emit(sinkName, []byte(entry.Nonce))
+	switch {
+	case input.FiredTimer != "":
+		step.Emit(chargeSinkName, []byte("timer of "+input.ID))
+	case input.Sender != "":
+		step.Emit(chargeSinkName, []byte("message of "+input.ID))
+	case input.HasBusinessKey:
+		step.EmitWithKey(chargeSinkName, input.ID, []byte("operation "+input.ID))
+	}
 	if input.Receiver != "" {
 		step.Send(input.Receiver, applyToAccount.With(command{ID: entry.Nonce, Sender: step.GetWorkflowID()}))
 	}
@@ -158,6 +170,9 @@ func runWorker(name, endpoints, eventPath string) error {
 	worker.Register(newAccountType(accountType), residents)
 	worker.RegisterSink(sinkName, func(_ context.Context, effect workflow.Effect) error {
 		return appendEvent(workerEvent{WorkflowID: effect.WorkflowID, Nonce: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
+	})
+	worker.RegisterSink(chargeSinkName, func(_ context.Context, effect workflow.Effect) error {
+		return appendEvent(workerEvent{WorkflowID: effect.WorkflowID, Charge: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
 	})
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()

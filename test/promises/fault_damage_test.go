@@ -1,0 +1,147 @@
+package promises
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+var damageScenarios = []scenario{
+	{"repeated damage of tables", func(f *fixture) {
+		f.damageTablesRepeatedly(6)
+		f.eraseManagerRandomly()
+	}},
+	{"damaged manifests", (*fixture).damageManifests},
+	{"damaged sources of a copy", (*fixture).damageCopySources},
+	{"damage on a full disk", func(f *fixture) {
+		node := f.faults.ChooseProcess(f.listDamagedNodes())
+		node.Disk.SetFull(true)
+		f.damageTablesRepeatedly(2)
+		node.Disk.SetFull(false)
+	}},
+	{"damage and rollback", func(f *fixture) {
+		nodes := f.chooseProcesses(f.listDamagedNodes(), 2)
+		f.damageTables(nodes[0])
+		f.Restart(nodes[0])
+		f.rollBackAndReturn(nodes[1])
+	}},
+}
+
+var blockDamageScenarios = []scenario{{"damaged blocks on every node", (*fixture).damageBlocksEverywhere}}
+
+func (f *fixture) listDamagedNodes() []*harness.Process {
+	return f.ListNodes()[:f.combined.damagedNodeCount]
+}
+
+func listStoreFiles(node *harness.Process, pattern string) []string {
+	return slices.DeleteFunc(node.ListDataFiles(pattern), func(path string) bool { return strings.Contains(path, ".quarantine/") })
+}
+
+// damageFile flips a bit or fails a sector, often in the metadata at the file's end. It ignores errors, because the
+// running node may delete the file.
+func (f *fixture) damageFile(node *harness.Process, path string) {
+	const metadataBytes = 2 << 10
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return
+	}
+	offset := f.Random.Int64N(info.Size())
+	if f.combined.damagedNodeCount == len(f.ListNodes()) {
+		// The first half of a table has only data blocks.
+		offset /= 2
+	} else if f.Random.IntN(3) == 0 {
+		offset = info.Size() - 1 - offset%metadataBytes
+	}
+	if f.Random.IntN(4) == 0 {
+		f.Logf("fail the sector at offset %d of the %d bytes of %s: %v", offset, info.Size(), path, node.Disk.FailSector(path, offset))
+		return
+	}
+	content := make([]byte, 1)
+	if _, err = file.ReadAt(content, offset); err == nil {
+		_, err = file.WriteAt([]byte{content[0] ^ 1<<f.Random.IntN(8)}, offset)
+	}
+	f.Logf("flip a bit at offset %d of the %d bytes of %s: %v", offset, info.Size(), path, err)
+}
+
+func (f *fixture) damageTables(node *harness.Process) {
+	const maxFileCount = 3
+	paths := listStoreFiles(node, "*.sst")
+	for range min(len(paths), maxFileCount) {
+		f.damageFile(node, paths[f.Random.IntN(len(paths))])
+	}
+}
+
+// damageTablesRepeatedly damages the tables of two nodes again before their repairs have ended.
+func (f *fixture) damageTablesRepeatedly(damageCount int) {
+	for range damageCount {
+		for _, node := range f.listDamagedNodes() {
+			f.damageTables(node)
+		}
+		switch f.Random.IntN(3) {
+		case 0:
+			// A restart empties the caches, so that reads meet the damage.
+			f.Restart(f.faults.ChooseProcess(f.listDamagedNodes()))
+		case 1:
+			f.interruptRecovery()
+		}
+		f.waitUnderLoad()
+	}
+}
+
+// damageManifests damages the manifest of one node, and the manifest or the tables of the other.
+func (f *fixture) damageManifests() {
+	nodes := f.chooseProcesses(f.listDamagedNodes(), 2)
+	f.Kill(nodes...)
+	for index, node := range nodes {
+		f.requireNoError(node.Disk.SyncAll())
+		if index > 0 && f.Random.IntN(2) == 0 {
+			f.damageTables(node)
+			continue
+		}
+		for _, path := range listStoreFiles(node, "MANIFEST-*") {
+			f.damageFile(node, path)
+		}
+	}
+	f.StartProcesses(nodes...)
+	f.interruptRecovery()
+	f.eraseManagerRandomly()
+	f.interruptRecovery()
+}
+
+// damageCopySources wipes one node, whose new replicas are copied from damaged tables of another.
+func (f *fixture) damageCopySources() {
+	nodes := f.chooseProcesses(f.listDamagedNodes(), 2)
+	f.damageTables(nodes[0])
+	f.Restart(nodes[0])
+	f.wipeNode(nodes[1])
+	for range 3 {
+		f.faults.SleepRandomly(time.Second)
+		f.damageTables(nodes[f.Random.IntN(2)])
+	}
+}
+
+// damageBlocksEverywhere damages one of the hundreds of data blocks of each large table on each node. Three of them
+// rarely share a key; a run in which they do reports data_loss.
+func (f *fixture) damageBlocksEverywhere() {
+	const damageCount, minTableBytes = 4, 4 << 20
+	for range damageCount {
+		for _, node := range f.ListNodes() {
+			for _, path := range listStoreFiles(node, "*.sst") {
+				if info, err := os.Stat(path); err == nil && info.Size() >= minTableBytes {
+					f.damageFile(node, path)
+				}
+			}
+		}
+		f.interruptRecovery()
+		f.requireProgress()
+		f.waitUnderLoad()
+	}
+}

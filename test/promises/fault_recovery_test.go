@@ -1,0 +1,114 @@
+package promises
+
+import (
+	"slices"
+	"time"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+// recoveryScenarios undo commits on an operator's command. Each records the round's rollback.
+var recoveryScenarios = []scenario{
+	{"forced recovery", func(f *fixture) { f.forceRecovery(false) }},
+	{"undone forced recovery", func(f *fixture) { f.forceRecovery(true) }},
+	{"restore of all servers", func(f *fixture) { f.restoreCluster(f.listServers(), func() {}) }},
+	{"restore of the nodes without a manager", func(f *fixture) { f.restoreCluster(f.ListNodes(), f.eraseManager) }},
+	{"restore of the nodes under their manager", func(f *fixture) { f.restoreCluster(f.ListNodes(), f.recoverFromStores) }},
+}
+
+// storePendingWork stops the workers, so that timers and messages are stored but have not run.
+func (f *fixture) storePendingWork() {
+	f.Kill(f.ListWorkers()...)
+	time.Sleep(time.Second)
+}
+
+// endRollback records the rollback once every key commits again, and lets the load continue on the same keys.
+func (f *fixture) endRollback(undone rollback) {
+	f.finishRebuild()
+	f.requireProgress()
+	// A worker may still be delivering an effect of an undone step.
+	f.Restart(f.ListWorkers()...)
+	undone.End = readMonotonicClock()
+	f.load.record.Rollback = &undone
+	f.requireProgress()
+	f.waitUnderLoad()
+	f.interruptRecovery()
+}
+
+// forceRecovery recovers partitions from a lagging voter. The abandoned quorum returns. If isUndone is set, the
+// operator recovers from it again, and no write that it acknowledged may be missing.
+func (f *fixture) forceRecovery(isUndone bool) {
+	const stableDuration = 4 * time.Second
+	voters := f.chooseProcesses(f.chooseVoters(), 3)
+	survivor, abandoned := voters[0], voters[1:]
+	f.storePendingWork()
+	f.Kill(survivor)
+	f.StartProcesses(f.ListWorkers()...)
+	f.requireProgress()
+	f.waitUnderLoad()
+	undone := rollback{KeepsVersions: true}
+	if isUndone {
+		undone.Start = readMonotonicClock()
+	}
+	f.faults.CutPowerWithRandomLoss(abandoned...)
+	f.StartProcesses(survivor)
+	lost, descriptions := f.listPartitionsWithoutQuorum(stableDuration), f.describePartitions()
+	for _, partition := range lost {
+		f.runCommand(partition.listRecoveryArguments("--dry-run")...)
+		f.runCommand(partition.listRecoveryArguments("--yes")...)
+	}
+	f.requireProgress()
+	f.interruptRecovery()
+	f.eraseManagerRandomly()
+	f.StartProcesses(abandoned...)
+	f.interruptRecovery()
+	f.finishRebuild()
+	f.requireProgress()
+	f.waitUnderLoad()
+	for _, partition := range lost {
+		// With more voters, a survivor may hold every acknowledged write, and the abandoned replicas need not.
+		isVoter := func(replica *keelsonv1.ReplicaInfo) bool {
+			return replica.Role != "learner" && replica.Node == survivor.Name
+		}
+		if isUndone && slices.ContainsFunc(descriptions[partition].Replicas, isVoter) {
+			f.recoverFromQuarantine(partition, abandoned, len(abandoned))
+		}
+	}
+	f.endRollback(undone)
+}
+
+// restoreCluster copies the directories of restored while all servers are stopped, and later puts the copies back.
+func (f *fixture) restoreCluster(restored []*harness.Process, followRunbook func()) {
+	f.storePendingWork()
+	undone := rollback{Start: readMonotonicClock()}
+	f.faults.CutPowerWithRandomLoss(f.listServers()...)
+	paths := map[*harness.Process]string{}
+	for _, server := range restored {
+		paths[server] = f.SnapshotData(server)
+	}
+	f.StartProcesses(f.ListProcesses()...)
+	f.requireProgress()
+	f.interruptRecovery()
+	f.movePrimaries()
+	f.requireProgress()
+	time.Sleep(markInterval)
+	f.Kill(f.listServers()...)
+	for _, server := range restored {
+		f.RollBackData(server, paths[server])
+	}
+	followRunbook()
+	f.StartProcesses(f.listServers()...)
+	f.interruptRecovery()
+	f.endRollback(undone)
+}
+
+// recoverFromStores recovers every partition after the manager has quarantined all stores as rolled back.
+func (f *fixture) recoverFromStores() {
+	const copyCount = 3
+	f.StartProcesses(f.listServers()...)
+	f.interruptRecovery()
+	for partition := range f.describePartitions() {
+		f.recoverFromQuarantine(partition, f.ListNodes(), copyCount)
+	}
+}
