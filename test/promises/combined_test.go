@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"flag"
@@ -75,6 +76,11 @@ func TestPromisesHoldUnderCombinedFaults(t *testing.T) {
 			run.replacedNodes = map[string]bool{}
 			f.combined = &run
 			f.runRounds(nil, scenarios, *duration)
+			damagedFileCount := 0
+			for _, node := range f.ListNodes() {
+				damagedFileCount += bytes.Count(node.ReadLog(), []byte("found a damaged file"))
+			}
+			t.Logf("the nodes have found %d damaged files", damagedFileCount)
 		})
 	}
 }

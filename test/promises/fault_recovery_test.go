@@ -14,6 +14,7 @@ var recoveryScenarios = []scenario{
 	{"undone forced recovery", func(f *fixture) { f.forceRecovery(true) }},
 	{"restore of all servers", func(f *fixture) { f.restoreCluster(f.listServers(), func() {}) }},
 	{"restore of the nodes without a manager", func(f *fixture) { f.restoreCluster(f.ListNodes(), f.eraseManager) }},
+	{"restore of staggered snapshots", (*fixture).restoreStaggeredSnapshots},
 	{"restore of the nodes under their manager", func(f *fixture) { f.restoreCluster(f.ListNodes(), f.recoverFromStores) }},
 }
 
@@ -100,6 +101,27 @@ func (f *fixture) restoreCluster(restored []*harness.Process, followRunbook func
 	followRunbook()
 	f.StartProcesses(f.listServers()...)
 	f.interruptRecovery()
+	f.endRollback(undone)
+}
+
+// restoreStaggeredSnapshots restores copies that were taken one node after the other, and rebuilds the manager. Each
+// partition returns to another time.
+func (f *fixture) restoreStaggeredSnapshots() {
+	const snapshotInterval = 3 * time.Second
+	undone := rollback{Start: readMonotonicClock()}
+	paths := map[*harness.Process]string{}
+	for _, node := range f.chooseProcesses(f.ListNodes(), maxNodeCount) {
+		f.Kill(node)
+		paths[node] = f.SnapshotData(node)
+		f.StartProcesses(node)
+		time.Sleep(snapshotInterval)
+	}
+	f.Kill(f.listServers()...)
+	for _, node := range f.ListNodes() {
+		f.swapDirectory(node, paths[node])
+	}
+	f.eraseManager()
+	f.StartProcesses(f.ListNodes()...)
 	f.endRollback(undone)
 }
 
