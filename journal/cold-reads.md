@@ -23,6 +23,8 @@ The WAL now frees a buffer that is far larger than its recent batches, and the s
 
 ## Decisions
 
+The prefetcher and its use of `getrusage` were later replaced ([load-then-execute.md](load-then-execute.md)).
+
 - **Prefetch instead of an asynchronous read.** A goroutine reads the key or the range from Pebble without the shard's lock and
   discards the result; the request then runs as usual and finds the blocks in memory. That repeats about 20 µs of work an operation, but
   needs no proof that a value read outside the lock is still current. It covers gets and scans. Conditions, increments and

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
-	"github.com/dilworth-freight/keelson/internal/node/tuning"
 )
 
 const (
@@ -129,8 +128,6 @@ func (d *dispatcher) reserveExecutor(now time.Duration) bool {
 
 // runExecutor is one of as many goroutines as there are shards.
 func (d *dispatcher) runExecutor(ctx context.Context) error {
-	var yielder tuning.NetworkYielder
-	defer yielder.Close()
 	for {
 		select {
 		case <-ctx.Done():
@@ -140,9 +137,7 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 		// The other connections that are ready submit their requests first.
 		runtime.Gosched()
 		for d.executeRequests() {
-			if err := yielder.YieldToNetwork(); err != nil {
-				return err
-			}
+			runtime.Gosched()
 		}
 	}
 }
