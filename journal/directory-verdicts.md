@@ -37,6 +37,11 @@ Only time tells them apart. At the node's last *active* address the directory co
 waits for the replace delay, before which the replicas would not be replaced anyway. The record's own address does not serve:
 a copy can pass the manager's stale mark, change that address, and only then fail the peers' check.
 
+**A rebuilt manager knows no address and no mark.** The independent check lost the power of all servers and the manager's disks
+while an outdated copy was waiting. The copy registered first and was admitted, and the complete original exited. Letting the
+longer WAL win afterwards is unsound, because the copy may have acknowledged entries by then. The store list cannot help, since
+the manager reads it only from admitted nodes. So the store records its own last address, and a moved directory waits 20 s.
+
 **Votes decide only between two addresses.** The first version also applied them at one address. Two delayed heartbeats of a
 process that had since quarantined its store then displaced its own successor, which had no votes yet and exited (2 of 100,000
 seeds). At one address only one process can be alive, so silence decides.

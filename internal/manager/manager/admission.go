@@ -16,6 +16,9 @@ const (
 	// unconfirmedClaimDelay replaces claimDelay for a process on another machine if the failure detector has not
 	// declared the recorded one dead. A leader that hears no admitted node declares none dead.
 	unconfirmedClaimDelay = 5 * time.Second
+	// movedNodeDelay is the time for which a rebuilt manager, which has no high-water marks, leaves a name to the
+	// original of a directory that may be a copy.
+	movedNodeDelay = doubtTimeout
 	// duplicateEvidenceCount heartbeats of the recorded process during a claim show that two machines have one name.
 	// Fewer may be delayed messages.
 	duplicateEvidenceCount = 4
@@ -94,6 +97,9 @@ func (l *Leader) decideAdmission(heartbeat *wire.Heartbeat) verdict {
 		if decided := l.decideClaim(n, heartbeat); decided != admitted {
 			return decided
 		}
+	case heartbeat.Moved && !heartbeat.Active && l.now < l.trackClaim(n, heartbeat).since+movedNodeDelay:
+		return makeVerdict(wire.Admission_ADMISSION_PENDING, "the data directory was last used at another address and may be a copy; "+
+			"the rebuilt manager waits %v for the original", movedNodeDelay)
 	}
 	return l.decideAddress(n, heartbeat)
 }

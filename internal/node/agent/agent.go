@@ -41,6 +41,8 @@ type Identity struct {
 	RetiredStores []id.Store
 	// Incarnations is the argument of the last SaveIncarnations on this store.
 	Incarnations []uint64
+	// ActiveAddress is the Address of the last of them, or "".
+	ActiveAddress string
 	// StoredTime is the last reading of the cluster's time in the WAL, or nil.
 	StoredTime *wire.ClusterTime
 }

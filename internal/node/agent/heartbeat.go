@@ -152,6 +152,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
 	heartbeat.Quarantined = health.Quarantined
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())
+	heartbeat.Moved = a.identity.ActiveAddress != "" && a.identity.ActiveAddress != a.identity.Address
 	heartbeat.AwaitsReadiness = !a.readiness.isRestored
 	heartbeat.AwaitsDownVoters = a.identity.AwaitsDownVoters
 	for _, store := range a.identity.RetiredStores {

@@ -37,7 +37,7 @@ func (n *Node) createAgent() error {
 	identity.StoredTime = n.clock.stored
 	identity.RecoveredPosition = n.log.GetEnd()
 	identity.RetiredStores = retiredStores
-	identity.Incarnations, err = n.directory.LoadIncarnations(n.storeID)
+	identity.Incarnations, identity.ActiveAddress, err = n.directory.LoadIncarnations(n.storeID)
 	if err != nil {
 		return err
 	}

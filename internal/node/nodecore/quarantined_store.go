@@ -12,9 +12,10 @@ import (
 
 // StoreDirectory is the part of a Directory that concerns the history of its stores.
 type StoreDirectory interface {
-	// LoadIncarnations and SaveIncarnations keep the latest processes that were activated on a store.
-	LoadIncarnations(store id.Store) ([]uint64, error)
-	SaveIncarnations(incarnations []uint64) error
+	// LoadIncarnations and SaveIncarnations keep the latest processes that were activated on a store, and the
+	// address of the last one.
+	LoadIncarnations(store id.Store) (incarnations []uint64, address string, err error)
+	SaveIncarnations(incarnations []uint64, address string) error
 	// The following methods read a quarantined store. They run on QueueCleanup, so they never overlap with its deletion.
 
 	MeasureStore(store id.Store) (sizeBytes uint64)
@@ -23,7 +24,7 @@ type StoreDirectory interface {
 }
 
 func (h agentHost) SaveIncarnations(incarnations []uint64) {
-	h.scheduleControlTask(func() error { return h.directory.SaveIncarnations(incarnations) })
+	h.scheduleControlTask(func() error { return h.directory.SaveIncarnations(incarnations, h.config.Identity.Address) })
 }
 
 func (n *Node) makeLogScanner(store id.Store) quarantinedstore.LogScanner {
@@ -37,7 +38,7 @@ func (n *Node) makeLogScanner(store id.Store) quarantinedstore.LogScanner {
 func (n *Node) scheduleStoreScan(store id.Store) {
 	n.driver.ScheduleTask(QueueCleanup, 0, func() error {
 		summary, scanErr := quarantinedstore.Summarize(store, n.makeLogScanner(store))
-		incarnations, loadErr := n.directory.LoadIncarnations(store)
+		incarnations, _, loadErr := n.directory.LoadIncarnations(store)
 		summary.ActivatedIncarnations = incarnations
 		if err := errors.Join(scanErr, loadErr); err != nil {
 			summary.Incomplete = true

@@ -125,13 +125,13 @@ func TestDamagedIdentityRetiresStore(t *testing.T) {
 
 func TestIncarnationsBelongToOneStore(t *testing.T) {
 	directory := openNodeDirectory(t, t.TempDir())
-	testutil.RequireNoError(t, directory.SaveIncarnations([]uint64{3, 5}))
-	incarnations, err := directory.LoadIncarnations(directory.GetIdentity().StoreID)
-	if err != nil || !slices.Equal(incarnations, []uint64{3, 5}) {
-		t.Fatalf("incarnations %v and error %v, expected [3 5]", incarnations, err)
+	testutil.RequireNoError(t, directory.SaveIncarnations([]uint64{3, 5}, "a:1"))
+	incarnations, address, err := directory.LoadIncarnations(directory.GetIdentity().StoreID)
+	if err != nil || !slices.Equal(incarnations, []uint64{3, 5}) || address != "a:1" {
+		t.Fatalf("incarnations %v, address %q and error %v, expected [3 5] at a:1", incarnations, address, err)
 	}
 	testutil.RequireNoError(t, directory.RetireStore())
-	incarnations, err = directory.LoadIncarnations(directory.GetIdentity().StoreID)
+	incarnations, _, err = directory.LoadIncarnations(directory.GetIdentity().StoreID)
 	if err != nil || len(incarnations) > 0 {
 		t.Fatalf("incarnations %v and error %v, expected none in a new store", incarnations, err)
 	}

@@ -11,32 +11,43 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// incarnationsName is a file of little-endian 64-bit values: the checksum of the rest, then the incarnations. It is
-// outside the WAL because release 0.1.0 would misread a new record.
-const incarnationsName = "incarnations"
+// incarnationsName is a file with three parts: a checksum of the rest and the number of incarnations, the incarnations,
+// and the address of the last one. The numbers are little-endian and have 64 bits. The file is outside the WAL because
+// release 0.1.0 would misread a new record.
+const (
+	incarnationsName        = "incarnations"
+	incarnationsHeaderBytes = 16
+)
 
-// LoadIncarnations returns the argument of the last SaveIncarnations on a store. It returns nothing for a damaged
+// LoadIncarnations returns the arguments of the last SaveIncarnations on a store. It returns nothing for a damaged
 // file, which leaves the store's WAL position as its only credential.
-func (d *Directory) LoadIncarnations(store id.Store) (incarnations []uint64, err error) {
+func (d *Directory) LoadIncarnations(store id.Store) (incarnations []uint64, address string, err error) {
 	data, err := os.ReadFile(filepath.Join(d.getPathOfStore(store), incarnationsName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+		return nil, "", err
 	}
-	if len(data) < 8 || len(data)%8 != 0 || binary.LittleEndian.Uint64(data) != xxh3.Hash(data[8:]) {
-		return nil, nil
+	if len(data) < incarnationsHeaderBytes || binary.LittleEndian.Uint64(data) != xxh3.Hash(data[8:]) {
+		return nil, "", nil
 	}
-	for rest := data[8:]; len(rest) > 0; rest = rest[8:] {
+	count, rest := binary.LittleEndian.Uint64(data[8:]), data[incarnationsHeaderBytes:]
+	if count > uint64(len(rest)/8) {
+		return nil, "", nil
+	}
+	for range count {
 		incarnations = append(incarnations, binary.LittleEndian.Uint64(rest))
+		rest = rest[8:]
 	}
-	return incarnations, nil
+	return incarnations, string(rest), nil
 }
 
-// SaveIncarnations durably records the latest processes that were activated on the current store.
-func (d *Directory) SaveIncarnations(incarnations []uint64) error {
-	data := make([]byte, 8)
+// SaveIncarnations durably records the latest processes that were activated on the current store, and the address of
+// the last one.
+func (d *Directory) SaveIncarnations(incarnations []uint64, address string) error {
+	data := binary.LittleEndian.AppendUint64(make([]byte, 8), uint64(len(incarnations)))
 	for _, incarnation := range incarnations {
 		data = binary.LittleEndian.AppendUint64(data, incarnation)
 	}
+	data = append(data, address...)
 	binary.LittleEndian.PutUint64(data, xxh3.Hash(data[8:]))
 	return WriteFileAtomically(filepath.Join(d.GetStorePath(), incarnationsName), data)
 }

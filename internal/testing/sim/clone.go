@@ -26,7 +26,7 @@ func newClone(original *node) *cloneProcess {
 	heartbeat := &wire.Heartbeat{
 		ClusterId: original.clusterID, NodeId: uint64(original.id), StoreId: uint64(original.storeID), Incarnation: w.random.Uint64() | 1,
 		Name: original.name, Rack: original.rack, Address: "clone-of-" + original.getAddress(), Generation: uint64(original.generation),
-		ActivatedIncarnations: slices.Clone(original.incarnations), MaxClusterVersion: uint32(original.clusterVersion),
+		Moved: true, ActivatedIncarnations: slices.Clone(original.incarnations), MaxClusterVersion: uint32(original.clusterVersion),
 		RecoveredPosition: uint64(original.device.log.GetDurable()), DurablePosition: uint64(original.device.log.GetDurable()),
 	}
 	clone := &cloneProcess{original: original, heartbeat: heartbeat}

@@ -14,6 +14,7 @@ import (
 
 // nodeDisk is the content of a node's data directory apart from the WAL.
 type nodeDisk struct {
+	activeAddress string
 	// hostPrefix tells the address of the machine that holds the directory from that of the original machine.
 	hostPrefix       string
 	storeList        *wire.StoreList
@@ -34,6 +35,7 @@ func (n *node) createStore() {
 	n.storeID = id.Store(w.random.IntN(1<<12)<<12 | w.storeCount)
 	n.data = newMemoryStore()
 	n.incarnations = nil
+	n.activeAddress = ""
 	n.device.files = memdisk.New()
 	n.device.log = nil
 	w.writeTrace("%s has the new store %d", n.name, n.storeID)

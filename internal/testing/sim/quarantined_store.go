@@ -35,15 +35,16 @@ func (d nodeDirectory) findStoreFiles(store id.Store) (storeFiles, error) {
 	return d.quarantinedFiles[index], nil
 }
 
-func (d nodeDirectory) LoadIncarnations(store id.Store) ([]uint64, error) {
+func (d nodeDirectory) LoadIncarnations(store id.Store) ([]uint64, string, error) {
 	if store == d.storeID {
-		return slices.Clone(d.incarnations), nil
+		return slices.Clone(d.incarnations), d.activeAddress, nil
 	}
 	kept, err := d.findStoreFiles(store)
-	return kept.incarnations, err
+	return kept.incarnations, "", err
 }
 
-func (d nodeDirectory) SaveIncarnations(incarnations []uint64) error {
+func (d nodeDirectory) SaveIncarnations(incarnations []uint64, address string) error {
+	d.activeAddress = address
 	d.incarnations = slices.Clone(incarnations)
 	return nil
 }

@@ -263,3 +263,22 @@ func TestRepairOverwritesNoUnlistedReplica(t *testing.T) {
 		s.waitUntil("the free node is a voter", func() bool { return listsStore(s.getCurrentVoters(), free.storeID) })
 	})
 }
+
+// After a power loss no high-water mark is left. The copy reaches the rebuilt manager before the original does.
+func TestRebuiltManagerLeavesNameToOriginal(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		n := s.primary
+		copied, _ := copyVolume(n)
+		s.commitWrite()
+		s.stopNodes(s.nodes...)
+		original := getState[identityFaults](s.world).swapVolume(n, copied)
+		s.rebuildManagerWith(s.nodes...)
+		if n.isActive {
+			s.reportViolation("the rebuilt manager has admitted an outdated copy without waiting for the original")
+		}
+		s.stopNodes(n)
+		getState[identityFaults](s.world).attachVolume(original)
+		s.startNodes(n)
+		s.commitWrite()
+	})
+}

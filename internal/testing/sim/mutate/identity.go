@@ -37,6 +37,9 @@ var _ = registerMutants([]mutant{
 	{name: "votes-decide-at-one-address", test: "TestDelayedHeartbeatsOfFormerStoreDisplaceNothing", testPackage: "manager/manager", edits: []edit{
 		{admissionPath, "mayBothRun := heartbeat.Address != r.Address", "mayBothRun := true"},
 	}},
+	{name: "moved-node-admitted-at-once", test: "TestRebuiltManagerLeavesNameToOriginal", edits: []edit{
+		{admissionPath, "case heartbeat.Moved &&", "case false &&"},
+	}},
 	{name: "duplicate-address-admitted", test: "TestAddressOfRunningNodeIsRefused", testPackage: "manager/manager", edits: []edit{
 		{admissionPath, "return l.decideAddress(n, heartbeat)", "return admitted"},
 	}},
