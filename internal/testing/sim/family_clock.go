@@ -50,16 +50,9 @@ type clockFaults struct {
 	// requestTimes holds the true time at which each request ID was first appended to a log.
 	requestTimes map[string]id.Time
 	entries      map[entryName]entryTimes
-	// lastNumbers holds the configuration number of each entry in each store.
-	lastNumbers map[storedEntryName]uint64
 }
 
 type entryName struct{ partition, number, index uint64 }
-
-type storedEntryName struct {
-	store            id.Store
-	partition, index uint64
-}
 
 // entryTimes holds the age in an entry, and the true time at which it was created.
 type entryTimes struct{ age, trueTime id.Time }
@@ -80,7 +73,6 @@ func setUpClock(w *world) {
 	c := getState[clockFaults](w)
 	c.requestTimes = map[string]id.Time{}
 	c.entries = map[entryName]entryTimes{}
-	c.lastNumbers = map[storedEntryName]uint64{}
 	w.hooks.onRecord.subscribe(func(event recordEvent) { c.checkRecord(w, event) })
 	w.hooks.onTask.subscribe(func(task *keelsonv1.Task) { c.checkTask(w, task) })
 	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) { c.checkStatus(w, status) })
@@ -215,20 +207,15 @@ func (c *clockFaults) checkStatus(w *world, status *keelsonv1.GetStatusResponse)
 func (c *clockFaults) checkRecord(w *world, event recordEvent) {
 	entry, partitionID := event.record.Entry, event.record.Partition
 	if entry == nil {
-		// The next entry follows a new base, not the store's earlier entry at that index.
-		if event.record.ClearLog {
-			delete(c.lastNumbers, storedEntryName{event.node.storeID, partitionID, event.record.State.GetBase().GetIndex()})
-		}
 		return
 	}
-	c.lastNumbers[storedEntryName{event.node.storeID, partitionID, entry.Index}] = entry.Number
 	name := entryName{partitionID, entry.Number, entry.Index}
 	if _, isKnown := c.entries[name]; isKnown {
 		return
 	}
 	created := entryTimes{age: id.Time(entry.Time), trueTime: w.getTrueTime()}
 	c.entries[name] = created
-	previousNumber := c.lastNumbers[storedEntryName{event.node.storeID, partitionID, entry.Index - 1}]
+	previousNumber := w.findPredecessorNumber(event.node, id.Partition(partitionID), id.Index(entry.Index))
 	if previous := c.entries[entryName{partitionID, previousNumber, entry.Index - 1}]; previous.age != 0 {
 		const roundingError = 2
 		if rise := created.age - previous.age; rise < 0 || rise > created.trueTime-previous.trueTime+roundingError {
@@ -239,6 +226,16 @@ func (c *clockFaults) checkRecord(w *world, event recordEvent) {
 	if entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE {
 		c.checkRequestRecords(w, entry.Payload)
 	}
+}
+
+// findPredecessorNumber returns the number of the entry before index in a node's WAL, or 0 if the log starts at index.
+// The oracle's record omits the overwrites that a crash has lost.
+func (w *world) findPredecessorNumber(n *node, partitionID id.Partition, index id.Index) uint64 {
+	written, end := w.oracle.getStore(n.storeID).getReplica(partitionID), n.device.log.GetEnd()
+	if id.Index(findDurableValue(written.bases, end)) >= index-1 {
+		return 0
+	}
+	return findDurableValue(written.entries[index-1], end)
 }
 
 func (c *clockFaults) checkRequestRecords(w *world, batch partition.Batch) {
