@@ -42,8 +42,8 @@ func waitUntilIdle(cluster *harness.Cluster) *keelsonv1.GetStatusResponse {
 	})
 }
 
-// waitUntilNoGarbage waits until every running node stores exactly the replicas that the manager lists for it.
-func waitUntilNoGarbage(cluster *harness.Cluster) {
+// waitUntilNoObsoleteReplicas waits until every running node stores exactly the replicas that the manager lists for it.
+func waitUntilNoObsoleteReplicas(cluster *harness.Cluster) {
 	cluster.WaitUntil(convergenceTimeout, "the nodes have deleted their surplus replicas", func() error {
 		for _, info := range listNodes(cluster) {
 			if node := cluster.FindProcess(info.Name); node != nil && node.IsRunning() {

@@ -63,7 +63,7 @@ func (s *swap) finishSwap() {
 	s.cluster.StartProcesses(s.cluster.ListProcesses()...)
 	drainNode(s.cluster, s.removed)
 	waitUntilIdle(s.cluster)
-	waitUntilNoGarbage(s.cluster)
+	waitUntilNoObsoleteReplicas(s.cluster)
 	s.load.Check()
 }
 
@@ -119,7 +119,7 @@ func TestReconfigurationSurvivesDeathOfNewMajority(t *testing.T) {
 	})
 }
 
-// The leader stops with orders and commands that it has decided on and not sent. It continues after its successor has
+// The leader stops with replica commands and Raft commands that it has decided on and not sent. It continues after its successor has
 // finished the change and moved the primary.
 func TestPausedManagerLeaderChangesNothingAfterItsSuccessor(t *testing.T) {
 	runAtEachStep(t, func(t *testing.T, s *swap, stop step) {

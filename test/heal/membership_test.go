@@ -118,7 +118,7 @@ func TestDoubledClusterBecomesEven(t *testing.T) {
 	if copyCount > minimum*12/10 || summary.ErrorCount > 0 {
 		t.Errorf("the growth took %d copies, where %d is the minimum, and caused %d errors", copyCount, minimum, summary.ErrorCount)
 	}
-	waitUntilNoGarbage(cluster)
+	waitUntilNoObsoleteReplicas(cluster)
 	load.Check()
 }
 
@@ -135,7 +135,7 @@ func TestDeadAndWipedNodesAreReplaced(t *testing.T) {
 	cluster.StartProcesses(wiped, dead)
 	cluster.WaitUntilHealthy()
 	waitUntilIdle(cluster)
-	waitUntilNoGarbage(cluster)
+	waitUntilNoObsoleteReplicas(cluster)
 	load.WaitForProgress()
 	load.Check()
 }
@@ -267,7 +267,7 @@ func TestForcedRecoveryReusesNoVersionOrActivationNumber(t *testing.T) {
 	}
 	cluster.StartProcesses(voters...)
 	waitUntilIdle(cluster)
-	waitUntilNoGarbage(cluster)
+	waitUntilNoObsoleteReplicas(cluster)
 	for sortKey, isExpected := range map[string]bool{"kept": true, "lost": false, "later": true} {
 		if item, err := store.Get(t.Context(), "shipment", sortKey); err != nil || (item.Version != 0) != isExpected {
 			t.Errorf("Get(%q) returned %v and error %v, expected presence %t", sortKey, item, err, isExpected)

@@ -54,7 +54,7 @@ func TestManagerRebuildRecoversEveryTable(t *testing.T) {
 	harness.CallAdmin(cluster, admin.SetReplicas, &keelsonv1.SetReplicasRequest{Table: "resized", ReplicaCount: 5})
 	harness.CallAdmin(cluster, admin.DropTable, &keelsonv1.DropTableRequest{Table: "dropped"})
 	waitUntilIdle(cluster)
-	waitUntilNoGarbage(cluster)
+	waitUntilNoObsoleteReplicas(cluster)
 	tables := listTables(cluster)
 	loads := []*harness.Load{cluster.StartLoad(verify.Options{KeyCount: 96}), cluster.StartTableLoad("resized", verify.Options{Rate: 200})}
 
@@ -71,7 +71,7 @@ func TestManagerRebuildRecoversEveryTable(t *testing.T) {
 	}
 	drainNode(cluster, drained)
 	waitUntilIdle(cluster)
-	waitUntilNoGarbage(cluster)
+	waitUntilNoObsoleteReplicas(cluster)
 	for index, table := range listTables(cluster) {
 		if index >= len(tables) || table.String() != tables[index].String() {
 			t.Fatalf("the rebuild recovered the table {%v}, expected the tables %v", table, tables)

@@ -155,19 +155,19 @@ func findRealTimeViolations(observations []observation, changeCount int) (descri
 		events = append(events, event{observed.start, index, false}, event{observed.end, index, true})
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.time, b.time) })
-	// minStateIndex is the highest state that a completed operation has observed, and witness is that operation.
-	minStateIndex, witness, stateIndexes := 0, "", make([]int, len(observations))
+	// minStateIndex is the highest state that a completed operation has observed, and observerID is that operation.
+	minStateIndex, observerID, stateIndexes := 0, "", make([]int, len(observations))
 	for _, current := range events {
 		observed, stateIndex := observations[current.index], &stateIndexes[current.index]
 		switch {
 		case current.isEnd:
 			if *stateIndex > minStateIndex {
-				minStateIndex, witness = *stateIndex, observed.id
+				minStateIndex, observerID = *stateIndex, observed.id
 			}
 		case observed.changeNumber > 0:
 			if *stateIndex = observed.changeNumber; *stateIndex <= minStateIndex {
 				descriptions = append(descriptions, fmt.Sprintf("operation %s is change %d, but began after operation %s ended with state %d",
-					observed.id, *stateIndex, witness, minStateIndex))
+					observed.id, *stateIndex, observerID, minStateIndex))
 			}
 		default:
 			for *stateIndex = minStateIndex; *stateIndex <= changeCount && !observed.matchesState(*stateIndex); {
@@ -176,7 +176,7 @@ func findRealTimeViolations(observations []observation, changeCount int) (descri
 			if *stateIndex > changeCount {
 				*stateIndex = 0
 				descriptions = append(descriptions, fmt.Sprintf("operation %s matches no state from %d, with which operation %s ended",
-					observed.id, minStateIndex, witness))
+					observed.id, minStateIndex, observerID))
 			}
 		}
 	}

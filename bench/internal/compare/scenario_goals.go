@@ -136,15 +136,15 @@ func (s *clusterSession) measureStall(ctx context.Context, signal syscall.Signal
 
 func (s *clusterSession) measureIdleCost(ctx context.Context) error {
 	const duration = 4 * time.Second
-	settleTime := 3 * time.Second
+	quiescenceDelay := 3 * time.Second
 	if s.systemName == systemDragonboat {
-		settleTime = 23 * time.Second // A shard stops its heartbeats after 20 s.
+		quiescenceDelay = 23 * time.Second // A shard stops its heartbeats after 20 s.
 	}
 	// The writes prove that the partitions serve. They are few, because a replica may allocate buffers at its first write.
 	if err := s.preloadOnce(ctx, newLoad("kv", "--keys", 100)); err != nil {
 		return err
 	}
-	wait.Sleep(ctx, settleTime)
+	wait.Sleep(ctx, quiescenceDelay)
 	before := sumCPUTime(s.nodes)
 	wait.Sleep(ctx, duration)
 	s.recordFigure(figureIdleCPU, (sumCPUTime(s.nodes)-before).Seconds()/duration.Seconds()/float64(len(s.nodes)))

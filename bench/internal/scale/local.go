@@ -29,8 +29,8 @@ const (
 	preloadConcurrency = 2048
 	endpointCount      = 40
 	readyTimeout       = 5 * time.Minute
-	// settleDuration without a reconfiguration exceeds the delay of balancing.
-	settleDuration = 7 * time.Second
+	// stableDuration without a reconfiguration exceeds the delay of balancing.
+	stableDuration = 7 * time.Second
 )
 
 // localCluster runs scenarios on a cluster of many processes on this machine.
@@ -194,18 +194,18 @@ func (l *localCluster) createData(ctx context.Context) error {
 	return l.runGenerators(ctx, "preload", "--concurrency", strconv.Itoa(max(preloadConcurrency/l.generatorCount, 1)))
 }
 
-// waitUntilSettled waits until no partition lacks a replica and none has been reconfigured for settleDuration.
-func (l *localCluster) waitUntilSettled(ctx context.Context) error {
+// waitUntilStable waits until no partition lacks a replica and none has been reconfigured for stableDuration.
+func (l *localCluster) waitUntilStable(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	var total uint64
-	for changeTime := time.Now(); time.Since(changeTime) < settleDuration; {
+	for changeTime := time.Now(); time.Since(changeTime) < stableDuration; {
 		status, err := l.admin.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
 		if err != nil || status.ReconfigurationsTotal != total || status.PartitionsUnderReplicated > 0 {
 			total, changeTime = status.GetReconfigurationsTotal(), time.Now()
 		}
 		if !wait.Sleep(ctx, statusInterval) {
-			return errors.Join(fmt.Errorf("the cluster has not settled within %v; its status is {%v}", readyTimeout, status), err)
+			return errors.Join(fmt.Errorf("the cluster is not stable within %v; its status is {%v}", readyTimeout, status), err)
 		}
 	}
 	return nil

@@ -22,7 +22,7 @@ func (s *Service) skipDiscardedEffect(source *outbox) {
 	}
 	if _, found := source.primary.Get(s.makeEffectKey(source.primary, source.key, stored.Head)); !found {
 		source.sentCount = 1
-		s.settleOutbox(source, 1, "")
+		s.finishOutboxDelivery(source, 1, "")
 	}
 }
 

@@ -280,15 +280,15 @@ func (s *Service) finishDelivery(sender *worker, taskID uint64, deliveredCount u
 	}
 	s.forgetTask(finished)
 	if finished.outbox.delivery == finished {
-		s.settleOutbox(finished.outbox, deliveredCount, failure)
+		s.finishOutboxDelivery(finished.outbox, deliveredCount, failure)
 	}
 }
 
-// settleOutbox ends the delivery: it removes the delivered effects, and continues with the rest or starts a backoff.
-func (s *Service) settleOutbox(source *outbox, deliveredCount uint32, failure string) {
+// finishOutboxDelivery ends the delivery: it removes the delivered effects, and continues with the rest or starts a backoff.
+func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, failure string) {
 	source.endDelivery()
 	if !s.requireOutbox(source.primary, source.key) {
-		s.suspendOutbox(source, func() { s.settleOutbox(source, deliveredCount, failure) })
+		s.suspendOutbox(source, func() { s.finishOutboxDelivery(source, deliveredCount, failure) })
 		return
 	}
 	primary, key, batch := source.primary, source.key, s.beginBatch()

@@ -14,7 +14,7 @@ const (
 	runMethod = "Run"
 	// stableRunDuration is the time after which the failure of a Run function no longer adds to the earlier ones.
 	stableRunDuration = time.Minute
-	// residentBalanceDelay lets a rollout or a restarting worker settle before Run functions are interrupted for balance.
+	// residentBalanceDelay lets a rollout or a restarting worker finish before Run functions are interrupted for balance.
 	residentBalanceDelay = 10 * time.Second
 	// maxMovesPerSweep bounds the Run functions that one worker loses in one sweep.
 	maxMovesPerSweep = 64

@@ -127,7 +127,7 @@ func (s *Service) sweepTasks(now time.Duration) {
 func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 	if aborted.outbox != nil {
 		s.cancelTask(aborted)
-		s.settleOutbox(aborted.outbox, 0, message)
+		s.finishOutboxDelivery(aborted.outbox, 0, message)
 		return
 	}
 	workflow := aborted.instance

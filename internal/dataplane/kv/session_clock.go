@@ -11,31 +11,31 @@ import (
 // instead: a step forward may move it only SessionRetention later, and a step back never does, since a retry below an
 // earlier horizon could execute twice. The offsets are times minus ages.
 type sessionClock struct {
-	// settledOffset has been valid for at least SessionRetention. It never decreases.
-	settledOffset id.Time
+	// confirmedOffset has been valid for at least SessionRetention. It never decreases.
+	confirmedOffset id.Time
 	// pendingOffset was the offset of the cluster's time at pendingAge.
 	pendingOffset, pendingAge id.Time
 }
 
 func makeSessionClock(primary partition.Primary, horizon id.Time) sessionClock {
 	age := primary.GetAge()
-	return sessionClock{settledOffset: horizon + SessionRetention - age, pendingOffset: primary.GetTime() - age, pendingAge: age}
+	return sessionClock{confirmedOffset: horizon + SessionRetention - age, pendingOffset: primary.GetTime() - age, pendingAge: age}
 }
 
 // getIssueTime returns the issue time that a new operation should have. It exceeds the cluster's time only after a step back.
 func (c *sessionClock) getIssueTime(primary partition.Primary) id.Time {
-	return max(primary.GetTime(), primary.GetAge()+c.settledOffset)
+	return max(primary.GetTime(), primary.GetAge()+c.confirmedOffset)
 }
 
 // advanceHorizon returns the highest issue time that is at least SessionRetention old.
 func (c *sessionClock) advanceHorizon(primary partition.Primary, age id.Time) id.Time {
 	if age-c.pendingAge >= SessionRetention {
 		offset := primary.GetTime() - age
-		c.settledOffset = max(c.settledOffset, min(c.pendingOffset, offset))
+		c.confirmedOffset = max(c.confirmedOffset, min(c.pendingOffset, offset))
 		c.pendingOffset = offset
 		c.pendingAge = age
 	}
-	return age + c.settledOffset - SessionRetention
+	return age + c.confirmedOffset - SessionRetention
 }
 
 // computeRequestExpiry returns the age at which a request ID that is stored now expires.

@@ -246,7 +246,7 @@ func (c *testCluster) finalizeConfiguration(primary int) {
 	c.t.Helper()
 	c.sendCommand(primary, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_FINALIZE})
 	if !c.nodes[primary].findResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, c.number).GetFinalized() {
-		c.t.Fatalf("node %d did not settle configuration %v", primary, c.number)
+		c.t.Fatalf("node %d did not finalize configuration %v", primary, c.number)
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// HandleCommand executes an order of the manager and takes ownership of it. command.proto defines the commands.
+// HandleCommand executes a command of the manager and takes ownership of it. command.proto defines the commands.
 func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	partitionID, replicaID := id.Partition(command.Partition), id.Replica(command.ReplicaId)
 	r := h.replicas[partitionID]

@@ -164,7 +164,7 @@ func (l *Leader) handleRemoveNode(call *adminCall, request *keelsonv1.RemoveNode
 	call.respondWithResult(&keelsonv1.RemoveNodeResponse{})
 }
 
-// handlePlanUpgrade fills batches first-fit in rack command. Nodes of one rack rarely share a partition, so most batches
+// handlePlanUpgrade fills batches first-fit in rack order. Nodes of one rack rarely share a partition, so most batches
 // are a part of one rack.
 func (l *Leader) handlePlanUpgrade(call *adminCall, request *keelsonv1.PlanUpgradeRequest) {
 	if request.BatchPercent > 100 {

@@ -120,7 +120,7 @@ func (l *Leader) explainHealth(p *partitionState) (problem, remedy string) {
 		return "The partition is not placed yet.", fmt.Sprintf("It is placed once %d nodes are up.", p.table.info.ReplicaCount)
 	case len(p.voters) == 0 && l.isRebuildWaiting():
 		return "The manager rebuild waits for nodes.", "`keelson status` names them."
-	case len(l.listAbandonedReports(p)) > 0:
+	case len(l.listAbandonedResponses(p)) > 0:
 		return "The manager was rebuilt and has not found a quorum of the partition's latest configuration. " +
 				"Some replicas that answer were abandoned by a forced recovery, and lack every write since.",
 			"Start the nodes that are down. If they are gone for good, " + forceRecover + "."

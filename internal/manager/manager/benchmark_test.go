@@ -13,7 +13,7 @@ import (
 )
 
 // benchmarkCluster answers every command at once and keeps no replica state. It measures the manager's own time: the
-// Leader, State.Apply, the encoding of orders and the decoding of responses.
+// Leader, State.Apply, the encoding of commands and the decoding of responses.
 type benchmarkCluster struct {
 	b                        *testing.B
 	now                      time.Duration

@@ -286,7 +286,7 @@ func (c *fakeCluster) drainNode(n *fakeNode, keepsReplicas bool) *keelsonv1.Drai
 	return response
 }
 
-// dropCommands drops the orders of one type from now on, and returns a function that reports whether it has dropped one.
+// dropCommands drops the commands of one type from now on, and returns a function that reports whether it has dropped one.
 func (c *fakeCluster) dropCommands(commandType wire.CommandType) (hasDropped func() bool) {
 	count := 0
 	c.dropsCommand = func(_ *fakeNode, command *wire.ReplicaCommand) bool {
@@ -298,7 +298,7 @@ func (c *fakeCluster) dropCommands(commandType wire.CommandType) (hasDropped fun
 	return func() bool { return count > 0 }
 }
 
-// dropResponses is dropCommands for reports.
+// dropResponses is dropCommands for responses.
 func (c *fakeCluster) dropResponses(responseType wire.ResponseType) (hasDropped func() bool) {
 	count := 0
 	c.dropsResponse = func(_ *fakeNode, response *wire.ReplicaResponse) bool {

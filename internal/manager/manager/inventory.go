@@ -90,7 +90,7 @@ func (l *Leader) handleInventory(n *node, replicaResponses *wire.ReplicaResponse
 	n.inventory = inventory{nextTime: l.now + interval, isReceived: !isDropPending}
 }
 
-// checkReplica compares an inventory's report with the record. The response may be old, so it only starts a check with
+// checkReplica compares an inventory's response with the record. The response may be old, so it only starts a check with
 // the primary. A replica that the record does not name never becomes a member again, since its ID is committed before
 // it is created.
 func (l *Leader) checkReplica(p *partitionState, m replicaMember, response *wire.ReplicaResponse) {

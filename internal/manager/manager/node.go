@@ -62,7 +62,7 @@ type node struct {
 	flaps, stalls flapBackoff
 	// readyTime is the time of the node's latest READY or SEALED response.
 	readyTime time.Duration
-	// stallTime is the time of its latest STALLED report. hasStalledPrimary is true while stallLimiter lists it.
+	// stallTime is the time of its latest STALLED response. hasStalledPrimary is true while stallLimiter lists it.
 	stallTime         time.Duration
 	hasStalledPrimary bool
 	inventory         inventory

@@ -42,7 +42,7 @@ type task struct {
 
 	// isDeposed is true if the primary of the current configuration has reported that it no longer is.
 	isDeposed bool
-	// stallTime is the time of the primary's latest STALLED report.
+	// stallTime is the time of the primary's latest STALLED response.
 	stallTime time.Duration
 	// failureCount counts the recent failed attempts and stalls, the last of them at failureTime.
 	failureCount int

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// stragglerTimeout is how long a promotion waits for further reports after it has a quorum.
+	// stragglerTimeout is how long a promotion waits for further responses after it has a quorum.
 	stragglerTimeout = 2 * time.Millisecond
 	// preferredTimeout replaces stragglerTimeout for the preferred primary and for a new voter. It doubles with each
 	// failure, up to creationTimeout.
@@ -24,7 +24,7 @@ func (s *slot) isSealed() bool {
 	return s.getResponse().GetType() == wire.ResponseType_RESPONSE_TYPE_SEALED
 }
 
-// compareLogs commands two reports by their last entry.
+// compareLogs orders two responses by their last entry.
 func compareLogs(a, b *wire.ReplicaResponse) int {
 	return cmp.Or(cmp.Compare(a.LastNumber, b.LastNumber), cmp.Compare(a.LastIndex, b.LastIndex))
 }
@@ -63,7 +63,7 @@ func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
 	isPreferredAwaited := primary.node != a.preferred && slices.ContainsFunc(a.slots, func(s slot) bool {
 		return s.node == a.preferred && s.response == nil && l.isReachable(s.replicaMember)
 	})
-	// The choice is final when the preferred replica is sealed; any other report could only name a later source.
+	// The choice is final when the preferred replica is sealed; any other response could only name a later source.
 	isFinal := primary.node == a.preferred && !a.reason.isPlanned() && unconfirmed == nil
 	if !isFinal && l.isAwaiting(a.slots) && l.waitUntil(p, l.getSealDeadline(p, a, unconfirmed != nil || isPreferredAwaited)) {
 		return
@@ -96,7 +96,7 @@ func (l *Leader) getSealDeadline(p *partitionState, a *attempt, isEssential bool
 }
 
 // findUnconfirmedVoter returns a replica that the attempt adds to the voters and that has not proved, under this
-// number, that it has the data. A primary's report that it is caught up may be older than the loss of its disk.
+// number, that it has the data. A primary's response that it is caught up may be older than the loss of its disk.
 func (l *Leader) findUnconfirmedVoter(p *partitionState, a *attempt) *slot {
 	if p.isJoint {
 		return nil
@@ -126,7 +126,7 @@ func (l *Leader) chooseSource(p *partitionState, a *attempt, isAcceptable func(*
 	return best
 }
 
-// compareFailures commands the nodes that have not failed first, and the one that failed last at the end.
+// compareFailures orders the nodes that have not failed first, and the one that failed last at the end.
 func (t *task) compareFailures(a, b id.Node) int {
 	return slices.Index(t.failedPrimaries, a) - slices.Index(t.failedPrimaries, b)
 }
@@ -149,7 +149,7 @@ func (l *Leader) choosePrimary(p *partitionState, a *attempt, source *slot) *slo
 	return best
 }
 
-// compareCandidates commands the better primary first.
+// compareCandidates orders the better primary first.
 func (l *Leader) compareCandidates(p *partitionState, a *attempt, x, y *slot) int {
 	nodeX, nodeY := l.getNode(x.node), l.getNode(y.node)
 	isTarget := func(n *node) bool { return a.reason.isPlanned() && n.ID == a.preferred && n.canLead() }

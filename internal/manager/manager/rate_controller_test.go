@@ -8,7 +8,7 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-func TestPacerFollowsDurationOfReconfigurations(t *testing.T) {
+func TestRateControllerFollowsDurationOfReconfigurations(t *testing.T) {
 	const nodeCount, minRate, fastDuration = 1600, 1600 / nodesPerMinRate, 20 * time.Millisecond
 	var rateController changeRateController
 	now := time.Second

@@ -117,8 +117,8 @@ func (l *Leader) canRebuild(p *partitionState) bool {
 	})
 }
 
-// discoverConfiguration seals every replica that any report names, until one response's own requirement is met by sealed
-// replicas that are not ahead of it. That report's configuration then becomes the record, and the attempt continues
+// discoverConfiguration seals every replica that any response names, until one response's own requirement is met by sealed
+// replicas that are not ahead of it. That response's configuration then becomes the record, and the attempt continues
 // as any other.
 func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 	for _, known := range slices.Concat(p.task.inventoryResponses, a.slots) {

@@ -11,7 +11,7 @@ import (
 // abandonedSealInterval is the time between two searches for abandoned replicas that can still serve.
 const abandonedSealInterval = 500 * time.Millisecond
 
-// findLatestHistory returns the recovery count of the highest configuration of p that the store list or any report
+// findLatestHistory returns the recovery count of the highest configuration of p that the store list or any response
 // shows. A forced recovery needs no quorum of the configuration that it abandons, so that quorum can answer a rebuild
 // without knowing of it. Tombstones count here: they hold the configuration that removed them.
 func (l *Leader) findLatestHistory(p *partitionState) *wire.ForcedRecovery {
@@ -20,11 +20,11 @@ func (l *Leader) findLatestHistory(p *partitionState) *wire.ForcedRecovery {
 	if p.task == nil {
 		return latest
 	}
-	reports := p.task.inventoryResponses
+	responses := p.task.inventoryResponses
 	if a := p.task.attempt; a != nil {
-		reports = slices.Concat(reports, a.slots)
+		responses = slices.Concat(responses, a.slots)
 	}
-	for _, s := range reports {
+	for _, s := range responses {
 		if configuration := s.response.GetConfiguration(); configuration.GetNumber() > latest.Number {
 			latest.RecoveryCount = configuration.RecoveryCount
 			latest.Number = configuration.Number
@@ -38,8 +38,8 @@ func isInHistory(response *wire.ReplicaResponse, history *wire.ForcedRecovery) b
 	return !response.Tombstone && response.Quarantine == nil && response.Configuration.GetRecoveryCount() == history.RecoveryCount
 }
 
-// listAbandonedReports returns the inventories' replicas of p whose configuration a forced recovery has abandoned.
-func (l *Leader) listAbandonedReports(p *partitionState) []slot {
+// listAbandonedResponses returns the inventories' replicas of p whose configuration a forced recovery has abandoned.
+func (l *Leader) listAbandonedResponses(p *partitionState) []slot {
 	if len(p.voters) > 0 || p.task == nil {
 		return nil
 	}
@@ -63,7 +63,7 @@ func (l *Leader) sealAbandonedReplicas() {
 	// This number is above those of earlier generations, and no configuration has it.
 	number := id.MakeNumber(l.getGeneration(), 0)
 	for _, p := range l.active {
-		for _, s := range l.listAbandonedReports(p) {
+		for _, s := range l.listAbandonedResponses(p) {
 			if id.ConfigurationNumber(s.response.Promised) < number && s.response.Quarantine == nil && l.isReachable(s.replicaMember) {
 				l.sendCommand(p, s.replicaMember, &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(number)})
 			}

@@ -78,7 +78,7 @@ type attempt struct {
 // slot is a replica and its answer.
 type slot struct {
 	replicaMember
-	// report is nil until the replica answers.
+	// response is nil until the replica answers.
 	response *wire.ReplicaResponse
 	seal     resender
 }

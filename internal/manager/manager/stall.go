@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// stallValidity is the time for which a STALLED report holds. The primary repeats it twice as often.
+	// stallValidity is the time for which a STALLED response holds. The primary repeats it twice as often.
 	stallValidity = time.Second
 	// maxStallDelay bounds the time between two replacements of a stalled primary.
 	maxStallDelay = 8 * time.Second
@@ -24,7 +24,7 @@ const (
 // stallLimiter slows the replacement of stalled primaries when the likely cause is overload, which a new primary does
 // not cure (journal/overload-collapse.md). If replacements do help, they end quickly and the limit hardly delays them.
 type stallLimiter struct {
-	// stalledNodes lists the nodes with a valid STALLED report.
+	// stalledNodes lists the nodes with a valid STALLED response.
 	stalledNodes    []*node
 	widespreadUntil time.Duration
 	// replacing lists the partitions whose replacement has begun and that have no primary yet.
@@ -77,7 +77,7 @@ func (l *Leader) replaceStalledPrimary(p *partitionState) {
 	l.proposeRecord(p, p.partitionRecord, &attempt{reason: reasonStall})
 }
 
-// advanceStalls expires reports, and passes the slots of finished replacements on.
+// advanceStalls expires STALLED responses, and passes the slots of finished replacements on.
 func (l *Leader) advanceStalls() {
 	s := &l.stalls
 	s.stalledNodes = slices.DeleteFunc(s.stalledNodes, func(n *node) bool {

@@ -17,7 +17,7 @@ const (
 	routingIntervalPerNode = 100 * time.Microsecond
 	routingIntervalPerByte = 10 * time.Nanosecond
 	maxRoutingInterval     = 2 * time.Second
-	// With many reconfigurations in flight, the Leader runs less often, so that its commands and commands form batches.
+	// With many reconfigurations in flight, the Leader runs less often, so that its Raft commands and replica commands form batches.
 	flushIntervalPerAttempt = 5 * time.Microsecond
 	maxFlushInterval        = 50 * time.Millisecond
 	// announceInterval applies to dead nodes. One whose configured members are all gone learns the leader from it.

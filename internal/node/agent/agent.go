@@ -88,7 +88,7 @@ type Host interface {
 	Activate(admission *wire.ReplicaAdmission, incarnation uint64)
 	// StopReplicas ends all work of the data plane for good, and then calls Agent.HandleReplicasStopped.
 	StopReplicas()
-	// HandleCommands executes commands.ReplicaCommands. For a commands.InventoryId it then calls Agent.SendResponses with all replicas.
+	// HandleCommands executes commands.ReplicaCommands. If commands.InventoryId is not 0, it then calls Agent.SendResponses with all replicas.
 	HandleCommands(replicaCommands *wire.ReplicaCommands)
 }
 

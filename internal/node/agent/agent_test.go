@@ -298,7 +298,7 @@ func TestStallResponsesAreBatched(t *testing.T) {
 	h.SendResponses(h.now, []*wire.ReplicaResponse{stalled}, 0)
 	h.SendResponses(h.now, []*wire.ReplicaResponse{stalled, sealed}, 0)
 	if _, responseCount := countResponses(); responseCount != 2 {
-		t.Fatalf("%d reports were sent at once, expected the first STALLED and the SEALED", responseCount)
+		t.Fatalf("%d responses were sent at once, expected the first STALLED and the SEALED", responseCount)
 	}
 	for range 2000 {
 		h.SendResponses(h.now, []*wire.ReplicaResponse{stalled}, 0)
@@ -306,6 +306,6 @@ func TestStallResponsesAreBatched(t *testing.T) {
 	}
 	h.runFor(maxStallInterval + liveness.PeerHeartbeatInterval)
 	if messageCount, responseCount := countResponses(); messageCount > 40 || responseCount != 2003 {
-		t.Errorf("%d messages carried %d reports in 10 s, expected at most 40 with 2003", messageCount, responseCount)
+		t.Errorf("%d messages carried %d responses in 10 s, expected at most 40 with 2003", messageCount, responseCount)
 	}
 }

@@ -55,7 +55,7 @@ func (a *Agent) HandleStoreListSaved(now time.Duration, list *wire.StoreList) {
 }
 
 // makeMembershipReport returns nil unless the request for the inventory asked for a report. A rebuilt manager publishes
-// no routing while it waits for reports, so the table is still that of the lost one.
+// no routing while it waits for membership reports, so the table is still that of the lost one.
 func (a *Agent) makeMembershipReport(inventoryID uint64) *wire.MembershipReport {
 	if inventoryID == 0 || inventoryID != a.storeList.reportInventoryID {
 		return nil

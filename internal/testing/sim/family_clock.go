@@ -98,7 +98,7 @@ func setClocks(w *world, machines []*machine, offset time.Duration) {
 		if _, isNode := stepped.program.(*node); isNode && offset != 0 {
 			c.hasWrongClock = true
 			// A cluster without tables follows a step at once.
-			c.mayFollowWrongClock = c.mayFollowWrongClock || w.getClockStepDelay() != 0 || !w.oracle.isTableSettled()
+			c.mayFollowWrongClock = c.mayFollowWrongClock || w.getClockStepDelay() != 0 || !w.oracle.isTableFinalized()
 		}
 	}
 }

@@ -175,7 +175,7 @@ func (w *world) canLoseRange(target *node, partitionID id.Partition, keyRange ke
 		return store != target.storeID && !w.oracle.getStore(store).isDamaged && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange)
 	}
 	// A voter set can shrink around damage that the primary has not reported yet, and a learner becomes a voter.
-	return record.isSettled && w.oracle.canLoseStore(0) &&
+	return record.isFinalized && w.oracle.canLoseStore(0) &&
 		!slices.ContainsFunc(record.listVoterSets(), func(voters []*wire.Member) bool { return !hasMajority(voters, isIntact) })
 }
 

@@ -33,7 +33,7 @@ func setUpExcess(w *world) {
 func injectExcess(inject func(*injector) bool) func(*injector) bool {
 	return func(i *injector) bool {
 		state := getState[excessFaults](i.world)
-		if state.remainingCount == 0 || !i.world.oracle.isTableSettled() || !inject(i) {
+		if state.remainingCount == 0 || !i.world.oracle.isTableFinalized() || !inject(i) {
 			return false
 		}
 		state.remainingCount--

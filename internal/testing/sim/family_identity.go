@@ -70,7 +70,7 @@ func setUpIdentity(w *world) {
 func injectIdentityFault(inject func(*injector, *identityFaults) bool) func(*injector) bool {
 	return func(i *injector) bool {
 		state := getState[identityFaults](i.world)
-		return state.isEnabled && i.world.oracle.isTableSettled() && inject(i, state)
+		return state.isEnabled && i.world.oracle.isTableFinalized() && inject(i, state)
 	}
 }
 

@@ -77,7 +77,7 @@ func (r *rebuildFaults) isRecoveryInterrupted(w *world, record *partitionRecord)
 func injectRebuildFault(inject func(*injector) bool) func(*injector) bool {
 	return func(i *injector) bool {
 		state := getState[rebuildFaults](i.world)
-		if state.remainingCount == 0 || !i.isActive() || !i.world.oracle.isTableSettled() || !inject(i) {
+		if state.remainingCount == 0 || !i.isActive() || !i.world.oracle.isTableFinalized() || !inject(i) {
 			return false
 		}
 		state.remainingCount--

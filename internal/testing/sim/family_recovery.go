@@ -70,7 +70,7 @@ func (w *world) requestRecovery(record *partitionRecord, source string, allowsEm
 
 func (i *injector) chooseRecoverablePartition() *partitionRecord {
 	w := i.world
-	if !getState[recoveryOperator](w).isEnabled || !i.isEnabled || !w.oracle.isTableSettled() {
+	if !getState[recoveryOperator](w).isEnabled || !i.isEnabled || !w.oracle.isTableFinalized() {
 		return nil
 	}
 	return chooseValue(w.random, w.oracle.partitions...)

@@ -104,7 +104,7 @@ func (w *world) isTableDestroyed(tableID id.Table) bool {
 }
 
 func createExtraTable(w *world) bool {
-	if !w.oracle.isTableSettled() {
+	if !w.oracle.isTableFinalized() {
 		return false
 	}
 	startTime := w.now

@@ -30,9 +30,9 @@ type partitionRecord struct {
 	entries map[id.Index]committedEntry
 	// lastIndex is the highest committed index.
 	lastIndex id.Index
-	// configurations holds the latest settled configuration, followed by the later ones that were promoted.
+	// configurations holds the latest finalized configuration, followed by the later ones that were promoted.
 	configurations []*wire.Configuration
-	isSettled      bool
+	isFinalized    bool
 	// current is the latest configuration that the manager has finalized, or nil.
 	current *wire.Configuration
 	// primaries holds the numbers under which a replica has written a ConfigChange entry as the primary.
@@ -299,7 +299,7 @@ func (o *oracle) observeResponse(n *node, response *wire.ReplicaResponse) {
 	if !response.Finalized {
 		return
 	}
-	record.isSettled = true
+	record.isFinalized = true
 	record.configurations = slices.DeleteFunc(record.configurations, func(known *wire.Configuration) bool { return known.Number < response.Promised })
 	for _, known := range record.configurations {
 		if known.Number == response.Promised {
@@ -334,10 +334,10 @@ func (r *partitionRecord) listVoterSets() (sets [][]*wire.Member) {
 	return sets
 }
 
-// isTableSettled reports whether each partition has completed a reconfiguration.
-func (o *oracle) isTableSettled() bool {
+// isTableFinalized reports whether each partition has completed a reconfiguration.
+func (o *oracle) isTableFinalized() bool {
 	return len(o.partitions) == o.world.partitionCount &&
-		!slices.ContainsFunc(o.partitions, func(record *partitionRecord) bool { return !record.isSettled })
+		!slices.ContainsFunc(o.partitions, func(record *partitionRecord) bool { return !record.isFinalized })
 }
 
 // hasDamagedVoter reports whether any partition still lists a damaged store.
@@ -365,5 +365,5 @@ func (o *oracle) canLoseStore(store id.Store) bool {
 			}
 		}
 	}
-	return o.isTableSettled()
+	return o.isTableFinalized()
 }

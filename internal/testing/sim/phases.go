@@ -17,8 +17,8 @@ const (
 	primaryTimeout = 30 * time.Second
 	// repairTimeout is the time within which a healed cluster must be fully replicated.
 	repairTimeout = time.Minute
-	// settleTimeout allows for the longest backoff of a workflow's message or effect.
-	settleTimeout = 3 * time.Minute
+	// quiescenceTimeout allows for the longest backoff of a workflow's message or effect.
+	quiescenceTimeout = 3 * time.Minute
 	// observationTime is the time for which a healed cluster runs although none of its partitions can recover.
 	observationTime = 10 * time.Second
 )
@@ -31,14 +31,14 @@ func (w *world) runPhases() {
 	w.runFor(w.faultDuration)
 	w.injector.isEnabled, w.workload.isStopped = false, true
 	w.runUntil(noDeadline, func() bool { return w.injector.suspensionCount == 0 })
-	if w.oracle.isTableSettled() {
+	if w.oracle.isTableFinalized() {
 		w.checkLivenessWithMajority()
 	}
 	w.checkFinalState()
 }
 
 func (w *world) waitForTable() {
-	if !w.runUntil(primaryTimeout, w.oracle.isTableSettled) {
+	if !w.runUntil(primaryTimeout, w.oracle.isTableFinalized) {
 		w.reportViolation("liveness: the table has no primaries after %v without faults", primaryTimeout)
 	}
 }
@@ -205,11 +205,11 @@ func (w *world) checkFinalState() {
 // readFinalWorkflows waits for pending messages and effects. One that is in an unrecoverable partition never arrives, so
 // then no read is final.
 func (w *world) readFinalWorkflows() {
-	for deadline, delay := w.now+settleTimeout, 100*time.Millisecond; len(w.workload.workflows) > 0; delay = min(2*delay, 10*time.Second) {
+	for deadline, delay := w.now+quiescenceTimeout, 100*time.Millisecond; len(w.workload.workflows) > 0; delay = min(2*delay, 10*time.Second) {
 		isFinal := w.countUnrecoverablePartitions() == 0 && !w.hasForks() && !w.hasDiscards()
 		w.workload.hasOmittedFinalRead = w.workload.hasOmittedFinalRead || !isFinal
 		w.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) { w.workload.startWorkflowRead(w.clients[0], key, isFinal, done) })
-		if !isFinal || w.now > deadline || w.areWorkflowsSettled() {
+		if !isFinal || w.now > deadline || w.areWorkflowsQuiescent() {
 			return
 		}
 		w.runFor(delay)
@@ -274,13 +274,13 @@ func (w *world) readFinalState(states []*keyState, read func(key *keyState, done
 		}
 		read(key, done)
 	}
-	if !w.runUntil(settleTimeout, func() bool { return remainingCount == 0 }) {
-		w.reportViolation("liveness: %d keys of the healed cluster cannot be read within %v", remainingCount, settleTimeout)
+	if !w.runUntil(quiescenceTimeout, func() bool { return remainingCount == 0 }) {
+		w.reportViolation("liveness: %d keys of the healed cluster cannot be read within %v", remainingCount, quiescenceTimeout)
 	}
 }
 
-// areWorkflowsSettled is false while a pending message or delivery could explain a violation.
-func (w *world) areWorkflowsSettled() bool {
+// areWorkflowsQuiescent is false while a pending message or delivery could explain a violation.
+func (w *world) areWorkflowsQuiescent() bool {
 	history := &checker.History{Deliveries: w.history.Deliveries}
 	for _, operation := range w.history.Operations {
 		if operation.Step != nil {

@@ -34,7 +34,7 @@ func (l *Load) finishLoad(ctx context.Context, listDeliveries func() ([]checker.
 	for len(workflowIDs) > 0 && ctx.Err() == nil && ledgerErr == nil {
 		l.readFinalState(ctx, workflowIDs, true)
 		history.Deliveries, ledgerErr = listDeliveries()
-		if workflowIDs = l.listUnsettledWorkflows(history.Deliveries, skipLedger); len(workflowIDs) > 0 {
+		if workflowIDs = l.listPendingWorkflows(history.Deliveries, skipLedger); len(workflowIDs) > 0 {
 			time.Sleep(retryInterval)
 		}
 	}
@@ -85,8 +85,8 @@ func (l *Load) readFinalState(ctx context.Context, keys []string, isWorkflow boo
 	readers.Wait()
 }
 
-// listUnsettledWorkflows returns the workflows whose violations a pending message or delivery could explain.
-func (l *Load) listUnsettledWorkflows(deliveries []checker.Delivery, skipLedger bool) []string {
+// listPendingWorkflows returns the workflows whose violations a pending message or delivery could explain.
+func (l *Load) listPendingWorkflows(deliveries []checker.Delivery, skipLedger bool) []string {
 	operations := slices.DeleteFunc(l.ListOperations(0), func(operation checker.Operation) bool { return operation.Step == nil })
 	report := checker.Check(&checker.History{Operations: operations, Deliveries: deliveries}, checker.Options{SkipLedger: skipLedger})
 	var workflowIDs []string

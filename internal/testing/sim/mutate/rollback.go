@@ -45,7 +45,7 @@ var _ = registerMutants([]mutant{
 		"manager/manager/quarantine.go", "findSlot(t.abandonedReplicas, m) == nil {", "false {",
 	}}},
 	{name: "rebuild-lets-abandoned-primary-serve", test: "TestRebuildDeposesAbandonedPrimary", edits: []edit{{
-		"manager/manager/rebuild_history.go", "range l.listAbandonedReports(p) {", "range l.listAbandonedReports(p)[:0] {",
+		"manager/manager/rebuild_history.go", "range l.listAbandonedResponses(p) {", "range l.listAbandonedResponses(p)[:0] {",
 	}}},
 	{name: "unlisted-replica-acknowledges", test: "TestRestartedNodeDoesNotSupportAbandonedPrimary", edits: []edit{{
 		"dataplane/replica/doubt.go", "if !isListed {", "if !isListed && false {",

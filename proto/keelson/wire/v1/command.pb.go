@@ -673,7 +673,7 @@ func (x *FollowerStatus) GetDamaged() bool {
 	return false
 }
 
-// ReplicaCommands carries all orders of one manager step for one node.
+// ReplicaCommands carries all commands of one manager step for one node.
 type ReplicaCommands struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -776,7 +776,7 @@ type ReplicaResponses struct {
 	NodeId           uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	StoreId          uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	ReplicaResponses []*ReplicaResponse     `protobuf:"bytes,3,rep,name=replica_responses,json=replicaResponses,proto3" json:"replica_responses,omitempty"`
-	// If not 0, reports has a STATUS for every replica and an ABSENT for every tombstone on the store.
+	// If not 0, replica_responses has a STATUS for every replica and an ABSENT for every tombstone on the store.
 	InventoryId uint64 `protobuf:"varint,4,opt,name=inventory_id,json=inventoryId,proto3" json:"inventory_id,omitempty"`
 	// The durable WAL position when the message was sent. It makes the manager a holder of a mark that covers the promises.
 	DurablePosition uint64 `protobuf:"varint,5,opt,name=durable_position,json=durablePosition,proto3" json:"durable_position,omitempty"`

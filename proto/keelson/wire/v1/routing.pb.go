@@ -272,7 +272,7 @@ func (x *RoutingUpdate) GetPackedNodes() []uint64 {
 	return nil
 }
 
-// PackedRoutes holds the routes of all partitions of a table, in index command.
+// PackedRoutes holds the routes of all partitions of a table, in index order.
 type PackedRoutes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table uint64                 `protobuf:"varint,1,opt,name=table,proto3" json:"table,omitempty"`

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// The interval between two messages with STALLED reports doubles from minStallInterval to maxStallInterval. With
+	// The interval between two messages with STALLED responses doubles from minStallInterval to maxStallInterval. With
 	// the delay until the next Tick, the latter stays within the slack between a primary's repetitions and the validity
 	// of a response.
 	minStallInterval = 10 * time.Millisecond
@@ -18,14 +18,14 @@ const (
 	maxStallResponseCount = 4096
 )
 
-// stallBatch collects STALLED reports. Under overload every primary of the cluster repeats one twice a second, and a
+// stallBatch collects STALLED responses. Under overload every primary of the cluster repeats one twice a second, and a
 // message for each would exceed what the manager's machine can receive.
 type stallBatch struct {
 	replicaResponses   []*wire.ReplicaResponse
 	sendTime, interval time.Duration
 }
 
-// SendResponses sends reports to the leader and does not retain them. inventoryID is that of the ReplicaCommands that they answer
+// SendResponses sends responses to the leader and does not retain them. inventoryID is that of the ReplicaCommands that they answer
 // in full, or 0.
 func (a *Agent) SendResponses(now time.Duration, replicaResponses []*wire.ReplicaResponse, inventoryID uint64) {
 	a.now = now
@@ -42,7 +42,7 @@ func isStallResponse(response *wire.ReplicaResponse) bool {
 	return response.Type == wire.ResponseType_RESPONSE_TYPE_STALLED
 }
 
-// deferResponses copies the STALLED reports into the batch, and returns the others.
+// deferResponses copies the STALLED responses into the batch, and returns the others.
 func (b *stallBatch) deferResponses(replicaResponses []*wire.ReplicaResponse) (others []*wire.ReplicaResponse) {
 	for _, response := range replicaResponses {
 		if !isStallResponse(response) {
