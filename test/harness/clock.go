@@ -37,6 +37,10 @@ func (c *Cluster) SetClockOffset(process *Process, offset time.Duration) {
 		if err == nil && executable.Size() != expected.Size() {
 			return errors.New("it runs another executable")
 		}
+		// The kernel changes the link before it maps the code, and sets the command line afterwards.
+		if commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", process.GetPID())); err == nil && len(commandLine) == 0 {
+			return errors.New("its code is not mapped yet")
+		}
 		return err
 	})
 	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", process.GetPID()), os.O_RDWR, 0)
