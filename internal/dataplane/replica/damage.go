@@ -306,7 +306,7 @@ func (r *replica) applyToDamage(batch partition.Batch) {
 func (p *Primary) discardRanges(encoded []*wire.KeyRange) {
 	r := p.replica
 	// The first entry ends the damage. A repeated one could delete what clients write afterwards.
-	if !p.isServing || r.getApplied() < p.discardIndex {
+	if !p.isServing() || r.getApplied() < p.discardIndex {
 		return
 	}
 	var batch partition.Batch

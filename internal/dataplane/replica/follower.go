@@ -29,15 +29,26 @@ const (
 	caughtUpEntryCount = 2000
 )
 
+// followerState is the state of the replication to one follower.
+type followerState uint8
+
+const (
+	// followerReplicating gets pipelined entries. A rejection, a timeout or a disconnect starts a probe.
+	followerReplicating followerState = iota
+	// followerProbing gets no entries until it has accepted an empty APPEND at next-1.
+	followerProbing
+	// followerMissing is followerProbing while the follower's latest answer is MISSING.
+	followerMissing
+)
+
 // follower is the primary's view of another voter or a learner.
 type follower struct {
 	address
 	// match is the highest acknowledged index, and consistentMatch the highest one acknowledged with complete data.
 	match, consistentMatch id.Index
 	next                   id.Index
-	// A probing follower gets no entries until it has answered an empty APPEND at next-1.
-	isProbing     bool
-	probeInterval time.Duration
+	state                  followerState
+	probeInterval          time.Duration
 	// deadline is the time of the next probe.
 	deadline time.Duration
 	// waitStart is the time of the oldest unanswered message, or 0.
@@ -63,14 +74,15 @@ type follower struct {
 	doubtToken uint64
 	doubtIndex id.Index
 	isInDoubt  bool
-	// hasAnsweredMissing is true if the follower's latest answer was MISSING.
-	hasAnsweredMissing bool
 
 	confirmedRound uint64
 	// wallOffset is its wall clock minus the monotonic time, at cluster version 1.
 	wallOffset id.Time
 
-	isDiskFull, isSuperseded, isCaughtUp, isDamaged bool
+	// These conditions are the follower's own statements. They are independent of state and of each other.
+	isDiskFull, isSuperseded, isDamaged bool
+	// hasCaughtUp is true if it has been caught up at some time since the last RESET.
+	hasCaughtUp bool
 }
 
 type inflightAppend struct {
@@ -80,6 +92,24 @@ type inflightAppend struct {
 
 func (p *Primary) makeFollower(target address) *follower {
 	return &follower{address: target, next: p.replica.log.getLastIndex() + 1}
+}
+
+func (f *follower) isReplicating() bool { return f.state == followerReplicating }
+
+// stopReplicating forgets the entries in flight.
+func (f *follower) stopReplicating() {
+	if f.isReplicating() {
+		f.state = followerProbing
+	}
+	f.inflight = nil
+	f.inflightBytes = 0
+}
+
+// recordPresence follows an answer that only an existing replica sends.
+func (f *follower) recordPresence() {
+	if f.state == followerMissing {
+		f.state = followerProbing
+	}
 }
 
 func (f *follower) isConsistent() bool { return f.match != 0 && f.consistentMatch == f.match }
@@ -111,7 +141,7 @@ func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 }
 
 func (p *Primary) acceptsEntries(f *follower) bool {
-	return !f.isProbing && f.next <= p.replica.log.getLastIndex() && (!f.isDiskFull || !p.hasWritableQuorum())
+	return f.isReplicating() && f.next <= p.replica.log.getLastIndex() && (!f.isDiskFull || !p.hasWritableQuorum())
 }
 
 // sendEntries pipelines entries to f, including those that the primary has not synced yet.
@@ -140,7 +170,7 @@ func (p *Primary) loadEntries(f *follower) {
 	f.isLoading = true
 	p.replica.loadMessageEntries(first, p.selectLoadClass(), func(entries []*wire.Entry, byteCount int) {
 		f.isLoading = false
-		if p.isStopped || !slices.Contains(p.followers, f) {
+		if p.state == primaryStopped || !slices.Contains(p.followers, f) {
 			return
 		}
 		if len(entries) > 0 && f.next == first && p.acceptsEntries(f) {
@@ -153,7 +183,7 @@ func (p *Primary) loadEntries(f *follower) {
 // selectLoadClass gives priority to the followers of a partition that cannot commit without one that is catching up.
 func (p *Primary) selectLoadClass() partition.LoadClass {
 	firstCached := p.replica.log.getFirstCachedIndex()
-	if p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return !f.isProbing && f.next >= firstCached })) {
+	if p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return f.isReplicating() && f.next >= firstCached })) {
 		return partition.LoadBackground
 	}
 	return partition.LoadForeground
@@ -204,8 +234,8 @@ func (p *Primary) sendIndexes(f *follower, isProbe bool) {
 
 // startProbing forgets the entries in flight and asks whether f holds the entry at previous.
 func (p *Primary) startProbing(f *follower, previous id.Index) {
-	f.isProbing, f.next = true, previous+1
-	f.inflight, f.inflightBytes = nil, 0
+	f.stopReplicating()
+	f.next = previous + 1
 	p.sendIndexes(f, true)
 }
 
@@ -217,7 +247,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		r.quarantineForConflict(nil)
 		return
 	}
-	f.hasAnsweredMissing = false
+	f.recordPresence()
 	if index > f.match {
 		f.match, f.deadline, f.lastProgressTime = index, h.now+appendTimeout, h.now
 	}
@@ -233,8 +263,10 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	}
 	// A probe proves that the follower is alive, not that its disk makes progress.
 	// While it has not synced through the base, ending the probe would only start the next one at once.
-	if index >= f.match && (f.isProbing && f.match >= r.log.getBaseIndex() || f.next <= f.match) {
-		f.isProbing, f.probeInterval, f.next = false, 0, f.match+1
+	if index >= f.match && (!f.isReplicating() && f.match >= r.log.getBaseIndex() || f.next <= f.match) {
+		f.state = followerReplicating
+		f.probeInterval = 0
+		f.next = f.match + 1
 	}
 	count := 0
 	for ; count < len(f.inflight) && f.inflight[count].lastIndex <= f.match; count++ {
@@ -253,8 +285,8 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		r.markDirty()
 	}
 	r.scheduleMaintenance()
-	if !f.isCaughtUp && p.isCaughtUp(f) {
-		f.isCaughtUp = true
+	if !f.hasCaughtUp && p.isCaughtUp(f) {
+		f.hasCaughtUp = true
 		if p.isLearner(f) {
 			r.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, r.promised)
 		}
@@ -262,9 +294,9 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 }
 
 func (p *Primary) handleRejected(f *follower, message *wire.PeerMessage) {
-	f.hasAnsweredMissing = false
+	f.recordPresence()
 	rejected := id.Index(message.Index)
-	if rejected <= f.match || (f.isProbing && rejected != f.next-1) {
+	if rejected <= f.match || (!f.isReplicating() && rejected != f.next-1) {
 		return // The answer to an older message.
 	}
 	if rejected <= p.replica.log.getBaseIndex() {
@@ -278,9 +310,10 @@ func (p *Primary) handleRejected(f *follower, message *wire.PeerMessage) {
 // handleMissing creates a learner, or an initial member that has missed every Seal.
 func (p *Primary) handleMissing(f *follower) {
 	r := p.replica
-	f.hasAnsweredMissing = true
+	wasReplicating := f.isReplicating()
+	f.state = followerMissing
 	switch {
-	case !f.isProbing:
+	case wasReplicating:
 		p.startProbing(f, f.next-1)
 	case f.match != 0:
 	case p.isLearner(f) && r.stable >= p.finalIndex:
@@ -294,7 +327,7 @@ func (p *Primary) handleMissing(f *follower) {
 
 // isMissing reports whether f has no replica and could not be created, so that the manager has to replace it.
 func (p *Primary) isMissing(f *follower) bool {
-	return f.hasAnsweredMissing && p.hasExceededStallTimeout(f.waitStart)
+	return f.state == followerMissing && p.hasExceededStallTimeout(f.waitStart)
 }
 
 // sendReset makes f follow the log from index and copy the data.
@@ -304,8 +337,11 @@ func (p *Primary) sendReset(f *follower, index id.Index) {
 		// An unanswered RESET may have arrived, and a later base would restart its copy.
 		index = f.resetIndex
 	}
-	f.isProbing, f.isCaughtUp, f.next, f.resetIndex = true, false, index+1, index
-	f.inflight, f.inflightBytes, f.bulkIndex = nil, 0, 0
+	f.stopReplicating()
+	f.hasCaughtUp = false
+	f.next = index + 1
+	f.resetIndex = index
+	f.bulkIndex = 0
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.address, r.promised)
 	message.Base, message.Learner = r.log.makeBase(index), p.isLearner(f)
 	message.Lineage = p.getLineage(f)
@@ -322,7 +358,7 @@ func (p *Primary) tickFollower(f *follower) (isActive bool) {
 			// A slow follower has the entries and accepts this probe, so nothing is sent twice.
 			p.sendIndexes(f, true)
 		}
-	case f.isProbing || f.isDiskFull || f.isInDoubt || f.isDamaged || !f.isConsistent():
+	case !f.isReplicating() || f.isDiskFull || f.isInDoubt || f.isDamaged || !f.isConsistent():
 		if now >= f.deadline {
 			p.sendIndexes(f, true)
 		}
@@ -332,7 +368,7 @@ func (p *Primary) tickFollower(f *follower) (isActive bool) {
 	case now-f.lastSendTime >= commitNoticeDelay:
 		p.sendIndexes(f, false)
 	}
-	if !f.isProbing && p.hasExceededStallTimeout(f.waitStart) {
+	if f.isReplicating() && p.hasExceededStallTimeout(f.waitStart) {
 		p.startProbing(f, f.next-1)
 	}
 	p.sendEntries(f)
@@ -345,8 +381,9 @@ func (p *Primary) handleDisconnect(node id.Node) {
 			continue
 		}
 		if len(f.inflight) > 0 {
-			f.isProbing, f.deadline = true, p.host.now
-			f.inflight, f.inflightBytes, f.bulkIndex = nil, 0, 0
+			f.stopReplicating()
+			f.deadline = p.host.now
+			f.bulkIndex = 0
 		}
 		if p.confirmation.targets.Contains(index + 1) {
 			p.confirmation.hedgeDeadline = p.host.now
@@ -363,7 +400,7 @@ func (p *Primary) isCaughtUp(f *follower) bool {
 	if f.isDamaged && p.isLearner(f) {
 		return false
 	}
-	return f.isConsistent() && !f.isProbing && !f.isInDoubt && f.match+caughtUpEntryCount >= p.replica.commit
+	return f.isConsistent() && f.isReplicating() && !f.isInDoubt && f.match+caughtUpEntryCount >= p.replica.commit
 }
 
 // isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.

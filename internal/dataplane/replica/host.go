@@ -234,7 +234,7 @@ func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHin
 	switch {
 	case r == nil:
 		return nil, nil
-	case r.primary != nil && r.primary.isServing:
+	case r.primary != nil && r.primary.isServing():
 		return r.primary, nil
 	case r.isTombstone && r.log.base.Configuration.GetPrimaryNodeId() != 0:
 		return nil, &wire.PrimaryHint{Number: r.log.base.Configuration.Number, NodeId: r.log.base.Configuration.PrimaryNodeId}

@@ -63,11 +63,11 @@ func (p *Primary) findViolation() string {
 	r := p.replica
 	last := r.log.getLastIndex()
 	switch {
-	case p.isStopped:
+	case p.state == primaryStopped:
 		return "a stopped primary is detached from its replica"
 	case id.ConfigurationNumber(p.configuration.Number) != r.promised || r.log.findRun(last).number != r.promised:
 		return "a primary's configuration and last entry have the promised number"
-	case p.isServing && r.getApplied() < p.changeIndex:
+	case p.isServing() && r.getApplied() < p.changeIndex:
 		return "a primary serves only after it has applied its ConfigChange entry"
 	case p.finalIndex != 0 && (p.finalIndex <= p.changeIndex || p.finalIndex > last):
 		return "ConfigFinal follows ConfigChange in the log"

@@ -110,7 +110,7 @@ func TestLoadedEntriesAreSentOnlyAtTheirPosition(t *testing.T) {
 	node := c.nodes[0]
 	primary := node.getPrimary()
 	lagging := primary.followers[1]
-	lagging.isProbing = false
+	lagging.state = followerReplicating
 	lagging.next = lagging.match + 2
 	primary.sendEntries(lagging)
 	load := node.takeLoad()

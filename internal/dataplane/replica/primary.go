@@ -23,6 +23,20 @@ const (
 	maxCachedBytes = 32 << 20
 )
 
+// primaryState is the phase of a term. It only advances, and primaryStopped may follow any other.
+type primaryState uint8
+
+const (
+	// primaryStarting has not applied its ConfigChange entry.
+	primaryStarting primaryState = iota
+	// primaryServing answers requests, but the new voters still depend on the old ones for a consistent copy.
+	primaryServing
+	// primaryReady also lets the manager finalize its configuration.
+	primaryReady
+	// primaryStopped is detached from its replica.
+	primaryStopped
+)
+
 // Primary is a replica's term as the primary of one configuration number. It implements partition.Primary.
 type Primary struct {
 	replica *replica
@@ -39,7 +53,7 @@ type Primary struct {
 	learners  []*wire.Member
 	quorum    quorum.Joint
 
-	isServing, isReady, isStopped bool
+	state primaryState
 
 	completions    []indexedCompletion
 	unappliedBytes int
@@ -138,7 +152,7 @@ func findAgreed[T ~uint64 | ~int64](p *Primary, joint quorum.Joint, own T, getVa
 
 func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
 	r, h := p.replica, p.host
-	if p.isStopped {
+	if p.state == primaryStopped {
 		panic("proposal on a stopped primary of partition " + r.partition.String())
 	}
 	index := r.log.getLastIndex() + 1
@@ -176,8 +190,8 @@ func (p *Primary) advanceCommit() {
 	}
 	r.applyCommitted()
 	p.evictEntries()
-	if !p.isReady && p.isServing && p.hasConsistentQuorum() {
-		p.isReady = true
+	if p.state == primaryServing && p.hasConsistentQuorum() {
+		p.state = primaryReady
 		p.respondReady()
 	}
 }
@@ -196,7 +210,7 @@ func (p *Primary) evictEntries() {
 	through := r.getApplied()
 	if h.cachedBytes <= maxCachedBytes {
 		for _, f := range p.followers {
-			if !f.isProbing && !f.isDiskFull && f.next >= r.log.getFirstCachedIndex() {
+			if f.isReplicating() && !f.isDiskFull && f.next >= r.log.getFirstCachedIndex() {
 				through = min(through, f.next-1)
 			}
 		}
@@ -219,7 +233,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 	switch index {
 	case p.changeIndex:
 		p.startClock()
-		p.isServing = true
+		p.state = primaryServing
 		h.config.Observer.StartPrimary(p)
 	case p.finalIndex:
 		p.updateMembers()
@@ -233,7 +247,7 @@ func (p *Primary) handleApplied(entry *wire.Entry) {
 }
 
 func (p *Primary) respondReady() {
-	if p.isReady {
+	if p.state == primaryReady {
 		p.replica.sendResponse(wire.ResponseType_RESPONSE_TYPE_READY, p.replica.promised)
 		p.nextReadyResponse = p.host.now + readyResponseInterval
 	}
@@ -244,7 +258,7 @@ func (p *Primary) finalizeConfiguration() {
 	switch {
 	case p.isFinalized():
 		p.replica.sendResponse(wire.ResponseType_RESPONSE_TYPE_STATUS, p.replica.promised)
-	case p.isReady && p.finalIndex == 0:
+	case p.state == primaryReady && p.finalIndex == 0:
 		change := p.configuration
 		p.finalIndex = p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_FINAL, mustMarshal(&wire.Configuration{
 			Number: change.Number, NewVoters: change.NewVoters, PrimaryNodeId: change.PrimaryNodeId,
@@ -253,6 +267,8 @@ func (p *Primary) finalizeConfiguration() {
 		p.updateMembers()
 	}
 }
+
+func (p *Primary) isServing() bool { return p.state == primaryServing || p.state == primaryReady }
 
 func (p *Primary) isFinalized() bool {
 	return p.finalIndex != 0 && p.replica.getApplied() >= p.finalIndex
@@ -267,7 +283,9 @@ func (p *Primary) setLearners(learners []*wire.Member) {
 
 // stopServing ends the term. The replica never serves under this number again.
 func (p *Primary) stopServing() {
-	p.replica.primary, p.isStopped = nil, true
+	wasServing := p.isServing()
+	p.state = primaryStopped
+	p.replica.primary = nil
 	p.addUnappliedBytes(-p.unappliedBytes)
 	p.host.cachedBytes -= p.replica.log.evictThrough(p.replica.getApplied())
 	for _, completion := range p.completions {
@@ -276,7 +294,7 @@ func (p *Primary) stopServing() {
 	p.completions = nil
 	p.failReads()
 	p.loader.Stop()
-	if p.isServing {
+	if wasServing {
 		p.host.config.Observer.StopPrimary(p)
 	}
 }
