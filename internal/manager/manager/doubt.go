@@ -79,9 +79,11 @@ func (l *Leader) chooseSafeSource(p *partitionState, a *attempt) *slot {
 		voters = slices.Concat(voters, p.pendingVoters)
 	}
 	holders := l.listPossibleHolders(a, source, voters)
-	if !l.waitForHolders(p, a, holders) {
+	deadline := l.updateHolderDeadline(p, a, holders)
+	if l.now >= deadline {
 		return source
 	}
+	l.wakeAt(p, deadline)
 	source = l.chooseSource(p, a, func(s *slot) bool { return l.isVerified(p, a, s) })
 	if source == nil {
 		a.awaitedVoters = holders
@@ -89,9 +91,9 @@ func (l *Leader) chooseSafeSource(p *partitionState, a *attempt) *slot {
 	return source
 }
 
-// isDiscoveryInDoubt reports whether a manager rebuild must wait before it adopts the configuration in the log of
-// source. A silent voter may hold a later one.
-func (l *Leader) isDiscoveryInDoubt(p *partitionState, a *attempt, source *slot) bool {
+// awaitDiscoveryVoters sets a.awaitedVoters to those for which a manager rebuild must wait before it adopts the
+// configuration in the log of source, and reports whether it must wait. A silent voter may hold a later one.
+func (l *Leader) awaitDiscoveryVoters(p *partitionState, a *attempt, source *slot) bool {
 	a.awaitedVoters = nil
 	current, joint := getRequiredVoters(source.response.Configuration)
 	if l.isSourceVerified(a, source, current) && l.isSourceVerified(a, source, joint) {
@@ -103,7 +105,9 @@ func (l *Leader) isDiscoveryInDoubt(p *partitionState, a *attempt, source *slot)
 		// The rebuild's wait for nodes has already been a wait for these.
 		p.task.doubtWait = doubtWait{number: p.number, startTime: l.loadTime}
 	}
-	if l.waitForHolders(p, a, holders) {
+	deadline := l.updateHolderDeadline(p, a, holders)
+	if l.now < deadline {
+		l.wakeAt(p, deadline)
 		a.awaitedVoters = holders
 		return true
 	}
@@ -112,9 +116,9 @@ func (l *Leader) isDiscoveryInDoubt(p *partitionState, a *attempt, source *slot)
 	return false
 }
 
-// waitForHolders reports whether holders have been silent for less than doubtTimeout, and if so reconciles p again
-// when that changes. Only the time counts in which the Leader has been in contact with every replica in doubt.
-func (l *Leader) waitForHolders(p *partitionState, a *attempt, holders []replicaMember) (isWaiting bool) {
+// updateHolderDeadline starts the wait for holders, if necessary, and returns when they will have been silent for
+// doubtTimeout. Only the time counts in which the Leader has been in contact with every replica in doubt.
+func (l *Leader) updateHolderDeadline(p *partitionState, a *attempt, holders []replicaMember) time.Duration {
 	wait := &p.task.doubtWait
 	if wait.startTime == 0 || wait.number != p.number {
 		*wait = doubtWait{number: p.number, startTime: l.now}
@@ -140,7 +144,7 @@ func (l *Leader) waitForHolders(p *partitionState, a *attempt, holders []replica
 			startTime = max(startTime, min(n.unreachableSince, n.heartbeatTime))
 		}
 	}
-	return l.waitUntil(p, startTime+doubtTimeout)
+	return startTime + doubtTimeout
 }
 
 // getContactStart returns the time since which the Leader has handled the heartbeats of n's process without a gap.

@@ -66,7 +66,9 @@ func (l *Leader) maintainPartition(p *partitionState) {
 	}
 	if t.failureCount > 0 {
 		l.wakeAt(p, t.failureTime+failureMemory)
-	} else if !l.waitUntil(p, t.pinEnd) && !isLeaving && !isChanging && t.moveTarget == 0 && len(t.obsoleteReplicas)+len(t.abandonedReplicas) == 0 {
+	} else if l.now < t.pinEnd {
+		l.wakeAt(p, t.pinEnd)
+	} else if !isLeaving && !isChanging && t.moveTarget == 0 && len(t.obsoleteReplicas)+len(t.abandonedReplicas) == 0 {
 		l.releaseTask(p)
 	}
 }
@@ -94,7 +96,8 @@ func (l *Leader) hasRecordedLearner(p *partitionState, status *wire.ReplicaRespo
 // pollPrimary sends FINALIZE, whose answer is a status of the finalized primary however often it is repeated.
 func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 	t := p.task
-	if l.waitUntil(p, t.pollTime+interval) {
+	if deadline := t.pollTime + interval; l.now < deadline {
+		l.wakeAt(p, deadline)
 		return
 	}
 	t.pollTime = l.now

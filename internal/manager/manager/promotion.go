@@ -46,7 +46,11 @@ func (l *Leader) isAwaiting(slots []slot) bool {
 // tryPromotion promotes a replica if the responses allow it and no better choice is expected soon.
 func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
 	source := l.chooseSafeSource(p, a)
-	if len(a.awaitedVoters) > 0 || l.waitForAbandoned(p, a) {
+	if len(a.awaitedVoters) > 0 {
+		return
+	}
+	if l.isAwaitingAbandoned(p, a) {
+		l.wakeAt(p, a.startTime+abandonTimeout)
 		return
 	}
 	primary := l.choosePrimary(p, a, source)
@@ -54,8 +58,12 @@ func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
 		isBlocked := !p.isJoint && p.pendingVoters != nil && !hasMajority(p.pendingVoters, l.isReachable)
 		if isBlocked || !l.isAwaiting(a.slots) && p.hasQuorum(l.isReachable) {
 			l.failAttempt(p, 0, "no sealed replica can be the primary")
-		} else if source != nil && !l.waitUntil(p, l.getSealDeadline(p, a, true)) && p.pendingVoters != nil && !p.isJoint {
-			l.failAttempt(p, 0, "no new voter was sealed in time")
+		} else if source != nil {
+			if deadline := l.getSealDeadline(p, a, true); l.now < deadline {
+				l.wakeAt(p, deadline)
+			} else if p.pendingVoters != nil && !p.isJoint {
+				l.failAttempt(p, 0, "no new voter was sealed in time")
+			}
 		}
 		return
 	}
@@ -65,8 +73,11 @@ func (l *Leader) tryPromotion(p *partitionState, a *attempt) {
 	})
 	// The choice is final when the preferred replica is sealed; any other response could only name a later source.
 	isFinal := primary.node == a.preferred && !a.reason.isPlanned() && unconfirmed == nil
-	if !isFinal && l.isAwaiting(a.slots) && l.waitUntil(p, l.getSealDeadline(p, a, unconfirmed != nil || isPreferredAwaited)) {
-		return
+	if !isFinal && l.isAwaiting(a.slots) {
+		if deadline := l.getSealDeadline(p, a, unconfirmed != nil || isPreferredAwaited); l.now < deadline {
+			l.wakeAt(p, deadline)
+			return
+		}
 	}
 	if unconfirmed != nil {
 		l.failAttempt(p, 0, "a new voter is not sealed or not consistent")

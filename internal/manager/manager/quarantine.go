@@ -123,18 +123,19 @@ func (l *Leader) sendAbandonCommands(p *partitionState) {
 	t := p.task
 	t.abandonedReplicas = slices.DeleteFunc(t.abandonedReplicas, func(s slot) bool { return slices.Contains(p.listMembers(), s.replicaMember) })
 	for index := range t.abandonedReplicas {
-		if s := &t.abandonedReplicas[index]; l.isDue(p, s.replicaMember, &s.seal) {
-			l.sendCommand(p, s.replicaMember, &wire.ReplicaCommand{
+		s := &t.abandonedReplicas[index]
+		l.sendWithBackoff(p, s.replicaMember, &s.seal, func() *wire.ReplicaCommand {
+			return &wire.ReplicaCommand{
 				Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(max(p.number, p.pendingNumber)), Abandon: true, RecoveryCount: p.recoveryCount,
-			})
-		}
+			}
+		})
 	}
 	t.abandonedReplicas = slices.DeleteFunc(t.abandonedReplicas, func(s slot) bool { return !l.isReachable(s.replicaMember) })
 }
 
-// waitForAbandoned reports whether a forced recovery must delay its promotion, and if so reconciles p again in time.
-func (l *Leader) waitForAbandoned(p *partitionState, a *attempt) (isWaiting bool) {
-	return a.reason == reasonRecover && len(p.task.abandonedReplicas) > 0 && l.waitUntil(p, a.startTime+abandonTimeout)
+// isAwaitingAbandoned reports whether a forced recovery must delay its promotion.
+func (l *Leader) isAwaitingAbandoned(p *partitionState, a *attempt) bool {
+	return a.reason == reasonRecover && len(p.task.abandonedReplicas) > 0 && l.now < a.startTime+abandonTimeout
 }
 
 // planRemovalOfMissing returns the voters without one that is missing, or nil. Such a voter never acknowledges again,

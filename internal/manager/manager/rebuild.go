@@ -140,7 +140,7 @@ func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 		}
 		return
 	}
-	if l.isDiscoveryInDoubt(p, a, best) {
+	if l.awaitDiscoveryVoters(p, a, best) {
 		return
 	}
 	configuration, next := best.response.Configuration, p.partitionRecord

@@ -89,23 +89,26 @@ type resender struct {
 	sendCount int
 }
 
-// isDue reports whether the command for m is to be sent now, and records the send. The first send goes even to a node
-// that seems down: if the suspicion is wrong, its replica then redirects clients at once.
-func (l *Leader) isDue(p *partitionState, m replicaMember, r *resender) bool {
+// sendWithBackoff sends m the result of makeCommand, unless the backoff of r is still running. The first send goes even
+// to a node that seems down: if the suspicion is wrong, its replica then redirects clients at once.
+func (l *Leader) sendWithBackoff(p *partitionState, m replicaMember, r *resender, makeCommand func() *wire.ReplicaCommand) {
 	if r.sendCount > 0 {
 		if !l.isReachable(m) {
-			return false
+			return
 		}
+		n := l.getNode(m.node)
 		deadline := r.sendTime + retry.DoubleDelay(minResendInterval, r.sendCount-1, maxResendInterval)
-		if n := l.getNode(m.node); n.reachableSince > r.sendTime {
+		deadline = max(deadline, min(n.readyTime+minResendInterval, r.sendTime+maxResendInterval))
+		if n.reachableSince > r.sendTime {
 			r.sendCount = 0
-		} else if l.waitUntil(p, max(deadline, min(n.readyTime+minResendInterval, r.sendTime+maxResendInterval))) {
-			return false
+		} else if l.now < deadline {
+			l.wakeAt(p, deadline)
+			return
 		}
 	}
 	r.sendTime, r.sendCount = l.now, r.sendCount+1
 	l.wakeAt(p, l.now+retry.DoubleDelay(minResendInterval, r.sendCount-1, maxResendInterval))
-	return true
+	l.sendCommand(p, m, makeCommand())
 }
 
 // takeNumber returns the next unused number of r.
@@ -131,11 +134,13 @@ func (l *Leader) retryAttempt(p *partitionState, why reason) {
 		return
 	}
 	if t := p.task; t != nil && t.failureCount > immediateRetryCount {
-		if l.waitUntil(p, t.failureTime+retry.DoubleDelay(minRetryDelay, t.failureCount-immediateRetryCount, maxRetryDelay)) {
+		if deadline := t.failureTime + retry.DoubleDelay(minRetryDelay, t.failureCount-immediateRetryCount, maxRetryDelay); l.now < deadline {
+			l.wakeAt(p, deadline)
 			return
 		}
 	}
-	if l.waitForSlot(p) {
+	if l.countFreeSlots() <= 0 {
+		l.enqueueForSlot(p)
 		return
 	}
 	next, a := p.partitionRecord, &attempt{reason: why}
@@ -196,16 +201,18 @@ func (l *Leader) sealReplicas(p *partitionState, a *attempt, members, creationVo
 			a.slots = append(a.slots, slot{replicaMember: m})
 			s = &a.slots[len(a.slots)-1]
 		}
-		if s.response != nil || !l.isDue(p, m, &s.seal) {
+		if s.response != nil {
 			continue
 		}
-		command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(p.pendingNumber), RecoveryCount: p.recoveryCount}
-		if m.replica.IsInitial() && creationVoters != nil {
-			command.Configuration = &wire.Configuration{
-				Number: uint64(id.InitialNumber), NewVoters: encodeMembers(creationVoters), Table: p.table.info, RecoveryCount: p.recoveryCount,
+		l.sendWithBackoff(p, m, &s.seal, func() *wire.ReplicaCommand {
+			command := &wire.ReplicaCommand{Type: wire.CommandType_COMMAND_TYPE_SEAL, Number: uint64(p.pendingNumber), RecoveryCount: p.recoveryCount}
+			if m.replica.IsInitial() && creationVoters != nil {
+				command.Configuration = &wire.Configuration{
+					Number: uint64(id.InitialNumber), NewVoters: encodeMembers(creationVoters), Table: p.table.info, RecoveryCount: p.recoveryCount,
+				}
 			}
-		}
-		l.sendCommand(p, m, command)
+			return command
+		})
 	}
 }
 
@@ -248,10 +255,9 @@ func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 		l.failAttempt(p, 0, "the source is down")
 	case !p.isJoint && p.pendingVoters != nil && !hasMajority(p.pendingVoters, l.isReachable):
 		l.failAttempt(p, 0, "the new voters have lost their majority")
-	case l.waitUntil(p, deadline):
-		if l.isDue(p, a.primary, &a.promotion) {
-			l.sendCommand(p, a.primary, l.makePromotion(p, a))
-		}
+	case l.now < deadline:
+		l.wakeAt(p, deadline)
+		l.sendWithBackoff(p, a.primary, &a.promotion, func() *wire.ReplicaCommand { return l.makePromotion(p, a) })
 	case p.hasQuorum(l.isReachable):
 		l.failAttempt(p, a.primary.node, "the promoted replica did not become ready")
 	default:

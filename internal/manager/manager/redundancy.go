@@ -91,7 +91,11 @@ func (l *Leader) countRequiredVoters(p *partitionState, m replicaMember) int {
 func (l *Leader) deleteObsoleteReplicas(p *partitionState) {
 	t := p.task
 	t.obsoleteReplicas = slices.DeleteFunc(t.obsoleteReplicas, func(m replicaMember) bool { return !l.isReachable(m) || slices.Contains(p.listMembers(), m) })
-	if len(t.obsoleteReplicas) == 0 || l.waitUntil(p, t.deleteTime+pollInterval) {
+	if len(t.obsoleteReplicas) == 0 {
+		return
+	}
+	if deadline := t.deleteTime + pollInterval; l.now < deadline {
+		l.wakeAt(p, deadline)
 		return
 	}
 	l.wakeAt(p, l.now+pollInterval)

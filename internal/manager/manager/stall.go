@@ -69,7 +69,8 @@ func (l *Leader) replaceStalledPrimary(p *partitionState) {
 		}
 		return
 	}
-	if l.waitForSlot(p) {
+	if l.countFreeSlots() <= 0 {
+		l.enqueueForSlot(p)
 		return
 	}
 	s.replacing = append(s.replacing, replacement{p, l.now})

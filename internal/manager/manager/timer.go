@@ -13,14 +13,6 @@ func (l *Leader) wakeAt(p *partitionState, deadline time.Duration) {
 	}
 }
 
-// waitUntil reports whether deadline is in the future, and if so reconciles p again then.
-func (l *Leader) waitUntil(p *partitionState, deadline time.Duration) (isWaiting bool) {
-	if l.now < deadline {
-		l.wakeAt(p, deadline)
-	}
-	return l.now < deadline
-}
-
 func (l *Leader) fireTimers() {
 	for len(l.timers) > 0 && l.timers[0].time <= l.now {
 		fired := heap.Pop(&l.timers).(timer)

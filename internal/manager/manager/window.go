@@ -32,16 +32,12 @@ func (l *Leader) countFreeSlots() int {
 	return max(minWindowCapacity, attemptsPerNode*len(l.nodes)) - len(l.window.slots)
 }
 
-// waitForSlot reports whether the window is full, and if so reconciles p again when it has room.
-func (l *Leader) waitForSlot(p *partitionState) (isWaiting bool) {
-	if l.countFreeSlots() > 0 {
-		return false
-	}
+// enqueueForSlot reconciles p again when the full window has room.
+func (l *Leader) enqueueForSlot(p *partitionState) {
 	if !p.isWaiting {
 		p.isWaiting = true
 		l.window.waiting = append(l.window.waiting, p)
 	}
-	return true
 }
 
 // advanceWindow frees the slots of finished attempts and passes them on.
