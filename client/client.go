@@ -100,13 +100,14 @@ type cluster struct {
 
 	// mutex guards the fields below and the state of each peer. An operation that succeeds at its first attempt on a
 	// cached route does not take it.
-	mutex    sync.Mutex
-	router   *retry.Router
-	budget   retry.Budget
-	streak   retry.ShedStreak
-	peers    map[string]*peer
-	searches map[id.Partition]*search
-	refresh  refreshState
+	mutex       sync.Mutex
+	router      *retry.Router
+	budget      retry.Budget
+	streak      retry.ShedStreak
+	peers       map[string]*peer
+	searches    map[id.Partition]*search
+	refresh     refreshState
+	replacement replacementState
 }
 
 func newCluster(endpoints []string, settings *settings) *cluster {

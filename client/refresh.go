@@ -185,6 +185,9 @@ func (c *cluster) fetchRoutingFrom(ctx context.Context, source *peer, downloadSl
 func (c *cluster) makeRoutingRequest() *wire.RoutingRequest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.replacement.isDue {
+		return &wire.RoutingRequest{}
+	}
 	return &wire.RoutingRequest{Generation: c.router.GetTable().GetGeneration(), Version: c.router.GetTable().GetVersion()}
 }
 

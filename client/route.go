@@ -64,6 +64,7 @@ func (c *cluster) listReplicasLocked(partition id.Partition) []*peer {
 func (c *cluster) applyRouting(update *wire.RoutingUpdate) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.maybeDiscardRoutingLocked(update)
 	table := c.router.GetTable()
 	generation, version := table.GetGeneration(), table.GetVersion()
 	if err := c.router.ApplyUpdate(update); err != nil || !table.IsNewerThan(generation, version) {

@@ -96,6 +96,7 @@ func (c *cluster) askReplicas(ctx context.Context, active *search) <-chan struct
 	if time.Since(c.refresh.startTime) > min(time.Since(active.startTime)/2, maxSearchRefreshInterval) {
 		c.suggestRefreshLocked()
 	}
+	c.suggestReplacementLocked(active.startTime)
 	finished := wait.NewSignal()
 	for _, replica := range c.listReplicasLocked(active.partition) {
 		if replica != active.suspect && !active.asked[replica] && ctx.Err() == nil {

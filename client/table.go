@@ -19,7 +19,8 @@ const tableLookupTimeout = 1500 * time.Millisecond
 func (o *operation) waitForTable() error {
 	name := o.destination.table
 	// The caller gets the reason before its deadline.
-	unavailableTime := time.Now().Add(time.Until(o.deadline) * 3 / 4)
+	startTime := time.Now()
+	unavailableTime := startTime.Add(time.Until(o.deadline) * 3 / 4)
 	for ctx := o.getBoundedContext(); ctx.Err() == nil; {
 		err := o.cluster.refreshRouting(ctx)
 		switch {
@@ -41,6 +42,9 @@ func (o *operation) waitForTable() error {
 			return o.makeError(ErrNotFound, fmt.Sprintf("table %q does not exist", name))
 		default:
 			o.lastFailure = fmt.Errorf("table %q exists, but its routing has not arrived", name)
+			o.cluster.mutex.Lock()
+			o.cluster.suggestReplacementLocked(startTime)
+			o.cluster.mutex.Unlock()
 		}
 		if time.Now().After(unavailableTime) {
 			return o.makeError(ErrUnavailable, o.lastFailure.Error())

@@ -145,6 +145,9 @@ func (s *Service) makeEffectRecords(workflow *instance, stepCause []byte, effect
 	for index, effect := range effects {
 		stored := &records[index]
 		*stored = wire.StoredMessage{Method: effect.Method, Payload: effect.Payload, DelayMs: effect.DelayMs, Version: version, EffectIndex: uint32(index)}
+		if stepCause != nil && effect.Sink == "" {
+			stored.ConfigurationNumber = uint64(workflow.primary.GetNumber())
+		}
 		switch {
 		case stepCause == nil:
 		case effect.BusinessKey != "":

@@ -2,7 +2,6 @@ package activation
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -116,10 +115,10 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 	recordTimeOffset(primary)
 	workflow, batch := s.loadInstance(primary, key), s.beginBatch()
 	stored, _ := primary.Get(senderKey)
-	next, result, last, advanced := workflow.control, &wire.TransferResponse{}, bytes.Clone(stored), false
+	next, result, last, advanced := workflow.control, &wire.TransferResponse{}, decodeSenderSequence(stored), false
 	for index, message := range request.Messages {
-		sequence := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, message.Version), message.EffectIndex)
-		if bytes.Compare(sequence, last) > 0 {
+		sequence := senderSequence{id.ConfigurationNumber(message.ConfigurationNumber), message.Version, message.EffectIndex}
+		if sequence.isAfter(last) {
 			delay := time.Duration(message.DelayMs) * time.Millisecond
 			received := &wire.StoredMessage{
 				Method: message.Method, Payload: message.Payload, Time: int64(primary.GetTime()),
@@ -136,7 +135,7 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 		result.AcceptedCount++
 	}
 	if advanced {
-		batch.Put(senderKey, last)
+		batch.Put(senderKey, last.encodeRecord(primary.GetClusterVersion()))
 	}
 	s.commitMessages(workflow, batch, next, kv.RespondAfter(makeBodyResponse(result), respond))
 	return nil

@@ -45,11 +45,20 @@ func (t *logTail) addRecord(record *wire.LogRecord) {
 	switch {
 	case record.State != nil:
 		t.state = record.State
-		if base := record.State.Base; base.GetIndex() >= t.base.Index && base.GetIndex() <= t.applied && base != nil {
-			t.base = &wire.LogBase{Index: base.Index, Number: base.Number, Time: base.Time, Configuration: base.Configuration}
-		}
+		t.addBase(record.State.Base)
 	case record.Entry != nil:
 		t.addEntry(record.Entry)
+	}
+}
+
+func (t *logTail) addBase(base *wire.LogBase) {
+	switch {
+	case base == nil || base.Index > t.applied:
+	case base.Index >= t.base.Index:
+		t.base = &wire.LogBase{Index: base.Index, Number: base.Number, Time: base.Time, Configuration: base.Configuration}
+	case t.base.Configuration == nil || base.Configuration.GetNumber() > t.base.Configuration.Number:
+		// A checkpoint's state follows later entries, and the configuration's own entry is in a released segment.
+		t.base.Configuration = base.Configuration
 	}
 }
 

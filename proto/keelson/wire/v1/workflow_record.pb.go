@@ -181,9 +181,11 @@ type StoredMessage struct {
 	// beyond this time.
 	LatestTime int64 `protobuf:"varint,10,opt,name=latest_time,json=latestTime,proto3" json:"latest_time,omitempty"`
 	// The timer is due after a delay rather than at a date, so a step back of the cluster's time moves it along.
-	Relative      bool `protobuf:"varint,11,opt,name=relative,proto3" json:"relative,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relative bool `protobuf:"varint,11,opt,name=relative,proto3" json:"relative,omitempty"`
+	// The configuration number of the step that sent a message to another workflow. 0 at cluster version 1.
+	ConfigurationNumber uint64 `protobuf:"fixed64,12,opt,name=configuration_number,json=configurationNumber,proto3" json:"configuration_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StoredMessage) Reset() {
@@ -291,6 +293,13 @@ func (x *StoredMessage) GetRelative() bool {
 		return x.Relative
 	}
 	return false
+}
+
+func (x *StoredMessage) GetConfigurationNumber() uint64 {
+	if x != nil {
+		return x.ConfigurationNumber
+	}
+	return 0
 }
 
 // OutboxControl is the stored record of a workflow's undelivered effects for one destination.
@@ -668,7 +677,7 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"inbox_base\x18\n" +
 	" \x01(\x04R\tinboxBase\x12.\n" +
 	"\x13dead_letter_version\x18\v \x01(\x04R\x11deadLetterVersion\x12*\n" +
-	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\"\xc2\x02\n" +
+	"\x11dead_letter_count\x18\f \x01(\x04R\x0fdeadLetterCount\"\xf5\x02\n" +
 	"\rStoredMessage\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x12\n" +
@@ -682,7 +691,8 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\vlatest_time\x18\n" +
 	" \x01(\x03R\n" +
 	"latestTime\x12\x1a\n" +
-	"\brelative\x18\v \x01(\bR\brelative\"\x98\x01\n" +
+	"\brelative\x18\v \x01(\bR\brelative\x121\n" +
+	"\x14configuration_number\x18\f \x01(\x06R\x13configurationNumber\"\x98\x01\n" +
 	"\rOutboxControl\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\x04R\x04tail\x12\x1b\n" +

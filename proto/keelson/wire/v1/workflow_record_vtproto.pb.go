@@ -156,6 +156,12 @@ func (m *StoredMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationNumber != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfigurationNumber))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.Relative {
 		i--
 		if m.Relative {
@@ -611,6 +617,9 @@ func (m *StoredMessage) SizeVT() (n int) {
 	}
 	if m.Relative {
 		n += 2
+	}
+	if m.ConfigurationNumber != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1331,6 +1340,16 @@ func (m *StoredMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Relative = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationNumber", wireType)
+			}
+			m.ConfigurationNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfigurationNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2727,6 +2746,16 @@ func (m *StoredMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Relative = bool(v != 0)
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationNumber", wireType)
+			}
+			m.ConfigurationNumber = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfigurationNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
