@@ -16,7 +16,7 @@ const (
 	rackProbeInterval = time.Second
 )
 
-// rackState lets the leader declare a silent rack dead in one step, so that each surviving node gets the orders for all
+// rackState lets the leader declare a silent rack dead in one step, so that each surviving node gets the commands for all
 // its failovers in one message. The silence of a whole rack also outweighs the overload that its single nodes had
 // reported (journal/failure-detection.md).
 type rackState struct {
