@@ -141,7 +141,9 @@ func (s *Service) makeEffectRecords(workflow *instance, stepCause []byte, effect
 	if len(effects) > 1 {
 		occurrences = make(occurrenceCounter, len(effects))
 	}
-	records, key, version := make([]wire.StoredMessage, len(effects)), workflow.key, workflow.primary.GetNextVersion()
+	records := make([]wire.StoredMessage, len(effects))
+	key := workflow.key
+	version := workflow.primary.GetNextVersion()
 	for index, effect := range effects {
 		stored := &records[index]
 		*stored = wire.StoredMessage{Method: effect.Method, Payload: effect.Payload, DelayMs: effect.DelayMs, Version: version, EffectIndex: uint32(index)}

@@ -75,7 +75,8 @@ func (s *Service) abandonMessages(workflow *instance, batch *partition.Batch, ne
 		messageCount++
 	}
 	next.inboxBase += next.inboxTail
-	next.inboxHead, next.inboxTail = 0, 0
+	next.inboxHead = 0
+	next.inboxTail = 0
 	next.deadLetterCount += messageCount
 	s.stats.DiscardedMessages += messageCount
 }
@@ -183,7 +184,9 @@ func (s *Service) deleteDeadLetters(workflow *instance, batch *partition.Batch, 
 	var unknownIDs []string
 	areLoaded := true
 	for _, letterID := range letterIDs {
-		key, exists, isLoaded := s.makeDeadLetterKey(workflow, letterID), false, true
+		key := s.makeDeadLetterKey(workflow, letterID)
+		exists := false
+		isLoaded := true
 		if key != nil {
 			_, exists, isLoaded = workflow.primary.TryGet(key, summarizeMessage)
 		}

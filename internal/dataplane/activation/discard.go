@@ -5,7 +5,8 @@ package activation
 
 // skipDiscardedMessage removes the first message of the inbox, whose record is missing.
 func (s *Service) skipDiscardedMessage(workflow *instance) {
-	next, batch := workflow.control, s.beginBatch()
+	next := workflow.control
+	batch := s.beginBatch()
 	s.removeFirstMessage(workflow, batch, &next)
 	next.clearFailures()
 	s.saveControl(workflow, batch, next)

@@ -39,7 +39,8 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 		return nil
 	}
 	recordTimeOffset(primary)
-	workflow, batch := s.loadInstance(primary, instanceKey{body.Type, body.Id}), s.beginBatch()
+	workflow := s.loadInstance(primary, instanceKey{body.Type, body.Id})
+	batch := s.beginBatch()
 	next := workflow.control
 	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: s.drawCause(primary)}
 	if next.hasEnded() {
@@ -113,9 +114,13 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 		return errNotLoaded
 	}
 	recordTimeOffset(primary)
-	workflow, batch := s.loadInstance(primary, key), s.beginBatch()
+	workflow := s.loadInstance(primary, key)
+	batch := s.beginBatch()
 	stored, _ := primary.Get(senderKey)
-	next, result, last, advanced := workflow.control, &wire.TransferResponse{}, decodeSenderSequence(stored), false
+	next := workflow.control
+	result := &wire.TransferResponse{}
+	last := decodeSenderSequence(stored)
+	advanced := false
 	for index, message := range request.Messages {
 		sequence := senderSequence{id.ConfigurationNumber(message.ConfigurationNumber), message.Version, message.EffectIndex}
 		if sequence.isAfter(last) {
@@ -130,7 +135,8 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 				result.Error = err.Error()
 				break
 			}
-			last, advanced = sequence, true
+			last = sequence
+			advanced = true
 		}
 		result.AcceptedCount++
 	}
@@ -150,13 +156,15 @@ func (s *Service) selectMessage(workflow *instance) (next work, isLoaded bool) {
 		return work{}, true
 	}
 	if workflow.isBlocked() {
-		workflow.dueTimers, workflow.timersSkipped = nil, true
+		workflow.dueTimers = nil
+		workflow.timersSkipped = true
 		return work{}, true
 	}
 	next, isLoaded = s.findOldestMessage(workflow)
 	if isLoaded && next.message == nil && current.failureCount > 0 && !current.runFailed {
 		// A call has cancelled or moved the timer that failed.
-		cleared, batch := *current, s.beginBatch()
+		cleared := *current
+		batch := s.beginBatch()
 		cleared.clearFailures()
 		s.saveControl(workflow, batch, cleared)
 		proposeBatch(workflow.primary, batch, nil)

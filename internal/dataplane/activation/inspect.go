@@ -69,14 +69,16 @@ func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.D
 	if !s.requireState(workflow) {
 		return nil, false
 	}
-	current, state := workflow.control, s.readState(workflow)
+	state := s.readState(workflow)
+	current := workflow.control
 	description = &keelsonv1.DescribeResponse{
 		Status: current.status, ActivationNumber: state.activationNumber, StepCount: state.stepCount, State: bytes.Clone(state.data),
 		Resident: current.resident, InboxCount: current.inboxTail - current.inboxHead, TimerCount: uint64(current.timerCount),
 		LastError: current.lastError, FailureCount: current.failureCount, DeadLetterCount: current.deadLetterCount,
 	}
 	if workflow.member != nil && (!workflow.member.removed || workflow.step != nil) {
-		description.ActivationNumber, description.Worker = workflow.number, workflow.member.worker.name
+		description.ActivationNumber = workflow.number
+		description.Worker = workflow.member.worker.name
 	}
 	if workflow.step != nil {
 		description.RunningMethod = workflow.step.method
@@ -100,7 +102,8 @@ func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.D
 		if stored.key.destination.kind == poolOfSink {
 			summary.Sink = stored.key.destination.name
 		} else {
-			summary.WorkflowType, summary.WorkflowId = stored.key.destination.name, stored.key.destinationID
+			summary.WorkflowType = stored.key.destination.name
+			summary.WorkflowId = stored.key.destinationID
 		}
 		description.UndeliveredEffectCount += summary.EffectCount
 		if index < maxDescribedEntries {
@@ -147,7 +150,10 @@ func handleList(primary *primaryState, request *keelsonv1.ListRequest, respond p
 	if err != nil {
 		return err
 	}
-	page, index, visitedCount, size := &keelsonv1.ListResponse{}, primary.GetID().GetIndex(), 0, 0
+	page := &keelsonv1.ListResponse{}
+	index := primary.GetID().GetIndex()
+	visitedCount := 0
+	size := 0
 	if index+1 < primary.GetTable().GetPartitionCount() {
 		page.NextPageToken = fmt.Sprintf("%d.", index+1)
 	}

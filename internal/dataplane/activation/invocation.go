@@ -108,7 +108,9 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 	if !s.config.Items.AdmitOperation(primary.Primary, &operation, respond) {
 		return nil
 	}
-	workflow, batch, response := s.loadInstance(primary, key), s.beginBatch(), &wire.Response{}
+	workflow := s.loadInstance(primary, key)
+	batch := s.beginBatch()
+	response := &wire.Response{}
 	outboxes, hasOutboxes := s.listOutboxes(workflow)
 	var err error
 	switch {
@@ -133,7 +135,8 @@ func (s *Service) changeWorkflow(primary *primaryState, request *wire.Request, b
 }
 
 func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skipMessage bool) error {
-	next, primary := workflow.control, workflow.primary
+	next := workflow.control
+	primary := workflow.primary
 	if skipMessage {
 		workflow.timersSkipped = true
 		failed, isLoaded := s.findOldestMessage(workflow)
@@ -153,7 +156,9 @@ func (s *Service) retryWorkflow(workflow *instance, batch *partition.Batch, skip
 	}
 	if next.failureCount > 0 {
 		next.clearFailures()
-		next.status, next.wakeTime, workflow.timersSkipped = statusRunning, 0, true
+		next.status = statusRunning
+		next.wakeTime = 0
+		workflow.timersSkipped = true
 	}
 	s.saveControl(workflow, batch, next)
 	outboxes, isLoaded := s.listOutboxes(workflow)

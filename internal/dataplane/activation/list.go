@@ -65,5 +65,7 @@ func (entry *link[T]) unlinkEntry() {
 		entry.next.previous = entry.previous
 	}
 	owner.length--
-	entry.previous, entry.next, entry.owner = nil, nil, nil
+	entry.previous = nil
+	entry.next = nil
+	entry.owner = nil
 }

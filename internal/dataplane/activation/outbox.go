@@ -100,7 +100,8 @@ func makeEffectOutboxKey(workflow *instance, effect *keelsonv1.Effect) outboxKey
 // storeEffects appends a step's effects to their outboxes. It returns the batch's completion, which starts their
 // delivery and then runs done if that is not nil.
 func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, cause []byte, effects []*keelsonv1.Effect, done partition.Completion) partition.Completion {
-	primary, version := workflow.primary, workflow.primary.GetNextVersion()
+	primary := workflow.primary
+	version := workflow.primary.GetNextVersion()
 	var outboxes []storedOutbox
 	records := s.makeEffectRecords(workflow, cause, effects)
 	for effectIndex, effect := range effects {
@@ -108,7 +109,8 @@ func (s *Service) storeEffects(workflow *instance, batch *partition.Batch, cause
 		index := slices.IndexFunc(outboxes, func(candidate storedOutbox) bool { return candidate.key == key })
 		if index < 0 {
 			stored := s.readOutbox(primary, key)
-			index, outboxes = len(outboxes), append(outboxes, storedOutbox{key, stored, stored.Tail == 0})
+			index = len(outboxes)
+			outboxes = append(outboxes, storedOutbox{key, stored, stored.Tail == 0})
 		}
 		batch.Put(s.makeEffectKey(primary, key, outboxes[index].control.Tail), s.encodeRecord(&records[effectIndex]))
 		outboxes[index].control.Tail++
@@ -187,7 +189,8 @@ func (o *outbox) endDelivery() {
 	if o.member != nil {
 		o.member.addLoad(-1)
 	}
-	o.delivery, o.member = nil, nil
+	o.delivery = nil
+	o.member = nil
 }
 
 // deliverOutbox sends the leading committed effects. If there are none, releaseEffects calls it again.
@@ -195,7 +198,8 @@ func (s *Service) deliverOutbox(source *outbox) {
 	if source.delivery != nil || source.waitLink.owner != nil || source.isLoading {
 		return
 	}
-	primary, key := source.primary, source.key
+	primary := source.primary
+	key := source.key
 	chosen := source.pool.chooseMember(key.sender.workflowID, "")
 	if source.pool.lacksWorker() {
 		source.pool.waiters.pushEntry(&source.waitLink, source)
@@ -215,7 +219,8 @@ func (s *Service) deliverOutbox(source *outbox) {
 		s.skipDiscardedEffect(source)
 		return
 	}
-	source.delivery, source.sentCount = &task{outbox: source, timeout: TransferTimeout}, uint32(len(effects))
+	source.delivery = &task{outbox: source, timeout: TransferTimeout}
+	source.sentCount = uint32(len(effects))
 	if chosen == nil {
 		s.startTask(source.delivery)
 		s.config.Output.SendTransfer(source.delivery.id, primary.GetTable(), &wire.TransferRequest{
@@ -224,7 +229,10 @@ func (s *Service) deliverOutbox(source *outbox) {
 		})
 		return
 	}
-	source.member, source.delivery.worker, source.delivery.size, source.delivery.timeout = chosen, chosen.worker, size, sinkTimeout
+	source.member = chosen
+	source.delivery.worker = chosen.worker
+	source.delivery.size = size
+	source.delivery.timeout = sinkTimeout
 	chosen.addLoad(1)
 	s.startTask(source.delivery)
 	delivery := &keelsonv1.Delivery{
@@ -291,8 +299,11 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		s.suspendOutbox(source, func() { s.finishOutboxDelivery(source, deliveredCount, failure) })
 		return
 	}
-	primary, key, batch := source.primary, source.key, s.beginBatch()
-	stored, deliveredCount := s.readOutbox(primary, key), min(deliveredCount, source.sentCount)
+	primary := source.primary
+	key := source.key
+	batch := s.beginBatch()
+	stored := s.readOutbox(primary, key)
+	deliveredCount = min(deliveredCount, source.sentCount)
 	if deliveredCount > 0 {
 		for range deliveredCount {
 			batch.Delete(s.makeEffectKey(primary, key, stored.Head))
@@ -300,7 +311,9 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		}
 		s.stats.DeliveredEffects += uint64(deliveredCount)
 		s.addEffectCount(primary, batch, -int64(deliveredCount))
-		stored.FailureCount, stored.LastError, source.pool.failureCount = 0, "", 0
+		stored.FailureCount = 0
+		stored.LastError = ""
+		source.pool.failureCount = 0
 	}
 	failed := deliveredCount < source.sentCount
 	switch {
@@ -312,7 +325,8 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		stored.FailureCount++
 		stored.LastError = truncateError(failure)
 		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, computeBackoff(stored.FailureCount, maxEffectBackoff))
-		if source.pool.failureCount++; source.pool.failureCount >= maxPoolFailures {
+		source.pool.failureCount++
+		if source.pool.failureCount >= maxPoolFailures {
 			source.pool.pausedUntil = s.config.Now() + poolPause
 		}
 	default:

@@ -105,7 +105,8 @@ func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
 
 // releasePool drops a reference. The next sweep removes a pool that has none.
 func (s *Service) releasePool(target *pool) {
-	if target.referenceCount--; target.referenceCount == 0 {
+	target.referenceCount--
+	if target.referenceCount == 0 {
 		s.requestSweep()
 	}
 }
@@ -125,12 +126,14 @@ func (p *pool) acceptsNewWork(now time.Duration) bool {
 // chooseMember returns the member with the lowest load, among those that support method if any does, or nil.
 func (p *pool) chooseMember(workflowID, method string) *poolMember {
 	var best *poolMember
-	bestSupports, offset := false, xxh3.HashString(workflowID)>>1
+	bestSupports := false
+	offset := xxh3.HashString(workflowID) >> 1
 	for index := range p.members {
 		candidate := p.members[(offset+uint64(index))%uint64(len(p.members))]
 		supports := candidate.supportsMethod(method)
 		if best == nil || supports && !bestSupports || supports == bestSupports && candidate.load < best.load {
-			best, bestSupports = candidate, supports
+			best = candidate
+			bestSupports = supports
 		}
 	}
 	return best

@@ -29,7 +29,8 @@ func (s *Service) handleRead(sender *worker, request *keelsonv1.ItemRead) {
 }
 
 func (s *Service) executeRead(step *task, request *keelsonv1.ItemRead, result *keelsonv1.ItemReadResult) (err error) {
-	primary, workflowID := step.instance.primary, step.instance.key.workflowID
+	primary := step.instance.primary
+	workflowID := step.instance.key.workflowID
 	if step.reads == nil {
 		step.reads = s.config.Items.OpenReadSet(primary.GetID().GetTable(), workflowID)
 	}

@@ -29,7 +29,8 @@ func (s *Service) handleStartResident(primary *primaryState, request *wire.Start
 	if !s.requireInstance(primary, key) {
 		return errNotLoaded
 	}
-	workflow, batch := s.loadInstance(primary, key), s.beginBatch()
+	workflow := s.loadInstance(primary, key)
+	batch := s.beginBatch()
 	if next := workflow.control; !next.hasEnded() {
 		next.resident = true
 		s.saveControl(workflow, batch, next)
@@ -66,7 +67,8 @@ func (s *Service) balanceResidents(target *pool) (movedCount int) {
 		var candidates []*instance
 		for running := range source.worker.tasks.iterateValues() {
 			if workflow := running.instance; workflow != nil && workflow.run == running && workflow.member == source && workflow.step == nil {
-				if candidates = append(candidates, workflow); len(candidates) == maxMovesPerSweep {
+				candidates = append(candidates, workflow)
+				if len(candidates) == maxMovesPerSweep {
 					break
 				}
 			}
@@ -88,7 +90,8 @@ func (s *Service) handleStepRequest(sender *worker, request *keelsonv1.StepReque
 	respond := func(response *wire.Response) {
 		outcome := &keelsonv1.StepOutcome{Id: requestID, Error: response.Message}
 		if response.Code != wire.Code_CODE_OK && outcome.Error == "" {
-			outcome.Error, outcome.Fenced = fencedMessage, true
+			outcome.Error = fencedMessage
+			outcome.Fenced = true
 		}
 		s.sendToWorker(sender, &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{outcome}})
 	}
@@ -125,7 +128,8 @@ func (s *Service) finishRun(run *task, failure string) {
 		s.recordFailure(workflow, failure, maxAttempts, true, s.config.Now()-run.since >= stableRunDuration)
 		return
 	}
-	next, batch := workflow.control, s.beginBatch()
+	next := workflow.control
+	batch := s.beginBatch()
 	s.endWorkflow(workflow, batch, &next, statusCompleted, "")
 	s.saveControl(workflow, batch, next)
 	proposeBatch(workflow.primary, batch, nil)

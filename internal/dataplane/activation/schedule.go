@@ -192,7 +192,8 @@ func (s *Service) runQueue(target *queue) {
 		s.removeQueue(target)
 		return
 	}
-	primary, now := target.primary, target.getTime()
+	primary := target.primary
+	now := target.getTime()
 	if target.isForTimers {
 		s.startSweepAfterStepBack(primary)
 	}
@@ -279,7 +280,8 @@ func (h queueHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
 
 func (h queueHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
+	h[i].heapIndex = i
+	h[j].heapIndex = j
 }
 
 func (h *queueHeap) Push(value any) {

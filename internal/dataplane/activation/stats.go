@@ -57,7 +57,8 @@ type Stats struct {
 // GetStats returns the current statistics.
 func (s *Service) GetStats() Stats {
 	stats := s.stats
-	stats.QueuedCalls, stats.RunningTasks = s.queuedCallCount, s.timedTasks.length
+	stats.QueuedCalls = s.queuedCallCount
+	stats.RunningTasks = s.timedTasks.length
 	for candidate := range s.poolList.iterateValues() {
 		if candidate.key.kind != poolOfType {
 			continue

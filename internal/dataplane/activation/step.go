@@ -79,7 +79,8 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 		// The work stays queued, so the step runs again.
 		s.stats.Conflicts++
 		if step.call != nil {
-			if step.call.conflictCount++; step.call.conflictCount == maxConflicts {
+			step.call.conflictCount++
+			if step.call.conflictCount == maxConflicts {
 				s.popCall(workflow).respond(kv.MakeError(wire.Code_CODE_OVERLOADED,
 					fmt.Sprintf("other writes changed the items that the step read, in each of %d attempts", maxConflicts)))
 			}
@@ -117,9 +118,12 @@ func hasChanges(result *keelsonv1.TaskResult) bool {
 
 // commitStep proposes the step as one log entry. If it returns an error, it has changed nothing.
 func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
-	workflow, primary, changed := step.instance, step.instance.primary, hasChanges(result)
+	workflow := step.instance
+	primary := step.instance.primary
+	changed := hasChanges(result)
 	isMessage := step.call == nil
-	next, batch := workflow.control, s.beginBatch()
+	next := workflow.control
+	batch := s.beginBatch()
 	if changed && next.hasEnded() {
 		return makeEndedError(workflow)
 	}
@@ -166,7 +170,8 @@ func (s *Service) commitStep(step *task, result *keelsonv1.TaskResult) error {
 func (p *primaryState) countUncommitted(size int, done partition.Completion) partition.Completion {
 	p.uncommittedBytes += size
 	return func(succeeded bool) {
-		if p.uncommittedBytes -= size; done != nil {
+		p.uncommittedBytes -= size
+		if done != nil {
 			done(succeeded)
 		}
 	}
@@ -178,7 +183,9 @@ func makeCallResponse(output []byte, number uint64) *wire.Response {
 		response wire.Response
 		call     keelsonv1.CallResponse
 	}{}
-	both.call.Output, both.call.ActivationNumber, both.response.Call = output, number, &both.call
+	both.response.Call = &both.call
+	both.call.Output = output
+	both.call.ActivationNumber = number
 	return &both.response
 }
 
@@ -232,7 +239,8 @@ func makeEndedError(workflow *instance) error {
 func (s *Service) endWorkflow(workflow *instance, batch *partition.Batch, next *control, status keelsonv1.WorkflowStatus, consumedTimer string) {
 	s.abandonMessages(workflow, batch, next, consumedTimer)
 	next.clearFailures()
-	next.status, next.resident = status, false
+	next.status = status
+	next.resident = false
 }
 
 // deleteWorkflow removes the state and the timers. It keeps the inbox and the delayed messages, except consumedTimer.
@@ -242,18 +250,24 @@ func (s *Service) deleteWorkflow(workflow *instance, batch *partition.Batch, nex
 		s.deleteState(workflow, batch)
 	}
 	next.clearFailures()
-	next.status, next.resident, next.hasState, next.wakeTime = statusRunning, false, false, 0
+	next.status = statusRunning
+	next.resident = false
+	next.hasState = false
+	next.wakeTime = 0
 }
 
 // recordFailure starts the backoff after a failure of a message or of Run, or parks the workflow. The message stays.
 func (s *Service) recordFailure(workflow *instance, message string, maxAttempts uint32, runFailed, restartCount bool) {
-	next, batch, primary := workflow.control, s.beginBatch(), workflow.primary
+	next := workflow.control
+	batch := s.beginBatch()
+	primary := workflow.primary
 	if restartCount || runFailed != next.runFailed {
 		next.failureCount = 0
 	}
 	s.stats.FailedSteps++
 	next.failureCount++
-	next.lastError, next.runFailed = truncateError(message), runFailed
+	next.lastError = truncateError(message)
+	next.runFailed = runFailed
 	next.wakeTime = primary.GetAge() + convertDuration(computeBackoff(next.failureCount, maxMessageBackoff))
 	if next.failureCount >= maxAttempts {
 		next.status = statusParked

@@ -52,7 +52,8 @@ type task struct {
 // startTask registers a task that has its worker, size and timeout set. A timeout of 0 means none.
 func (s *Service) startTask(started *task) {
 	s.lastTaskID += 1 << 8
-	started.id, started.since = s.lastTaskID, s.config.Now()
+	started.since = s.config.Now()
+	started.id = s.lastTaskID
 	s.tasks[started.id] = started
 	if owner := started.worker; owner != nil {
 		started.size += taskOverheadBytes
@@ -91,7 +92,9 @@ func (s *Service) cancelTask(cancelled *task) {
 	s.sendToWorker(cancelled.worker, &keelsonv1.NodeBatch{CancelledIds: []uint64{cancelled.id}})
 	s.releaseTask(cancelled)
 	s.requestSweep()
-	cancelled.since, cancelled.call, cancelled.reads = s.config.Now(), nil, nil
+	cancelled.since = s.config.Now()
+	cancelled.call = nil
+	cancelled.reads = nil
 	s.fencedTasks.pushEntry(&cancelled.stateLink, cancelled)
 	if s.fencedTasks.length > maxFencedTasks {
 		s.forgetTask(s.fencedTasks.first.value)
@@ -131,7 +134,8 @@ func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 		return
 	}
 	workflow := aborted.instance
-	step, maxAttempts := workflow.step, getMaxAttempts(workflow.member)
+	step := workflow.step
+	maxAttempts := getMaxAttempts(workflow.member)
 	if step != nil && step.call == nil {
 		s.fenceActivation(workflow, reason)
 		s.recordFailure(workflow, message, maxAttempts, false, false)

@@ -122,7 +122,8 @@ func (s *Service) removeTimer(workflow *instance, batch *partition.Batch, next *
 
 // changeTimers removes the consumed timer, if it has a name, and applies the last change of each name.
 func (s *Service) changeTimers(step *task, cause []byte, batch *partition.Batch, next *control, changes []*keelsonv1.TimerChange) error {
-	workflow, consumed := step.instance, step.timer
+	workflow := step.instance
+	consumed := step.timer
 	if consumed.name != "" {
 		s.removeTimer(workflow, batch, next, consumed)
 	}

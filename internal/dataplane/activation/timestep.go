@@ -55,7 +55,8 @@ func computeRemainingDelay(primary *primaryState, timer *wire.StoredMessage) id.
 
 // moveTimer makes a stored timer due after delay. It proposes its own batch, because its caller may be filling the scratch batch.
 func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredMessage, delay id.Time) {
-	primary, previous := workflow.primary, dueTimer{id.Time(timer.Time), name}
+	primary := workflow.primary
+	previous := dueTimer{id.Time(timer.Time), name}
 	recordTimeOffset(primary)
 	if timer.Cause == nil && usesCauses(primary) {
 		timer.Cause = s.deriveLegacyTimerCause(workflow, previous)

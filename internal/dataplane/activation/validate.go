@@ -100,7 +100,8 @@ func validateResult(workflow *instance, result *keelsonv1.TaskResult) error {
 		return fmt.Errorf("the step has %d effects or timer changes; the limit is %d of each", count, MaxStepChanges)
 	}
 	// Each change writes up to three keys that hold the workflow's type and ID.
-	size, keyBytes := 0, 3*(len(workflow.key.workflowType)+len(workflow.key.workflowID))
+	size := 0
+	keyBytes := 3 * (len(workflow.key.workflowType) + len(workflow.key.workflowID))
 	for index, effect := range result.Effects {
 		if err := errors.Join(validateEffect(effect), validateBusinessKey(workflow.primary, effect)); err != nil {
 			return fmt.Errorf("effect %d: %w", index, err)

@@ -114,7 +114,8 @@ func (s *Service) AdmitOperation(primary partition.Primary, operation *Operation
 			respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, "request has neither a request ID nor a session"))
 			return false
 		}
-		now, issueTime := s.loadDeduplicationState(primary).clock.getIssueTime(primary), id.Time(operation.Session.IssueTime)
+		now := s.loadDeduplicationState(primary).clock.getIssueTime(primary)
+		issueTime := id.Time(operation.Session.IssueTime)
 		if !operation.Retry && (issueTime < now-maxClockSkew || issueTime > now+maxClockSkew) {
 			respond(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: int64(now), PartitionTimeLead: int64(now - primary.GetTime())})
 			return false
@@ -135,7 +136,8 @@ func (s *Service) AdmitOperation(primary partition.Primary, operation *Operation
 // depend on uncommitted entries and must wait for a Barrier.
 func (s *Service) FindResult(primary partition.Primary, operation *Operation) *wire.Response {
 	if operation.RequestID == "" {
-		state, issueTime := s.loadDeduplicationState(primary), id.Time(operation.Session.IssueTime)
+		state := s.loadDeduplicationState(primary)
+		issueTime := id.Time(operation.Session.IssueTime)
 		if issueTime < state.horizon {
 			return MakeError(wire.Code_CODE_OUTCOME_UNKNOWN, fmt.Sprintf("the operation is older than the deduplication retention of %v",
 				time.Duration(SessionRetention)*time.Microsecond))
@@ -174,8 +176,11 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 		panic(err)
 	}
 	result.Logged = true
-	state, age, key := s.loadDeduplicationState(primary), primary.GetAge(), s.makeRecordKey(primary, operation)
-	horizon, retryBound := state.horizon, state.retryBound
+	state := s.loadDeduplicationState(primary)
+	age := primary.GetAge()
+	key := s.makeRecordKey(primary, operation)
+	horizon := state.horizon
+	retryBound := state.retryBound
 	if operation.RequestID != "" {
 		batch.Put(key, binary.BigEndian.AppendUint64(nil, operation.BodyHash), s.valueBuffer)
 		batch.Put(append(appendTimeKey(nil, primary, keys.KindRequestExpiry, computeRequestExpiry(primary, age)), key...))

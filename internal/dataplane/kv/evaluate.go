@@ -58,10 +58,12 @@ func (s *Service) EvaluateChanges(primary partition.Primary, batch *partition.Ba
 func evaluateIncrement(reader partition.Reader, key []byte, increment *keelsonv1.Increment,
 	earlier []*keelsonv1.Mutation, counters []int64,
 ) (int64, error) {
-	sortKey, delta := increment.GetSortKey(), increment.GetDelta()
+	sortKey := increment.GetSortKey()
+	delta := increment.GetDelta()
 	value, exists, written := findEarlierValue(sortKey, earlier, counters)
 	if !written {
-		if value, exists = getItemSummary(reader, key); exists {
+		value, exists = getItemSummary(reader, key)
+		if exists {
 			value, _ = decodeItem(value)
 		}
 	}

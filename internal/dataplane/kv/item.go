@@ -45,8 +45,11 @@ type itemEnd struct{ sortKey, value int }
 // readPage fails only if the page token is malformed.
 func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (isLoaded bool, err error) {
 	prefix := keys.AppendKeyPrefix(nil, table, request.PartitionKey, keys.KindItem)
-	p.response, p.items = keelsonv1.ScanResponse{Items: p.response.Items[:0]}, p.items[:0]
-	p.sortKeys, p.values, p.ends = p.sortKeys[:0], p.values[:0], p.ends[:0]
+	p.response = keelsonv1.ScanResponse{Items: p.response.Items[:0]}
+	p.items = p.items[:0]
+	p.sortKeys = p.sortKeys[:0]
+	p.values = p.values[:0]
+	p.ends = p.ends[:0]
 	p.bounds, err = MakeScanRange(prefix, request)
 	if err != nil {
 		return false, err
@@ -61,25 +64,31 @@ func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *
 			p.nextKey = append(p.nextKey[:0], key...)
 			return false
 		}
-		p.sortKeys, p.values = append(p.sortKeys, sortKey...), append(p.values, value...)
-		p.items, p.ends = append(p.items, keelsonv1.Item{Version: version}), append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
+		p.sortKeys = append(p.sortKeys, sortKey...)
+		p.values = append(p.values, value...)
+		p.items = append(p.items, keelsonv1.Item{Version: version})
+		p.ends = append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
 		return true
 	})
 	if !isLoaded {
 		return false, nil
 	}
-	sortKeys, start := string(p.sortKeys), itemEnd{}
+	sortKeys := string(p.sortKeys)
+	start := itemEnd{}
 	for index, end := range p.ends {
 		item := &p.items[index]
-		item.SortKey, item.Value = sortKeys[start.sortKey:end.sortKey], p.values[start.value:end.value:end.value]
-		p.response.Items, start = append(p.response.Items, item), end
+		item.SortKey = sortKeys[start.sortKey:end.sortKey]
+		item.Value = p.values[start.value:end.value:end.value]
+		p.response.Items = append(p.response.Items, item)
+		start = end
 	}
 	return true, nil
 }
 
 // MakeScanRange intersects the request's bounds with its page token, which names the first sort key of the page.
 func MakeScanRange(prefix []byte, request *keelsonv1.ScanRequest) (keys.Range, error) {
-	startKey, endKey := request.StartKey, request.EndKey
+	startKey := request.StartKey
+	endKey := request.EndKey
 	if request.PageToken != "" {
 		token, err := base64.RawURLEncoding.DecodeString(request.PageToken)
 		if err != nil || len(token) == 0 || len(token) > 1+MaxKeyBytes || token[0] != pageTokenPrefix {

@@ -40,9 +40,11 @@ func takeOrCreate[T any](free *[]*T) *T {
 func (s *Service) takeReply(respond partition.Responder, failureCode wire.Code) *reply {
 	r := takeOrCreate(&s.freeReplies)
 	if r.done == nil {
-		r.service, r.done = s, r.completeRequest
+		r.service = s
+		r.done = r.completeRequest
 	}
-	r.respond, r.failureCode = respond, failureCode
+	r.respond = respond
+	r.failureCode = failureCode
 	return r
 }
 

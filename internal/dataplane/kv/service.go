@@ -61,9 +61,12 @@ func RespondAfter(result *wire.Response, respond partition.Responder) partition.
 func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetRequest, respond partition.Responder) {
 	get := takeOrCreate(&s.freeGets)
 	if get.done == nil {
-		get.service, get.done = s, get.readAndRespond
+		get.service = s
+		get.done = get.readAndRespond
 	}
-	get.primary, get.request, get.respond = primary, request, respond
+	get.primary = primary
+	get.request = request
+	get.respond = respond
 	primary.Confirm(get.done)
 }
 
@@ -73,7 +76,8 @@ func (s *Service) HandleScan(primary partition.Primary, request *keelsonv1.ScanR
 	r.page = takeOrCreate(&s.freePages)
 	switch isLoaded, err := r.page.readPage(primary.GetCommitted(), primary.GetID().GetTable(), request); {
 	case err != nil:
-		r.response.Code, r.response.Message = wire.Code_CODE_INVALID_ARGUMENT, err.Error()
+		r.response.Code = wire.Code_CODE_INVALID_ARGUMENT
+		r.response.Message = err.Error()
 		r.completeRequest(true)
 	case !isLoaded:
 		r.releaseReply()
@@ -106,7 +110,9 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 		return
 	}
 	r := s.takeReply(respond, wire.Code_CODE_INTERRUPTED)
-	r.response.Write, r.write.Version, r.write.Counters = &r.write, primary.GetNextVersion(), counters
+	r.response.Write = &r.write
+	r.write.Version = primary.GetNextVersion()
+	r.write.Counters = counters
 	s.RecordResult(primary, &s.batchBuffer, &operation, &r.response)
 	primary.Propose(bytes.Clone(s.batchBuffer), r.done)
 }

@@ -91,7 +91,8 @@ func ValidateChanges(conditions []*keelsonv1.Condition, mutations []*keelsonv1.M
 		if mutation.GetOperation() == nil {
 			return fmt.Errorf("mutation %d has no put, delete or increment", index)
 		}
-		sortKey, value := getSortKey(mutation), mutation.GetPut().GetValue()
+		sortKey := getSortKey(mutation)
+		value := mutation.GetPut().GetValue()
 		if err := errors.Join(ValidateKey("sort key", sortKey), ValidateValue("value", value)); err != nil {
 			return fmt.Errorf("mutation %d: %w", index, err)
 		}

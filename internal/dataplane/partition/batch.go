@@ -60,7 +60,8 @@ func (b Batch) IterateMutations() iter.Seq[Mutation] {
 	return func(yield func(Mutation) bool) {
 		for rest := b; len(rest) > 0; {
 			var mutation Mutation
-			if mutation, rest = rest.SplitFirst(); !yield(mutation) {
+			mutation, rest = rest.SplitFirst()
+			if !yield(mutation) {
 				return
 			}
 		}

@@ -42,7 +42,8 @@ func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewr
 	rewriter := &LogRewriter{host: h, limitPosition: limitPosition, readBudget: maxRewriteReadCount}
 	for _, r := range h.listReplicas() {
 		if r.copy != nil && r.checkpoint.hasAllData {
-			r.copy, r.isProbed = nil, true
+			r.copy = nil
+			r.isProbed = true
 			r.markDirty()
 		}
 		r.compactLog(oldPosition, limitPosition)

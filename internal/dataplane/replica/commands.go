@@ -9,7 +9,8 @@ import (
 
 // HandleCommand executes a command of the manager and takes ownership of it. command.proto defines the commands.
 func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
-	partitionID, replicaID := id.Partition(command.Partition), id.Replica(command.ReplicaId)
+	partitionID := id.Partition(command.Partition)
+	replicaID := id.Replica(command.ReplicaId)
 	r := h.replicas[partitionID]
 	if h.isStopped {
 		return
@@ -27,7 +28,8 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	}
 	if r == nil && command.Type == wire.CommandType_COMMAND_TYPE_SEAL && replicaID.IsInitial() && command.Configuration.GetTable() != nil {
 		r = h.addReplica(partitionID)
-		r.id, r.promised = replicaID, id.InitialNumber
+		r.id = replicaID
+		r.promised = id.InitialNumber
 		r.replaceLog(&wire.LogBase{Index: 1, Number: uint64(id.InitialNumber), Configuration: command.Configuration})
 		r.admitCreatedReplica()
 	}
@@ -107,7 +109,8 @@ func (r *replica) handlePromote(command *wire.ReplicaCommand) {
 }
 
 func (r *replica) handleDelete(command *wire.ReplicaCommand) {
-	configuration, replicaID := command.Configuration, id.Replica(command.ReplicaId)
+	configuration := command.Configuration
+	replicaID := id.Replica(command.ReplicaId)
 	isVacant := r.isTombstone || r.id == 0
 	switch {
 	case r.isTableDropped:
@@ -115,7 +118,8 @@ func (r *replica) handleDelete(command *wire.ReplicaCommand) {
 		r.isTableDropped = true
 		r.becomeTombstone(r.getConfiguration())
 	case isVacant && replicaID > r.id, !isVacant && replicaID == r.id && r.promised <= id.ConfigurationNumber(configuration.GetNumber()):
-		r.id, r.promised = replicaID, max(r.promised, id.ConfigurationNumber(configuration.GetNumber()))
+		r.id = replicaID
+		r.promised = max(r.promised, id.ConfigurationNumber(configuration.GetNumber()))
 		if reason := r.findReasonToKeep(configuration, command.Lineage); !isVacant && reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
 			r.enterQuarantine(reason, configuration.GetRecoveryCount())
 			return
@@ -155,7 +159,8 @@ func (r *replica) sendResponse(responseType wire.ResponseType, number id.Configu
 
 // respondWhenDurable sends the replica's present state after every record written so far is durable.
 func (r *replica) respondWhenDurable(responseType wire.ResponseType, number id.ConfigurationNumber) {
-	r.pendingResponse, r.pendingResponseEnd = r.makeResponse(responseType, number), r.writtenEnd
+	r.pendingResponse = r.makeResponse(responseType, number)
+	r.pendingResponseEnd = r.writtenEnd
 	r.sendPendingResponse()
 }
 
@@ -184,7 +189,8 @@ func (r *replica) makeResponse(responseType wire.ResponseType, number id.Configu
 		response.Followers = r.primary.describeFollowers()
 	}
 	if isStatus && r.copy != nil {
-		response.TotalBytes, response.CopiedBytes = r.copy.totalBytes, r.progress.CopiedBytes
+		response.TotalBytes = r.copy.totalBytes
+		response.CopiedBytes = r.progress.CopiedBytes
 	} else if isStatus || r.quarantine != nil {
 		response.TotalBytes = r.estimatedBytes
 	}

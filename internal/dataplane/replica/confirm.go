@@ -64,14 +64,17 @@ func (p *Primary) startRound() {
 }
 
 func (p *Primary) restartRoundTimers() {
-	c, now := &p.confirmation, p.host.now
-	c.waitStart, c.hedgeDeadline = now, now+max(hedgeFactor*p.host.meanRoundTime, minHedgeDelay)
+	c := &p.confirmation
+	now := p.host.now
+	c.waitStart = now
+	c.hedgeDeadline = now + max(hedgeFactor*p.host.meanRoundTime, minHedgeDelay)
 	c.hedgeDeadline = c.hedgeDeadline.Truncate(minHedgeDelay) + minHedgeDelay // The replicas share a wake-up.
 	p.replica.scheduleTick(c.hedgeDeadline)
 }
 
 func (p *Primary) sendRound() {
-	c, r := &p.confirmation, p.replica
+	c := &p.confirmation
+	r := p.replica
 	for index, f := range p.followers {
 		if c.targets.Contains(index+1) && f.confirmedRound < c.round {
 			message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRM, f.address, r.promised)
@@ -82,14 +85,16 @@ func (p *Primary) sendRound() {
 }
 
 func (p *Primary) hedgeRound() {
-	c, now := &p.confirmation, p.host.now
+	c := &p.confirmation
+	now := p.host.now
 	// A change of the quorum can complete a round without a message.
 	p.completeReads()
 	if c.waitStart == 0 {
 		return
 	}
 	if now >= c.hedgeDeadline {
-		c.targets, c.hedgeDeadline = p.quorum.Old|p.quorum.New, now+min(max(now-c.waitStart, hedgeInterval), maxHedgeInterval)
+		c.targets = p.quorum.Old | p.quorum.New
+		c.hedgeDeadline = now + min(max(now-c.waitStart, hedgeInterval), maxHedgeInterval)
 		p.sendRound()
 	}
 	p.replica.scheduleTick(c.hedgeDeadline)
@@ -106,7 +111,8 @@ func (p *Primary) completeReads() {
 	}
 	c.targets = p.selectMembers(func(f *follower) bool { return f.confirmedRound >= round })
 	p.host.meanRoundTime += (min(p.host.now-c.waitStart, hedgeInterval) - p.host.meanRoundTime) / 16
-	if c.waitStart = 0; round < c.round {
+	c.waitStart = 0
+	if round < c.round {
 		p.restartRoundTimers()
 	}
 	count := 0

@@ -70,7 +70,8 @@ func (c *copier) delayRequest(delay time.Duration) {
 }
 
 func (c *copier) handleTick() {
-	r, h := c.replica, c.replica.host
+	r := c.replica
+	h := c.replica.host
 	switch {
 	case len(r.progress.CopyCursor) == 0:
 	case h.now < c.deadline:
@@ -86,7 +87,8 @@ func (c *copier) handleTick() {
 }
 
 func (c *copier) abandonRequest(avoidFor time.Duration) {
-	c.requestID, c.avoidUntil[c.source.replica] = 0, c.replica.host.now+avoidFor
+	c.requestID = 0
+	c.avoidUntil[c.source.replica] = c.replica.host.now + avoidFor
 	c.delayRequest(chunkRetryDelay)
 }
 
@@ -112,14 +114,17 @@ func (c *copier) selectSource() (source address, found bool) {
 			rank = 1
 		}
 		if candidate.replica != r.id && (!found || rank < bestRank) {
-			source, bestRank, found = candidate, rank, true
+			source = candidate
+			bestRank = rank
+			found = true
 		}
 	}
 	return source, found
 }
 
 func (c *copier) sendRequest(startKey []byte, minimumIndex id.Index) {
-	r, h := c.replica, c.replica.host
+	r := c.replica
+	h := c.replica.host
 	source, found := c.selectSource()
 	if c.areAllSourcesCopying() {
 		c.inheritDamage(keys.Range{Start: startKey, End: r.keyRange.End})
@@ -130,9 +135,12 @@ func (c *copier) sendRequest(startKey []byte, minimumIndex id.Index) {
 		return
 	}
 	h.nextRequestID++
-	c.requestID, c.requestIndex, c.source = h.nextRequestID, minimumIndex, source
+	c.requestID = h.nextRequestID
+	c.requestIndex = minimumIndex
+	c.source = source
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST, source, 0)
-	message.Round, message.Index = c.requestID, uint64(minimumIndex)
+	message.Round = c.requestID
+	message.Index = uint64(minimumIndex)
 	message.Chunk = &wire.Chunk{StartKey: startKey, MaxBytes: uint32(c.chunkBytes), TotalBytes: c.totalBytes}
 	h.environment.Send(source.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, message)
 	c.delayRequest(chunkTimeout)
@@ -171,14 +179,18 @@ func (c *copier) isFromOwnHistory(response *wire.PeerMessage) bool {
 }
 
 func (c *copier) installChunk(chunk *wire.Chunk, chunkIndex id.Index) {
-	r, h := c.replica, c.replica.host
+	r := c.replica
+	h := c.replica.host
 	progress := &r.progress
 	// Request IDs restart with the process, so a response can belong to a request of an earlier one.
 	if chunkIndex < r.getApplied() || !bytes.Equal(chunk.StartKey, progress.CopyCursor) {
 		return
 	}
-	c.requestID, c.refusalCount, c.totalBytes = 0, 0, chunk.TotalBytes
-	progress.CopyCursor, progress.CopyIndex = chunk.EndKey, max(progress.CopyIndex, uint64(chunkIndex))
+	c.requestID = 0
+	c.refusalCount = 0
+	c.totalBytes = chunk.TotalBytes
+	progress.CopyCursor = chunk.EndKey
+	progress.CopyIndex = max(progress.CopyIndex, uint64(chunkIndex))
 	progress.CopiedBytes += uint64(len(chunk.Data))
 	h.statistics.CopiedBytes += uint64(len(chunk.Data))
 	delay := h.environment.ReserveCopyBandwidth(len(chunk.Data))
@@ -222,7 +234,9 @@ func (r *replica) makeChunkRefusal(to address, requestID uint64) *wire.PeerMessa
 
 // loadChunk completes chunk from a snapshot of keyRange at the present applied index, and sends it.
 func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, keyRange keys.Range) {
-	store, partitionRange, replicaID := r.host.config.Store, r.keyRange, r.id
+	store := r.host.config.Store
+	partitionRange := r.keyRange
+	replicaID := r.id
 	index := r.getApplied()
 	number := r.log.findRun(index).number
 	estimateSize := func(*partition.Rows) {

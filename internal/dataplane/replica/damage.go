@@ -165,7 +165,8 @@ func (r *replica) checkIntact(start, end []byte) *partition.LoadError {
 	if _, isDamaged := r.damage.ranges.FindOverlap(keyRange); !isDamaged {
 		return nil
 	}
-	table, index := r.getConfiguration().GetTable().GetName(), r.partition.GetIndex()
+	table := r.getConfiguration().GetTable().GetName()
+	index := r.partition.GetIndex()
 	if _, isLost := r.damage.repair.lost.FindOverlap(keyRange); isLost {
 		return &partition.LoadError{Code: wire.Code_CODE_DATA_LOSS, Message: fmt.Sprintf(
 			"the request needs a key range of partition %s/%d that is damaged on every replica; `keelson partition discard-lost %d --table %s` gives that range up",

@@ -34,10 +34,12 @@ func (r *replica) continueFetch() {
 }
 
 func (r *replica) sendFetch() {
-	source, last := getAddress(r.fetch.command.Source), r.log.getLastIndex()
+	source := getAddress(r.fetch.command.Source)
+	last := r.log.getLastIndex()
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH, source, r.promised)
 	message.Index = uint64(r.fetch.cursor)
-	message.HintIndex, message.IndexNumber = uint64(last), uint64(r.log.findRun(last).number)
+	message.HintIndex = uint64(last)
+	message.IndexNumber = uint64(r.log.findRun(last).number)
 	r.sendMessage(source, message)
 	r.fetch.deadline = r.host.now + retry.DoubleDelay(minFetchTimeout, r.fetch.resendCount, maxProbeInterval)
 	r.scheduleTick(r.fetch.deadline)
@@ -78,7 +80,8 @@ func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
 		return
 	}
 	r.isLoadingFetch = true
-	replicaID, number := r.id, r.promised
+	replicaID := r.id
+	number := r.promised
 	r.loadMessageEntries(previous+1, partition.LoadForeground, func(entries []*wire.Entry, byteCount int) {
 		r.isLoadingFetch = false
 		if len(entries) > 0 && r.canAnswerAs(replicaID) && r.promised == number {
@@ -89,7 +92,9 @@ func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
 
 func (r *replica) sendFetched(from address, previous id.Index, entries []*wire.Entry, byteCount int) {
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED, from, r.promised)
-	message.Index, message.IndexNumber, message.Entries = uint64(previous), uint64(r.log.findRun(previous).number), entries
+	message.Index = uint64(previous)
+	message.IndexNumber = uint64(r.log.findRun(previous).number)
+	message.Entries = entries
 	r.host.environment.Send(from.Node, selectTrafficClass(byteCount), message)
 }
 

@@ -131,12 +131,18 @@ func (f *follower) selectTrafficClass(byteCount int) wire.TrafficClass {
 func (p *Primary) makeAppend(f *follower) *wire.PeerMessage {
 	r := p.replica
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND, f.address, r.promised)
-	message.Index, message.IndexNumber = uint64(f.next-1), uint64(r.log.findRun(f.next-1).number)
-	message.CommitIndex, message.StableIndex, message.RetainIndex = uint64(r.commit), uint64(r.stable), uint64(r.retain)
+	message.Index = uint64(f.next - 1)
+	message.IndexNumber = uint64(r.log.findRun(f.next - 1).number)
+	message.CommitIndex = uint64(r.commit)
+	message.StableIndex = uint64(r.stable)
+	message.RetainIndex = uint64(r.retain)
 	// A primary acknowledges nothing to its followers, so only this makes them holders of its high-water mark.
 	message.DurablePosition = uint64(p.host.durable)
 	message.Lineage = p.getLineage(f)
-	f.sentCommit, f.sentStable, f.sentRetain, f.lastSendTime = r.commit, r.stable, r.retain, p.host.now
+	f.sentCommit = r.commit
+	f.sentStable = r.stable
+	f.sentRetain = r.retain
+	f.lastSendTime = p.host.now
 	return message
 }
 
@@ -240,7 +246,8 @@ func (p *Primary) startProbing(f *follower, previous id.Index) {
 }
 
 func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
-	r, h := p.replica, p.host
+	r := p.replica
+	h := p.host
 	index := id.Index(message.Index)
 	if index > r.log.getLastIndex() {
 		// The number has had another primary, which takes an undetected rollback of the manager.
@@ -249,7 +256,9 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	}
 	f.recordPresence()
 	if index > f.match {
-		f.match, f.deadline, f.lastProgressTime = index, h.now+appendTimeout, h.now
+		f.match = index
+		f.deadline = h.now + appendTimeout
+		f.lastProgressTime = h.now
 	}
 	if !message.Copying {
 		f.consistentMatch = max(f.consistentMatch, index)
@@ -274,7 +283,8 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		f.credit = min(f.credit+f.inflight[count].byteCount/2, maxInflightBytes)
 	}
 	f.inflight = fifo.DropPrefix(f.inflight, count)
-	if f.waitStart = 0; len(f.inflight) > 0 {
+	f.waitStart = 0
+	if len(f.inflight) > 0 {
 		f.waitStart = h.now
 	}
 	f.isDiskFull = message.DiskFull
@@ -343,7 +353,8 @@ func (p *Primary) sendReset(f *follower, index id.Index) {
 	f.resetIndex = index
 	f.bulkIndex = 0
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET, f.address, r.promised)
-	message.Base, message.Learner = r.log.makeBase(index), p.isLearner(f)
+	message.Base = r.log.makeBase(index)
+	message.Learner = p.isLearner(f)
 	message.Lineage = p.getLineage(f)
 	r.sendMessage(f.address, message)
 	p.startWaiting(f)
@@ -351,7 +362,8 @@ func (p *Primary) sendReset(f *follower, index id.Index) {
 
 // tickFollower resends what may be lost, and reports whether f needs further ticks.
 func (p *Primary) tickFollower(f *follower) (isActive bool) {
-	r, now := p.replica, p.host.now
+	r := p.replica
+	now := p.host.now
 	switch {
 	case len(f.inflight) > 0:
 		if now >= f.deadline {
@@ -405,7 +417,8 @@ func (p *Primary) isCaughtUp(f *follower) bool {
 
 // isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.
 func (p *Primary) isLagging(f *follower) bool {
-	log, limit := &p.replica.log, p.host.config.MaxLagBytes
+	log := &p.replica.log
+	limit := p.host.config.MaxLagBytes
 	return limit != 0 && f.match >= log.getBaseIndex() && f.match < log.getLastIndex() &&
 		log.getPosition(log.getLastIndex())-log.getPosition(f.match+1) > limit &&
 		p.host.now-f.lastProgressTime <= stallTimeout && !p.isLearner(f)

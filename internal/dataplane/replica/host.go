@@ -159,7 +159,10 @@ func NewHost(config Config) *Host {
 }
 
 // SetTime sets the monotonic time, which is positive and never decreases, and the wall-clock time.
-func (h *Host) SetTime(now time.Duration, wallTime id.Time) { h.now, h.wallTime = now, wallTime }
+func (h *Host) SetTime(now time.Duration, wallTime id.Time) {
+	h.now = now
+	h.wallTime = wallTime
+}
 
 // Flush sends the messages that the preceding events caused. Events between two calls share messages.
 func (h *Host) Flush() {
@@ -187,7 +190,8 @@ func (h *Host) HandleDurable(position id.Position) {
 	for index := 0; index < len(h.unsynced); index++ {
 		r := h.unsynced[index]
 		r.handleDurable()
-		if r.isUnsynced = r.writtenEnd > position; r.isUnsynced {
+		r.isUnsynced = r.writtenEnd > position
+		if r.isUnsynced {
 			h.unsynced[keptCount] = r
 			keptCount++
 		}
@@ -205,7 +209,8 @@ func (h *Host) Tick() {
 	}
 	clear(h.congested)
 	scheduled := h.scheduled
-	h.scheduled, h.deadline = make([]*replica, 0, len(scheduled)), 0
+	h.scheduled = make([]*replica, 0, len(scheduled))
+	h.deadline = 0
 	for _, r := range scheduled {
 		deadline := r.deadline
 		r.deadline = 0

@@ -29,7 +29,8 @@ func (h *Host) AssertInvariants() {
 
 // findViolation returns the first invariant that does not hold, or "".
 func (r *replica) findViolation() string {
-	h, l := r.host, &r.log
+	h := r.host
+	l := &r.log
 	last := l.getLastIndex()
 	switch {
 	case r.isDirty:

@@ -83,7 +83,8 @@ func (r *replica) loadSnapshot(keyRange keys.Range, maxBytes int, process func(*
 	h := r.host
 	h.PollDamage()
 	// A repair during the load does not change the snapshot.
-	damageSequence, damagedRanges := h.damage.sequence, slices.Clone(r.damage.ranges)
+	damageSequence := h.damage.sequence
+	damagedRanges := slices.Clone(r.damage.ranges)
 	read := h.config.Store.GetCache(r.partition).BeginSnapshot(&partition.Query{Range: keyRange, ByteLimit: maxBytes})
 	rows := &partition.Rows{}
 	var isComplete bool
@@ -190,7 +191,8 @@ func (r *replica) canAnswerAs(replicaID id.Replica) bool {
 
 // loadSizeEstimate updates estimatedBytes, which takes disk reads, and then runs done.
 func (r *replica) loadSizeEstimate(done func()) {
-	store, keyRange := r.host.config.Store, r.keyRange
+	store := r.host.config.Store
+	keyRange := r.keyRange
 	var size uint64
 	r.host.environment.StartLoad(functionLoad{
 		class: partition.LoadForeground,

@@ -100,7 +100,8 @@ func (l *entryLog) makeBase(index id.Index) *wire.LogBase {
 
 // addEntry indexes the entry that follows the last one. It does not cache it.
 func (l *entryLog) addEntry(entry *wire.Entry, position id.Position) {
-	index, number := id.Index(entry.Index), id.ConfigurationNumber(entry.Number)
+	index := id.Index(entry.Index)
+	number := id.ConfigurationNumber(entry.Number)
 	lastNumber := l.runs[len(l.runs)-1].number
 	if index != l.getLastIndex()+1 || number < lastNumber {
 		panic(fmt.Sprintf("entry (%v, %d) does not follow (%v, %d)", number, index, lastNumber, l.getLastIndex()))

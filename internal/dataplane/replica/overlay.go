@@ -23,7 +23,8 @@ type overlayRow struct {
 }
 
 func (p *Primary) updateOverlay() {
-	o, r := &p.overlay, p.replica
+	o := &p.overlay
+	r := p.replica
 	for o.lastIndex = max(o.lastIndex, r.getApplied()); o.lastIndex < r.log.getLastIndex(); {
 		o.lastIndex++
 		entry := r.log.getCachedEntry(o.lastIndex)

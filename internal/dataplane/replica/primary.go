@@ -151,7 +151,8 @@ func findAgreed[T ~uint64 | ~int64](p *Primary, joint quorum.Joint, own T, getVa
 }
 
 func (p *Primary) appendEntry(kind wire.EntryKind, payload []byte) id.Index {
-	r, h := p.replica, p.host
+	r := p.replica
+	h := p.host
 	if p.state == primaryStopped {
 		panic("proposal on a stopped primary of partition " + r.partition.String())
 	}
@@ -206,7 +207,8 @@ func (p *Primary) hasConsistentQuorum() bool {
 
 // evictEntries keeps applied entries in memory only while a responsive follower has yet to be sent them.
 func (p *Primary) evictEntries() {
-	r, h := p.replica, p.host
+	r := p.replica
+	h := p.host
 	through := r.getApplied()
 	if h.cachedBytes <= maxCachedBytes {
 		for _, f := range p.followers {
@@ -219,7 +221,8 @@ func (p *Primary) evictEntries() {
 }
 
 func (p *Primary) handleApplied(entry *wire.Entry) {
-	r, h := p.replica, p.host
+	r := p.replica
+	h := p.host
 	index := id.Index(entry.Index)
 	p.writeWaitStart = h.now
 	if index == r.log.getLastIndex() {
@@ -307,7 +310,8 @@ func (p *Primary) flushMessages() {
 }
 
 func (p *Primary) handleTick() {
-	r, h := p.replica, p.host
+	r := p.replica
+	h := p.host
 	isActive := p.writeWaitStart != 0 || p.finalIndex == 0
 	for _, f := range p.followers {
 		isActive = p.tickFollower(f) || isActive

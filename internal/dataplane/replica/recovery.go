@@ -41,13 +41,18 @@ func (h *Host) Replay(position id.Position, record *wire.LogRecord) {
 
 func (r *replica) replayState(position id.Position, record *wire.LogRecord) {
 	state := record.State
-	r.id, r.promised, r.copyEpoch = id.Replica(state.ReplicaId), id.ConfigurationNumber(state.Promised), state.CopyEpoch
-	r.isTombstone, r.isTableDropped, r.statePosition = state.Tombstone, state.TableDropped, position
+	r.id = id.Replica(state.ReplicaId)
+	r.promised = id.ConfigurationNumber(state.Promised)
+	r.copyEpoch = state.CopyEpoch
+	r.isTombstone = state.Tombstone
+	r.isTableDropped = state.TableDropped
+	r.statePosition = position
 	r.quarantine = state.Quarantine
 	r.checkpoint.replayedBase = state.Base
 	switch index := id.Index(state.Base.Index); {
 	case record.ClearLog:
-		r.log, r.commit = makeEntryLog(state.Base), 0
+		r.log = makeEntryLog(state.Base)
+		r.commit = 0
 	case index >= r.log.getLastIndex():
 		r.log = makeEntryLog(state.Base)
 	case index >= r.log.getBaseIndex():
@@ -64,7 +69,8 @@ func (r *replica) replayRewrite(position id.Position, record *wire.LogRecord, re
 		}
 		rewrite = new(makeEntryLog(base))
 	}
-	if rewrite.addEntry(record.Entry, position); record.Entry.Index == record.RewriteLastIndex {
+	rewrite.addEntry(record.Entry, position)
+	if record.Entry.Index == record.RewriteLastIndex {
 		r.log = *rewrite
 	} else {
 		r.checkpoint.replayedRewrite = rewrite
@@ -72,7 +78,8 @@ func (r *replica) replayRewrite(position id.Position, record *wire.LogRecord, re
 }
 
 func (r *replica) replayEntry(position id.Position, entry *wire.Entry) {
-	index, number := id.Index(entry.Index), id.ConfigurationNumber(entry.Number)
+	index := id.Index(entry.Index)
+	number := id.ConfigurationNumber(entry.Number)
 	switch base := r.checkpoint.replayedBase; {
 	case index > r.log.getBaseIndex() && r.log.containsEntry(number, index):
 		// This is a rewrite without RewriteLastIndex, which format 1 allows. The entry's successors must survive.
@@ -107,7 +114,8 @@ func (h *Host) Recover(walEnd id.Position) error {
 
 // recoverState takes the ranges that the store has lost, and that the saved progress may not list.
 func (r *replica) recoverState(lost keys.RangeSet) error {
-	base, store := r.checkpoint.replayedBase, r.host.config.Store
+	base := r.checkpoint.replayedBase
+	store := r.host.config.Store
 	if base == nil {
 		return errors.New("the WAL has entries but no state record")
 	}
@@ -147,11 +155,14 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 	if !lost.Contains(keys.MakeProgressKey(r.partition)) {
 		r.handleStoreDamage(lost)
 	}
-	applied, last := r.getApplied(), r.log.getLastIndex()
+	applied := r.getApplied()
+	last := r.log.getLastIndex()
 	if applied < r.log.getBaseIndex() || applied > last {
 		return fmt.Errorf("the applied index %d is outside the log [%d, %d]", applied, base.Index, last)
 	}
-	r.commit, r.durableIndex, r.stable = min(max(r.commit, applied), last), last, r.log.getBaseIndex()
+	r.commit = min(max(r.commit, applied), last)
+	r.durableIndex = last
+	r.stable = r.log.getBaseIndex()
 	if !r.hasAllData() {
 		r.startCopy()
 	}

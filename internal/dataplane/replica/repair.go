@@ -71,7 +71,8 @@ func (p *repairer) delayRequest(delay time.Duration) {
 }
 
 func (p *repairer) handleTick() {
-	r, h := p.replica, p.replica.host
+	r := p.replica
+	h := p.replica.host
 	switch {
 	case r.copy != nil || r.quarantine != nil || h.environment.GetDiskState() == DiskFull:
 		p.attempt = nil
@@ -131,7 +132,9 @@ func (p *repairer) listSources() (sources []address) {
 }
 
 func (p *repairer) sendRequest() {
-	r, h, attempt := p.replica, p.replica.host, p.attempt
+	r := p.replica
+	h := p.replica.host
+	attempt := p.attempt
 	if len(attempt.sources) == 0 {
 		p.skipRange()
 		return
@@ -163,7 +166,8 @@ func (p *repairer) skipSource(damagedEnd []byte) {
 
 // skipRange continues the pass at the first key that a source may have.
 func (p *repairer) skipRange() {
-	r, attempt := p.replica, p.attempt
+	r := p.replica
+	attempt := p.attempt
 	skipped := keys.Range{Start: attempt.target.Start, End: attempt.unavailableEnd}
 	switch _, wasLost := p.lost.FindOverlap(skipped); {
 	case attempt.isLost && !p.lost.Covers(skipped) && r.damage.ranges.Covers(skipped):
@@ -186,7 +190,8 @@ func (p *repairer) isResponse(from address, message *wire.PeerMessage) bool {
 }
 
 func (p *repairer) handleResponse(message *wire.PeerMessage) {
-	r, attempt := p.replica, p.attempt
+	r := p.replica
+	attempt := p.attempt
 	attempt.requestID = 0
 	// Request IDs restart with the process, so a response can belong to a request of an earlier one.
 	isAtTarget := bytes.Equal(message.Chunk.GetStartKey(), attempt.target.Start) && bytes.Compare(message.Chunk.GetEndKey(), attempt.target.Start) > 0
@@ -235,7 +240,9 @@ func (p *repairer) maybeInstallChunk() {
 	if p == nil || p.attempt == nil || p.attempt.response == nil || p.replica.getApplied() < id.Index(p.attempt.response.Index) {
 		return
 	}
-	r, h, attempt := p.replica, p.replica.host, p.attempt
+	r := p.replica
+	h := p.replica.host
+	attempt := p.attempt
 	p.attempt = nil
 	if r.quarantine != nil || !r.sharesHistory(attempt) {
 		p.silentSource = attempt.sources[0]
@@ -257,7 +264,8 @@ func (p *repairer) maybeInstallChunk() {
 // sharesHistory reports whether the chunk of attempt reflects entries of this replica's log. After a forced recovery, an
 // abandoned source has other entries at the same indexes. A source of release 0.1.0 does not name its entry's number.
 func (r *replica) sharesHistory(attempt *repairAttempt) bool {
-	index, number := id.Index(attempt.response.Index), id.ConfigurationNumber(attempt.response.IndexNumber)
+	index := id.Index(attempt.response.Index)
+	number := id.ConfigurationNumber(attempt.response.IndexNumber)
 	if number == 0 {
 		return attempt.number == r.getConfiguration().Number
 	}

@@ -159,8 +159,12 @@ func (r *replica) sendMessage(to address, message *wire.PeerMessage) {
 func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clearLog bool, rewriteLastIndex id.Index) id.Position {
 	h := r.host
 	record := &h.record
-	record.Partition, record.CommitIndex = uint64(r.partition), uint64(r.commit)
-	record.Entry, record.State, record.ClearLog, record.RewriteLastIndex = entry, state, clearLog, uint64(rewriteLastIndex)
+	record.Partition = uint64(r.partition)
+	record.CommitIndex = uint64(r.commit)
+	record.Entry = entry
+	record.State = state
+	record.ClearLog = clearLog
+	record.RewriteLastIndex = uint64(rewriteLastIndex)
 	h.stampRecord(record)
 	start, end := h.environment.AppendRecord(record)
 	r.writtenEnd = end
@@ -191,8 +195,13 @@ func (r *replica) leaveTerm() {
 	if r.primary != nil {
 		r.primary.stopServing()
 	}
-	r.fetch, r.promotable, r.pendingResponse = nil, 0, nil
-	r.primaryAddress, r.matched, r.acknowledged, r.isProbed = address{}, 0, 0, false
+	r.fetch = nil
+	r.promotable = 0
+	r.pendingResponse = nil
+	r.primaryAddress = address{}
+	r.matched = 0
+	r.acknowledged = 0
+	r.isProbed = false
 	if r.doubt != nil {
 		r.doubt.index = 0
 	}
@@ -204,12 +213,17 @@ func (r *replica) replaceLog(base *wire.LogBase) {
 	r.log = makeEntryLog(base)
 	r.updateKeyRange()
 	index := r.log.getBaseIndex()
-	r.commit, r.durableIndex, r.stable, r.retain = index, index, index, 0
+	r.commit = index
+	r.durableIndex = index
+	r.stable = index
+	r.retain = 0
 	r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: base.Index}
-	r.copy, r.checkpoint = nil, checkpointState{}
+	r.copy = nil
+	r.checkpoint = checkpointState{}
 	r.forgetDamage()
 	r.writeState(true)
-	r.promiseEnd, r.resetEnd = r.writtenEnd, r.writtenEnd
+	r.promiseEnd = r.writtenEnd
+	r.resetEnd = r.writtenEnd
 }
 
 func (r *replica) updateKeyRange() {

@@ -69,7 +69,8 @@ func (r *replica) scrubRange(entry *wire.Entry) {
 	if len(scrubRange.StartKey) == 0 {
 		scrubRange.StartKey = r.keyRange.Start
 	}
-	number, replicaID := r.promised, r.id
+	number := r.promised
+	replicaID := r.id
 	var digest uint64
 	computeDigest := func(rows *partition.Rows) { digest = hashRows(rows.Puts) }
 	r.loadSnapshot(keys.Range{Start: scrubRange.StartKey, End: r.keyRange.End}, ScrubBytes, computeDigest, func(rows *partition.Rows, isIntact bool) {
@@ -112,7 +113,8 @@ func (r *replica) reportDigest(index id.Index, scrubbed keys.Range, digest uint6
 
 // countDigest notifies each replica whose digest differs from one that a quorum of voters has computed.
 func (p *Primary) countDigest(voter address, index id.Index, digest uint64) {
-	r, vote := p.replica, p.scrubVote
+	r := p.replica
+	vote := p.scrubVote
 	if vote == nil || vote.index != index || slices.ContainsFunc(vote.ballots, func(ballot scrubBallot) bool { return ballot.voter == voter }) {
 		return
 	}

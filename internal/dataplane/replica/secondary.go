@@ -55,7 +55,8 @@ func (r *replica) rejectAppend(previous id.Index) {
 		hint = max(r.commit, r.log.findRun(previous).first-1)
 	}
 	response := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_REJECTED, r.primaryAddress, r.promised)
-	response.Index, response.HintIndex = uint64(previous), uint64(hint)
+	response.Index = uint64(previous)
+	response.HintIndex = uint64(hint)
 	r.sendMessage(r.primaryAddress, response)
 }
 
@@ -66,7 +67,8 @@ func (r *replica) sendAcknowledgement() {
 	if r.matched == 0 || r.promiseEnd > h.durable || (index <= r.acknowledged && !r.isProbed) {
 		return
 	}
-	r.acknowledged, r.isProbed = index, false
+	r.acknowledged = index
+	r.isProbed = false
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.primaryAddress, r.promised)
 	message.Index = uint64(index)
 	message.DurablePosition = uint64(h.durable)
@@ -74,7 +76,8 @@ func (r *replica) sendAcknowledgement() {
 		message.WallTime = int64(h.wallTime)
 	}
 	message.Damaged = r.damage.isReported
-	message.Copying, message.DiskFull = r.copy != nil, h.environment.GetDiskState() == DiskFull
+	message.Copying = r.copy != nil
+	message.DiskFull = h.environment.GetDiskState() == DiskFull
 	if r.doubt != nil {
 		message.DoubtToken = h.doubtToken
 	}
@@ -87,7 +90,8 @@ func (r *replica) handleReset(base *wire.LogBase) {
 	if index > r.commit && !r.log.containsEntry(id.ConfigurationNumber(base.Number), index) {
 		r.restartAt(base)
 	}
-	r.matched, r.isProbed = max(r.matched, index), true
+	r.matched = max(r.matched, index)
+	r.isProbed = true
 	r.markDirty()
 }
 
@@ -99,11 +103,15 @@ func (h *Host) createFollower(r *replica, from address, reset *wire.PeerMessage)
 		return
 	}
 	r.leaveTerm()
-	r.id, r.promised, r.primaryAddress = id.Replica(reset.ToReplica), id.ConfigurationNumber(reset.Number), from
-	r.isTombstone, r.needsDrop = false, false
+	r.id = id.Replica(reset.ToReplica)
+	r.promised = id.ConfigurationNumber(reset.Number)
+	r.primaryAddress = from
+	r.isTombstone = false
+	r.needsDrop = false
 	r.restartAt(reset.Base)
 	r.admitCreatedReplica()
-	r.matched, r.isProbed = r.commit, true
+	r.matched = r.commit
+	r.isProbed = true
 }
 
 // restartAt replaces the log. Only the log's first entry needs no copy, since no data precedes it.

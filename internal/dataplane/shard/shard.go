@@ -41,7 +41,8 @@ type Shard struct {
 // New returns a Shard without replicas.
 func New(config Config) *Shard {
 	s := &Shard{config: config, items: kv.NewService()}
-	config.Workflows.Items, config.Workflows.Now = s.items, func() time.Duration { return s.now }
+	config.Workflows.Items = s.items
+	config.Workflows.Now = func() time.Duration { return s.now }
 	s.Workflows = activation.NewService(config.Workflows)
 	config.Host.Observer = s
 	s.Host = replica.NewHost(config.Host)
@@ -81,7 +82,8 @@ func (s *Shard) Tick() {
 
 // GetDeadline is replica.Host.GetDeadline for the whole shard.
 func (s *Shard) GetDeadline() time.Duration {
-	replicas, workflows := s.Host.GetDeadline(), s.Workflows.GetDeadline()
+	replicas := s.Host.GetDeadline()
+	workflows := s.Workflows.GetDeadline()
 	if workflows == activation.NoDeadline {
 		return replicas
 	}
@@ -132,15 +134,23 @@ func validateRequest(primary partition.Primary, request *wire.Request) error {
 	var err error
 	switch {
 	case request.Get != nil:
-		tableName, partitionKey, err = request.Get.Table, request.Get.PartitionKey, kv.ValidateGet(request.Get)
+		tableName = request.Get.Table
+		partitionKey = request.Get.PartitionKey
+		err = kv.ValidateGet(request.Get)
 	case request.Scan != nil:
-		tableName, partitionKey, err = request.Scan.Table, request.Scan.PartitionKey, kv.ValidateScan(request.Scan)
+		tableName = request.Scan.Table
+		partitionKey = request.Scan.PartitionKey
+		err = kv.ValidateScan(request.Scan)
 	case request.Write != nil:
-		tableName, partitionKey, err = request.Write.Table, request.Write.PartitionKey, kv.ValidateWrite(request.Write)
+		tableName = request.Write.Table
+		partitionKey = request.Write.PartitionKey
+		err = kv.ValidateWrite(request.Write)
 	case request.Call != nil:
-		tableName, partitionKey = request.Call.Table, request.Call.Id
+		tableName = request.Call.Table
+		partitionKey = request.Call.Id
 	case request.Send != nil:
-		tableName, partitionKey = request.Send.Table, request.Send.Id
+		tableName = request.Send.Table
+		partitionKey = request.Send.Id
 	case request.Workflow != nil:
 		return nil
 	default:
