@@ -75,7 +75,8 @@ func TestPromisesHoldUnderCombinedFaults(t *testing.T) {
 			}, 2)
 			run.replacedNodes = map[string]bool{}
 			f.combined = &run
-			f.runRounds(nil, scenarios, *duration)
+			f.Random.Shuffle(len(scenarios), func(a, b int) { scenarios[a], scenarios[b] = scenarios[b], scenarios[a] })
+			f.runRounds(scenarios, scenarios, *duration)
 			damagedFileCount := 0
 			for _, node := range f.ListNodes() {
 				damagedFileCount += bytes.Count(node.ReadLog(), []byte("found a damaged file"))

@@ -122,7 +122,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	f.runRounds(basicScenarios, allScenarios, *duration)
 }
 
-// runRounds runs firstScenarios, and then permutations of laterScenarios until minDuration has passed.
+// runRounds runs all firstScenarios, and then permutations of laterScenarios until minDuration has passed.
 func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDuration time.Duration) {
 	f.faults = injector.New(f.t, f.Cluster, resizedTable)
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.CreateTable,
@@ -140,7 +140,7 @@ func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDurati
 	if f.combined != nil {
 		scenarioCount = f.combined.scenariosPerRound
 	}
-	for round, start := 0, time.Now(); round == 0 || time.Since(start) < minDuration; round++ {
+	for round, start := 0, time.Now(); round*scenarioCount < len(firstScenarios) || time.Since(start) < minDuration; round++ {
 		for len(pending) < scenarioCount {
 			for _, index := range f.Random.Perm(len(laterScenarios)) {
 				pending = append(pending, laterScenarios[index])
