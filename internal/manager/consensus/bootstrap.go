@@ -88,7 +88,8 @@ func (m *Member) createGroup(group *wire.Group, peers []*peer) {
 	mustSucceed(m.log.SetHardState(m.log.hardState))
 	m.writeCheckpoint(snapshot)
 	mustSucceed(m.startRaft())
-	m.creation.joinTime, m.creation.joined = m.now, true
+	m.creation.joinTime = m.now
+	m.creation.joined = true
 	mustSucceed(m.raft.Campaign())
 	m.postponeCampaign(preVoteTimeout)
 }
@@ -152,7 +153,8 @@ func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, e
 		if other.status.HasLeader || other.group != nil && hasVoterQuorum(other.status.Membership, peers) {
 			return 0, fmt.Errorf("member %s belongs to a quorum that still has the manager's state", other.address)
 		}
-		if highest = max(highest, other.group.GetGeneration()); other.status.LostGroup.GetClusterId() == clusterID {
+		highest = max(highest, other.group.GetGeneration())
+		if other.status.LostGroup.GetClusterId() == clusterID {
 			highest = max(highest, other.status.LostGroup.GetGeneration())
 		}
 	}
@@ -192,7 +194,8 @@ func (m *Member) discardGroups(peers []*peer) bool {
 
 // isQuorumLost reports whether so many voters have a new ID that the others are no majority.
 func (m *Member) isQuorumLost() bool {
-	voterCount, lostCount := 0, 0
+	voterCount := 0
+	lostCount := 0
 	for _, slot := range m.membership.Slots {
 		if slot.Voter {
 			voterCount++

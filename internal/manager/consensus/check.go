@@ -99,8 +99,11 @@ func (m *Member) maybeFinishCheck() {
 	if m.check == nil || m.err != nil {
 		return
 	}
-	memberCount, memberAnswerCount, hasLeader := 1, 1, false
-	nodeCount, nodeAnswerCount := m.config.Application.CountNodes(), len(m.check.nodes)
+	memberCount := 1
+	memberAnswerCount := 1
+	hasLeader := false
+	nodeCount := m.config.Application.CountNodes()
+	nodeAnswerCount := len(m.check.nodes)
 	for _, address := range m.listOtherMembers() {
 		memberCount++
 		if status := m.ensurePeer(address).status; status != nil {

@@ -49,7 +49,9 @@ func (m *Member) StartCheckpoint() *Checkpoint {
 func (c *Checkpoint) Encode() {
 	c.content.State = c.encodeState()
 	prefix := encodeCheckpointPrefix(c.memberID, encodeSnapshot(c.content, c.index, c.term))
-	c.prefix, c.content, c.encodeState = slices.Grow(prefix, len(prefix)/checkpointSlackDivisor), nil, nil
+	c.prefix = slices.Grow(prefix, len(prefix)/checkpointSlackDivisor)
+	c.content = nil
+	c.encodeState = nil
 }
 
 // FinishCheckpoint writes an encoded checkpoint, unless the leader's snapshot has superseded it. Memory keeps the
@@ -87,5 +89,7 @@ func (m *Member) appendCheckpoint(prefix []byte, index uint64) {
 		entries = mustGet(m.log.Entries(index+1, last+1, math.MaxUint64))
 	}
 	m.appendRecord(prefix, entries)
-	m.log.checkpointEnd, m.log.checkpointBytes, m.log.started = m.log.end, len(prefix), nil
+	m.log.checkpointEnd = m.log.end
+	m.log.checkpointBytes = len(prefix)
+	m.log.started = nil
 }

@@ -113,7 +113,8 @@ func (m *Member) Tick(now time.Duration) {
 func (m *Member) HandleDisconnect(now time.Duration, address string) {
 	m.now = now
 	from := m.ensurePeer(address)
-	from.queue, from.contactUntil = nil, now
+	from.queue = nil
+	from.contactUntil = now
 	if lead := m.raft.BasicStatus().Lead; lead != raft.None && lead == from.memberID {
 		m.forgetLeader(resetCampaignDelay)
 	}
@@ -130,7 +131,8 @@ func (m *Member) SetNodesReachable(now time.Duration, reachable bool) {
 
 // Resign makes the member transfer its leadership, if it has it, and never campaign again.
 func (m *Member) Resign(now time.Duration) {
-	m.now, m.election.resigning = now, true
+	m.now = now
+	m.election.resigning = true
 	m.maybeTransferLeadership()
 }
 
@@ -152,7 +154,9 @@ func (m *Member) handleLeaderContact(message *wire.ConsensusMessage) {
 		if e.lastLeader == status.Lead {
 			e.lag.Observe(m.now, m.now-e.contactTime-tickInterval)
 		}
-		e.contactTime, e.lastLeader, e.voteTimeout = m.now, status.Lead, 0
+		e.contactTime = m.now
+		e.lastLeader = status.Lead
+		e.voteTimeout = 0
 		e.forgetAt = m.now + leaderTimeout + lagMultiplier*e.lag.GetLag(m.now)
 	}
 }
@@ -202,12 +206,14 @@ func (m *Member) handleRoleChange() {
 		m.postponeCampaign(m.election.voteTimeout)
 	}
 	if status.RaftState == raft.StateLeader && m.election.role != raft.StateLeader {
-		m.election.voteTimeout, m.election.isolatedAt = 0, m.now
+		m.election.voteTimeout = 0
+		m.election.isolatedAt = m.now
 		for _, other := range m.peers {
 			other.discardStatus(m.now)
 		}
 	}
-	m.election.role, m.election.term = status.RaftState, status.GetTerm()
+	m.election.role = status.RaftState
+	m.election.term = status.GetTerm()
 }
 
 func (m *Member) maybeTransferLeadership() {
@@ -215,13 +221,16 @@ func (m *Member) maybeTransferLeadership() {
 	var isEligible func(candidate *peer, matchIndex uint64) bool
 	switch {
 	case m.election.resigning:
-		reason, isEligible = "the member is stopping", func(*peer, uint64) bool { return true }
+		reason = "the member is stopping"
+		isEligible = func(*peer, uint64) bool { return true }
 	case m.isDiskStalled():
 		// If every disk is slow, no follower is ahead and the leadership stays.
 		ownIndex := m.getMatchIndex(m.id)
-		reason, isEligible = "the disk is stalled", func(_ *peer, matchIndex uint64) bool { return matchIndex > ownIndex }
+		reason = "the disk is stalled"
+		isEligible = func(_ *peer, matchIndex uint64) bool { return matchIndex > ownIndex }
 	case !m.election.nodesReachable && m.now >= m.election.isolatedAt+isolatedLeaderTimeout:
-		reason, isEligible = "no node is reachable", func(candidate *peer, _ uint64) bool { return candidate.nodesReachable }
+		reason = "no node is reachable"
+		isEligible = func(candidate *peer, _ uint64) bool { return candidate.nodesReachable }
 	default:
 		return
 	}
@@ -246,7 +255,8 @@ func (m *Member) chooseSuccessor(isEligible func(candidate *peer, matchIndex uin
 			continue
 		}
 		if index := m.getMatchIndex(slot.MemberId); index > successorIndex && isEligible(m.ensurePeer(slot.Address), index) {
-			successor, successorIndex = slot.MemberId, index
+			successor = slot.MemberId
+			successorIndex = index
 		}
 	}
 	return successor

@@ -131,7 +131,8 @@ func (m *Member) installSnapshot(snapshot *raftpb.Snapshot) error {
 	if err := m.config.Application.Restore(content.Group, content.State); err != nil {
 		return err
 	}
-	m.group, m.applied = content.Group, snapshot.Metadata.GetIndex()
+	m.group = content.Group
+	m.applied = snapshot.Metadata.GetIndex()
 	m.log.checkpointIndex = m.applied
 	m.setMembership(content.Membership)
 	return m.log.ApplySnapshot(&raftpb.Snapshot{Metadata: snapshot.Metadata})
@@ -159,7 +160,8 @@ func (m *Member) writeToLog(message *raftpb.Message) {
 	}
 	if message.Snapshot != nil {
 		if m.group == nil {
-			m.creation.joinTime, m.creation.joined = m.now, true
+			m.creation.joinTime = m.now
+			m.creation.joined = true
 		}
 		if err := m.installSnapshot(message.Snapshot); err != nil {
 			m.stopWithError(fmt.Errorf("install the leader's snapshot at index %d: %w", message.Snapshot.Metadata.GetIndex(), err))
@@ -198,7 +200,8 @@ func (m *Member) appendRecord(checkpointPrefix []byte, entries []*raftpb.Entry) 
 			write.releaseBefore = start
 		}
 	}
-	m.log.end, m.log.writes = write.end, append(m.log.writes, write)
+	m.log.end = write.end
+	m.log.writes = append(m.log.writes, write)
 	m.log.historyEnd = cmp.Or(m.log.historyEnd, write.end)
 	m.config.Disk.RequestSync()
 }

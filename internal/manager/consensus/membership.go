@@ -63,7 +63,8 @@ func (m *Member) RemoveMember(address string) error {
 	if slot == nil {
 		return nil
 	}
-	voterCount, reachableCount := 0, 0
+	voterCount := 0
+	reachableCount := 0
 	for _, other := range m.membership.Slots {
 		if other != slot && other.Voter {
 			voterCount++
@@ -111,7 +112,8 @@ func (m *Member) repairMembership() {
 // hasQuorumWithout reports whether the reachable voters can commit a change without the member of slot. Otherwise its
 // retirement would commit only when a directory returns, which may be the member's own and intact.
 func (m *Member) hasQuorumWithout(slot *wire.ManagerSlot) bool {
-	voterCount, reachableCount := 0, 0
+	voterCount := 0
+	reachableCount := 0
 	for _, other := range m.membership.Slots {
 		if other.Voter {
 			voterCount++
@@ -148,7 +150,8 @@ func (m *Member) proposeChange(changeType raftpb.ConfChangeType, memberID uint64
 }
 
 func (m *Member) applyMembershipChange(entry *raftpb.Entry) {
-	change, membership := &raftpb.ConfChange{}, &wire.Membership{}
+	change := &raftpb.ConfChange{}
+	membership := &wire.Membership{}
 	mustSucceed(proto.Unmarshal(entry.Data, change))
 	mustSucceed(membership.UnmarshalVT(change.Context))
 	m.raft.ApplyConfChange(change)

@@ -44,7 +44,11 @@ type peer struct {
 	snapshotDeadline time.Duration
 }
 
-func (p *peer) discardStatus(now time.Duration) { p.changeTime, p.status, p.statusUntil = now, nil, 0 }
+func (p *peer) discardStatus(now time.Duration) {
+	p.changeTime = now
+	p.status = nil
+	p.statusUntil = 0
+}
 
 func (m *Member) ensurePeer(address string) *peer {
 	for _, known := range m.peers {
@@ -93,7 +97,9 @@ func (m *Member) HandleMessage(now time.Duration, message *wire.ConsensusMessage
 		from.group = nil
 		from.discardStatus(now)
 	}
-	from.memberID, from.group, from.nodesReachable = message.MemberId, cmp.Or(message.Group, from.group), message.NodesReachable
+	from.memberID = message.MemberId
+	from.group = cmp.Or(message.Group, from.group)
+	from.nodesReachable = message.NodesReachable
 	from.contactUntil = now + reachableTimeout
 	from.warnings = message.Warnings
 	from.maxClusterVersion = id.DecodeClusterVersion(message.MaxClusterVersion)
@@ -251,7 +257,8 @@ func (m *Member) sendStatus(request *wire.ConsensusMessage) {
 
 func (m *Member) handleStatus(from *peer, status *wire.MemberStatus) {
 	if until := time.Duration(status.Request.Time) + reachableTimeout; until > from.statusUntil {
-		from.status, from.statusUntil = status, until
+		from.status = status
+		from.statusUntil = until
 	}
 	m.recordLogEnd(from, status)
 	m.checkOwnRetirement(status.Membership)

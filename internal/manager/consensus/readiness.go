@@ -19,7 +19,8 @@ func (m *Member) CheckVoter() error {
 // group would keep its quorum without this member. A group without a leader, or with too few voters, has none to keep.
 func (m *Member) PollOtherVoters(now time.Duration) (mayStop bool) {
 	m.now = now
-	voterCount, otherCount := 0, 0
+	voterCount := 0
+	otherCount := 0
 	for _, slot := range m.membership.Slots {
 		if slot.Voter {
 			voterCount++

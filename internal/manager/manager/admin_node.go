@@ -62,7 +62,8 @@ func (l *Leader) handleDrainNode(call *adminCall, request *keelsonv1.DrainNodeRe
 	response := &keelsonv1.DrainNodeResponse{ReplicaCount: uint32(len(n.partitions)), PrimaryCount: uint32(l.countPrimaries(n))}
 	for _, p := range n.partitions {
 		if blocker := l.explainDrainBlocker(p, n); blocker != "" {
-			if response.Blockers = append(response.Blockers, blocker); len(response.Blockers) == maxBlockerCount {
+			response.Blockers = append(response.Blockers, blocker)
+			if len(response.Blockers) == maxBlockerCount {
 				break
 			}
 		}
@@ -203,7 +204,8 @@ func (l *Leader) handlePlanUpgrade(call *adminCall, request *keelsonv1.PlanUpgra
 		if index == len(response.Batches) {
 			response.Batches = append(response.Batches, &keelsonv1.UpgradeBatch{})
 		}
-		response.Batches[index].Nodes, batchIndexes[n] = append(response.Batches[index].Nodes, n.getName()), index
+		response.Batches[index].Nodes = append(response.Batches[index].Nodes, n.getName())
+		batchIndexes[n] = index
 	}
 	call.respondWithResult(response)
 }

@@ -43,7 +43,8 @@ func (p *partitionState) listKnownReplicas() []replicaMember {
 
 // inspectReplicas calls done once every reachable replica of p has reported its status, or after inspectionTimeout.
 func (c *adminCall) inspectReplicas(p *partitionState, done func()) {
-	l, deadline := c.leader, c.leader.now+inspectionTimeout
+	l := c.leader
+	deadline := c.leader.now + inspectionTimeout
 	c.inspected = p
 	for _, m := range p.listKnownReplicas() {
 		c.answers = append(c.answers, slot{replicaMember: m})
@@ -97,11 +98,16 @@ func (l *Leader) describePartition(p *partitionState, answers []slot) *keelsonv1
 		if m == p.learner {
 			info.Role = "learner"
 		} else if m.node == p.primary && l.hasPrimary(p) {
-			info.Role, response.Primary = "primary", info.Node
+			info.Role = "primary"
+			response.Primary = info.Node
 		}
 		if replicaResponse := findSlot(answers, m).getResponse(); replicaResponse.GetType() == wire.ResponseType_RESPONSE_TYPE_STATUS {
-			info.Answered, info.Consistent, info.Promised = true, replicaResponse.Consistent, id.ConfigurationNumber(replicaResponse.Promised).String()
-			info.LastIndex, info.TotalBytes, info.CopiedBytes = replicaResponse.LastIndex, replicaResponse.TotalBytes, replicaResponse.CopiedBytes
+			info.Answered = true
+			info.Consistent = replicaResponse.Consistent
+			info.Promised = id.ConfigurationNumber(replicaResponse.Promised).String()
+			info.LastIndex = replicaResponse.LastIndex
+			info.TotalBytes = replicaResponse.TotalBytes
+			info.CopiedBytes = replicaResponse.CopiedBytes
 			info.DamagedRanges = formatRanges(wire.DecodeKeyRanges(replicaResponse.DamagedRanges))
 			if replicaResponse.Damaged {
 				info.State = "damaged"

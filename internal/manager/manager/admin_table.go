@@ -39,13 +39,16 @@ func (l *Leader) handleCreateTable(call *adminCall, request *keelsonv1.CreateTab
 		l.awaitListedTable(call, tableID)
 		return
 	}
-	partitionCount, replicaCount := int(request.PartitionCount), cmp.Or(int(request.ReplicaCount), defaultReplicaCount)
-	totalPartitionCount, totalReplicaCount := partitionCount, partitionCount*replicaCount
+	partitionCount := int(request.PartitionCount)
+	replicaCount := cmp.Or(int(request.ReplicaCount), defaultReplicaCount)
+	totalPartitionCount := partitionCount
+	totalReplicaCount := partitionCount * replicaCount
 	for _, t := range l.tables {
 		totalPartitionCount += len(t.partitions)
 		totalReplicaCount += len(t.partitions) * int(t.info.ReplicaCount)
 	}
-	shapeErr, nodeCount := ValidateTableShape(partitionCount, replicaCount), l.countEligibleNodes()
+	shapeErr := ValidateTableShape(partitionCount, replicaCount)
+	nodeCount := l.countEligibleNodes()
 	switch {
 	case !tableNamePattern.MatchString(request.Name):
 		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,

@@ -106,7 +106,8 @@ func (l *Leader) decideAdmission(heartbeat *wire.Heartbeat) verdict {
 
 // decideClaim decides about a process other than the recorded one of a registered node.
 func (l *Leader) decideClaim(n *node, heartbeat *wire.Heartbeat) verdict {
-	c, r := l.trackClaim(n, heartbeat), n.record
+	c := l.trackClaim(n, heartbeat)
+	r := n.record
 	// A process that was admitted before the recorded one either has exited, and its heartbeat was delayed, or still
 	// runs, and the heartbeat of the recorded one was. Its old positions say nothing about its directory.
 	mayBeDelayed := heartbeat.Active || slices.Contains(r.EarlierIncarnations, heartbeat.Incarnation)

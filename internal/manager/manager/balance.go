@@ -32,7 +32,8 @@ func (l *Leader) balanceCluster() {
 	isCopying := false
 	for _, n := range l.nodes {
 		if n.Eligible && !n.isInFlapBackoff(l.now) {
-			nodes, isCopying = append(nodes, &n.Node), isCopying || n.CopyCount > 0
+			nodes = append(nodes, &n.Node)
+			isCopying = isCopying || n.CopyCount > 0
 		}
 	}
 	moveCount := placement.BalanceReplicas(nodes, mover{l}, (l.options.CopiesPerNode+1)/2, int(l.rateController.credit), l.random)
@@ -93,7 +94,9 @@ func (m mover) MovePrimary(partition id.Partition, to *placement.Node) {
 
 func (l *Leader) requestPrimaryMove(p *partitionState, target id.Node) {
 	t := l.getTask(p)
-	t.moveTarget, t.moveDeadline, t.pollTime = target, l.now+moveTimeout, never
+	t.moveTarget = target
+	t.moveDeadline = l.now + moveTimeout
+	t.pollTime = never
 	l.updateHealth(p)
 	l.markDirty(p)
 }

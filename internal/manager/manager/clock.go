@@ -85,7 +85,8 @@ func (l *Leader) updateClock() {
 
 // commitTime commits each accepted step at once, and otherwise the time at an interval.
 func (l *Leader) commitTime() {
-	reading, previous := l.clock.EncodeReading(l.now), l.clock.proposed
+	reading := l.clock.EncodeReading(l.now)
+	previous := l.clock.proposed
 	if reading == nil {
 		return
 	}

@@ -57,7 +57,8 @@ func (c *command) encodeRecords() {
 	if err != nil {
 		panic("encode manager command: " + err.Error())
 	}
-	c.message, c.encoded = nil, encoded
+	c.message = nil
+	c.encoded = encoded
 }
 
 // runAfterCommit runs callback once every change made so far is applied.
@@ -77,13 +78,16 @@ func (c *commandLog) popApplied(now time.Duration, state *State) *command {
 	}
 	applied := c.queue[0]
 	c.queue[0], c.queue = nil, c.queue[1:]
-	c.appliedSequence, c.proposedCount, c.progressTime = applied.sequence, max(0, c.proposedCount-1), now
+	c.appliedSequence = applied.sequence
+	c.proposedCount = max(0, c.proposedCount-1)
+	c.progressTime = now
 	return applied
 }
 
 func (c *commandLog) proposeCommands(now time.Duration, output Output) {
 	if c.proposedCount == 0 || now-c.progressTime >= proposalTimeout {
-		c.proposedCount, c.progressTime = 0, now
+		c.proposedCount = 0
+		c.progressTime = now
 	}
 	for ; c.proposedCount < min(len(c.queue), maxProposedCount); c.proposedCount++ {
 		next := c.queue[c.proposedCount]

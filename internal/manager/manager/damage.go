@@ -140,7 +140,8 @@ func (l *Leader) handleDiscardLostRanges(call *adminCall, request *keelsonv1.Dis
 // discardRanges repeats its command until the primary has applied the deletion.
 func (l *Leader) discardRanges(call *adminCall, p *partitionState, lost keys.RangeSet, response *keelsonv1.DiscardLostRangesResponse) {
 	l.options.Logger.Warn("discarding lost key ranges", "partition", p.getName(), "ranges", response.Ranges)
-	deadline, sendTime := l.now+discardTimeout, l.now
+	deadline := l.now + discardTimeout
+	sendTime := l.now
 	call.poll = func() {
 		isServing := !p.table.isDropped && p.pendingNumber == 0 && l.hasPrimary(p)
 		var status *wire.ReplicaResponse

@@ -77,7 +77,8 @@ func (l *Leader) recoverFromQuarantine(call *adminCall, p *partitionState, reque
 	n := entry.node
 	source := slot{replicaMember: replicaMember{n.ID, n.condition.store, id.Replica(entry.replica.ReplicaId)}, response: entry.replica}
 	if entry.Kind == kindStore && request.Confirm {
-		if source.response = l.importReplica(call, p, entry); source.response == nil {
+		source.response = l.importReplica(call, p, entry)
+		if source.response == nil {
 			return
 		}
 	}

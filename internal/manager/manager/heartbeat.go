@@ -44,7 +44,8 @@ func (l *Leader) HandleHeartbeat(now time.Duration, heartbeat *wire.Heartbeat, r
 	if mayDelete {
 		l.commands.getOpen() // A superseded Leader commits nothing.
 	}
-	if n.respondToHandover = nil; n.isStopping {
+	n.respondToHandover = nil
+	if n.isStopping {
 		n.respondToHandover = respond
 		if !slices.Contains(l.stopping, n) {
 			l.stopping = append(l.stopping, n)
@@ -71,7 +72,8 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	r := n.record
 	isNewProcess := r.Incarnation != heartbeat.Incarnation || r.StoreId != heartbeat.StoreId
 	if !n.isRegistered() {
-		r.Drain, r.Down = wire.DrainMode_DRAIN_MODE_NONE, false
+		r.Drain = wire.DrainMode_DRAIN_MODE_NONE
+		r.Down = false
 		l.balancer.nextTime = l.now + l.options.BalanceDelay
 	}
 	if r.StoreId != heartbeat.StoreId {
@@ -85,15 +87,20 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	// A process never stops being active or stopping, so a reordered heartbeat does not clear either.
 	wasStopping := n.isStopping && !isNewProcess
 	n.isActive = heartbeat.Active || n.isActive && !isNewProcess && n.hasHeartbeat
-	if n.isStopping = heartbeat.Stopping || wasStopping; !wasStopping {
+	n.isStopping = heartbeat.Stopping || wasStopping
+	if !wasStopping {
 		n.stoppingSince = l.now
 	}
-	n.isStalled, n.isFull, n.usedBytes = heartbeat.DiskStalled, heartbeat.DiskFull, heartbeat.UsedBytes
+	n.isStalled = heartbeat.DiskStalled
+	n.isFull = heartbeat.DiskFull
+	n.usedBytes = heartbeat.UsedBytes
 	n.warnings = heartbeat.Warnings
 	n.quarantine.files = heartbeat.Quarantined
 	n.awaitsDownVoters = heartbeat.AwaitsDownVoters
 	n.maxClusterVersion = id.DecodeClusterVersion(heartbeat.MaxClusterVersion)
-	n.softwareVersion, n.heartbeatTime, n.hasHeartbeat = heartbeat.SoftwareVersion, l.now, true
+	n.softwareVersion = heartbeat.SoftwareVersion
+	n.heartbeatTime = l.now
+	n.hasHeartbeat = true
 	if !isNewProcess {
 		for _, c := range n.claims {
 			c.registeredHeartbeatCount++
@@ -107,9 +114,13 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	n.claims = nil
 	n.quarantinedStores = nil
 	n.mayExit = false
-	r.Name, r.Rack, r.Address, r.HttpAddress = heartbeat.Name, heartbeat.Rack, heartbeat.Address, heartbeat.HttpAddress
+	r.Name = heartbeat.Name
+	r.Rack = heartbeat.Rack
+	r.Address = heartbeat.Address
+	r.HttpAddress = heartbeat.HttpAddress
 	r.EarlierIncarnations = append(r.EarlierIncarnations[max(0, len(r.EarlierIncarnations)+1-maxIncarnationCount):], r.Incarnation)
-	r.Incarnation, r.Removed = heartbeat.Incarnation, false
+	r.Incarnation = heartbeat.Incarnation
+	r.Removed = false
 	l.writeNode(n)
 }
 

@@ -49,7 +49,8 @@ func (l *Leader) requestInventories() {
 			Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, InventoryId: n.inventory.requestID,
 			MembershipRequested: l.isRebuildWaiting(),
 		})
-		if budget--; budget == 0 {
+		budget--
+		if budget == 0 {
 			return
 		}
 	}
@@ -108,7 +109,8 @@ func (l *Leader) checkReplica(p *partitionState, m replicaMember, response *wire
 		l.abandonReplica(p, m)
 	case !slices.Contains(p.listMembers(), m):
 		if t := l.getTask(p); !slices.Contains(t.obsoleteReplicas, m) {
-			t.obsoleteReplicas, t.needsStatus = append(t.obsoleteReplicas, m), true
+			t.obsoleteReplicas = append(t.obsoleteReplicas, m)
+			t.needsStatus = true
 			l.markDirty(p)
 		}
 	case !response.Consistent || response.Damaged:

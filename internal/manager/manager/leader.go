@@ -110,13 +110,17 @@ func (l *Leader) loadState() {
 	l.loadStoreList()
 	l.loadClock()
 	l.adminCalls = l.state.adminCalls.cloneLog()
-	l.isBootstrapped, l.droppedTables = l.state.isBootstrapped, maps.Clone(l.state.droppedTables)
+	l.isBootstrapped = l.state.isBootstrapped
+	l.droppedTables = maps.Clone(l.state.droppedTables)
 	for _, nodeID := range slices.Sorted(maps.Keys(l.state.nodes)) {
 		n := l.getNode(nodeID)
-		n.record, n.isActive = proto.CloneOf(l.state.nodes[nodeID]), true
-		n.Rack, n.committedHighWaterMark = n.record.Rack, n.record.HighWaterMark
+		n.record = proto.CloneOf(l.state.nodes[nodeID])
+		n.isActive = true
+		n.Rack = n.record.Rack
+		n.committedHighWaterMark = n.record.HighWaterMark
 		l.refreshNode(n)
-		n.reachableSince, n.flaps = never, flapBackoff{}
+		n.reachableSince = never
+		n.flaps = flapBackoff{}
 	}
 	l.balancer.rackCount = placement.CountEligibleRacks(l.loads)
 	l.balancer.nextTime = l.now + l.options.BalanceDelay
@@ -132,7 +136,8 @@ func (l *Leader) loadPartitions() {
 	for _, t := range l.tables {
 		records := l.state.tables[id.Table(t.info.Id)].records
 		for ; t.loadedCount < len(records); t.loadedCount++ {
-			if budget--; budget < 0 {
+			budget--
+			if budget < 0 {
 				return
 			}
 			p := &t.partitions[t.loadedCount]

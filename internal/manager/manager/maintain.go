@@ -42,10 +42,13 @@ func (l *Leader) maintainPartition(p *partitionState) {
 		t.moveTarget = 0
 	}
 	if t.failureCount > 0 && l.now >= t.failureTime+failureMemory {
-		t.failureCount, t.failedPrimaries, t.silentLearner = 0, nil, 0
+		t.failureCount = 0
+		t.failedPrimaries = nil
+		t.silentLearner = 0
 	}
 	if status := t.status; status != nil {
-		t.status, t.needsStatus = nil, !l.hasRecordedLearner(p, status)
+		t.status = nil
+		t.needsStatus = !l.hasRecordedLearner(p, status)
 		t.copy.updateSilence(l.now, status)
 		t.copy.updateLoss(p.learner, status)
 		if l.startPlannedChange(p, status, isLeaving) {
@@ -195,7 +198,8 @@ func (l *Leader) chooseSuccessor(voters []replicaMember, primary id.Node, isCaug
 // planVoters returns the voters that p should change to now, or nil. It chooses the voter to drop only now, so a copy
 // that began for balance replaces a voter that has died since.
 func (l *Leader) planVoters(p *partitionState, isCaughtUp func(replicaMember) bool) []replicaMember {
-	replicaCount, voters := int(p.table.info.ReplicaCount), slices.Clone(p.voters)
+	replicaCount := int(p.table.info.ReplicaCount)
+	voters := slices.Clone(p.voters)
 	var learner []replicaMember
 	if p.hasLearner() {
 		if !isCaughtUp(p.learner) {
@@ -210,7 +214,8 @@ func (l *Leader) planVoters(p *partitionState, isCaughtUp func(replicaMember) bo
 	for len(voters)+len(learner) > replicaCount {
 		nodes := l.listLoads(nil, slices.Concat(voters, learner))
 		surplus := slices.MinFunc(voters, func(a, b replicaMember) int {
-			nodeA, nodeB := l.getNode(a.node), l.getNode(b.node)
+			nodeA := l.getNode(a.node)
+			nodeB := l.getNode(b.node)
 			return cmp.Or(
 				orderTrueFirst(l.isAbandoned(a), l.isAbandoned(b)),
 				orderTrueFirst(nodeA.condition.isEvacuating, nodeB.condition.isEvacuating),

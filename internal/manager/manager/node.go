@@ -114,7 +114,9 @@ func (l *Leader) getNode(nodeID id.Node) *node {
 			Node: placement.Node{ID: nodeID}, record: &wire.NodeRecord{Id: uint64(nodeID)},
 			heartbeatTime: l.now, unreachableSince: l.now, readyTime: never,
 		}
-		l.nodesByID[nodeID], l.nodes, l.loads = n, append(l.nodes, n), append(l.loads, &n.Node)
+		l.nodesByID[nodeID] = n
+		l.nodes = append(l.nodes, n)
+		l.loads = append(l.loads, &n.Node)
 	}
 	return n
 }
@@ -175,7 +177,8 @@ func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
 		return
 	}
 	if n := l.nodesByID[nodeID]; n != nil && n.isRegistered() && n.record.Down == alive {
-		if n.record.Down = !alive; n.record.Down {
+		n.record.Down = !alive
+		if n.record.Down {
 			l.commands.getOpen().message.NodeFailureCount++
 		}
 		l.writeNode(n)
@@ -185,7 +188,8 @@ func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
 func (l *Leader) writeNode(n *node) {
 	message := l.commands.getOpen().message
 	message.Nodes = append(message.Nodes, proto.CloneOf(n.record))
-	n.Rack, n.committedHighWaterMark = n.record.Rack, n.record.HighWaterMark
+	n.Rack = n.record.Rack
+	n.committedHighWaterMark = n.record.HighWaterMark
 	l.refreshNode(n)
 }
 
@@ -203,7 +207,8 @@ func (l *Leader) refreshNode(n *node) {
 		if n.reachableSince != 0 {
 			n.flaps.addPenalty(l.now, l.options.BalanceDelay)
 		}
-		n.reachableSince, n.inventory = max(l.now, 1), inventory{}
+		n.reachableSince = max(l.now, 1)
+		n.inventory = inventory{}
 	case !next.isReachable && previous.isReachable:
 		n.unreachableSince = l.now
 		if !n.isInFlapBackoff(l.now) {
@@ -225,7 +230,8 @@ func (l *Leader) refreshNode(n *node) {
 	if next == previous {
 		return
 	}
-	n.condition, l.repairs.isDue = next, true
+	n.condition = next
+	l.repairs.isDue = true
 	if l.now > l.loadTime {
 		l.options.Logger.Info("node changed", "node", n.getName(), "state", n.describeState(), "draining", next.isLeaving,
 			"expired", next.isExpired, "partition_count", len(n.partitions))

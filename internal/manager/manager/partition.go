@@ -103,7 +103,8 @@ func (l *Leader) releaseTask(p *partitionState) {
 		return
 	}
 	last := l.active[len(l.active)-1]
-	l.active[p.task.activeIndex], last.task.activeIndex = last, p.task.activeIndex
+	l.active[p.task.activeIndex] = last
+	last.task.activeIndex = p.task.activeIndex
 	l.active[len(l.active)-1], l.active, p.task = nil, l.active[:len(l.active)-1], nil
 }
 
@@ -185,7 +186,8 @@ func (l *Leader) writeRecord(p *partitionState, next partitionRecord) {
 	l.replaceRecord(p, next)
 	open := l.commands.getOpen()
 	open.message.Partitions = append(open.message.Partitions, next.encodeRecord(p.id, &wire.PartitionRecord{}))
-	open.partitions, p.sequence = append(open.partitions, p), open.sequence
+	open.partitions = append(open.partitions, p)
+	p.sequence = open.sequence
 	l.updateHealth(p)
 }
 
@@ -198,7 +200,8 @@ func (l *Leader) replaceRecord(p *partitionState, next partitionRecord) {
 		p.partitionRecord = next
 		return
 	}
-	before, after := p.listMembers(), next.listMembers()
+	before := p.listMembers()
+	after := next.listMembers()
 	for _, m := range before {
 		if n := l.getNode(m.node); !containsNode(after, m.node) {
 			if index := slices.Index(n.partitions, p); index >= 0 {
@@ -249,22 +252,26 @@ func (p *partitionState) setCountedPrimary(n *node) {
 	if p.countedPrimary != nil {
 		p.countedPrimary.PrimaryCount--
 	}
-	if p.countedPrimary = n; n != nil {
+	p.countedPrimary = n
+	if n != nil {
 		n.PrimaryCount++
 	}
 }
 
 // updateHealth recomputes the partition's share of the status and of the primary counts.
 func (l *Leader) updateHealth(p *partitionState) {
-	liveCount, replicaCount := l.countComplete(p), int(p.table.info.ReplicaCount)
+	liveCount := l.countComplete(p)
+	replicaCount := int(p.table.info.ReplicaCount)
 	next := health{isUnderReplicated: liveCount < replicaCount, isResizing: len(p.voters) != replicaCount}
-	intended, isServing := id.Node(0), l.hasPrimary(p)
+	intended := id.Node(0)
+	isServing := l.hasPrimary(p)
 	if isServing {
 		intended = p.primary
 	}
 	var current *attempt
 	if p.task != nil {
-		current, intended = p.task.attempt, cmp.Or(p.task.moveTarget, intended)
+		current = p.task.attempt
+		intended = cmp.Or(p.task.moveTarget, intended)
 	}
 	if current != nil {
 		intended = cmp.Or(current.primary.node, current.preferred)

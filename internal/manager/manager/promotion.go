@@ -162,7 +162,8 @@ func (l *Leader) choosePrimary(p *partitionState, a *attempt, source *slot) *slo
 
 // compareCandidates orders the better primary first.
 func (l *Leader) compareCandidates(p *partitionState, a *attempt, x, y *slot) int {
-	nodeX, nodeY := l.getNode(x.node), l.getNode(y.node)
+	nodeX := l.getNode(x.node)
+	nodeY := l.getNode(y.node)
 	isTarget := func(n *node) bool { return a.reason.isPlanned() && n.ID == a.preferred && n.canLead() }
 	return cmp.Or(
 		orderTrueFirst(isTarget(nodeX), isTarget(nodeY)),

@@ -57,7 +57,8 @@ func (l *Leader) updateQuarantinedStores(n *node, heartbeat *wire.Heartbeat) {
 
 // explainOperatorQuarantine returns why only the operator may delete a replica of a quarantined store, or "".
 func (l *Leader) explainOperatorQuarantine(replica *wire.ReplicaResponse) string {
-	partition, promised := id.Partition(replica.Partition), id.ConfigurationNumber(replica.Promised)
+	partition := id.Partition(replica.Partition)
+	promised := id.ConfigurationNumber(replica.Promised)
 	switch p := l.findPartition(partition); {
 	case l.droppedTables[partition.GetTable()]:
 		return ""

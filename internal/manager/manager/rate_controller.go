@@ -52,9 +52,13 @@ func (c *changeRateController) refillCredit(now time.Duration, nodeCount int) {
 		} else if c.wasExhausted {
 			c.rate *= rateIncrease
 		}
-		c.periodEnd, c.sampleCount, c.slowCount, c.wasExhausted = now+ratePeriod, 0, 0, false
+		c.periodEnd = now + ratePeriod
+		c.sampleCount = 0
+		c.slowCount = 0
+		c.wasExhausted = false
 	}
-	c.credit, c.refillTime = min(c.credit+c.rate*(now-c.refillTime).Seconds(), c.getBurstCredit()), now
+	c.credit = min(c.credit+c.rate*(now-c.refillTime).Seconds(), c.getBurstCredit())
+	c.refillTime = now
 }
 
 func (c *changeRateController) getBurstCredit() float64 {
@@ -64,7 +68,8 @@ func (c *changeRateController) getBurstCredit() float64 {
 func (c *changeRateController) hasCredit() bool { return c.credit >= 1 }
 
 func (c *changeRateController) spendCredit(now time.Duration, credit float64) {
-	c.credit, c.spendTime = c.credit-credit, now
+	c.credit -= credit
+	c.spendTime = now
 	c.wasExhausted = c.wasExhausted || !c.hasCredit()
 }
 
@@ -73,7 +78,8 @@ func (c *changeRateController) recordDuration(duration time.Duration) {
 	if c.fastestDuration == 0 || duration < c.fastestDuration {
 		c.fastestDuration = duration
 	}
-	if c.sampleCount++; duration > slowFactor*c.fastestDuration+slowMargin {
+	c.sampleCount++
+	if duration > slowFactor*c.fastestDuration+slowMargin {
 		c.slowCount++
 	}
 }

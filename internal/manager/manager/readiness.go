@@ -41,7 +41,8 @@ func (l *Leader) completeHandovers() {
 		if slices.ContainsFunc(n.partitions, func(p *partitionState) bool { return l.delaysHandover(p, n) }) || l.findStopBlocker(n) != nil {
 			return false
 		}
-		respond, response := n.respondToHandover, l.makeHeartbeatResponse(n.record.Incarnation)
+		respond := n.respondToHandover
+		response := l.makeHeartbeatResponse(n.record.Incarnation)
 		response.HandoverComplete = true
 		n.mayExit = true
 		l.commands.runAfterCommit(func() { respond(response) })

@@ -94,7 +94,8 @@ func (l *Leader) recordInventoryResponse(p *partitionState, m replicaMember, res
 // they are its New. After a ConfigChange they are its Old and, as joint, its New, since the lost manager may have
 // finalized it.
 func getRequiredVoters(configuration *wire.Configuration) (current, joint []replicaMember) {
-	oldVoters, newVoters := decodeMembers(configuration.GetOldVoters()), decodeMembers(configuration.GetNewVoters())
+	oldVoters := decodeMembers(configuration.GetOldVoters())
+	newVoters := decodeMembers(configuration.GetNewVoters())
 	if oldVoters == nil || slices.Equal(oldVoters, newVoters) {
 		return newVoters, nil
 	}
@@ -143,11 +144,14 @@ func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 	if l.awaitDiscoveryVoters(p, a, best) {
 		return
 	}
-	configuration, next := best.response.Configuration, p.partitionRecord
+	configuration := best.response.Configuration
+	next := p.partitionRecord
 	l.adoptReplicaCount(p.table, configuration.Table)
 	c := next.editChange()
 	next.voters, c.pendingVoters = getRequiredVoters(configuration)
-	next.number, next.recoveryCount, c.isJoint = id.ConfigurationNumber(configuration.Number), configuration.RecoveryCount, c.pendingVoters != nil
+	next.number = id.ConfigurationNumber(configuration.Number)
+	next.recoveryCount = configuration.RecoveryCount
+	c.isJoint = c.pendingVoters != nil
 	a.preferred = id.Node(configuration.PrimaryNodeId)
 	for _, s := range p.task.inventoryResponses {
 		if !s.response.Tombstone && !slices.Contains(next.listMembers(), s.replicaMember) {

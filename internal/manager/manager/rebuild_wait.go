@@ -57,7 +57,8 @@ func (l *Leader) recordRebuildAnswer(n *node, inventory *wire.ReplicaResponses) 
 	if !l.isRebuildWaiting() {
 		return
 	}
-	w, report := &l.rebuildWait, inventory.MembershipReport
+	w := &l.rebuildWait
+	report := inventory.MembershipReport
 	if w.answers == nil {
 		w.answers = map[id.Store]storeAnswer{}
 	}
@@ -113,7 +114,8 @@ func (l *Leader) listExpectedStores() []expectedStore {
 // listConfiguredStores returns the voters of the latest reported configuration of each partition. They include the
 // survivors of a forced recovery that abandoned it.
 func (l *Leader) listConfiguredStores() []expectedStore {
-	stores, isSeen := []expectedStore{}, map[id.Store]bool{}
+	stores := []expectedStore{}
+	isSeen := map[id.Store]bool{}
 	for _, p := range l.active {
 		var latest *wire.Configuration
 		for _, s := range p.task.inventoryResponses {
@@ -157,7 +159,8 @@ func (l *Leader) listAwaitedNodes() []*node {
 func (l *Leader) hasAnswerMajorities() bool {
 	w := &l.rebuildWait
 	for _, set := range append(slices.Clip(w.list.QuorumSets), makeStoreSet(w.list)) {
-		answerCount, listCount := 0, 0
+		answerCount := 0
+		listCount := 0
 		for _, store := range set.StoreIds {
 			if answer, found := w.answers[id.Store(store)]; found {
 				answerCount++

@@ -106,7 +106,8 @@ func (l *Leader) sendWithBackoff(p *partitionState, m replicaMember, r *resender
 			return
 		}
 	}
-	r.sendTime, r.sendCount = l.now, r.sendCount+1
+	r.sendTime = l.now
+	r.sendCount++
 	l.wakeAt(p, l.now+retry.DoubleDelay(minResendInterval, r.sendCount-1, maxResendInterval))
 	l.sendCommand(p, m, makeCommand())
 }
@@ -122,8 +123,12 @@ func (l *Leader) proposeRecord(p *partitionState, next partitionRecord, a *attem
 	number := l.takeNumber(&next)
 	next.editChange().pendingNumber = number
 	t := l.getTask(p)
-	a.startTime, l.window.slots = l.now, append(l.window.slots, windowSlot{p, a})
-	t.attempt, t.status, t.moveTarget, t.stallTime = a, nil, 0, never
+	l.window.slots = append(l.window.slots, windowSlot{p, a})
+	a.startTime = l.now
+	t.attempt = a
+	t.status = nil
+	t.moveTarget = 0
+	t.stallTime = never
 	l.writeRecord(p, next)
 }
 
@@ -143,7 +148,8 @@ func (l *Leader) retryAttempt(p *partitionState, why reason) {
 		l.enqueueForSlot(p)
 		return
 	}
-	next, a := p.partitionRecord, &attempt{reason: why}
+	next := p.partitionRecord
+	a := &attempt{reason: why}
 	if !next.isJoint {
 		next.editChange().pendingVoters = nil
 	}
@@ -156,7 +162,8 @@ func (l *Leader) retryAttempt(p *partitionState, why reason) {
 // recordFailure delays the partition's next attempts. If failedNode is not 0, they avoid that node as the primary.
 func (l *Leader) recordFailure(p *partitionState, failedNode id.Node) {
 	t := p.task
-	t.failureCount, t.failureTime = t.failureCount+1, l.now
+	t.failureCount++
+	t.failureTime = l.now
 	if failedNode != 0 {
 		t.failedPrimaries = append(slices.DeleteFunc(t.failedPrimaries, func(n id.Node) bool { return n == failedNode }), failedNode)
 		l.penalizeNode(l.getNode(failedNode))
@@ -239,8 +246,11 @@ func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source
 		l.options.Logger.Warn("a failover rests on a replica in doubt", "partition", p.getName(),
 			"silent_nodes", l.listNames(l.listPossibleHolders(a, source, p.voters)))
 	}
-	a.primary, a.source, a.promoteTime = primary.replicaMember, *source, l.now
-	a.incarnation, a.slots = l.getNode(primary.node).condition.incarnation, nil
+	a.source = *source
+	a.primary = primary.replicaMember
+	a.promoteTime = l.now
+	a.incarnation = l.getNode(primary.node).condition.incarnation
+	a.slots = nil
 	l.awaitReady(p, a)
 }
 
@@ -288,11 +298,17 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	if a.reason.isPlanned() {
 		l.rateController.recordDuration(l.now - a.startTime)
 	}
-	t, next := p.task, p.partitionRecord
-	next.number, next.voters, next.recoveryCount = p.pendingNumber, p.getNewVoters(), a.getRecoveryCount(p)
-	next.primary, next.incarnation = a.primary.node, a.incarnation
+	t := p.task
+	next := p.partitionRecord
+	next.number = p.pendingNumber
+	next.voters = p.getNewVoters()
+	next.recoveryCount = a.getRecoveryCount(p)
+	next.primary = a.primary.node
+	next.incarnation = a.incarnation
 	c := next.editChange()
-	c.pendingNumber, c.pendingVoters, c.isJoint = 0, nil, false
+	c.pendingNumber = 0
+	c.pendingVoters = nil
+	c.isJoint = false
 	message := l.commands.getOpen().message
 	message.ReconfigurationCount++
 	if slices.Contains(next.voters, next.learner) {
@@ -306,7 +322,11 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 			t.obsoleteReplicas = append(t.obsoleteReplicas, m)
 		}
 	}
-	t.isDeposed, t.needsStatus, t.pollTime, t.status, t.inventoryResponses = false, true, never, nil, nil
+	t.isDeposed = false
+	t.needsStatus = true
+	t.pollTime = never
+	t.status = nil
+	t.inventoryResponses = nil
 	l.writeRecord(p, next)
 }
 

@@ -46,7 +46,9 @@ func reuseMembers(encoded []*wire.Member, members []replicaMember) []*wire.Membe
 	}
 	encoded = encoded[:len(members)]
 	for index, m := range members {
-		encoded[index].NodeId, encoded[index].StoreId, encoded[index].ReplicaId = uint64(m.node), uint64(m.store), uint64(m.replica)
+		encoded[index].NodeId = uint64(m.node)
+		encoded[index].StoreId = uint64(m.store)
+		encoded[index].ReplicaId = uint64(m.replica)
 	}
 	return encoded
 }
@@ -92,7 +94,9 @@ func (r *partitionRecord) hasLearner() bool { return r.learner.replica != 0 }
 
 func (r *partitionRecord) clearLearner() {
 	c := r.editChange()
-	c.learner, c.replaced, c.isBalancing = replicaMember{}, 0, false
+	c.learner = replicaMember{}
+	c.replaced = 0
+	c.isBalancing = false
 }
 
 // getNewVoters returns the voters of the pending configuration, or else the current ones.

@@ -47,12 +47,14 @@ type copyProgress struct {
 }
 
 func (c *copyProgress) applyResponse(now time.Duration, response *wire.ReplicaResponse) {
-	c.copiedBytes, c.totalBytes = response.CopiedBytes, max(response.TotalBytes, response.CopiedBytes)
+	c.copiedBytes = response.CopiedBytes
+	c.totalBytes = max(response.TotalBytes, response.CopiedBytes)
 	if response.Consistent {
 		c.copiedBytes = c.totalBytes
 	}
 	if c.firstTime == 0 || c.copiedBytes < c.firstBytes {
-		c.firstTime, c.firstBytes = now, c.copiedBytes
+		c.firstTime = now
+		c.firstBytes = c.copiedBytes
 	} else if now > c.firstTime {
 		c.bytesPerSecond = float64(c.copiedBytes-c.firstBytes) / (now - c.firstTime).Seconds()
 	}
@@ -96,7 +98,8 @@ func (q *repairQueue) setPriority(p *partitionState, isQueued bool, liveCount in
 		priority = uint8(min(max(liveCount, 1), len(q.lists)-1))
 	}
 	if priority != p.repairPriority && isQueued {
-		q.lists[priority], q.isDue = append(q.lists[priority], p), true
+		q.lists[priority] = append(q.lists[priority], p)
+		q.isDue = true
 	}
 	p.repairPriority = priority
 }
@@ -176,7 +179,8 @@ func (l *Leader) scheduleRepairs() {
 		// The misses go last, so that every partition gets its turn.
 		q.lists[priority] = append(waiting, missed...)
 	}
-	q.isDue, q.passTime = !l.rateController.hasCredit(), l.now
+	q.isDue = !l.rateController.hasCredit()
+	q.passTime = l.now
 }
 
 // canStartCopy reports whether p is serving, has no change in progress, and has sources that are not too busy.
@@ -240,9 +244,13 @@ func (l *Leader) addLearner(p *partitionState, target id.Node, replaced id.Repli
 	next := p.partitionRecord
 	learner := replicaMember{target, l.getNode(target).condition.store, id.Replica(l.takeNumber(&next))}
 	c := next.editChange()
-	c.learner, c.replaced, c.isBalancing = learner, replaced, isBalancing
+	c.learner = learner
+	c.replaced = replaced
+	c.isBalancing = isBalancing
 	t := l.getTask(p)
-	t.copy, t.pollTime, p.repairPriority = copyProgress{startTime: l.now}, never, 0
+	t.copy = copyProgress{startTime: l.now}
+	t.pollTime = never
+	p.repairPriority = 0
 	l.writeRecord(p, next)
 }
 
@@ -267,12 +275,17 @@ func (l *Leader) isLearnerSilent(p *partitionState) bool {
 }
 
 func (l *Leader) cancelLearner(p *partitionState) {
-	t, next := l.getTask(p), p.partitionRecord
+	t := l.getTask(p)
+	next := p.partitionRecord
 	if l.isLearnerSilent(p) {
 		l.recordFailure(p, p.learner.node)
 		t.silentLearner = p.learner.node
 	}
-	t.obsoleteReplicas, t.copy, t.needsStatus, t.pollTime, t.status = append(t.obsoleteReplicas, p.learner), copyProgress{}, true, never, nil
+	t.obsoleteReplicas = append(t.obsoleteReplicas, p.learner)
+	t.copy = copyProgress{}
+	t.needsStatus = true
+	t.pollTime = never
+	t.status = nil
 	t.cancelledLearner = p.learner
 	next.clearLearner()
 	l.writeRecord(p, next)

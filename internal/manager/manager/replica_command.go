@@ -54,7 +54,8 @@ func (l *Leader) sendLazyCommand(p *partitionState, m replicaMember, command *wi
 
 // addressCommand returns the node of m, or nil if its store is retired.
 func (l *Leader) addressCommand(p *partitionState, m replicaMember, command *wire.ReplicaCommand) *node {
-	command.Partition, command.ReplicaId = uint64(p.id), uint64(m.replica)
+	command.Partition = uint64(p.id)
+	command.ReplicaId = uint64(m.replica)
 	if n := l.getNode(m.node); n.holdsStore(m.store) {
 		return n
 	}
@@ -65,7 +66,8 @@ func (l *Leader) queueCommand(n *node, command *wire.ReplicaCommand) {
 	if !n.hasUrgentCommand {
 		l.replicaCommands.urgent.addNode(l.now, n)
 	}
-	n.replicaCommands, n.hasUrgentCommand = append(n.replicaCommands, command), true
+	n.replicaCommands = append(n.replicaCommands, command)
+	n.hasUrgentCommand = true
 }
 
 // sendCommands needs no deadline of its own: Flush runs at once while partitions are dirty, and at every tick.
@@ -86,7 +88,8 @@ func (l *Leader) sendBatch(batch *nodeBatch) {
 				Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, ReplicaCommands: replicaCommands, ClusterTime: l.clock.EncodeReading(l.now),
 			})
 		}
-		n.replicaCommands, n.hasUrgentCommand = nil, false
+		n.replicaCommands = nil
+		n.hasUrgentCommand = false
 	}
 	batch.nodes = batch.nodes[:0]
 }

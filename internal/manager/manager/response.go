@@ -37,7 +37,8 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 }
 
 func (l *Leader) handleResponse(n *node, p *partitionState, response *wire.ReplicaResponse) {
-	sender, number := replicaMember{n.ID, n.condition.store, id.Replica(response.ReplicaId)}, id.ConfigurationNumber(response.Number)
+	sender := replicaMember{n.ID, n.condition.store, id.Replica(response.ReplicaId)}
+	number := id.ConfigurationNumber(response.Number)
 	l.checkPromise(p, id.ConfigurationNumber(response.Promised))
 	l.trackQuarantine(n, p, response)
 	l.markDirty(p)

@@ -41,9 +41,11 @@ type replacement struct {
 func (l *Leader) recordStall(p *partitionState) {
 	n := l.getNode(p.primary)
 	if !n.hasStalledPrimary {
-		n.hasStalledPrimary, l.stalls.stalledNodes = true, append(l.stalls.stalledNodes, n)
+		l.stalls.stalledNodes = append(l.stalls.stalledNodes, n)
+		n.hasStalledPrimary = true
 	}
-	l.getTask(p).stallTime, n.stallTime = l.now, l.now
+	l.getTask(p).stallTime = l.now
+	n.stallTime = l.now
 	if len(l.stalls.stalledNodes) >= max(minStalledNodeCount, len(l.nodes)/stalledNodeDivisor) {
 		l.stalls.widespreadUntil = l.now + widespreadDuration
 	}
@@ -65,7 +67,8 @@ func (l *Leader) replaceStalledPrimary(p *partitionState) {
 	s := &l.stalls
 	if l.areStallsWidespread() && len(s.replacing) >= maxWidespreadStallCount {
 		if !p.isStallWaiting {
-			p.isStallWaiting, s.waiting = true, append(s.waiting, p)
+			s.waiting = append(s.waiting, p)
+			p.isStallWaiting = true
 		}
 		return
 	}

@@ -74,7 +74,8 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 	if unknown := command.ProtoReflect().GetUnknown(); len(unknown) > 0 {
 		return fmt.Errorf("manager command %d has %d bytes of fields that this release does not know", command.Sequence, len(unknown))
 	}
-	s.leaderID, s.sequence = command.LeaderId, command.Sequence
+	s.leaderID = command.LeaderId
+	s.sequence = command.Sequence
 	s.time.applyReading(command.ClusterTime)
 	s.clusterVersion = max(s.clusterVersion, id.ClusterVersion(command.ClusterVersion))
 	s.isBootstrapped = s.isBootstrapped || command.Bootstrapped
@@ -101,7 +102,8 @@ func (s *State) applyCommand(command *wire.ManagerCommand) error {
 		if int(partition.GetIndex()) >= len(table.records) {
 			return fmt.Errorf("manager command names partition %s of a table with %d partitions", partition, len(table.records))
 		}
-		stored, next := &table.records[partition.GetIndex()], decodeRecord(encoded)
+		stored := &table.records[partition.GetIndex()]
+		next := decodeRecord(encoded)
 		if stored.number != next.number || stored.incarnation != next.incarnation || !slices.Equal(stored.voters, next.voters) {
 			update.Partitions = append(update.Partitions, next.makeRoute(partition))
 		}
@@ -183,7 +185,8 @@ func (s *State) Capture() Snapshot {
 	}
 	var records [][]partitionRecord
 	for _, table := range slices.Sorted(maps.Keys(s.tables)) {
-		command.Tables, records = append(command.Tables, s.tables[table].TableRecord), append(records, slices.Clone(s.tables[table].records))
+		command.Tables = append(command.Tables, s.tables[table].TableRecord)
+		records = append(records, slices.Clone(s.tables[table].records))
 	}
 	return Snapshot{command, records}
 }

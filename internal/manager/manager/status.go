@@ -66,7 +66,8 @@ func (l *Leader) summarizeOperations(status *keelsonv1.GetStatusResponse) {
 		}
 		if progress := &p.task.copy; p.hasLearner() {
 			status.CopiesActive++
-			status.CopiedBytes, status.CopyTotalBytes = status.CopiedBytes+progress.copiedBytes, status.CopyTotalBytes+progress.totalBytes
+			status.CopiedBytes += progress.copiedBytes
+			status.CopyTotalBytes += progress.totalBytes
 			status.CopySecondsLeft = max(status.CopySecondsLeft, progress.estimateSecondsLeft())
 			bytesPerSecond += progress.bytesPerSecond
 		}
@@ -108,7 +109,8 @@ func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
 				names = append(names, n.getName())
 			}
 		}
-		if slices.Sort(names); len(names) > 0 {
+		slices.Sort(names)
+		if len(names) > 0 {
 			warnings = append(warnings, fmt.Sprintf("Nodes with %s: %d, including %q.", problem, len(names), names[:min(len(names), maxNamedNodeCount)]))
 		}
 	}
@@ -172,7 +174,8 @@ func (l *Leader) describeReconfiguration(p *partitionState) *keelsonv1.Reconfigu
 	if p.task == nil || p.task.attempt == nil {
 		return nil
 	}
-	a, step := p.task.attempt, "propose"
+	a := p.task.attempt
+	step := "propose"
 	switch {
 	case a.isReady:
 		step = "finalize"

@@ -52,7 +52,8 @@ func (n *node) mayHaveBeenActive() bool {
 
 // explainLag returns what the sender's directory lacks of the history of its store ID, or "" if it is complete.
 func (n *node) explainLag(heartbeat *wire.Heartbeat, c *claim) string {
-	r, history := n.record, n.findHistory(heartbeat.StoreId)
+	r := n.record
+	history := n.findHistory(heartbeat.StoreId)
 	mark := history.GetFinalHighWaterMark()
 	switch {
 	case history.GetIncarnation() == heartbeat.Incarnation:
@@ -66,7 +67,8 @@ func (n *node) explainLag(heartbeat *wire.Heartbeat, c *claim) string {
 	case !history.GetFormer():
 		return "the manager no longer has the high-water mark of the store"
 	}
-	position, activated := heartbeat.RecoveredPosition, heartbeat.ActivatedIncarnations
+	position := heartbeat.RecoveredPosition
+	activated := heartbeat.ActivatedIncarnations
 	if heartbeat.Active {
 		position = heartbeat.DurablePosition
 	}

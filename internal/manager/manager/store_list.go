@@ -101,7 +101,8 @@ func (x *indexedList) getRecoveryCount(partition id.Partition) uint32 {
 }
 
 func (l *Leader) loadStoreList() {
-	s, stored := &l.storeList, l.state.storeList
+	s := &l.storeList
+	stored := l.state.storeList
 	s.published = indexList(stored.GetPublished())
 	s.confirmed = indexList(stored.GetConfirmed())
 	if proto.Equal(stored.GetPublished().GetVersion(), stored.GetConfirmed().GetVersion()) {

@@ -51,7 +51,8 @@ func (l *Leader) recordStoreListVersion(n *node, version *wire.StoreListVersion)
 }
 
 func (l *Leader) hasPublishedList(n *node) bool {
-	version, published := n.storeList.version, l.storeList.published.Version
+	version := n.storeList.version
+	published := l.storeList.published.Version
 	return version != nil && version.Compare(published) == 0 && version.LeaderId == published.LeaderId
 }
 

@@ -46,7 +46,8 @@ func (l *Leader) addTable(encoded *wire.TableRecord) *table {
 		*p = partitionState{partitionRecord: partitionRecord{change: noChange}, id: id.MakePartition(id.Table(t.info.Id), uint32(index)), table: t}
 		p.setHealth(health{state: keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM, isUnderReplicated: true})
 	}
-	l.tablesByID[id.Table(t.info.Id)], l.tables = t, append(l.tables, t)
+	l.tablesByID[id.Table(t.info.Id)] = t
+	l.tables = append(l.tables, t)
 	l.tableRevision = max(l.tableRevision, t.info.Revision)
 	return t
 }
@@ -98,7 +99,8 @@ func (l *Leader) bootstrapCluster() {
 	case l.findTable(routing.DefaultTableName) == nil && l.findDrop(routing.DefaultTableName) == nil:
 		l.createTable(routing.DefaultTableName, uint32(o.BootstrapPartitionCount), uint32(o.BootstrapReplicaCount))
 	}
-	l.isBootstrapped, l.commands.getOpen().message.Bootstrapped = true, true
+	l.isBootstrapped = true
+	l.commands.getOpen().message.Bootstrapped = true
 }
 
 func (l *Leader) createTable(name string, partitionCount, replicaCount uint32) *table {
@@ -139,7 +141,9 @@ func (l *Leader) placePartitions(t *table) {
 // createPartition makes nodes the initial members of p, with the first one as the preferred primary.
 func (l *Leader) createPartition(p *partitionState, nodes []*placement.Node) {
 	r := p.partitionRecord
-	r.number, r.primary, r.incarnation = id.InitialNumber, nodes[0].ID, 0
+	r.number = id.InitialNumber
+	r.primary = nodes[0].ID
+	r.incarnation = 0
 	r.voters = make([]replicaMember, len(nodes))
 	for index, n := range nodes {
 		r.voters[index] = replicaMember{n.ID, l.getNode(n.ID).condition.store, id.Replica(index + 1)}
@@ -149,7 +153,8 @@ func (l *Leader) createPartition(p *partitionState, nodes []*placement.Node) {
 
 func (l *Leader) setReplicaCount(t *table, replicaCount uint32, revision uint64) {
 	t.info = proto.CloneOf(t.info)
-	t.info.ReplicaCount, t.info.Revision = replicaCount, revision
+	t.info.ReplicaCount = replicaCount
+	t.info.Revision = revision
 	l.writeTable(t)
 	sequence := l.commands.getOpen().sequence
 	for index := range t.partitions {

@@ -44,7 +44,8 @@ func (l *Leader) enqueueForSlot(p *partitionState) {
 func (l *Leader) advanceWindow() {
 	w := &l.window
 	w.slots = slices.DeleteFunc(w.slots, func(s windowSlot) bool {
-		p, a := s.partition, s.attempt
+		p := s.partition
+		a := s.attempt
 		age := l.now - a.startTime
 		return a.isReady || a.hasFailed || p.task == nil || p.task.attempt != a || age >= maxSlotDuration ||
 			age >= minSlotDuration && (p.table.isDropped || len(a.awaitedVoters) > 0 || !p.hasQuorum(l.isReachable))

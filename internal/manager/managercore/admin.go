@@ -42,9 +42,11 @@ func (m *Member) handleAdmin(node id.Node, incarnation, clusterID uint64, reques
 	var err error
 	switch method := request.Invocation.GetMethod(); {
 	case method == "InitCluster":
-		call.needsLeader, call.attempt = false, func() (adminResult, error) { return m.initCluster(clusterID) }
+		call.attempt = func() (adminResult, error) { return m.initCluster(clusterID) }
+		call.needsLeader = false
 	case method == "RebuildManager":
-		call.needsLeader, call.attempt = false, func() (adminResult, error) { return m.rebuildManager(clusterID) }
+		call.attempt = func() (adminResult, error) { return m.rebuildManager(clusterID) }
+		call.needsLeader = false
 	case m.term == nil && method == "GetStatus":
 		if reason := m.consensus.CheckReady(); errors.Is(reason, consensus.ErrRebuildRequired) {
 			respond(encodeResult(&keelsonv1.GetStatusResponse{

@@ -121,10 +121,13 @@ func (m *Member) flushLeader() time.Duration {
 // publishRouting returns the time at which it can send an update that it holds back. Requests behind the published
 // version, such as those of starting nodes, are not held back.
 func (m *Member) publishRouting(term *leadership) time.Duration {
-	generation, version := m.consensus.GetGroup().Generation, m.state.GetRoutingVersion()
-	isDue, largestSize := m.now >= term.routingAt && version != term.publishedVersion, 0
+	generation := m.consensus.GetGroup().Generation
+	version := m.state.GetRoutingVersion()
+	isDue := m.now >= term.routingAt && version != term.publishedVersion
+	largestSize := 0
 	if isDue {
-		term.publishedVersion, term.publishTime = version, m.now
+		term.publishedVersion = version
+		term.publishTime = m.now
 	}
 	if term.subscribers.HasStale(generation, term.publishedVersion) {
 		term.subscribers.Serve(generation, term.publishedVersion,
@@ -155,9 +158,11 @@ func (m *Member) makeAssignment(term *leadership, node id.Node) *wire.Assignment
 	if route := nodes[node]; route != nil {
 		chosen := nodes[term.relays[route.Rack]]
 		if chosen == nil || chosen.Rack != route.Rack || !m.detector.IsAlive(id.Node(chosen.Id)) {
-			chosen, term.relays[route.Rack] = route, node
+			chosen = route
+			term.relays[route.Rack] = node
 		}
-		assignment.RelayId, assignment.RelayAddress = chosen.Id, chosen.Address
+		assignment.RelayId = chosen.Id
+		assignment.RelayAddress = chosen.Address
 	}
 	return assignment
 }

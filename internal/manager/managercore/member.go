@@ -192,7 +192,8 @@ func (m *Member) handleHeartbeat(node id.Node, heartbeat *wire.Heartbeat) {
 			assignment := m.makeAssignment(term, node)
 			if !heartbeat.Active {
 				// The check of the node's disk needs its current peers.
-				if assignment.RoutingVersion = m.state.GetRoutingVersion(); assignment.RoutingVersion == 0 && m.now >= term.startTime+registrationDelay {
+				assignment.RoutingVersion = m.state.GetRoutingVersion()
+				if assignment.RoutingVersion == 0 && m.now >= term.startTime+registrationDelay {
 					assignment.Nodes = m.getNodes().sorted
 				}
 			}

@@ -36,7 +36,8 @@ func checkMember(member *managercore.Member) error {
 
 // queryMember runs query on the event loop.
 func queryMember[T any](s *server, query func(now time.Duration, member *managercore.Member) T) (T, error) {
-	results, timeout := make(chan T, 1), time.After(queryTimeout)
+	results := make(chan T, 1)
+	timeout := time.After(queryTimeout)
 	queue := s.events
 	for {
 		select {

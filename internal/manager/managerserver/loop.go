@@ -52,7 +52,8 @@ func (l *eventLoop) runEvents(ctx context.Context) error {
 		case err := <-l.disk.failure:
 			return fmt.Errorf("write the manager's log: %w", err)
 		case <-cancelled:
-			cancelled, resignDeadline = nil, l.getTime()+resignTimeout
+			cancelled = nil
+			resignDeadline = l.getTime() + resignTimeout
 			l.member.GetConsensus().Resign(l.getTime())
 		}
 		l.keepalive.stepStart.Store(int64(l.getTime()))
@@ -73,13 +74,16 @@ func (l *eventLoop) runEvents(ctx context.Context) error {
 // runStep handles every event that is waiting before it flushes. A flush resends the commands that have no answer, so
 // answers left in the queue would make each flush longer than the last.
 func (l *eventLoop) runStep(next event) time.Duration {
-	start, waitingCount := l.getTime(), len(l.events)
+	start := l.getTime()
+	waitingCount := len(l.events)
 	for now := start; ; now = l.getTime() {
 		if next != nil {
 			next(now, l.member)
 		}
-		if next = takeEvent(l.urgentEvents); next == nil && waitingCount > 0 && now-start < maxBatchDuration {
-			next, waitingCount = takeEvent(l.events), waitingCount-1
+		next = takeEvent(l.urgentEvents)
+		if next == nil && waitingCount > 0 && now-start < maxBatchDuration {
+			next = takeEvent(l.events)
+			waitingCount--
 		}
 		if next == nil {
 			break
@@ -131,7 +135,8 @@ func (l *eventLoop) checkReadiness() {
 		l.cleanup.Go(l.deleteRetiredLogs)
 	}
 	if reason == l.lastReason && reason != l.loggedReason {
-		if l.loggedReason = reason; reason != "" {
+		l.loggedReason = reason
+		if reason != "" {
 			l.config.Logger.Warn("the member is not ready", "reason", reason)
 		}
 	}
@@ -163,7 +168,8 @@ func (k *keepalive) refreshContent(now time.Duration, member *managercore.Member
 }
 
 func (s *server) sendKeepalives() {
-	start, content := s.keepalive.stepStart.Load(), s.keepalive.content.Load()
+	start := s.keepalive.stepStart.Load()
+	content := s.keepalive.content.Load()
 	for start != 0 && content != nil && s.keepalive.stepStart.Load() == start && s.getTime()-time.Duration(start) < maxKeepaliveDuration {
 		for _, address := range content.addresses {
 			s.network.SendConsensus(address, content.message)

@@ -69,7 +69,8 @@ func (s *server) servePorts(ctx context.Context) error {
 	defer listener.Close()
 	var httpListener net.Listener
 	if s.config.HTTPAddress != "" {
-		if httpListener, err = listenConfig.Listen(ctx, "tcp", s.config.HTTPAddress); err != nil {
+		httpListener, err = listenConfig.Listen(ctx, "tcp", s.config.HTTPAddress)
+		if err != nil {
 			return err
 		}
 	}

@@ -78,7 +78,9 @@ func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Nod
 	if len(b.nodes) < 2 {
 		return 0
 	}
-	total, highest, copyCount := 0, 0, 0
+	total := 0
+	highest := 0
+	copyCount := 0
 	for _, n := range b.nodes {
 		total, highest, copyCount = total+b.getLoad(n), max(highest, b.getLoad(n)), copyCount+n.CopyCount
 	}
@@ -138,7 +140,9 @@ func (b *balancer) moveReplicaTo(target *Node, limits bounds) bool {
 
 // choosePartition prefers a partition that gives target no new peer, then the table with the largest imbalance.
 func (b *balancer) choosePartition(source, target *Node) (best id.Partition, found bool) {
-	candidateCount, bestPeerCount, bestSurplus := 0, 0, 0
+	candidateCount := 0
+	bestPeerCount := 0
+	bestSurplus := 0
 	for partition, replicas := range b.mover.ListMovable(source) {
 		b.scanCount++
 		if slices.Contains(replicas, target) ||
@@ -151,9 +155,13 @@ func (b *balancer) choosePartition(source, target *Node) (best id.Partition, fou
 		}
 		surplus := source.tableCounts[partition.GetTable()] - target.tableCounts[partition.GetTable()]
 		if !found || cmp.Or(peerCount-bestPeerCount, bestSurplus-surplus) < 0 {
-			best, found, bestPeerCount, bestSurplus = partition, true, peerCount, surplus
+			best = partition
+			found = true
+			bestPeerCount = peerCount
+			bestSurplus = surplus
 		}
-		if candidateCount++; candidateCount == maxCandidateCount {
+		candidateCount++
+		if candidateCount == maxCandidateCount {
 			break
 		}
 	}
@@ -162,7 +170,8 @@ func (b *balancer) choosePartition(source, target *Node) (best id.Partition, fou
 
 func (b *balancer) movePrimaryTo(target *Node, limits bounds) bool {
 	var best id.Partition
-	candidateCount, bestLoad := 0, 0
+	candidateCount := 0
+	bestLoad := 0
 	for partition, replicas := range b.mover.ListMovable(target) {
 		b.scanCount++
 		load := replicas[0].PrimaryCount
@@ -170,9 +179,11 @@ func (b *balancer) movePrimaryTo(target *Node, limits bounds) bool {
 			continue
 		}
 		if load > bestLoad {
-			best, bestLoad = partition, load
+			best = partition
+			bestLoad = load
 		}
-		if candidateCount++; candidateCount == maxCandidateCount {
+		candidateCount++
+		if candidateCount == maxCandidateCount {
 			break
 		}
 	}

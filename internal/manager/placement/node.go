@@ -56,7 +56,8 @@ func adjustLoads(table id.Table, nodes []*Node, delta int) {
 		if n.tableCounts == nil {
 			n.tableCounts = map[id.Table]int{}
 		}
-		if n.tableCounts[table] += delta; n.tableCounts[table] == 0 {
+		n.tableCounts[table] += delta
+		if n.tableCounts[table] == 0 {
 			delete(n.tableCounts, table)
 		}
 		for _, other := range nodes {
@@ -121,7 +122,8 @@ func CountEligibleRacks(nodes []*Node) int {
 // FindCrowded returns the index of the most loaded replica that shares its rack with another, if the replicas use
 // fewer than rackCount racks. Otherwise it returns -1.
 func FindCrowded(replicas []*Node, rackCount int) int {
-	crowded, usedCount := -1, 0
+	crowded := -1
+	usedCount := 0
 	for index, n := range replicas {
 		if CountInRack(replicas[:index], n.Rack, nil) == 0 {
 			usedCount++
@@ -141,14 +143,16 @@ func FindCrowded(replicas []*Node, rackCount int) int {
 // returns a node that can take the replica now or later.
 func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 	var best *Node
-	bestCrowding, bestExcess := len(kept)+1, 0
+	bestCrowding := len(kept) + 1
+	bestExcess := 0
 	for _, n := range nodes {
 		if !n.Eligible || slices.Contains(kept, n) || slices.Contains(excluded, n) {
 			continue
 		}
 		crowding := CountInRack(kept, n.Rack, nil)
 		if crowding < bestCrowding {
-			best, bestCrowding = nil, crowding
+			best = nil
+			bestCrowding = crowding
 		}
 		if crowding > bestCrowding || n.CopyCount >= copyLimit || n.IsUninspected && copyLimit != math.MaxInt {
 			continue
@@ -158,7 +162,8 @@ func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 		}
 		excess := countExcessPeers(n, kept)
 		if best == nil || excess < bestExcess || excess == bestExcess && n.replicaCount < best.replicaCount {
-			best, bestExcess = n, excess
+			best = n
+			bestExcess = excess
 		}
 	}
 	return best
@@ -166,10 +171,12 @@ func ChooseTarget(nodes, kept, excluded []*Node, copyLimit int) *Node {
 
 // countExcessPeers returns the number of new pairs of n and a node of kept that take a side beyond PeerLimit.
 func countExcessPeers(n *Node, kept []*Node) int {
-	count, peerCount := 0, len(n.peers)
+	count := 0
+	peerCount := len(n.peers)
 	for _, other := range kept {
 		if n.findPeer(other) < 0 {
-			if peerCount++; peerCount > PeerLimit || len(other.peers) >= PeerLimit {
+			peerCount++
+			if peerCount > PeerLimit || len(other.peers) >= PeerLimit {
 				count++
 			}
 		}

@@ -37,7 +37,8 @@ func PlaceTable(nodes []*Node, table id.Table, partitionCount, replicaCount int,
 	for index := range cells {
 		cells[index].slots = slots[index*len(slots)/len(cells) : (index+1)*len(slots)/len(cells)]
 		for _, s := range cells[index].slots {
-			s.replicaCount, s.primaryCount = s.node.tableCounts[table], s.node.PrimaryCount
+			s.replicaCount = s.node.tableCounts[table]
+			s.primaryCount = s.node.PrimaryCount
 			cells[index].replicaCount += s.replicaCount
 		}
 	}
@@ -72,7 +73,8 @@ func interleaveRacks(nodes []*Node) (slots []*slot, rackCount int) {
 			end++
 		}
 		for rank, s := range slots[start:end] {
-			s.rack, fractions[s] = rackCount, (float64(rank)+0.5)/float64(end-start)
+			s.rack = rackCount
+			fractions[s] = (float64(rank) + 0.5) / float64(end-start)
 		}
 		start = end
 	}
@@ -108,7 +110,8 @@ func (c *cell) appendReplicas(chosen []*slot, replicaCount int, rackUse []int, r
 			if order < 0 {
 				tieCount = 0
 			}
-			if tieCount++; tieCount == 1 || random.IntN(tieCount) == 0 {
+			tieCount++
+			if tieCount == 1 || random.IntN(tieCount) == 0 {
 				best = s
 			}
 		}
@@ -136,7 +139,9 @@ func assignPrimaries(chosen []*slot, replicaCount int) {
 			for index, s := range replicas {
 				first := replicas[0]
 				if s.primaryCount < first.primaryCount {
-					replicas[0], replicas[index], changed = s, first, true
+					replicas[0] = s
+					replicas[index] = first
+					changed = true
 				}
 			}
 			replicas[0].primaryCount++
