@@ -43,17 +43,20 @@ func (a *Agent) ForwardAdmin(now time.Duration, request *wire.Request, respond f
 		call.respondWithError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("the node already forwards %d admin calls", maxAdminCallCount))
 		return
 	case method == rebuildMethod || method == initMethod:
-		call.broadcast, timeout = true, min(timeout, 10*leaderlessAdminTimeout)
+		call.broadcast = true
+		timeout = min(timeout, 10*leaderlessAdminTimeout)
 	case a.HasLeader():
 	case method == statusMethod:
 		// Members whose state is lost answer with the reason.
-		call.broadcast, timeout = true, min(timeout, leaderlessAdminTimeout)
+		call.broadcast = true
+		timeout = min(timeout, leaderlessAdminTimeout)
 	default:
 		call.respondWithError(wire.Code_CODE_UNAVAILABLE, a.describeMissingLeader())
 		return
 	}
 	call.deadline = now + timeout
-	a.admin.lastID, a.admin.calls = call.id, append(a.admin.calls, call)
+	a.admin.lastID = call.id
+	a.admin.calls = append(a.admin.calls, call)
 	invocation := &wire.Invocation{Method: method, Body: request.Admin.GetBody(), Session: request.Session}
 	message := &wire.ControlMessage{AdminRequest: &wire.AdminRequest{Id: call.id, Invocation: invocation}}
 	if call.broadcast {

@@ -106,7 +106,9 @@ func (a *Agent) beginPeerCheck(response *wire.HeartbeatResponse, assignment *wir
 		for _, node := range assignment.Nodes {
 			a.host.SetNodeAddress(id.Node(node.Id), node.Address)
 		}
-		a.admission.phase, a.admission.registeredNodes, a.admission.checkTime = phaseLoadingRouting, assignment.Nodes, a.now
+		a.admission.phase = phaseLoadingRouting
+		a.admission.registeredNodes = assignment.Nodes
+		a.admission.checkTime = a.now
 		a.requestLostRouting()
 	}
 	a.advancePeerCheck()
@@ -125,7 +127,10 @@ func (a *Agent) requestLostRouting() {
 
 func (a *Agent) askPeers(peers []*wire.NodeRoute) {
 	check := &a.admission
-	check.phase, check.pendingPeers, check.checkTime, check.retryAt = phaseCheckingPeers, peers, a.now, a.now
+	check.phase = phaseCheckingPeers
+	check.pendingPeers = peers
+	check.checkTime = a.now
+	check.retryAt = a.now
 }
 
 func (a *Agent) advancePeerCheck() {
@@ -171,7 +176,8 @@ func (a *Agent) saveIncarnation() {
 // partitions, every node is a possible peer.
 func (a *Agent) listPeers() []*wire.NodeRoute {
 	table := a.routing.table
-	isPeer, isIncomplete := map[id.Node]bool{}, false
+	isPeer := map[id.Node]bool{}
+	isIncomplete := false
 	for _, described := range table.ListTables() {
 		for index := range described.PartitionCount {
 			route, _ := table.GetRoute(id.MakePartition(id.Table(described.Id), index))

@@ -249,7 +249,8 @@ func newHighWaterMarkResponse(request *wire.HighWaterMarkRequest, position id.Po
 }
 
 func (a *Agent) setSender(message *wire.ControlMessage) *wire.ControlMessage {
-	message.ClusterId, message.NodeId = a.identity.ClusterID, uint64(a.node)
+	message.ClusterId = a.identity.ClusterID
+	message.NodeId = uint64(a.node)
 	message.ClusterVersion = a.identity.ClusterVersion.EncodeField()
 	return message
 }

@@ -91,7 +91,9 @@ func (a *Agent) acceptLeader(header *wire.ManagerHeader, assignment *wire.Assign
 	if header.Address != a.managers.leader || header.LeaderTerm != a.managers.term {
 		a.setLeader(header.Address)
 	}
-	a.managers.generation, a.managers.term, a.managers.contactUntil = generation, header.LeaderTerm, a.now+leaderTimeout
+	a.managers.generation = generation
+	a.managers.term = header.LeaderTerm
+	a.managers.contactUntil = a.now + leaderTimeout
 	return true
 }
 
@@ -105,7 +107,8 @@ func (a *Agent) setLeader(address string) {
 }
 
 func (a *Agent) saveCluster(clusterID uint64, generation id.Generation) {
-	a.identity.ClusterID, a.identity.Generation = clusterID, generation
+	a.identity.ClusterID = clusterID
+	a.identity.Generation = generation
 	a.host.SaveCluster(clusterID, generation)
 }
 
@@ -121,7 +124,8 @@ func (a *Agent) handleAssignment(assignment *wire.Assignment) {
 
 // BeginHandover asks the manager to move the node's primaries.
 func (a *Agent) BeginHandover(now time.Duration) {
-	a.now, a.heartbeat.stopping = now, true
+	a.now = now
+	a.heartbeat.stopping = true
 	a.sendHeartbeat()
 }
 
@@ -130,7 +134,8 @@ func (a *Agent) isHeartbeatUrgent() bool {
 }
 
 func (a *Agent) maybeSendHeartbeat() {
-	health, last := a.host.GetHealth(), a.heartbeat.health
+	health := a.host.GetHealth()
+	last := a.heartbeat.health
 	if a.now >= a.heartbeat.sendAt || health.Stalled != last.Stalled || health.Full != last.Full {
 		a.sendHeartbeat()
 	}
@@ -165,7 +170,8 @@ func (a *Agent) sendHeartbeat() {
 	} else if !a.HasLeader() {
 		interval = min(interval, max(searchInterval, time.Duration(a.routing.table.CountNodes())*searchIntervalPerNode)-liveness.PeerHeartbeatInterval/2)
 	}
-	a.heartbeat.health, a.heartbeat.sendAt = health, a.now+interval
+	a.heartbeat.health = health
+	a.heartbeat.sendAt = a.now + interval
 	a.heartbeat.count++
 	if !a.HasLeader() || a.heartbeat.count%broadcastPeriod == 0 {
 		a.sendToAllManagers(&wire.ControlMessage{Heartbeat: heartbeat})

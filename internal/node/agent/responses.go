@@ -31,7 +31,8 @@ func (a *Agent) SendResponses(now time.Duration, replicaResponses []*wire.Replic
 	a.now = now
 	if slices.ContainsFunc(replicaResponses, isStallResponse) {
 		replicaResponses = a.stalls.deferResponses(replicaResponses)
-		if a.flushStallResponses(); len(replicaResponses) == 0 {
+		a.flushStallResponses()
+		if len(replicaResponses) == 0 {
 			return
 		}
 	}
@@ -58,7 +59,8 @@ func (b *stallBatch) deferResponses(replicaResponses []*wire.ReplicaResponse) (o
 
 // takeResponses empties the batch and starts the next interval.
 func (b *stallBatch) takeResponses(now time.Duration) []*wire.ReplicaResponse {
-	replicaResponses, interval := b.replicaResponses, minStallInterval
+	replicaResponses := b.replicaResponses
+	interval := minStallInterval
 	if now < b.sendTime+stallResetDelay {
 		interval = min(max(2*b.interval, minStallInterval), maxStallInterval)
 	}

@@ -47,11 +47,14 @@ func (a *Agent) assignRelay(assignment *wire.Assignment) {
 		return
 	}
 	if generation := uint64(a.managers.generation); !a.isRoutingBehind() || generation != state.targetGeneration {
-		state.targetTime, state.retryAt = a.now, a.now+routingRetryInterval
-		state.targetGeneration, state.targetVersion = generation, assignment.RoutingVersion
+		state.targetTime = a.now
+		state.retryAt = a.now + routingRetryInterval
+		state.targetGeneration = generation
+		state.targetVersion = assignment.RoutingVersion
 	}
 	if state.relay != id.Node(assignment.RelayId) {
-		state.relay, state.subscribed = id.Node(assignment.RelayId), false
+		state.relay = id.Node(assignment.RelayId)
+		state.subscribed = false
 	}
 	a.host.SetNodeAddress(state.relay, assignment.RelayAddress)
 	if !state.subscribed {
@@ -69,7 +72,8 @@ func (a *Agent) retryRouting() {
 
 func (a *Agent) requestRouting() {
 	state := &a.routing
-	state.subscribed, state.retryAt = true, a.now+routingRetryInterval
+	state.subscribed = true
+	state.retryAt = a.now + routingRetryInterval
 	message := &wire.ControlMessage{
 		RoutingRequest: &wire.RoutingRequest{Generation: state.table.GetGeneration(), Version: state.table.GetVersion()},
 	}
@@ -82,7 +86,8 @@ func (a *Agent) requestRouting() {
 
 func (a *Agent) applyRouting(update *wire.RoutingUpdate) {
 	table := a.routing.table
-	generation, version := table.GetGeneration(), table.GetVersion()
+	generation := table.GetGeneration()
+	version := table.GetVersion()
 	// A gap is the answer to a request of the node's previous process.
 	if err := table.Apply(update); err != nil && !errors.Is(err, routing.ErrGap) {
 		a.logger.Warn("routing update ignored", "error", err)
@@ -111,7 +116,8 @@ func (a *Agent) chooseWatchers() {
 }
 
 func (a *Agent) serveSubscribers() {
-	state, table := &a.routing, a.routing.table
+	state := &a.routing
+	table := a.routing.table
 	if state.sentBytes >= maxRelayBytes || !state.subscribers.HasStale(table.GetGeneration(), table.GetVersion()) {
 		return
 	}

@@ -24,7 +24,8 @@ func (c *Control) ReadRouting(read func(table *routing.Table)) {
 func (c *Control) handleRoutingUpdate(message *wire.ControlMessage) {
 	c.core.RunOnAgent(func(a *agent.Agent, now time.Duration) {
 		table := a.GetRouting()
-		generation, version := table.GetGeneration(), table.GetVersion()
+		generation := table.GetGeneration()
+		version := table.GetVersion()
 		c.routingMutex.Lock()
 		a.HandleMessage(now, message)
 		c.routingMutex.Unlock()
@@ -41,7 +42,8 @@ func (c *Control) ServeRouting(request *wire.RoutingRequest) (response *wire.Res
 }
 
 func (c *Control) makeRoutingResponse(table *routing.Table, request *wire.RoutingRequest) *wire.Response {
-	generation, version := request.GetGeneration(), request.GetVersion()
+	generation := request.GetGeneration()
+	version := request.GetVersion()
 	if table.GetVersion() == 0 {
 		return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: "the node has not received the routing table from the manager"}
 	}

@@ -121,7 +121,8 @@ func (c checkpoint) flushDatabase() error {
 
 // truncateLogs lets the replicas drop the entries that the flush has covered, and rewrite what they keep in old segments.
 func (c checkpoint) truncateLogs() error {
-	n, limits := c.node, c.node.config.Limits
+	n := c.node
+	limits := c.node.config.Limits
 	// Recent entries stay for a learner whose new primary has not been told of it yet.
 	oldPosition := c.start - min(c.start, limits.CheckpointBytes/8)
 	limitPosition := c.start - min(c.start, limits.RetentionBytes)

@@ -89,7 +89,8 @@ func (i *storeImport) offerChunk() error {
 }
 
 func (i *storeImport) finishImport(failure error) {
-	n, store := i.node, fmt.Sprintf("%016x", uint64(i.store))
+	n := i.node
+	store := fmt.Sprintf("%016x", uint64(i.store))
 	if failure != nil {
 		n.logger.Error("a replica of a quarantined store is unreadable", "store", store, "partition", i.chunk.Partition.String(), "error", failure)
 		n.RunOnAgent(func(a *agent.Agent, _ time.Duration) { a.MarkUnreadable(i.store, i.chunk.Partition) })

@@ -32,7 +32,8 @@ func (n *node) serveConnection(conn *transport.Conn) {
 
 func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	n := c.node
-	requests, now := c.decoded[:0], n.getMonotonicTime()
+	requests := c.decoded[:0]
+	now := n.getMonotonicTime()
 	for _, frame := range frames {
 		r := acquireRequest()
 		if err := r.decodeFrame(frame); err != nil {
@@ -45,7 +46,9 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 			c.handleControlRequest(r.request)
 			r.releaseToPool()
 		} else {
-			r.conn, r.runner, r.arrivalTime = c.conn, n.findShard(r.request.Partition), now
+			r.conn = c.conn
+			r.runner = n.findShard(r.request.Partition)
+			r.arrivalTime = now
 			requests = append(requests, r)
 		}
 	}

@@ -20,7 +20,8 @@ type metrics struct {
 
 func newMetrics(n *node) *metrics {
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), holdCollector{n})
-	factory, buckets := promauto.With(n.registry), prometheus.ExponentialBuckets(50e-6, 2, 18)
+	factory := promauto.With(n.registry)
+	buckets := prometheus.ExponentialBuckets(50e-6, 2, 18)
 	latency := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "keelson_request_duration_seconds", Help: "Time from the arrival of a request to its response, for 1 request in 16.", Buckets: buckets,
 	}, []string{"operation"})

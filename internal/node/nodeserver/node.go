@@ -119,7 +119,8 @@ func newNode(config Config, directory *datadir.Directory) *node {
 	for queue := range n.queues {
 		n.queues[queue].signal = wait.NewSignal()
 	}
-	n.dispatcher.node, n.dispatcher.wakeups = n, make(chan struct{}, maxShardCount)
+	n.dispatcher.node = n
+	n.dispatcher.wakeups = make(chan struct{}, maxShardCount)
 	n.metrics = newMetrics(n)
 	return n
 }

@@ -48,7 +48,8 @@ func (b *peerBatch) releaseReference() {
 			clear(message.Entries)
 			*message = wire.PeerMessage{Entries: message.Entries[:0]}
 		}
-		b.unused, b.byShard[index] = append(b.unused, messages...), messages[:0]
+		b.unused = append(b.unused, messages...)
+		b.byShard[index] = messages[:0]
 	}
 	peerBatchPool.Put(b)
 }
@@ -72,7 +73,8 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 			message := batch.takeMessage()
 			err = message.UnmarshalVT(frame.Payload)
 			index := n.findShard(message.Partition).index
-			batch.byShard[index], shards = append(batch.byShard[index], message), shards|1<<index
+			batch.byShard[index] = append(batch.byShard[index], message)
+			shards |= 1 << index
 		}
 		if err != nil {
 			conn.CloseWithError(fmt.Errorf("frame of type %v: %w", frame.Type, err))

@@ -70,7 +70,9 @@ func acquireRequest() *clientRequest {
 
 // releaseToPool leaves the messages to be cleared by the next user, whose processor has to fetch their memory anyway.
 func (r *clientRequest) releaseToPool() {
-	r.conn, r.request, r.latency = nil, nil, nil
+	r.conn = nil
+	r.request = nil
+	r.latency = nil
 	requestPool.Put(r)
 }
 
@@ -113,12 +115,15 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 		case length < 0:
 			return false
 		case field == sessionField:
-			r.envelope.Session, r.session = &r.session, wire.Session{}
+			r.envelope.Session = &r.session
+			r.session = wire.Session{}
 		case field == getField:
-			r.envelope.Get, r.get = &r.get, keelsonv1.GetRequest{}
+			r.envelope.Get = &r.get
+			r.get = keelsonv1.GetRequest{}
 		case field == writeField:
 			clear(r.write.Mutations)
-			r.envelope.Write, r.write = &r.write, keelsonv1.WriteRequest{Mutations: r.write.Mutations[:0]}
+			r.envelope.Write = &r.write
+			r.write = keelsonv1.WriteRequest{Mutations: r.write.Mutations[:0]}
 		case field == callField:
 			r.call = keelsonv1.CallRequest{}
 			r.envelope.Call = &r.call

@@ -21,7 +21,8 @@ func (l *garbageLimiter) adjustPercent() {
 	runtimemetrics.Read(samples)
 	const step = 20 // A change stops the world, so small ones are skipped.
 	percent := 100 * l.limitBytes / max(samples[0].Value.Uint64(), 1) / step * step
-	if percent = min(max(percent, minGarbagePercent), maxGarbagePercent); percent != l.percent {
+	percent = min(max(percent, minGarbagePercent), maxGarbagePercent)
+	if percent != l.percent {
 		l.percent = percent
 		debug.SetGCPercent(int(percent))
 	}

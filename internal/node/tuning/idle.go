@@ -25,7 +25,8 @@ type idleMemoryReleaser struct {
 func (r *idleMemoryReleaser) releaseIfIdle() {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	runtimemetrics.Read(samples)
-	allocated, heapBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	allocated := samples[0].Value.Uint64()
+	heapBytes := samples[1].Value.Uint64()
 	if allocated-r.lastCheck < idleAllocationBytes && allocated-r.lastRelease >= minReleaseBytes && heapBytes <= maxReleasedHeapBytes {
 		r.lastRelease = allocated
 		debug.FreeOSMemory()

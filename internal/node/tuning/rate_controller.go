@@ -66,7 +66,8 @@ func (p *rateController) recordCycle(duration time.Duration) {
 func (p *rateController) takeSample(now time.Duration) {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	cpuTime, elapsed := time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), now-p.sampleTime
+	cpuTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	elapsed := now - p.sampleTime
 	delay := time.Duration(p.delay.Load())
 	switch utilization := float64(cpuTime-p.cpuTime) / float64(elapsed) / float64(p.coreCount); {
 	case utilization > highUtilization:

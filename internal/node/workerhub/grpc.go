@@ -40,10 +40,12 @@ func (s *grpcStream) Enqueue(batch *keelsonv1.NodeBatch) bool {
 	}
 	// A merge would concatenate two assignments.
 	if len(s.queue) == 0 || s.lastBytes+size > maxMergedBytes || batch.Assignment != nil {
-		s.queue, s.lastBytes = append(s.queue, &keelsonv1.NodeBatch{}), 0
+		s.queue = append(s.queue, &keelsonv1.NodeBatch{})
+		s.lastBytes = 0
 	}
 	proto.Merge(s.queue[len(s.queue)-1], batch)
-	s.queuedBytes, s.lastBytes = s.queuedBytes+size, s.lastBytes+size
+	s.queuedBytes += size
+	s.lastBytes += size
 	return true
 }
 
@@ -57,7 +59,8 @@ func (s *grpcStream) takeQueue() []*keelsonv1.NodeBatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := s.queue
-	s.queue, s.queuedBytes = nil, 0
+	s.queue = nil
+	s.queuedBytes = 0
 	return queue
 }
 

@@ -103,7 +103,8 @@ func (h *Hub) runTicks(ctx context.Context, resumeSignal wait.Signal) error {
 	var topology *topology
 	tickCount := 0
 	return transport.RunTimer(ctx, func() (delay time.Duration) {
-		if tickCount++; tickCount%ticksPerSecond == 0 {
+		tickCount++
+		if tickCount%ticksPerSecond == 0 {
 			topology = h.refreshAssignments(topology)
 			h.refreshStuckHandlers()
 		}

@@ -210,7 +210,8 @@ func (s *workerSession) checkLiveness() {
 	s.silentTicks++
 	s.ticksSincePing++
 	if s.hasReceived.Swap(false) || s.isHandling.Load() {
-		s.silentTicks, s.pingAge = 0, 0
+		s.silentTicks = 0
+		s.pingAge = 0
 	}
 	switch {
 	case s.pingAge >= pingTimeoutTicks:
@@ -218,7 +219,8 @@ func (s *workerSession) checkLiveness() {
 	case s.pingAge > 0:
 		s.pingAge++
 	case s.ticksSincePing >= idlePingTicks || s.silentTicks >= busyPingTicks && s.unansweredCount.Load() > 0:
-		s.pingAge, s.ticksSincePing = 1, 0
+		s.pingAge = 1
+		s.ticksSincePing = 0
 		s.sendBatch(&keelsonv1.NodeBatch{Ping: true})
 	}
 }

@@ -56,9 +56,11 @@ func (t *topology) rankNodes(workerName string) []int {
 	if indexes, found := t.ranking[workerName]; found {
 		return indexes
 	}
-	indexes, scores := make([]int, len(t.nodes)), make([]uint64, len(t.nodes))
+	indexes := make([]int, len(t.nodes))
+	scores := make([]uint64, len(t.nodes))
 	for index, node := range t.nodes {
-		indexes[index], scores[index] = index, xxh3.HashStringSeed(workerName, node.Id)
+		indexes[index] = index
+		scores[index] = xxh3.HashStringSeed(workerName, node.Id)
 	}
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(scores[a], scores[b]) })
 	t.ranking[workerName] = slices.Clone(indexes[:min(len(indexes), assignedNodeCount)])
@@ -151,8 +153,10 @@ func (h *Hub) takeDueDemands() (requests []*wire.WorkerDiscoveryRequest) {
 			requests = append(requests, &wire.WorkerDiscoveryRequest{
 				Table: key.table, Type: key.workflowType, Sink: key.sink, NodeId: uint64(h.config.Node), Round: state.round,
 			})
-			state.isReported, state.nextRequest = false, now.Add(discoveryInterval)
-			if state.round++; state.round > fastRoundCount {
+			state.isReported = false
+			state.nextRequest = now.Add(discoveryInterval)
+			state.round++
+			if state.round > fastRoundCount {
 				state.nextRequest = now.Add(slowFactor * discoveryInterval)
 			}
 		}

@@ -178,7 +178,8 @@ func (d *Directory) JoinCluster(clusterID uint64, generation id.Generation) erro
 	if identity.ClusterID == clusterID && identity.Generation >= generation {
 		return nil
 	}
-	identity.ClusterID, identity.Generation = clusterID, max(identity.Generation, generation)
+	identity.ClusterID = clusterID
+	identity.Generation = max(identity.Generation, generation)
 	return d.saveIdentity(identity)
 }
 

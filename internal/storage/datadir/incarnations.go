@@ -29,7 +29,8 @@ func (d *Directory) LoadIncarnations(store id.Store) (incarnations []uint64, add
 	if len(data) < incarnationsHeaderBytes || binary.LittleEndian.Uint64(data) != xxh3.Hash(data[8:]) {
 		return nil, "", nil
 	}
-	count, rest := binary.LittleEndian.Uint64(data[8:]), data[incarnationsHeaderBytes:]
+	count := binary.LittleEndian.Uint64(data[8:])
+	rest := data[incarnationsHeaderBytes:]
 	if count > uint64(len(rest)/8) {
 		return nil, "", nil
 	}

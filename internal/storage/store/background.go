@@ -44,7 +44,9 @@ type writeStall struct {
 func (s *writeStall) setActive(isActive bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isActive, s.endTime = isActive, time.Now(); s.started != nil {
+	s.isActive = isActive
+	s.endTime = time.Now()
+	if s.started != nil {
 		close(s.started)
 		s.started = nil
 	}
@@ -86,11 +88,13 @@ func (db *DB) chargeBackground(start time.Time) (resumeTime time.Time) {
 	if cores == 0 {
 		return start
 	}
-	rateController, now := &db.background, time.Now()
+	rateController := &db.background
+	now := time.Now()
 	rateController.mutex.Lock()
 	defer rateController.mutex.Unlock()
 	if now.Sub(rateController.checkTime) > backlogCheckInterval {
-		rateController.checkTime, rateController.slack = now, db.measureSlack()
+		rateController.checkTime = now
+		rateController.slack = db.measureSlack()
 	}
 	if rateController.slack == 0 || rateController.stall.watchStall() == nil {
 		// Forced write-backs reserve time without waiting for it, so resumeTime can be seconds ahead.

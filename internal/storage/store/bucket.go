@@ -95,7 +95,8 @@ func (w *batchWriter) mergeBuckets() {
 
 // unpackBucket returns copies of the bucket's records in keyRange, in key order.
 func unpackBucket(bucketKey []byte, bucket partition.Batch, keyRange keys.Range) []partition.Mutation {
-	values, key := map[string][]byte{}, slices.Clone(bucketKey)
+	values := map[string][]byte{}
+	key := slices.Clone(bucketKey)
 	for mutation := range bucket.IterateMutations() {
 		key = append(key[:len(bucketKey)], mutation.Key...)
 		switch {

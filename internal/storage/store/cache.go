@@ -83,7 +83,8 @@ func (c *recordCache) appendRecord(key []byte, valueCapacity int, epoch uint32, 
 
 func (c *recordCache) addSegment(size int) (index int) {
 	if last := len(c.freeIndexes) - 1; last >= 0 {
-		index, c.freeIndexes = c.freeIndexes[last], c.freeIndexes[:last]
+		index = c.freeIndexes[last]
+		c.freeIndexes = c.freeIndexes[:last]
 	} else {
 		index = max(len(c.segments), 1)
 		c.segments = append(c.segments, make([]segment, index+1-len(c.segments))...)
@@ -91,9 +92,11 @@ func (c *recordCache) addSegment(size int) (index int) {
 	if cap(c.spare) != size {
 		c.spare = make([]byte, 0, size)
 	}
-	c.segments[index].data, c.spare = c.spare, nil
+	c.segments[index].data = c.spare
+	c.spare = nil
 	c.queue = append(c.queue, index)
-	c.size, c.appendedBytes = c.size+int64(size), c.appendedBytes+int64(size)
+	c.size += int64(size)
+	c.appendedBytes += int64(size)
 	return index
 }
 
@@ -111,7 +114,8 @@ func (c *recordCache) isOldestPinned() bool { return c.segments[c.queue[0]].pinC
 // evictOldest frees the oldest segment, which must not be pinned.
 func (c *recordCache) evictOldest(keepsReferenced bool) {
 	index := c.queue[0]
-	if c.queue = fifo.DropPrefix(c.queue, 1); index == c.openIndex {
+	c.queue = fifo.DropPrefix(c.queue, 1)
+	if index == c.openIndex {
 		c.openIndex = 0
 	}
 	data := c.segments[index].data
@@ -126,6 +130,8 @@ func (c *recordCache) evictOldest(keepsReferenced bool) {
 		}
 		offset += len(evicted)
 	}
-	c.segments[index].data, c.spare, c.freeIndexes = nil, data[:0], append(c.freeIndexes, index)
+	c.segments[index].data = nil
+	c.spare = data[:0]
+	c.freeIndexes = append(c.freeIndexes, index)
 	c.size -= int64(cap(data))
 }

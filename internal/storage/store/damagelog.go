@@ -173,12 +173,14 @@ func (db *DB) saveDamage(lost keys.RangeSet) error {
 // releaseDamage deletes the lost ranges once every shard has acknowledged them, and the quarantined files once every
 // shard is repaired too.
 func (db *DB) releaseDamage() error {
-	log, fileSystem := &db.damage, db.options.FS
+	log := &db.damage
+	fileSystem := db.options.FS
 	db.mutex.Lock()
 	shards := db.shards
 	db.mutex.Unlock()
 	sequence := log.sequence.Load()
-	isAcknowledged, isRepaired := len(shards) > 0, true
+	isAcknowledged := len(shards) > 0
+	isRepaired := true
 	log.mutex.Lock()
 	for _, shard := range shards {
 		isAcknowledged = isAcknowledged && log.acknowledgements[shard].sequence == sequence
@@ -208,7 +210,8 @@ func (db *DB) releaseDamage() error {
 
 // quarantineFile moves a file or a directory, if it exists, to the quarantine directory.
 func (db *DB) quarantineFile(path string) error {
-	fileSystem, directory := db.waitingFS, db.directory+quarantineSuffix
+	fileSystem := db.waitingFS
+	directory := db.directory + quarantineSuffix
 	if _, err := fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -154,7 +154,8 @@ func (db *DB) Close() error {
 // hot path.
 func (db *DB) RebalanceMemory() (diskBytes uint64) {
 	diskBytes = db.getMetrics().DiskSpaceUsage()
-	minBytes, maxBytes := db.options.MemoryBytes*minRowCachePercent/100, db.options.MemoryBytes*maxRowCachePercent/100
+	minBytes := db.options.MemoryBytes * minRowCachePercent / 100
+	maxBytes := db.options.MemoryBytes * maxRowCachePercent / 100
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
 	db.rowCacheBytes = max(maxBytes-int64(diskBytes/metadataDivisor), minBytes)

@@ -39,7 +39,8 @@ func (x *hashIndex) findAddress(hash uint64, isMatch func(address) bool) address
 
 func (x *hashIndex) insertAddress(hash uint64, inserted address) {
 	t := x.getTable(hash)
-	if t.usedCount++; t.usedCount > len(t.slots)/4*3 {
+	t.usedCount++
+	if t.usedCount > len(t.slots)/4*3 {
 		previous := t.slots
 		t.slots = make([]uint64, max(minSlotCount, 2*len(previous)))
 		for _, slot := range previous {
@@ -63,11 +64,14 @@ func (t *hashTable) findSlot(slot, expected uint64) uint64 {
 
 // removeAddress removes an address that is in the index, and moves later slots back so that no probe ends early.
 func (x *hashIndex) removeAddress(hash uint64, removed address) {
-	t, slot := x.getTable(hash), hash<<addressBits|uint64(removed)
-	mask, gap := t.getMask(), t.findSlot(slot, slot)
+	t := x.getTable(hash)
+	slot := hash<<addressBits | uint64(removed)
+	mask := t.getMask()
+	gap := t.findSlot(slot, slot)
 	for index := (gap + 1) & mask; t.slots[index] != 0; index = (index + 1) & mask {
 		if probeLength := (index - t.slots[index]>>addressBits) & mask; probeLength >= (index-gap)&mask {
-			t.slots[gap], gap = t.slots[index], index
+			t.slots[gap] = t.slots[index]
+			gap = index
 		}
 	}
 	t.slots[gap] = 0

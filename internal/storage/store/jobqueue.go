@@ -33,7 +33,8 @@ func (q *jobQueue) closeQueue() {
 func (q *jobQueue) takeJobs() []*commitJob {
 	for {
 		q.mutex.Lock()
-		jobs, isClosed := q.jobs, q.isClosed
+		jobs := q.jobs
+		isClosed := q.isClosed
 		q.jobs = nil
 		q.mutex.Unlock()
 		if len(jobs) > 0 || isClosed {

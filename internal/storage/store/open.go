@@ -165,7 +165,8 @@ func (db *DB) checkManifest(names []string) (manifestState, error) {
 	if err != nil {
 		return 0, classifyMetadataError(err)
 	}
-	name, hasTables := marked, slices.ContainsFunc(names, isTableName)
+	name := marked
+	hasTables := slices.ContainsFunc(names, isTableName)
 	switch {
 	case marked != "":
 	case syncedName != "":

@@ -86,8 +86,11 @@ func (p *pinnedRows) unpinRows(count int, sessionRows []address) {
 	for _, at := range p.addresses[:count] {
 		p.cache.getSegment(at).pinCount--
 	}
-	if p.addresses = fifo.DropPrefix(p.addresses, count); count > 0 {
-		p.inFlightCount, p.orderedCount, p.byOrder = p.inFlightCount-count, 0, nil
+	p.addresses = fifo.DropPrefix(p.addresses, count)
+	if count > 0 {
+		p.inFlightCount -= count
+		p.orderedCount = 0
+		p.byOrder = nil
 	}
 }
 
@@ -110,7 +113,8 @@ func (p *pinnedRows) visitRange(keyRange keys.Range, reverse bool, visit func(ca
 	}
 	p.updateOrder()
 	p.bounds = keyRange
-	start, end := makeTreeItem(keyRange.Start, startBound), makeTreeItem(keyRange.End, endBound)
+	start := makeTreeItem(keyRange.Start, startBound)
+	end := makeTreeItem(keyRange.End, endBound)
 	visitItem := func(item treeItem) bool {
 		row := p.cache.getRecord(item.at)
 		return row.hasFlag(flagRemoved) || visit(row)

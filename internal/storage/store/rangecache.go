@@ -63,7 +63,8 @@ func (p *partitionStore) Scan(keyRange keys.Range, reverse bool, visit func(key,
 
 // AddRange implements partition.Cache. It replaces the record of the partition key's items, and ignores other ranges.
 func (p *partitionStore) AddRange(keyRange keys.Range, rows []partition.Mutation) {
-	s, prefix := p.shard, findItemPrefix(keyRange)
+	s := p.shard
+	prefix := findItemPrefix(keyRange)
 	size := 0
 	for _, row := range rows {
 		size += len(row.Key) + len(row.Value)
@@ -108,7 +109,8 @@ func (p *partitionStore) updateRange(key, value []byte, absent bool) {
 		s.cache.removeRecord(at)
 		return
 	}
-	if s.encodedRange = s.encodedRange[:0]; !absent {
+	s.encodedRange = s.encodedRange[:0]
+	if !absent {
 		s.encodedRange.Put(key, value)
 	}
 	length := start + len(s.encodedRange) + len(suffix)

@@ -130,7 +130,8 @@ func (r *pebbleRead) readRange(iterator *pebble.Iterator, rows *partition.Rows) 
 	stored.seekFirst()
 	for pinned, hasRoom := r.pinned, true; hasRoom && stored.err == nil && (stored.key != nil || len(pinned) > 0); {
 		var row partition.Mutation
-		rest, order := pinned, 1
+		rest := pinned
+		order := 1
 		if len(pinned) > 0 {
 			row, rest = pinned.SplitFirst()
 			order = stored.compareTo(row.Key)
@@ -307,7 +308,8 @@ func (s *Shard) LoadProgress(partitionID id.Partition) *wire.Progress {
 	var encoded []byte
 	var found bool
 	if p := s.partitions[partitionID]; p != nil && p.isWritten {
-		encoded, found = p.progress, !p.dropped
+		encoded = p.progress
+		found = !p.dropped
 	} else {
 		encoded, found = s.readUncached(keys.MakeProgressKey(partitionID))
 	}

@@ -35,7 +35,8 @@ func makeRecord(data []byte) cacheRecord {
 func (r cacheRecord) hasFlag(flag recordFlags) bool { return recordFlags(r[flagsOffset])&flag != 0 }
 
 func (r cacheRecord) setFlag(flag recordFlags, isSet bool) {
-	if r[flagsOffset] &^= byte(flag); isSet {
+	r[flagsOffset] &^= byte(flag)
+	if isSet {
 		r[flagsOffset] |= byte(flag)
 	}
 }

@@ -219,7 +219,8 @@ func (c *tableCopier) copyTable() error {
 			c.lost = c.lost.Add(keys.Range{Start: c.gapStart, End: c.bounds.End})
 			return nil
 		}
-		seekKey, resumeKeys = resumeKeys[next], resumeKeys[next+1:]
+		seekKey = resumeKeys[next]
+		resumeKeys = resumeKeys[next+1:]
 	}
 }
 
@@ -263,7 +264,8 @@ func (c *tableCopier) copyRows(seekKey []byte, isAfterGap bool) (lastKey []byte,
 		}
 		lastKey = append(lastKey[:0], row.K.UserKey...)
 		// Older operands of a merge may follow in the next block. Any other row hides its older versions.
-		if c.gapStart = bytes.Clone(lastKey); row.Kind() != pebble.InternalKeyKindMerge {
+		c.gapStart = bytes.Clone(lastKey)
+		if row.Kind() != pebble.InternalKeyKindMerge {
 			c.gapStart = append(c.gapStart, 0)
 		}
 	}

@@ -27,7 +27,8 @@ func isSessionRange(keyRange keys.Range) bool {
 
 // canContainSessions is false only if no key in keyRange is a session record.
 func canContainSessions(keyRange keys.Range) bool {
-	start, end := keyRange.Start, keyRange.End
+	start := keyRange.Start
+	end := keyRange.End
 	if len(start) < partitionPrefixLength || len(end) < partitionPrefixLength || !bytes.HasPrefix(end, start[:kindOffset]) {
 		return true
 	}

@@ -87,7 +87,8 @@ func (s *Shard) beginWrite(partitionID id.Partition) *partitionStore {
 	s.collectCompletedJobs()
 	p := s.getPartition(partitionID)
 	if !p.dirty {
-		p.dirty, p.dirtySince = true, s.cache.appendedBytes
+		p.dirty = true
+		p.dirtySince = s.cache.appendedBytes
 		s.dirtyQueue = append(s.dirtyQueue, p)
 	}
 	return p
@@ -96,7 +97,9 @@ func (s *Shard) beginWrite(partitionID id.Partition) *partitionStore {
 // endWrite saves progress, or removes it if it is nil, and enforces the memory limits.
 func (s *Shard) endWrite(p *partitionStore, progress *wire.Progress) {
 	size := progress.SizeVT()
-	p.progress, p.dropped, p.isWritten = slices.Grow(p.progress[:0], size)[:size], progress == nil, true
+	p.progress = slices.Grow(p.progress[:0], size)[:size]
+	p.dropped = progress == nil
+	p.isWritten = true
 	_, err := progress.MarshalToSizedBufferVT(p.progress)
 	s.db.failOnError("encode progress", err)
 	if len(p.deletedRanges) > 0 || p.dirtyBytes > maxPartitionDirtyBytes {

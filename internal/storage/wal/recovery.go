@@ -61,7 +61,8 @@ func (s *segmentSet) openFiles() error {
 		if err != nil {
 			return err
 		}
-		s.identity, s.live = identity, append(s.live, opened)
+		s.identity = identity
+		s.live = append(s.live, opened)
 	}
 	// An earlier process may have renamed a file without syncing the directory.
 	return s.fs.SyncDirectory(s.directory)
@@ -80,8 +81,10 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 			return 0, fmt.Errorf("%w: valid data ends at position %d, but segment %s starts at %d",
 				ErrCorrupt, end, current.name, current.start)
 		}
-		reader.segment, reader.window = current, nil
-		if end, err = reader.replayBatches(visit); err != nil {
+		reader.segment = current
+		reader.window = nil
+		end, err = reader.replayBatches(visit)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -91,7 +94,8 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 	// Without the truncation, pages of a discarded batch could complete a later torn batch at the same position.
 	s.active = reader.segment
 	size := int64(end - s.active.start)
-	s.active.allocatedSize, s.active.initializedSize = size, size
+	s.active.allocatedSize = size
+	s.active.initializedSize = size
 	if err := s.active.file.Truncate(size); err != nil {
 		return 0, err
 	}
@@ -114,7 +118,8 @@ func (r *segmentReader) readRange(position id.Position, size int) (data []byte, 
 		if readSize > len(r.buffer) {
 			r.buffer = make([]byte, readSize)
 		}
-		if r.window, err = r.segment.readAt(r.buffer[:readSize], position); err != nil {
+		r.window, err = r.segment.readAt(r.buffer[:readSize], position)
+		if err != nil {
 			return nil, err
 		}
 		r.windowStart = position

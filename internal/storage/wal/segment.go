@@ -87,7 +87,8 @@ func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 		err := classifyAllocationError(active.file.Allocate(newSize))
 		if errors.Is(err, ErrDiskFull) {
 			// The rest of the disk must remain usable for failovers.
-			newSize, err = end, classifyAllocationError(active.file.Allocate(end))
+			err = classifyAllocationError(active.file.Allocate(end))
+			newSize = end
 		}
 		if err != nil {
 			return err
@@ -144,7 +145,8 @@ func (s *segmentSet) takeSpare() (name string, found bool) {
 	if len(s.spares) == 0 {
 		return "", false
 	}
-	name, s.spares = s.spares[0], s.spares[1:]
+	name = s.spares[0]
+	s.spares = s.spares[1:]
 	return name, true
 }
 
@@ -163,7 +165,8 @@ func (s *segmentSet) releaseSegments(before id.Position) error {
 			s.mutex.Unlock()
 			return nil
 		}
-		oldest, recycle := s.live[0], len(s.spares) < maxSpareSegments
+		oldest := s.live[0]
+		recycle := len(s.spares) < maxSpareSegments
 		s.mutex.Unlock()
 		if err := s.releaseOldest(oldest, recycle); err != nil {
 			return fmt.Errorf("release WAL segment %s: %w", s.getPath(oldest.name), err)

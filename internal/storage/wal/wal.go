@@ -121,7 +121,8 @@ func (l *Log) getOpenBatchLocked(frameSize int) *batch {
 	}
 	next := batch{start: l.end}
 	if count := len(l.freeBuffers); count > 0 {
-		next.data, l.freeBuffers = l.freeBuffers[count-1], l.freeBuffers[:count-1]
+		next.data = l.freeBuffers[count-1]
+		l.freeBuffers = l.freeBuffers[:count-1]
 	}
 	next.extendBuffer(batchHeaderSize)
 	l.batches = append(l.batches, next)

@@ -55,7 +55,8 @@ func (d *Disk) FailOperation(count int) { d.failureCountdown = count }
 
 func (d *Disk) beginOperation() error {
 	if d.failureCountdown > 0 {
-		if d.failureCountdown--; d.failureCountdown == 0 {
+		d.failureCountdown--
+		if d.failureCountdown == 0 {
 			return syscall.EIO
 		}
 	}
@@ -70,7 +71,9 @@ func (d *Disk) LosePower(random *rand.Rand) (hadUnsyncedWrites bool) {
 			change.applyTo(d.durableFiles)
 		}
 	}
-	d.files, d.unsyncedChanges, d.failureCountdown = maps.Clone(d.durableFiles), nil, 0
+	d.files = maps.Clone(d.durableFiles)
+	d.unsyncedChanges = nil
+	d.failureCountdown = 0
 	for _, path := range d.ListPaths() {
 		hadUnsyncedWrites = hadUnsyncedWrites || len(d.files[path].unsyncedWrites) > 0
 		d.files[path].losePower(random)
@@ -113,7 +116,8 @@ func (d *Disk) SyncDirectory(string) error {
 	if err := d.beginOperation(); err != nil {
 		return err
 	}
-	d.durableFiles, d.unsyncedChanges = maps.Clone(d.files), nil
+	d.durableFiles = maps.Clone(d.files)
+	d.unsyncedChanges = nil
 	return nil
 }
 
@@ -218,7 +222,9 @@ func (f *file) Sync() error {
 }
 
 func (f *file) markDurable() {
-	f.durableSize, f.unsyncedWrites, f.undoData = len(f.data), f.unsyncedWrites[:0], f.undoData[:0]
+	f.durableSize = len(f.data)
+	f.unsyncedWrites = f.unsyncedWrites[:0]
+	f.undoData = f.undoData[:0]
 }
 
 func (f *file) Close() error { return nil }
