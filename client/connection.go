@@ -69,7 +69,8 @@ func (c *connection) startCall(ctx context.Context, request *wire.Request, event
 	// its system call. This adds no delay when nothing else is runnable.
 	concurrent := c.pending.count > 1
 	wasMonitored := c.monitored
-	c.monitored, c.idleTickCount = true, 0
+	c.monitored = true
+	c.idleTickCount = 0
 	c.mutex.Unlock()
 	if !wasMonitored {
 		monitor.watchConnection(c)
@@ -142,7 +143,8 @@ func (c *connection) failPendingCalls() {
 			failed.events <- callEvent{kind: callFailed}
 		}
 	}
-	c.closed, c.pending = true, pendingTable{}
+	c.closed = true
+	c.pending = pendingTable{}
 }
 
 // deliverResponses leaves the decoding to the callers, because this goroutine is the serial part of the connection.

@@ -54,7 +54,8 @@ func (c *Client) invokeMessage(ctx context.Context, target destination, method s
 	if err != nil {
 		return &Error{Code: ErrInvalidArgument, Message: fmt.Sprintf("encode the request of %s: %v", method, err)}
 	}
-	if body, err = c.invokeSerialized(ctx, target, &wire.Invocation{Method: method, Body: body}); err != nil {
+	body, err = c.invokeSerialized(ctx, target, &wire.Invocation{Method: method, Body: body})
+	if err != nil {
 		return err
 	}
 	if err := proto.Unmarshal(body, response); err != nil {

@@ -108,11 +108,13 @@ func (l *callLimiter) finishCall(hasSlot bool, result callResult) {
 	switch {
 	case result == resultShed:
 		if !l.isActive.Swap(true) {
-			l.limit, l.threshold = minCallLimit, 0
+			l.limit = minCallLimit
+			l.threshold = 0
 		} else if l.ticksSinceShed > 0 {
 			l.threshold = max(l.limit/2, l.threshold*thresholdDecay)
 		}
-		if l.ticksSinceShed = 0; hasSlot {
+		l.ticksSinceShed = 0
+		if hasSlot {
 			l.limit = max(l.limit-1, minCallLimit)
 		}
 	case result == resultAccepted && hasSlot && l.limit >= l.threshold:
@@ -132,7 +134,8 @@ func (l *callLimiter) advanceTick(isSilent bool) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.ticksSinceShed++; isSilent || l.ticksSinceShed > limitTicks {
+	l.ticksSinceShed++
+	if isSilent || l.ticksSinceShed > limitTicks {
 		l.isActive.Store(false)
 		l.grantSlotsLocked()
 	}

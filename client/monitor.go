@@ -56,7 +56,9 @@ func (m *callMonitor) runTick() {
 	watched = slices.DeleteFunc(watched, func(c *connection) bool { return !c.checkPendingCalls() })
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.watched, m.running = watched, len(watched)+len(m.added) != 0; m.running {
+	m.watched = watched
+	m.running = len(watched)+len(m.added) != 0
+	if m.running {
 		time.AfterFunc(tickInterval, m.runTick)
 	}
 }

@@ -64,7 +64,8 @@ var operationPool = sync.Pool{New: func() any {
 
 func (c *cluster) newOperation(target destination) *operation {
 	o := operationPool.Get().(*operation) // The pool holds no other type.
-	o.cluster, o.destination = c, target
+	o.cluster = c
+	o.destination = target
 	return o
 }
 
@@ -101,7 +102,8 @@ func (o *operation) setDeadline(ctx context.Context, now time.Time) {
 	if !hasDeadline {
 		deadline = now.Add(o.cluster.defaultTimeout)
 	}
-	o.ctx, o.deadline = ctx, deadline
+	o.ctx = ctx
+	o.deadline = deadline
 }
 
 // runAttempt sends the request once, and after a failure waits until the next attempt is due.
@@ -132,7 +134,8 @@ func (o *operation) isLimited() bool {
 // sendWithSlot is sendAttempt for a node that sheds load.
 func (o *operation) sendWithSlot(target *peer, connected *connection, now time.Time) (finished bool, _ error) {
 	hasSlot := connected.limiter.acquireSlot(o.ctx, now, o.deadline.Sub(now))
-	if now = time.Now(); o.isInterrupted(now) {
+	now = time.Now()
+	if o.isInterrupted(now) {
 		connected.limiter.finishCall(hasSlot, resultUnanswered)
 		return true, o.makeInterruptionError()
 	}
@@ -177,7 +180,8 @@ func (o *operation) sendAttempt(target *peer, connected *connection, now time.Ti
 func (o *operation) resetResponse() {
 	o.response = wire.Response{}
 	if o.request.Get == &o.get {
-		o.item, o.getResponse = keelsonv1.Item{}, keelsonv1.GetResponse{Item: &o.item}
+		o.getResponse = keelsonv1.GetResponse{Item: &o.item}
+		o.item = keelsonv1.Item{}
 		o.response.Get = &o.getResponse
 	} else if o.request.Write == &o.write {
 		o.writeResponse = keelsonv1.WriteResponse{}
@@ -269,9 +273,11 @@ func (o *operation) makeError(code Code, message string) error {
 func (o *operation) makeInterruptionError() error {
 	failure := &Error{Code: ErrDeadlineExceeded, OutcomeUnknown: o.retry.IsUncertain(), cause: context.DeadlineExceeded}
 	if o.cluster.lifetime.Err() != nil {
-		failure.Code, failure.cause = ErrCanceled, errClosed
+		failure.Code = ErrCanceled
+		failure.cause = errClosed
 	} else if errors.Is(o.ctx.Err(), context.Canceled) {
-		failure.Code, failure.cause = ErrCanceled, context.Canceled
+		failure.Code = ErrCanceled
+		failure.cause = context.Canceled
 	}
 	failure.Message = failure.cause.Error()
 	if o.lastFailure != nil {

@@ -89,11 +89,13 @@ func (c *cluster) connectPeer(ctx context.Context, target *peer) (*connection, e
 func (c *cluster) runConnection(target *peer, started *dial) {
 	conn, err := transport.Dial(c.lifetime, target.address, c.transport)
 	c.mutex.Lock()
-	if started.err = err; err != nil {
+	started.err = err
+	if err != nil {
 		target.failureCount++
 		target.redialTime = time.Now().Add(retry.ComputeBackoff(target.failureCount, minRedialDelay, maxRedialDelay, random))
 	} else {
-		target.failureCount, started.connection = 0, &connection{conn: conn}
+		target.failureCount = 0
+		started.connection = &connection{conn: conn}
 		target.connection.Store(started.connection)
 		c.clusterID.CompareAndSwap(0, conn.GetRemoteHello().ClusterId)
 	}

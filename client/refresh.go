@@ -55,7 +55,8 @@ func (c *cluster) requestRefreshLocked() *refreshRound {
 		return c.refresh.next
 	}
 	round := &refreshRound{done: make(chan struct{})}
-	if c.refresh.running = c.refresh.running || c.startGoroutineLocked(c.runRefreshes); c.refresh.running {
+	c.refresh.running = c.refresh.running || c.startGoroutineLocked(c.runRefreshes)
+	if c.refresh.running {
 		c.refresh.next = round
 	} else {
 		round.err = errClosed
@@ -100,7 +101,8 @@ func (c *cluster) runRefreshes() {
 		c.refresh = refreshState{running: true, startTime: time.Now()}
 		c.mutex.Unlock()
 
-		if round.err = c.fetchRouting(); round.err != nil {
+		round.err = c.fetchRouting()
+		if round.err != nil {
 			failureCount++
 		} else {
 			failureCount = 0
@@ -119,7 +121,8 @@ func (c *cluster) fetchRouting() error {
 	defer cancel()
 	sources := c.listServers()
 	sources = sources[:min(len(sources), maxRefreshSources)]
-	results, downloadSlot := make(chan error, len(sources)), make(chan struct{}, 1)
+	results := make(chan error, len(sources))
+	downloadSlot := make(chan struct{}, 1)
 	var lastError, refusal error
 	c.mutex.Lock()
 	hedgeDelay := c.scaleDelayLocked(firstHedgeDelay)

@@ -27,7 +27,8 @@ type replacementState struct {
 
 // suggestReplacementLocked notes that an operation has found no primary since startTime.
 func (c *cluster) suggestReplacementLocked(startTime time.Time) {
-	state, now := &c.replacement, time.Now()
+	state := &c.replacement
+	now := time.Now()
 	if startTime.Sub(state.stallEnd) > stallGap {
 		state.stallStart = startTime
 	}

@@ -22,7 +22,8 @@ func (c *cluster) findTable(name string) *tableCache {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	tables, table := *c.tables.Load(), c.router.GetTable().FindTable(name)
+	tables := *c.tables.Load()
+	table := c.router.GetTable().FindTable(name)
 	if tables[name] == nil && table != nil {
 		tables = maps.Clone(tables)
 		tables[name] = &tableCache{table, make([]atomic.Pointer[peer], table.PartitionCount)}
@@ -66,7 +67,8 @@ func (c *cluster) applyRouting(update *wire.RoutingUpdate) error {
 	defer c.mutex.Unlock()
 	c.maybeDiscardRoutingLocked(update)
 	table := c.router.GetTable()
-	generation, version := table.GetGeneration(), table.GetVersion()
+	generation := table.GetGeneration()
+	version := table.GetVersion()
 	if err := c.router.ApplyUpdate(update); err != nil || !table.IsNewerThan(generation, version) {
 		return err
 	}

@@ -48,7 +48,8 @@ func (c *cluster) joinSearchLocked(partition id.Partition, suspect *peer, waited
 func (c *cluster) leaveSearch(left *search) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if left.watcherCount--; left.watcherCount == 0 {
+	left.watcherCount--
+	if left.watcherCount == 0 {
 		left.cancel()
 		delete(c.searches, left.partition)
 	}

@@ -25,7 +25,9 @@ func (i Item) Exists() bool { return i.Version != 0 }
 func (c *Client) Get(ctx context.Context, partitionKey, sortKey string) (Item, error) {
 	o := c.cluster.newOperation(destination{table: c.table, key: partitionKey})
 	defer o.releaseToPool()
-	o.get.Table, o.get.PartitionKey, o.get.SortKey = c.table, partitionKey, sortKey
+	o.get.Table = c.table
+	o.get.PartitionKey = partitionKey
+	o.get.SortKey = sortKey
 	o.request.Get = &o.get
 	if err := o.executeAttempts(ctx); err != nil {
 		return Item{}, err
@@ -86,7 +88,8 @@ func (c *Client) ScanAll(ctx context.Context, partitionKey string, options ScanO
 					return
 				}
 			}
-			if next.PageToken = page.NextPageToken; next.PageToken == "" {
+			next.PageToken = page.NextPageToken
+			if next.PageToken == "" {
 				return
 			}
 		}
@@ -150,7 +153,9 @@ type WriteResult struct {
 func (c *Client) Write(ctx context.Context, write Write) (WriteResult, error) {
 	o := c.cluster.newOperation(destination{table: c.table, key: write.PartitionKey})
 	defer o.releaseToPool()
-	o.write.Table, o.write.PartitionKey, o.write.RequestId = c.table, write.PartitionKey, write.RequestID
+	o.write.Table = c.table
+	o.write.PartitionKey = write.PartitionKey
+	o.write.RequestId = write.RequestID
 	for _, condition := range write.Conditions {
 		o.write.Conditions = append(o.write.Conditions, &keelsonv1.Condition{SortKey: condition.SortKey, Version: condition.Version})
 	}
@@ -201,16 +206,20 @@ type mutationStorage struct {
 }
 
 func (m *inlineMutations) encodeMutations(mutations []Mutation) []*keelsonv1.Mutation {
-	pointers, storage := m.pointers[:0], m.storage[:]
+	pointers := m.pointers[:0]
+	storage := m.storage[:]
 	if len(mutations) > maxInlineMutations {
-		pointers, storage = make([]*keelsonv1.Mutation, 0, len(mutations)), make([]mutationStorage, len(mutations))
+		pointers = make([]*keelsonv1.Mutation, 0, len(mutations))
+		storage = make([]mutationStorage, len(mutations))
 	}
 	for index, mutation := range mutations {
 		slot := &storage[index]
 		switch mutation.kind {
 		case putMutation:
-			slot.put.SortKey, slot.put.Value = mutation.sortKey, mutation.value
-			slot.putOperation.Put, slot.message.Operation = &slot.put, &slot.putOperation
+			slot.put.SortKey = mutation.sortKey
+			slot.put.Value = mutation.value
+			slot.message.Operation = &slot.putOperation
+			slot.putOperation.Put = &slot.put
 		case deleteMutation:
 			slot.message.Operation = &keelsonv1.Mutation_Delete{Delete: &keelsonv1.Delete{SortKey: mutation.sortKey}}
 		case incrementMutation:

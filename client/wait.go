@@ -21,10 +21,11 @@ func (o *operation) getBoundedContext() context.Context {
 	if o.stopContext == nil {
 		ctx, cancel := context.WithDeadline(o.ctx, o.deadline)
 		stopWatching := context.AfterFunc(o.cluster.lifetime, cancel)
-		o.ctx, o.stopContext = ctx, func() {
+		o.stopContext = func() {
 			stopWatching()
 			cancel()
 		}
+		o.ctx = ctx
 	}
 	return o.ctx
 }
@@ -38,7 +39,8 @@ func (o *operation) watchPrimary(target *peer, waited time.Duration) (changed <-
 	}
 	o.cluster.mutex.Lock()
 	primary := o.cluster.findPrimaryLocked(o.partition)
-	if moved = primary != nil && primary != target; !moved {
+	moved = primary != nil && primary != target
+	if !moved {
 		if o.search == nil {
 			o.search = o.cluster.joinSearchLocked(o.partition, target, waited)
 		}

@@ -97,7 +97,8 @@ func (c *Client) ListWorkflows(ctx context.Context, request *keelsonv1.ListReque
 		if err != nil {
 			return nil, err
 		}
-		page.Workflows, page.NextPageToken = append(page.Workflows, part.Workflows...), part.NextPageToken
+		page.Workflows = append(page.Workflows, part.Workflows...)
+		page.NextPageToken = part.NextPageToken
 		if page.NextPageToken == "" || len(page.Workflows) >= int(limit) {
 			break
 		}

@@ -133,7 +133,8 @@ func (c *connector) maintainStream(ctx context.Context, address string) {
 	const reportAttemptCount = 40
 	for retiredCount, failureCount := 0, 0; ; {
 		if stream, err := dialStream(ctx, address, c.transport); err == nil {
-			retiredCount, failureCount = c.serveStream(ctx, stream, address, retiredCount), 0
+			retiredCount = c.serveStream(ctx, stream, address, retiredCount)
+			failureCount = 0
 		} else {
 			failureCount++
 		}

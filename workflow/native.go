@@ -94,7 +94,8 @@ func (s *nativeStream) runBackground() {
 			runtime.Gosched() // The other handlers that are ready run first.
 			s.conn.Flush()
 		case <-ticker.C:
-			if silentCount++; s.hasReceived.Swap(false) {
+			silentCount++
+			if s.hasReceived.Swap(false) {
 				silentCount = 0
 			} else if silentCount == maxSilentChecks {
 				s.Close(fmt.Errorf("the node was silent for %v", maxSilentChecks*silenceCheckInterval))

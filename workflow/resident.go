@@ -19,7 +19,8 @@ var ErrFenced = errors.New("the activation is fenced")
 // run must return when ctx is cancelled. If it returns nil before that, the workflow completes. If it returns an error,
 // it is retried like a message.
 func (t *Type[S]) SetRun(run func(ctx context.Context, resident *Resident[S]) error, singletonIDs ...string) {
-	t.run, t.residentIDs = run, singletonIDs
+	t.run = run
+	t.residentIDs = singletonIDs
 }
 
 // Resident is the activation of a resident workflow. Its methods are goroutine-safe.

@@ -33,7 +33,8 @@ func (p *runnerPool) startTask(next *execution) {
 }
 
 func (p *runnerPool) runTasks(next *execution) {
-	inbox, reply := make(chan *execution, 1), &keelsonv1.WorkerBatch{}
+	inbox := make(chan *execution, 1)
+	reply := &keelsonv1.WorkerBatch{}
 	for ; next != nil; next = <-inbox {
 		next.runTask(reply)
 		p.mutex.Lock()
@@ -49,7 +50,8 @@ func (p *runnerPool) runTasks(next *execution) {
 func (p *runnerPool) addUsers(delta int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.userCount += delta; p.userCount == 0 {
+	p.userCount += delta
+	if p.userCount == 0 {
 		for _, inbox := range p.idle {
 			close(inbox)
 		}

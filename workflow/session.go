@@ -72,7 +72,8 @@ type pendingRequest struct {
 // serveStream registers and runs tasks until the stream closes. When ctx ends it asks for a drain. It returns the number of
 // executions that the end of the stream cancelled.
 func (s *streamSession) serveStream(ctx context.Context, registration *keelsonv1.Registration) (retiredCount int, _ error) {
-	s.executions, s.requests = map[uint64]*execution{}, map[uint64]*pendingRequest{}
+	s.executions = map[uint64]*execution{}
+	s.requests = map[uint64]*pendingRequest{}
 	s.stream.Send(&keelsonv1.WorkerBatch{Registration: registration})
 	finished, finish := context.WithCancel(context.Background())
 	defer finish()
@@ -148,7 +149,8 @@ func (s *streamSession) handleBatch(batch *keelsonv1.NodeBatch) {
 func (s *streamSession) answerLocked(requestID uint64, readResult *keelsonv1.ItemReadResult, outcome *keelsonv1.StepOutcome) {
 	if pending := s.requests[requestID]; pending != nil {
 		delete(s.requests, requestID)
-		pending.readResult, pending.outcome = readResult, outcome
+		pending.readResult = readResult
+		pending.outcome = outcome
 		close(pending.done)
 	}
 }
@@ -181,7 +183,8 @@ func (e *execution) getContext() context.Context {
 	e.session.mutex.Lock()
 	defer e.session.mutex.Unlock()
 	if e.ctx == nil {
-		if e.ctx, e.cancel = context.WithCancelCause(context.Background()); e.cancelled {
+		e.ctx, e.cancel = context.WithCancelCause(context.Background())
+		if e.cancelled {
 			e.cancel(ErrFenced)
 		}
 	}
@@ -189,7 +192,8 @@ func (e *execution) getContext() context.Context {
 }
 
 func (e *execution) cancelLocked() {
-	if e.cancelled = true; e.cancel != nil {
+	e.cancelled = true
+	if e.cancel != nil {
 		e.cancel(ErrFenced)
 	}
 }
@@ -197,7 +201,8 @@ func (e *execution) cancelLocked() {
 func (e *execution) readItems(request *keelsonv1.ItemRead) (*keelsonv1.ItemReadResult, error) {
 	pending := &pendingRequest{}
 	err := e.session.exchangeRequest(e, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
-		request.Id, request.TaskId = requestID, e.task.Id
+		request.TaskId = e.task.Id
+		request.Id = requestID
 		return &keelsonv1.WorkerBatch{Reads: []*keelsonv1.ItemRead{request}}
 	})
 	if err == nil && pending.readResult.GetError() != "" {
@@ -208,7 +213,9 @@ func (e *execution) readItems(request *keelsonv1.ItemRead) (*keelsonv1.ItemReadR
 
 // runTask executes the task or the delivery and sends its result, also after a panic or runtime.Goexit.
 func (e *execution) runTask(reply *keelsonv1.WorkerBatch) {
-	worker, deliveredCount, err := e.session.worker, 0, errGoroutineExited
+	worker := e.session.worker
+	deliveredCount := 0
+	err := errGoroutineExited
 	defer func() {
 		if value := recover(); value != nil {
 			err = fmt.Errorf("panic: %v", value)
@@ -234,7 +241,8 @@ func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveredCount int,
 	}
 	var message string
 	if err != nil {
-		if message = err.Error(); message == "" {
+		message = err.Error()
+		if message == "" {
 			message = fmt.Sprintf("error of type %T", err)
 		}
 		message = strings.ToValidUTF8(message[:min(len(message), maxErrorBytes)], "?")

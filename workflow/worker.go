@@ -125,7 +125,8 @@ func (w *Worker) executeTask(current *execution) error {
 }
 
 func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error {
-	delivery, ctx := current.delivery, current.getContext()
+	ctx := current.getContext()
+	delivery := current.delivery
 	sink := w.sinks[delivery.Sink]
 	if sink == nil {
 		return fmt.Errorf("worker %q has no sink %q", w.config.Name, delivery.Sink)

@@ -182,7 +182,8 @@ func (h *Harness) Advance(duration time.Duration) {
 	for h.Settle(); duration > 0; h.Settle() {
 		h.runAction(func() {
 			increment := min(duration, h.service.GetDeadline()-h.elapsed)
-			h.elapsed, duration = h.elapsed+increment, duration-increment
+			h.elapsed += increment
+			duration -= increment
 			h.primary.Time = id.Time(StartTime.Add(h.elapsed).UnixMicro())
 		})
 	}

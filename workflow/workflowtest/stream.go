@@ -43,7 +43,8 @@ func (s *stream) Send(batch *keelsonv1.WorkerBatch) {
 		s.harness.runAction(func() { s.harness.service.HandleWorkerBatch(workerID, batch) })
 		return
 	}
-	s.registration, batch.Registration.Tables = batch.Registration, nil
+	s.registration = batch.Registration
+	batch.Registration.Tables = nil
 	err := activation.ValidateRegistration(s.registration)
 	if err == nil {
 		s.harness.runAction(func() {

@@ -46,7 +46,8 @@ func FindPartitionIndex(partitionKey string, partitionCount uint32) uint32 {
 
 // MakePartitionRange returns the range of all keys of a partition.
 func MakePartitionRange(partition id.Partition, partitionCount uint32) Range {
-	table, index := partition.GetTable(), partition.GetIndex()
+	table := partition.GetTable()
+	index := partition.GetIndex()
 	start := appendRangePrefix(nil, table, findFirstHash(index, partitionCount))
 	if index+1 == partitionCount {
 		return Range{start, appendRangePrefix(nil, table+1, 0)}
@@ -84,7 +85,8 @@ func AppendKeyPrefix(key []byte, table id.Table, partitionKey string, kind Kind)
 func MeasurePrefix(key []byte) int {
 	length := rangePrefixLength + 2
 	if len(key) >= length && key[rangePrefixLength] == partitionKeyScope {
-		if length += 2; len(key) >= length {
+		length += 2
+		if len(key) >= length {
 			length += int(binary.BigEndian.Uint16(key[rangePrefixLength+1:]))
 		}
 	}

@@ -89,7 +89,8 @@ func (s RangeSet) Remove(removed Range) RangeSet {
 // FindOverlap returns the lowest range of keys that are in both s and keyRange.
 func (s RangeSet) FindOverlap(keyRange Range) (overlap Range, found bool) {
 	for _, existing := range s {
-		if overlap = existing.Intersect(keyRange); !overlap.IsEmpty() {
+		overlap = existing.Intersect(keyRange)
+		if !overlap.IsEmpty() {
 			return overlap, true
 		}
 	}

@@ -51,15 +51,18 @@ func (m *congestionMeter) observeAnswer(now time.Duration, node *nodeState, dela
 	}
 	m.answers = slices.DeleteFunc(m.answers, func(a lateAnswer) bool { return a.node == node || now-a.time > congestionWindow })
 	m.answers = append(m.answers[max(0, len(m.answers)+1-maxLateAnswerCount):], lateAnswer{node, now, delay})
-	racks, delays := make([]*rackState, 0, minLateRackCount), make([]time.Duration, len(m.answers))
+	racks := make([]*rackState, 0, minLateRackCount)
+	delays := make([]time.Duration, len(m.answers))
 	for index, answer := range m.answers {
-		if delays[index] = answer.delay; len(racks) < minLateRackCount && !slices.Contains(racks, answer.node.rack) {
+		delays[index] = answer.delay
+		if len(racks) < minLateRackCount && !slices.Contains(racks, answer.node.rack) {
 			racks = append(racks, answer.node.rack)
 		}
 	}
 	if len(m.answers) >= minLateNodeCount && len(racks) == minLateRackCount {
 		slices.Sort(delays)
-		m.extension, m.endTime = min(delayMultiplier*delays[len(delays)*3/4], maxCongestionExtension), now+congestionWindow
+		m.extension = min(delayMultiplier*delays[len(delays)*3/4], maxCongestionExtension)
+		m.endTime = now + congestionWindow
 	}
 }
 

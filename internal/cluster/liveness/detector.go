@@ -102,7 +102,8 @@ func (d *Detector) StartLeading(now time.Duration, nodes func(yield func(node id
 	*d = Detector{output: d.output, leading: true, sweepAt: now + sweepInterval, contactTime: now, racksByName: map[string]*rackState{}}
 	for node, alive := range nodes {
 		state := d.ensureNode(node)
-		state.alive, state.contactTime = alive, now
+		state.alive = alive
+		state.contactTime = now
 	}
 	for _, suspect := range suspects {
 		if state := d.getNode(suspect.id); state != nil && now < suspect.suspectUntil {
@@ -141,13 +142,16 @@ func (d *Detector) HandleContact(now time.Duration, node id.Node) {
 	if state.rack != nil {
 		state.rack.isProbing = false
 	}
-	state.contactTime, state.suspectUntil, state.probe = now, 0, nil
+	state.contactTime = now
+	state.suspectUntil = 0
+	state.probe = nil
 	if !d.leading || state.alive {
 		return
 	}
 	if state.silent {
 		state.silent = false
-		state.flapCount, state.flapTime = min(state.countFlaps(now)+1, maxFlapCount), now
+		state.flapCount = min(state.countFlaps(now)+1, maxFlapCount)
+		state.flapTime = now
 		state.deadUntil = now + state.getPenalty(now)
 	}
 	if now >= state.deadUntil {
@@ -161,7 +165,8 @@ func (d *Detector) HandleSuspicion(now time.Duration, suspicion *wire.Suspicion)
 	node := id.Node(suspicion.NodeId)
 	if !d.leading {
 		state := d.ensureNode(node)
-		state.suspectUntil, state.reportedLag = now+suspicionLifetime, decodeLag(suspicion.LagMs)
+		state.suspectUntil = now + suspicionLifetime
+		state.reportedLag = decodeLag(suspicion.LagMs)
 	} else if state := d.getNode(node); state != nil {
 		d.probeSuspect(now, state, decodeLag(suspicion.LagMs))
 		d.maybeProbeRack(now, state.rack)
@@ -170,7 +175,8 @@ func (d *Detector) HandleSuspicion(now time.Duration, suspicion *wire.Suspicion)
 
 func (d *Detector) probeSuspect(now time.Duration, state *nodeState, reportedLag time.Duration) {
 	state.reportedLag = reportedLag
-	if d.startProbe(now, state, probeTimeout); state.probe != nil {
+	d.startProbe(now, state, probeTimeout)
+	if state.probe != nil {
 		state.isSuspected = true
 	}
 }
@@ -264,7 +270,9 @@ func (d *Detector) startProbe(now time.Duration, state *nodeState, timeout time.
 		state.probe.timeout = min(state.probe.timeout, now-state.probe.start+timeout)
 		return
 	}
-	state.probe, state.probeTime, state.isSuspected = &probe{start: now, timeout: timeout}, now, false
+	state.probe = &probe{start: now, timeout: timeout}
+	state.probeTime = now
+	state.isSuspected = false
 	if !slices.Contains(d.probing, state) {
 		d.probing = append(d.probing, state)
 	}
@@ -286,7 +294,9 @@ func (d *Detector) getProbeDeadline(now time.Duration, state *nodeState) time.Du
 }
 
 func (d *Detector) declareDead(state *nodeState, cause Cause) {
-	state.alive, state.probe, state.silent = false, nil, cause != CauseConnectionRefused
+	state.alive = false
+	state.probe = nil
+	state.silent = cause != CauseConnectionRefused
 	d.output.SetAlive(state.id, false, cause)
 }
 

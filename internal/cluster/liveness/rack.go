@@ -32,7 +32,8 @@ type rackState struct {
 func (d *Detector) SetRacks(now time.Duration, racks iter.Seq2[id.Node, string]) {
 	for _, state := range d.nodes {
 		if state.rack != nil {
-			state.rack.members, state.rack = nil, nil
+			state.rack.members = nil
+			state.rack = nil
 		}
 	}
 	for node, name := range racks {
@@ -53,19 +54,24 @@ func (d *Detector) maybeProbeRack(now time.Duration, rack *rackState) {
 	if rack == nil || rack.isProbing || now < rack.probeTime+rackProbeInterval {
 		return
 	}
-	aliveCount, suspectCount, lowestLag := 0, 0, maxLag
+	aliveCount := 0
+	suspectCount := 0
+	lowestLag := maxLag
 	for _, state := range rack.members {
 		if state.alive {
 			aliveCount++
 		}
 		if state.probe != nil && state.isSuspected {
-			suspectCount, lowestLag = suspectCount+1, min(lowestLag, state.reportedLag)
+			suspectCount++
+			lowestLag = min(lowestLag, state.reportedLag)
 		}
 	}
 	if aliveCount < minRackSize || suspectCount*rackSuspectDivisor < aliveCount {
 		return
 	}
-	rack.isProbing, rack.probeTime, rack.reportedLag = true, now, lowestLag
+	rack.isProbing = true
+	rack.probeTime = now
+	rack.reportedLag = lowestLag
 	d.probingRacks = append(d.probingRacks, rack)
 	for _, state := range rack.members {
 		d.startProbe(now, state, unconfirmedProbeTimeout)
@@ -88,7 +94,8 @@ func (d *Detector) expireRackProbes(now, delay time.Duration) {
 		case delay > pauseThreshold:
 			rack.probeTime = now
 		case now >= d.getRackDeadline(now, rack):
-			rack.isProbing, d.congestion.burstEnd = false, now+burstDuration
+			rack.isProbing = false
+			d.congestion.burstEnd = now + burstDuration
 			for _, state := range rack.members {
 				if state.probe != nil && state.getPenalty(now) == 0 {
 					d.declareDead(state, CauseRackTimeout)

@@ -85,7 +85,8 @@ func orderRing(self Candidate, candidates []Candidate) []Candidate {
 		fraction float64
 	}
 	slices.SortFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.ID, b.ID) })
-	sizes, ranks := map[string]int{}, map[string]int{}
+	sizes := map[string]int{}
+	ranks := map[string]int{}
 	for _, candidate := range candidates {
 		sizes[candidate.Rack]++
 	}
@@ -123,7 +124,8 @@ func chooseWatchers(self Candidate, candidates []Candidate) []id.Node {
 				requireNewRack && slices.Contains(racks, candidate.Rack) {
 				continue
 			}
-			watchers, racks = append(watchers, candidate.ID), append(racks, candidate.Rack)
+			watchers = append(watchers, candidate.ID)
+			racks = append(racks, candidate.Rack)
 		}
 	}
 	return watchers

@@ -23,7 +23,9 @@ type Budget struct {
 // Withdraw reports whether one retry may be sent. successCount is the client's total of successful operations.
 func (b *Budget) Withdraw(now time.Duration, successCount uint64) bool {
 	earnedTokens := (now-b.updateTime).Seconds()*tokensPerSecond + float64(successCount-b.successCount)*tokensPerSuccess
-	b.spentTokens, b.updateTime, b.successCount = max(0, b.spentTokens-earnedTokens), now, successCount
+	b.spentTokens = max(0, b.spentTokens-earnedTokens)
+	b.updateTime = now
+	b.successCount = successCount
 	if b.spentTokens+1 > budgetCapacity {
 		return false
 	}

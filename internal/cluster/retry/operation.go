@@ -56,7 +56,8 @@ type Operation struct {
 // GetClockOffset, or 0.
 func (o *Operation) Start(request *wire.Request, sessionID, sequence uint64, clockOffset id.Time) {
 	*o = Operation{isMutation: request.IsMutation(), clockOffset: clockOffset}
-	o.session.Id, o.session.Sequence = sessionID, sequence
+	o.session.Id = sessionID
+	o.session.Sequence = sequence
 }
 
 // PrepareAttempt sets request.Session, which points into o, and request.Retry.

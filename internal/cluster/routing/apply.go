@@ -51,7 +51,9 @@ func (t *Table) applyFullUpdate(update *wire.RoutingUpdate) error {
 }
 
 func (t *Table) applyChanges(update *wire.RoutingUpdate) {
-	t.generation, t.version, t.fullUpdate = update.Generation, update.Version, nil
+	t.generation = update.Generation
+	t.version = update.Version
+	t.fullUpdate = nil
 	for _, node := range update.RemovedNodes {
 		delete(t.nodes, id.Node(node))
 	}
@@ -87,7 +89,9 @@ func (t *Table) putTable(table *wire.Table) {
 	if entry == nil || entry.table.PartitionCount != table.PartitionCount {
 		entry = newTableRoutes(table)
 	}
-	entry.table, t.tables[id.Table(table.Id)], t.tablesByName[table.Name] = table, entry, table
+	t.tables[id.Table(table.Id)] = entry
+	entry.table = table
+	t.tablesByName[table.Name] = table
 	t.partitionCount += int(table.PartitionCount)
 }
 

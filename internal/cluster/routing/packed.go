@@ -77,7 +77,8 @@ func (t *Table) makeFullUpdate() *wire.RoutingUpdate {
 }
 
 func (r *tableRoutes) packRoutes() *wire.PackedRoutes {
-	packed, sizes := make([]byte, 0, r.table.PartitionCount*typicalPackedRouteBytes), make([]uint32, len(r.blocks))
+	packed := make([]byte, 0, r.table.PartitionCount*typicalPackedRouteBytes)
+	sizes := make([]uint32, len(r.blocks))
 	for index, block := range r.blocks {
 		start := len(packed)
 		if block == nil {
@@ -113,7 +114,8 @@ func (t *Table) adoptPackedRoutes(update *wire.RoutingUpdate) error {
 		if entry == nil {
 			return fmt.Errorf("routing update has packed routes for unknown table %x", packed.Table)
 		}
-		entry.packed, entry.offsets = packed.Routes, make([]uint32, 1, len(packed.BlockSizes)+1)
+		entry.packed = packed.Routes
+		entry.offsets = make([]uint32, 1, len(packed.BlockSizes)+1)
 		var end uint64
 		for _, size := range packed.BlockSizes {
 			end += uint64(size)

@@ -80,7 +80,8 @@ func (c *Conn) flushOutput(data []byte) error {
 	c.socketMutex.Lock()
 	defer c.socketMutex.Unlock()
 	c.mutex.Lock()
-	pending, err := c.pending, c.err
+	pending := c.pending
+	err := c.err
 	c.pending = nil
 	c.mutex.Unlock()
 	if pending != nil {

@@ -21,7 +21,8 @@ func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppe
 func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	switch typed := message.(type) {
 	case transport.Message:
-		start, size := len(buffer), typed.SizeVT()
+		start := len(buffer)
+		size := typed.SizeVT()
 		buffer = slices.Grow(buffer, size)[:start+size]
 		_, err := typed.MarshalToSizedBufferVT(buffer[start:])
 		return buffer, err

@@ -106,7 +106,8 @@ func (g *gateway) serveStream(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// The deadline calls fail only on a closed connection, which ends the stream too.
 		controller := http.NewResponseController(writer)
-		_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
+		_ = controller.SetReadDeadline(time.Time{})
+		_ = controller.SetWriteDeadline(time.Time{})
 		ctx, cancel := context.WithCancelCause(request.Context())
 		interrupted := make(chan struct{})
 		stopInterrupt := context.AfterFunc(ctx, func() {

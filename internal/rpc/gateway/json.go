@@ -32,7 +32,8 @@ func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend
 func (jsonCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	switch typed := message.(type) {
 	case *keelsonv1.GetResponse:
-		if buffer = append(buffer, '{'); typed.Item != nil {
+		buffer = append(buffer, '{')
+		if typed.Item != nil {
 			buffer = appendItem(appendName(buffer, "item"), typed.Item)
 		}
 		return append(buffer, '}'), nil
@@ -72,7 +73,8 @@ func appendItem(buffer []byte, item *keelsonv1.Item) []byte {
 }
 
 func appendPage(buffer []byte, page *keelsonv1.ScanResponse) []byte {
-	if buffer = append(buffer, '{'); len(page.Items) != 0 {
+	buffer = append(buffer, '{')
+	if len(page.Items) != 0 {
 		buffer = append(appendName(buffer, "items"), '[')
 		for _, item := range page.Items {
 			buffer = append(appendItem(buffer, item), ',')
@@ -122,9 +124,11 @@ func extractValues(data []byte) (reduced []byte, values map[string][]byte, objec
 	var previous []byte
 	for {
 		start, end := findJSONString(data)
-		between, text := data[:start], data[start:end]
+		between := data[:start]
+		text := data[start:end]
 		objectCount += bytes.Count(between, []byte("{"))
-		if reduced = append(reduced, between...); end == len(data) {
+		reduced = append(reduced, between...)
+		if end == len(data) {
 			return append(reduced, text...), values, objectCount
 		}
 		if len(text) > minExtractedBytes && string(previous) == `"value"` && string(bytes.TrimSpace(between)) == ":" {
@@ -136,14 +140,17 @@ func extractValues(data []byte) (reduced []byte, values map[string][]byte, objec
 				text = strconv.AppendQuote(nil, base64.StdEncoding.EncodeToString([]byte(placeholder)))
 			}
 		}
-		reduced, previous, data = append(reduced, text...), text, data[end:]
+		reduced = append(reduced, text...)
+		previous = text
+		data = data[end:]
 	}
 }
 
 // findJSONString returns the bounds of the first string in data, including its quotes. Bounds that are missing are
 // len(data).
 func findJSONString(data []byte) (start, end int) {
-	if start = bytes.IndexByte(data, '"'); start < 0 {
+	start = bytes.IndexByte(data, '"')
+	if start < 0 {
 		return len(data), len(data)
 	}
 	for end = start + 1; ; {
@@ -152,7 +159,8 @@ func findJSONString(data []byte) (start, end int) {
 			return start, len(data)
 		}
 		content := data[end : end+length]
-		if end += length + 1; (len(content)-len(bytes.TrimRight(content, `\`)))%2 == 0 {
+		end += length + 1
+		if (len(content)-len(bytes.TrimRight(content, `\`)))%2 == 0 {
 			return start, end
 		}
 	}

@@ -71,7 +71,8 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 
 func (s *callState) Read(buffer []byte) (int, error) {
 	count, err := s.ReadCloser.Read(buffer)
-	if s.readBytes += int64(count); s.readBytes > maxBodyBytes {
+	s.readBytes += int64(count)
+	if s.readBytes > maxBodyBytes {
 		return 0, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("request body exceeds the limit of %d bytes", maxBodyBytes))
 	}
 	if err := s.chargeMemory(s.readBytes); err != nil {

@@ -128,7 +128,8 @@ func writeCertificate(files Files, template *x509.Certificate, validity time.Dur
 	if authority == nil {
 		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(validity)
+	template.NotBefore = time.Now().Add(-backdating)
+	template.NotAfter = time.Now().Add(validity)
 	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, &key.PublicKey, authority.PrivateKey)
 	if err != nil {
 		return fmt.Errorf("sign certificate %q: %w", template.Subject.CommonName, err)

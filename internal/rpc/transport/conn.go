@@ -164,7 +164,8 @@ func (c *Conn) Flush() {
 func (c *Conn) tryWriteBatch() bool {
 	for index, next := range c.batch {
 		data, owner := c.encryptChunk(next)
-		if data = c.socket.direct.tryWrite(data); len(data) != 0 {
+		data = c.socket.direct.tryWrite(data)
+		if len(data) != 0 {
 			go c.drainQueue(data, owner, index+1)
 			return false
 		}

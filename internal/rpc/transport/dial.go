@@ -77,7 +77,8 @@ func connectTCP(ctx context.Context, address string, config *Config) (net.Conn, 
 		connection net.Conn
 		err        error
 	}
-	results, finished := make(chan result), make(chan struct{})
+	results := make(chan result)
+	finished := make(chan struct{})
 	defer close(finished)
 	ticker := time.NewTicker(connectInterval)
 	defer ticker.Stop()

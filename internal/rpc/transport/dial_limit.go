@@ -43,7 +43,8 @@ func changeDialCount(address string, delta int) *semaphore.Weighted {
 		queue = &dialQueue{slots: semaphore.NewWeighted(maxDialsPerAddress)}
 		dialQueues.byAddress[address] = queue
 	}
-	if queue.userCount += delta; queue.userCount == 0 {
+	queue.userCount += delta
+	if queue.userCount == 0 {
 		delete(dialQueues.byAddress, address)
 	}
 	return queue.slots

@@ -71,7 +71,8 @@ func (c *directConn) Read(buffer []byte) (count int, err error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	if c.buffer = buffer; c.waitable != nil {
+	c.buffer = buffer
+	if c.waitable != nil {
 		err = c.waitableRaw.Read(c.readOnce)
 	} else {
 		c.mutex.RLock()
@@ -103,12 +104,14 @@ func (c *directConn) SetReadDeadline(deadline time.Time) error {
 func (c *directConn) tryWrite(data []byte) []byte {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	if c.unwritten = data; c.descriptor != noDescriptor {
+	c.unwritten = data
+	if c.descriptor != noDescriptor {
 		c.writeOnce(uintptr(c.descriptor))
 	} else {
 		_ = c.originalRaw.Write(c.writeOnce) // On a closed socket nothing is written, and the blocking write reports the error.
 	}
-	data, c.unwritten = c.unwritten, nil
+	data = c.unwritten
+	c.unwritten = nil
 	return data
 }
 
@@ -120,7 +123,8 @@ func (c *directConn) Write(data []byte) (int, error) {
 		return c.TCPConn.Write(data)
 	}
 	file, err := c.openWaitable()
-	if c.mutex.RUnlock(); err != nil {
+	c.mutex.RUnlock()
+	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
@@ -140,12 +144,14 @@ func (c *directConn) Close() error {
 	_ = c.TCPConn.Close()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isClosed = true; c.descriptor != noDescriptor {
+	c.isClosed = true
+	if c.descriptor != noDescriptor {
 		if c.waitable != nil {
 			_ = c.waitable.Close()
 		}
 		// The shutdown ends a blocking write, which has a descriptor of its own.
-		_, _ = unix.Shutdown(c.descriptor, unix.SHUT_RDWR), unix.Close(c.descriptor)
+		_ = unix.Shutdown(c.descriptor, unix.SHUT_RDWR)
+		_ = unix.Close(c.descriptor)
 		c.descriptor = noDescriptor
 	}
 	return nil
@@ -158,7 +164,8 @@ func (c *directConn) detachSocket(set *socketSet, key int32) bool {
 		return false
 	}
 	defer c.mutex.Unlock()
-	descriptor, isFirst := c.descriptor, c.descriptor == noDescriptor
+	descriptor := c.descriptor
+	isFirst := c.descriptor == noDescriptor
 	var err error
 	if isFirst && (c.originalRaw.Control(func(original uintptr) { descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil) {
 		return false
@@ -170,7 +177,9 @@ func (c *directConn) detachSocket(set *socketSet, key int32) bool {
 		return false
 	}
 	_ = c.waitable.Close() // The socket stays open through descriptor.
-	c.descriptor, c.waitable, c.waitableRaw = descriptor, nil, nil
+	c.descriptor = descriptor
+	c.waitable = nil
+	c.waitableRaw = nil
 	return true
 }
 

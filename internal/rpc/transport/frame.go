@@ -64,7 +64,8 @@ func selectPolicy(sender wire.Role) framePolicy {
 
 // decodeHeader validates the header at the start of data, and returns the frame's type and total length.
 func (p framePolicy) decodeHeader(data []byte) (wire.FrameType, int, error) {
-	payloadBytes, frameType := binary.BigEndian.Uint32(data), wire.FrameType(data[4])
+	payloadBytes := binary.BigEndian.Uint32(data)
+	frameType := wire.FrameType(data[4])
 	if p.allowedTypes>>data[4]&1 == 0 {
 		return 0, 0, fmt.Errorf("%w: frame type %v is not allowed from %s", ErrProtocol, frameType, p.sender)
 	}

@@ -19,7 +19,9 @@ const tlsHandshakeRecord = 0x16
 
 func makeLocalHello(config *Config) *wire.Hello {
 	hello := proto.CloneOf(config.Hello())
-	hello.MinVersion, hello.MaxVersion, hello.Protocol = MinWireVersion, MaxWireVersion, "keelson\n"
+	hello.MinVersion = MinWireVersion
+	hello.MaxVersion = MaxWireVersion
+	hello.Protocol = "keelson\n"
 	return hello
 }
 

@@ -247,7 +247,8 @@ func (l *Link) addConnection(conn *Conn, dialled bool) {
 	if dialled {
 		l.dialling = false
 	}
-	l.redialDelay, l.redialTime = 0, time.Time{}
+	l.redialDelay = 0
+	l.redialTime = time.Time{}
 	l.mesh.closeIfOutdated(conn)
 	l.connections = append(l.connections, conn)
 	if l.current.Load() == nil || isPreferredDirection || time.Since(l.connectTime) > simultaneousDialWindow {

@@ -118,7 +118,8 @@ func (p *Poller) lendReader(r *reader) error {
 	if r.pollKey == 0 {
 		r.pollKey = p.nextKey.Add(1)
 	}
-	group, socket := p.groups[uint32(r.pollKey)%uint32(len(p.groups))], r.conn.socket.direct
+	group := p.groups[uint32(r.pollKey)%uint32(len(p.groups))]
+	socket := r.conn.socket.direct
 	if !socket.detachSocket(group.sockets, r.pollKey) {
 		return nil
 	}
@@ -141,7 +142,8 @@ func (p *Poller) lendReader(r *reader) error {
 	group.mutex.Unlock()
 	member.mutex.Lock()
 	defer member.mutex.Unlock()
-	if member.reader = nil; member.err != nil {
+	member.reader = nil
+	if member.err != nil {
 		return member.err
 	}
 	if err := socket.attachSocket(group.sockets); err != nil {

@@ -58,7 +58,8 @@ type reader struct {
 
 func (r *reader) readBatch() error {
 	count, err := r.conn.socket.readData(r.data[len(r.data):cap(r.data)])
-	if r.isDrained = count > 0 && len(r.data)+count < cap(r.data); count == 0 && err != nil {
+	r.isDrained = count > 0 && len(r.data)+count < cap(r.data)
+	if count == 0 && err != nil {
 		return r.handleReadError(err)
 	}
 	r.data = r.data[:len(r.data)+count]
@@ -81,7 +82,9 @@ func (r *reader) readBatch() error {
 			remaining = append([]byte(nil), remaining...)
 			r.releaseLargeBuffer()
 		}
-		r.data, r.largeFrameLength, r.isDrained = remaining, nextLength, false
+		r.data = remaining
+		r.largeFrameLength = nextLength
+		r.isDrained = false
 		return nil
 	}
 	r.data = append(r.small, remaining...)
@@ -140,8 +143,10 @@ func (r *reader) releaseLargeBuffer() {
 
 // readLargeFrame reads the rest of the frame that begins with data into a buffer of its own, and delivers it.
 func (r *reader) readLargeFrame() error {
-	prefix, length := r.data, r.largeFrameLength
-	r.data, r.largeFrameLength = r.small, 0
+	prefix := r.data
+	length := r.largeFrameLength
+	r.data = r.small
+	r.largeFrameLength = 0
 	timeout := r.conn.limits.FrameTimeout * time.Duration(1+length/MaxClientFrameBytes)
 	deadline := time.Now().Add(timeout)
 	if budget := r.conn.inputBudget; budget != nil {

@@ -196,9 +196,11 @@ func (s *server) admitConnection(sock *socket, local, remote *wire.Hello, tlsSta
 		return nil, fmt.Errorf("%w: %d", errConnectionLimit, s.config.Limits.MaxClientConnections)
 	}
 	conn := newConn(sock, local, remote, s.config)
-	conn.identity, conn.inputBudget = identity, s.peerInput
+	conn.identity = identity
+	conn.inputBudget = s.peerInput
 	if !isPeer {
-		conn.inputBudget, conn.queue.budget = s.clientInput, s.clientOutput
+		conn.inputBudget = s.clientInput
+		conn.queue.budget = s.clientOutput
 		conn.idleTimeout = s.config.Limits.IdleTimeout
 	}
 	return conn, nil

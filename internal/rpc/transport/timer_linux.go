@@ -52,7 +52,8 @@ func waitForExpiration(raw syscall.RawConn, delay time.Duration) (err error) {
 	waitError := raw.Read(func(descriptor uintptr) (isDone bool) {
 		if !isArmed {
 			// Arming discards an expiration that the previous call has not read.
-			isArmed, err = true, unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
+			isArmed = true
+			err = unix.TimerfdSettime(int(descriptor), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}, nil)
 			return err != nil
 		}
 		var expirationCount uint64

@@ -114,7 +114,8 @@ func indexFieldOwners(elements []*jsonNode) map[fieldValue]*jsonNode {
 // append may have changed all addresses.
 func isModifiedInPlace(before, after *jsonNode, owners map[fieldValue]*jsonNode, hasGrown bool) bool {
 	sharedCounts := map[*jsonNode]int{}
-	hasChangedString, hasKeptString := false, false
+	hasChangedString := false
+	hasKeptString := false
 	for _, field := range after.children {
 		if owner := owners[fieldValue{field.name, field.text}]; owner != nil {
 			sharedCounts[owner]++

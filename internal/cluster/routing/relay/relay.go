@@ -24,7 +24,8 @@ type tableVersion struct{ generation, version uint64 }
 func (s *Subscribers) Add(node id.Node, known *wire.RoutingRequest) {
 	index := slices.IndexFunc(s.requests, func(open request) bool { return open.node == node })
 	if index < 0 {
-		index, s.requests = len(s.requests), append(s.requests, request{node: node})
+		index = len(s.requests)
+		s.requests = append(s.requests, request{node: node})
 	}
 	s.requests[index].known = tableVersion{known.Generation, known.Version}
 }
@@ -44,7 +45,8 @@ func (s *Subscribers) HasStale(generation, version uint64) bool {
 func (s *Subscribers) Serve(generation, version uint64, makeUpdate func(generation, version uint64) *wire.RoutingUpdate,
 	send func(id.Node, *wire.RoutingUpdate) (canContinue bool),
 ) {
-	updates, canContinue := map[tableVersion]*wire.RoutingUpdate{}, true
+	updates := map[tableVersion]*wire.RoutingUpdate{}
+	canContinue := true
 	s.requests = slices.DeleteFunc(s.requests, func(open request) bool {
 		if !canContinue || !open.isBehind(generation, version) {
 			return false
