@@ -22,8 +22,7 @@ waited 50 ms. A lone request on an idle node still runs inline. Peer messages an
 client work. Three one-core nodes at about six times their capacity were no longer declared dead.
 
 `runtime.Gosched` cannot give the sockets a turn: the scheduler polls the network only when a processor has nothing to
-run, and otherwise every 10 ms, for at most 128 sockets. A busy executor therefore parked on a pipe once a millisecond,
-until a later measurement showed no gain ([runtime-tuning.md](runtime-tuning.md)).
+run, and otherwise every 10 ms, for at most 128 sockets. A busy executor therefore parks on a pipe once a millisecond.
 
 **3. Event loops against finer locks.** Commit `ccd62f3` has both alternatives behind environment variables. Three
 alternating runs, `kv` with 2,048 operations in flight:

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/node/tuning"
 )
 
 const (
@@ -128,6 +129,8 @@ func (d *dispatcher) reserveExecutor(now time.Duration) bool {
 
 // runExecutor is one of as many goroutines as there are shards.
 func (d *dispatcher) runExecutor(ctx context.Context) error {
+	var yielder tuning.NetworkYielder
+	defer yielder.Close()
 	for {
 		select {
 		case <-ctx.Done():
@@ -137,7 +140,9 @@ func (d *dispatcher) runExecutor(ctx context.Context) error {
 		// The other connections that are ready submit their requests first.
 		runtime.Gosched()
 		for d.executeRequests() {
-			runtime.Gosched()
+			if err := yielder.YieldToNetwork(); err != nil {
+				return err
+			}
 		}
 	}
 }
