@@ -60,8 +60,15 @@ Alternating runs on a quiet machine, against release 0.1.0, with the other chang
 | `kv`, CPU an operation, µs | 13.1, 13.4, 13.3 | 14.2, 13.4, 12.6 |
 | `workflow`, CPU a step, µs | 26.0, 25.2, 25.3 | 23.3, 24.5, 22.8 |
 
-The profile had no single cause for `workflow`. The instance, the call and the task had grown, and the time went to cache misses and allocation. A step now
-reuses its request, call, task and reply. On a shared machine, equal runs differed by 20%, which hid both the loss and the gain.
+The profile had no single cause for `workflow`. The instance, the call and the task had grown, and the time went to cache misses and allocation.
+
+| Change, cumulative | Machine | CPU a step, µs | Before it | Release 0.1.0 |
+|---|---|---|---|---|
+| A step reuses its request, call, task and reply | quiet | 26.2, 26.8, 26.2 | | 27.1, 24.7, 24.9 |
+| The instance's cache lines are read together, and hold a small state; session records are logged in segments | shared, one-core nodes | 21.0, 18.1 | 23.4, 22.1 | 25.1, 19.5 |
+
+The reuse removed a third of the time in the allocator, but reused objects miss the processor's cache too when 2,000 calls are in flight. The two parts of the second
+change were measured only together. In their profiles, `handleCall` fell from 17 to 14% and `growslice` from 8 to 5%. On the shared machine, equal runs differ by 20%.
 
 docs/performance.md has the holds with cold data and a copy. With one processor instead of four on a one-core node, the longest hold of the node that copies fell
 from 17 to 2 ms, so the long ones are probably preemptions.

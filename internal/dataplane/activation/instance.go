@@ -21,6 +21,8 @@ type instance struct {
 	// cachedState is the stored state if isStateCached is true. It spares a hot workflow the read of its own last write.
 	cachedState   storedState
 	isStateCached bool
+	// stateBuffer holds a small cachedState, which spares a step one cache miss.
+	stateBuffer [32]byte
 
 	// number and member describe the live activation. They are 0 and nil if there is none.
 	number uint64
@@ -45,6 +47,13 @@ type instance struct {
 
 func (w *instance) resumeWork(s *Service) { s.advanceWorkflow(w) }
 
+// prefetchFields reads a field in each cache line of the instance. These misses overlap, whereas a step would take them one
+// after the other (journal/load-then-execute.md). The result has no meaning.
+func (w *instance) prefetchFields() uint64 {
+	return uint64(len(w.key.workflowID)) + uint64(w.control.status) + w.control.inboxTail + w.control.deadLetterCount +
+		w.cachedState.stepCount + uint64(w.stateBuffer[0]) + w.number + w.removedMessageCount + uint64(cap(w.dueTimers)) + uint64(w.idleSince)
+}
+
 // isBlocked reports whether messages, timers and a new Run must not start. Calls are never blocked.
 func (w *instance) isBlocked() bool {
 	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.GetAge()
@@ -54,10 +63,12 @@ func (w *instance) isBlocked() bool {
 // retainInstance.
 func (s *Service) loadInstance(primary *primaryState, key instanceKey) *instance {
 	if workflow := primary.instances[key]; workflow != nil {
+		s.prefetchSum = workflow.prefetchFields()
 		return workflow
 	}
 	workflow := &instance{primary: primary, key: key, pool: s.loadPool(primary, poolKey{poolOfType, key.workflowType})}
 	workflow.key.workflowType = workflow.pool.key.name
+	workflow.cachedState.data = workflow.stateBuffer[:0]
 	workflow.pool.referenceCount++
 	workflow.control = s.readControl(workflow)
 	workflow.timersSkipped = workflow.control.failureCount > 0

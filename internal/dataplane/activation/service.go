@@ -109,6 +109,9 @@ type Service struct {
 	queuedCallCount, queuedCallBytes int
 	stats                            Stats
 
+	// prefetchSum keeps the compiler from removing the reads of instance.prefetchFields.
+	prefetchSum uint64
+
 	freeCalls   freeList[call]
 	freeTasks   freeList[task]
 	freeReplies freeList[callReply]

@@ -21,9 +21,9 @@ type partitionStore struct {
 	hasRanges bool
 	pinned    pinnedRows
 
-	// The writes since the last write-back take effect in this order: log, chunk, dirty rows, progress. log holds the
-	// mutations that bypass the cache, in order.
-	log, chunk partition.Batch
+	// The writes since the last write-back take effect in this order: log, chunk, dirty rows, progress.
+	log   bypassLog
+	chunk partition.Batch
 	// progress is the encoded latest progress. It is meaningful if isWritten is set and dropped is not.
 	progress                  []byte
 	isWritten, dropped, dirty bool
@@ -103,7 +103,7 @@ func (p *partitionStore) writeKey(key, value []byte, absent bool) {
 		at, row = p.findRecord(key, false)
 	}
 	if row == nil && isBypassed {
-		p.log.Put(key, value)
+		p.log.addPut(key, value)
 		p.hasLoggedSessions = true
 		p.addDirtyBytes(len(key) + len(value))
 		return
@@ -133,7 +133,7 @@ func (p *partitionStore) deleteRange(keyRange keys.Range) {
 		if p.pinned.sessionCount > 0 {
 			p.removePinnedRows(keyRange)
 		}
-		p.log.DeleteRange(keyRange.Start, keyRange.End)
+		p.log.addRangeDeletion(keyRange.Start, keyRange.End)
 		p.hasLoggedSessions = true
 		return
 	}
@@ -143,7 +143,7 @@ func (p *partitionStore) deleteRange(keyRange keys.Range) {
 func (p *partitionStore) addRangeTombstone(keyRange keys.Range) {
 	p.epoch, p.hasRanges = p.epoch+1, false
 	p.removePinnedRows(keyRange)
-	p.log.DeleteRange(keyRange.Start, keyRange.End)
+	p.log.addRangeDeletion(keyRange.Start, keyRange.End)
 	p.deletedRanges = append(p.deletedRanges, keys.Range{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)})
 }
 

@@ -34,10 +34,11 @@ const (
 
 // commitJob is one write-back of a partition. A job without a sequence is a barrier, which may start a snapshot.
 type commitJob struct {
-	sequence   uint64
-	snapshot   *snapshotRead
-	partition  *partitionStore
-	log, chunk partition.Batch
+	sequence  uint64
+	snapshot  *snapshotRead
+	partition *partitionStore
+	log       []partition.Batch
+	chunk     partition.Batch
 	// rows refers to the cache, where pinnedCount rows, sessionRows among them, stay until the job is complete.
 	rows        []partition.Mutation
 	pinnedCount int
@@ -143,7 +144,7 @@ func (s *Shard) writeBackPartition(p *partitionStore) {
 	s.lastSequence++
 	dirtyRows := p.pinned.addresses[p.pinned.inFlightCount:]
 	job := &commitJob{
-		sequence: s.lastSequence, partition: p, log: p.log, chunk: p.chunk,
+		sequence: s.lastSequence, partition: p, log: p.log.takeSegments(), chunk: p.chunk,
 		rows: make([]partition.Mutation, 0, len(dirtyRows)), pinnedCount: len(dirtyRows),
 		progress: bytes.Clone(p.progress), dropped: p.dropped, size: p.dirtyBytes, done: make(chan struct{}),
 	}
@@ -154,7 +155,9 @@ func (s *Shard) writeBackPartition(p *partitionStore) {
 		p.bypassedRanges = append(p.bypassedRanges, bypassedRange{deleted, job.sequence})
 	}
 	p.addDirtyBytes(-int(job.size))
-	p.log, p.chunk, p.deletedRanges, p.pinned.inFlightCount = nil, nil, nil, len(p.pinned.addresses)
+	p.chunk = nil
+	p.deletedRanges = nil
+	p.pinned.inFlightCount = len(p.pinned.addresses)
 	p.dirty = false
 	p.committed = job.done
 	if p.hasLoggedSessions {
@@ -227,7 +230,9 @@ func (s *Shard) runJob(job *commitJob) {
 
 func (j *commitJob) commitBatch(db *pebble.DB) error {
 	writer := batchWriter{batch: db.NewBatchWithSize(int(j.size) + len(j.chunk)/64 + 256), buckets: map[string]*partition.Batch{}}
-	writer.addMutations(j.log)
+	for _, segment := range j.log {
+		writer.addMutations(segment)
+	}
 	writer.addMutations(j.chunk)
 	// Insertion into the memtable is faster in key order.
 	slices.SortFunc(j.rows, func(a, b partition.Mutation) int { return bytes.Compare(a.Key, b.Key) })
