@@ -157,7 +157,8 @@ func (c *Cluster) ListVoters(index int) []*Process {
 	c.t.Helper()
 	var description *keelsonv1.DescribePartitionResponse
 	c.WaitUntil(RecoveryTimeout, fmt.Sprintf("partition %d has a primary", index), func() error {
-		if description = c.DescribePartition(index); description.Primary == "" {
+		description = c.DescribePartition(index)
+		if description.Primary == "" {
 			return errors.New(description.Problem)
 		}
 		return nil

@@ -105,7 +105,8 @@ func findEpochConstant(binaryPath string) (address, fileOffset int64, _ error) {
 		if symbol.Name != "time.Now" || executable.Type != elf.ET_EXEC {
 			continue
 		}
-		section, code := executable.Sections[symbol.Section], make([]byte, symbol.Size)
+		section := executable.Sections[symbol.Section]
+		code := make([]byte, symbol.Size)
 		if _, err := section.ReadAt(code, int64(symbol.Value-section.Addr)); err != nil {
 			return 0, 0, err
 		}

@@ -60,7 +60,8 @@ func Main(m *testing.M) {
 
 func runTests(m *testing.M) (int, error) {
 	if sandbox.IsInside() {
-		if errNoSandbox = sandbox.InitializeRouter(); errNoSandbox != nil {
+		errNoSandbox = sandbox.InitializeRouter()
+		if errNoSandbox != nil {
 			return 0, errNoSandbox
 		}
 		return m.Run(), nil
@@ -81,7 +82,8 @@ func runTests(m *testing.M) (int, error) {
 		}
 	}
 	var exitCode int
-	if exitCode, errNoSandbox = sandbox.Reexecute(); errNoSandbox != nil {
+	exitCode, errNoSandbox = sandbox.Reexecute()
+	if errNoSandbox != nil {
 		return m.Run(), nil
 	}
 	return exitCode, nil

@@ -41,7 +41,8 @@ func (p *Process) ReadMetric(name string) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	sum, sampleCount := 0.0, 0
+	sum := 0.0
+	sampleCount := 0
 	for line := range strings.Lines(page) {
 		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
 			value, err := strconv.ParseFloat(strings.TrimSpace(line[strings.LastIndexByte(line, ' '):]), 64)

@@ -129,7 +129,8 @@ func Check(history *History, options Options) *Report {
 		DeliveryCount:  len(history.Deliveries),
 		Violations:     []Violation{},
 	}
-	byKey, byWorkflow := map[string][]*Operation{}, map[string][]*Operation{}
+	byKey := map[string][]*Operation{}
+	byWorkflow := map[string][]*Operation{}
 	for index := range history.Operations {
 		operation := &history.Operations[index]
 		report.OutcomeCounts[operation.Outcome]++
@@ -140,7 +141,8 @@ func Check(history *History, options Options) *Report {
 		report.addViolations(validateOperation(operation, groups[operation.Key]))
 		groups[operation.Key] = append(groups[operation.Key], operation)
 	}
-	report.KeyCount, report.WorkflowCount = len(byKey), len(byWorkflow)
+	report.KeyCount = len(byKey)
+	report.WorkflowCount = len(byWorkflow)
 	if len(report.Violations) > 0 {
 		return report
 	}
@@ -175,7 +177,8 @@ func validateOperation(operation *Operation, earlier []*Operation) *Violation {
 
 func checkKeys(report *Report, byKey map[string][]*Operation, versions versionIndex, options Options) {
 	keys := slices.Sorted(maps.Keys(byKey))
-	durability, linearizability := make([]*Violation, len(keys)), make([]*Violation, len(keys))
+	durability := make([]*Violation, len(keys))
+	linearizability := make([]*Violation, len(keys))
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, key := range keys {

@@ -11,7 +11,8 @@ type chargeCounts map[int64]int
 // indexDeliveries counts the distinct idempotency keys of each workflow and amount, and checks that no key has two
 // meanings.
 func indexDeliveries(deliveries []Delivery) (map[string]chargeCounts, []*Violation) {
-	byKey, byWorkflow := map[string]Delivery{}, map[string]chargeCounts{}
+	byKey := map[string]Delivery{}
+	byWorkflow := map[string]chargeCounts{}
 	var violations []*Violation
 	for _, delivery := range deliveries {
 		if first, exists := byKey[delivery.IdempotencyKey]; exists {
@@ -33,7 +34,8 @@ func indexDeliveries(deliveries []Delivery) (map[string]chargeCounts, []*Violati
 
 // checkLedger checks that each committed charge has exactly one idempotency key and that nothing else was delivered.
 func (w *workflowHistory) checkLedger(delivered chargeCounts) *Violation {
-	acknowledged, unknown := chargeCounts{}, chargeCounts{}
+	acknowledged := chargeCounts{}
+	unknown := chargeCounts{}
 	for _, operation := range w.operations {
 		if cents := operation.Step.Cents; cents != 0 && operation.Outcome == OutcomeOK {
 			acknowledged[cents]++

@@ -23,7 +23,10 @@ func buildModelHistory(operations []*Operation, versions versionIndex) ([]porcup
 	clientIndexes := map[int]int{}
 	var rankedWrites []*modelInput
 	for _, operation := range operations {
-		input, start, end, isRelevant := &modelInput{Operation: operation}, operation.Start, operation.End, true
+		input := &modelInput{Operation: operation}
+		start := operation.Start
+		end := operation.End
+		isRelevant := true
 		if operation.Outcome == OutcomeUnknown {
 			start, end, input.version, isRelevant = facts.resolveWrite(operation)
 		} else if operation.Outcome == OutcomeOK && len(operation.Mutations) > 0 {

@@ -41,7 +41,8 @@ var keyModel = porcupine.Model{
 		return isLegal, next
 	},
 	Equal: func(first, second any) bool {
-		a, b := first.(modelState), second.(modelState)
+		a := first.(modelState)
+		b := second.(modelState)
 		return a.nextRank == b.nextRank && a.hasEnded == b.hasEnded && slices.Equal(a.items, b.items)
 	},
 	DescribeOperation: func(input, _ any) string { return describeOperation(input.(*modelInput).Operation) },
@@ -103,7 +104,8 @@ func (s *modelState) applyScan(scan *Operation) bool {
 	if scan.Scan.EndKey != "" {
 		end, _ = s.findItem(scan.Scan.EndKey)
 	}
-	rangeLength, pageLength := max(end-start, 0), len(scan.Items)
+	rangeLength := max(end-start, 0)
+	pageLength := len(scan.Items)
 	if pageLength > rangeLength || (pageLength < rangeLength && !scan.More) {
 		return false
 	}

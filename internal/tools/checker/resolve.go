@@ -53,7 +53,8 @@ func collectEvidence(operations []*Operation) *evidence {
 			case ActionPut:
 				e.putCounts[itemValue{mutation.SortKey, mutation.Value}]++
 			case ActionIncrement:
-				e.counterKeys[mutation.SortKey], e.testedKeys[mutation.SortKey] = true, true
+				e.counterKeys[mutation.SortKey] = true
+				e.testedKeys[mutation.SortKey] = true
 			case ActionDelete:
 			}
 		}

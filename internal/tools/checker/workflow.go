@@ -100,7 +100,8 @@ func (w *workflowHistory) checkRealTime() *Violation {
 	var number, activation uint64
 	for _, result := range byStart {
 		for ; len(byEnd) > 0 && byEnd[0].End < result.Start; byEnd = byEnd[1:] {
-			number, activation = max(number, byEnd[0].Step.Number), max(activation, byEnd[0].Step.Activation)
+			number = max(number, byEnd[0].Step.Number)
+			activation = max(activation, byEnd[0].Step.Activation)
 		}
 		if result.Step.Number < number+countSteps(result) {
 			return newViolation(PropertyWorkflowSteps, w.id, "%s started after step %d was returned",

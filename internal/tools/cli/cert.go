@@ -48,7 +48,8 @@ func newCertAuthorityCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "ca", Short: "Create the certificate authority: ca.crt and ca.key", Example: "  keelson cert ca --cert-dir certs", Args: requireArguments,
 	}
-	directory, parseValidity := addCertDirectoryFlag(command), addValidityFlag(command, 3650)
+	directory := addCertDirectoryFlag(command)
+	parseValidity := addValidityFlag(command, 3650)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		validity, err := parseValidity()
 		if err != nil {
@@ -73,15 +74,19 @@ func newCertIssueCommand(connection *connectionFlags) *cobra.Command {
 		Args: requireArguments,
 	}
 	var request security.CertificateRequest
-	directory, parseGrants, parseValidity := addCertDirectoryFlag(command), addGrantFlag(command), addValidityFlag(command, 365)
+	directory := addCertDirectoryFlag(command)
+	parseGrants := addGrantFlag(command)
+	parseValidity := addValidityFlag(command, 365)
 	command.Flags().StringSliceVar(&request.Hosts, "host", nil, "DNS name or IP address at which a node or manager member is dialled (repeatable)")
 	command.Flags().BoolVar(&request.Overwrite, "overwrite", false, "replace existing files of that name, for renewal")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		request.Name = arguments[0]
-		if request.Validity, err = parseValidity(); err != nil {
+		request.Validity, err = parseValidity()
+		if err != nil {
 			return err
 		}
-		if request.Grants, err = parseGrants(); err != nil {
+		request.Grants, err = parseGrants()
+		if err != nil {
 			return err
 		}
 		files, err := security.IssueCertificate(*directory, request)

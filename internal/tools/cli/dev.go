@@ -70,7 +70,8 @@ not restarted: run its argv from that file. An existing DIR is reopened with its
 
 func runDevCluster(command *cobra.Command, options devcluster.Options, output output) error {
 	var err error
-	if options.Binary, err = os.Executable(); err != nil {
+	options.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	options.OnExit = func(process *devcluster.Process, err error) {

@@ -36,7 +36,8 @@ func newDiscardLostCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		request.Confirm = true
-		if response, err = invokeMethod(s, s.admin.DiscardLostRanges, request); err != nil {
+		response, err = invokeMethod(s, s.admin.DiscardLostRanges, request)
+		if err != nil {
 			return err
 		}
 		return s.printResult(response, "%s", formatLostRanges(index, response))

@@ -129,7 +129,8 @@ func newPutCommand(connection *connectionFlags) *cobra.Command {
   keelson put shipment-42 label --file label.pdf`,
 		Args: requireArguments,
 	}
-	readValue, write := addPayloadFlag(command, "VALUE", true), addWriteFlags(command)
+	readValue := addPayloadFlag(command, "VALUE", true)
+	write := addWriteFlags(command)
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		value, err := readValue(arguments[2:])
 		if err != nil {
@@ -173,7 +174,8 @@ func newIncrementCommand(connection *connectionFlags) *cobra.Command {
 		increment := &keelsonv1.Increment{SortKey: arguments[1], Delta: 1}
 		if len(arguments) > 2 {
 			var err error
-			if increment.Delta, err = strconv.ParseInt(arguments[2], 10, 64); err != nil {
+			increment.Delta, err = strconv.ParseInt(arguments[2], 10, 64)
+			if err != nil {
 				return newUsageError("DELTA %q is not a decimal 64-bit integer", arguments[2])
 			}
 		}
@@ -198,7 +200,8 @@ func newScanCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().StringVar(&request.PageToken, "page-token", "", "continue after the next_page_token of an earlier --json result")
 	limit := command.Flags().Uint32("limit", 0, "maximum number of items (0: all)")
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
-		request.Table, request.PartitionKey = s.table, arguments[0]
+		request.Table = s.table
+		request.PartitionKey = arguments[0]
 		result := &keelsonv1.ScanResponse{}
 		rows := [][]any{{"SORT KEY", "VERSION", "VALUE"}}
 		for itemCount, more := 0, true; more; {
@@ -209,7 +212,8 @@ func newScanCommand(connection *connectionFlags) *cobra.Command {
 			}
 			page := cmp.Or(reply.Scan, &keelsonv1.ScanResponse{})
 			itemCount += len(page.Items)
-			request.PageToken, result.NextPageToken = page.NextPageToken, page.NextPageToken
+			request.PageToken = page.NextPageToken
+			result.NextPageToken = page.NextPageToken
 			more = page.NextPageToken != "" && getPageSize(*limit, itemCount) > 0
 			if s.json {
 				result.Items = append(result.Items, page.Items...)

@@ -29,7 +29,8 @@ command and name those that are gone, or whose disk was replaced, in --missing.`
 	command.Flags().StringSliceVar(&request.MissingNodes, "missing", nil, "names of the nodes whose disks will not answer")
 	command.Flags().BoolVar(&request.AllowMinority, "allow-minority", false, "continue although --missing leaves no majority of the disks")
 	command.Flags().Uint32Var(&request.NodeCount, "node-count", 0, "number of nodes that held replicas, if no node has a list of the nodes")
-	wait, confirm := addWaitFlag(command), requireConfirmation(command)
+	wait := addWaitFlag(command)
+	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
 		if err := confirm(describeRebuild(request)); err != nil {
 			return err

@@ -83,7 +83,8 @@ func (s *commandSession) drainNode(request *keelsonv1.DrainNodeRequest, wait boo
 	totalCount := 0
 	err := s.waitUntil(func() (waitState, error) {
 		var err error
-		if response, err = invokeMethod(s, s.admin.DrainNode, request); err != nil {
+		response, err = invokeMethod(s, s.admin.DrainNode, request)
+		if err != nil {
 			return waitState{}, err
 		}
 		pendingCount := int(response.ReplicaCount)

@@ -32,7 +32,8 @@ func newPartitionListCommand(connection *connectionFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rows, objects := [][]any{{"PARTITION", "HEALTH"}}, []map[string]any{}
+		rows := [][]any{{"PARTITION", "HEALTH"}}
+		objects := []map[string]any{}
 		for index, value := range response.Health {
 			if health := keelsonv1.PartitionHealth(value); !*unhealthy || health != keelsonv1.PartitionHealth_PARTITION_HEALTH_HEALTHY {
 				rows = append(rows, []any{index, formatEnum(health, partitionHealthPrefix)})
@@ -63,7 +64,8 @@ func newPartitionDescribeCommand(connection *connectionFlags) *cobra.Command {
 		}
 		if len(arguments) > 0 {
 			var err error
-			if request.Partition, err = parseCount("INDEX", arguments[0]); err != nil {
+			request.Partition, err = parseCount("INDEX", arguments[0])
+			if err != nil {
 				return err
 			}
 		}
@@ -142,7 +144,8 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		var err error
-		if request.Partition, err = parseCount("INDEX", arguments[0]); err != nil {
+		request.Partition, err = parseCount("INDEX", arguments[0])
+		if err != nil {
 			return err
 		}
 		request.Table = s.table
@@ -157,7 +160,8 @@ func newForceRecoverCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		request.Confirm = true
-		if response, err = s.startRecovery(request); err != nil {
+		response, err = s.startRecovery(request)
+		if err != nil {
 			return err
 		}
 		return s.printResult(response, "Started the recovery of partition %d. %s", request.Partition, formatRecovery(response))

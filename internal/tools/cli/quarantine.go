@@ -75,7 +75,8 @@ func newQuarantineDeleteCommand(connection *connectionFlags) *cobra.Command {
 // startRecovery repeats a confirmed request while the node reads its source from a quarantined store.
 func (s *commandSession) startRecovery(request *keelsonv1.ForceRecoverRequest) (response *keelsonv1.ForceRecoverResponse, err error) {
 	err = s.waitUntil(func() (waitState, error) {
-		if response, err = invokeMethod(s, s.admin.ForceRecover, request); err != nil {
+		response, err = invokeMethod(s, s.admin.ForceRecover, request)
+		if err != nil {
 			return waitState{}, err
 		}
 		return waitState{

@@ -136,12 +136,17 @@ func newNodeServerCommand(connection *connectionFlags) *cobra.Command {
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	cobra.CheckErr(command.MarkFlagRequired("rack"))
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if config.Logger, config.Security, err = flags.prepareServer(command, connection); err != nil {
+		config.Logger, config.Security, err = flags.prepareServer(command, connection)
+		if err != nil {
 			return err
 		}
-		config.Name, config.DataDirectory, config.ManagerAddresses = flags.name, flags.dataDirectory, flags.managerAddresses
-		config.ListenAddress, config.HTTPListenAddress = flags.listenAddress, flags.httpListenAddress
-		config.Address, config.HTTPAddress = flags.advertiseAddress, cmp.Or(config.HTTPAddress, flags.getHTTPAdvertiseAddress())
+		config.Name = flags.name
+		config.DataDirectory = flags.dataDirectory
+		config.ManagerAddresses = flags.managerAddresses
+		config.ListenAddress = flags.listenAddress
+		config.HTTPListenAddress = flags.httpListenAddress
+		config.Address = flags.advertiseAddress
+		config.HTTPAddress = cmp.Or(config.HTTPAddress, flags.getHTTPAdvertiseAddress())
 		config.QuorumWait = flags.quorumWait
 		return nodeserver.Run(command.Context(), config)
 	}
@@ -171,11 +176,15 @@ func newManagerServerCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().DurationVar(&config.BalanceDelay, "balance-delay", 5*time.Second, "time for which the set of nodes is unchanged before rebalancing")
 	command.Flags().IntVar(&config.CopiesPerNode, "copies-per-node", 4, "maximum number of concurrent copies to one node")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if config.Logger, config.Security, err = flags.prepareServer(command, connection); err != nil {
+		config.Logger, config.Security, err = flags.prepareServer(command, connection)
+		if err != nil {
 			return err
 		}
-		config.DataDirectory, config.Peers = flags.dataDirectory, flags.managerAddresses
-		config.ListenAddress, config.AdvertiseAddress, config.HTTPAddress = flags.listenAddress, flags.advertiseAddress, flags.httpListenAddress
+		config.DataDirectory = flags.dataDirectory
+		config.Peers = flags.managerAddresses
+		config.ListenAddress = flags.listenAddress
+		config.AdvertiseAddress = flags.advertiseAddress
+		config.HTTPAddress = flags.httpListenAddress
 		config.QuorumWait = flags.quorumWait
 		return managerserver.Run(command.Context(), config)
 	}

@@ -36,7 +36,8 @@ func newStatusCommand(connection *connectionFlags) *cobra.Command {
 		operations := &keelsonv1.ListOperationsResponse{}
 		// A manager without state answers only GetStatus, and reports no operation.
 		if status.ReconfigurationsActive+status.CopiesActive > 0 {
-			if operations, err = invokeMethod(s, s.admin.ListOperations, &keelsonv1.ListOperationsRequest{Limit: listedOperationCount}); err != nil {
+			operations, err = invokeMethod(s, s.admin.ListOperations, &keelsonv1.ListOperationsRequest{Limit: listedOperationCount})
+			if err != nil {
 				return err
 			}
 		}

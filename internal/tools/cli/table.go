@@ -46,7 +46,8 @@ func (s *commandSession) waitForTable(name, description string, countPending fun
 	var table *keelsonv1.TableInfo
 	err := s.waitUntil(func() (waitState, error) {
 		var err error
-		if table, err = s.findTable(name); err != nil {
+		table, err = s.findTable(name)
+		if err != nil {
 			return waitState{}, err
 		}
 		pendingCount := countPending(table)
@@ -101,7 +102,8 @@ func newTableSetReplicasCommand(connection *connectionFlags) *cobra.Command {
 		Args:              requireArguments,
 		ValidArgsFunction: connection.completeNames(listTableNames),
 	}
-	wait, confirm := addWaitFlag(command), requireConfirmation(command)
+	wait := addWaitFlag(command)
+	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		replicaCount, err := parseCount("COUNT", arguments[1])
 		if err != nil {

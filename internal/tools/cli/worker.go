@@ -33,7 +33,8 @@ As a worker of "keelson dev", with the billing file in that cluster's directory,
 		if command.Flags().Changed("table") {
 			config.Tables = []string{connection.table}
 		}
-		if config.Logger, err = flags.startLogging(command, connection.json); err != nil {
+		config.Logger, err = flags.startLogging(command, connection.json)
+		if err != nil {
 			return err
 		}
 		namespace := freight.SharedNamespace

@@ -30,7 +30,8 @@ func newWorkflowCallCommand(connection *connectionFlags) *cobra.Command {
   keelson workflow call shipment shipment-42 get`,
 		Args: requireArguments,
 	}
-	readInput, requestID := addPayloadFlag(command, "INPUT", false), addRequestIDFlag(command)
+	readInput := addPayloadFlag(command, "INPUT", false)
+	requestID := addRequestIDFlag(command)
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		input, err := readInput(arguments[3:])
 		if err != nil {
@@ -57,7 +58,8 @@ func newWorkflowSendCommand(connection *connectionFlags) *cobra.Command {
 		Example: `  keelson workflow send shipment shipment-42 charge '{"cents": 500}' --delay 10m`,
 		Args:    requireArguments,
 	}
-	readInput, requestID := addPayloadFlag(command, "INPUT", false), addRequestIDFlag(command)
+	readInput := addPayloadFlag(command, "INPUT", false)
+	requestID := addRequestIDFlag(command)
 	delay := command.Flags().Duration("delay", 0, "deliver the message after this time")
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		input, err := readInput(arguments[3:])
@@ -84,7 +86,9 @@ func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
 		Example: "  keelson workflow describe shipment shipment-42",
 		Args:    requireArguments,
 		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
-			request.Table, request.Type, request.Id = s.table, arguments[0], arguments[1]
+			request.Table = s.table
+			request.Type = arguments[0]
+			request.Id = arguments[1]
 			workflow, err := invokeMethod(s, s.client.DescribeWorkflow, request)
 			if err != nil {
 				return err
@@ -135,7 +139,8 @@ func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
 	limit := command.Flags().Uint32("limit", 1000, "maximum number of workflows (0: all)")
 	command.Flags().StringVar(&request.PageToken, "page-token", "", "continue after the next_page_token of an earlier --json result")
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
-		request.Table, request.Type = s.table, getArgument(arguments, 0)
+		request.Table = s.table
+		request.Type = getArgument(arguments, 0)
 		request.Status = keelsonv1.WorkflowStatus(keelsonv1.WorkflowStatus_value[workflowStatusPrefix+strings.ToUpper(*status)])
 		if *status != "" && request.Status == keelsonv1.WorkflowStatus_WORKFLOW_STATUS_UNSPECIFIED {
 			return newUsageError("--status %q is not one of %s", *status, strings.Join(statusNames, ", "))
@@ -148,7 +153,8 @@ func newWorkflowListCommand(connection *connectionFlags) *cobra.Command {
 				return err
 			}
 			result.Workflows = append(result.Workflows, page.Workflows...)
-			request.PageToken, result.NextPageToken = page.NextPageToken, page.NextPageToken
+			request.PageToken = page.NextPageToken
+			result.NextPageToken = page.NextPageToken
 		}
 		rows := [][]any{{"TYPE", "ID", "STATUS"}}
 		for _, workflow := range result.Workflows {

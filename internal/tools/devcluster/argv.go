@@ -42,7 +42,9 @@ func (c *Cluster) assignPorts(spec *Spec) error {
 			ports[index] = port
 			c.locks = append(c.locks, lock)
 		}
-		c.reservedPorts[spec.Name], spec.Port, spec.HTTPPort = ports, ports[0], ports[1]
+		c.reservedPorts[spec.Name] = ports
+		spec.Port = ports[0]
+		spec.HTTPPort = ports[1]
 		return nil
 	}
 	spec.Port = c.options.BasePort + 2*spec.Index

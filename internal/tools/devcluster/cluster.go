@@ -49,7 +49,8 @@ func New(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	var err error
-	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+	options.Directory, err = filepath.Abs(options.Directory)
+	if err != nil {
 		return nil, err
 	}
 	lock, err := lockDirectory(options.Directory)
@@ -123,7 +124,8 @@ func (c *Cluster) defineProcesses(role Role, count int) ([]*Process, error) {
 	specs := make([]Spec, count)
 	for index := range specs {
 		var err error
-		if specs[index], err = c.newSpec(role); err != nil {
+		specs[index], err = c.newSpec(role)
+		if err != nil {
 			return nil, err
 		}
 	}

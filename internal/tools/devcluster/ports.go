@@ -27,7 +27,8 @@ const (
 func reservePort(storedPort int) (port int, lock io.Closer, err error) {
 	for range maxReserveAttempts {
 		port = cmp.Or(storedPort, firstReservedPort+rand.IntN(reservedPortCount))
-		if lock, err = lockPort(port); err == nil {
+		lock, err = lockPort(port)
+		if err == nil {
 			break
 		}
 		if storedPort != 0 {

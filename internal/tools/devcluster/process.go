@@ -81,7 +81,8 @@ func (p *Process) Start() error {
 	}
 	defer log.Close()
 	command := exec.Command(p.Argv[0], p.Argv[1:]...)
-	command.Stdout, command.Stderr = log, log
+	command.Stdout = log
+	command.Stderr = log
 	// The caller's KEELSON_ variables are the caller's own flags, such as KEELSON_DATA_DIR.
 	inherited := slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, "KEELSON_") })
 	command.Env = append(inherited, p.Environment...)

@@ -71,7 +71,8 @@ func (h *itemHistory) observeVersion(key, sortKey string, version, checksum uint
 		return newWrongAnswer("item (%q, %q): version %d has two different values", key, sortKey, version)
 	}
 	if version > h.version {
-		h.version, h.checksum = version, checksum
+		h.version = version
+		h.checksum = checksum
 	}
 	return nil
 }

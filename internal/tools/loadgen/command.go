@@ -87,7 +87,8 @@ func (p *Plan) ResolveFlags() error {
 		p.Epoch = p.Start
 	}
 	p.Shared = p.GeneratorCount > 1
-	if p.RateChanges, err = parseRateChanges(p.rateChanges); err != nil {
+	p.RateChanges, err = parseRateChanges(p.rateChanges)
+	if err != nil {
 		return err
 	}
 	for _, phase := range p.Phases {
@@ -222,7 +223,8 @@ func ReduceGarbageCollection() (restore func()) {
 	if os.Getenv("GOGC") != "" {
 		return func() {}
 	}
-	previous, ballast := debug.SetGCPercent(percent), make([]byte, ballastSize)
+	previous := debug.SetGCPercent(percent)
+	ballast := make([]byte, ballastSize)
 	return func() {
 		debug.SetGCPercent(previous)
 		runtime.KeepAlive(ballast)

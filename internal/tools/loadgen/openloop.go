@@ -62,12 +62,15 @@ func (d *dispatcher) dispatchArrivals(ctx context.Context) {
 	// A dispatcher that is behind yields after this many arrivals. Otherwise it would start goroutines for its whole
 	// time slice while those that it has woken wait for the processor.
 	const arrivalsPerYield = 128
-	random, arrivalCount := d.rejector.random, 0
-	rate, changes := d.Rate, d.RateChanges
+	random := d.rejector.random
+	arrivalCount := 0
+	rate := d.Rate
+	changes := d.RateChanges
 	now := time.Now()
 	for next := now; ctx.Err() == nil; {
 		for len(changes) > 0 && next.Sub(d.Start) >= changes[0].After {
-			rate, changes = changes[0].Rate, changes[1:]
+			rate = changes[0].Rate
+			changes = changes[1:]
 		}
 		next = next.Add(time.Duration(random.ExpFloat64() * float64(d.count) / rate * float64(time.Second)))
 		if !next.Before(d.end) {
@@ -79,7 +82,8 @@ func (d *dispatcher) dispatchArrivals(ctx context.Context) {
 			} else {
 				time.Sleep(delay)
 			}
-			now, arrivalCount = time.Now(), 0
+			now = time.Now()
+			arrivalCount = 0
 		} else if arrivalCount++; arrivalCount%arrivalsPerYield == 0 {
 			runtime.Gosched()
 		}

@@ -23,7 +23,9 @@ type Report struct {
 
 // SetResult stores result and its summaries.
 func (r *Report) SetResult(result *Result) {
-	r.Result, r.Throughput, r.Summaries = result, 0, map[Class]Summary{}
+	r.Result = result
+	r.Throughput = 0
+	r.Summaries = map[Class]Summary{}
 	for class := range result.Series {
 		r.Summaries[class] = result.Summarize(class)
 		r.Throughput += r.Summaries[class].Throughput

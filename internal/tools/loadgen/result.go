@@ -81,7 +81,8 @@ func (r *Result) SummarizeRange(begin, end time.Duration, classes ...Class) Summ
 	if len(classes) == 0 {
 		classes = r.ListClasses()
 	}
-	first, limit := int(max(begin, 0)/r.Interval), int((min(end, r.Duration)+r.Interval-1)/r.Interval)
+	first := int(max(begin, 0) / r.Interval)
+	limit := int((min(end, r.Duration) + r.Interval - 1) / r.Interval)
 	var summary Summary
 	var completedCount int64
 	for _, class := range classes {

@@ -104,7 +104,8 @@ func Run(ctx context.Context, workload Workload, targets []Target, options Optio
 		options.Concurrency = cmp.Or(options.Concurrency, definitions[workload.GetParameters().Name].Concurrency)
 	}
 	// Start is derived from time.Now, so that it carries a monotonic clock reading.
-	now, delay := time.Now(), options.Warmup
+	now := time.Now()
+	delay := options.Warmup
 	if !options.Start.IsZero() {
 		delay = options.Start.Sub(now)
 	}
@@ -140,7 +141,8 @@ func (r *run) startClosedLoop(ctx context.Context) {
 			buffer := r.recorder.getBuffer(index)
 			for now := time.Now(); now.Before(r.end); {
 				var err error
-				if now, err = r.measureOperation(ctx, w, buffer, now); err != nil {
+				now, err = r.measureOperation(ctx, w, buffer, now)
+				if err != nil {
 					if !wait.Sleep(ctx, errorDelay) {
 						return
 					}

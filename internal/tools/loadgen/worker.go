@@ -45,7 +45,9 @@ func (w *worker) getContext(parent context.Context, now time.Time, timeout time.
 
 func (w *worker) getItem(ctx context.Context, table, key, sortKey string) (*keelsonv1.Item, error) {
 	request := &w.getRequest
-	request.Table, request.PartitionKey, request.SortKey = table, key, sortKey
+	request.Table = table
+	request.PartitionKey = key
+	request.SortKey = sortKey
 	response, err := w.target.Get(ctx, request)
 	return response.GetItem(), err
 }
@@ -53,7 +55,9 @@ func (w *worker) getItem(ctx context.Context, table, key, sortKey string) (*keel
 // beginWrite resets w.writeRequest to a write without mutations.
 func (w *worker) beginWrite(table, key string) {
 	request := &w.writeRequest
-	request.Table, request.PartitionKey, request.Mutations = table, key, nil
+	request.Table = table
+	request.PartitionKey = key
+	request.Mutations = nil
 }
 
 // addPut appends a put of a new value to w.writeRequest. The result is valid until the next beginWrite.

@@ -40,7 +40,8 @@ func newCounterWorkload(parameters Parameters, increment incrementFunc, class Cl
 }
 
 func (c *counterWorkload) preloadKey(ctx context.Context, w *worker, index uint64) error {
-	key, history := c.formatKey(index), &c.histories[index]
+	key := c.formatKey(index)
+	history := &c.histories[index]
 	minValue := history.getHighest()
 	value, err := c.increment(ctx, w.target, c.Table, key)
 	if err != nil {
@@ -112,7 +113,8 @@ func (d *deferredWorkload) executeOperation(ctx context.Context, w *worker) (Cla
 // verifyKey waits until the workflow has applied every acknowledged increment.
 func (d *deferredWorkload) verifyKey(ctx context.Context, w *worker, index uint64) error {
 	const pollInterval = 50 * time.Millisecond
-	key, history := d.formatKey(index), &d.histories[index]
+	key := d.formatKey(index)
+	history := &d.histories[index]
 	low, _ := history.getExpectedRange()
 	// Without a preload the initial value is unknown, and so is the upper bound.
 	exclusive := !d.Shared && history.getHighest() > 0

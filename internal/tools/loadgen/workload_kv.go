@@ -36,7 +36,8 @@ func (k *keyValueWorkload) executeOperation(ctx context.Context, w *worker) (Cla
 }
 
 func (k *keyValueWorkload) readKey(ctx context.Context, w *worker, index uint64) error {
-	key, history := k.formatKey(index), &k.histories[index]
+	key := k.formatKey(index)
+	history := &k.histories[index]
 	minVersion := history.getVersion()
 	item, err := w.getItem(ctx, k.Table, key, "")
 	if err != nil {
@@ -82,8 +83,11 @@ func (s *scanWorkload) preloadKey(ctx context.Context, w *worker, index uint64) 
 func (s *scanWorkload) executeOperation(ctx context.Context, w *worker) (Class, error) {
 	key := s.formatKey(w.random.Uint64N(s.KeyCount))
 	request := &w.scanRequest
-	request.Table, request.PartitionKey, request.PageToken = s.Table, key, ""
-	request.StartKey, request.EndKey = s.sortKeys[0], s.sortKeys[s.ItemCount]
+	request.Table = s.Table
+	request.PartitionKey = key
+	request.PageToken = ""
+	request.StartKey = s.sortKeys[0]
+	request.EndKey = s.sortKeys[s.ItemCount]
 	for itemCount := 0; itemCount < s.ItemCount; {
 		request.Limit = uint32(s.ItemCount - itemCount)
 		response, err := w.target.Scan(ctx, request)

@@ -100,7 +100,8 @@ func (t *trackingWorkload) executeOperation(ctx context.Context, w *worker) (Cla
 }
 
 func (t *trackingWorkload) getStatus(ctx context.Context, w *worker, index uint64) error {
-	key, history := t.formatKey(index), &t.shipments[index].status
+	key := t.formatKey(index)
+	history := &t.shipments[index].status
 	minVersion := history.getVersion()
 	item, err := w.getItem(ctx, t.Table, key, statusSortKey)
 	if err != nil {
@@ -126,10 +127,15 @@ func (t *trackingWorkload) writeEvent(ctx context.Context, w *worker, index uint
 }
 
 func (t *trackingWorkload) scanEvents(ctx context.Context, w *worker, index uint64) error {
-	key, newestEvent := t.formatKey(index), t.shipments[index].newestEvent.Load()
+	key := t.formatKey(index)
+	newestEvent := t.shipments[index].newestEvent.Load()
 	request := &w.scanRequest
-	request.Table, request.PartitionKey, request.StartKey, request.EndKey = t.Table, key, eventPrefix, eventRangeEnd
-	request.Reverse, request.Limit = true, trackingScanLimit
+	request.Table = t.Table
+	request.PartitionKey = key
+	request.StartKey = eventPrefix
+	request.EndKey = eventRangeEnd
+	request.Reverse = true
+	request.Limit = trackingScanLimit
 	response, err := w.target.Scan(ctx, request)
 	if err != nil {
 		return err
@@ -143,7 +149,8 @@ func checkEvents(key string, events []*keelsonv1.Item, minCount int, newestEvent
 	if len(events) < minCount || len(events) > trackingScanLimit {
 		return newWrongAnswer("scan of %q returned %d events, expected %d to %d", key, len(events), minCount, trackingScanLimit)
 	}
-	requiredKey, found := formatEventKey(newestEvent), newestEvent == 0
+	requiredKey := formatEventKey(newestEvent)
+	found := newestEvent == 0
 	previousKey := eventRangeEnd
 	for _, event := range events {
 		sortKey := event.GetSortKey()
@@ -153,7 +160,8 @@ func checkEvents(key string, events []*keelsonv1.Item, minCount int, newestEvent
 		if err := checkValue(key, sortKey, event.GetValue()); err != nil {
 			return err
 		}
-		previousKey, found = sortKey, found || sortKey == requiredKey
+		previousKey = sortKey
+		found = found || sortKey == requiredKey
 	}
 	if !found && (len(events) < trackingScanLimit || previousKey < requiredKey) {
 		return newWrongAnswer("scan of %q lacks the acknowledged event %q", key, requiredKey)

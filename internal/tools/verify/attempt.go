@@ -38,10 +38,12 @@ func (c *caller) classifyError(operation *checker.Operation, err error) checker.
 	code := client.Code(connect.CodeOf(err).String())
 	isUnknown := code != client.ErrConditionFailed && code != client.ErrResourceExhausted
 	if native, isNative := errors.AsType[*client.Error](err); isNative {
-		code, isUnknown = native.Code, native.OutcomeUnknown
+		code = native.Code
+		isUnknown = native.OutcomeUnknown
 	} else if !connect.IsWireError(err) {
 		// The HTTP connection failed. Connect's code for that depends on the system call that noticed.
-		code, isUnknown = client.ErrUnavailable, !errors.Is(err, syscall.ECONNREFUSED)
+		code = client.ErrUnavailable
+		isUnknown = !errors.Is(err, syscall.ECONNREFUSED)
 	}
 	switch {
 	case code == client.ErrConditionFailed && len(operation.Conditions) > 0 && !isUnknown:
@@ -68,11 +70,13 @@ func executeOperation[Request any, Response proto.Message](
 	operation.Start = c.GetTime()
 	response, outcome := attempt()
 	for count := 1; outcome == checker.OutcomeUnknown && requestID != "" && count < maxAttemptCount; count++ {
-		if response, outcome = attempt(); outcome == checker.OutcomeNotApplied {
+		response, outcome = attempt()
+		if outcome == checker.OutcomeNotApplied {
 			outcome = checker.OutcomeUnknown // The earlier attempt may still have been applied.
 		}
 	}
-	operation.End, operation.Outcome = c.GetTime(), outcome
+	operation.End = c.GetTime()
+	operation.Outcome = outcome
 	if requestID != "" && hasResult(outcome) && c.random.IntN(100) < repeatPercent {
 		repeated, repeatedOutcome := attempt()
 		if hasResult(repeatedOutcome) && (repeatedOutcome != outcome || (outcome == checker.OutcomeOK && !proto.Equal(repeated, response))) {

@@ -120,7 +120,8 @@ func (f *commandFlags) runCommand(command *cobra.Command, connection Connection,
 		err = errors.Join(err, history.Save(f.savePath))
 	}
 	f.check.SkipLedger = len(paths) > 0 && len(f.billingPatterns) == 0 && len(history.Deliveries) == 0
-	report, summary := checker.Check(history, f.check), Summarize(history.Operations)
+	report := checker.Check(history, f.check)
+	summary := Summarize(history.Operations)
 	if summary.ResultCount == 0 {
 		err = errors.Join(err, errors.New("no operation succeeded, so the history proves nothing"))
 	}
@@ -155,7 +156,8 @@ func (f *commandFlags) recordHistory(command *cobra.Command, connection Connecti
 	var clients []Client
 	for range clientCount {
 		var err error
-		if native, err = connection.NewClient(); err != nil {
+		native, err = connection.NewClient()
+		if err != nil {
 			return nil, err
 		}
 		defer native.Close()

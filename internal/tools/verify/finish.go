@@ -34,7 +34,8 @@ func (l *Load) finishLoad(ctx context.Context, listDeliveries func() ([]checker.
 	for len(workflowIDs) > 0 && ctx.Err() == nil && ledgerErr == nil {
 		l.readFinalState(ctx, workflowIDs, true)
 		history.Deliveries, ledgerErr = listDeliveries()
-		if workflowIDs = l.listPendingWorkflows(history.Deliveries, skipLedger); len(workflowIDs) > 0 {
+		workflowIDs = l.listPendingWorkflows(history.Deliveries, skipLedger)
+		if len(workflowIDs) > 0 {
 			time.Sleep(retryInterval)
 		}
 	}

@@ -55,7 +55,8 @@ func (c *caller) recordItems(operation *checker.Operation, items ...*keelsonv1.I
 }
 
 func (c *caller) getItem(operation *checker.Operation, sortKey string) {
-	operation.Kind, operation.SortKey = checker.KindGet, sortKey
+	operation.Kind = checker.KindGet
+	operation.SortKey = sortKey
 	request := &keelsonv1.GetRequest{Table: c.table.Name, PartitionKey: operation.Key, SortKey: sortKey}
 	if item := executeOperation(c, operation, c.client.Get, request, "").GetItem(); item != nil {
 		c.recordItems(operation, item)
@@ -63,7 +64,8 @@ func (c *caller) getItem(operation *checker.Operation, sortKey string) {
 }
 
 func (c *caller) scanItems(operation *checker.Operation, scan *checker.Scan) {
-	operation.Kind, operation.Scan = checker.KindScan, scan
+	operation.Kind = checker.KindScan
+	operation.Scan = scan
 	response := executeOperation(c, operation, c.client.Scan, &keelsonv1.ScanRequest{
 		Table: c.table.Name, PartitionKey: operation.Key,
 		StartKey: scan.StartKey, EndKey: scan.EndKey, Reverse: scan.Reverse, Limit: uint32(scan.Limit),
@@ -114,7 +116,8 @@ func (c *caller) generateValue(sequence int) []byte {
 func (c *caller) writeItems(operation *checker.Operation, sequence int) {
 	operation.Kind = checker.KindWrite
 	request := &keelsonv1.WriteRequest{Table: c.table.Name, PartitionKey: operation.Key, RequestId: c.chooseRequestID(sequence)}
-	write, value := writeBuilder{operation, request}, c.generateValue(sequence)
+	write := writeBuilder{operation, request}
+	value := c.generateValue(sequence)
 	isMarked := true
 	switch percentile := c.random.IntN(100); {
 	case percentile < 15:
@@ -142,7 +145,8 @@ func (c *caller) writeItems(operation *checker.Operation, sequence int) {
 		write.addPut(formatMarker(sequence), fmt.Appendf(nil, "caller %d", c.number))
 	}
 	response := executeOperation(c, operation, c.client.Write, request, request.RequestId)
-	operation.Version, operation.Counters = response.GetVersion(), response.GetCounters()
+	operation.Version = response.GetVersion()
+	operation.Counters = response.GetCounters()
 	if first := operation.Mutations[0]; first.SortKey == conditionalKey && operation.Outcome == checker.OutcomeOK {
 		c.lastVersion = 0
 		if first.Action == checker.ActionPut {

@@ -131,7 +131,8 @@ func (c *caller) beginOperation(s *slot) (checker.Operation, int) {
 		s.candidateCount++
 		key := fmt.Sprintf("keelson.verify-%s-%d-%d", c.runID, s.index, s.candidateCount)
 		if keys.FindPartitionIndex(key, c.table.PartitionCount) == uint32(s.partition) {
-			s.key, s.sequence = key, 0
+			s.key = key
+			s.sequence = 0
 		}
 	}
 	s.sequence++

@@ -36,7 +36,9 @@ func Summarize(operations []checker.Operation, kinds ...checker.Kind) Summary {
 	}
 	if count := len(latencies); count > 0 {
 		slices.Sort(latencies)
-		summary.MedianLatency, summary.P99Latency, summary.MaxLatency = latencies[count/2], latencies[count*99/100], latencies[count-1]
+		summary.MedianLatency = latencies[count/2]
+		summary.P99Latency = latencies[count*99/100]
+		summary.MaxLatency = latencies[count-1]
 	}
 	return summary
 }

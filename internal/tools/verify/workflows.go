@@ -28,7 +28,8 @@ func (c *caller) invokeWorkflow(operation *checker.Operation, sequence int) {
 		operation.Step = &checker.Step{Cents: int64(sequence)}
 		c.callWorkflow(operation, "charge", charge, requestID)
 	default:
-		operation.Kind, operation.Step = checker.KindSend, &checker.Step{Cents: int64(sequence)}
+		operation.Kind = checker.KindSend
+		operation.Step = &checker.Step{Cents: int64(sequence)}
 		executeOperation(c, operation, c.client.Send, &keelsonv1.SendRequest{
 			Table: c.table.Name, Type: c.getWorkflowType(), Id: operation.Key, Method: "charge", Input: charge, RequestId: requestID,
 		}, requestID)
@@ -58,5 +59,7 @@ func (c *caller) callWorkflow(operation *checker.Operation, method string, input
 		return
 	}
 	step := operation.Step
-	step.Number, step.BilledCents, step.Activation = output.Step, output.BilledCents, response.ActivationNumber
+	step.Number = output.Step
+	step.BilledCents = output.BilledCents
+	step.Activation = response.ActivationNumber
 }

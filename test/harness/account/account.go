@@ -97,7 +97,9 @@ type Fixture struct {
 func Start(t *testing.T, options harness.Options) *Fixture {
 	t.Helper()
 	if options.NodeCount == 0 {
-		options.ManagerCount, options.NodeCount, options.PartitionCount = 1, 3, 1
+		options.ManagerCount = 1
+		options.NodeCount = 3
+		options.PartitionCount = 1
 	}
 	f := &Fixture{Cluster: harness.Start(t, options), t: t}
 	f.Client = f.NewClient(client.WithDefaultTimeout(Timeout))

@@ -81,7 +81,8 @@ func (n *node) Create(
 	var child *fusefs.Inode
 	errno := n.changeDirectory("", func() (errno syscall.Errno) {
 		var file fusefs.FileHandle
-		if child, file, _, errno = n.LoopbackNode.Create(ctx, name, syscall.O_EXCL, mode, out); errno != 0 {
+		child, file, _, errno = n.LoopbackNode.Create(ctx, name, syscall.O_EXCL, mode, out)
+		if errno != 0 {
 			return errno
 		}
 		return file.(fusefs.FileReleaser).Release(ctx)
@@ -118,7 +119,8 @@ func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
 
 // Rename implements fusefs.NodeRenamer.
 func (n *node) Rename(ctx context.Context, name string, parent fusefs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
-	oldPath, newPath := n.getBackingPath(name), parent.(*node).getBackingPath(newName)
+	oldPath := n.getBackingPath(name)
+	newPath := parent.(*node).getBackingPath(newName)
 	return n.changeDirectory(newPath, func() syscall.Errno { return n.LoopbackNode.Rename(ctx, name, parent, newName, flags) },
 		func() error { return os.Rename(newPath, oldPath) })
 }

@@ -113,7 +113,8 @@ func (i *Injector) splitNetwork() {
 
 func (i *Injector) dropRandomLinks() {
 	for range 1 + i.Random.IntN(12) {
-		from, to := i.ChooseProcess(i.ListProcesses()), i.ChooseProcess(i.ListProcesses())
+		from := i.ChooseProcess(i.ListProcesses())
+		to := i.ChooseProcess(i.ListProcesses())
 		i.Logf("drop packets from %v to %v", from, to)
 		i.DropPackets(i.ListAddresses(from), i.ListAddresses(to))
 	}
@@ -131,9 +132,11 @@ func (i *Injector) toggleDiskFault(verb string, set func(*faultfs.Disk, bool), c
 }
 
 func setDiskSlow(disk *faultfs.Disk, isSlow bool) {
-	syncDelay, readDelay := faultfs.DefaultSyncDelay, time.Duration(0)
+	syncDelay := faultfs.DefaultSyncDelay
+	readDelay := time.Duration(0)
 	if isSlow {
-		syncDelay, readDelay = 100*time.Millisecond, 2*time.Millisecond
+		syncDelay = 100 * time.Millisecond
+		readDelay = 2 * time.Millisecond
 	}
 	disk.SetSyncDelay(syncDelay)
 	disk.SetReadDelay(readDelay)

@@ -69,7 +69,9 @@ func Reexecute(environment ...string) (int, error) {
 	}
 	command := newCommand(os.Args[1:]...)
 	command.Env = append(command.Env, environment...)
-	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	command.Stdin = os.Stdin
+	command.Stdout = os.Stdout
+	command.Stderr = os.Stderr
 	err := command.Run()
 	if exit, hasRun := errors.AsType[*exec.ExitError](err); hasRun {
 		return exit.ExitCode(), nil

@@ -61,7 +61,8 @@ func (h *Host) connectToRouter(interfaceName string) error {
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name = interfaceName
 	outer := netlink.NewVeth(attributes)
-	outer.PeerName, outer.PeerNamespace = "eth0", netlink.NsFd(h.namespace)
+	outer.PeerName = "eth0"
+	outer.PeerNamespace = netlink.NsFd(h.namespace)
 	if err := netlink.LinkAdd(outer); err != nil {
 		return err
 	}

@@ -50,7 +50,8 @@ func toHostPrefix(address netip.Addr) *net.IPNet {
 func createFirewall() error {
 	const sourceOffset, destinationOffset = 12, 16 // in the IPv4 header
 	var err error
-	if firewall, err = nftables.New(nftables.AsLasting()); err != nil {
+	firewall, err = nftables.New(nftables.AsLasting())
+	if err != nil {
 		return fmt.Errorf("connect to nftables: %w", err)
 	}
 	firewall.AddTable(firewallTable)
