@@ -143,7 +143,11 @@ func (l *Leader) requestNewInventory(n *node) {
 	if n.condition.isReachable {
 		n.inventory.requestID = l.random.Uint64() | 1
 		n.inventory.nextTime = l.now + inventoryTimeout
-		l.output.SendCommands(n.ID, &wire.ReplicaCommands{Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, InventoryId: n.inventory.requestID})
+		l.output.SendCommands(n.ID, &wire.ReplicaCommands{
+			Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, InventoryId: n.inventory.requestID,
+			// A waiting manager rebuild takes every inventory as the node's answer.
+			MembershipRequested: l.isRebuildWaiting(),
+		})
 	}
 }
 

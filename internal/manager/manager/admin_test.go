@@ -204,7 +204,7 @@ func TestLostQuorumIsExplainedAndRecoveredOnlyOnRequest(t *testing.T) {
 	c.requireWrite(0)
 }
 
-func TestCopyResponsesProgressAndTimeLeft(t *testing.T) {
+func TestCopyReportsProgressAndTimeLeft(t *testing.T) {
 	c := startCluster(t, 4, 4, 1, Options{})
 	c.holdsCopies = true
 	start := c.now
