@@ -41,12 +41,15 @@ func (w *world) observeDiscard(partitionID id.Partition, ranges keys.RangeSet) {
 	if !w.mayHaveLostRange(partitionID) {
 		w.reportViolation("needed copy deleted: the manager discards %v of partition %v, which a majority has intact", ranges, partitionID)
 	}
+	w.recordLoss()
 	for _, keyRange := range ranges {
+		// A command can be repeated after its range has been emptied, and so is intact again.
+		if holder := w.findIntactVoter(w.oracle.getPartition(partitionID), keyRange, w.machines); holder != nil && !hasOverlap(o.discarded, keyRange) {
+			w.reportViolation("needed copy deleted: the manager discards %v of partition %v, which %s has intact", keyRange, partitionID, holder.name)
+		}
 		o.discarded = o.discarded.Add(keyRange)
 	}
 }
-
-func (w *world) hasDiscards() bool { return len(getState[discardOperator](w).discarded) > 0 }
 
 // isKeyDiscarded reports whether a discard has touched a partition key, or the records that deduplicate its writes.
 func (w *world) isKeyDiscarded(partitionKey string) bool {

@@ -50,12 +50,9 @@ func setUpDamage(w *world) {
 	})
 	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool {
 		// The intact copy of a range may be outside the majority.
-		isAbsent := func(member *wire.Member) bool {
-			return !slices.Contains(query.majority, w.nodesByID[id.Node(member.NodeId)].machine) || w.oracle.getStore(id.Store(member.StoreId)).isDamaged
-		}
 		record := query.partition
 		_, wasDamaged := state.exceeded[record.id]
-		return wasDamaged && w.hasIncompleteVoter(record) && (w.mayHaveLostRange(record.id) || slices.ContainsFunc(slices.Concat(record.listVoterSets()...), isAbsent))
+		return wasDamaged && w.findIntactVoter(record, keys.MakeFullRange(), query.majority) == nil
 	})
 	w.hooks.delaysFinalReads.subscribe(func(*world) bool {
 		return slices.ContainsFunc(w.oracle.partitions, func(record *partitionRecord) bool {
@@ -159,6 +156,21 @@ func (w *world) hasDamagedVoter(record *partitionRecord) bool {
 	return slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
 		return w.isVoterDamaged(voterQuery{member, record.id}, keys.MakeFullRange())
 	})
+}
+
+// findIntactVoter returns a node among machines that is in every voter set and has a complete replica in which keyRange
+// is undamaged, or nil.
+func (w *world) findIntactVoter(record *partitionRecord, keyRange keys.Range, machines []*machine) *node {
+	sets := record.listVoterSets()
+	for _, member := range slices.Concat(sets...) {
+		n, store, query := w.nodesByID[id.Node(member.NodeId)], id.Store(member.StoreId), voterQuery{member, record.id}
+		isVoter := !slices.ContainsFunc(sets, func(voters []*wire.Member) bool { return !listsStore(voters, store) })
+		isUsable := !w.oracle.getStore(store).isDamaged && !getState[quarantineOracle](w).quarantined[copyKey{store, record.id}]
+		if isVoter && isUsable && slices.Contains(machines, n.machine) && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange) {
+			return n
+		}
+	}
+	return nil
 }
 
 func (w *world) hasIncompleteVoter(record *partitionRecord) bool {

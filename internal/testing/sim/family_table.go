@@ -48,7 +48,7 @@ func setUpTables(w *world) {
 	w.hooks.onFinalHeal.subscribe(func(*world) { state.isFinishing = true })
 	w.hooks.onStatus.subscribe(func(status *keelsonv1.GetStatusResponse) {
 		if state.isFinishing && status.TableCount > 1 {
-			dropExtraTables(w, true)
+			dropExtraTables(w, w.needsForcedDrop())
 		}
 	})
 	w.hooks.onCommand.subscribe(func(event commandEvent) {
@@ -58,6 +58,19 @@ func setUpTables(w *world) {
 			w.reportViolation("table lost: %s drops partition %v, which no operator has requested", event.leader.name, id.Partition(event.command.Partition))
 		}
 	})
+}
+
+// needsForcedDrop reports whether faults may have cost a partition outside the default table its quorum.
+func (w *world) needsForcedDrop() bool {
+	for _, record := range w.oracle.records {
+		// The oracle learns the voters from the first promotion.
+		mayHaveLostVoters := len(record.configurations) == 0 || w.hasLostQuorum(record) || w.hasQuarantinedVoter(record)
+		if mayHaveLostVoters && !slices.Contains(w.oracle.partitions, record) {
+			return true
+		}
+	}
+	// A rebuild can recover a table whose partitions were not yet created, or already dropped.
+	return w.injector.hasLostManager
 }
 
 // observeTable records an answer that named a table, to a call that began at startTime.

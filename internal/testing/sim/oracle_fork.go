@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -85,7 +84,10 @@ func (o *forkOracle) sampleWorld() {
 	w.runAfter(forkSampleInterval, o.sampleWorld)
 	leader := w.findLeader()
 	for _, n := range w.nodes {
-		if leader != nil && n.isRunning() && n.isActive && w.isLinkUp(n.machine, leader.machine) && w.isLinkUp(leader.machine, n.machine) {
+		if leader == nil {
+			// Time without a leader is no silence of the node.
+			o.contactTimes[n] += forkSampleInterval
+		} else if n.isRunning() && n.isActive && w.isLinkUp(n.machine, leader.machine) && w.isLinkUp(leader.machine, n.machine) {
 			o.contactTimes[n] = w.now
 		}
 	}
@@ -135,6 +137,7 @@ func (o *forkOracle) permitLoss(record *partitionRecord, command *wire.ReplicaCo
 	} else {
 		o.world.counters["path: entries lost to a rollback with silent holders"]++
 	}
+	o.world.recordLoss()
 	o.protectCopies(record, command, isRecovery)
 	if record.forks.earlierHashes == nil {
 		record.forks.earlierHashes = map[entryID]uint64{}
@@ -232,33 +235,4 @@ func (o *oracle) checkEarlierEntry(n *node, record *partitionRecord, entry entry
 		o.world.reportViolation("replicas diverged: %s applied another batch for entry (%v, %d) of partition %v", n.name, entry.number, entry.index, record.id)
 	}
 	record.forks.earlierHashes[entry] = batchHash
-}
-
-func (w *world) hasForks() bool {
-	return slices.ContainsFunc(w.oracle.partitions, func(record *partitionRecord) bool { return record.forks.firstNumber != 0 })
-}
-
-// getCheckedHistory omits the keys that were in use before a permitted loss, or while an abandoned quorum could still
-// serve. Workflows send each other messages across partitions, so it omits all of them after a loss.
-func (w *world) getCheckedHistory() *checker.History {
-	if !w.hasForks() && !w.hasDiscards() {
-		return &w.history
-	}
-	omittedKeys := map[string]bool{}
-	for _, operation := range w.history.Operations {
-		forks := &w.oracle.getPartition(operation.Partition).forks
-		if operation.Step != nil || w.isKeyDiscarded(operation.Key) || forks.firstNumber != 0 && operation.Start <= forks.staleTime {
-			omittedKeys[operation.Key] = true
-		}
-	}
-	deliveries := map[string]checker.Delivery{}
-	for _, delivery := range w.history.Deliveries {
-		// The keys of cluster version 1 hold a log index, which a new history can use again.
-		if first, isKnown := deliveries[delivery.IdempotencyKey]; isKnown && first != delivery && w.creationVersion != id.ClusterVersion1 {
-			w.reportViolation("history: one idempotency key names the effects %v and %v", first, delivery)
-		}
-		deliveries[delivery.IdempotencyKey] = delivery
-	}
-	isOmitted := func(operation checker.Operation) bool { return omittedKeys[operation.Key] }
-	return &checker.History{Primaries: w.history.Primaries, Operations: slices.DeleteFunc(slices.Clone(w.history.Operations), isOmitted)}
 }

@@ -196,20 +196,20 @@ func (w *world) checkFinalState() {
 	w.readFinalWorkflows()
 	options := checker.Options{AllowMissingFinalReads: w.workload.hasOmittedFinalRead}
 	w.counters["path: partition unrecoverable"] += w.countUnrecoverablePartitions()
-	if err := checker.Check(w.getCheckedHistory(), options).Err(); err != nil {
-		w.reportViolation("history: %v", err)
-	}
+	w.checkHistory(options)
 	w.hooks.onFinalCheck.notify(w)
 }
 
-// readFinalWorkflows waits for pending messages and effects. One that is in an unrecoverable partition never arrives, so
-// then no read is final.
+// readFinalWorkflows waits for pending messages and effects. Those of an unrecoverable partition may never run, so the
+// reads of its workflows are not final.
 func (w *world) readFinalWorkflows() {
 	for deadline, delay := w.now+quiescenceTimeout, 100*time.Millisecond; len(w.workload.workflows) > 0; delay = min(2*delay, 10*time.Second) {
-		isFinal := w.countUnrecoverablePartitions() == 0 && !w.hasForks() && !w.hasDiscards()
-		w.workload.hasOmittedFinalRead = w.workload.hasOmittedFinalRead || !isFinal
-		w.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) { w.workload.startWorkflowRead(w.clients[0], key, isFinal, done) })
-		if !isFinal || w.now > deadline || w.areWorkflowsQuiescent() {
+		w.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) {
+			isFinal := !w.isKeyUnrecoverable(key.name)
+			w.workload.hasOmittedFinalRead = w.workload.hasOmittedFinalRead || !isFinal
+			w.workload.startWorkflowRead(w.clients[0], key, isFinal, done)
+		})
+		if w.now > deadline || w.areWorkflowsQuiescent() {
 			return
 		}
 		w.runFor(delay)
@@ -265,7 +265,7 @@ func (w *world) readFinalState(states []*keyState, read func(key *keyState, done
 			switch {
 			case succeeded:
 				remainingCount--
-			case w.hooks.isUnrecoverable.isAnyTrue(w.oracle.getPartition(w.findPartition(key.name))):
+			case w.isKeyUnrecoverable(key.name):
 				remainingCount--
 				w.workload.hasOmittedFinalRead = true
 			default:
@@ -281,13 +281,10 @@ func (w *world) readFinalState(states []*keyState, read func(key *keyState, done
 
 // areWorkflowsQuiescent is false while a pending message or delivery could explain a violation.
 func (w *world) areWorkflowsQuiescent() bool {
-	history := &checker.History{Deliveries: w.history.Deliveries}
-	for _, operation := range w.history.Operations {
-		if operation.Step != nil {
-			history.Operations = append(history.Operations, operation)
-		}
-	}
-	return !slices.ContainsFunc(checker.Check(history, checker.Options{}).Violations, func(found checker.Violation) bool {
+	history := w.getCheckedHistory()
+	history.Operations = slices.DeleteFunc(history.Operations, func(operation checker.Operation) bool { return operation.Step == nil })
+	options := checker.Options{AllowMissingFinalReads: w.workload.hasOmittedFinalRead}
+	return !slices.ContainsFunc(checker.Check(history, options).Violations, func(found checker.Violation) bool {
 		return found.Property == checker.PropertyLedger || found.Property == checker.PropertyDurability
 	})
 }

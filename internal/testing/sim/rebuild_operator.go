@@ -35,9 +35,10 @@ func setUpRebuildOperator(w *world) {
 		o.waitStart = w.now
 	})
 	// A rebuild without a majority of the stores waits for them, or for the operator's acceptance of a loss.
-	w.hooks.waivesLiveness.subscribe(func(livenessQuery) bool {
+	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool {
 		leader := w.findLeader()
-		return leader != nil && leader.member.GetState().IsRebuildWaiting() && o.refusalTime > o.waitStart+o.missingDelay+primaryTimeout/3
+		return leader != nil && leader.member.GetState().IsRebuildWaiting() && o.refusalTime > o.waitStart+o.missingDelay+primaryTimeout/3 &&
+			(w.holdsMinorityFacts() || w.lacksStoreMajority(query.majority))
 	})
 }
 
@@ -74,6 +75,28 @@ func (o *rebuildOperator) handleStatus(w *world, status *keelsonv1.GetStatusResp
 		} else {
 			w.counters["path: rebuild continued without some stores"]++
 		}
+	})
+}
+
+// lacksStoreMajority reports whether the store list on any disk has a set without a majority of undamaged stores that are
+// among machines and have a list, or whether no disk has a list.
+func (w *world) lacksStoreMajority(machines []*machine) bool {
+	var sets []*wire.StoreSet
+	isPresent := map[uint64]bool{}
+	for _, n := range w.nodes {
+		if n.storeList == nil {
+			continue
+		}
+		isPresent[uint64(n.storeID)] = slices.Contains(machines, n.machine) && !w.oracle.getStore(n.storeID).isDamaged
+		listed := &wire.StoreSet{}
+		for _, store := range n.storeList.Stores {
+			listed.StoreIds = append(listed.StoreIds, store.StoreId)
+		}
+		sets = append(append(sets, listed), n.storeList.QuorumSets...)
+	}
+	return len(sets) == 0 || slices.ContainsFunc(sets, func(set *wire.StoreSet) bool {
+		absent := slices.DeleteFunc(slices.Clone(set.StoreIds), func(store uint64) bool { return isPresent[store] })
+		return 2*len(absent) >= len(set.StoreIds)
 	})
 }
 

@@ -142,6 +142,7 @@ func (l *workload) startWorkflowOperation(c *client, key *keyState) {
 		// To the checker, a charge that takes a timer and a message between workflows is a send.
 		send.Type, send.Id, send.Input = relayType, fmt.Sprint("relay-", w.random.IntN(activeKeyCount)), append(input, key.name...)
 		send.Method = chooseValue(w.random, methodSetTimer, methodForward)
+		w.recordRelay(operation, send.Id)
 	}
 	l.executeRequest(c, key, operation, &wire.Request{Send: send}, nil)
 }

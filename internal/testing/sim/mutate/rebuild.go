@@ -21,6 +21,9 @@ var _ = registerMutants([]mutant{
 	{name: "store-list-acknowledged-early", test: "TestStoreListIsAcknowledgedOnlyOnceSavedAndNeverRegresses", testPackage: "node/agent", edits: []edit{
 		{"node/agent/store_list.go", "s.saveTime = a.now", "s.saved = list.Version"},
 	}},
+	{name: "quarantine-listing-hides-store-list", edits: []edit{
+		{"manager/manager/admin_quarantine.go", "MembershipRequested: l.isRebuildWaiting(),", ""},
+	}},
 	newManagerMutant("unlisted-store-gets-replicas", "TestNewStoreGetsReplicasOnlyAfterMajorityHasList",
 		edit{storeListPath, "l.storeList.confirmed.hasStore(store) && ", ""}),
 	newManagerMutant("store-list-confirmed-by-minority", "TestNewStoreGetsReplicasOnlyAfterMajorityHasList",

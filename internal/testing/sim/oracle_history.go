@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/tools/checker"
+)
+
+// A permitted loss, which is a fork or a discarded range, breaks the history of the keys that it touches. The checker
+// still gets every key up to the first loss, and the whole history of every key and workflow that no loss has touched.
+
+// historyOracle holds the facts that decide which operations a loss has touched.
+type historyOracle struct {
+	// lossTime is the time of the first permitted loss, or 0. deliveryCount is the number of deliveries before it.
+	lossTime      time.Duration
+	deliveryCount int
+	// relays holds, by amount, the workflow that forwards a charge.
+	relays map[int64]string
+}
+
+func (w *world) recordLoss() {
+	if o := getState[historyOracle](w); o.lossTime == 0 {
+		o.lossTime = w.now
+		o.deliveryCount = len(w.history.Deliveries)
+	}
+}
+
+func (w *world) recordRelay(operation *checker.Operation, relayID string) {
+	o := getState[historyOracle](w)
+	if o.relays == nil {
+		o.relays = map[int64]string{}
+	}
+	o.relays[operation.Step.Cents] = relayID
+}
+
+func (w *world) checkHistory(options checker.Options) {
+	history := w.getCheckedHistory()
+	w.counters["path: operation omitted after a permitted loss"] += len(w.history.Operations) - len(history.Operations)
+	if err := checker.Check(history, options).Err(); err != nil {
+		w.reportViolation("history: %v", err)
+	}
+	if getState[historyOracle](w).lossTime == 0 {
+		return
+	}
+	if err := checker.Check(w.getHistoryBeforeLoss(), checker.Options{AllowMissingFinalReads: true}).Err(); err != nil {
+		w.reportViolation("history before the first permitted loss: %v", err)
+	}
+}
+
+// getHistoryBeforeLoss gives an unknown outcome to the operations that were in progress at the first loss.
+func (w *world) getHistoryBeforeLoss() *checker.History {
+	o := getState[historyOracle](w)
+	history := &checker.History{Deliveries: w.history.Deliveries[:o.deliveryCount]}
+	for _, operation := range w.history.Operations {
+		if operation.End >= o.lossTime {
+			operation = omitResult(operation)
+		}
+		if operation.Start <= o.lossTime {
+			history.Operations = append(history.Operations, operation)
+		}
+	}
+	return history
+}
+
+func omitResult(operation checker.Operation) checker.Operation {
+	operation.Outcome = checker.OutcomeUnknown
+	operation.Items = nil
+	operation.Version = 0
+	operation.Counters = nil
+	return operation
+}
+
+// getCheckedHistory omits the keys and workflows that a loss has touched. A charge whose relay is unrecoverable or has
+// been touched by a loss may never arrive. effectLedger checks the idempotency keys of all deliveries.
+func (w *world) getCheckedHistory() *checker.History {
+	omittedKeys := map[string]bool{}
+	for _, operation := range w.history.Operations {
+		if w.isTouchedByLoss(operation.Key, operation.Start) {
+			omittedKeys[operation.Key] = true
+		}
+	}
+	history := &checker.History{Primaries: w.history.Primaries}
+	for _, operation := range w.history.Operations {
+		if operation.Kind == checker.KindSend {
+			relayID, isRelayed := getState[historyOracle](w).relays[operation.Step.Cents]
+			if isRelayed && (w.isKeyUnrecoverable(relayID) || w.isTouchedByLoss(relayID, operation.Start)) && operation.Outcome == checker.OutcomeOK {
+				operation = omitResult(operation)
+			}
+		}
+		if !omittedKeys[operation.Key] {
+			history.Operations = append(history.Operations, operation)
+		}
+	}
+	history.Deliveries = slices.DeleteFunc(slices.Clone(w.history.Deliveries), func(delivery checker.Delivery) bool { return omittedKeys[delivery.WorkflowID] })
+	return history
+}
+
+// isTouchedByLoss reports whether a key was discarded, or whether an operation on it that began at startTime precedes a
+// fork of its partition or may have reached a quorum that the fork has abandoned.
+func (w *world) isTouchedByLoss(partitionKey string, startTime time.Duration) bool {
+	forks := &w.oracle.getPartition(w.findPartition(partitionKey)).forks
+	return forks.firstNumber != 0 && startTime <= forks.staleTime || w.isKeyDiscarded(partitionKey)
+}
+
+func (w *world) isKeyUnrecoverable(partitionKey string) bool {
+	return w.hooks.isUnrecoverable.isAnyTrue(w.oracle.getPartition(w.findPartition(partitionKey)))
+}
