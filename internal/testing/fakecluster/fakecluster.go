@@ -86,7 +86,9 @@ func (c *Cluster) PublishRouting(t testing.TB, update *wire.RoutingUpdate) {
 	t.Helper()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	update.Generation, update.BaseVersion, update.Version = 1, c.table.GetVersion(), c.table.GetVersion()+1
+	update.Generation = 1
+	update.BaseVersion = c.table.GetVersion()
+	update.Version = c.table.GetVersion() + 1
 	if err := c.table.Apply(update); err != nil {
 		t.Error(err)
 	}

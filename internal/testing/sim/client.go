@@ -46,7 +46,8 @@ func (c *client) runLoad() {
 }
 
 func (c *client) refreshRouting() {
-	source, table := chooseValue(c.world.random, c.world.nodes...), c.router.GetTable()
+	source := chooseValue(c.world.random, c.world.nodes...)
+	table := c.router.GetTable()
 	request := &wire.RoutingRequest{Generation: table.GetGeneration(), Version: table.GetVersion()}
 	sendMessage(c.machine, source.machine, deliverAtMostOnce, request, func(request *wire.RoutingRequest) {
 		if update := source.agent.GetRouting().MakeUpdate(request.Generation, request.Version); update != nil {
@@ -91,7 +92,9 @@ func (c *call) completeCall(response *wire.Response, isUncertain bool) {
 
 // sendAttempt tries the known primary, or another replica if that one has just failed.
 func (c *call) sendAttempt(hasPrimaryFailed bool) {
-	w, sender, partitionID := c.client.world, c.client, id.Partition(c.request.Partition)
+	w := c.client.world
+	sender := c.client
+	partitionID := id.Partition(c.request.Partition)
 	if w.now >= c.deadline {
 		c.completeCall(nil, c.operation.IsUncertain())
 		return

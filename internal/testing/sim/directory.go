@@ -120,7 +120,8 @@ type observedLog struct {
 }
 
 func (l observedLog) Append(appended wal.Record) (start, end id.Position) {
-	n, record := l.node, appended.(*wire.LogRecord)
+	n := l.node
+	record := appended.(*wire.LogRecord)
 	if !n.isActive {
 		n.world.reportViolation("%s appended a record before its activation: %v", n.name, record)
 	}

@@ -57,7 +57,8 @@ func (d *logDevice) isFull() bool { return d.machine.world.now < d.fullUntil }
 
 // runAfterIO schedules action for the end of an operation that normally takes about mean.
 func (d *logDevice) runAfterIO(mean time.Duration, action func()) {
-	w, owner := d.machine.world, d.machine.process
+	w := d.machine.world
+	owner := d.machine.process
 	owner.runAfter(w.drawDelay(mean), func() {
 		if w.now < d.stalledUntil {
 			d.runAfterIO(max(mean, 20*time.Millisecond), action)
@@ -77,7 +78,8 @@ func (d *logDevice) requestSync() {
 
 // runSync calls sync, a method of the log, under the disk's present faults.
 func (d *logDevice) runSync(sync func() (id.Position, error)) (id.Position, error) {
-	w, previous := d.machine.world, d.log.GetDurable()
+	w := d.machine.world
+	previous := d.log.GetDurable()
 	// A full disk usually has its reserve left, so only some allocations fail.
 	d.files.Full = d.isFull() && w.drawChance(0.5)
 	durable, err := sync()
@@ -93,7 +95,9 @@ func (d *logDevice) runSync(sync func() (id.Position, error)) (id.Position, erro
 }
 
 func (d *logDevice) finishSync() {
-	w, owner, previous := d.machine.world, d.machine.process, d.log.GetDurable()
+	w := d.machine.world
+	owner := d.machine.process
+	previous := d.log.GetDurable()
 	durable, err := d.runSync(d.log.Sync)
 	if errors.Is(err, wal.ErrDiskFull) {
 		owner.runAfter(diskFullRetryDelay, d.requestSync)

@@ -132,7 +132,8 @@ func (n *node) restoreImage(image *nodeImage) {
 
 // rollBackNodeDisk takes a snapshot of a disk and restores it a little later.
 func (i *injector) rollBackNodeDisk() bool {
-	w, faultTarget := i.world, i.chooseRedundantNode()
+	faultTarget := i.chooseRedundantNode()
+	w := i.world
 	if faultTarget == nil || !faultTarget.isActive {
 		return false
 	}
@@ -142,7 +143,8 @@ func (i *injector) rollBackNodeDisk() bool {
 }
 
 func (i *injector) restoreNodeImage(faultTarget *node, image *nodeImage) {
-	w, store := i.world, i.world.oracle.getStore(image.storeID)
+	w := i.world
+	store := i.world.oracle.getStore(image.storeID)
 	if !i.canSuspendFaults() || faultTarget.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) ||
 		w.oracle.findMarkHolder(faultTarget, image.end) == nil {
 		return
@@ -155,7 +157,8 @@ func (i *injector) restoreNodeImage(faultTarget *node, image *nodeImage) {
 
 // suspendFaults heals the cluster and injects nothing until isDone returns true.
 func (i *injector) suspendFaults(isDone func() bool) {
-	w, deadline := i.world, i.world.now+rollbackCheckTimeout
+	w := i.world
+	deadline := i.world.now + rollbackCheckTimeout
 	i.suspensionCount++
 	w.healAll()
 	var poll func()
@@ -175,7 +178,8 @@ func (i *injector) suspendFaults(isDone func() bool) {
 
 // damageManagerDisk erases, corrupts or rolls back the log of one member, while the others are intact.
 func (i *injector) damageManagerDisk() bool {
-	w, faultTarget := i.world, chooseValue(i.world.random, i.world.managers...)
+	w := i.world
+	faultTarget := chooseValue(i.world.random, i.world.managers...)
 	if len(w.managers) == 1 || !w.areManagersIntact() {
 		return false
 	}
@@ -190,7 +194,8 @@ func (i *injector) damageManagerDisk() bool {
 		faultTarget.isDamaged = true
 		i.killProcess(faultTarget.machine)
 	default:
-		image, memberID := faultTarget.device.files.Clone(), faultTarget.memberID
+		image := faultTarget.device.files.Clone()
+		memberID := faultTarget.memberID
 		w.runAfter(w.drawDelay(time.Second), func() { i.restoreManagerImage(faultTarget, image, memberID) })
 	}
 	w.writeTrace("the disk of %s is the fault target", faultTarget.name)
@@ -205,7 +210,8 @@ func (i *injector) restoreManagerImage(faultTarget *managerMachine, image *memdi
 	w.writeTrace("FAULT the disk of %s is rolled back", faultTarget.name)
 	w.counters["path: manager disk rolled back"]++
 	faultTarget.stopProcess(true)
-	faultTarget.device.files, faultTarget.isDamaged = image, true
+	faultTarget.device.files = image
+	faultTarget.isDamaged = true
 	i.suspendFaults(func() bool { return faultTarget.member != nil && faultTarget.member.GetConsensus().CheckReady() == nil })
 }
 

@@ -39,7 +39,8 @@ func armPowerLossAfterCheckpoint(i *injector) bool {
 
 // checkLogRelease requires that the WAL keeps a durable state record of each replica, so that a crash now loses none.
 func checkLogRelease(n *node) {
-	w, log := n.world, n.device.log
+	w := n.world
+	log := n.device.log
 	for _, record := range w.oracle.partitions {
 		var end id.Position
 		for _, written := range w.oracle.getStore(n.storeID).getReplica(record.id).promises {

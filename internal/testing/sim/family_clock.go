@@ -205,7 +205,8 @@ func (c *clockFaults) checkStatus(w *world, status *keelsonv1.GetStatusResponse)
 }
 
 func (c *clockFaults) checkRecord(w *world, event recordEvent) {
-	entry, partitionID := event.record.Entry, event.record.Partition
+	entry := event.record.Entry
+	partitionID := event.record.Partition
 	if entry == nil {
 		return
 	}
@@ -231,7 +232,8 @@ func (c *clockFaults) checkRecord(w *world, event recordEvent) {
 // findPredecessorNumber returns the number of the entry before index in a node's WAL, or 0 if the log starts at index.
 // The oracle's record omits the overwrites that a crash has lost.
 func (w *world) findPredecessorNumber(n *node, partitionID id.Partition, index id.Index) uint64 {
-	written, end := w.oracle.getStore(n.storeID).getReplica(partitionID), n.device.log.GetEnd()
+	written := w.oracle.getStore(n.storeID).getReplica(partitionID)
+	end := n.device.log.GetEnd()
 	if id.Index(findDurableValue(written.bases, end)) >= index-1 {
 		return 0
 	}

@@ -184,7 +184,8 @@ func replaceByCopy(i *injector, s *identityFaults) bool {
 		}
 		w.counters["path: outdated copy ran instead of the original"]++
 		target.stopProcess(w.drawChance(0.5))
-		original, returnTime := s.swapVolume(target, copied), w.now+w.drawDelay(4*time.Second)
+		original := s.swapVolume(target, copied)
+		returnTime := w.now + w.drawDelay(4*time.Second)
 		i.suspendFaults(func() bool {
 			if target.isActive && target.storeID == original.storeID {
 				// The copy has the writes of a running sync too, and so is complete. The node has moved.

@@ -90,7 +90,8 @@ func (r *rebuildFaults) observePromotion(w *world, command *wire.ReplicaCommand)
 	if command.Type != wire.CommandType_COMMAND_TYPE_PROMOTE || !w.isSelected("rebuild") {
 		return
 	}
-	partitionID, configuration := id.Partition(command.Partition), command.Configuration
+	partitionID := id.Partition(command.Partition)
+	configuration := command.Configuration
 	var newVoters []*node
 	for _, voter := range configuration.NewVoters {
 		newVoters = append(newVoters, w.nodesByID[id.Node(voter.NodeId)])
@@ -180,8 +181,10 @@ func eraseTwoMembers(i *injector) bool {
 		return false
 	}
 	indexes := w.random.Perm(len(w.managers))
-	first, second := w.managers[indexes[0]], w.managers[indexes[1]]
-	oldID, awaitsVote := first.memberID, w.drawChance(0.7)
+	first := w.managers[indexes[0]]
+	second := w.managers[indexes[1]]
+	oldID := first.memberID
+	awaitsVote := w.drawChance(0.7)
 	i.hasLostManager = true
 	first.restartAfter(w.drawTailDelay(time.Second), true)
 	first.eraseDisk()

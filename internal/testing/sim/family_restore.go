@@ -137,7 +137,8 @@ func (l *effectLedger) addTimer(event handlerEvent) {
 	if event.task.Method != methodSetTimer {
 		return
 	}
-	cents, dueTime := int64(binary.BigEndian.Uint64(event.task.Input)), event.result.Timers[0].DueTime
+	cents := int64(binary.BigEndian.Uint64(event.task.Input))
+	dueTime := event.result.Timers[0].DueTime
 	charge := l.charges[cents]
 	charge.hasSeveralTimers = charge.hasSeveralTimers || charge.dueTime != 0 && charge.dueTime != dueTime
 	charge.dueTime = dueTime

@@ -238,7 +238,8 @@ func (w *world) healAll() {
 	w.healNetwork()
 	w.hooks.onHeal.notify(w)
 	for _, device := range w.listDevices() {
-		device.stalledUntil, device.fullUntil = 0, 0
+		device.stalledUntil = 0
+		device.fullUntil = 0
 		device.files.FailOperation(0)
 	}
 	for _, healed := range w.machines {

@@ -69,7 +69,8 @@ func (m *machine) stopProcess(losesPower bool) {
 	w := m.world
 	w.writeTrace("%s stops, power loss: %v", m.name, losesPower)
 	wasUp := m.process != nil
-	m.process, m.isSilent = nil, losesPower
+	m.process = nil
+	m.isSilent = losesPower
 	m.program.handleStop(losesPower)
 	for _, peer := range w.machines {
 		if wasUp && !losesPower && peer != m {
@@ -148,7 +149,8 @@ func (p *process) exitAndRestart() {
 // resumeActions ends a pause and handles the events that became due during it.
 func (p *process) resumeActions() {
 	backlog := p.backlog
-	p.isPaused, p.backlog = false, nil
+	p.isPaused = false
+	p.backlog = nil
 	for _, action := range backlog {
 		p.runAction(action)
 	}

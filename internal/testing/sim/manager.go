@@ -100,7 +100,10 @@ func (m *managerMachine) startProcess(started *process) {
 }
 
 func (m *managerMachine) eraseDisk() {
-	m.device.files, m.device.log, m.memberID, m.isDamaged = memdisk.New(), nil, 0, false
+	m.device.files = memdisk.New()
+	m.device.log = nil
+	m.memberID = 0
+	m.isDamaged = false
 }
 
 // handleError continues with an empty log in a new process if the log is invalid.
@@ -178,7 +181,8 @@ func (n managerNetwork) SendConsensus(address string, message *wire.ConsensusMes
 }
 
 func (n managerNetwork) SendToNode(to id.Node, _ string, message *wire.ControlMessage) {
-	w, receiver := n.world, n.world.nodesByID[to]
+	w := n.world
+	receiver := n.world.nodesByID[to]
 	if w.interceptCloneMessage(message) {
 		return
 	}

@@ -98,7 +98,8 @@ func (s *memoryStore) writeBatches(partitionID id.Partition, progress *wire.Prog
 			}
 		}
 	}
-	s.partitions[partitionID], s.unflushed = next, append(s.unflushed, call)
+	s.partitions[partitionID] = next
+	s.unflushed = append(s.unflushed, call)
 	return next
 }
 

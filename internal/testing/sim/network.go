@@ -59,7 +59,8 @@ func (w *world) isLinkUp(from, to *machine) bool {
 // sendMessage serializes message and later passes a copy to receive, as an event of the process that to has then. It
 // returns false if the message is lost already.
 func sendMessage[T any, M wireMessage[T]](from, to *machine, mode deliveryMode, message M, receive func(M)) bool {
-	w, network := from.world, &from.world.network
+	w := from.world
+	network := &from.world.network
 	if network.rewrite != nil {
 		network.rewrite(message)
 	}

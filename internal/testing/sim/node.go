@@ -156,7 +156,8 @@ func (n *node) sendRequest(from *machine, request *wire.Request, receive func(*w
 	sendMessage(from, n.machine, deliverAtMostOnce, request, func(request *wire.Request) {
 		responseCount := 0
 		n.findShard(request.Partition).HandleRequest(request, func(response *wire.Response) {
-			if responseCount++; responseCount > 1 {
+			responseCount++
+			if responseCount > 1 {
 				n.world.reportViolation("%s answered a request twice: %v", n.name, request)
 			}
 			n.world.counters[responseCounterNames[int32(response.Code)]]++

@@ -53,10 +53,12 @@ func (o *operator) callAdmin(method string, request interface{ MarshalVT() ([]by
 }
 
 func (o *operator) pollStatus() {
-	w, requestTime := o.world, o.world.now
+	w := o.world
+	requestTime := o.world.now
 	w.runAfter(statusInterval, o.pollStatus)
 	o.callAdmin("GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) {
-		o.status, o.statusTime = &keelsonv1.GetStatusResponse{}, requestTime
+		o.status = &keelsonv1.GetStatusResponse{}
+		o.statusTime = requestTime
 		mustSucceed(o.status.UnmarshalVT(body))
 		w.writeTrace("status: %v", o.status)
 		w.hooks.onStatus.notify(o.status)

@@ -92,7 +92,8 @@ func (o *oracle) getPartition(partitionID id.Partition) *partitionRecord {
 	record := o.records[partitionID]
 	if record == nil {
 		record = &partitionRecord{id: partitionID, entries: map[id.Index]committedEntry{}, primaries: map[id.ConfigurationNumber]bool{}}
-		if o.records[partitionID] = record; len(o.partitions) == 0 || o.partitions[0].id.GetTable() == partitionID.GetTable() {
+		o.records[partitionID] = record
+		if len(o.partitions) == 0 || o.partitions[0].id.GetTable() == partitionID.GetTable() {
 			o.partitions = append(o.partitions, record)
 		}
 	}
@@ -141,14 +142,16 @@ func (o *oracle) observeRecord(n *node, record *wire.LogRecord, end id.Position)
 // checkActivation requires that an old disk is not activated if a holder can tell. It then forgets the records that
 // the last crash has lost, because their positions will be reused.
 func (o *oracle) checkActivation(n *node) {
-	store, end := o.getStore(n.storeID), n.device.log.GetEnd()
+	store := o.getStore(n.storeID)
+	end := n.device.log.GetEnd()
 	if holder := o.findMarkHolder(n, end); holder != nil && store.rolledBackIndexes == nil {
 		o.world.reportViolation("old disk: %s was activated with a WAL that ends at %d, but %s has seen %d", n.name, end, holder.name, holder.seenPositions[n.storeID])
 	}
 	store.durable = end
 	isLost := func(written writtenValue) bool { return written.end > end }
 	for written := range maps.Values(store.replicas) {
-		written.bases, written.promises = slices.DeleteFunc(written.bases, isLost), slices.DeleteFunc(written.promises, isLost)
+		written.bases = slices.DeleteFunc(written.bases, isLost)
+		written.promises = slices.DeleteFunc(written.promises, isLost)
 		for index, values := range written.entries {
 			written.entries[index] = slices.DeleteFunc(values, isLost)
 		}
@@ -182,7 +185,8 @@ func (o *oracle) checkRetirement(n *node, cause error) {
 
 // checkWrite requires that all replicas apply the same entries, and that complete replicas have the same data.
 func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPartition, batch partition.Batch, isEntry bool) {
-	record, index := o.getPartition(partitionID), id.Index(stored.progress.AppliedIndex)
+	record := o.getPartition(partitionID)
+	index := id.Index(stored.progress.AppliedIndex)
 	entry, isKnown := record.entries[index]
 	store := o.getStore(n.storeID)
 	number := id.ConfigurationNumber(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
@@ -195,8 +199,10 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 	if isEntry {
 		switch hash := xxh3.Hash(batch); {
 		case !isKnown:
-			entry, isKnown = committedEntry{number: number, batchHash: hash, isWrite: len(batch) > 0}, true
-			record.entries[index], record.lastIndex = entry, max(record.lastIndex, index)
+			entry = committedEntry{number: number, batchHash: hash, isWrite: len(batch) > 0}
+			isKnown = true
+			record.entries[index] = entry
+			record.lastIndex = max(record.lastIndex, index)
 			o.checkQuorum(record, index)
 		case entry.batchHash != hash || entry.number != number && !store.isDamaged:
 			o.world.reportViolation("committed entry lost: %s applied entry (%v, %d) of partition %v, but (%v, %d) was applied before",
@@ -212,7 +218,8 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 	if entry.hasDigest && entry.digest != stored.digest {
 		o.world.reportViolation("replicas diverged: the data of partition %v at index %d on %s differs from another replica's", partitionID, index, n.name)
 	}
-	entry.digest, entry.hasDigest = stored.digest, true
+	entry.digest = stored.digest
+	entry.hasDigest = true
 	record.entries[index] = entry
 }
 
@@ -327,7 +334,8 @@ func (o *oracle) observePrimary(n *node, primary *replica.Primary) {
 // listVoterSets returns every voter set that a recovery of the partition may need.
 func (r *partitionRecord) listVoterSets() (sets [][]*wire.Member) {
 	for _, configuration := range r.configurations {
-		if sets = append(sets, configuration.NewVoters); len(configuration.OldVoters) > 0 {
+		sets = append(sets, configuration.NewVoters)
+		if len(configuration.OldVoters) > 0 {
 			sets = append(sets, configuration.OldVoters)
 		}
 	}

@@ -83,7 +83,8 @@ func setUpDeletionChecks(w *world) {
 }
 
 func (o *deletionOracle) observeCommand(event commandEvent) {
-	command, partitionID := event.command, id.Partition(event.command.Partition)
+	command := event.command
+	partitionID := id.Partition(event.command.Partition)
 	if command.Type != wire.CommandType_COMMAND_TYPE_PROMOTE {
 		return
 	}

@@ -44,7 +44,8 @@ func (s *scheduler) addEvent(at time.Duration, owner *process, action func()) {
 
 func (s *scheduler) takeFirstEvent() event {
 	count := len(s.events) - 1
-	first, last := s.events[0], s.events[count]
+	first := s.events[0]
+	last := s.events[count]
 	index := 0
 	for child := 1; child < count; index, child = child, 2*child+1 {
 		if child+1 < count && s.events[child+1].isBefore(&s.events[child]) {
@@ -67,7 +68,8 @@ func (w *world) runFor(duration time.Duration) {
 	for len(w.events) > 0 && w.events[0].time <= end {
 		next := w.takeFirstEvent()
 		w.now = next.time
-		if w.eventCount++; w.eventCount > maxEventCount {
+		w.eventCount++
+		if w.eventCount > maxEventCount {
 			w.reportViolation("livelock: more than %d events", maxEventCount)
 		}
 		if next.process != nil {

@@ -34,7 +34,8 @@ func (l *syncLoop) markDurable(durable id.Position) {
 }
 
 func (n *node) requestSync() {
-	loop, device := &n.syncLoop, &n.device
+	loop := &n.syncLoop
+	device := &n.device
 	loop.isRequested = loop.isRunning
 	if loop.isRunning || device.log.GetDurable() == device.log.GetEnd() {
 		return

@@ -154,7 +154,8 @@ func runHandler(w *world, task *keelsonv1.Task) *keelsonv1.TaskResult {
 		state := decodeShipment(task.State)
 		result.State = binary.BigEndian.AppendUint64(nil, state.stepCount+1)
 		result.State = binary.BigEndian.AppendUint64(result.State, state.billedCents+binary.BigEndian.Uint64(task.Input))
-		result.Output, result.Effects = result.State, []*keelsonv1.Effect{{Sink: billingSink, Payload: task.Input}}
+		result.Output = result.State
+		result.Effects = []*keelsonv1.Effect{{Sink: billingSink, Payload: task.Input}}
 	case methodSetTimer:
 		result.Timers = []*keelsonv1.TimerChange{{
 			Name: fmt.Sprintf("%x", task.Input), DueTime: task.Time + w.drawTailDelay(time.Second).Microseconds(), Method: methodForward, Input: task.Input,
@@ -182,7 +183,8 @@ func (o workflowOutput) SendToWorker(workerID activation.WorkerID, batch *keelso
 
 // SendTransfer makes one attempt, at the primary in the node's routing table.
 func (o workflowOutput) SendTransfer(transferID uint64, _ *wire.Table, transfer *wire.TransferRequest) {
-	w, isFinished := o.world, false
+	w := o.world
+	isFinished := false
 	finish := func(response *wire.TransferResponse) {
 		if !isFinished {
 			isFinished = true

@@ -63,7 +63,8 @@ func (t trial) buildMutant(packagePath string, arguments ...string) (string, err
 
 func (t trial) runTest() (string, error) {
 	testPackage := cmp.Or(t.testPackage, simulatorPackage)
-	packagePath, pattern := "./internal/"+testPackage, "^"+t.test+"$"
+	packagePath := "./internal/" + testPackage
+	pattern := "^" + t.test + "$"
 	binary, err := t.buildMutant(packagePath, "test", "-c", "-vet=off")
 	if err != nil {
 		return "", err
@@ -102,7 +103,8 @@ func (t trial) runSeeds() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	arguments, suffix := []string{"-max-violations", "1", "-count", fmt.Sprint(t.seedCount)}, ""
+	arguments := []string{"-max-violations", "1", "-count", fmt.Sprint(t.seedCount)}
+	suffix := ""
 	if t.focus != "" {
 		arguments = append(arguments, "-focus", t.focus)
 		suffix = " with `-focus " + t.focus + "`"

@@ -97,7 +97,8 @@ func runSeeds(o options) error {
 					result.Violation = fmt.Errorf("seed %d: two runs sent different messages", result.Seed)
 				}
 				mutex.Lock()
-				if total.addResult(result); total.violationCount >= o.maxViolations {
+				total.addResult(result)
+				if total.violationCount >= o.maxViolations {
 					nextOffset.Store(o.seedCount)
 				}
 				mutex.Unlock()
