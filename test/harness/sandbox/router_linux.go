@@ -37,8 +37,11 @@ func InitializeRouter() error {
 	if err != nil {
 		return fmt.Errorf("configure the loopback interface: %w", err)
 	}
-	if err := os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0o600); err != nil {
-		return err
+	// A new namespace inherits arp_ignore, which would keep the router from answering for an address on its loopback.
+	for name, value := range map[string]string{"ip_forward": "1", "conf/all/arp_ignore": "0", "conf/default/arp_ignore": "0"} {
+		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0o600); err != nil {
+			return err
+		}
 	}
 	return createFirewall()
 }
