@@ -37,6 +37,7 @@ used to avoid. A partition that has lost a quorum is excused from liveness only;
 | A copy waited for five minutes | 1 in 15,000, without a focus | The learner's disk was rolled back to before its creation. The primary creates no replica that has acknowledged, and the manager took the learner for silent |
 | The history check timed out | 1 in 15,000, without a focus | Without a final scan, 11 writes with an unknown outcome stayed unresolved, and Porcupine tried their orders. The checker now tries to leave out all but a few first |
 | A table's name was free after a rebuild | 1 in 8,000 with `-focus damage` | The manager and every store that had held the table were erased, and the operator had accepted a minority. The check now excuses exactly that |
+| A failover lost committed entries after two rollbacks | 1 in 100,000, without a focus | A new manager leader counted its contact with a replica in doubt from the origin of its clock, so it did not wait for a holder whose node ran on another store |
 
 ## A rebuild in place overwrote the last intact copy
 

@@ -112,7 +112,7 @@ func (l *Leader) getNode(nodeID id.Node) *node {
 	if n == nil {
 		n = &node{
 			Node: placement.Node{ID: nodeID}, record: &wire.NodeRecord{Id: uint64(nodeID)},
-			heartbeatTime: l.now, unreachableSince: l.now, readyTime: never,
+			heartbeatTime: l.now, contactStart: l.now, unreachableSince: l.now, readyTime: never,
 		}
 		l.nodesByID[nodeID] = n
 		l.nodes = append(l.nodes, n)

@@ -20,6 +20,8 @@ type injector struct {
 	hasLostManager  bool
 	// resigned is the process of the latest leader that has resigned, or nil.
 	resigned *process
+	// lastExitTime is the latest time at which hooks.explainsNodeExit has attributed the exit of a node to a fault.
+	lastExitTime time.Duration
 	// nextTriggerTime keeps the faults that reconfigurations trigger from preventing all progress.
 	nextTriggerTime time.Duration
 }

@@ -100,6 +100,7 @@ func (n *node) stopOnError(cause error) {
 	case errors.Is(err, syscall.EIO):
 		w.counters["path: exit after an I/O error"]++
 	case w.hooks.explainsNodeExit.isAnyTrue(nodeExit{n, err}):
+		w.injector.lastExitTime = w.now
 	case n.mayBeRemoved && strings.Contains(err.Error(), "was removed"):
 		// A delayed request has removed the machine after it joined again. The operator follows the error's advice.
 		n.eraseDisk()

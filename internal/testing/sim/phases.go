@@ -98,7 +98,10 @@ func (w *world) checkLivenessWithMajority() {
 	if w.injector.hasLostManager && !w.runUntil(primaryTimeout, func() bool { return w.isManagerServing() || findOverdue() < 0 }) {
 		w.reportViolation("liveness: the manager was not rebuilt within %v", primaryTimeout)
 	}
-	if !w.runUntil(primaryTimeout, func() bool { return findOverdue() < 0 }) {
+	// A copy of a node that was started during the faults can displace that node later. The majority is up only after that.
+	start := w.now
+	w.runUntil(noDeadline, func() bool { return findOverdue() < 0 || w.now >= max(start, w.injector.lastExitTime)+primaryTimeout })
+	if findOverdue() >= 0 {
 		w.reportViolation("liveness: partition %v has a quorum in the healed majority, but accepted no write within %v", waiting[findOverdue()].id, primaryTimeout)
 	}
 	isOver = true

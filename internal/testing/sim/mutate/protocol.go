@@ -21,9 +21,9 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/confirm.go", "uint64 { return f.confirmedRound }", "uint64 { return c.round }",
 	}}},
 	{name: "finalize-superseded", test: "TestSupersededChangeIsNeverFinalized", edits: []edit{
-		{"manager/manager/partition.go", "type task struct {", "type task struct {\nsuperseded *attempt\nsupersededRecord record"},
+		{"manager/manager/partition.go", "type task struct {", "type task struct {\nsuperseded *attempt\nsupersededRecord partitionRecord"},
 		{"manager/manager/reconfigure.go", "number := l.takeNumber(&next)", `number := l.takeNumber(&next)
-			if t := l.getTask(p); t.attempt != nil && t.attempt.primary.replica != 0 { t.superseded, t.supersededRecord = t.attempt, p.record }`},
+			if t := l.getTask(p); t.attempt != nil && t.attempt.primary.replica != 0 { t.superseded, t.supersededRecord = t.attempt, p.partitionRecord }`},
 		{"manager/manager/response.go", "case number != p.number:", `case response.Type == wire.ResponseType_RESPONSE_TYPE_READY && p.task != nil &&
 				p.task.superseded != nil && number == p.task.supersededRecord.pendingNumber && number != p.number:
 				p.task.supersededRecord.counter = p.counter

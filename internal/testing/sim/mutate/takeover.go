@@ -1,0 +1,7 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{name: "new-leader-skips-doubt-wait", test: "TestNewLeaderWaitsForHolderThatRunsOnAnotherStore", testPackage: "manager/manager", edits: []edit{{
+		"manager/manager/node.go", "contactStart: l.now, ", "",
+	}}},
+})
