@@ -64,9 +64,20 @@ type Detector struct {
 	contactTime time.Duration
 }
 
+// verdict is the leader's state of one node.
+type verdict uint8
+
+const (
+	// verdictDead becomes verdictAlive with the first message from deadUntil on.
+	verdictDead verdict = iota
+	// verdictSilent is dead because of a probe timeout, and has sent nothing since. Its next message counts as a flap.
+	verdictSilent
+	verdictAlive
+)
+
 type nodeState struct {
 	id           id.Node
-	alive        bool
+	verdict      verdict
 	contactTime  time.Duration
 	suspectUntil time.Duration
 	reportedLag  time.Duration
@@ -74,8 +85,6 @@ type nodeState struct {
 	// rack is nil until SetRacks names the node.
 	rack *rackState
 
-	// silent is true while the node is dead because of a probe timeout and has sent nothing since.
-	silent bool
 	// probeTime is the start of the node's latest probe. isSuspected is true if a watcher reported the node during it.
 	probeTime   time.Duration
 	isSuspected bool
@@ -102,7 +111,9 @@ func (d *Detector) StartLeading(now time.Duration, nodes func(yield func(node id
 	*d = Detector{output: d.output, leading: true, sweepAt: now + sweepInterval, contactTime: now, racksByName: map[string]*rackState{}}
 	for node, alive := range nodes {
 		state := d.ensureNode(node)
-		state.alive = alive
+		if alive {
+			state.verdict = verdictAlive
+		}
 		state.contactTime = now
 	}
 	for _, suspect := range suspects {
@@ -121,7 +132,7 @@ func (d *Detector) CountNodes() int { return len(d.nodes) }
 // IsAlive returns the leader's verdict on node.
 func (d *Detector) IsAlive(node id.Node) bool {
 	state := d.getNode(node)
-	return state != nil && state.alive
+	return state != nil && state.verdict == verdictAlive
 }
 
 // IsIsolated reports whether the member has received nothing from any node recently.
@@ -136,7 +147,7 @@ func (d *Detector) HandleContact(now time.Duration, node id.Node) {
 	}
 	d.contactTime = now
 	state := d.ensureNode(node)
-	if state.silent || state.probe != nil {
+	if state.verdict == verdictSilent || state.probe != nil {
 		d.congestion.observeAnswer(now, state, now-state.probeTime, state.isSuspected)
 	}
 	if state.rack != nil {
@@ -145,17 +156,17 @@ func (d *Detector) HandleContact(now time.Duration, node id.Node) {
 	state.contactTime = now
 	state.suspectUntil = 0
 	state.probe = nil
-	if !d.leading || state.alive {
+	if !d.leading || state.verdict == verdictAlive {
 		return
 	}
-	if state.silent {
-		state.silent = false
+	if state.verdict == verdictSilent {
+		state.verdict = verdictDead
 		state.flapCount = min(state.countFlaps(now)+1, maxFlapCount)
 		state.flapTime = now
 		state.deadUntil = now + state.getPenalty(now)
 	}
 	if now >= state.deadUntil {
-		state.alive = true
+		state.verdict = verdictAlive
 		d.output.SetAlive(node, true, CauseMessageReceived)
 	}
 }
@@ -189,7 +200,7 @@ func (d *Detector) HandleDisconnect(now time.Duration, node id.Node) {
 	case state == nil:
 	case !d.leading:
 		state.suspectUntil = now + suspicionLifetime
-	case !state.alive || d.IsIsolated(now):
+	case state.verdict != verdictAlive || d.IsIsolated(now):
 	case state.probe != nil && state.probe.redialed:
 		d.declareDead(state, CauseConnectionRefused)
 	default:
@@ -263,7 +274,7 @@ func (d *Detector) sweepHeartbeats(now, delay time.Duration) {
 }
 
 func (d *Detector) startProbe(now time.Duration, state *nodeState, timeout time.Duration) {
-	if !state.alive {
+	if state.verdict != verdictAlive {
 		return
 	}
 	if state.probe != nil {
@@ -294,9 +305,11 @@ func (d *Detector) getProbeDeadline(now time.Duration, state *nodeState) time.Du
 }
 
 func (d *Detector) declareDead(state *nodeState, cause Cause) {
-	state.alive = false
+	state.verdict = verdictSilent
+	if cause == CauseConnectionRefused {
+		state.verdict = verdictDead
+	}
 	state.probe = nil
-	state.silent = cause != CauseConnectionRefused
 	d.output.SetAlive(state.id, false, cause)
 }
 

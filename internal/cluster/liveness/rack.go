@@ -58,7 +58,7 @@ func (d *Detector) maybeProbeRack(now time.Duration, rack *rackState) {
 	suspectCount := 0
 	lowestLag := maxLag
 	for _, state := range rack.members {
-		if state.alive {
+		if state.verdict == verdictAlive {
 			aliveCount++
 		}
 		if state.probe != nil && state.isSuspected {
