@@ -30,7 +30,19 @@ var damageScenarios = []scenario{
 	}},
 }
 
-var blockDamageScenarios = []scenario{{"damaged blocks on every node", (*fixture).damageBlocksEverywhere}}
+var blockDamageScenarios = []scenario{
+	{"damaged blocks on every node", (*fixture).damageBlocksEverywhere},
+	{"damaged blocks during a long outage", func(f *fixture) {
+		// In outageDuration the load writes more than the log retention.
+		const outageDuration = 15 * time.Second
+		node := f.faults.ChooseProcess(f.ListNodes())
+		f.Kill(node)
+		time.Sleep(outageDuration)
+		f.damageBlocks()
+		f.StartProcesses(node)
+		f.interruptRecovery()
+	}},
+}
 
 func (f *fixture) listDamagedNodes() []*harness.Process {
 	return f.ListNodes()[:f.combined.damagedNodeCount]
@@ -128,18 +140,23 @@ func (f *fixture) damageCopySources() {
 	}
 }
 
-// damageBlocksEverywhere damages one of the hundreds of data blocks of each large table on each node. Three of them
-// rarely share a key; a run in which they do reports data_loss.
-func (f *fixture) damageBlocksEverywhere() {
-	const damageCount, minTableBytes = 4, 4 << 20
-	for range damageCount {
-		for _, node := range f.ListNodes() {
-			for _, path := range listStoreFiles(node, "*.sst") {
-				if info, err := os.Stat(path); err == nil && info.Size() >= minTableBytes {
-					f.damageFile(node, path)
-				}
+// damageBlocks damages one of the hundreds of data blocks of each large table on each node. The blocks of all
+// current replicas rarely share a key; a run in which they do reports data_loss.
+func (f *fixture) damageBlocks() {
+	const minTableBytes = 4 << 20
+	for _, node := range f.ListNodes() {
+		for _, path := range listStoreFiles(node, "*.sst") {
+			if info, err := os.Stat(path); err == nil && info.Size() >= minTableBytes {
+				f.damageFile(node, path)
 			}
 		}
+	}
+}
+
+func (f *fixture) damageBlocksEverywhere() {
+	const damageCount = 4
+	for range damageCount {
+		f.damageBlocks()
 		f.interruptRecovery()
 		f.requireProgress()
 		f.waitUnderLoad()

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"os"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 var recoveryScenarios = []scenario{
 	{"forced recovery", func(f *fixture) { f.forceRecovery(false) }},
 	{"undone forced recovery", func(f *fixture) { f.forceRecovery(true) }},
+	{"holder returns after the wait", (*fixture).returnHolderAfterWait},
 	{"restore of all servers", func(f *fixture) { f.restoreCluster(f.listServers(), func() {}) }},
 	{"restore of the nodes without a manager", func(f *fixture) { f.restoreCluster(f.ListNodes(), f.eraseManager) }},
 	{"restore of staggered snapshots", (*fixture).restoreStaggeredSnapshots},
@@ -74,6 +76,48 @@ func (f *fixture) forceRecovery(isUndone bool) {
 		}
 		if isUndone && slices.ContainsFunc(descriptions[partition].Replicas, isVoter) {
 			f.recoverFromQuarantine(partition, abandoned, len(abandoned))
+		}
+	}
+	f.endRollback(undone)
+}
+
+// returnHolderAfterWait hides a rollback from every high-water mark, and keeps the only holder of the lost writes down
+// beyond the wait. After the operator's recovery from its quarantined replicas, none of them may be missing.
+func (f *fixture) returnHolderAfterWait() {
+	const outageDuration, quarantineDelay = 25 * time.Second, 5 * time.Second
+	voters := f.chooseProcesses(f.chooseVoters(), 3)
+	holder, rolledBack, lagging := voters[0], voters[1], voters[2]
+	f.Kill(lagging)
+	f.requireProgress()
+	f.Kill(f.ListManagers()...)
+	var snapshot string
+	f.WaitUntil(recoveryLimit, "the directory is copied", func() (err error) {
+		f.Pause(rolledBack)
+		defer f.Resume(rolledBack)
+		// The signal takes effect after a delay.
+		time.Sleep(200 * time.Millisecond)
+		if snapshot, err = os.MkdirTemp(f.Directory, "snapshot-"); err != nil {
+			return err
+		}
+		return os.CopyFS(snapshot, os.DirFS(rolledBack.BackingDirectory))
+	})
+	time.Sleep(markInterval)
+	undone := rollback{Start: readMonotonicClock()}
+	f.Kill(f.ListNodes()...)
+	f.swapDirectory(rolledBack, snapshot)
+	f.combined.replacedNodes[rolledBack.Name] = true
+	f.StartProcesses(harness.Exclude(f.listServers(), holder)...)
+	time.Sleep(outageDuration)
+	f.interruptRecovery()
+	f.eraseManagerRandomly()
+	f.StartProcesses(holder)
+	f.interruptRecovery()
+	f.finishRebuild()
+	f.requireProgress()
+	time.Sleep(quarantineDelay)
+	for _, entry := range f.listQuarantine() {
+		if entry.Node == holder.Name {
+			f.recoverFromQuarantine(partitionName{entry.Table, int(entry.Partition)}, voters[:1], 1)
 		}
 	}
 	f.endRollback(undone)
