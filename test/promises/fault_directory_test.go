@@ -20,6 +20,7 @@ var directoryScenarios = []scenario{
 	{"all volumes unmounted", func(f *fixture) { f.unmountVolumes(f.ListNodes()) }},
 	{"rollback with a lagging voter", (*fixture).rollBackWithLaggingVoter},
 	{"rollback and return", func(f *fixture) { f.rollBackAndReturn(f.faults.ChooseProcess(f.ListNodes())) }},
+	{"empty disk during the wait", (*fixture).startEmptyDuringWait},
 	{"wipe", func(f *fixture) { f.wipeNode(f.faults.ChooseProcess(f.ListNodes())) }},
 }
 
@@ -212,6 +213,21 @@ func (f *fixture) rollBackAndReturn(node *harness.Process) {
 		f.interruptRecovery()
 	}
 	f.eraseManagerRandomly()
+}
+
+// startEmptyDuringWait starts an emptied voter while a quorum with a replica in doubt waits for it. That quorum must
+// still have a primary within recoveryLimit.
+func (f *fixture) startEmptyDuringWait() {
+	const startDelay = 14 * time.Second
+	voters := f.chooseVoters()
+	restarted, emptied := voters[0], voters[1]
+	f.Kill(restarted, emptied)
+	f.WipeData(emptied)
+	f.combined.replacedNodes[emptied.Name] = true
+	f.StartProcesses(restarted)
+	f.load.record.QuorumTimes = append(f.load.record.QuorumTimes, readMonotonicClock())
+	time.Sleep(startDelay)
+	f.StartProcesses(emptied)
 }
 
 func (f *fixture) wipeNode(node *harness.Process) {
