@@ -190,7 +190,7 @@ func (f *fixture) listStoreIDs() map[string]string {
 func (f *fixture) requireSameStores() {
 	f.t.Helper()
 	for _, node := range f.ListNodes() {
-		if bytes.Contains(node.ReadLog(), []byte("retiring the store")) {
+		if bytes.Contains(node.ReadLog(), []byte(harness.StoreQuarantineLogText)) {
 			f.t.Fatalf("%s has given up its whole store", node)
 		}
 	}

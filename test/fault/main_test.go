@@ -91,13 +91,13 @@ func listStoreIDs(cluster *harness.Cluster) map[string]string {
 	return storeIDs
 }
 
-// requireSameStores requires that every node except those in retired has the store that it has in earlier.
-func requireSameStores(t *testing.T, cluster *harness.Cluster, earlier map[string]string, retired ...*harness.Process) {
+// requireSameStores requires that every node except those in quarantined has the store that it has in earlier.
+func requireSameStores(t *testing.T, cluster *harness.Cluster, earlier map[string]string, quarantined ...*harness.Process) {
 	t.Helper()
 	current := listStoreIDs(cluster)
-	for _, node := range harness.Exclude(cluster.ListNodes(), retired...) {
-		if current[node.Name] != earlier[node.Name] || bytes.Contains(node.ReadLog(), []byte("retiring the store")) {
-			t.Fatalf("%s has retired its undamaged store %s", node, earlier[node.Name])
+	for _, node := range harness.Exclude(cluster.ListNodes(), quarantined...) {
+		if current[node.Name] != earlier[node.Name] || bytes.Contains(node.ReadLog(), []byte(harness.StoreQuarantineLogText)) {
+			t.Fatalf("%s has quarantined its undamaged store %s", node, earlier[node.Name])
 		}
 	}
 }

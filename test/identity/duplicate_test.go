@@ -150,7 +150,7 @@ func TestProcessWithMoreVotesKeepsTheName(t *testing.T) {
 	c.waitForOtherStore(original, storeIDs[original.Name])
 	c.StartProcesses(original)
 	c.waitForRefusal(duplicate, nameTakenText, func() {
-		if !original.IsRunning() || bytes.Contains(original.ReadLog(), []byte("retiring the store")) {
+		if !original.IsRunning() || bytes.Contains(original.ReadLog(), []byte(harness.StoreQuarantineLogText)) {
 			t.Fatalf("the original has exited or given up its store:\n%s", original.ReadLogTail(3))
 		}
 	})

@@ -58,7 +58,7 @@ func TestDevClusterLifecycle(t *testing.T) {
 	cluster.killAndWaitForChildren(t)
 }
 
-// A node that retires its store executes itself again. The parent-death signal is an attribute of one thread, and the
+// A node that quarantines its store executes itself again. The parent-death signal is an attribute of one thread, and the
 // new program inherits only the attributes of the thread that called execve.
 func TestReexecutedNodeDiesWithDevCluster(t *testing.T) {
 	binary, directory := harness.GetBinary(), t.TempDir()
@@ -78,7 +78,7 @@ func TestReexecutedNodeDiesWithDevCluster(t *testing.T) {
 
 	cluster = startDevCluster(t, binary, directory)
 	testutil.WaitUntil(t, waitTimeout, node.Name+" runs with a new store", func() bool {
-		_, laterLog, _ := strings.Cut(readFile(t, node.LogPath), "retiring the store")
+		_, laterLog, _ := strings.Cut(readFile(t, node.LogPath), harness.StoreQuarantineLogText)
 		return strings.Contains(laterLog, "node started")
 	})
 	cluster.killAndWaitForChildren(t)

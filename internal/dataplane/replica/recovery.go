@@ -10,7 +10,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// ErrInconsistent means that the WAL and the store do not belong to one history. The disk must be retired.
+// ErrInconsistent means that the WAL and the store do not belong to one history. The disk must be quarantined.
 var ErrInconsistent = errors.New("the WAL and the store are inconsistent")
 
 // Replay restores one WAL record, in WAL order. It keeps no reference to the entry's payload.

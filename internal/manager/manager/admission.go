@@ -87,7 +87,7 @@ func (l *Leader) decideAdmission(heartbeat *wire.Heartbeat) verdict {
 	}
 	n := l.getNode(id.Node(heartbeat.NodeId))
 	r := n.record
-	isKnownStore := r.StoreId == heartbeat.StoreId || slices.Contains(r.RetiredStores, heartbeat.StoreId)
+	isKnownStore := r.StoreId == heartbeat.StoreId || slices.Contains(r.PreviousStores, heartbeat.StoreId)
 	switch {
 	case r.Removed && (isKnownStore || r.StoreId == 0 && heartbeat.ClusterId != 0):
 		return makeVerdict(wire.Admission_ADMISSION_REFUSED, "node %q was removed from the cluster; it can join again with an empty data directory", heartbeat.Name)
@@ -112,7 +112,7 @@ func (l *Leader) decideClaim(n *node, heartbeat *wire.Heartbeat) verdict {
 	// runs, and the heartbeat of the recorded one was. Its old positions say nothing about its directory.
 	mayBeDelayed := heartbeat.Active || slices.Contains(r.EarlierIncarnations, heartbeat.Incarnation)
 	isAtHome := n.isActiveAddress(heartbeat.Address)
-	isSuccessor := slices.Contains(heartbeat.RetiredStores, r.StoreId) && !slices.Contains(r.RetiredStores, heartbeat.StoreId)
+	isSuccessor := slices.Contains(heartbeat.QuarantinedStoreIds, r.StoreId) && !slices.Contains(r.PreviousStores, heartbeat.StoreId)
 	lag := n.explainLag(heartbeat, c)
 	// Two processes cannot listen on one address, so there the heartbeats of one were delayed, and silence tells which.
 	mayBothRun := heartbeat.Address != r.Address
@@ -130,7 +130,7 @@ func (l *Leader) decideClaim(n *node, heartbeat *wire.Heartbeat) verdict {
 	case (mayBeDelayed || !isAtHome || heartbeat.StoreId != r.StoreId && !isSuccessor && lag == "") && !l.isClaimConfirmed(n, c, heartbeat):
 		return verdict{admission: wire.Admission_ADMISSION_PENDING}
 	case lag != "":
-		return verdict{wire.Admission_ADMISSION_STORE_RETIRED, lag}
+		return verdict{wire.Admission_ADMISSION_STORE_QUARANTINED, lag}
 	default:
 		return admitted
 	}

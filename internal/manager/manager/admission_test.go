@@ -41,7 +41,7 @@ func (c *fakeCluster) restartOnDirectory(n *fakeNode, directory fakeDirectory) f
 func (c *fakeCluster) quarantineStore(n *fakeNode) {
 	store := &wire.QuarantinedStore{StoreId: n.heartbeat.StoreId, Replicas: n.listInventory()}
 	c.unmountDirectory(n)
-	n.heartbeat.RetiredStores = append(n.heartbeat.RetiredStores, store.StoreId)
+	n.heartbeat.QuarantinedStoreIds = append(n.heartbeat.QuarantinedStoreIds, store.StoreId)
 	n.quarantinedStores = append(n.quarantinedStores, store)
 }
 
@@ -89,7 +89,7 @@ func TestOutdatedCopyWaitsForReplaceDelay(t *testing.T) {
 	testutil.RequireValue(t, "the admission after its return", c.awaitVerdict(clone, time.Minute), wire.Admission_ADMISSION_REFUSED)
 	c.killNodes(n)
 	clone.Incarnation++
-	testutil.RequireValue(t, "the admission after the delay", c.awaitVerdict(clone, 2*time.Minute), wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the admission after the delay", c.awaitVerdict(clone, 2*time.Minute), wire.Admission_ADMISSION_STORE_QUARANTINED)
 }
 
 func TestLongerLogOfAnotherCopyIsBehind(t *testing.T) {
@@ -107,7 +107,7 @@ func TestLongerLogOfAnotherCopyIsBehind(t *testing.T) {
 	c.runFor(2 * time.Second)
 	c.killNodes(n)
 	c.replaceLeader()
-	testutil.RequireValue(t, "the admission", c.awaitVerdict(original, time.Minute), wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the admission", c.awaitVerdict(original, time.Minute), wire.Admission_ADMISSION_STORE_QUARANTINED)
 }
 
 func TestAddressOfRunningNodeIsRefused(t *testing.T) {
@@ -128,7 +128,7 @@ func TestFormerStoreReturnsOnlyWithItsWholeHistory(t *testing.T) {
 	c.killNodes(c.nodes[0])
 	outdated := proto.CloneOf(first.heartbeat)
 	outdated.RecoveredPosition--
-	testutil.RequireValue(t, "the admission of an outdated copy", c.awaitVerdict(outdated, time.Minute), wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the admission of an outdated copy", c.awaitVerdict(outdated, time.Minute), wire.Admission_ADMISSION_STORE_QUARANTINED)
 	c.restartOnDirectory(c.nodes[0], first)
 	c.restartOnDirectory(c.nodes[1], second)
 	c.runUntilIdle()
@@ -157,7 +157,7 @@ func TestStoreOfRemovedNodeNeverVotesAgain(t *testing.T) {
 	c.startNodes(n)
 	c.runFor(5 * time.Second)
 	c.killNodes(n)
-	testutil.RequireValue(t, "the admission", c.awaitVerdict(removed, time.Minute), wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the admission", c.awaitVerdict(removed, time.Minute), wire.Admission_ADMISSION_STORE_QUARANTINED)
 }
 
 // Temporary stores replace every voter, take a write, and are then hidden by the original directories.

@@ -18,7 +18,7 @@ func (c *fakeCluster) requestAdmission(heartbeat *wire.Heartbeat) wire.Admission
 	return response.Admission
 }
 
-func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
+func TestDiskBehindCommittedMarkIsQuarantined(t *testing.T) {
 	c := startCluster(t, 3, 3, 4, Options{})
 	n := c.nodes[0]
 	n.heartbeat.DurablePosition = 5000
@@ -28,10 +28,10 @@ func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	n.heartbeat.RecoveredPosition = 4999
 	c.startNodes(n)
 	c.runFor(time.Second)
-	testutil.RequireValue(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the admission", n.response.Admission, wire.Admission_ADMISSION_STORE_QUARANTINED)
 
 	c.holdsCopies = true
-	retired := proto.CloneOf(n.heartbeat)
+	quarantined := proto.CloneOf(n.heartbeat)
 	c.quarantineStore(n)
 	c.startNodes(n)
 	c.runFor(3 * time.Second)
@@ -39,7 +39,7 @@ func TestDiskBehindCommittedMarkIsRetired(t *testing.T) {
 	testutil.RequireValue(t, "the deletable store count during the copies", len(n.response.ObsoleteStores), 0)
 	c.holdsCopies = false
 	c.runUntil(time.Minute, "the store is obsolete", func() bool { return len(n.response.ObsoleteStores) == 1 })
-	testutil.RequireValue(t, "the admission of the retired store", c.requestAdmission(retired), wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the admission of the quarantined store", c.requestAdmission(quarantined), wire.Admission_ADMISSION_STORE_QUARANTINED)
 }
 
 func TestResponseRaisesMark(t *testing.T) {
@@ -47,7 +47,7 @@ func TestResponseRaisesMark(t *testing.T) {
 	n := c.nodes[0]
 	c.leader.HandleResponses(c.now, &wire.ReplicaResponses{NodeId: n.heartbeat.NodeId, StoreId: n.heartbeat.StoreId, DurablePosition: 100})
 	c.killNodes(n)
-	testutil.RequireValue(t, "the admission", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_STORE_RETIRED)
+	testutil.RequireValue(t, "the admission", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_STORE_QUARANTINED)
 }
 
 func TestAdmissionWaitsForCommit(t *testing.T) {
@@ -129,7 +129,7 @@ func TestPrimariesLeaveFullDiskOnlyForWritableQuorum(t *testing.T) {
 }
 
 // The first heartbeat of a process that was never admitted arrives after its successor's admission.
-func TestReorderedStartsRetireNoStore(t *testing.T) {
+func TestReorderedStartsQuarantineNoStore(t *testing.T) {
 	c := startCluster(t, 3, 3, 4, Options{})
 	n := c.nodes[0]
 	c.killNodes(n)
@@ -146,7 +146,7 @@ func TestReorderedStartsRetireNoStore(t *testing.T) {
 	testutil.RequireValue(t, "the final admission", n.response.Admission, wire.Admission_ADMISSION_ADMITTED)
 }
 
-func TestClaimantIsNotRetiredByItsOwnLaterResponse(t *testing.T) {
+func TestClaimantIsNotQuarantinedByItsOwnLaterResponse(t *testing.T) {
 	c := startCluster(t, 3, 3, 1, Options{})
 	n := c.nodes[0]
 	n.isMuted = true

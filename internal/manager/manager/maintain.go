@@ -206,7 +206,7 @@ func (l *Leader) planVoters(p *partitionState, isCaughtUp func(replicaMember) bo
 			return nil
 		}
 		learner = []replicaMember{p.learner}
-		// A node's retired store leaves when its new store joins.
+		// A node's quarantined store leaves when its new store joins.
 		voters = slices.DeleteFunc(voters, func(m replicaMember) bool { return m.node == p.learner.node })
 	} else if len(voters) <= replicaCount {
 		return nil

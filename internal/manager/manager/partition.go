@@ -176,7 +176,7 @@ func (p *partitionState) hasQuorum(matches func(replicaMember) bool) bool {
 }
 
 func (p *partitionState) getPrimaryMember() replicaMember {
-	// A store that was retired and its successor on the same node are never voters together after a finalization.
+	// A store that was quarantined and its successor on the same node are never voters together after a finalization.
 	return p.voters[slices.IndexFunc(p.voters, func(m replicaMember) bool { return m.node == p.primary })]
 }
 

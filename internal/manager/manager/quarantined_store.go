@@ -47,10 +47,10 @@ func (l *Leader) deleteQuarantinedStore(n *node, store id.Store) bool {
 // updateQuarantinedStores forgets the stores that heartbeat no longer lists, and requests the contents of new ones.
 func (l *Leader) updateQuarantinedStores(n *node, heartbeat *wire.Heartbeat) {
 	n.quarantinedStores = slices.DeleteFunc(n.quarantinedStores, func(store *quarantinedStore) bool {
-		return !slices.Contains(heartbeat.RetiredStores, store.StoreId)
+		return !slices.Contains(heartbeat.QuarantinedStoreIds, store.StoreId)
 	})
 	// Release 0.1.0, whose heartbeats have no sequence, never describes its stores.
-	if len(n.quarantinedStores) < len(heartbeat.RetiredStores) && heartbeat.Sequence != 0 {
+	if len(n.quarantinedStores) < len(heartbeat.QuarantinedStoreIds) && heartbeat.Sequence != 0 {
 		n.inventory.nextTime = min(n.inventory.nextTime, l.now+inventoryTimeout)
 	}
 }
@@ -106,7 +106,7 @@ func (l *Leader) listDependentPartitions(n *node, store *quarantinedStore) (part
 		return partitions, true
 	}
 	// The unreadable part of the WAL may describe a replica of any partition, in any state.
-	if !slices.Contains(n.record.RetiredStores, store.StoreId) || slices.ContainsFunc(l.tables, func(t *table) bool { return t.underReplicatedCount > 0 }) {
+	if !slices.Contains(n.record.PreviousStores, store.StoreId) || slices.ContainsFunc(l.tables, func(t *table) bool { return t.underReplicatedCount > 0 }) {
 		return nil, false
 	}
 	for _, t := range l.tables {

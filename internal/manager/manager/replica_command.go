@@ -35,7 +35,7 @@ func (b *nodeBatch) addNode(now time.Duration, n *node) {
 	b.nodes = append(b.nodes, n)
 }
 
-// sendCommand addresses command to the replica m of p. A command for a retired store is dropped.
+// sendCommand addresses command to the replica m of p. A command for a quarantined store is dropped.
 func (l *Leader) sendCommand(p *partitionState, m replicaMember, command *wire.ReplicaCommand) {
 	if n := l.addressCommand(p, m, command); n != nil {
 		l.queueCommand(n, command)
@@ -52,7 +52,7 @@ func (l *Leader) sendLazyCommand(p *partitionState, m replicaMember, command *wi
 	}
 }
 
-// addressCommand returns the node of m, or nil if its store is retired.
+// addressCommand returns the node of m, or nil if its store is quarantined.
 func (l *Leader) addressCommand(p *partitionState, m replicaMember, command *wire.ReplicaCommand) *node {
 	command.Partition = uint64(p.id)
 	command.ReplicaId = uint64(m.replica)

@@ -19,7 +19,7 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 	if n == nil || !n.isRegistered() || !n.holdsStore(id.Store(replicaResponses.StoreId)) {
 		return
 	}
-	// The mark rises first, so that a disk that later lacks one of these promises is retired.
+	// The mark rises first, so that a disk that later lacks one of these promises is quarantined.
 	n.record.HighWaterMark = max(n.record.HighWaterMark, replicaResponses.DurablePosition)
 	l.handleDropEvidence(n, replicaResponses.ReplicaResponses)
 	if replicaResponses.InventoryId != 0 {

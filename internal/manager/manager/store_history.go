@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// maxRetiredStoreCount bounds the IDs of former stores that a node's record keeps, and maxStoreHistoryCount those
+	// maxPreviousStoreCount bounds the IDs of former stores that a node's record keeps, and maxStoreHistoryCount those
 	// that may return. A store that a configuration names is exempt from both.
-	maxRetiredStoreCount = 256
-	maxStoreHistoryCount = 8
+	maxPreviousStoreCount = 256
+	maxStoreHistoryCount  = 8
 	// maxProcessStartCount bounds the processes that the history of a store keeps.
 	maxProcessStartCount = 8
 )
@@ -62,7 +62,7 @@ func (n *node) explainLag(heartbeat *wire.Heartbeat, c *claim) string {
 		mark = c.mark
 	case heartbeat.StoreId == r.StoreId:
 		mark = r.HighWaterMark
-	case !slices.Contains(r.RetiredStores, heartbeat.StoreId):
+	case !slices.Contains(r.PreviousStores, heartbeat.StoreId):
 		return ""
 	case !history.GetFormer():
 		return "the manager no longer has the high-water mark of the store"
@@ -124,7 +124,7 @@ func (l *Leader) switchStore(n *node, store uint64) {
 		previous := n.ensureHistory()
 		previous.Former = true
 		previous.FinalHighWaterMark = r.HighWaterMark
-		r.RetiredStores = append(r.RetiredStores, r.StoreId)
+		r.PreviousStores = append(r.PreviousStores, r.StoreId)
 	}
 	if r.Removed {
 		// The operator has declared these stores lost, and failovers may have relied on that.
@@ -135,7 +135,7 @@ func (l *Leader) switchStore(n *node, store uint64) {
 	r.HighWaterMark = current.FinalHighWaterMark
 	current.Former = false
 	current.FinalHighWaterMark = 0
-	r.RetiredStores = slices.DeleteFunc(r.RetiredStores, func(retired uint64) bool { return retired == store })
+	r.PreviousStores = slices.DeleteFunc(r.PreviousStores, func(previous uint64) bool { return previous == store })
 	n.replicaCommands = nil
 	l.trimFormerStores(n)
 }
@@ -144,13 +144,13 @@ func (l *Leader) switchStore(n *node, store uint64) {
 func (l *Leader) trimFormerStores(n *node) {
 	r := n.record
 	isRecent := func(store uint64, count int) bool {
-		return slices.Contains(r.RetiredStores[max(0, len(r.RetiredStores)-count):], store)
+		return slices.Contains(r.PreviousStores[max(0, len(r.PreviousStores)-count):], store)
 	}
 	r.StoreHistories = slices.DeleteFunc(r.StoreHistories, func(history *wire.StoreHistory) bool {
 		return history.StoreId != r.StoreId && !isRecent(history.StoreId, maxStoreHistoryCount) && !n.isMember(id.Store(history.StoreId))
 	})
-	r.RetiredStores = slices.DeleteFunc(slices.Clone(r.RetiredStores), func(store uint64) bool {
-		return !isRecent(store, maxRetiredStoreCount) && !n.isMember(id.Store(store))
+	r.PreviousStores = slices.DeleteFunc(slices.Clone(r.PreviousStores), func(store uint64) bool {
+		return !isRecent(store, maxPreviousStoreCount) && !n.isMember(id.Store(store))
 	})
 }
 
@@ -164,9 +164,9 @@ func (n *node) isMember(store id.Store) bool {
 // listStores returns the current store of n, and its former ones that a partition's record still names.
 func (l *Leader) listStores(n *node) []id.Store {
 	stores := []id.Store{id.Store(n.record.StoreId)}
-	for _, retired := range n.record.RetiredStores {
-		if n.isMember(id.Store(retired)) {
-			stores = append(stores, id.Store(retired))
+	for _, previous := range n.record.PreviousStores {
+		if n.isMember(id.Store(previous)) {
+			stores = append(stores, id.Store(previous))
 		}
 	}
 	return stores
@@ -175,8 +175,8 @@ func (l *Leader) listStores(n *node) []id.Store {
 // mayReturn reports whether the replica m votes again if a directory with the whole history of its store is started.
 func (l *Leader) mayReturn(m replicaMember) bool {
 	n := l.getNode(m.node)
-	isRetired := slices.Contains(n.record.RetiredStores, uint64(m.store))
-	return !n.record.Removed && (!isRetired || n.findHistory(uint64(m.store)).GetFormer())
+	isPrevious := slices.Contains(n.record.PreviousStores, uint64(m.store))
+	return !n.record.Removed && (!isPrevious || n.findHistory(uint64(m.store)).GetFormer())
 }
 
 // describeAbsentStores tells the operator which directories would return voters of p, or returns "".

@@ -132,7 +132,7 @@ func (l *eventLoop) checkReadiness() {
 		reason = err.Error()
 	} else if l.member.GetState() != nil && !l.cleanupStarted {
 		l.cleanupStarted = true
-		l.cleanup.Go(l.deleteRetiredLogs)
+		l.cleanup.Go(l.deleteQuarantinedLogs)
 	}
 	if reason == l.lastReason && reason != l.loggedReason {
 		l.loggedReason = reason

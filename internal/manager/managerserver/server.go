@@ -117,8 +117,8 @@ func (s *server) runMembers(ctx context.Context) error {
 	for ctx.Err() == nil {
 		switch err := s.runMember(ctx); {
 		case errors.Is(err, consensus.ErrDiskInvalid), errors.Is(err, wal.ErrCorrupt):
-			s.config.Logger.Error("retiring the log and continuing with an empty one", "cause", err)
-			if err := s.directory.RetireStore(); err != nil && !errors.Is(err, syscall.ENOSPC) {
+			s.config.Logger.Error("quarantining the log and continuing with an empty one", "cause", err)
+			if err := s.directory.QuarantineStore(); err != nil && !errors.Is(err, syscall.ENOSPC) {
 				return err
 			} else if err != nil {
 				s.waitForSpace(ctx, err)
@@ -168,13 +168,13 @@ func (s *server) postEvent(queue chan<- event, posted event) {
 	}
 }
 
-// deleteRetiredLogs is called once the member votes under a leader, and therefore no further use for its earlier logs.
-func (s *server) deleteRetiredLogs() {
-	stores, err := s.directory.ListRetiredStores()
+// deleteQuarantinedLogs is called once the member votes under a leader, and therefore no further use for its earlier logs.
+func (s *server) deleteQuarantinedLogs() {
+	stores, err := s.directory.ListQuarantinedStores()
 	for _, store := range stores {
-		err = errors.Join(err, s.directory.DeleteRetiredStore(store))
+		err = errors.Join(err, s.directory.DeleteQuarantinedStore(store))
 	}
 	if err != nil {
-		s.config.Logger.Warn("deleting retired logs failed", "error", err)
+		s.config.Logger.Warn("deleting quarantined logs failed", "error", err)
 	}
 }

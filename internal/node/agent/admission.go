@@ -21,8 +21,8 @@ const (
 	maxIncarnationCount = 16
 )
 
-// ErrStoreRetired means that the node must continue with a new, empty store.
-var ErrStoreRetired = errors.New("store is retired")
+// ErrStoreQuarantined means that the node must continue with a new, empty store.
+var ErrStoreQuarantined = errors.New("store is quarantined")
 
 type phase int
 
@@ -82,8 +82,8 @@ func (a *Agent) handleAdmission(response *wire.HeartbeatResponse, assignment *wi
 	case wire.Admission_ADMISSION_PENDING:
 	case wire.Admission_ADMISSION_REFUSED:
 		a.stopNode(fmt.Errorf("the manager refused node %q: %s", a.identity.Name, response.Error))
-	case wire.Admission_ADMISSION_STORE_RETIRED:
-		a.stopNode(fmt.Errorf("%w: the manager refused store %016x: %s", ErrStoreRetired, uint64(a.identity.Store), response.Error))
+	case wire.Admission_ADMISSION_STORE_QUARANTINED:
+		a.stopNode(fmt.Errorf("%w: the manager refused store %016x: %s", ErrStoreQuarantined, uint64(a.identity.Store), response.Error))
 	case wire.Admission_ADMISSION_ADMITTED:
 		a.admission.replicas = response.ReplicaAdmission
 		// The manager can be lost and rebuilt while the node waits for its table.
@@ -200,7 +200,7 @@ func (a *Agent) handlePeerHighWaterMark(peer id.Node, response *wire.HighWaterMa
 		return
 	}
 	if position := id.Position(response.HighWaterMark.GetPosition()); position > a.identity.RecoveredPosition {
-		a.stopNode(fmt.Errorf("%w: the WAL of store %016x ends at position %d, but node %016x has seen position %d", ErrStoreRetired,
+		a.stopNode(fmt.Errorf("%w: the WAL of store %016x ends at position %d, but node %016x has seen position %d", ErrStoreQuarantined,
 			uint64(a.identity.Store), a.identity.RecoveredPosition, uint64(peer), position))
 		return
 	}

@@ -37,8 +37,8 @@ type Identity struct {
 	// RecoveredPosition is the end of the WAL when this process opened it.
 	RecoveredPosition id.Position
 	// StoreList is the value of the last SaveStoreList, or nil.
-	StoreList     *wire.StoreList
-	RetiredStores []id.Store
+	StoreList           *wire.StoreList
+	QuarantinedStoreIDs []id.Store
 	// Incarnations is the argument of the last SaveIncarnations on this store.
 	Incarnations []uint64
 	// ActiveAddress is the Address of the last of them, or "".
@@ -70,8 +70,8 @@ type Host interface {
 	SetClusterClock(clock *clustertime.Clock)
 	// GetPeerHighWaterMark returns the highest durable position that store has acknowledged.
 	GetPeerHighWaterMark(store id.Store) id.Position
-	DeleteRetiredStore(store id.Store)
-	// Stop ends the node. err wraps ErrStoreRetired if it must continue with a new store.
+	DeleteQuarantinedStore(store id.Store)
+	// Stop ends the node. err wraps ErrStoreQuarantined if it must continue with a new store.
 	Stop(err error)
 
 	// The following calls take effect in order, each after the previous one is complete.
@@ -115,13 +115,13 @@ type Agent struct {
 	storeList storeListState
 	// memberHighWaterMarks makes the node a holder of the manager members' high-water marks.
 	memberHighWaterMarks highwater.Set
-	// quarantinedStores describes those of Identity.RetiredStores that have been scanned.
+	// quarantinedStores describes those of Identity.QuarantinedStoreIDs that have been scanned.
 	quarantinedStores []*wire.QuarantinedStore
 }
 
 // New returns an Agent whose first Tick is due. It calls no method of host.
 func New(now time.Duration, identity Identity, host Host, random *rand.Rand, logger *slog.Logger) *Agent {
-	identity.RetiredStores = slices.Clone(identity.RetiredStores)
+	identity.QuarantinedStoreIDs = slices.Clone(identity.QuarantinedStoreIDs)
 	a := &Agent{
 		identity: identity, node: id.HashNodeName(identity.Name), incarnation: random.Uint64() | 1, host: host,
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), now: now,

@@ -56,7 +56,7 @@ func (h *testHost) SaveIncarnations([]uint64)                 {}
 func (h *testHost) SetNodeAddress(id.Node, string)            {}
 func (h *testHost) GetHealth() Health                         { return Health{} }
 func (h *testHost) GetPeerHighWaterMark(id.Store) id.Position { return 0 }
-func (h *testHost) DeleteRetiredStore(id.Store)               {}
+func (h *testHost) DeleteQuarantinedStore(id.Store)           {}
 func (h *testHost) Stop(err error)                            { h.stopErr = err }
 func (h *testHost) StopReplicas()                             { h.calls = append(h.calls, "stop replicas") }
 func (h *testHost) Activate(*wire.ReplicaAdmission, uint64)   { h.calls = append(h.calls, "activate") }
@@ -145,13 +145,13 @@ func TestActivationWaitsForManagerAndPeers(t *testing.T) {
 	}
 }
 
-func TestPeerMarkBeyondTheLogRetiresTheStore(t *testing.T) {
+func TestPeerMarkBeyondTheLogQuarantinesTheStore(t *testing.T) {
 	h := newTestHost()
 	h.admitNode()
 	h.receivePeerHighWaterMark(recoveredPosition+1, h.incarnation)
 	h.runFor(time.Minute)
-	if !errors.Is(h.stopErr, ErrStoreRetired) || len(h.calls) != 0 {
-		t.Fatalf("error %v and calls %v, expected %v and none", h.stopErr, h.calls, ErrStoreRetired)
+	if !errors.Is(h.stopErr, ErrStoreQuarantined) || len(h.calls) != 0 {
+		t.Fatalf("error %v and calls %v, expected %v and none", h.stopErr, h.calls, ErrStoreQuarantined)
 	}
 }
 

@@ -160,8 +160,8 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.Moved = a.identity.ActiveAddress != "" && a.identity.ActiveAddress != a.identity.Address
 	heartbeat.AwaitsReadiness = !a.readiness.isRestored
 	heartbeat.AwaitsDownVoters = a.identity.AwaitsDownVoters
-	for _, store := range a.identity.RetiredStores {
-		heartbeat.RetiredStores = append(heartbeat.RetiredStores, uint64(store))
+	for _, store := range a.identity.QuarantinedStoreIDs {
+		heartbeat.QuarantinedStoreIds = append(heartbeat.QuarantinedStoreIds, uint64(store))
 	}
 	// The intervals end between two peer heartbeats, so that a heartbeat needs no wake-up of its own.
 	interval := liveness.HeartbeatInterval - liveness.PeerHeartbeatInterval/2

@@ -9,7 +9,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// AddQuarantinedStore adds the contents of one of Identity.RetiredStores to every later inventory. The manager deletes
+// AddQuarantinedStore adds the contents of one of Identity.QuarantinedStoreIDs to every later inventory. The manager deletes
 // no store that it has not seen there.
 func (a *Agent) AddQuarantinedStore(summary *wire.QuarantinedStore) {
 	a.quarantinedStores = append(slices.Clip(a.quarantinedStores), summary)
@@ -21,13 +21,13 @@ func (a *Agent) deleteObsoleteStores(response *wire.HeartbeatResponse) {
 		return
 	}
 	for _, store := range response.ObsoleteStores {
-		index := slices.Index(a.identity.RetiredStores, id.Store(store))
+		index := slices.Index(a.identity.QuarantinedStoreIDs, id.Store(store))
 		if index < 0 {
 			continue
 		}
-		a.identity.RetiredStores = slices.Delete(a.identity.RetiredStores, index, index+1)
+		a.identity.QuarantinedStoreIDs = slices.Delete(a.identity.QuarantinedStoreIDs, index, index+1)
 		a.quarantinedStores = slices.DeleteFunc(slices.Clone(a.quarantinedStores), func(summary *wire.QuarantinedStore) bool { return summary.StoreId == store })
-		a.host.DeleteRetiredStore(id.Store(store))
+		a.host.DeleteQuarantinedStore(id.Store(store))
 	}
 }
 

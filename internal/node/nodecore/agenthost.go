@@ -40,10 +40,10 @@ func (h agentHost) GetPeerHighWaterMark(store id.Store) id.Position {
 
 func (h agentHost) Stop(err error) { h.driver.StopNode(err) }
 
-func (h agentHost) DeleteRetiredStore(store id.Store) {
+func (h agentHost) DeleteQuarantinedStore(store id.Store) {
 	h.driver.ScheduleTask(QueueCleanup, 0, func() error {
-		if err := h.directory.DeleteRetiredStore(store); err != nil {
-			h.logger.Error("deleting a retired store failed", "store", fmt.Sprintf("%016x", uint64(store)), "error", err)
+		if err := h.directory.DeleteQuarantinedStore(store); err != nil {
+			h.logger.Error("deleting a quarantined store failed", "store", fmt.Sprintf("%016x", uint64(store)), "error", err)
 		}
 		return nil
 	})

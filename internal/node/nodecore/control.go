@@ -23,7 +23,7 @@ type controlState struct {
 }
 
 func (n *Node) createAgent() error {
-	retiredStores, err := n.directory.ListRetiredStores()
+	quarantinedStoreIDs, err := n.directory.ListQuarantinedStores()
 	if err != nil {
 		return err
 	}
@@ -36,13 +36,13 @@ func (n *Node) createAgent() error {
 	identity.StoreList = n.readStoreList()
 	identity.StoredTime = n.clock.stored
 	identity.RecoveredPosition = n.log.GetEnd()
-	identity.RetiredStores = retiredStores
+	identity.QuarantinedStoreIDs = quarantinedStoreIDs
 	identity.Incarnations, identity.ActiveAddress, err = n.directory.LoadIncarnations(n.storeID)
 	if err != nil {
 		return err
 	}
 	n.control.agent = agent.New(n.driver.GetTime(), identity, agentHost{n}, n.config.Random, n.logger)
-	for _, store := range retiredStores {
+	for _, store := range quarantinedStoreIDs {
 		n.scheduleStoreScan(store)
 	}
 	return nil

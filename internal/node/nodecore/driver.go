@@ -95,9 +95,9 @@ type Directory interface {
 	RaiseFormatVersion(version id.ClusterVersion) error
 	SaveStoreList(list *wire.StoreList) error
 	ReadStoreList() (*wire.StoreList, error)
-	RetireStore() error
-	ListRetiredStores() ([]id.Store, error)
-	DeleteRetiredStore(store id.Store) error
+	QuarantineStore() error
+	ListQuarantinedStores() ([]id.Store, error)
+	DeleteQuarantinedStore(store id.Store) error
 	// CheckSpace measures the free space. Calls do not overlap.
 	CheckSpace() (datadir.Space, error)
 	// OpenDatabase opens the applied data of the current store.

@@ -115,8 +115,8 @@ func (n *Node) HandleStop(cause error) error {
 	if !requiresNewStore(cause) {
 		return cause
 	}
-	n.logger.Error("retiring the store and restarting with an empty one", "store", fmt.Sprintf("%016x", n.storeID), "cause", cause)
-	if err := n.directory.RetireStore(); err != nil {
+	n.logger.Error("quarantining the store and restarting with an empty one", "store", fmt.Sprintf("%016x", n.storeID), "cause", cause)
+	if err := n.directory.QuarantineStore(); err != nil {
 		return errors.Join(cause, err)
 	}
 	return nil
@@ -124,5 +124,5 @@ func (n *Node) HandleStop(cause error) error {
 
 func requiresNewStore(err error) bool {
 	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrInconsistent) ||
-		errors.Is(err, agent.ErrStoreRetired)
+		errors.Is(err, agent.ErrStoreQuarantined)
 }

@@ -80,7 +80,7 @@ type node struct {
 
 // Run serves until ctx is cancelled, then hands the node's primaries over and returns. It must be the only job of its
 // process: it sets the memory limit, leaves resources open after an error, and replaces the process with a new
-// instance of itself if the store has to be retired.
+// instance of itself if the store has to be quarantined.
 func Run(ctx context.Context, config Config) error {
 	if err := config.validateFields(); err != nil {
 		return err

@@ -1,5 +1,5 @@
 // Package datadir manages the data directory of a node or a manager member: its lock, its format version, its
-// identity, its current and retired stores, and its free space. docs/formats.md describes the layout.
+// identity, its current and quarantined stores, and its free space. docs/formats.md describes the layout.
 package datadir
 
 import (
@@ -138,13 +138,13 @@ func (d *Directory) loadIdentity(role Role, name string) error {
 	case saved == nil && copyErr != nil:
 		return copyErr
 	case saved == nil:
-		return d.RetireStore()
+		return d.QuarantineStore()
 	case saved.Role != role || saved.Name != name:
 		return fmt.Errorf("%w: %s belongs to %s %q, not to %s %q", ErrMismatch, d.path, saved.Role, saved.Name, role, name)
 	}
 	d.identity = *saved
 	if _, err := os.Stat(d.GetStorePath()); errors.Is(err, os.ErrNotExist) {
-		return d.RetireStore()
+		return d.QuarantineStore()
 	}
 	if original == nil || copied == nil || *original != *copied {
 		// The valid file suffices, and a full disk must not prevent the start.
@@ -196,8 +196,8 @@ func (d *Directory) RaiseFormatVersion(version id.ClusterVersion) error {
 	return d.saveIdentity(identity)
 }
 
-// RetireStore durably switches to a new, empty store with a new ID. The data of the previous store stays on disk.
-func (d *Directory) RetireStore() error {
+// QuarantineStore durably switches to a new, empty store with a new ID. The data of the previous store stays on disk.
+func (d *Directory) QuarantineStore() error {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	identity := d.GetIdentity()
@@ -237,8 +237,8 @@ func (d *Directory) GetWALPath() string { return filepath.Join(d.GetStorePath(),
 // GetPebblePath returns the directory of the current store's applied data.
 func (d *Directory) GetPebblePath() string { return filepath.Join(d.GetStorePath(), "pebble") }
 
-// ListRetiredStores returns the IDs of the earlier stores whose data is still on disk, in order.
-func (d *Directory) ListRetiredStores() ([]id.Store, error) {
+// ListQuarantinedStores returns the IDs of the earlier stores whose data is still on disk, in order.
+func (d *Directory) ListQuarantinedStores() ([]id.Store, error) {
 	d.writeMutex.Lock()
 	defer d.writeMutex.Unlock()
 	entries, err := os.ReadDir(d.path)
@@ -253,8 +253,8 @@ func (d *Directory) ListRetiredStores() ([]id.Store, error) {
 	return stores, err
 }
 
-// DeleteRetiredStore removes the data of a retired store. It does nothing if the data is already removed.
-func (d *Directory) DeleteRetiredStore(store id.Store) error {
+// DeleteQuarantinedStore removes the data of a quarantined store. It does nothing if the data is already removed.
+func (d *Directory) DeleteQuarantinedStore(store id.Store) error {
 	if store == d.GetIdentity().StoreID {
 		return fmt.Errorf("delete store %016x: it is the current store of %s", uint64(store), d.path)
 	}

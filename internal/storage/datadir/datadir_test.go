@@ -23,10 +23,10 @@ func openNodeDirectory(t *testing.T, path string) *Directory {
 	return directory
 }
 
-func requireRetiredStores(t *testing.T, directory *Directory, expected ...id.Store) {
+func requireQuarantinedStores(t *testing.T, directory *Directory, expected ...id.Store) {
 	t.Helper()
-	if stores, err := directory.ListRetiredStores(); err != nil || !slices.Equal(stores, expected) {
-		t.Fatalf("retired stores %x and error %v, expected %x", stores, err, expected)
+	if stores, err := directory.ListQuarantinedStores(); err != nil || !slices.Equal(stores, expected) {
+		t.Fatalf("quarantined stores %x and error %v, expected %x", stores, err, expected)
 	}
 }
 
@@ -82,17 +82,17 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	}
 }
 
-func TestRetiredStoreIsKeptUntilDeleted(t *testing.T) {
+func TestQuarantinedStoreIsKeptUntilDeleted(t *testing.T) {
 	directory := openNodeDirectory(t, t.TempDir())
 	previous := directory.GetIdentity().StoreID
-	testutil.RequireNoError(t, directory.RetireStore())
-	requireRetiredStores(t, directory, previous)
-	if directory.DeleteRetiredStore(directory.GetIdentity().StoreID) == nil {
+	testutil.RequireNoError(t, directory.QuarantineStore())
+	requireQuarantinedStores(t, directory, previous)
+	if directory.DeleteQuarantinedStore(directory.GetIdentity().StoreID) == nil {
 		t.Fatal("the current store was deleted")
 	}
-	testutil.RequireNoError(t, directory.DeleteRetiredStore(previous))
-	testutil.RequireNoError(t, directory.DeleteRetiredStore(previous))
-	requireRetiredStores(t, directory)
+	testutil.RequireNoError(t, directory.DeleteQuarantinedStore(previous))
+	testutil.RequireNoError(t, directory.DeleteQuarantinedStore(previous))
+	requireQuarantinedStores(t, directory)
 }
 
 func damageIdentity(t *testing.T, path string) {
@@ -114,13 +114,13 @@ func TestOneDamagedIdentityFileIsRepaired(t *testing.T) {
 	}
 }
 
-func TestDamagedIdentityRetiresStore(t *testing.T) {
+func TestDamagedIdentityQuarantinesStore(t *testing.T) {
 	path := t.TempDir()
 	directory := openNodeDirectory(t, path)
 	testutil.RequireNoError(t, directory.Close())
 	damageIdentity(t, filepath.Join(path, identityName))
 	damageIdentity(t, filepath.Join(path, identityCopyName))
-	requireRetiredStores(t, openNodeDirectory(t, path), directory.GetIdentity().StoreID)
+	requireQuarantinedStores(t, openNodeDirectory(t, path), directory.GetIdentity().StoreID)
 }
 
 func TestIncarnationsBelongToOneStore(t *testing.T) {
@@ -130,7 +130,7 @@ func TestIncarnationsBelongToOneStore(t *testing.T) {
 	if err != nil || !slices.Equal(incarnations, []uint64{3, 5}) || address != "a:1" {
 		t.Fatalf("incarnations %v, address %q and error %v, expected [3 5] at a:1", incarnations, address, err)
 	}
-	testutil.RequireNoError(t, directory.RetireStore())
+	testutil.RequireNoError(t, directory.QuarantineStore())
 	incarnations, _, err = directory.LoadIncarnations(directory.GetIdentity().StoreID)
 	if err != nil || len(incarnations) > 0 {
 		t.Fatalf("incarnations %v and error %v, expected none in a new store", incarnations, err)

@@ -18,7 +18,7 @@ func TestStoreListOutlivesStoreAndDetectsDamage(t *testing.T) {
 		t.Fatalf("a new directory has the list {%v} and the error %v", list, err)
 	}
 	testutil.RequireNoError(t, directory.SaveStoreList(&wire.StoreList{ClusterId: 7}))
-	testutil.RequireNoError(t, directory.RetireStore())
+	testutil.RequireNoError(t, directory.QuarantineStore())
 	list, err := directory.ReadStoreList()
 	testutil.RequireNoError(t, err)
 	testutil.RequireValue(t, "the cluster ID", list.ClusterId, 7)

@@ -16,16 +16,16 @@ import (
 type nodeDisk struct {
 	activeAddress string
 	// hostPrefix tells the address of the machine that holds the directory from that of the original machine.
-	hostPrefix       string
-	storeList        *wire.StoreList
-	clusterID        uint64
-	generation       id.Generation
-	clusterVersion   id.ClusterVersion
-	storeID          id.Store
-	retiredStores    []id.Store
-	quarantinedFiles []storeFiles
-	incarnations     []uint64
-	data             *memoryStore
+	hostPrefix          string
+	storeList           *wire.StoreList
+	clusterID           uint64
+	generation          id.Generation
+	clusterVersion      id.ClusterVersion
+	storeID             id.Store
+	quarantinedStoreIDs []id.Store
+	quarantinedFiles    []storeFiles
+	incarnations        []uint64
+	data                *memoryStore
 }
 
 func (n *node) createStore() {
@@ -68,26 +68,26 @@ func (d nodeDirectory) RaiseFormatVersion(version id.ClusterVersion) error {
 	return nil
 }
 
-func (d nodeDirectory) RetireStore() error {
+func (d nodeDirectory) QuarantineStore() error {
 	w := d.world
-	w.writeTrace("%s retires store %d", d.name, d.storeID)
-	w.counters["path: store retired"]++
-	w.oracle.checkRetirement(d.node, d.stopCause)
+	w.writeTrace("%s quarantines store %d", d.name, d.storeID)
+	w.counters["path: store quarantined"]++
+	w.oracle.checkStoreQuarantine(d.node, d.stopCause)
 	w.oracle.getStore(d.storeID).isDamaged = true
-	d.retiredStores = append(slices.Clip(d.retiredStores), d.storeID)
+	d.quarantinedStoreIDs = append(slices.Clip(d.quarantinedStoreIDs), d.storeID)
 	d.keepStoreFiles()
 	d.createStore()
 	return nil
 }
 
-func (d nodeDirectory) ListRetiredStores() ([]id.Store, error) {
-	return slices.Clone(d.retiredStores), nil
+func (d nodeDirectory) ListQuarantinedStores() ([]id.Store, error) {
+	return slices.Clone(d.quarantinedStoreIDs), nil
 }
 
-func (d nodeDirectory) DeleteRetiredStore(store id.Store) error {
+func (d nodeDirectory) DeleteQuarantinedStore(store id.Store) error {
 	d.world.checkStoreDeletion(d.node, store)
-	d.world.counters["path: retired store deleted"]++
-	d.retiredStores = slices.DeleteFunc(slices.Clone(d.retiredStores), func(retired id.Store) bool { return retired == store })
+	d.world.counters["path: quarantined store deleted"]++
+	d.quarantinedStoreIDs = slices.DeleteFunc(slices.Clone(d.quarantinedStoreIDs), func(quarantined id.Store) bool { return quarantined == store })
 	return nil
 }
 

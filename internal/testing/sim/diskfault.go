@@ -117,7 +117,7 @@ type nodeImage struct {
 func (n *node) captureImage() *nodeImage {
 	image := &nodeImage{nodeDisk: n.nodeDisk, files: n.device.files.Clone(), end: n.device.log.GetDurable()}
 	image.data = n.data.cloneStore()
-	image.retiredStores = slices.Clone(n.retiredStores)
+	image.quarantinedStoreIDs = slices.Clone(n.quarantinedStoreIDs)
 	return image
 }
 
@@ -168,7 +168,7 @@ func (i *injector) suspendFaults(isDone func() bool) {
 			i.suspensionCount--
 			w.network.isUnreliable = i.isActive()
 		case w.now > deadline:
-			w.reportViolation("an old disk was neither accepted nor retired within %v", rollbackCheckTimeout)
+			w.reportViolation("an old disk was neither accepted nor quarantined within %v", rollbackCheckTimeout)
 		default:
 			w.runAfter(20*time.Millisecond, poll)
 		}

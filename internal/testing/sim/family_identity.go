@@ -164,7 +164,7 @@ func copyVolume(n *node) (copied *volume, end id.Position) {
 	copied.hostPrefix = copyHost + n.hostPrefix
 	copied.data = n.data.cloneStore()
 	copied.data.loseUnflushedCalls(n.world.random)
-	copied.retiredStores = slices.Clone(n.retiredStores)
+	copied.quarantinedStoreIDs = slices.Clone(n.quarantinedStoreIDs)
 	return copied, n.device.log.GetDurable()
 }
 

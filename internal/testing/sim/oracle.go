@@ -176,10 +176,10 @@ func (o *oracle) findMarkHolder(n *node, end id.Position) *node {
 	return nil
 }
 
-// checkRetirement requires that only a damaged store is retired.
-func (o *oracle) checkRetirement(n *node, cause error) {
+// checkStoreQuarantine requires that only a damaged store is quarantined.
+func (o *oracle) checkStoreQuarantine(n *node, cause error) {
 	if !o.getStore(n.storeID).isDamaged && !n.mayBeRemoved {
-		o.world.reportViolation("%s retired an undamaged store: %v", n.name, cause)
+		o.world.reportViolation("%s quarantined an undamaged store: %v", n.name, cause)
 	}
 }
 

@@ -29,7 +29,7 @@ func (n *node) keepStoreFiles() {
 
 func (d nodeDirectory) findStoreFiles(store id.Store) (storeFiles, error) {
 	index := slices.IndexFunc(d.quarantinedFiles, func(kept storeFiles) bool { return kept.id == store })
-	if index < 0 || !slices.Contains(d.retiredStores, store) {
+	if index < 0 || !slices.Contains(d.quarantinedStoreIDs, store) {
 		return storeFiles{}, fmt.Errorf("%s has no quarantined store %d", d.name, store)
 	}
 	return d.quarantinedFiles[index], nil

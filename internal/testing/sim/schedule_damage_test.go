@@ -343,7 +343,7 @@ func TestImportOfUncommittedEntryIsNoDivergence(t *testing.T) {
 		s.primary.stopProcess(true)
 		s.stopNodes(holder)
 		s.oracle.getStore(holder.storeID).isDamaged = true
-		mustSucceed(nodeDirectory{holder}.RetireStore())
+		mustSucceed(nodeDirectory{holder}.QuarantineStore())
 		// The learner on the spare node does not finish, so the quarantined store stays.
 		s.dropMessages(matchChunkRequestTo())
 		s.startNodes(s.primary)

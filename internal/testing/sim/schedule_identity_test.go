@@ -141,7 +141,7 @@ func TestOriginalWithLongerWALLacksWritesOfCopy(t *testing.T) {
 		// Nothing tells the manager whether the original's last entries were acknowledged.
 		s.waitUntilReady(n)
 		s.runFor(10 * time.Second)
-		if len(n.retiredStores) == 0 {
+		if len(n.quarantinedStoreIDs) == 0 {
 			s.reportViolation("a quarantined store was deleted although it has writes that its copy lacked")
 		}
 	})
@@ -157,11 +157,11 @@ func TestQuarantinedStoreWaitsForFullRedundancy(t *testing.T) {
 		s.quarantineStore(n)
 		s.waitUntilReady(n)
 		s.runFor(10 * time.Second)
-		if len(n.retiredStores) == 0 {
+		if len(n.quarantinedStoreIDs) == 0 {
 			s.reportViolation("a quarantined store was deleted while a voter was unresponsive")
 		}
 		s.dropMessages()
-		s.waitUntil("the store is deleted", func() bool { return len(n.retiredStores) == 0 })
+		s.waitUntil("the store is deleted", func() bool { return len(n.quarantinedStoreIDs) == 0 })
 	})
 }
 
@@ -179,7 +179,7 @@ func TestDelayedListOfObsoleteStoresDeletesNothing(t *testing.T) {
 		s.runFor(3 * time.Second)
 		delayed.deliverControl()
 		s.runFor(time.Second)
-		if len(n.retiredStores) == 0 {
+		if len(n.quarantinedStoreIDs) == 0 {
 			s.reportViolation("a delayed response deleted a quarantined store while a voter was down")
 		}
 	})

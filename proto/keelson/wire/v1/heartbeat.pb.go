@@ -27,8 +27,8 @@ const (
 	// No decision yet; the node repeats its heartbeat.
 	Admission_ADMISSION_PENDING  Admission = 0
 	Admission_ADMISSION_ADMITTED Admission = 1
-	// The store is retired or behind its high-water mark. The node continues with a new, empty store.
-	Admission_ADMISSION_STORE_RETIRED Admission = 2
+	// The store is quarantined or behind its high-water mark. The node continues with a new, empty store.
+	Admission_ADMISSION_STORE_QUARANTINED Admission = 2
 	// The node must exit with HeartbeatResponse.error.
 	Admission_ADMISSION_REFUSED Admission = 3
 )
@@ -38,14 +38,14 @@ var (
 	Admission_name = map[int32]string{
 		0: "ADMISSION_PENDING",
 		1: "ADMISSION_ADMITTED",
-		2: "ADMISSION_STORE_RETIRED",
+		2: "ADMISSION_STORE_QUARANTINED",
 		3: "ADMISSION_REFUSED",
 	}
 	Admission_value = map[string]int32{
-		"ADMISSION_PENDING":       0,
-		"ADMISSION_ADMITTED":      1,
-		"ADMISSION_STORE_RETIRED": 2,
-		"ADMISSION_REFUSED":       3,
+		"ADMISSION_PENDING":           0,
+		"ADMISSION_ADMITTED":          1,
+		"ADMISSION_STORE_QUARANTINED": 2,
+		"ADMISSION_REFUSED":           3,
 	}
 )
 
@@ -103,8 +103,8 @@ type Heartbeat struct {
 	DiskFull    bool   `protobuf:"varint,15,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	UsedBytes   uint64 `protobuf:"varint,16,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	// Earlier stores of this node whose data is still on its disk.
-	RetiredStores   []uint64 `protobuf:"fixed64,17,rep,packed,name=retired_stores,json=retiredStores,proto3" json:"retired_stores,omitempty"`
-	SoftwareVersion string   `protobuf:"bytes,18,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
+	QuarantinedStoreIds []uint64 `protobuf:"fixed64,17,rep,packed,name=quarantined_store_ids,json=quarantinedStoreIds,proto3" json:"quarantined_store_ids,omitempty"`
+	SoftwareVersion     string   `protobuf:"bytes,18,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	// Conditions on the node that the status should show, one sentence each.
 	Warnings []string `protobuf:"bytes,19,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The latest processes that were activated on this directory's store. Empty if the store does not record them.
@@ -272,9 +272,9 @@ func (x *Heartbeat) GetUsedBytes() uint64 {
 	return 0
 }
 
-func (x *Heartbeat) GetRetiredStores() []uint64 {
+func (x *Heartbeat) GetQuarantinedStoreIds() []uint64 {
 	if x != nil {
-		return x.RetiredStores
+		return x.QuarantinedStoreIds
 	}
 	return nil
 }
@@ -740,7 +740,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xd6\b\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xe3\b\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -762,8 +762,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\fdisk_stalled\x18\x0e \x01(\bR\vdiskStalled\x12\x1b\n" +
 	"\tdisk_full\x18\x0f \x01(\bR\bdiskFull\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x10 \x01(\x04R\tusedBytes\x12%\n" +
-	"\x0eretired_stores\x18\x11 \x03(\x06R\rretiredStores\x12)\n" +
+	"used_bytes\x18\x10 \x01(\x04R\tusedBytes\x122\n" +
+	"\x15quarantined_store_ids\x18\x11 \x03(\x06R\x13quarantinedStoreIds\x12)\n" +
 	"\x10software_version\x18\x12 \x01(\tR\x0fsoftwareVersion\x12\x1a\n" +
 	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x125\n" +
 	"\x16activated_incarnations\x18( \x03(\x06R\x15activatedIncarnations\x12\x1a\n" +
@@ -813,11 +813,11 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes*n\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes*r\n" +
 	"\tAdmission\x12\x15\n" +
 	"\x11ADMISSION_PENDING\x10\x00\x12\x16\n" +
-	"\x12ADMISSION_ADMITTED\x10\x01\x12\x1b\n" +
-	"\x17ADMISSION_STORE_RETIRED\x10\x02\x12\x15\n" +
+	"\x12ADMISSION_ADMITTED\x10\x01\x12\x1f\n" +
+	"\x1bADMISSION_STORE_QUARANTINED\x10\x02\x12\x15\n" +
 	"\x11ADMISSION_REFUSED\x10\x03B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (

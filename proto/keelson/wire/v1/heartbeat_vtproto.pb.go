@@ -181,12 +181,12 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if len(m.RetiredStores) > 0 {
-		for iNdEx := len(m.RetiredStores) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.QuarantinedStoreIds) > 0 {
+		for iNdEx := len(m.QuarantinedStoreIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RetiredStores[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.QuarantinedStoreIds[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredStores)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.QuarantinedStoreIds)*8))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -712,8 +712,8 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.UsedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UsedBytes))
 	}
-	if len(m.RetiredStores) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RetiredStores)*8)) + len(m.RetiredStores)*8
+	if len(m.QuarantinedStoreIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.QuarantinedStoreIds)*8)) + len(m.QuarantinedStoreIds)*8
 	}
 	l = len(m.SoftwareVersion)
 	if l > 0 {
@@ -1253,7 +1253,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.RetiredStores = append(m.RetiredStores, v)
+				m.QuarantinedStoreIds = append(m.QuarantinedStoreIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1282,8 +1282,8 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RetiredStores) == 0 {
-					m.RetiredStores = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.QuarantinedStoreIds) == 0 {
+					m.QuarantinedStoreIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -1292,10 +1292,10 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.RetiredStores = append(m.RetiredStores, v)
+					m.QuarantinedStoreIds = append(m.QuarantinedStoreIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredStores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedStoreIds", wireType)
 			}
 		case 18:
 			if wireType != 2 {
@@ -3005,7 +3005,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.RetiredStores = append(m.RetiredStores, v)
+				m.QuarantinedStoreIds = append(m.QuarantinedStoreIds, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3034,8 +3034,8 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RetiredStores) == 0 {
-					m.RetiredStores = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.QuarantinedStoreIds) == 0 {
+					m.QuarantinedStoreIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3044,10 +3044,10 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.RetiredStores = append(m.RetiredStores, v)
+					m.QuarantinedStoreIds = append(m.QuarantinedStoreIds, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredStores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QuarantinedStoreIds", wireType)
 			}
 		case 18:
 			if wireType != 2 {

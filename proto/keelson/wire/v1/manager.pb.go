@@ -253,14 +253,14 @@ type NodeRecord struct {
 	StoreId     uint64                 `protobuf:"fixed64,6,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	Incarnation uint64                 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The highest durable WAL position that the store has reported.
-	HighWaterMark uint64    `protobuf:"varint,8,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
-	RetiredStores []uint64  `protobuf:"fixed64,9,rep,packed,name=retired_stores,json=retiredStores,proto3" json:"retired_stores,omitempty"`
-	Drain         DrainMode `protobuf:"varint,10,opt,name=drain,proto3,enum=keelson.wire.v1.DrainMode" json:"drain,omitempty"`
-	Removed       bool      `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`
-	Down          bool      `protobuf:"varint,12,opt,name=down,proto3" json:"down,omitempty"`
+	HighWaterMark  uint64    `protobuf:"varint,8,opt,name=high_water_mark,json=highWaterMark,proto3" json:"high_water_mark,omitempty"`
+	PreviousStores []uint64  `protobuf:"fixed64,9,rep,packed,name=previous_stores,json=previousStores,proto3" json:"previous_stores,omitempty"`
+	Drain          DrainMode `protobuf:"varint,10,opt,name=drain,proto3,enum=keelson.wire.v1.DrainMode" json:"drain,omitempty"`
+	Removed        bool      `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`
+	Down           bool      `protobuf:"varint,12,opt,name=down,proto3" json:"down,omitempty"`
 	// The latest processes that were admitted before incarnation.
 	EarlierIncarnations []uint64 `protobuf:"fixed64,13,rep,packed,name=earlier_incarnations,json=earlierIncarnations,proto3" json:"earlier_incarnations,omitempty"`
-	// The current store and the former ones that may return. retired_stores lists the former ones too; one without a
+	// The current store and the former ones that may return. previous_stores lists the former ones too; one without a
 	// history cannot be compared with its high-water mark, and is never admitted again.
 	StoreHistories []*StoreHistory `protobuf:"bytes,40,rep,name=store_histories,json=storeHistories,proto3" json:"store_histories,omitempty"`
 	// The latest clean stop of the store.
@@ -355,9 +355,9 @@ func (x *NodeRecord) GetHighWaterMark() uint64 {
 	return 0
 }
 
-func (x *NodeRecord) GetRetiredStores() []uint64 {
+func (x *NodeRecord) GetPreviousStores() []uint64 {
 	if x != nil {
-		return x.RetiredStores
+		return x.PreviousStores
 	}
 	return nil
 }
@@ -922,7 +922,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
 	"adminCalls\x12?\n" +
 	"\n" +
-	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xa3\x04\n" +
+	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xa5\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -932,8 +932,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\fhttp_address\x18\x05 \x01(\tR\vhttpAddress\x12\x19\n" +
 	"\bstore_id\x18\x06 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12&\n" +
-	"\x0fhigh_water_mark\x18\b \x01(\x04R\rhighWaterMark\x12%\n" +
-	"\x0eretired_stores\x18\t \x03(\x06R\rretiredStores\x120\n" +
+	"\x0fhigh_water_mark\x18\b \x01(\x04R\rhighWaterMark\x12'\n" +
+	"\x0fprevious_stores\x18\t \x03(\x06R\x0epreviousStores\x120\n" +
 	"\x05drain\x18\n" +
 	" \x01(\x0e2\x1a.keelson.wire.v1.DrainModeR\x05drain\x12\x18\n" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x12\n" +

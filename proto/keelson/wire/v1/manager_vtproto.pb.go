@@ -295,12 +295,12 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x50
 	}
-	if len(m.RetiredStores) > 0 {
-		for iNdEx := len(m.RetiredStores) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.PreviousStores) > 0 {
+		for iNdEx := len(m.PreviousStores) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RetiredStores[iNdEx]))
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousStores[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredStores)*8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousStores)*8))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -905,8 +905,8 @@ func (m *NodeRecord) SizeVT() (n int) {
 	if m.HighWaterMark != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighWaterMark))
 	}
-	if len(m.RetiredStores) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RetiredStores)*8)) + len(m.RetiredStores)*8
+	if len(m.PreviousStores) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PreviousStores)*8)) + len(m.PreviousStores)*8
 	}
 	if m.Drain != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Drain))
@@ -1830,7 +1830,7 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.RetiredStores = append(m.RetiredStores, v)
+				m.PreviousStores = append(m.PreviousStores, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -1859,8 +1859,8 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RetiredStores) == 0 {
-					m.RetiredStores = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.PreviousStores) == 0 {
+					m.PreviousStores = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -1869,10 +1869,10 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.RetiredStores = append(m.RetiredStores, v)
+					m.PreviousStores = append(m.PreviousStores, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredStores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStores", wireType)
 			}
 		case 10:
 			if wireType != 0 {
@@ -3748,7 +3748,7 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.RetiredStores = append(m.RetiredStores, v)
+				m.PreviousStores = append(m.PreviousStores, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -3777,8 +3777,8 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.RetiredStores) == 0 {
-					m.RetiredStores = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.PreviousStores) == 0 {
+					m.PreviousStores = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -3787,10 +3787,10 @@ func (m *NodeRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					}
 					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.RetiredStores = append(m.RetiredStores, v)
+					m.PreviousStores = append(m.PreviousStores, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredStores", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousStores", wireType)
 			}
 		case 10:
 			if wireType != 0 {
