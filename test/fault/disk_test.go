@@ -114,13 +114,23 @@ func TestServiceMovesOffStalledDisk(t *testing.T) {
 
 // TestFailoverCompletesWithSlowReads leaves a quorum in which one voter must read a long log suffix for the other.
 func TestFailoverCompletesWithSlowReads(t *testing.T) {
+	t.Parallel()
+	t.Run("after a clean stop", func(t *testing.T) {
+		checkFailoverWithSlowReads(t, func(cluster *harness.Cluster, lagging *harness.Process) { cluster.Terminate(lagging) })
+	})
+	// The lagging replica is then in doubt, so harness.RecoveryTimeout includes the manager's wait for the dead primary.
+	t.Run("after a crash", func(t *testing.T) {
+		checkFailoverWithSlowReads(t, func(cluster *harness.Cluster, lagging *harness.Process) { cluster.Kill(lagging) })
+	})
+}
+
+func checkFailoverWithSlowReads(t *testing.T, stopVoter func(*harness.Cluster, *harness.Process)) {
 	const readDelay, lagEntryCount = time.Millisecond, 2500
 	cluster := startCluster(t, harness.Options{Shape: singlePartition, DiskFaults: true})
 	load := cluster.StartLoad(verify.Options{Rate: 2000, ValueBytes: 10})
 	voters := cluster.ListVoters(0)
 	primary, source, lagging := voters[0], voters[1], voters[2]
-	// After a crash, the replica would be in doubt, and the wait for the primary would use most of the time allowed.
-	cluster.Terminate(lagging)
+	stopVoter(cluster, lagging)
 	start := load.GetTime()
 	cluster.WaitUntil(harness.RecoveryTimeout, "the dead voter lags", func() error {
 		if summary := verify.Summarize(load.ListOperations(start), checker.KindWrite); summary.ResultCount < lagEntryCount {
