@@ -208,7 +208,7 @@ func (s *Service) activateWorkflow(workflow *instance, chosen *poolMember) {
 	primary := workflow.primary
 	block := &primary.numbers
 	if block.next == block.limit {
-		limit := block.next + numberBlockSize
+		limit := block.next + block.getBlockSize()
 		*block = numberBlock{next: block.next, limit: limit}
 		var batch partition.Batch
 		writeCounter(primary, &batch, kindNumberLimit, limit)

@@ -80,14 +80,19 @@ type storedOutbox struct {
 
 func (s *Service) listOutboxes(workflow *instance) (outboxes []storedOutbox, isLoaded bool) {
 	isLoaded = s.scanRecords(workflow, kindOutbox, "", nil, func(suffix, value []byte) bool {
-		name, rest := splitName(suffix[1:])
-		destinationID, _ := splitID(rest)
-		found := storedOutbox{key: outboxKey{workflow.key, poolKey{poolKind(suffix[0]), name}, destinationID}, control: &wire.OutboxControl{}}
-		decodeRecord(value, found.control)
-		outboxes = append(outboxes, found)
+		outboxes = append(outboxes, decodeOutbox(workflow.key, suffix, value))
 		return true
 	})
 	return outboxes, isLoaded
+}
+
+// decodeOutbox takes a kindOutbox record. suffix follows the workflow type.
+func decodeOutbox(sender instanceKey, suffix, value []byte) storedOutbox {
+	name, rest := splitName(suffix[1:])
+	destinationID, _ := splitID(rest)
+	decoded := storedOutbox{key: outboxKey{sender, poolKey{poolKind(suffix[0]), name}, destinationID}, control: &wire.OutboxControl{}}
+	decodeRecord(value, decoded.control)
+	return decoded
 }
 
 func makeEffectOutboxKey(workflow *instance, effect *keelsonv1.Effect) outboxKey {

@@ -125,6 +125,10 @@ func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount
 			s.loadAndRetry(primary, func() { s.loadQueueSlice(primary, start, queueCount) })
 			return
 		}
+		if poolKind(first[len(prefix)]) == reindexPoolKind {
+			s.startReindex(primary)
+			return
+		}
 		name, _ := splitName(first[len(prefix)+1:])
 		key := poolKey{poolKind(first[len(prefix)]), name}
 		s.rewindQueue(primary, key, false, first)

@@ -142,6 +142,8 @@ type primaryState struct {
 	committedVersion uint64
 	// uncommittedBytes is the size of the uncommitted steps, except for small ones of calls, which the call limits bound.
 	uncommittedBytes int
+	// isReindexing is true while the scan of reindex.go runs.
+	isReindexing bool
 }
 
 // NewService returns a Service without primaries or workers.

@@ -179,6 +179,10 @@ func (s *Service) readSweepSlice(primary *primaryState, prefix, start []byte) (t
 func (s *Service) advanceLateTimer(workflow *instance, name string) {
 	timer, isLoaded := readMessage(workflow.primary, s.makeTimerKey(workflow, name), nil)
 	partition.AssertLoaded(isLoaded)
+	if timer == nil {
+		// The operator has discarded the timer's record.
+		return
+	}
 	if timer.Cause == nil && timer.MinAge == 0 {
 		// Release 0.1.0 does not tell delays from times. It would run the timer at this age, and so does this release.
 		timer.Relative = true

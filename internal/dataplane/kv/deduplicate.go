@@ -51,8 +51,10 @@ type deduplicationState struct {
 	// retryBound is the highest issue time of a logged retry. A first attempt is delivered at most once, so only a
 	// retry can precede it, and above retryBound it needs no lookup.
 	retryBound id.Time
-	expiry     requestExpiry
-	clock      sessionClock
+	// lossBound is 0 unless the operator has discarded records. See discard.go.
+	lossBound id.Time
+	expiry    requestExpiry
+	clock     sessionClock
 }
 
 // loadDeduplicationState returns nil if the stored bounds are not loaded.
@@ -62,17 +64,11 @@ func (s *Service) loadDeduplicationState(primary partition.Primary) *deduplicati
 	}
 	state := s.states[primary.GetID()]
 	if state == nil {
-		stored, found, isLoaded := primary.TryGet(makeBoundsKey(primary), nil)
+		stored, _, isLoaded := primary.TryGet(makeBoundsKey(primary), nil)
 		if !isLoaded {
 			return nil
 		}
-		state = &deduplicationState{}
-		state.expiry.cursor = keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindRequestExpiry)
-		if found {
-			state.horizon = id.Time(binary.BigEndian.Uint64(stored))
-			state.retryBound = id.Time(binary.BigEndian.Uint64(stored[8:]))
-		}
-		state.clock = makeSessionClock(primary, state.horizon)
+		state = decodeBounds(primary, stored)
 		s.states[primary.GetID()] = state
 	}
 	s.latestPrimary = primary
@@ -114,10 +110,12 @@ func (s *Service) AdmitOperation(primary partition.Primary, operation *Operation
 			respond(MakeError(wire.Code_CODE_INVALID_ARGUMENT, "request has neither a request ID nor a session"))
 			return false
 		}
-		now := s.loadDeduplicationState(primary).clock.getIssueTime(primary)
+		state := s.loadDeduplicationState(primary)
+		now := state.clock.getIssueTime(primary)
 		issueTime := id.Time(operation.Session.IssueTime)
-		if !operation.Retry && (issueTime < now-maxClockSkew || issueTime > now+maxClockSkew) {
-			respond(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: int64(now), PartitionTimeLead: int64(now - primary.GetTime())})
+		if !operation.Retry && (issueTime < max(now-maxClockSkew, state.lossBound) || issueTime > now+maxClockSkew) {
+			expected := max(now, state.lossBound)
+			respond(&wire.Response{Code: wire.Code_CODE_CLOCK_SKEW, PartitionTime: int64(expected), PartitionTimeLead: int64(expected - primary.GetTime())})
 			return false
 		}
 	}
@@ -147,6 +145,9 @@ func (s *Service) FindResult(primary partition.Primary, operation *Operation) *w
 		}
 	}
 	stored, found := primary.Get(s.makeRecordKey(primary, operation))
+	if !found && operation.RequestID == "" && operation.Retry && s.loadDeduplicationState(primary).mayLackRecords() {
+		return MakeError(wire.Code_CODE_OUTCOME_UNKNOWN, discardedRecordsMessage)
+	}
 	if !found {
 		return nil
 	}
@@ -196,8 +197,7 @@ func (s *Service) RecordResult(primary partition.Primary, batch *partition.Batch
 		batch.DeleteRange(keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSession), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
 	}
 	if state.horizon != horizon || state.retryBound != retryBound {
-		batch.Put(makeBoundsKey(primary),
-			binary.BigEndian.AppendUint64(nil, uint64(state.horizon)), binary.BigEndian.AppendUint64(nil, uint64(state.retryBound)))
+		batch.Put(makeBoundsKey(primary), state.encodeBounds())
 	}
 	state.expiry.removeExpiredRequests(primary, batch, age)
 }

@@ -55,7 +55,7 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	case command.Type == wire.CommandType_COMMAND_TYPE_SET_LEARNERS:
 		r.primary.setLearners(command.Learners)
 	case command.Type == wire.CommandType_COMMAND_TYPE_DISCARD_RANGES:
-		r.primary.discardRanges(command.KeyRanges)
+		r.primary.discardRanges(command)
 	}
 }
 

@@ -302,20 +302,3 @@ func (r *replica) applyToDamage(batch partition.Batch) {
 		r.reportDamage()
 	}
 }
-
-// discardRanges deletes damaged ranges for the operator. It is an ordinary entry, so every release applies it.
-func (p *Primary) discardRanges(encoded []*wire.KeyRange) {
-	r := p.replica
-	// The first entry ends the damage. A repeated one could delete what clients write afterwards.
-	if !p.isServing() || r.getApplied() < p.discardIndex {
-		return
-	}
-	var batch partition.Batch
-	for _, keyRange := range r.damage.ranges.Intersect(wire.DecodeKeyRanges(encoded)) {
-		batch.DeleteRange(keyRange.Start, keyRange.End)
-	}
-	if len(batch) > 0 {
-		p.Propose(batch, nil)
-		p.discardIndex = r.log.getLastIndex()
-	}
-}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -66,6 +67,9 @@ type Config struct {
 	Environment Environment
 	Store       partition.Store
 	Observer    partition.Observer
+	// PrepareDiscard extends the batch that deletes discarded, so that the services stay correct without those rows, and
+	// returns its completion. After a miss it has changed nothing. It is nil if no service runs on the primaries.
+	PrepareDiscard func(primary partition.Primary, discarded keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool)
 	// DamageLog belongs to Store. It is nil if Store never loses data.
 	DamageLog partition.DamageLog
 	// ChunkBytes is the smallest target size of a chunk. A copy below its rate limit grows it up to MaxChunkGrowth times.

@@ -65,7 +65,8 @@ type Primary struct {
 	clock        primaryClock
 	scrubVote    *scrubVote
 	// discardIndex is the latest entry that deletes damaged ranges.
-	discardIndex id.Index
+	discardIndex     id.Index
+	isLoadingDiscard bool
 
 	nextReadyResponse, nextStallResponse time.Duration
 }

@@ -20,7 +20,7 @@ import (
 
 // Config holds the dependencies of a Shard.
 type Config struct {
-	// Host configures the replicas. Its Observer is set by New.
+	// Host configures the replicas. Its Observer and PrepareDiscard are set by New.
 	Host replica.Config
 	// Workflows configures the workflow service. Its Items and Now are set by New.
 	Workflows activation.Config
@@ -45,6 +45,7 @@ func New(config Config) *Shard {
 	config.Workflows.Now = func() time.Duration { return s.now }
 	s.Workflows = activation.NewService(config.Workflows)
 	config.Host.Observer = s
+	config.Host.PrepareDiscard = s.prepareDiscard
 	s.Host = replica.NewHost(config.Host)
 	return s
 }
@@ -66,6 +67,14 @@ func (s *Shard) StartPrimary(primary partition.Primary) {
 func (s *Shard) StopPrimary(primary partition.Primary) {
 	s.Workflows.StopPrimary(primary)
 	s.items.StopPrimary(primary)
+}
+
+func (s *Shard) prepareDiscard(primary partition.Primary, discarded keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool) {
+	if !s.items.RequireDiscard(primary, discarded) {
+		return nil, false
+	}
+	s.items.PrepareDiscard(primary, discarded, batch)
+	return s.Workflows.PrepareDiscard(primary, discarded, batch), true
 }
 
 // SetTime is replica.Host.SetTime for the whole shard.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -18,7 +19,7 @@ const (
 	discardTimeout       = 10 * time.Second
 	discardRetryInterval = 200 * time.Millisecond
 	discardWarning       = "The ranges are deleted on all replicas, with their items, workflow states, timers, messages, effects and deduplication " +
-		"records, and so are the damaged files. A request or a message whose record was there can run again."
+		"records, and so are the damaged files. A request ID or a message whose record was there can run again."
 )
 
 // hasDamage reports whether the status of a primary shows a damaged voter.
@@ -33,6 +34,11 @@ func (p *partitionState) keepsUndamagedVoter(voters []replicaMember, status *wir
 		slices.ContainsFunc(status.Followers, func(f *wire.FollowerStatus) bool {
 			return f.CaughtUp && !f.Unresponsive && !f.Damaged && slices.Contains(voters, decodeMember(f.Member))
 		})
+}
+
+func hasOwnRecords(p *partitionState, ranges keys.RangeSet) bool {
+	_, hasOverlap := ranges.FindOverlap(keys.MakeOwnRecordRange(keys.MakePartitionRange(p.id, p.table.info.PartitionCount)))
+	return hasOverlap
 }
 
 func formatRanges(ranges keys.RangeSet) (formatted []string) {
@@ -127,23 +133,45 @@ func (l *Leader) handleDiscardLostRanges(call *adminCall, request *keelsonv1.Dis
 					"start those nodes and wait for their copies, or remove those that are gone for good", p.getName(), strings.Join(undecided, ", "))
 		case len(lost) == 0:
 			call.respondWithResult(response)
+		case l.state.clusterVersion < id.ClusterVersion2 && hasOwnRecords(p, lost):
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"the lost ranges of partition %s hold its sessions, counters or schedule, without which release 0.1.0 would repeat requests and "+
+					"activation numbers; run `keelson cluster finalize-upgrade` first", p.getName())
+		case request.KeepItemsNode != "" && l.state.clusterVersion < id.ClusterVersion2:
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "release 0.1.0 cannot keep items; run `keelson cluster finalize-upgrade` first")
+		case !l.canKeepItems(p, request):
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+				"node %q is not the primary of partition %s; run `keelson partition move-primary` first", request.KeepItemsNode, p.getName())
 		case !request.Confirm:
-			response.Warning = discardWarning
+			response.Warning = getDiscardWarning(request)
 			call.respondWithResult(response)
 		default:
-			response.Warning = discardWarning
-			l.discardRanges(call, p, lost, response)
+			response.Warning = getDiscardWarning(request)
+			l.discardRanges(call, p, lost, request, response)
 		}
 	})
 }
 
+func getDiscardWarning(request *keelsonv1.DiscardLostRangesRequest) string {
+	if request.KeepItemsNode == "" {
+		return discardWarning + " A replica that was down for long can still have older items there, which --keep-items-of keeps."
+	}
+	return discardWarning + fmt.Sprintf(" Only the items that %s still has there are kept. They can be outdated, or have been deleted since.", request.KeepItemsNode)
+}
+
+func (l *Leader) canKeepItems(p *partitionState, request *keelsonv1.DiscardLostRangesRequest) bool {
+	return request.KeepItemsNode == "" || l.hasPrimary(p) && l.getNode(p.primary).getName() == request.KeepItemsNode
+}
+
 // discardRanges repeats its command until the primary has applied the deletion.
-func (l *Leader) discardRanges(call *adminCall, p *partitionState, lost keys.RangeSet, response *keelsonv1.DiscardLostRangesResponse) {
+func (l *Leader) discardRanges(call *adminCall, p *partitionState, lost keys.RangeSet, request *keelsonv1.DiscardLostRangesRequest,
+	response *keelsonv1.DiscardLostRangesResponse,
+) {
 	l.options.Logger.Warn("discarding lost key ranges", "partition", p.getName(), "ranges", response.Ranges)
 	deadline := l.now + discardTimeout
 	sendTime := l.now
 	call.poll = func() {
-		isServing := !p.table.isDropped && p.pendingNumber == 0 && l.hasPrimary(p)
+		isServing := !p.table.isDropped && p.pendingNumber == 0 && l.hasPrimary(p) && l.canKeepItems(p, request)
 		var status *wire.ReplicaResponse
 		if isServing {
 			status = findSlot(call.answers, p.getPrimaryMember()).getResponse()
@@ -161,6 +189,7 @@ func (l *Leader) discardRanges(call *adminCall, p *partitionState, lost keys.Ran
 			sendTime = l.now + discardRetryInterval
 			l.sendCommand(p, p.getPrimaryMember(), &wire.ReplicaCommand{
 				Type: wire.CommandType_COMMAND_TYPE_DISCARD_RANGES, Number: uint64(p.number), KeyRanges: wire.EncodeKeyRanges(lost),
+				KeepItems: request.KeepItemsNode != "",
 			})
 			l.inspectReplica(p, p.getPrimaryMember())
 		}

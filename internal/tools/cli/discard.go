@@ -14,17 +14,19 @@ func newDiscardLostCommand(connection *connectionFlags) *cobra.Command {
 		Use:   "discard-lost INDEX",
 		Short: "Delete the key ranges of a partition that are damaged on every replica, so that they can be written again",
 		Example: `  keelson partition discard-lost 17 --dry-run
-  keelson partition discard-lost 17`,
+  keelson partition discard-lost 17
+  keelson partition discard-lost 17 --keep-items-of node-3`,
 		Args: requireArguments,
 	}
 	dryRun := command.Flags().Bool("dry-run", false, "only list the ranges")
+	keepItemsNode := command.Flags().String("keep-items-of", "", "keep the possibly outdated items that `NODE`, which must be the primary, still has in the ranges")
 	confirm := requireConfirmation(command)
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		index, err := parseCount("INDEX", arguments[0])
 		if err != nil {
 			return err
 		}
-		request := &keelsonv1.DiscardLostRangesRequest{Table: s.table, Partition: index}
+		request := &keelsonv1.DiscardLostRangesRequest{Table: s.table, Partition: index, KeepItemsNode: *keepItemsNode}
 		response, err := invokeMethod(s, s.admin.DiscardLostRanges, request)
 		if err != nil {
 			return err
@@ -51,7 +53,7 @@ func formatLostRanges(index uint32, response *keelsonv1.DiscardLostRangesRespons
 	case ranges == "":
 		return fmt.Sprintf("No key range of partition %d is damaged on every replica.", index)
 	case response.Discarded:
-		return fmt.Sprintf("Deleted these key ranges of partition %d: %s.", index, ranges)
+		return fmt.Sprintf("Gave up these key ranges of partition %d: %s.", index, ranges)
 	default:
 		return fmt.Sprintf("These key ranges of partition %d are damaged on every replica: %s. %s", index, ranges, response.Warning)
 	}

@@ -2567,7 +2567,9 @@ type DiscardLostRangesRequest struct {
 	Table     string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	// Without it the call changes nothing and only lists the ranges.
-	Confirm       bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	Confirm bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// The name of the primary's node, to keep the items that it still has in the ranges. They can be outdated.
+	KeepItemsNode string `protobuf:"bytes,4,opt,name=keep_items_node,json=keepItemsNode,proto3" json:"keep_items_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2621,6 +2623,13 @@ func (x *DiscardLostRangesRequest) GetConfirm() bool {
 		return x.Confirm
 	}
 	return false
+}
+
+func (x *DiscardLostRangesRequest) GetKeepItemsNode() string {
+	if x != nil {
+		return x.KeepItemsNode
+	}
+	return ""
 }
 
 type DiscardLostRangesResponse struct {
@@ -3952,11 +3961,12 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\"-\n" +
 	"\x13MovePrimaryResponse\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\tR\x06number\"h\n" +
+	"\x06number\x18\x01 \x01(\tR\x06number\"\x90\x01\n" +
 	"\x18DiscardLostRangesRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
-	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"k\n" +
+	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12&\n" +
+	"\x0fkeep_items_node\x18\x04 \x01(\tR\rkeepItemsNode\"k\n" +
 	"\x19DiscardLostRangesResponse\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\tR\x06ranges\x12\x1c\n" +
 	"\tdiscarded\x18\x02 \x01(\bR\tdiscarded\x12\x18\n" +

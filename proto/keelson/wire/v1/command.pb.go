@@ -200,9 +200,11 @@ type ReplicaCommand struct {
 	// PROMOTE: the log of source may lack committed entries, so the primary records a Fork.
 	Unverified bool `protobuf:"varint,12,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	// PROMOTE: that of source. DELETE: that of the primary. A replica that it contradicts is quarantined instead.
-	Lineage       *Lineage    `protobuf:"bytes,13,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Name          string      `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
-	KeyRanges     []*KeyRange `protobuf:"bytes,30,rep,name=key_ranges,json=keyRanges,proto3" json:"key_ranges,omitempty"`
+	Lineage   *Lineage    `protobuf:"bytes,13,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Name      string      `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
+	KeyRanges []*KeyRange `protobuf:"bytes,30,rep,name=key_ranges,json=keyRanges,proto3" json:"key_ranges,omitempty"`
+	// DISCARD_RANGES: the items that the primary still has in key_ranges replace the lost ones.
+	KeepItems     bool `protobuf:"varint,31,opt,name=keep_items,json=keepItems,proto3" json:"keep_items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +342,13 @@ func (x *ReplicaCommand) GetKeyRanges() []*KeyRange {
 		return x.KeyRanges
 	}
 	return nil
+}
+
+func (x *ReplicaCommand) GetKeepItems() bool {
+	if x != nil {
+		return x.KeepItems
+	}
+	return false
 }
 
 type ReplicaResponse struct {
@@ -958,7 +967,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xe6\x04\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\x85\x05\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -981,7 +990,9 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\alineage\x18\r \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x12\n" +
 	"\x04name\x18\x0e \x01(\tR\x04name\x128\n" +
 	"\n" +
-	"key_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\tkeyRanges\"\xcc\x06\n" +
+	"key_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\tkeyRanges\x12\x1d\n" +
+	"\n" +
+	"keep_items\x18\x1f \x01(\bR\tkeepItems\"\xcc\x06\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +

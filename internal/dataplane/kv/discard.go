@@ -1,0 +1,70 @@
+package kv
+
+import (
+	"encoding/binary"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// After the operator has discarded session records or their bounds, a missing record no longer proves that an operation
+// has not run. deduplicationState.lossBound then exceeds the issue time of every earlier first attempt. Until the horizon
+// has passed it, a retry without a record is refused, and a first attempt needs an issue time from lossBound on.
+
+const discardedRecordsMessage = "the partition's deduplication records were discarded, so the operation may have run"
+
+// RequireDiscard names the row of PrepareDiscard.
+func (s *Service) RequireDiscard(primary partition.Primary, discarded keys.RangeSet) bool {
+	return !affectsSessions(primary, discarded) || discarded.Contains(makeBoundsKey(primary)) || s.loadDeduplicationState(primary) != nil
+}
+
+// PrepareDiscard extends batch, which deletes discarded and must be the next one that the primary proposes.
+func (s *Service) PrepareDiscard(primary partition.Primary, discarded keys.RangeSet, batch *partition.Batch) {
+	if !affectsSessions(primary, discarded) {
+		return
+	}
+	state := s.states[primary.GetID()]
+	if state == nil {
+		state = newDeduplicationState(primary, primary.GetTime()-SessionRetention)
+		s.states[primary.GetID()] = state
+	}
+	state.lossBound = state.clock.getIssueTime(primary) + maxClockSkew + 1
+	batch.Put(makeBoundsKey(primary), state.encodeBounds())
+}
+
+func affectsSessions(primary partition.Primary, discarded keys.RangeSet) bool {
+	prefix := keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindSession)
+	_, hasOverlap := discarded.FindOverlap(keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)})
+	return hasOverlap || discarded.Contains(makeBoundsKey(primary))
+}
+
+// mayLackRecords does not compare an issue time with lossBound, because nothing bounds the issue time of a retry.
+func (state *deduplicationState) mayLackRecords() bool { return state.horizon < state.lossBound }
+
+func newDeduplicationState(primary partition.Primary, horizon id.Time) *deduplicationState {
+	state := &deduplicationState{horizon: horizon, clock: makeSessionClock(primary, horizon)}
+	state.expiry.cursor = keys.AppendPartitionPrefix(nil, primary.GetRange(), keys.KindRequestExpiry)
+	return state
+}
+
+// decodeBounds takes the value of the keys.KindSessionBounds record, or nil.
+func decodeBounds(primary partition.Primary, stored []byte) *deduplicationState {
+	var fields [3]id.Time
+	for index := range min(len(stored)/8, len(fields)) {
+		fields[index] = id.Time(binary.BigEndian.Uint64(stored[8*index:]))
+	}
+	state := newDeduplicationState(primary, fields[0])
+	state.retryBound = fields[1]
+	state.lossBound = fields[2]
+	return state
+}
+
+func (state *deduplicationState) encodeBounds() []byte {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, 24), uint64(state.horizon))
+	encoded = binary.BigEndian.AppendUint64(encoded, uint64(state.retryBound))
+	if state.mayLackRecords() {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(state.lossBound))
+	}
+	return encoded
+}

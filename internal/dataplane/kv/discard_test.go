@@ -1,0 +1,69 @@
+package kv
+
+import (
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func (p *testPrimary) failOver() {
+	next := p.Stop(true)
+	p.service.StopPrimary(p)
+	p.Primary = next
+}
+
+func (p *testPrimary) discardKinds(t *testing.T, first, last keys.Kind) {
+	discarded := keys.Range{Start: keys.AppendPartitionPrefix(nil, p.GetRange(), first), End: keys.AppendPartitionPrefix(nil, p.GetRange(), last+1)}
+	testutil.RequireEqual(t, p.service.RequireDiscard(p, keys.RangeSet{discarded}), true)
+	var batch partition.Batch
+	batch.DeleteRange(discarded.Start, discarded.End)
+	p.service.PrepareDiscard(p, keys.RangeSet{discarded}, &batch)
+	p.Propose(batch, nil)
+	p.Commit()
+}
+
+func TestDiscardOfSessionsRepeatsNoWrite(t *testing.T) {
+	for _, kinds := range [][2]keys.Kind{{keys.KindSessionBounds, keys.KindSessionBounds}, {keys.KindSession, keys.KindSession}, {0, 'z'}} {
+		for _, isCached := range []bool{false, true} {
+			p := newTestPrimary()
+			expired := p.makeRequest(makeIncrement("a", 1))
+			p.sendWrite(expired, false)
+			p.writeFor(3 * SessionRetention)
+			// The retry of this request overtakes its first attempt, and its client's clock is ahead.
+			recent := p.makeRequest(makeIncrement("a", 1))
+			recent.Session.IssueTime += int64(maxClockSkew)
+			p.sendWrite(recent, true)
+			if !isCached {
+				p.failOver()
+			}
+			p.discardKinds(t, kinds[0], kinds[1])
+			for range 10 {
+				p.sendWrite(expired, true)
+				p.sendWrite(recent, true)
+				p.sendWrite(recent, false)
+				testutil.RequireEqual(t, p.readValue("a"), "2")
+				p.writeFor(SessionRetention / 4)
+				p.failOver()
+			}
+			p.writeFor(3 * SessionRetention)
+			testutil.RequireEqual(t, p.sendWrite(p.makeRequest(makePut("b", "")), true).Code, wire.Code_CODE_OK)
+		}
+	}
+}
+
+func TestNewWriteRunsRightAfterDiscardOfSessions(t *testing.T) {
+	p := newTestPrimary()
+	p.discardKinds(t, 0, 'z')
+	p.Time += id.Time(100)
+	request := p.makeRequest(makeIncrement("a", 1))
+	refusal := p.sendWrite(request, false)
+	testutil.RequireEqual(t, refusal.Code, wire.Code_CODE_CLOCK_SKEW)
+	request.Session.IssueTime = refusal.PartitionTime
+	testutil.RequireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_OK)
+	testutil.RequireEqual(t, p.sendWrite(request, true).Code, wire.Code_CODE_OK)
+	testutil.RequireEqual(t, p.readValue("a"), "1")
+}
