@@ -36,7 +36,7 @@ type clusterSession struct {
 	log        io.Writer
 	// preloaded holds the arguments of the preloads that have run.
 	preloaded map[string]bool
-	// trackingRate caches the result of findTrackingRate.
+	// trackingRate caches the result of findHighestRate for the tracking load.
 	trackingRate float64
 	epoch        time.Time
 }

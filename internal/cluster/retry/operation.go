@@ -30,9 +30,9 @@ const (
 	// FinishUnknown ends the operation with an unknown outcome. The response only supplies the message.
 	FinishUnknown
 	// Relocate passes Response.Primary to Router.ApplyHint. It retries at once if the primary is now another node, and
-	// otherwise after NextBackoff or as soon as the primary changes.
+	// otherwise after DrawBackoff or as soon as the primary changes.
 	Relocate
-	// Throttle retries after NextBackoff, once Budget.Withdraw succeeds.
+	// Throttle retries after DrawBackoff, once Budget.Withdraw succeeds.
 	Throttle
 	// RetryNow retries at once.
 	RetryNow

@@ -75,7 +75,8 @@ func (s *Service) pushCall(workflow *instance, added *call) {
 		added.respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("%d calls wait for this workflow", workflow.calls.length)))
 		return
 	}
-	added.time, added.arrival = workflow.primary.GetTime(), s.config.Now()
+	added.time = workflow.primary.GetTime()
+	added.arrival = s.config.Now()
 	added.inboxPosition = workflow.removedMessageCount + workflow.control.countMessages()
 	workflow.calls.pushEntry(&added.link, added)
 	s.queuedCallCount++

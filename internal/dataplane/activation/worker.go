@@ -42,7 +42,8 @@ func (w *worker) joinPool(target *pool) {
 		}
 	}
 	if joined.definition != nil || target.key.kind == poolOfSink && slices.Contains(w.registration.Sinks, target.key.name) {
-		target.members, w.members = append(target.members, joined), append(w.members, joined)
+		target.members = append(target.members, joined)
+		w.members = append(w.members, joined)
 	}
 }
 

@@ -77,7 +77,8 @@ func (c *commandLog) popApplied(now time.Duration, state *State) *command {
 		return nil
 	}
 	applied := c.queue[0]
-	c.queue[0], c.queue = nil, c.queue[1:]
+	c.queue[0] = nil
+	c.queue = c.queue[1:]
 	c.appliedSequence = applied.sequence
 	c.proposedCount = max(0, c.proposedCount-1)
 	c.progressTime = now

@@ -105,7 +105,9 @@ func (l *Leader) releaseTask(p *partitionState) {
 	last := l.active[len(l.active)-1]
 	l.active[p.task.activeIndex] = last
 	last.task.activeIndex = p.task.activeIndex
-	l.active[len(l.active)-1], l.active, p.task = nil, l.active[:len(l.active)-1], nil
+	l.active[len(l.active)-1] = nil
+	l.active = l.active[:len(l.active)-1]
+	p.task = nil
 }
 
 // reconcilePartition takes the next step towards a partition that has a primary and the voters it should have. It depends only

@@ -32,7 +32,7 @@ type table struct {
 	resizingCount        int
 	// loadedCount is the number of records that a new Leader has copied from State.
 	loadedCount int
-	// All partitions before placementIndex are placed, the last of them at placementTime.
+	// All partitions before placementIndex are placed.
 	placementIndex int
 }
 

@@ -37,6 +37,7 @@ func (h *timerHeap) Push(value any)    { *h = append(*h, value.(timer)) }
 func (h *timerHeap) Pop() any {
 	index := len(*h) - 1
 	last := (*h)[index]
-	(*h)[index], *h = timer{}, (*h)[:index]
+	(*h)[index] = timer{}
+	*h = (*h)[:index]
 	return last
 }

@@ -82,7 +82,9 @@ func (b *balancer) runPasses(random *rand.Rand, roundCount int, moveTo func(*Nod
 	highest := 0
 	copyCount := 0
 	for _, n := range b.nodes {
-		total, highest, copyCount = total+b.getLoad(n), max(highest, b.getLoad(n)), copyCount+n.CopyCount
+		total += b.getLoad(n)
+		highest = max(highest, b.getLoad(n))
+		copyCount += n.CopyCount
 	}
 	mean := total / len(b.nodes)
 	tolerance := max(1, mean/toleranceDivisor)

@@ -72,7 +72,10 @@ func (n *Node) adjustPeer(other *Node, delta int) {
 	index := n.findPeer(other)
 	if index < 0 {
 		n.peers = append(n.peers, peer{other, delta})
-	} else if n.peers[index].sharedCount += delta; n.peers[index].sharedCount == 0 {
+		return
+	}
+	n.peers[index].sharedCount += delta
+	if n.peers[index].sharedCount == 0 {
 		n.peers = slices.Delete(n.peers, index, index+1)
 	}
 }

@@ -194,7 +194,8 @@ func (s *Shard) collectCompletedJobs() {
 		default:
 			return
 		}
-		s.jobsInFlight[0], s.jobsInFlight = nil, s.jobsInFlight[1:]
+		s.jobsInFlight[0] = nil
+		s.jobsInFlight = s.jobsInFlight[1:]
 		s.resumeTime = job.resumeTime
 		p := job.partition
 		for len(p.bypassedRanges) > 0 && p.bypassedRanges[0].jobSequence <= job.sequence {

@@ -84,8 +84,11 @@ func (d *dispatcher) dispatchArrivals(ctx context.Context) {
 			}
 			now = time.Now()
 			arrivalCount = 0
-		} else if arrivalCount++; arrivalCount%arrivalsPerYield == 0 {
-			runtime.Gosched()
+		} else {
+			arrivalCount++
+			if arrivalCount%arrivalsPerYield == 0 {
+				runtime.Gosched()
+			}
 		}
 		if queue := d.acquireQueue(ctx); queue != nil {
 			queue <- arrival{intendedTime: next, target: d.targets[random.IntN(len(d.targets))]}
