@@ -18,7 +18,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/primary.go", "p.loader.Stop()", "",
 	}}},
 	{name: "loaded-entries-sent-at-any-position", test: "TestLoadedEntriesAreSentOnlyAtTheirPosition", testPackage: "dataplane/replica", edits: []edit{{
-		"dataplane/replica/follower.go", "f.next == first && ", "",
+		"dataplane/replica/pipeline.go", "f.next == first && ", "",
 	}}},
 	{name: "rewrite-in-one-round", test: "TestRewriteIncludesEntriesAppendedDuringItsRead", testPackage: "dataplane/replica", edits: []edit{{
 		"dataplane/replica/rewrite.go", "maxRewriteRounds = 4", "maxRewriteRounds = 1",

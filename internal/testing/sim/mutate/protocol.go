@@ -75,7 +75,7 @@ var _ = registerMutants([]mutant{
 		"node/agent/admission.go", "position > a.identity.RecoveredPosition", "false",
 	}}},
 	{name: "no-mark-of-primary", edits: []edit{{
-		"dataplane/replica/follower.go", "message.DurablePosition = uint64(p.host.durable)", "",
+		"dataplane/replica/pipeline.go", "message.DurablePosition = uint64(p.host.durable)", "",
 	}}},
 	{name: "no-range-replacement", edits: []edit{{
 		"dataplane/replica/copy.go", "keys.Range{Start: chunk.StartKey, End: chunk.EndKey}", "keys.Range{Start: chunk.StartKey, End: chunk.StartKey}",

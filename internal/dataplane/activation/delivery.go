@@ -1,0 +1,174 @@
+package activation
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func (o *outbox) endDelivery() {
+	if o.member != nil {
+		o.member.addLoad(-1)
+	}
+	o.delivery = nil
+	o.member = nil
+}
+
+// deliverOutbox sends the leading committed effects. If there are none, releaseEffects calls it again.
+func (s *Service) deliverOutbox(source *outbox) {
+	if source.delivery != nil || source.waitLink.owner != nil || source.isLoading {
+		return
+	}
+	primary := source.primary
+	key := source.key
+	chosen := source.pool.chooseMember(key.sender.workflowID, "")
+	if source.pool.lacksWorker() {
+		source.pool.waiters.pushEntry(&source.waitLink, source)
+		s.reportWaiting(source.pool)
+		return
+	}
+	if chosen != nil && !chosen.worker.hasCapacity() {
+		chosen.worker.waiters.pushEntry(&source.waitLink, source)
+		return
+	}
+	effects, size, isLoaded := s.readCommittedEffects(source)
+	if !isLoaded {
+		s.suspendOutbox(source, func() { s.deliverOutbox(source) })
+		return
+	}
+	if len(effects) == 0 {
+		s.skipDiscardedEffect(source)
+		return
+	}
+	source.delivery = &task{outbox: source, timeout: TransferTimeout}
+	source.sentCount = uint32(len(effects))
+	if chosen == nil {
+		s.startTask(source.delivery)
+		s.config.Output.SendTransfer(source.delivery.id, primary.GetTable(), &wire.TransferRequest{
+			Type: key.destination.name, Id: key.destinationID, SenderType: key.sender.workflowType, SenderId: key.sender.workflowID, Messages: effects,
+			TableId: uint64(primary.GetID().GetTable()),
+		})
+		return
+	}
+	source.member = chosen
+	source.delivery.worker = chosen.worker
+	source.delivery.size = size
+	source.delivery.timeout = sinkTimeout
+	chosen.addLoad(1)
+	s.startTask(source.delivery)
+	delivery := &keelsonv1.Delivery{
+		Id: source.delivery.id, Sink: key.destination.name, Table: primary.GetTable().GetName(),
+		Type: key.sender.workflowType, WorkflowId: key.sender.workflowID,
+	}
+	for _, effect := range effects {
+		idempotencyKey := formatIdempotencyKey(primary.GetID(), effect)
+		delivery.Effects = append(delivery.Effects, &keelsonv1.SinkEffect{IdempotencyKey: idempotencyKey, Payload: effect.Payload})
+	}
+	s.sendToWorker(chosen.worker, &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{delivery}})
+}
+
+// suspendOutbox starts no delivery until the primary's misses are loaded, and then runs retry.
+func (s *Service) suspendOutbox(source *outbox, retry func()) {
+	source.isLoading = true
+	s.loadAndRetry(source.primary, func() {
+		source.isLoading = false
+		retry()
+	})
+}
+
+func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMessage, size int, isLoaded bool) {
+	if !s.requireOutbox(source.primary, source.key) {
+		return nil, 0, false
+	}
+	stored := s.readOutbox(source.primary, source.key)
+	isLoaded = true
+	for sequence := stored.Head; sequence < min(stored.Tail, stored.Head+maxDeliveryEffects) && size < maxDeliveryBytes; sequence++ {
+		effect, hasEffect := readMessage(source.primary, s.makeEffectKey(source.primary, source.key, sequence), nil)
+		if !hasEffect {
+			isLoaded = false
+			continue
+		}
+		if effect == nil || effect.Version > source.primary.committedVersion {
+			break
+		}
+		effects = append(effects, effect)
+		size += effect.SizeVT()
+	}
+	return effects, size, isLoaded
+}
+
+// FinishTransfer handles the result of Output.SendTransfer. A failed transfer has only response.Error set.
+func (s *Service) FinishTransfer(transferID uint64, response *wire.TransferResponse) {
+	s.finishDelivery(nil, transferID, response.AcceptedCount, response.Error)
+}
+
+func (s *Service) finishDelivery(sender *worker, taskID uint64, deliveredCount uint32, failure string) {
+	finished := s.tasks[taskID]
+	if finished == nil || finished.worker != sender || finished.outbox == nil {
+		return
+	}
+	s.forgetTask(finished)
+	if finished.outbox.delivery == finished {
+		s.finishOutboxDelivery(finished.outbox, deliveredCount, failure)
+	}
+}
+
+// finishOutboxDelivery ends the delivery: it removes the delivered effects, and continues with the rest or starts a backoff.
+func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, failure string) {
+	source.endDelivery()
+	if !s.requireOutbox(source.primary, source.key) {
+		s.suspendOutbox(source, func() { s.finishOutboxDelivery(source, deliveredCount, failure) })
+		return
+	}
+	primary := source.primary
+	key := source.key
+	batch := s.beginBatch()
+	stored := s.readOutbox(primary, key)
+	deliveredCount = min(deliveredCount, source.sentCount)
+	if deliveredCount > 0 {
+		for range deliveredCount {
+			batch.Delete(s.makeEffectKey(primary, key, stored.Head))
+			stored.Head++
+		}
+		s.stats.DeliveredEffects += uint64(deliveredCount)
+		s.addEffectCount(primary, batch, -int64(deliveredCount))
+		stored.FailureCount = 0
+		stored.LastError = ""
+		source.pool.failureCount = 0
+	}
+	failed := deliveredCount < source.sentCount
+	switch {
+	case stored.Head == stored.Tail:
+		batch.Delete(s.makeOutboxKey(primary, key, kindOutbox))
+		batch.Delete(makeOutboxEntry(primary, key, stored.WakeTime))
+	case failed:
+		s.stats.FailedDeliveries++
+		stored.FailureCount++
+		stored.LastError = truncateError(failure)
+		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, computeBackoff(stored.FailureCount, maxEffectBackoff))
+		source.pool.failureCount++
+		if source.pool.failureCount >= maxPoolFailures {
+			source.pool.pausedUntil = s.config.Now() + poolPause
+		}
+	default:
+		batch.Put(s.makeOutboxKey(primary, key, kindOutbox), s.encodeRecord(stored))
+	}
+	proposeBatch(primary, batch, nil)
+	if failed || stored.Head == stored.Tail {
+		s.unloadOutbox(source)
+	} else {
+		s.deliverOutbox(source)
+	}
+}
+
+// moveOutbox saves the control record with its schedule entry due after delay.
+func (s *Service) moveOutbox(primary *primaryState, batch *partition.Batch, moved storedOutbox, delay time.Duration) {
+	batch.Delete(makeOutboxEntry(primary, moved.key, moved.control.WakeTime))
+	moved.control.WakeTime = int64(primary.GetAge() + convertDuration(delay))
+	entry := makeOutboxEntry(primary, moved.key, moved.control.WakeTime)
+	batch.Put(entry)
+	batch.Put(s.makeOutboxKey(primary, moved.key, kindOutbox), s.encodeRecord(moved.control))
+	s.scheduleEntry(primary, moved.key.destination, entry)
+}
