@@ -103,7 +103,8 @@ func (s *Service) unloadInstance(workflow *instance) {
 	workflow.waitLink.unlinkEntry()
 	workflow.primaryLink.unlinkEntry()
 	primary := workflow.primary
-	if delete(primary.instances, workflow.key); len(primary.instances) == 0 {
+	delete(primary.instances, workflow.key)
+	if len(primary.instances) == 0 {
 		primary.instances = nil // A map never shrinks.
 	}
 	s.releasePool(workflow.pool)
@@ -120,7 +121,8 @@ func (s *Service) fenceActivation(workflow *instance, reason Reason) {
 		s.stats.Deactivations[reason]++
 	}
 	workflow.member.addLoad(-1)
-	workflow.number, workflow.member = 0, nil
+	workflow.number = 0
+	workflow.member = nil
 	if workflow.step != nil {
 		s.cancelTask(workflow.step)
 	}
@@ -128,7 +130,8 @@ func (s *Service) fenceActivation(workflow *instance, reason Reason) {
 		s.cancelTask(workflow.run)
 		s.dropResidentSteps(workflow)
 	}
-	workflow.step, workflow.run = nil, nil
+	workflow.step = nil
+	workflow.run = nil
 }
 
 // advanceWorkflow starts the workflow's next step, or leaves the instance waiting or idle.
@@ -170,7 +173,8 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 // prepareActivation reports whether the workflow has a confirmed activation that can run method now. If not, it has
 // arranged another advance.
 func (s *Service) prepareActivation(workflow *instance, method string) bool {
-	current, workflowID := workflow.member, workflow.key.workflowID
+	current := workflow.member
+	workflowID := workflow.key.workflowID
 	if current != nil && (current.removed || workflow.pool.hasBetterMember(current, workflowID, method, workflow.run == nil)) {
 		s.fenceActivation(workflow, ReasonMoved)
 	}
@@ -215,7 +219,8 @@ func (s *Service) activateWorkflow(workflow *instance, chosen *poolMember) {
 		primary.Propose(batch, func(succeeded bool) { block.committed = succeeded && block.limit == limit })
 	}
 	recoveryBits := primary.GetNextVersion() >> partition.VersionIndexBits << partition.VersionIndexBits
-	workflow.number, workflow.member = recoveryBits|block.next, chosen
+	workflow.number = recoveryBits | block.next
+	workflow.member = chosen
 	block.next++
 	chosen.addLoad(1)
 	s.stats.Activations++
@@ -295,18 +300,30 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	message.Table = workflow.primary.GetTable().GetName()
 	message.AcceptsBusinessKeys = usesCauses(workflow.primary)
 	state := s.readState(workflow)
-	started.instance, started.worker, started.number = workflow, workflow.member.worker, workflow.number
-	started.stepCount, started.size = state.stepCount, len(state.data)+len(input)+len(workflow.key.workflowID)
+	started.instance = workflow
+	started.worker = workflow.member.worker
+	started.number = workflow.number
+	started.stepCount = state.stepCount
+	started.size = len(state.data) + len(input) + len(workflow.key.workflowID)
 	s.startTask(started)
-	message.Id, message.Kind, message.Method, message.Input = started.id, kind, started.method, input
-	message.Type, message.WorkflowId, message.ActivationNumber = workflow.key.workflowType, workflow.key.workflowID, workflow.number
-	message.State, message.StepCount = state.data, state.stepCount
-	message.FailureCount, message.StepRequestId = workflow.control.failureCount, 0
+	message.Id = started.id
+	message.Kind = kind
+	message.Method = started.method
+	message.Input = input
+	message.Type = workflow.key.workflowType
+	message.WorkflowId = workflow.key.workflowID
+	message.ActivationNumber = workflow.number
+	message.State = state.data
+	message.StepCount = state.stepCount
+	message.FailureCount = workflow.control.failureCount
+	message.StepRequestId = 0
 	if started.call != nil {
-		message.FailureCount, message.StepRequestId = 0, started.call.stepRequestID
+		message.FailureCount = 0
+		message.StepRequestId = started.call.stepRequestID
 	}
 	s.sendToWorker(started.worker, &s.taskBatch)
-	message.Input, message.State = nil, nil
+	message.Input = nil
+	message.State = nil
 }
 
 func (s *Service) startStep(workflow *instance, next work) {

@@ -80,7 +80,11 @@ func (c *control) hasEnded() bool { return c.status == statusCompleted || c.stat
 
 func (c *control) countMessages() uint64 { return c.inboxTail - c.inboxHead }
 
-func (c *control) clearFailures() { c.failureCount, c.runFailed, c.lastError = 0, false, "" }
+func (c *control) clearFailures() {
+	c.failureCount = 0
+	c.runFailed = false
+	c.lastError = ""
+}
 
 func appendName(key []byte, name string) []byte { return append(append(key, byte(len(name))), name...) }
 
@@ -193,7 +197,8 @@ func (s *Service) writeState(workflow *instance, batch *partition.Batch, state s
 	var header [2 * binary.MaxVarintLen64]byte
 	batch.Put(s.makeKey(workflow.primary, workflow.key, kindState),
 		binary.AppendUvarint(binary.AppendUvarint(header[:0], state.stepCount), state.activationNumber), state.data)
-	if workflow.isStateCached = len(state.data) <= maxCachedStateBytes; workflow.isStateCached {
+	workflow.isStateCached = len(state.data) <= maxCachedStateBytes
+	if workflow.isStateCached {
 		state.data = append(workflow.cachedState.data[:0], state.data...)
 		workflow.cachedState = state
 	}
@@ -225,12 +230,14 @@ func (s *Service) readControl(workflow *instance) control {
 // saveControl makes next the workflow's control record, and appends the changes to that record, the schedule and the
 // listing. The caller must propose batch.
 func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next control) {
-	previous, primary := workflow.control, workflow.primary
+	previous := workflow.control
+	primary := workflow.primary
 	if next == previous {
 		return
 	}
 	if next.inboxHead == next.inboxTail {
-		next.inboxHead, next.inboxTail = 0, 0
+		next.inboxHead = 0
+		next.inboxTail = 0
 	}
 	if next.deadLetterCount == 0 && next.inboxTail == 0 {
 		next.deadLetterState = deadLetterState{}
@@ -257,7 +264,8 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 	} else if next.isStored() && (!previous.isStored() || next.status != previous.status) {
 		batch.Put(makeListingKey(primary, workflow.key), []byte{byte(next.status)})
 	}
-	next.hasState, previous.hasState = false, false
+	next.hasState = false
+	previous.hasState = false
 	if key := s.makeKey(primary, workflow.key, kindControl); !next.isStored() && previous.isStored() {
 		batch.Delete(key)
 	} else if next != previous {

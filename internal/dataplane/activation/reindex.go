@@ -119,7 +119,8 @@ type indexedRow struct {
 // readIndexedRows also names the rows of reindexRow. next is nil at the end of the partition.
 func (s *Service) readIndexedRows(primary *primaryState, start []byte) (rows []indexedRow, next []byte, isLoaded bool) {
 	query := partition.Query{Range: keys.Range{Start: start, End: primary.GetRange().End}, RowLimit: reindexSliceRows, ByteLimit: reindexSliceBytes}
-	rowCount, byteCount := 0, 0
+	rowCount := 0
+	byteCount := 0
 	isLoaded = primary.TryScan(query, func(key, value []byte) bool {
 		prefixLength := keys.MeasurePrefix(key)
 		kind := keys.Kind(key[prefixLength-1])

@@ -71,7 +71,8 @@ func (l *Leader) listQuarantineEntries(n *node) (entries []quarantineEntry) {
 }
 
 func (l *Leader) listStoreEntries(n *node, store *quarantinedStore) (entries []quarantineEntry) {
-	name, storeReason := fmt.Sprintf("%016x", store.StoreId), "other data of its store is still kept"
+	name := fmt.Sprintf("%016x", store.StoreId)
+	storeReason := "other data of its store is still kept"
 	if n.mayHaveDiverged(store.QuarantinedStore) {
 		storeReason = "its store may have writes that another copy of the directory lacked"
 	}

@@ -67,7 +67,8 @@ type dispatcher struct {
 
 // submitRequests queues requests, and returns those that it sheds in the same slice.
 func (d *dispatcher) submitRequests(requests []*clientRequest) (shed []*clientRequest) {
-	n, now := d.node, requests[0].arrivalTime
+	n := d.node
+	now := requests[0].arrivalTime
 	shed = requests[:0]
 	d.mutex.Lock()
 	for _, queued := range requests {
@@ -77,9 +78,11 @@ func (d *dispatcher) submitRequests(requests []*clientRequest) (shed []*clientRe
 			shed = append(shed, queued)
 			continue
 		}
-		queue.requests, d.queuedBytes = append(queue.requests, queued), d.queuedBytes+queued.byteCount
+		queue.requests = append(queue.requests, queued)
+		d.queuedBytes += queued.byteCount
 		if !queue.isScheduled {
-			queue.isScheduled, d.ready = true, append(d.ready, runner)
+			queue.isScheduled = true
+			d.ready = append(d.ready, runner)
 		}
 	}
 	admittedCount := int64(len(requests) - len(shed))
@@ -123,7 +126,8 @@ func (d *dispatcher) reserveExecutor(now time.Duration) bool {
 	if len(d.ready) == 0 || (d.activeCount > 0 && !isBehind) {
 		return false
 	}
-	d.activeCount, d.busySince = d.activeCount+1, now
+	d.activeCount++
+	d.busySince = now
 	return true
 }
 
@@ -230,7 +234,8 @@ func (d *dispatcher) takeRequests(runner *shardRunner, buffer []*clientRequest) 
 
 func (d *dispatcher) endSlice(runner *shardRunner) {
 	d.sliceCount--
-	if runner.queue.isScheduled = len(runner.queue.requests) > 0; runner.queue.isScheduled {
+	runner.queue.isScheduled = len(runner.queue.requests) > 0
+	if runner.queue.isScheduled {
 		d.ready = append(d.ready, runner)
 	}
 }

@@ -16,10 +16,12 @@ type NetworkYielder struct {
 // YieldToNetwork makes a pipe readable and waits for the poller to report it.
 func (y *NetworkYielder) YieldToNetwork() (err error) {
 	if y.raw == nil {
-		if y.reader, y.writer, err = os.Pipe(); err != nil {
+		y.reader, y.writer, err = os.Pipe()
+		if err != nil {
 			return err
 		}
-		if y.raw, err = y.reader.SyscallConn(); err != nil {
+		y.raw, err = y.reader.SyscallConn()
+		if err != nil {
 			return err
 		}
 	}
@@ -40,5 +42,6 @@ func (y *NetworkYielder) YieldToNetwork() (err error) {
 // Close frees the pipe.
 func (y *NetworkYielder) Close() {
 	// A pipe has no data to lose, and Close accepts nil.
-	_, _ = y.reader.Close(), y.writer.Close()
+	_ = y.reader.Close()
+	_ = y.writer.Close()
 }

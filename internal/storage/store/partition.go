@@ -98,7 +98,8 @@ func (p *partitionStore) writeKey(key, value []byte, absent bool) {
 	}
 	// A session record is cached only while it is pinned.
 	isBypassed := !absent && !p.cacheSessions && isSessionKey(key)
-	at, row := noAddress, cacheRecord(nil)
+	at := noAddress
+	row := cacheRecord(nil)
 	if !isBypassed || p.pinned.sessionCount > 0 {
 		at, row = p.findRecord(key, false)
 	}
@@ -141,7 +142,8 @@ func (p *partitionStore) deleteRange(keyRange keys.Range) {
 }
 
 func (p *partitionStore) addRangeTombstone(keyRange keys.Range) {
-	p.epoch, p.hasRanges = p.epoch+1, false
+	p.epoch++
+	p.hasRanges = false
 	p.removePinnedRows(keyRange)
 	p.log.addRangeDeletion(keyRange.Start, keyRange.End)
 	p.deletedRanges = append(p.deletedRanges, keys.Range{Start: bytes.Clone(keyRange.Start), End: bytes.Clone(keyRange.End)})

@@ -223,7 +223,9 @@ func (s *Shard) runJob(job *commitJob) {
 		s.db.failOnError("commit", s.db.write(job.commitBatch))
 	}
 	// An idle shard collects the job late, so it must not keep the data.
-	job.log, job.chunk, job.rows = nil, nil, nil
+	job.log = nil
+	job.chunk = nil
+	job.rows = nil
 	job.resumeTime = s.db.chargeBackground(start)
 	s.uncommittedBytes.Add(-job.size)
 	close(job.done)
@@ -241,7 +243,8 @@ func (j *commitJob) commitBatch(db *pebble.DB) error {
 		writer.addKey(row.Key, row.Value, row.Operation == partition.OperationDelete)
 	}
 	writer.mergeBuckets()
-	if writer.addKey(keys.MakeProgressKey(j.partition.id), j.progress, j.dropped); writer.err != nil {
+	writer.addKey(keys.MakeProgressKey(j.partition.id), j.progress, j.dropped)
+	if writer.err != nil {
 		return writer.err
 	}
 	return errors.Join(writer.batch.Commit(pebble.NoSync), writer.batch.Close())

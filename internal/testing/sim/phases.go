@@ -29,7 +29,8 @@ func (w *world) runPhases() {
 	}
 	w.injector.startFaults()
 	w.runFor(w.faultDuration)
-	w.injector.isEnabled, w.workload.isStopped = false, true
+	w.injector.isEnabled = false
+	w.workload.isStopped = true
 	w.runUntil(noDeadline, func() bool { return w.injector.suspensionCount == 0 })
 	if w.oracle.isTableFinalized() {
 		w.checkLivenessWithMajority()
@@ -72,7 +73,8 @@ func (w *world) checkLivenessWithMajority() {
 			continue
 		}
 		w.writeTrace("%s is outside the majority", excluded.name)
-		if minority = append(minority, excluded); w.drawChance(0.5) {
+		minority = append(minority, excluded)
+		if w.drawChance(0.5) {
 			excluded.isHeldDown = true
 			excluded.stopProcess(true)
 		}
@@ -240,7 +242,9 @@ func (w *world) areClientsIdle() bool {
 }
 
 func (w *world) waitForRepair() {
-	operator, start, nextUndrain := &w.operator, w.now, w.now
+	operator := &w.operator
+	start := w.now
+	nextUndrain := w.now
 	if !w.runUntil(repairTimeout, func() bool {
 		status := operator.status
 		if status.GetNodesDraining() > 0 && w.now >= nextUndrain {

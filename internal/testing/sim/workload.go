@@ -85,7 +85,8 @@ func (l *workload) drawRequestID() string {
 func (l *workload) startWrite(c *client, key *keyState, done func(succeeded bool)) {
 	l.sequence++
 	write := &keelsonv1.WriteRequest{PartitionKey: key.name, RequestId: l.drawRequestID()}
-	operation, value := &checker.Operation{Kind: checker.KindWrite}, fmt.Sprint("value-", l.sequence)
+	operation := &checker.Operation{Kind: checker.KindWrite}
+	value := fmt.Sprint("value-", l.sequence)
 	marker := checker.Mutation{Action: checker.ActionPut, SortKey: fmt.Sprintf("marker-%05d", l.sequence), Value: value}
 	switch percentile := l.world.random.IntN(100); {
 	case percentile < 20:
@@ -140,7 +141,9 @@ func (l *workload) startWorkflowOperation(c *client, key *keyState) {
 		send.Delay = durationpb.New(w.drawTailDelay(time.Second))
 	case percentile < 90:
 		// To the checker, a charge that takes a timer and a message between workflows is a send.
-		send.Type, send.Id, send.Input = relayType, fmt.Sprint("relay-", w.random.IntN(activeKeyCount)), append(input, key.name...)
+		send.Type = relayType
+		send.Id = fmt.Sprint("relay-", w.random.IntN(activeKeyCount))
+		send.Input = append(input, key.name...)
 		send.Method = chooseValue(w.random, methodSetTimer, methodForward)
 		w.recordRelay(operation, send.Id)
 	}
@@ -155,8 +158,12 @@ func (l *workload) startWorkflowRead(c *client, key *keyState, isFinal bool, don
 // executeRequest runs request, records it as operation, and then calls done if it is not nil.
 func (l *workload) executeRequest(c *client, key *keyState, operation *checker.Operation, request *wire.Request, done func(succeeded bool)) {
 	w := l.world
-	operation.Client, operation.Start, operation.Key, operation.Partition = c.index, w.now, key.name, w.findPartition(key.name)
-	if request.Partition = uint64(operation.Partition); request.Send != nil {
+	operation.Client = c.index
+	operation.Start = w.now
+	operation.Key = key.name
+	operation.Partition = w.findPartition(key.name)
+	request.Partition = uint64(operation.Partition)
+	if request.Send != nil {
 		request.Partition = uint64(w.findPartition(request.Send.Id))
 	}
 	c.startCall(request, operationTimeout, func(response *wire.Response, isUncertain bool) {
@@ -196,7 +203,8 @@ func (k *keyState) recordResult(operation *checker.Operation, response *wire.Res
 		}
 	}
 	operation.More = response.Scan.GetNextPageToken() != ""
-	operation.Version, operation.Counters = response.Write.GetVersion(), response.Write.GetCounters()
+	operation.Version = response.Write.GetVersion()
+	operation.Counters = response.Write.GetCounters()
 	if len(operation.Conditions) > 0 {
 		k.version = operation.Version
 	} else if operation.SortKey == "a" && len(items) == 0 {
@@ -204,7 +212,8 @@ func (k *keyState) recordResult(operation *checker.Operation, response *wire.Res
 	}
 	if operation.Kind == checker.KindCall {
 		state := decodeShipment(response.Call.Output)
-		operation.Step.Number, operation.Step.BilledCents = state.stepCount, int64(state.billedCents)
+		operation.Step.Number = state.stepCount
+		operation.Step.BilledCents = int64(state.billedCents)
 		operation.Step.Activation = response.Call.ActivationNumber
 	}
 }
