@@ -166,7 +166,10 @@ func (w *world) findIntactVoter(record *partitionRecord, keyRange keys.Range, ma
 		n, store, query := w.nodesByID[id.Node(member.NodeId)], id.Store(member.StoreId), voterQuery{member, record.id}
 		isVoter := !slices.ContainsFunc(sets, func(voters []*wire.Member) bool { return !listsStore(voters, store) })
 		isUsable := !w.oracle.getStore(store).isDamaged && !getState[quarantineOracle](w).quarantined[copyKey{store, record.id}]
-		if isVoter && isUsable && slices.Contains(machines, n.machine) && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange) {
+		// A copy that has received no chunk yet shows only in the log.
+		held := getState[deletionOracle](w).copies[copyKey{store, record.id}]
+		isReset := held != nil && held.copyEpoch != n.data.partitions[record.id].progress.GetCopyEpoch()
+		if isVoter && isUsable && !isReset && slices.Contains(machines, n.machine) && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange) {
 			return n
 		}
 	}
