@@ -165,7 +165,7 @@ func TestPeersDetectRollbackOfNode(t *testing.T) {
 	cluster.Kill(faultTarget)
 	cluster.RollBackData(faultTarget, snapshot)
 	cluster.StartProcesses(append(cluster.ListManagers(), faultTarget, other)...)
-	waitForLogText(cluster, faultTarget, "has seen position")
+	cluster.WaitForLogText(harness.RecoveryTimeout, faultTarget, "has seen position")
 	load.WaitForProgress()
 	cluster.WaitUntilHealthy()
 	load.Check()

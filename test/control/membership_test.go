@@ -102,7 +102,7 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 	cluster.StartProcesses(nodes[1])
 	nodes[1].AllowExit()
 	waitForExit(cluster, nodes[1])
-	waitForLogText(cluster, nodes[1], "belongs to cluster")
+	cluster.WaitForLogText(harness.RecoveryTimeout, nodes[1], "belongs to cluster")
 	if status := cluster.GetStatus(); status.NodeCount != 1 {
 		t.Fatalf("the new cluster has %d nodes, expected 1", status.NodeCount)
 	}

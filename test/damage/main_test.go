@@ -61,7 +61,7 @@ func startFixtureWith(t *testing.T, binary string, nodeCount, partitionCount int
 		f.writeKey(key)
 	}
 	f.WaitUntilHealthy()
-	f.storeIDs = f.listStoreIDs()
+	f.storeIDs = f.ListStoreIDs()
 	return f
 }
 
@@ -179,14 +179,6 @@ func (f *fixture) waitForFlush(node *harness.Process) {
 	})
 }
 
-func (f *fixture) listStoreIDs() map[string]string {
-	storeIDs := map[string]string{}
-	for _, node := range harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.ListNodes, &keelsonv1.ListNodesRequest{}).Nodes {
-		storeIDs[node.Name] = node.StoreId
-	}
-	return storeIDs
-}
-
 func (f *fixture) requireSameStores() {
 	f.t.Helper()
 	for _, node := range f.ListNodes() {
@@ -194,7 +186,7 @@ func (f *fixture) requireSameStores() {
 			f.t.Fatalf("%s has given up its whole store", node)
 		}
 	}
-	if storeIDs := f.listStoreIDs(); !maps.Equal(storeIDs, f.storeIDs) {
+	if storeIDs := f.ListStoreIDs(); !maps.Equal(storeIDs, f.storeIDs) {
 		f.t.Fatalf("the stores are %v, expected %v", storeIDs, f.storeIDs)
 	}
 }

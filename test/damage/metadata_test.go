@@ -63,7 +63,7 @@ func TestDamagedManifestOnCopiedNodeDeletesNothing(t *testing.T) {
 	f.StartProcesses(node)
 	f.waitForMetric(node, "keelson_copy_received_bytes_total", func(byteCount float64) bool { return byteCount >= keyCount*itemCount*valueBytes })
 	f.WaitUntilHealthy()
-	f.storeIDs = f.listStoreIDs()
+	f.storeIDs = f.ListStoreIDs()
 	f.waitForFlush(node)
 	f.Kill(nodes...)
 	path, _ := findCurrentManifest(t, node)

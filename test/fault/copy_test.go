@@ -54,7 +54,7 @@ func TestThrottledCopyOutlastsLogTruncations(t *testing.T) {
 	data := dataset{"throttled", 24 << 20}
 	data.writeItems(t, cluster.NewClient())
 	load := cluster.StartLoad(verify.Options{ValueBytes: 8000})
-	storeIDs, voters := listStoreIDs(cluster), cluster.ListVoters(0)
+	storeIDs, voters := cluster.ListStoreIDs(), cluster.ListVoters(0)
 	primary, learner := voters[0], voters[1]
 	cluster.Kill(learner)
 	cluster.WipeData(learner)

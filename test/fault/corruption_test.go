@@ -37,7 +37,7 @@ func TestBitFlipInSyncedLogRebuildsNode(t *testing.T) {
 	data := dataset{"log", 4 << 20}
 	data.writeItems(t, cluster.NewClient())
 	load := cluster.StartLoad(verify.Options{})
-	storeIDs, faultTarget := listStoreIDs(cluster), cluster.FindPrimary(0)
+	storeIDs, faultTarget := cluster.ListStoreIDs(), cluster.FindPrimary(0)
 	cluster.Kill(faultTarget)
 	corruptItem(t, cluster, faultTarget, data, "/wal/")
 	cluster.StartProcesses(faultTarget)

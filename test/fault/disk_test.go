@@ -51,7 +51,7 @@ func TestFullDisksRefuseWritesServeReadsAndRecover(t *testing.T) {
 	store, data := cluster.NewClient(), dataset{"full", 2 << 20}
 	data.writeItems(t, store)
 	load := cluster.StartLoad(verify.Options{ValueBytes: 1000})
-	storeIDs, voters := listStoreIDs(cluster), cluster.ListVoters(0)
+	storeIDs, voters := cluster.ListStoreIDs(), cluster.ListVoters(0)
 	waitForClearError := func() {
 		cluster.WaitUntil(harness.RecoveryTimeout, "a write reports the full disk", func() error {
 			_, err := store.Put(newContext(t, refusalTimeout), "probe", "", nil)
@@ -89,7 +89,7 @@ func TestFullDisksRefuseWritesServeReadsAndRecover(t *testing.T) {
 func TestServiceMovesOffStalledDisk(t *testing.T) {
 	cluster := startCluster(t, harness.Options{DiskFaults: true})
 	load := cluster.StartLoad(verify.Options{})
-	storeIDs, primary := listStoreIDs(cluster), cluster.FindPrimary(0)
+	storeIDs, primary := cluster.ListStoreIDs(), cluster.FindPrimary(0)
 	cluster.Logf("stall the disk of %v", primary)
 	primary.Disk.SetStalled(true)
 	cluster.WaitUntil(harness.RecoveryTimeout, "the primary moves", func() error {
@@ -158,7 +158,7 @@ func TestNodeWithOldOrEmptyDiskNeverVotes(t *testing.T) {
 		t.Run(disk, func(t *testing.T) {
 			cluster := startCluster(t, harness.Options{Shape: singlePartition})
 			load := cluster.StartLoad(verify.Options{})
-			storeIDs, voters := listStoreIDs(cluster), cluster.ListVoters(0)
+			storeIDs, voters := cluster.ListStoreIDs(), cluster.ListVoters(0)
 			primary, faultTarget, lagging := voters[0], voters[1], voters[2]
 			cluster.Kill(faultTarget)
 			snapshot := cluster.SnapshotData(faultTarget)

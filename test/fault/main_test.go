@@ -82,19 +82,10 @@ func readMetric(cluster *harness.Cluster, process *harness.Process, name string)
 	return value
 }
 
-// listStoreIDs returns the store ID of each node by name.
-func listStoreIDs(cluster *harness.Cluster) map[string]string {
-	storeIDs := map[string]string{}
-	for _, node := range harness.CallAdmin(cluster, keelsonv1connect.AdminServiceClient.ListNodes, &keelsonv1.ListNodesRequest{}).Nodes {
-		storeIDs[node.Name] = node.StoreId
-	}
-	return storeIDs
-}
-
 // requireSameStores requires that every node except those in quarantined has the store that it has in earlier.
 func requireSameStores(t *testing.T, cluster *harness.Cluster, earlier map[string]string, quarantined ...*harness.Process) {
 	t.Helper()
-	current := listStoreIDs(cluster)
+	current := cluster.ListStoreIDs()
 	for _, node := range harness.Exclude(cluster.ListNodes(), quarantined...) {
 		if current[node.Name] != earlier[node.Name] || bytes.Contains(node.ReadLog(), []byte(harness.StoreQuarantineLogText)) {
 			t.Fatalf("%s has quarantined its undamaged store %s", node, earlier[node.Name])
@@ -104,7 +95,7 @@ func requireSameStores(t *testing.T, cluster *harness.Cluster, earlier map[strin
 
 func waitForNewStore(cluster *harness.Cluster, node *harness.Process, earlier map[string]string) {
 	cluster.WaitUntil(harness.RecoveryTimeout, node.Name+" has a new store", func() error {
-		if listStoreIDs(cluster)[node.Name] == earlier[node.Name] {
+		if cluster.ListStoreIDs()[node.Name] == earlier[node.Name] {
 			return fmt.Errorf("its store is still %s", earlier[node.Name])
 		}
 		return nil

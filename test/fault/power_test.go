@@ -27,7 +27,7 @@ func startSlowDiskCluster(t *testing.T) *harness.Cluster {
 func TestAcknowledgedWritesSurvivePowerLossOfAllProcesses(t *testing.T) {
 	cluster := startSlowDiskCluster(t)
 	load := cluster.StartLoad(verify.Options{ValueBytes: 4000})
-	storeIDs, lostPageCount := listStoreIDs(cluster), 0
+	storeIDs, lostPageCount := cluster.ListStoreIDs(), 0
 	for _, loss := range append(everyLoss, everyLoss...) {
 		lostPageCount += cluster.CutPower(loss, cluster.ListProcesses()...)
 		cluster.StartProcesses(cluster.ListProcesses()...)
@@ -44,7 +44,7 @@ func TestNodesStartUnaidedAfterPowerLossDuringRecovery(t *testing.T) {
 	const crashCount, maxRecoveryTime = 5, 300 * time.Millisecond
 	cluster := startSlowDiskCluster(t)
 	load := cluster.StartLoad(verify.Options{ValueBytes: 4000})
-	storeIDs, nodes := listStoreIDs(cluster), cluster.ListNodes()
+	storeIDs, nodes := cluster.ListStoreIDs(), cluster.ListNodes()
 	for _, loss := range everyLoss {
 		for range crashCount {
 			cluster.CutPower(loss, nodes...)

@@ -17,7 +17,7 @@ func TestEveryProcessIsKilledThenPausedThenAllAreKilled(t *testing.T) {
 	cluster := startCluster(t, harness.Options{Shape: devcluster.Shape{WorkerCount: 2}})
 	load := cluster.StartLoad(verify.Options{}, cluster.NewLoadClient(nil), cluster.NewLoadClient(nil),
 		cluster.NewGatewayClient(cluster.ListNodes()[0]), cluster.NewLoadClient(nil))
-	storeIDs := listStoreIDs(cluster)
+	storeIDs := cluster.ListStoreIDs()
 	for _, fault := range []struct{ inject, repair func(...*harness.Process) }{
 		{cluster.Kill, cluster.StartProcesses}, {cluster.Pause, cluster.Resume},
 	} {
@@ -71,7 +71,7 @@ func TestReplicasAgreeAfterHundredsOfKills(t *testing.T) {
 	const roundCount, killsPerRound, maxKillInterval = 20, 10, 100 * time.Millisecond
 	cluster := startCluster(t, harness.Options{Shape: singlePartition, NodeFlags: []string{"--log-retention", "8MiB"}})
 	load := cluster.StartLoad(verify.Options{})
-	storeIDs, nodes := listStoreIDs(cluster), cluster.ListNodes()
+	storeIDs, nodes := cluster.ListStoreIDs(), cluster.ListNodes()
 	for range roundCount {
 		for range killsPerRound {
 			cluster.Restart(nodes[cluster.Random.IntN(len(nodes))])

@@ -1,7 +1,6 @@
 package upgrade_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -71,16 +70,6 @@ func (f *fixture) finalizeUpgrade() error {
 	return err
 }
 
-func (f *fixture) waitForLogText(process *harness.Process, expected string) {
-	f.t.Helper()
-	f.WaitUntil(timeout, process.Name+" logs "+expected, func() error {
-		if !strings.Contains(string(process.ReadLog()), expected) {
-			return errors.New("the log lacks the text")
-		}
-		return nil
-	})
-}
-
 func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 	t.Parallel()
 	f := startReleasedCluster(t, 3)
@@ -111,7 +100,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 		process.InstallBinary(f.oldBinary)
 		f.StartProcesses(process)
 		process.AllowExit()
-		f.waitForLogText(process, "has format version 2, and this release reads version 1")
+		f.WaitForLogText(timeout, process, "has format version 2, and this release reads version 1")
 	}
 }
 
@@ -130,7 +119,7 @@ func TestFinalizationWaitsForRunningServersAndExcludesOthers(t *testing.T) {
 	f.WaitUntil(timeout, "the finalization succeeds", f.finalizeUpgrade)
 	straggler.AllowExit()
 	f.Resume(straggler)
-	f.waitForLogText(straggler, "install a newer release")
+	f.WaitForLogText(timeout, straggler, "install a newer release")
 	load.WaitForProgress()
 
 	f.Kill(straggler)

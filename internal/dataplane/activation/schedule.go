@@ -296,6 +296,8 @@ func (h *queueHeap) Push(value any) {
 func (h *queueHeap) Pop() any {
 	index := len(*h) - 1
 	last := (*h)[index]
-	(*h)[index], *h, last.heapIndex = nil, (*h)[:index], -1
+	(*h)[index] = nil
+	*h = (*h)[:index]
+	last.heapIndex = -1
 	return last
 }

@@ -312,13 +312,20 @@ func TestUnreadableSectorInAnyFileLosesOnlyReportedKeys(t *testing.T) {
 	}
 }
 
-func TestCrashDuringSalvageLosesOnlyReportedKeys(t *testing.T) {
-	t.Parallel()
-	fixture := newDamageFixture(t)
-	disk, path := fixture.cloneDisk(), findFirstTable(t, fixture.disk)
+// cloneWithDamagedTable flips a bit in the middle of the first table, and also returns that table's content.
+func (f *damageFixture) cloneWithDamagedTable(t *testing.T) (*vfs.MemFS, []byte) {
+	disk := f.cloneDisk()
+	path := findFirstTable(t, f.disk)
 	data := readWholeFile(t, disk, path)
 	data[len(data)/2] ^= 1
 	writeWholeFile(t, disk, path, data)
+	return disk, data
+}
+
+func TestCrashDuringSalvageLosesOnlyReportedKeys(t *testing.T) {
+	t.Parallel()
+	fixture := newDamageFixture(t)
+	disk, _ := fixture.cloneWithDamagedTable(t)
 	var mutex sync.Mutex
 	var crashes []*vfs.MemFS
 	random := rand.New(rand.NewPCG(3, 3))
@@ -345,10 +352,7 @@ func TestCrashDuringSalvageLosesOnlyReportedKeys(t *testing.T) {
 func TestCompactionFindsDamageAndWritesContinue(t *testing.T) {
 	t.Parallel()
 	fixture := newDamageFixture(t)
-	disk, path := fixture.cloneDisk(), findFirstTable(t, fixture.disk)
-	data := readWholeFile(t, disk, path)
-	data[len(data)/2] ^= 1
-	writeWholeFile(t, disk, path, data)
+	disk, data := fixture.cloneWithDamagedTable(t)
 	db, shard := openDamaged(t, disk)
 	key := keys.AppendKeyPrefix(nil, testTable, "new", keys.KindItem)
 	// Each flush adds a sublevel, so that writes would stop without compactions.
