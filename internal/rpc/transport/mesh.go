@@ -51,7 +51,8 @@ type Mesh struct {
 
 	minWireVersion atomic.Uint32
 
-	mutex    sync.RWMutex
+	// mutex guards only memory, so a shard may take it.
+	mutex    sync.Mutex
 	links    map[Peer]*Link
 	diallers sync.WaitGroup
 }
@@ -72,12 +73,6 @@ func (m *Mesh) GetAddressLink(address string) *Link { return m.GetLink(Peer{Addr
 
 // GetLink returns the link to peer.
 func (m *Mesh) GetLink(peer Peer) *Link {
-	m.mutex.RLock()
-	link := m.links[peer]
-	m.mutex.RUnlock()
-	if link != nil {
-		return link
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.links[peer] == nil {
@@ -99,9 +94,9 @@ func (m *Mesh) Serve(conn *Conn) {
 // a process that was paused during an upgrade still has its old ones.
 func (m *Mesh) RequireWireVersion(version uint32) {
 	m.minWireVersion.Store(version)
-	m.mutex.RLock()
+	m.mutex.Lock()
 	links := slices.Collect(maps.Values(m.links))
-	m.mutex.RUnlock()
+	m.mutex.Unlock()
 	for _, link := range links {
 		link.mutex.Lock()
 		for _, conn := range link.connections {
@@ -127,8 +122,8 @@ func (m *Mesh) Close() {
 
 // startDialler returns false if the Mesh is closed.
 func (m *Mesh) startDialler(run func()) bool {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if m.lifetime.Err() != nil {
 		return false
 	}
