@@ -38,6 +38,7 @@ used to avoid. A partition that has lost a quorum is excused from liveness only;
 | The history check timed out | 1 in 15,000, without a focus | Without a final scan, 11 writes with an unknown outcome stayed unresolved, and Porcupine tried their orders. The checker now tries to leave out all but a few first |
 | A table's name was free after a rebuild | 1 in 8,000 with `-focus damage` | The manager and every store that had held the table were erased, and the operator had accepted a minority. The check now excuses exactly that |
 | A failover lost committed entries after two rollbacks | 1 in 100,000, without a focus | A new manager leader counted its contact with a replica in doubt from the origin of its clock, so it did not wait for a holder whose node ran on another store |
+| A quorum had no primary | 3 in 6,000 with a focus on clocks and manager disks | One voter had lost its applied data, and the other was behind that voter's retained log. The missing entries were only outside the majority, so the check now excuses it and the guarantees name it |
 
 ## A rebuild in place overwrote the last intact copy
 

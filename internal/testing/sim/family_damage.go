@@ -52,7 +52,7 @@ func setUpDamage(w *world) {
 		// The intact copy of a range may be outside the majority.
 		record := query.partition
 		_, wasDamaged := state.exceeded[record.id]
-		return wasDamaged && w.findIntactVoter(record, keys.MakeFullRange(), query.majority) == nil
+		return wasDamaged && w.findIntactVoter(record, keys.MakeFullRange(), w.omitUnreachableLogs(query)) == nil
 	})
 	w.hooks.delaysFinalReads.subscribe(func(*world) bool {
 		return slices.ContainsFunc(w.oracle.partitions, func(record *partitionRecord) bool {

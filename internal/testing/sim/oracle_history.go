@@ -56,6 +56,8 @@ func (w *world) getHistoryBeforeLoss() *checker.History {
 		if operation.End >= o.lossTime {
 			operation = omitResult(operation)
 		}
+		// A message can still be on its way at the loss, so no earlier read of a workflow is the last one.
+		operation.Final = operation.Final && operation.Step == nil
 		if operation.Start <= o.lossTime {
 			history.Operations = append(history.Operations, operation)
 		}
