@@ -2200,7 +2200,7 @@ type ReplicaInfo struct {
 	// "primary", "secondary" or "learner".
 	Role string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
 	// The node's state, or "draining", or "copying" for a voter that is rebuilt in place, or "lost" if its store is
-	// retired.
+	// quarantined.
 	State     string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	ReplicaId string `protobuf:"bytes,5,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// The fields below are set if the replica answered.
