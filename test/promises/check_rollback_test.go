@@ -115,14 +115,16 @@ func omitUndoneResults(recorded *roundRecord) *roundRecord {
 }
 
 // omitUndoneMessages keeps the messages that were sent after the rollback. Partitions are rolled back independently, so
-// an earlier one may have lost its sending or its receiving step.
+// an earlier one may have lost its sending or its receiving step. A workflow's message to itself is omitted only if it
+// has lost its sending step, whose transfer was in progress.
 func omitUndoneMessages(recorded *roundRecord, messageLists ...map[[2]string][]string) {
 	stepTimes := mapStepTimes(recorded)
 	for _, messages := range messageLists {
 		for pair, nonces := range messages {
-			if pair[0] != pair[1] {
-				messages[pair] = slices.DeleteFunc(nonces, func(nonce string) bool { return stepTimes[nonce] <= recorded.Rollback.End })
-			}
+			messages[pair] = slices.DeleteFunc(nonces, func(nonce string) bool {
+				sendTime, isCommitted := stepTimes[nonce]
+				return !isCommitted || pair[0] != pair[1] && sendTime <= recorded.Rollback.End
+			})
 		}
 	}
 }
