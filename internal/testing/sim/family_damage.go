@@ -163,7 +163,9 @@ func (w *world) hasDamagedVoter(record *partitionRecord) bool {
 func (w *world) findIntactVoter(record *partitionRecord, keyRange keys.Range, machines []*machine) *node {
 	sets := record.listVoterSets()
 	for _, member := range slices.Concat(sets...) {
-		n, store, query := w.nodesByID[id.Node(member.NodeId)], id.Store(member.StoreId), voterQuery{member, record.id}
+		n := w.nodesByID[id.Node(member.NodeId)]
+		store := id.Store(member.StoreId)
+		query := voterQuery{member, record.id}
 		isVoter := !slices.ContainsFunc(sets, func(voters []*wire.Member) bool { return !listsStore(voters, store) })
 		isUsable := !w.oracle.getStore(store).isDamaged && !getState[quarantineOracle](w).quarantined[copyKey{store, record.id}]
 		// A copy that has received no chunk yet shows only in the log.
@@ -186,7 +188,8 @@ func (w *world) hasIncompleteVoter(record *partitionRecord) bool {
 func (w *world) canLoseRange(target *node, partitionID id.Partition, keyRange keys.Range) bool {
 	record := w.oracle.getPartition(partitionID)
 	isIntact := func(member *wire.Member) bool {
-		query, store := voterQuery{member, partitionID}, id.Store(member.StoreId)
+		query := voterQuery{member, partitionID}
+		store := id.Store(member.StoreId)
 		return store != target.storeID && !w.oracle.getStore(store).isDamaged && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange)
 	}
 	// A voter set can shrink around damage that the primary has not reported yet, and a learner becomes a voter.
@@ -312,7 +315,8 @@ func damageManifest(i *injector) bool {
 
 // loseAllTables requires a node that is not running.
 func (n *node) loseAllTables() {
-	w, previous := n.world, n.data
+	w := n.world
+	previous := n.data
 	w.writeTrace("%s loses all its tables", n.name)
 	n.data = newMemoryStore()
 	n.data.lastSequence = previous.lastSequence
