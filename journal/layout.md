@@ -73,7 +73,7 @@ no later operand reads or writes an earlier target, also through calls. Swaps, l
 
 | Outside tests and generated code | Before | After |
 |---|---|---|
-| Tuple assignments | 637 | 20 |
+| Tuple assignments | 637 | 17 |
 | State changes in `if` and `switch` headers | 120 | 0 |
 
 The leader's `waitUntil` and `isDue` read like predicates, but set timers and counted sends, so the order of the operands of

@@ -56,15 +56,6 @@ func waitForNewLeader(cluster *harness.Cluster, old *harness.Process) {
 	})
 }
 
-func waitForLogText(cluster *harness.Cluster, process *harness.Process, text string) {
-	cluster.WaitUntil(harness.RecoveryTimeout, fmt.Sprintf("%s logs %q", process, text), func() error {
-		if !bytes.Contains(process.ReadLog(), []byte(text)) {
-			return fmt.Errorf("the log ends with:\n%s", process.ReadLogTail(5))
-		}
-		return nil
-	})
-}
-
 func waitForExit(cluster *harness.Cluster, process *harness.Process) {
 	cluster.WaitUntil(harness.RecoveryTimeout, fmt.Sprintf("%s exits", process), func() error {
 		if process.IsRunning() {
