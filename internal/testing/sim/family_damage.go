@@ -48,6 +48,7 @@ func setUpDamage(w *world) {
 	w.hooks.isUnrecoverable.subscribe(func(record *partitionRecord) bool {
 		return w.mayHaveLostRange(record.id) && w.hasIncompleteVoter(record)
 	})
+	w.hooks.isUnrecoverable.subscribe(w.hasLostLastCurrentCopy)
 	w.hooks.waivesLiveness.subscribe(func(query livenessQuery) bool {
 		// The intact copy of a range may be outside the majority.
 		record := query.partition

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // omitUnreachableLogs returns the healed majority without the nodes whose log ends before the retained log of every
@@ -27,4 +29,16 @@ func (w *world) omitUnreachableLogs(query livenessQuery) []*machine {
 		}
 	}
 	return machines
+}
+
+// hasLostLastCurrentCopy reports whether one fault has taken a voter's disk and another a voter's applied data, while every
+// intact voter was behind the log that remains. The guards of those faults count a lagging voter as a copy.
+func (w *world) hasLostLastCurrentCopy(record *partitionRecord) bool {
+	_, wasDamaged := getState[damageFaults](w).exceeded[record.id]
+	isLost := func(voter *wire.Member) bool { return w.oracle.getStore(id.Store(voter.StoreId)).isDamaged }
+	if !wasDamaged || !slices.ContainsFunc(slices.Concat(record.listVoterSets()...), isLost) {
+		return false
+	}
+	return w.findIntactVoter(record, keys.MakeFullRange(), w.machines) != nil &&
+		w.findIntactVoter(record, keys.MakeFullRange(), w.omitUnreachableLogs(livenessQuery{record, w.machines})) == nil
 }
