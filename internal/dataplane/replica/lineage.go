@@ -24,6 +24,9 @@ func (r *replica) makeForks(promotion *wire.ReplicaCommand) []*wire.Fork {
 	}
 	last := r.log.getLastIndex()
 	fork := &wire.Fork{Number: uint64(r.promised), LastNumber: uint64(r.log.findRun(last).number), LastIndex: uint64(last)}
+	if promotion.Configuration.RecoveryCount <= previous.GetRecoveryCount() {
+		fork.PreviousNumber = promotion.PreviousNumber
+	}
 	forks := append(slices.Clone(previous.GetForks()), fork)
 	if len(forks) > maxForkCount {
 		// The merged fork covers every log that either of the two covers.
@@ -58,6 +61,10 @@ func (r *replica) hasDataBeyond(fork *wire.Fork) bool {
 	}
 	if r.commit > forkIndex || !r.log.containsEntry(id.ConfigurationNumber(fork.LastNumber), forkIndex) {
 		return true
+	}
+	if fork.PreviousNumber == lastNumber && lastNumber == uint64(r.primaryNumber) {
+		// This process was the last primary before the fork, so nothing beyond its commit index was acknowledged or read.
+		return false
 	}
 	otherCount := int(last - forkIndex)
 	for _, entry := range r.log.configurations {

@@ -58,6 +58,8 @@ type replica struct {
 
 	// promotable is the number of the Seal that raised promised in this process, until a Promote consumes it.
 	promotable id.ConfigurationNumber
+	// primaryNumber is the latest number under which the replica has been the primary in this process.
+	primaryNumber id.ConfigurationNumber
 	// doubt is nil unless the replica is in doubt.
 	doubt *doubt
 	// needsAnnouncement is true from the admission after a clean stop until the next tick.

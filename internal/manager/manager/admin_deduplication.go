@@ -3,8 +3,10 @@ package manager
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -64,4 +66,19 @@ func (l *Leader) recordCall(call *adminCall, record *wire.AdminCallRecord) {
 		message := l.commands.getOpen().message
 		message.AdminCalls = append(message.AdminCalls, record)
 	}
+}
+
+// IsCallComplete reports whether an attempt of a call that the Leader does not run itself has succeeded. That is unknown
+// until isLoaded is true.
+func (l *Leader) IsCallComplete(session *wire.Session) (isComplete, isLoaded bool) {
+	return l.adminCalls.findRecord(session).GetComplete(), l.isLoaded
+}
+
+// CompleteCall records the success of such a call, whose response is empty, and answers once the record is committed.
+func (l *Leader) CompleteCall(now time.Duration, session *wire.Session, respond partition.Responder) {
+	l.now = now
+	call := &adminCall{leader: l, session: session, respond: respond}
+	l.calls = append(l.calls, call)
+	l.recordCall(call, &wire.AdminCallRecord{Complete: true})
+	call.finishCall(&wire.Response{})
 }

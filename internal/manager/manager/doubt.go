@@ -136,15 +136,23 @@ func (l *Leader) updateHolderDeadline(p *partitionState, a *attempt, holders []r
 		switch n := l.getNode(m.node); {
 		case l.isReachable(m):
 			startTime = max(startTime, wait.startTime)
-		case n.condition.isReachable:
-			// The node runs on another store.
-			startTime = max(startTime, n.reachableSince)
+		case n.isRegistered() && n.condition.store != m.store:
+			// What the node does on another store does not interrupt the silence of this one.
+			startTime = max(startTime, l.loadTime, n.storeHeartbeatTimes[m.store])
 		case n.isRegistered():
 			// The silence began before the failure detector's verdict.
 			startTime = max(startTime, min(n.unreachableSince, n.heartbeatTime))
 		}
 	}
 	return startTime + doubtTimeout
+}
+
+// recordStoreSilence precedes the first heartbeat from another store.
+func (n *node) recordStoreSilence() {
+	if n.storeHeartbeatTimes == nil {
+		n.storeHeartbeatTimes = map[id.Store]time.Duration{}
+	}
+	n.storeHeartbeatTimes[id.Store(n.record.StoreId)] = n.heartbeatTime
 }
 
 // getContactStart returns the time since which the Leader has handled the heartbeats of n's process without a gap.

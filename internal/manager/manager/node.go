@@ -70,6 +70,8 @@ type node struct {
 	quarantine        quarantineList
 	// contactStart is the time of the first heartbeat after the last restart or gap.
 	contactStart time.Duration
+	// storeHeartbeatTimes holds the last heartbeatTime of each store that the node has left under this Leader.
+	storeHeartbeatTimes map[id.Store]time.Duration
 }
 
 // condition holds every property of a node on which the reconciliation of a partition depends.

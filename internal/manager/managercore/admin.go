@@ -31,6 +31,8 @@ type adminCall struct {
 	respond     func(*wire.Response)
 	deadline    time.Duration
 	needsLeader bool
+	// session is set for a call that a delayed attempt must not repeat, because a later call can undo it.
+	session *wire.Session
 }
 
 func (m *Member) handleAdmin(node id.Node, incarnation, clusterID uint64, request *wire.AdminRequest) {
@@ -67,8 +69,10 @@ func (m *Member) handleAdmin(node id.Node, incarnation, clusterID uint64, reques
 	case method == "FinalizeUpgrade":
 		call.attempt = m.finalizeUpgrade
 	case method == "AddManager":
+		call.session = request.Invocation.Session
 		call.attempt, err = m.prepareAdd(request.Invocation.Body)
 	case method == "RemoveManager":
+		call.session = request.Invocation.Session
 		call.attempt, err = m.prepareRemove(request.Invocation.Body)
 	default:
 		m.term.leader.HandleAdmin(m.now, request.Invocation, respond)
@@ -90,8 +94,10 @@ func (m *Member) retryAdminCalls() {
 			call.respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE, Message: "the manager leader changed during the call"})
 			return true
 		}
-		result, err := call.attempt()
+		result, err := m.attemptCall(call)
 		switch {
+		case err == nil && call.session != nil:
+			m.term.leader.CompleteCall(m.now, call.session, call.respond)
 		case err == nil:
 			call.respond(encodeResult(result))
 		case errors.Is(err, consensus.ErrMembersMissing):
@@ -105,6 +111,21 @@ func (m *Member) retryAdminCalls() {
 		}
 		return true
 	})
+}
+
+// attemptCall returns no result for a call that an earlier attempt has completed.
+func (m *Member) attemptCall(call *adminCall) (result adminResult, err error) {
+	if call.session == nil {
+		return call.attempt()
+	}
+	isComplete, isLoaded := m.term.leader.IsCallComplete(call.session)
+	switch {
+	case !isLoaded:
+		err = consensus.ErrInProgress
+	case !isComplete:
+		result, err = call.attempt()
+	}
+	return result, err
 }
 
 // addMemberWarnings extends a response of GetStatus. Protobuf merges concatenated messages.

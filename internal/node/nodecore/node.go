@@ -112,6 +112,11 @@ func (n *Node) FindShard(partitionID id.Partition) *Shard {
 // HandleStop prepares the directory for the next process, after cause has stopped this one. If it returns nil, the
 // driver restarts the process, so that neither a supervisor nor an operator has to act. Otherwise the process exits.
 func (n *Node) HandleStop(cause error) error {
+	if errors.Is(cause, store.ErrCorrupt) {
+		// The WAL is intact, so the replicas keep their votes.
+		n.logger.Error("restarting to rebuild all replicas in place", "cause", cause)
+		return nil
+	}
 	if !requiresNewStore(cause) {
 		return cause
 	}
@@ -123,6 +128,5 @@ func (n *Node) HandleStop(cause error) error {
 }
 
 func requiresNewStore(err error) bool {
-	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, replica.ErrInconsistent) ||
-		errors.Is(err, agent.ErrStoreQuarantined)
+	return errors.Is(err, wal.ErrCorrupt) || errors.Is(err, replica.ErrInconsistent) || errors.Is(err, agent.ErrStoreQuarantined)
 }

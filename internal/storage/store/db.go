@@ -30,7 +30,8 @@ const (
 	metadataDivisor = 100
 )
 
-// ErrCorrupt means that stored data is wrong although its checksums match, so that no file or range can be blamed.
+// ErrCorrupt means that stored data is wrong although its checksums match, so that no file or range can be blamed. The
+// next Open quarantines all tables and reports all keys as lost.
 var ErrCorrupt = errors.New("store is corrupt")
 
 // Options configures a DB.
@@ -60,6 +61,8 @@ type DB struct {
 	access        pebbleAccess
 	damage        damageLog
 	damageHandler sync.WaitGroup
+	// corruptionMutex serializes markCorrupt.
+	corruptionMutex sync.Mutex
 	// waitingFS is options.FS with writes that wait while the disk is full.
 	waitingFS  vfs.FS
 	blockCache *pebble.Cache
@@ -98,6 +101,9 @@ func Open(directory string, options Options) (*DB, error) {
 	db.waitingFS = db.makeWaitingFS()
 	if err := db.openFiles(); err != nil {
 		db.blockCache.Unref()
+		if pebble.IsCorruptionError(err) {
+			err = db.markCorrupt(fmt.Errorf("%w: %w", ErrCorrupt, err))
+		}
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
 	db.isOpen.Store(true)
@@ -172,6 +178,9 @@ func (db *DB) failOnError(operation string, err error) {
 	}
 	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		err = db.markCorrupt(err)
 	}
 	err = fmt.Errorf("store: %s: %w", operation, err)
 	db.options.OnFailure(err)

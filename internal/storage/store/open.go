@@ -32,6 +32,9 @@ func (db *DB) openFiles() error {
 	if err := db.loadDamage(); err != nil {
 		return err
 	}
+	if err := db.quarantineCorruptTables(); err != nil {
+		return err
+	}
 	if err := db.openPebble(); err != nil {
 		return err
 	}

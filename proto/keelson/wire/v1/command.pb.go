@@ -204,9 +204,11 @@ type ReplicaCommand struct {
 	Name      string      `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
 	KeyRanges []*KeyRange `protobuf:"bytes,30,rep,name=key_ranges,json=keyRanges,proto3" json:"key_ranges,omitempty"`
 	// DISCARD_RANGES: the items that the primary still has in key_ranges replace the lost ones.
-	KeepItems     bool `protobuf:"varint,31,opt,name=keep_items,json=keepItems,proto3" json:"keep_items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepItems bool `protobuf:"varint,31,opt,name=keep_items,json=keepItems,proto3" json:"keep_items,omitempty"`
+	// PROMOTE: the highest earlier number that has had a primary, or 0 if that is unknown.
+	PreviousNumber uint64 `protobuf:"fixed64,32,opt,name=previous_number,json=previousNumber,proto3" json:"previous_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaCommand) Reset() {
@@ -349,6 +351,13 @@ func (x *ReplicaCommand) GetKeepItems() bool {
 		return x.KeepItems
 	}
 	return false
+}
+
+func (x *ReplicaCommand) GetPreviousNumber() uint64 {
+	if x != nil {
+		return x.PreviousNumber
+	}
+	return 0
 }
 
 type ReplicaResponse struct {
@@ -967,7 +976,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\x85\x05\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xae\x05\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -992,7 +1001,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"key_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\tkeyRanges\x12\x1d\n" +
 	"\n" +
-	"keep_items\x18\x1f \x01(\bR\tkeepItems\"\xcc\x06\n" +
+	"keep_items\x18\x1f \x01(\bR\tkeepItems\x12'\n" +
+	"\x0fprevious_number\x18  \x01(\x06R\x0epreviousNumber\"\xcc\x06\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +

@@ -387,12 +387,14 @@ func (x *Configuration) GetForks() []*Fork {
 // Fork records a promotion whose log may lack committed entries: a forced recovery, or a failover that rested on
 // replicas in doubt. A log whose last entry is above (last_number, last_index) and below number may hold such entries.
 type Fork struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
-	LastNumber    uint64                 `protobuf:"fixed64,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Number     uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	LastNumber uint64                 `protobuf:"fixed64,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	LastIndex  uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// No number between this one and number has had a primary. 0 if that is unknown, and for a forced recovery.
+	PreviousNumber uint64 `protobuf:"fixed64,4,opt,name=previous_number,json=previousNumber,proto3" json:"previous_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Fork) Reset() {
@@ -442,6 +444,13 @@ func (x *Fork) GetLastNumber() uint64 {
 func (x *Fork) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Fork) GetPreviousNumber() uint64 {
+	if x != nil {
+		return x.PreviousNumber
 	}
 	return 0
 }
@@ -1468,13 +1477,14 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x0fprimary_node_id\x18\x04 \x01(\x06R\rprimaryNodeId\x12,\n" +
 	"\x05table\x18\x05 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12%\n" +
 	"\x0erecovery_count\x18\x06 \x01(\rR\rrecoveryCount\x12+\n" +
-	"\x05forks\x18\a \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"^\n" +
+	"\x05forks\x18\a \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\x87\x01\n" +
 	"\x04Fork\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x06R\n" +
 	"lastNumber\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"]\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12'\n" +
+	"\x0fprevious_number\x18\x04 \x01(\x06R\x0epreviousNumber\"]\n" +
 	"\aLineage\x12%\n" +
 	"\x0erecovery_count\x18\x01 \x01(\rR\rrecoveryCount\x12+\n" +
 	"\x05forks\x18\x02 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"n\n" +
