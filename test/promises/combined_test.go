@@ -32,8 +32,10 @@ type combinedRun struct {
 }
 
 var combinedRuns = []combinedRun{
-	{name: "DirectoriesOn3Nodes", nodeCount: 3, scenarios: directoryScenarios, scenariosPerRound: 3, dropsTables: true},
-	{name: "DirectoriesOn5Nodes", nodeCount: 5, scenarios: directoryScenarios, scenariosPerRound: 3, dropsTables: true},
+	{name: "CopiesOn3Nodes", nodeCount: 3, scenarios: copyScenarios, scenariosPerRound: 3, dropsTables: true},
+	{name: "CopiesOn5Nodes", nodeCount: 5, scenarios: copyScenarios, scenariosPerRound: 3, dropsTables: true},
+	{name: "VolumesOn3Nodes", nodeCount: 3, scenarios: volumeScenarios, scenariosPerRound: 3, dropsTables: true},
+	{name: "VolumesOn5Nodes", nodeCount: 5, scenarios: volumeScenarios, scenariosPerRound: 3, dropsTables: true},
 	{name: "DamageOn3Nodes", nodeCount: 3, scenarios: damageScenarios, scenariosPerRound: 3, damagedNodeCount: 2},
 	{name: "DamageOn5Nodes", nodeCount: 5, scenarios: damageScenarios, scenariosPerRound: 3, damagedNodeCount: 2, dropsTables: true},
 	{name: "DamageOnEveryNode", nodeCount: 3, scenarios: blockDamageScenarios, scenariosPerRound: 3, damagedNodeCount: 3},

@@ -10,16 +10,19 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-var directoryScenarios = []scenario{
+var copyScenarios = []scenario{
 	{"cloned nodes", (*fixture).startClones},
 	{"race with an exact clone", (*fixture).raceWithClone},
-	{"corrupt WAL", (*fixture).corruptWAL},
 	{"rollback of manager members", (*fixture).rollBackManagers},
+	{"rollback with a lagging voter", (*fixture).rollBackWithLaggingVoter},
+	{"rollback and return", func(f *fixture) { f.rollBackAndReturn(f.faults.ChooseProcess(f.ListNodes())) }},
+}
+
+var volumeScenarios = []scenario{
+	{"corrupt WAL", (*fixture).corruptWAL},
 	{"unmounted volume", func(f *fixture) { f.unmountVolumes(f.chooseVoters()[:1]) }},
 	{"unmounted quorum", func(f *fixture) { f.unmountVolumes(f.chooseProcesses(f.chooseVoters(), 2)) }},
 	{"all volumes unmounted", func(f *fixture) { f.unmountVolumes(f.ListNodes()) }},
-	{"rollback with a lagging voter", (*fixture).rollBackWithLaggingVoter},
-	{"rollback and return", func(f *fixture) { f.rollBackAndReturn(f.faults.ChooseProcess(f.ListNodes())) }},
 	{"empty disk during the wait", (*fixture).startEmptyDuringWait},
 	{"wipe", func(f *fixture) { f.wipeNode(f.faults.ChooseProcess(f.ListNodes())) }},
 }
