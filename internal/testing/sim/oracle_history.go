@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 // A permitted loss, which is a fork or a discarded range, breaks the history of the keys that it touches. The checker
 // still gets every key up to the first loss, and the whole history of every key and workflow that no loss has touched.
+var _ = registerFamily(family{name: "history", setUp: setUpHistory})
 
 // historyOracle holds the facts that decide which operations a loss has touched.
 type historyOracle struct {
@@ -17,6 +19,19 @@ type historyOracle struct {
 	deliveryCount int
 	// relays holds, by amount, the workflow that forwards a charge.
 	relays map[int64]string
+	// forwardCounts holds, by amount, the number of times that a relay's handler has forwarded a charge.
+	forwardCounts map[int64]int
+}
+
+func setUpHistory(w *world) {
+	o := getState[historyOracle](w)
+	o.relays = map[int64]string{}
+	o.forwardCounts = map[int64]int{}
+	w.hooks.onResult.subscribe(func(event handlerEvent) {
+		if event.task.Method == methodForward {
+			o.forwardCounts[int64(binary.BigEndian.Uint64(event.task.Input))]++
+		}
+	})
 }
 
 func (w *world) recordLoss() {
@@ -27,11 +42,7 @@ func (w *world) recordLoss() {
 }
 
 func (w *world) recordRelay(operation *checker.Operation, relayID string) {
-	o := getState[historyOracle](w)
-	if o.relays == nil {
-		o.relays = map[int64]string{}
-	}
-	o.relays[operation.Step.Cents] = relayID
+	getState[historyOracle](w).relays[operation.Step.Cents] = relayID
 }
 
 func (w *world) checkHistory(options checker.Options) {
@@ -78,7 +89,7 @@ func omitResult(operation checker.Operation) checker.Operation {
 func (w *world) getCheckedHistory() *checker.History {
 	omittedKeys := map[string]bool{}
 	for _, operation := range w.history.Operations {
-		if w.isTouchedByLoss(operation.Key, operation.Start) {
+		if w.isTouchedByLoss(operation.Key, operation.Start) || w.mayBeForwardedTwice(operation) {
 			omittedKeys[operation.Key] = true
 		}
 	}
@@ -96,6 +107,14 @@ func (w *world) getCheckedHistory() *checker.History {
 	}
 	history.Deliveries = slices.DeleteFunc(slices.Clone(w.history.Deliveries), func(delivery checker.Delivery) bool { return omittedKeys[delivery.WorkflowID] })
 	return history
+}
+
+// mayBeForwardedTwice reports whether a relay that a loss has touched has run its forwarding step for operation again.
+// The receiver keeps the message of the lost step, and takes the second one as new.
+func (w *world) mayBeForwardedTwice(operation checker.Operation) bool {
+	o := getState[historyOracle](w)
+	return operation.Kind == checker.KindSend && o.forwardCounts[operation.Step.Cents] > 1 &&
+		w.isTouchedByLoss(o.relays[operation.Step.Cents], operation.Start)
 }
 
 // isTouchedByLoss reports whether a key was discarded, or whether an operation on it that began at startTime precedes a
