@@ -43,14 +43,14 @@ type pebbleAccess struct {
 	hasFlushed    atomic.Bool
 }
 
-// read runs a function that reads from Pebble. It must not keep an iterator or a snapshot, and it must be restartable:
+// readPebble runs a function that reads from Pebble. It must not keep an iterator or a snapshot, and it must be restartable:
 // if it fails because a table is damaged, it runs again after the table has been salvaged. By then GetDamage returns
 // the lost ranges.
-func (db *DB) read(readPebble func(*pebble.DB) error) {
+func (db *DB) readPebble(read func(*pebble.DB) error) {
 	for {
 		db.access.readMutex.RLock()
 		reopened := db.access.reopened
-		err := readPebble(db.pebble)
+		err := read(db.pebble)
 		isSalvageable := err != nil && db.scheduleSalvage(err)
 		db.access.readMutex.RUnlock()
 		if !isSalvageable {
@@ -61,12 +61,12 @@ func (db *DB) read(readPebble func(*pebble.DB) error) {
 	}
 }
 
-// write runs a function that commits to Pebble or flushes it.
-func (db *DB) write(writePebble func(*pebble.DB) error) error {
+// writePebble runs a function that commits to Pebble or flushes it.
+func (db *DB) writePebble(write func(*pebble.DB) error) error {
 	db.waitForCompactions()
 	db.access.writeMutex.RLock()
 	defer db.access.writeMutex.RUnlock()
-	return writePebble(db.pebble)
+	return write(db.pebble)
 }
 
 // waitForCompactions replaces Pebble's own level 0 write stall. A damaged table blocks its compactions, so a write that

@@ -80,7 +80,7 @@ func newDamageFixture(t *testing.T) *damageFixture {
 }
 
 func readAllRows(db *DB) (rows map[string]string) {
-	db.read(func(instance *pebble.DB) error {
+	db.readPebble(func(instance *pebble.DB) error {
 		rows = map[string]string{}
 		iterator, err := instance.NewIter(nil)
 		if err != nil {
@@ -460,7 +460,7 @@ func TestTableStatisticsFindDamagedIndex(t *testing.T) {
 	// The table has no progress record, so the start does not read it.
 	for index := range damageItemCount {
 		key := keys.AppendKeyPrefix(nil, testTable, fmt.Sprint("item", index), keys.KindItem)
-		testutil.RequireNoError(t, db.write(func(instance *pebble.DB) error { return instance.Set(key, key, pebble.NoSync) }))
+		testutil.RequireNoError(t, db.writePebble(func(instance *pebble.DB) error { return instance.Set(key, key, pebble.NoSync) }))
 	}
 	testutil.RequireNoError(t, db.pebble.Compact(t.Context(), keys.MakeFullRange().Start, keys.MakeFullRange().End, false))
 	testutil.RequireNoError(t, db.Close())

@@ -137,7 +137,7 @@ func (db *DB) Flush() error {
 		shard.jobs.pushJob(barrier)
 		<-barrier.done
 	}
-	return db.write((*pebble.DB).Flush)
+	return db.writePebble((*pebble.DB).Flush)
 }
 
 // Close stops the store without flushing it. No other call may be in progress or follow.

@@ -86,7 +86,7 @@ func (r *pebbleRead) Execute(rows *partition.Rows) bool {
 	if r.barrier != nil {
 		<-r.barrier
 	}
-	r.db.read(func(instance *pebble.DB) error {
+	r.db.readPebble(func(instance *pebble.DB) error {
 		rows.ResetFor(&r.query)
 		if r.query.End == nil {
 			return r.readKey(instance, rows)
@@ -177,7 +177,7 @@ func (r *snapshotRead) startRead() {
 	isOpen := make(chan struct{})
 	r.db.committers.Go(func() {
 		defer close(r.done)
-		r.db.read(func(instance *pebble.DB) error {
+		r.db.readPebble(func(instance *pebble.DB) error {
 			if isClosed(isOpen) {
 				r.isLost = true
 				return nil
@@ -254,7 +254,7 @@ func (s *Shard) LoadProgress(partitionID id.Partition) *wire.Progress {
 
 // EstimateSize implements partition.Store. It counts flushed data at its compressed size.
 func (s *Shard) EstimateSize(keyRange keys.Range) (size uint64) {
-	s.db.read(func(instance *pebble.DB) (err error) {
+	s.db.readPebble(func(instance *pebble.DB) (err error) {
 		size, err = instance.EstimateDiskUsage(keyRange.Start, keyRange.End)
 		return err
 	})

@@ -220,7 +220,7 @@ func (s *Shard) runJob(job *commitJob) {
 		job.snapshot.startRead()
 	}
 	if job.sequence != 0 {
-		s.db.failOnError("commit", s.db.write(job.commitBatch))
+		s.db.failOnError("commit", s.db.writePebble(job.commitBatch))
 	}
 	// An idle shard collects the job late, so it must not keep the data.
 	job.log = nil
