@@ -40,8 +40,4 @@ primary and reset a lagging voter, whose older data may be all that is left.
 - At first a damaged primary kept its role. For a lost level 0 table that refuses most keys for the length of a whole copy, beside two
   intact replicas. The manager now moves it.
 
-## Left as it is
-
-A voter that is behind the retained log is reset even if the others have lost a range of which it has an older version. Its
-rows there stay on disk until the discard, but no command restores them. Withholding the reset would cost the quorum whenever a
-second voter is down.
+The older rows of a voter that is behind the retained log are the subject of [discard.md](discard.md).

@@ -70,3 +70,13 @@ The first version stopped its replicas a few milliseconds before the exit. The p
 its probes had backed off when the node returned. A cleanly restarted replica now announces itself once.
 
 The price is elsewhere: after a crash of a voter, a failover that needs it waits 20 s if another voter is silent.
+
+## Two corrections
+
+**The wait restarted when the holder's node came up on another store.** With an empty disk that returned after 8 s, a real cluster
+committed nothing for 30 s, and seed 9150 missed the same limit. The silence now counts from the last heartbeat of the holder's store.
+
+**Which returning holder may rejoin.** Comparing the holder's high-water marks with the restarted node's WAL was proposed. It proves
+nothing: the marks are volatile, and a secondary's mark of its primary predates the commit. A crash before the peer's sync and a
+rollback to that moment leave identical disks. Only a primary that has not restarted knows its commit index, and only if no later
+primary can have committed its entries, which the manager states in the fork. That one rejoins.

@@ -58,7 +58,7 @@ type balancer struct {
 func BalanceReplicas(nodes []*Node, mover Mover, copyLimit, moveLimit int, random *rand.Rand) int {
 	b := balancer{nodes: nodes, mover: mover, getLoad: (*Node).CountReplicas, moveLimit: moveLimit}
 	return b.runPasses(random, copyLimit, func(target *Node, limits bounds) bool {
-		return target.CopyCount < copyLimit && b.moveReplicaTo(target, limits)
+		return target.CopyCount < copyLimit && !target.IsUninspected && b.moveReplicaTo(target, limits)
 	})
 }
 

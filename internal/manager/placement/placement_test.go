@@ -241,3 +241,16 @@ func TestTargetWaitsForBusyRack(t *testing.T) {
 		t.Errorf("the target is %+v, expected the only eligible node", target)
 	}
 }
+
+func TestBalancingWaitsForInventoryOfTarget(t *testing.T) {
+	l, chooseRack := newLayout(1), func(index int) int { return index % 3 }
+	l.addNodes(3, chooseRack)
+	l.placeTable(30, 3)
+	l.addNodes(1, chooseRack)
+	for _, isUninspected := range []bool{true, false} {
+		l.nodes[3].IsUninspected = isUninspected
+		if moveCount := BalanceReplicas(l.nodes, l, 1, 1, l.random); (moveCount == 0) != isUninspected {
+			t.Errorf("%d moves began while IsUninspected was %v", moveCount, isUninspected)
+		}
+	}
+}

@@ -15,6 +15,9 @@ var _ = registerMutants([]mutant{
 	{name: "member-change-repeated", test: "TestDelayedAttemptOfMemberChangeTakesNoEffect", edits: []edit{{
 		"manager/managercore/admin.go", "case !isComplete:", "case !isComplete || true:",
 	}}},
+	{name: "balancing-before-inventory", test: "TestBalancingWaitsForInventoryOfTarget", testPackage: "manager/placement", edits: []edit{{
+		"manager/placement/balance.go", " && !target.IsUninspected", "",
+	}}},
 	{name: "corruption-forgotten", test: "TestCorruptionWithoutFileQuarantinesAllTablesOnce", testPackage: "storage/store", edits: []edit{{
 		"storage/store/db.go", "err = db.markCorrupt(err)", "",
 	}}},

@@ -1,7 +1,8 @@
 package main
 
 var _ = registerMutants([]mutant{
-	{name: "new-leader-skips-doubt-wait", test: "TestNewLeaderWaitsForHolderThatRunsOnAnotherStore", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/node.go", "contactStart: l.now, ", "",
-	}}},
+	{name: "new-leader-skips-doubt-wait", test: "TestNewLeaderWaitsForHolderThatRunsOnAnotherStore", testPackage: "manager/manager", edits: []edit{
+		{"manager/manager/node.go", "contactStart: l.now, ", ""},
+		{"manager/manager/doubt.go", "l.loadTime, n.storeHeartbeatTimes", "n.storeHeartbeatTimes"},
+	}},
 })
