@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -66,6 +67,14 @@ func (l *Leader) mayLackEntries(p *partitionState, a *attempt, source *slot) boo
 	return !l.isVerified(p, a, source) || !p.hasQuorum(a.matchTrusted(source)) && slices.ContainsFunc(p.listMembers(), isSkipped)
 }
 
+// isMostAdvanced reports whether no reachable voter has answered with a log beyond that of source.
+func (l *Leader) isMostAdvanced(p *partitionState, a *attempt, source *slot) bool {
+	return !slices.ContainsFunc(a.slots, func(s slot) bool {
+		isVoter := slices.Contains(p.voters, s.replicaMember) || slices.Contains(p.pendingVoters, s.replicaMember)
+		return isVoter && s.isSealed() && l.isReachable(s.replicaMember) && compareLogs(s.response, source.response) > 0
+	})
+}
+
 // chooseSafeSource returns the source of the promotion, or nil. It sets a.awaitedVoters if only doubt prevents one.
 func (l *Leader) chooseSafeSource(p *partitionState, a *attempt) *slot {
 	a.awaitedVoters = nil
@@ -74,6 +83,8 @@ func (l *Leader) chooseSafeSource(p *partitionState, a *attempt) *slot {
 	if source == nil || a.reason == reasonRecover || l.isVerified(p, a, source) {
 		return source
 	}
+	// Any entry beyond an unverified log may be committed, so no preference outranks a longer log that is available.
+	source = cmp.Or(l.chooseSource(p, a, func(s *slot) bool { return l.isMostAdvanced(p, a, s) }), source)
 	voters := p.voters
 	if p.isJoint {
 		voters = slices.Concat(voters, p.pendingVoters)
