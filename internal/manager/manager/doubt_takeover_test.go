@@ -37,6 +37,7 @@ func TestFailoverInDoubtStartsFromMostAdvancedLog(t *testing.T) {
 		lagging.isCutOff = false
 	}
 	c.startNodes(voters[1:]...)
+	c.leader.getTask(p)
 	c.leader.recordFailure(p, holder.getID())
 	hasDropped := c.dropCommands(wire.CommandType_COMMAND_TYPE_PROMOTE)
 	c.runUntil(2*doubtTimeout, "PROMOTE is sent", hasDropped)

@@ -5,4 +5,7 @@ var _ = registerMutants([]mutant{
 		{"manager/manager/node.go", "contactStart: l.now, ", ""},
 		{"manager/manager/doubt.go", "l.loadTime, n.storeHeartbeatTimes", "n.storeHeartbeatTimes"},
 	}},
+	{name: "doubt-prefers-shorter-log", test: "TestFailoverInDoubtStartsFromMostAdvancedLog", testPackage: "manager/manager", edits: []edit{{
+		"manager/manager/doubt.go", "return l.isMostAdvanced(p, a, s)", "return true",
+	}}},
 })
