@@ -59,5 +59,5 @@ manager cannot be stopped without leases.
 
 The oracle starts a new true history only where the world justifies a loss: the operator asked for a recovery, or a voter was
 rolled back and no holder could answer the manager for 15 s. It then protects the copies of the old history until the operator
-deletes or uses them. Client histories are checked only for keys that were first used after the last abandoned primary stopped, and
-not for workflows, so forced recoveries are drawn in under a third of the seeds.
+deletes or uses them. A loss exempts a part of the client histories ([oracle-exemptions.md](oracle-exemptions.md)), so forced
+recoveries are drawn in under a third of the seeds.
