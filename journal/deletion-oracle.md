@@ -40,6 +40,7 @@ used to avoid. A partition that has lost a quorum is excused from liveness only;
 | A failover lost committed entries after two rollbacks | 1 in 100,000, without a focus | A new manager leader counted its contact with a replica in doubt from the origin of its clock, so it did not wait for a holder whose node ran on another store |
 | A quorum had no primary | 3 in 6,000 with a focus on clocks and manager disks | One voter had lost its applied data, and the other was behind that voter's retained log. The missing entries were only outside the majority, so the check now excuses it and the guarantees name it |
 | A failover lost committed entries that a running voter held | 1 in 100,000, without a focus | That voter had failed as the primary, so another log was preferred as the source. After the wait for a silent voter, nothing checked that choice again, although a rolled-back replica was in its quorum |
+| The status showed a clock step although every clock was right | 1 in 100,000, without a focus | A new cluster's time started from a heartbeat that was 1.4 s old. A later median that the first one allowed now corrects it at once |
 
 ## A rebuild in place overwrote the last intact copy
 

@@ -63,6 +63,8 @@ type Estimator struct {
 	origin    Origin
 	// resumedOffset is the highest offset that a stored or running clock supports. A gap is measured from it.
 	resumedOffset id.Time
+	// firstMedian is the median from which this Estimator has started the cluster's time, or nil.
+	firstMedian *sample
 	// From runningSince until runningUntil, reports of running clocks keep the wall clocks from filling the gap.
 	runningSince, runningUntil time.Duration
 	samples                    map[id.Node]sample
@@ -183,7 +185,11 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 	case e.clock == nil:
 		if e.mayStartFromWallClocks(now, hasTables) {
 			e.clock = &Clock{offset: median.lower}
+			e.firstMedian = &sample{median, now}
 		}
+	case e.correctsFirstMedian(now, median):
+		e.firstMedian = nil
+		e.applyStep(median)
 	case !hasTables && e.origin == OriginWallClocks && !median.isNear(e.clock.offset):
 		e.applyStep(median)
 	default:
@@ -196,6 +202,14 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 	case found:
 		e.clock.suspectedLag = 0
 	}
+}
+
+// correctsFirstMedian reports whether median shows that the time has started from delayed samples. That is no step of
+// the wall clocks: the first median allowed the new one.
+func (e *Estimator) correctsFirstMedian(now time.Duration, median interval) bool {
+	first := e.firstMedian
+	return first != nil && now <= first.receiveTime+sampleLifetime && median.lower > e.clock.offset+ConvertDuration(StepThreshold) &&
+		median.lower <= min(first.upper, first.lower+ConvertDuration(sampleLifetime))
 }
 
 // mayStartFromWallClocks keeps a few empty nodes from setting the time of a rebuilt manager before the others answer.

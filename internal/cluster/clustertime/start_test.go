@@ -1,0 +1,25 @@
+package clustertime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func TestDelayedFirstSampleIsNoStep(t *testing.T) {
+	const wallOrigin id.Time = 1e15
+	nodes := []id.Node{1}
+	e := NewEstimator(time.Second, 1, nil, OriginWallClocks, StepDelay)
+	addSample := func(now, delay time.Duration) {
+		e.AddSample(now, nodes[0], &wire.ClockSample{WallTime: int64(wallOrigin + ConvertDuration(now-delay))})
+		e.UpdateClock(now, nodes, true)
+	}
+	addSample(3*time.Second, 2*time.Second)
+	addSample(4*time.Second, 0)
+	expected := wallOrigin + ConvertDuration(4*time.Second)
+	if actual := id.Time(e.EncodeReading(4 * time.Second).Time); actual != expected || e.GetPendingStep() != 0 {
+		t.Errorf("the time is %d with a pending step of %d, expected %d and 0", actual, e.GetPendingStep(), expected)
+	}
+}
