@@ -39,9 +39,18 @@ plain HTTP.
 | Messages between workflows arrive once and in order, in the same table | Record: messages between workflows; `TestFixedSchedules/MessageOfDroppedTableMissesItsSuccessor` |
 | Effects of committed steps are delivered, first deliveries in order, and nothing of a fenced step | Record: effect delivery |
 | An effect has one idempotency key of at most 40 characters, which no other effect has | Record: idempotency key |
+| One key never names two effects, whatever is rolled back | Record: idempotency key, over the deliveries of both histories |
+| A stored timer or message that runs again, or a business key, repeats its key | Record: one key for a charge |
+| Nothing automatic deletes a needed copy; a forced recovery can be undone | Record: durability, after returning volumes and after a recovery from quarantine |
+| No version or activation number is reused after a forced recovery | Record: numbers rise across a forced recovery |
+| Damaged bytes reach no client and no replica | Record: linearizability; replicas are equal |
+| Repairs need no operator, and quarantined files go by themselves | `finishRepairs`, within 2 minutes of each combined scenario |
+| An outdated copy is refused and changes nothing | No original exits while its clone runs |
+| A step of most clocks moves no timer and expires no request ID | Record: time follows no clock step; timer is not early; request ID, with repeats at the end of the round |
+| A drop or a creation has taken effect everywhere when it returns | Record: table drop and creation |
 
-Not checked here, and so resting on the authors' tests: the 24-hour and 2-minute retentions, bit flips and failed syncs,
-forced recovery, service without a manager, the absence of errors during planned changes, parking and cancellation, the
+Not checked here, and so resting on the authors' tests: the 24-hour and 2-minute retentions, failed syncs, `discard-lost`, an
+accepted step of the clocks, dead letters, mixed releases, readiness, the absence of errors during planned changes, parking and cancellation, the
 restart time of a Run function, the limits of inboxes, timers and connections, binary gRPC, the TypeScript SDK and authorization.
 
 ## Method
@@ -233,3 +242,66 @@ Retiring its store instead would keep the node up, but would later delete the on
 
 Read without a finding: the WAL, the store's write-back and session buckets, read confirmation, copies, checkpoints and
 replay, promotion, the manager rebuild, the client's retries and the gateway's error mapping.
+
+## Combined faults
+
+Each fault of a directory, a file or the clocks had its own tests, and the simulator combined them. Another model that wrote
+none of the product added `TestPromisesHoldUnderCombinedFaults`, to combine them on real processes with the real client.
+
+**Histories that an operator has undone.** A second, weaker checker would have needed its own proof. Instead the record
+names one interval, every result within it becomes an unknown outcome, and the existing checks run. For an undone forced
+recovery the interval starts when the quorum dies, so the durability check proves that the quarantine kept every acknowledged
+write. The load continues on the same keys and clients afterwards, which is what found the third and the fifth violation below.
+
+**Double billing.** A step's nonce differs in each execution, so it cannot show that a repeated timer repeats its key. Timers,
+messages and calls with a business key therefore also emit a charge whose payload every execution repeats. The workers stop
+before a snapshot, so that such work is stored. A round with a restore or a forced recovery repeats about 10 to 80 charges.
+
+**Damage that loses nothing.** Random flips on all nodes soon hit one range everywhere, because a flip in a footer costs a whole table and
+undetected damage accumulates. So any part of a file is damaged on only two nodes, and only data blocks on all three.
+
+### Can the new checks fail?
+
+`TestChecksDetectMutatedRecordsWithRollback` has 14 mutations, at least one for each new check. Release 0.1.0 ran six scenarios,
+with the test's call of `ListQuarantine` removed:
+
+| Scenario | Reported as |
+|---|---|
+| Restore of the nodes without a manager | idempotency key (498), one key for a charge (6) |
+| Forced recovery | one key for a charge (11) |
+| Step of most clocks | 10 checks, including time follows no clock step, request ID (74) and step commits once (80) |
+| Repeated damage of tables; unmounted quorum; cloned nodes | no commit for 30 s |
+
+### Violations
+
+| | Combination | Result | State |
+|---|---|---|---|
+| 1 | Power loss of all, then a start with wrong clocks | The handlers' time went back by 0.1 s | Fixed in `8b4a41c` |
+| 2 | A rolled-back store whose WAL had been checkpointed, as the source of `force-recover` | It was listed as complete, and then refused. The existing test's WAL was too short for a checkpoint | Fixed in `1743de5` ([restored disks](restored-disks.md)) |
+| 3 | All servers restored under running Go clients | The clients ignored the lower routing versions for good | Fixed in `1743de5` |
+| 4 | An outdated clone, a manager rebuild and a restart of the original | The clone was admitted, and the complete original exited | Fixed in `bcb42de` |
+| 5 | Nodes restored from snapshots 3 s apart | Receivers discarded new messages as repetitions, because senders reused versions | Fixed in `1743de5` |
+| 6 | A quorum with a replica in doubt; the silent voter starts on another store | The 20 s wait began again, so no commit for over 30 s | Fixed in `f2895f5`: 21.5 s |
+
+The check missed the third at first: one round passed, because the HTTP clients alone satisfied the availability check, and only its
+duration was suspicious. Each client must now read every key after each scenario.
+
+One run was skipped instead of failing: the harness wrote to the memory of a process in the middle of `execve`. It now waits.
+
+Two failures were the test's. A workflow's message to itself arrived from a step that a forced recovery had just undone, which the
+check allowed only between workflows. And the existing power loss keeps a primary with a longer log down beyond the wait, so its
+replicas are now quarantined; after two of those, no node could take a fifth replica. The status said so, and the test now deletes
+such a replica if it blocks a repair.
+
+### Runs
+
+All ran on 4 cores that three to five clusters shared, with new seeds. The search took 212 scenarios and 2.9 million operations, on
+commits from `5496ae5` on. The last pass ran every combined scenario and had no violation:
+
+| Commits | Scenarios | Operations, steps | Repeated charges | Tables created and dropped | Damaged files found | Longest recovery |
+|---|---|---|---|---|---|---|
+| `e7f3071` to `ec5b6d3` | 59 | 935,140, 304,855 | 768 | 187 | 101 | 23.1 s |
+
+Recoveries of about 20 s are common now. Whenever one voter has crashed and another has lost its store, the failover waits for
+a store that never answers. That leaves 10 s of the promised 30 s for everything else: with busy nodes and a power loss, the longest
+recovery was 25.8 s.
