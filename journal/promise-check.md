@@ -305,3 +305,8 @@ commits from `5496ae5` on. The last pass ran every combined scenario and had no 
 Recoveries of about 20 s are common now. Whenever one voter has crashed and another has lost its store, the failover waits for
 a store that never answers. That leaves 10 s of the promised 30 s for everything else: with busy nodes and a power loss, the longest
 recovery was 25.8 s.
+
+**Open.** At `f0db87d`, on 4 cores instead of the 6 that it needs, the busy test failed without and with TLS in its rollback scenario:
+no call on one workflow succeeded within 30 s. Its partition had a primary after the 20 s wait. The workflow then ran 525 and 287
+messages that other partitions had queued meanwhile, which a call must follow. Those runs ended before their records were checked.
+The test's limits are unchanged. The wait is for a store that the manager itself has quarantined as rolled back.
