@@ -96,9 +96,12 @@ func (s *Shard) IsOverloaded() bool {
 
 // WaitForCapacity implements partition.Store.
 func (s *Shard) WaitForCapacity() {
-	for len(s.jobsInFlight) > 0 && (s.IsCongested() || s.IsOverloaded()) {
+	for {
+		hasCapacity := s.makeRoom() && !s.IsCongested() && !s.IsOverloaded()
+		if hasCapacity || len(s.jobsInFlight) == 0 {
+			return
+		}
 		<-s.jobsInFlight[0].done
-		s.collectCompletedJobs()
 	}
 }
 
