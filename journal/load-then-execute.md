@@ -79,3 +79,12 @@ from 17 to 2 ms, so the long ones are probably preemptions.
   each take CPU time in proportion to their size.
 - Loads are served in order, not fairly among tables.
 - A damaged workflow holds up the schedule of its type in its partition until the repair.
+
+## The last comparison
+
+On the quiet machine the second change did not show. At `6c52984` a step cost 28.3, 26.5 and 27.3 µs against 25.2, 26.6 and 25.0 for
+the release, so about 8% more remains, and we do not know how it divides between naming rows, causes and the age. `kv` and `tracking` were level.
+
+Running the whole test suite on 30 machines found a check that had become a race: the model test bounds the row cache after each
+write, and the wait that replaced the blocking write ended before the eviction. It failed in 1 of 30 runs, and in 11 of 12 starved
+processes. The wait now includes the eviction.
