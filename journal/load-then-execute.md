@@ -86,5 +86,5 @@ On the quiet machine the second change did not show. At `6c52984` a step cost 28
 the release, so about 8% more remains, and we do not know how it divides between naming rows, causes and the age. `kv` and `tracking` were level.
 
 Running the whole test suite on 30 machines found a check that had become a race: the model test bounds the row cache after each
-write, and the wait that replaced the blocking write ended before the eviction. It failed in 1 of 30 runs, and in 11 of 12 starved
-processes. The wait now includes the eviction.
+write, and the wait that replaced the blocking write ended before the eviction. It failed in 1 of 30 runs, and in 11 of 96 runs
+on starved cores. The wait now includes the eviction.
