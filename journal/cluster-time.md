@@ -61,6 +61,12 @@ A leader that finds nodes with running clocks must not take even a short gap fro
 let a step of a minute through. At first one such report closed the gap. The simulator found a heartbeat from before a power loss that
 arrived after it, and hid 1.3 s of downtime, which then counted as a step. Reports now have to keep arriving for 5 s.
 
+`TestLongOutageShortensNothingThatStartsAfterIt` fired 12 h timers early in 1 of 14 runs on a saturated machine: for 240 ms the
+node whose clock had missed the outage was the only running one, enough to close the gap, and a second node that was 25 h ahead
+only made a tie, which raised no suspected lag. Any clock that is ahead now raises that lag, from its first sample and also through
+Promote, until a majority of all registered nodes confirm the time. Keeping the gap open instead was rejected, because an open gap
+accepts a step of up to a minute at once.
+
 A rebuilt manager has no stored time, so nodes write it into their WAL records. If no node has one, it takes the wall clocks
 only after the step delay, or after 10 s at cluster version 1, where that is normal. With 10 s for both, the simulator fired a 12 h timer
 after 26 s: an empty node with a wrong clock was admitted first. The waiting nodes had also discarded their stored time, because a

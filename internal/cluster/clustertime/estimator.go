@@ -70,6 +70,9 @@ type Estimator struct {
 	samples                    map[id.Node]sample
 	pending                    *pendingStep
 	updateTime                 time.Duration
+	// confirmation.go describes nodeCount and isConfirmed.
+	nodeCount   int
+	isConfirmed bool
 }
 
 // NewEstimator returns the Estimator of a leader's term. leaderID names the term and is not 0. committed is the
@@ -112,6 +115,7 @@ func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.Cloc
 		e.adoptClock(now, decodeClock(now, report.ClusterTime))
 	}
 	e.samples[node] = added
+	e.raiseSuspectedLag(added.lower)
 }
 
 // AddReading takes the cluster's time, which may be nil, from a node whose wall clock does not count yet.
@@ -202,6 +206,7 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 	case found:
 		e.clock.suspectedLag = 0
 	}
+	e.updateConfirmation(now, len(nodes))
 }
 
 // correctsFirstMedian reports whether median shows that the time has started from delayed samples. That is no step of
@@ -262,6 +267,7 @@ func (e *Estimator) applyStep(median interval) id.Time {
 	}
 	e.clock = &Clock{offset: clampOffset(target, median.lower, median.upper), revision: previous.revision + 1}
 	e.pending = nil
+	e.isConfirmed = true
 	return e.clock.offset - previous.offset
 }
 

@@ -68,7 +68,7 @@ func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatRes
 	f.clock = next
 }
 
-// HandleReading raises the clock to a reading of unknown age, which may be nil.
+// HandleReading raises the clock and its suspected lag to a reading of unknown age, which may be nil.
 func (f *Follower) HandleReading(now time.Duration, reading *wire.ClusterTime) {
 	if reading == nil {
 		return
@@ -77,9 +77,10 @@ func (f *Follower) HandleReading(now time.Duration, reading *wire.ClusterTime) {
 	switch {
 	case f.clock == nil || next.revision > f.clock.revision:
 		f.clock = ResumeClock(now, reading)
-	case next.revision == f.clock.revision && next.offset > f.clock.offset:
+	case next.revision == f.clock.revision:
 		raised := *f.clock
-		raised.offset = next.offset
+		raised.offset = max(raised.offset, next.offset)
+		raised.suspectedLag = max(raised.suspectedLag, next.suspectedLag)
 		f.clock = &raised
 	}
 }

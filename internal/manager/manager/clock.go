@@ -77,7 +77,18 @@ func (l *Leader) listClockSources() []id.Node {
 	return sources
 }
 
+func (l *Leader) countRegisteredNodes() int {
+	nodeCount := 0
+	for _, n := range l.nodes {
+		if n.isRegistered() {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
 func (l *Leader) updateClock() {
+	l.clock.SetNodeCount(l.countRegisteredNodes())
 	l.clock.SetOrigin(l.findClockOrigin())
 	l.clock.UpdateClock(l.now, l.listClockSources(), len(l.tables) > 0)
 	l.commitTime()

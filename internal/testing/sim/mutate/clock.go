@@ -32,10 +32,19 @@ var _ = registerMutants([]mutant{
 		{followerPath, "next.offset+ConvertDuration(roundTrip)", "next.offset"},
 	}},
 	{name: "reading-from-before-step", test: "TestReadingFromBeforeStepIsIgnored", testPackage: "cluster/clustertime", edits: []edit{
-		{followerPath, "case next.revision == f.clock.revision && next.offset > f.clock.offset:", "case next.offset > f.clock.offset:"},
+		{followerPath, "case next.revision == f.clock.revision:", "default:"},
 	}},
 	{name: "minority-of-clocks", test: "TestMinorityOfClocksHasNoEffect", testPackage: "cluster/clustertime", edits: []edit{
 		{estimatorPath, "lower: lowers[len(lowers)-majority], upper: uppers[majority-1]", "lower: highest, upper: uppers[len(uppers)-1]"},
+	}},
+	{name: "running-nodes-confirm-time", test: "TestMinorityOfNodesDoesNotConfirmTime", testPackage: "cluster/clustertime", edits: []edit{
+		{"cluster/clustertime/confirmation.go", "max(e.nodeCount, runningCount)/2", "runningCount/2"},
+	}},
+	{name: "suspected-lag-waits-for-tick", test: "TestReadingCarriesSuspectedLagOfLatestSample", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "e.raiseSuspectedLag(added.lower)", ""},
+	}},
+	{name: "reading-omits-suspected-lag", test: "TestReadingCarriesSuspectedLagOfLatestSample", testPackage: "cluster/clustertime", edits: []edit{
+		{followerPath, "raised.suspectedLag = max(raised.suspectedLag, next.suspectedLag)", ""},
 	}},
 	{name: "leader-change-is-cold-start", test: "TestNewLeaderContinuesRunningClocks", testPackage: "cluster/clustertime", edits: []edit{
 		{estimatorPath, "e.noteRunningClock(now)\n", ""},
