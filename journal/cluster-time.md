@@ -41,6 +41,9 @@ The first upper bound used the node's copy of the cluster's time, which needs no
 came from this leader. After a cold start it can be ahead of the leader's, so a delayed heartbeat looked fresh, and 3 of 100,000
 seeds took one or two seconds of downtime for a step.
 
+Seed 4025140 accepted a step of a year after 100 ms. The correction of a time that had started from delayed samples moved to the
+pending step, because a tie had made the median wide enough to contain it. The correction now discards the pending step first.
+
 ## Cold starts
 
 After a cold start nothing distinguishes an outage of 25 h from clocks that are 25 h ahead.

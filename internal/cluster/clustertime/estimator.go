@@ -193,6 +193,8 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 		}
 	case e.correctsFirstMedian(now, median):
 		e.firstMedian = nil
+		// applyStep would prefer a pending step within median, which has not lasted for the step delay.
+		e.pending = nil
 		e.applyStep(median)
 	case !hasTables && e.origin == OriginWallClocks && !median.isNear(e.clock.offset):
 		e.applyStep(median)

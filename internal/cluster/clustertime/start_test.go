@@ -23,3 +23,18 @@ func TestDelayedFirstSampleIsNoStep(t *testing.T) {
 		t.Errorf("the time is %d with a pending step of %d, expected %d and 0", actual, e.GetPendingStep(), expected)
 	}
 }
+
+func TestCorrectionOfFirstMedianAcceptsNoPendingStep(t *testing.T) {
+	c := &testCluster{T: t, now: time.Second, nodes: []id.Node{0, 1, 2}}
+	c.leader = NewEstimator(c.now, uint64(c.now), nil, OriginWallClocks, StepDelay)
+	for index := range c.followers {
+		c.followers[index] = NewFollower(c.now, nil)
+	}
+	c.runFor(time.Second)
+	c.clockErrors = [3]time.Duration{2 * time.Second, time.Hour, time.Hour}
+	c.runFor(time.Second)
+	// The median of these two nodes spans both the correction and the pending step.
+	c.nodes = []id.Node{0, 1}
+	c.runFor(2 * time.Second)
+	c.requireOffset(2 * time.Second)
+}

@@ -46,6 +46,9 @@ var _ = registerMutants([]mutant{
 	{name: "reading-omits-suspected-lag", test: "TestReadingCarriesSuspectedLagOfLatestSample", testPackage: "cluster/clustertime", edits: []edit{
 		{followerPath, "raised.suspectedLag = max(raised.suspectedLag, next.suspectedLag)", ""},
 	}},
+	{name: "correction-accepts-pending-step", test: "TestCorrectionOfFirstMedianAcceptsNoPendingStep", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "for the step delay.\n\t\te.pending = nil", "for the step delay."},
+	}},
 	{name: "leader-change-is-cold-start", test: "TestNewLeaderContinuesRunningClocks", testPackage: "cluster/clustertime", edits: []edit{
 		{estimatorPath, "e.noteRunningClock(now)\n", ""},
 	}},
