@@ -46,6 +46,18 @@ the manager reads it only from admitted nodes. So the store records its own last
 process that had since quarantined its store then displaced its own successor, which had no votes yet and exited (2 of 100,000
 seeds). At one address only one process can be alive, so silence decides.
 
+**A stale mark let an outdated copy win by votes** (seed 4047354 at f0db87d). The manager's mark was 372736, and a copy waited
+with a WAL that ended at 376832. The original was rolled back to 438272, a peer that had seen 442368 exposed it, and it continued
+under a new store ID. The peer's mark never reaches the manager, so the copy counted as complete. Its store still voted, so it
+displaced the running node, although the same peer would have exposed it next. Now votes do not decide if the registered process
+has quarantined a longer, readable WAL of that store with the same incarnations. Raising the mark to the quarantined WAL's end
+was rejected: positions do not order two copies, and a wrong mark quarantines a complete directory, whereas a refusal changes
+nothing. Two cases remain, and both cost a node's availability but no data. The leader may not have the inventory that describes
+the quarantined store yet, or the copy may end between that WAL's end and the peer's mark.
+
+The simulator's check is unchanged. It accepts a displacement once the copy has received its admission, and reported this one only
+because a leader change lost that response. It can therefore still report a legitimate displacement whose response is lost.
+
 **A waiting copy is not harmless by default.** Three things had to follow:
 
 - The mesh has one link for each node ID, and the newest connection wins. The manager now answers on the connection of the

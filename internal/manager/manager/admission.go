@@ -116,8 +116,9 @@ func (l *Leader) decideClaim(n *node, heartbeat *wire.Heartbeat) verdict {
 	lag := n.explainLag(heartbeat, c)
 	// Two processes cannot listen on one address, so there the heartbeats of one were delayed, and silence tells which.
 	mayBothRun := heartbeat.Address != r.Address
+	mayDisplace := mayBothRun && lag == "" && !n.hasQuarantinedLongerWAL(heartbeat)
 	switch {
-	case mayBothRun && lag == "" && l.countVotes(n, heartbeat.StoreId) > l.countVotes(n, r.StoreId) && l.now >= c.since+claimDelay:
+	case mayDisplace && l.countVotes(n, heartbeat.StoreId) > l.countVotes(n, r.StoreId) && l.now >= c.since+claimDelay:
 		return admitted
 	case mayBothRun && c.isContradicted(n),
 		mayBothRun && heartbeat.Active && l.countVotes(n, heartbeat.StoreId) < l.countVotes(n, r.StoreId) && !r.Down:

@@ -148,6 +148,36 @@ func TestStoreWithMoreVotesDisplacesRunningNode(t *testing.T) {
 	testutil.RequireValue(t, "the admission of the running process", c.requestAdmission(n.heartbeat), wire.Admission_ADMISSION_REFUSED)
 }
 
+// A peer's high-water mark exposed a rollback. The copy meets the manager's older mark, and its store still votes.
+func TestCopyBehindQuarantinedStoreDoesNotDisplaceRunningNode(t *testing.T) {
+	const quarantinedPosition = 8192
+	for name, test := range map[string]struct {
+		position     uint64
+		incarnations []uint64
+		isIncomplete bool
+		expected     wire.Admission
+	}{
+		"shorter WAL":             {position: quarantinedPosition - 1, expected: wire.Admission_ADMISSION_REFUSED},
+		"longer WAL":              {position: quarantinedPosition + 1, expected: wire.Admission_ADMISSION_ADMITTED},
+		"different incarnations":  {position: quarantinedPosition - 1, incarnations: []uint64{7}, expected: wire.Admission_ADMISSION_ADMITTED},
+		"corrupt quarantined WAL": {position: quarantinedPosition - 1, isIncomplete: true, expected: wire.Admission_ADMISSION_ADMITTED},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, 3, 4, Options{})
+			c.holdsCopies = true
+			n := c.nodes[0]
+			clone := c.cloneProcess(n)
+			clone.RecoveredPosition = test.position
+			clone.ActivatedIncarnations = test.incarnations
+			c.quarantineStore(n)
+			n.quarantinedStores[0].EndPosition = quarantinedPosition
+			n.quarantinedStores[0].Incomplete = test.isIncomplete
+			c.startNodes(n)
+			testutil.RequireValue(t, "the admission of the copy", c.awaitVerdict(clone, time.Minute), test.expected)
+		})
+	}
+}
+
 func TestStoreOfRemovedNodeNeverVotesAgain(t *testing.T) {
 	c := startCluster(t, 3, 3, 4, Options{})
 	c.holdsCopies = true

@@ -82,6 +82,17 @@ func (n *node) explainLag(heartbeat *wire.Heartbeat, c *claim) string {
 	}
 }
 
+// hasQuarantinedLongerWAL reports whether the registered process has quarantined the sender's store with the same
+// incarnations and a longer, readable WAL. That WAL was behind, so the sender's is too, even if it meets the manager's
+// stale high-water mark.
+func (n *node) hasQuarantinedLongerWAL(heartbeat *wire.Heartbeat) bool {
+	position := max(heartbeat.RecoveredPosition, heartbeat.DurablePosition)
+	return slices.ContainsFunc(n.quarantinedStores, func(store *quarantinedStore) bool {
+		return store.StoreId == heartbeat.StoreId && !store.Incomplete && store.EndPosition > position &&
+			slices.Equal(store.ActivatedIncarnations, heartbeat.ActivatedIncarnations)
+	})
+}
+
 // recordActivation adds an active process to the history of the current store, and reports whether that has changed.
 func (n *node) recordActivation(heartbeat *wire.Heartbeat) (hasChanged bool) {
 	history := n.ensureHistory()

@@ -34,6 +34,9 @@ var _ = registerMutants([]mutant{
 	{name: "votes-ignored", test: "TestStoreWithMoreVotesDisplacesRunningNode", testPackage: "manager/manager", edits: []edit{
 		{admissionPath, "&& l.now >= c.since+claimDelay:", "&& false:"},
 	}},
+	{name: "quarantined-wal-ignored", test: "TestCopyBehindQuarantinedStoreDoesNotDisplaceRunningNode", testPackage: "manager/manager", edits: []edit{
+		{admissionPath, " && !n.hasQuarantinedLongerWAL(heartbeat)", ""},
+	}},
 	{name: "votes-decide-at-one-address", test: "TestDelayedHeartbeatsOfFormerStoreDisplaceNothing", testPackage: "manager/manager", edits: []edit{
 		{admissionPath, "mayBothRun := heartbeat.Address != r.Address", "mayBothRun := true"},
 	}},
