@@ -108,6 +108,20 @@ func (p *repairer) beginAttempt() {
 	p.sendRequest()
 }
 
+// resetBackoff follows the application of a configuration change, which may have made a source available: without a
+// primary, a voter cannot learn the commit index that a request needs. It cancels an attempt that has no chunk, because
+// that may be waiting up to maxRepairTimeout for a silent source. p may be nil.
+func (p *repairer) resetBackoff() {
+	if p == nil {
+		return
+	}
+	p.idlePassCount = 0
+	if p.attempt != nil && p.attempt.response == nil {
+		p.attempt = nil
+		p.delayRequest(0)
+	}
+}
+
 // listSources returns the other voters, those of Old included: secondaries, then the primary, then the silent source.
 func (p *repairer) listSources() (sources []address) {
 	r := p.replica

@@ -312,7 +312,9 @@ func (r *replica) applyEntry(entry *wire.Entry) {
 		batch = entry.Payload
 	case wire.EntryKind_ENTRY_KIND_SCRUB:
 		r.scrubRange(entry)
-	case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
+	case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE:
+		r.damage.repair.resetBackoff()
+	case wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
 	}
 	if r.damage.repair != nil {
 		r.applyToDamage(batch)
