@@ -92,3 +92,14 @@ one clean sample does not show that nothing is left.
 After the wait for replicas in doubt was added, three old mutants passed their schedules. Two schedules watched a rebuild for 6 s, and
 the wrong promotion now came after 20 s. The third replayed a Promote, which the agent now dropped because it named the previous process;
 and the admission had raised the promise anyway. Only a run of all mutants showed it, since a vacuous schedule still passes.
+
+## A repair's backoff outlasted the failover
+
+At `f0db87d`, seed 4000803 accepted no write within 30 s. One voter was cut off, one had a damaged range and had applied entry 8, and the
+intact one knew only commit index 7. Without a primary it could not learn more, so it refused every chunk request, and each pass ended in a
+doubled timeout for the silent voter. The manager's election and the wait for replicas in doubt took 26 s. The damaged voter then became the
+primary, 2 s into a timeout of 8 s, and could not hand over because the intact voter was draining.
+
+The check was right. A replica that applies a configuration change now resets the repair's backoff and cancels an attempt that has no chunk.
+The rules for installing a chunk are unchanged. With that seed, the repair is durable 70 ms after the primary starts.
+`TestRepairRestartsAfterReconfiguration` fails without the reset.
