@@ -99,3 +99,10 @@ If the manager is lost after a table is listed and before all its partitions exi
 was never created from one whose replicas are gone. It keeps the name and waits for `table drop --force` or
 `force-recover --allow-empty`. Likewise, a forced recovery that was listed and had no primary yet must be repeated. Resuming it
 from the list would be possible, but the abandoned replicas may have returned, and the repeated command then loses less.
+
+## A delayed `cluster init`
+
+Seed 5065598 at `9a852a6` delivered a copy of the first `InitCluster` a second late, just after the only member had lost its disk.
+The request said that its node belonged to no cluster, which had been true, and a second cluster formed. Waiting a whole heartbeat
+interval at start would slow every `keelson dev`. The member now waits for one further heartbeat of the forwarding node, which a new node sends
+every 100 ms.

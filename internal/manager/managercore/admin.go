@@ -44,7 +44,7 @@ func (m *Member) handleAdmin(node id.Node, incarnation, clusterID uint64, reques
 	var err error
 	switch method := request.Invocation.GetMethod(); {
 	case method == "InitCluster":
-		call.attempt = func() (adminResult, error) { return m.initCluster(clusterID) }
+		call.attempt = m.prepareInit(node, clusterID)
 		call.needsLeader = false
 	case method == "RebuildManager":
 		call.attempt = func() (adminResult, error) { return m.rebuildManager(clusterID) }
@@ -142,6 +142,18 @@ func encodeResult(result adminResult) *wire.Response {
 		panic(fmt.Sprintf("serialize %T: %v", result, err))
 	}
 	return &wire.Response{Body: body}
+}
+
+// prepareInit waits for a further heartbeat of the forwarding node. A delayed request can be older than the cluster that
+// this node has joined since, and whose manager has lost its disks.
+func (m *Member) prepareInit(node id.Node, callerClusterID uint64) func() (adminResult, error) {
+	heartbeatCount := m.heartbeatsWithoutGroup[node]
+	return func() (adminResult, error) {
+		if m.consensus.GetGroup() == nil && callerClusterID == 0 && m.heartbeatsWithoutGroup[node] == heartbeatCount {
+			return nil, consensus.ErrInProgress
+		}
+		return m.initCluster(callerClusterID)
+	}
 }
 
 func (m *Member) initCluster(callerClusterID uint64) (adminResult, error) {

@@ -51,6 +51,9 @@ type Config struct {
 
 // Member is a manager member.
 type Member struct {
+	// heartbeatsWithoutGroup counts each node's heartbeats until the member has a group.
+	heartbeatsWithoutGroup map[id.Node]int
+
 	config    Config
 	now       time.Duration
 	consensus *consensus.Member
@@ -72,6 +75,7 @@ func New(now time.Duration, config Config, recovery *consensus.Recovery, end id.
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Options.Logger = cmp.Or(config.Options.Logger, config.Logger)
 	m := &Member{config: config, now: now, highWaterMarkRequestAt: now}
+	m.heartbeatsWithoutGroup = map[id.Node]int{}
 	m.detector = liveness.NewDetector(detectorOutput{m})
 	var err error
 	m.consensus, err = consensus.New(now, consensus.Config{
@@ -180,6 +184,9 @@ func (m *Member) getIncarnation(node id.Node) uint64 {
 }
 
 func (m *Member) handleHeartbeat(node id.Node, heartbeat *wire.Heartbeat) {
+	if m.consensus.GetGroup() == nil {
+		m.heartbeatsWithoutGroup[node]++
+	}
 	m.consensus.ObserveNode(heartbeat.ClusterId, id.Generation(heartbeat.Generation))
 	if term := m.term; term != nil {
 		term.leader.HandleHeartbeat(m.now, heartbeat, func(response *wire.HeartbeatResponse) {

@@ -1,0 +1,7 @@
+package main
+
+var _ = registerMutants([]mutant{
+	{name: "init-without-fresh-heartbeat", test: "TestDelayedInitCreatesNoSecondCluster", edits: []edit{
+		{"manager/managercore/admin.go", "m.heartbeatsWithoutGroup[node] == heartbeatCount", "heartbeatCount < 0"},
+	}},
+})
