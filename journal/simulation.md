@@ -103,3 +103,18 @@ primary, 2 s into a timeout of 8 s, and could not hand over because the intact v
 The check was right. A replica that applies a configuration change now resets the repair's backoff and cancels an attempt that has no chunk.
 The rules for installing a chunk are unchanged. With that seed, the repair is durable 70 ms after the primary starts.
 `TestRepairRestartsAfterReconfiguration` fails without the reset.
+
+## A rebuild ignored the outgoing voter
+
+At `9a852a6`, seed 5000628 accepted no write within 30 s. The manager had finalized a membership change, and the primary went down before
+`ConfigFinal` reached the new voter. That voter had lost its `MANIFEST`, and its log held entries 46 to 50. The third voter's log ended at 43,
+so it could be neither the primary nor a source. The outgoing voter was up and had applied entry 50, but the copier asked only voters of New.
+
+The check was right, and the fix has two parts:
+
+- The copier also asks voters of Old, as its last choice. Range repair already did.
+- A chunk raises the commit index to the source's applied entry if the log contains that (number, index). An applied entry is committed, and
+  the logs match up to it. With the first part alone, the copy had every chunk but knew only commit index 47, and no primary could announce 50.
+
+The rebuilt voter now becomes the primary when the wait for replicas in doubt ends. `TestCopyFromOldVoterFinishesWithoutPrimary` fails without
+either part. The gap remains if the rebuilt voter already has `ConfigFinal`, because its configuration then names no outgoing voter.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -98,18 +99,22 @@ func (c *copier) handleDisconnect(node id.Node) {
 	}
 }
 
-// selectSource prefers secondaries to the primary, and otherwise the voter whose failure is the oldest.
+// selectSource prefers secondaries to the primary, the primary to a voter of Old only, and otherwise the voter whose
+// failure is the oldest. Without a primary, a voter of Old can be the only reachable one that has applied enough entries.
 func (c *copier) selectSource() (source address, found bool) {
 	r := c.replica
 	configuration := r.getConfiguration()
 	voters := configuration.NewVoters
+	// The rotation spreads the copies of many partitions over their secondaries.
+	firstIndex := int(r.partition.GetIndex()) % max(len(voters), 1)
 	var bestRank time.Duration
-	for offset := range voters {
-		// The rotation spreads the copies of many partitions over their secondaries.
-		candidate := getAddress(voters[(offset+int(r.partition.GetIndex()))%len(voters)])
+	for _, member := range slices.Concat(voters[firstIndex:], voters[:firstIndex], configuration.OldVoters) {
+		candidate := getAddress(member)
 		var rank time.Duration
 		if avoidUntil := c.avoidUntil[candidate.replica]; avoidUntil > r.host.now {
 			rank = avoidUntil
+		} else if !listsReplica(voters, candidate.replica) {
+			rank = 2
 		} else if candidate.Node == id.Node(configuration.PrimaryNodeId) {
 			rank = 1
 		}
@@ -160,6 +165,7 @@ func (c *copier) handleResponse(from address, message *wire.PeerMessage) {
 	}
 	switch message.Type {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK:
+		c.adoptCommitIndex(message)
 		c.installChunk(message.Chunk, id.Index(message.Index))
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED:
 		// The delay grows, so that two sources that keep refusing cannot hide a third.
@@ -176,6 +182,15 @@ func (c *copier) handleResponse(from address, message *wire.PeerMessage) {
 func (c *copier) isFromOwnHistory(response *wire.PeerMessage) bool {
 	number := id.ConfigurationNumber(response.IndexNumber)
 	return number == 0 || number == c.replica.promised || c.replica.log.containsEntry(number, id.Index(response.Index))
+}
+
+// adoptCommitIndex raises the commit index to the source's applied entry if the log contains that entry. The copy ends
+// only after the entry is applied, and the partition may have no primary that announces its commit.
+func (c *copier) adoptCommitIndex(response *wire.PeerMessage) {
+	r := c.replica
+	if index := id.Index(response.Index); r.log.containsEntry(id.ConfigurationNumber(response.IndexNumber), index) {
+		r.commit = max(r.commit, index)
+	}
 }
 
 func (c *copier) installChunk(chunk *wire.Chunk, chunkIndex id.Index) {
