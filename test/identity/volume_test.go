@@ -71,7 +71,11 @@ func TestIntactVolumesSurviveManagerRebuild(t *testing.T) {
 		// The nodes' store list may still name the empty directories, which the operator then declares gone.
 		status, _ := harness.TryAdmin(c.Cluster, keelsonv1connect.AdminServiceClient.GetStatus, &keelsonv1.GetStatusRequest{})
 		if awaited := status.GetRebuildAwaitedNodes(); len(awaited) > 0 {
-			arguments = append(arguments, "--allow-minority", "--missing", strings.Join(awaited, ","))
+			arguments = append(arguments, "--missing", strings.Join(awaited, ","))
+		}
+		// They are half of that list, or of the previous one, so the intact stores are no majority of it.
+		if len(status.GetRebuildAwaitedNodes()) > 0 || strings.Contains(strings.Join(status.GetWarnings(), " "), "--allow-minority") {
+			arguments = append(arguments, "--allow-minority")
 		}
 		_, err := c.RunCommand(ctx, arguments...)
 		for _, node := range c.nodes {
