@@ -111,6 +111,7 @@ func (s *Service) AdmitOperation(primary partition.Primary, operation *Operation
 			return false
 		}
 		state := s.loadDeduplicationState(primary)
+		state.alignClockWithLossBound(primary)
 		now := state.clock.getIssueTime(primary)
 		issueTime := id.Time(operation.Session.IssueTime)
 		if !operation.Retry && (issueTime < max(now-maxClockSkew, state.lossBound) || issueTime > now+maxClockSkew) {

@@ -29,8 +29,17 @@ func (s *Service) PrepareDiscard(primary partition.Primary, discarded keys.Range
 		state = newDeduplicationState(primary, primary.GetTime()-SessionRetention)
 		s.states[primary.GetID()] = state
 	}
+	state.alignClockWithLossBound(primary)
 	state.lossBound = state.clock.getIssueTime(primary) + maxClockSkew + 1
 	batch.Put(makeBoundsKey(primary), state.encodeBounds())
+}
+
+// alignClockWithLossBound keeps the session clock at or above the issue time from which PrepareDiscard computed lossBound.
+// After a step back, no issue time would otherwise be both at least lossBound and within maxClockSkew of that clock.
+func (state *deduplicationState) alignClockWithLossBound(primary partition.Primary) {
+	if state.mayLackRecords() {
+		state.clock.raiseIssueTime(primary, state.lossBound-maxClockSkew-1)
+	}
 }
 
 func affectsSessions(primary partition.Primary, discarded keys.RangeSet) bool {

@@ -67,3 +67,43 @@ func TestNewWriteRunsRightAfterDiscardOfSessions(t *testing.T) {
 	testutil.RequireEqual(t, p.sendWrite(request, true).Code, wire.Code_CODE_OK)
 	testutil.RequireEqual(t, p.readValue("a"), "1")
 }
+
+func TestNewWriteRunsAfterDiscardAndStepBack(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		p := newTestPrimary()
+		p.writeFor(SessionRetention)
+		p.stepTime(year)
+		discarded := p.makeRequest(makeIncrement("a", 1))
+		p.sendWrite(discarded, false)
+		p.discardKinds(t, keys.KindSession, keys.KindSession)
+		p.stepTime(-year)
+		if hasFailover {
+			p.failOver()
+		}
+		// The loop outlasts lossBound, and repeats the discarded operation before and after the horizon passes it.
+		for range 10 {
+			request := p.makeRequest(makeIncrement("b", 1))
+			refusal := p.sendWrite(request, false)
+			testutil.RequireEqual(t, refusal.Code, wire.Code_CODE_CLOCK_SKEW)
+			p.Time += id.Time(100)
+			request.Session.IssueTime = refusal.PartitionTime
+			testutil.RequireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_OK)
+			testutil.RequireEqual(t, p.sendWrite(discarded, true).Code, wire.Code_CODE_OUTCOME_UNKNOWN)
+			p.Time += SessionRetention / 4
+		}
+		testutil.RequireEqual(t, p.service.loadDeduplicationState(p).mayLackRecords(), false)
+		testutil.RequireEqual(t, p.readValue("a"), "1")
+		testutil.RequireEqual(t, p.readValue("b"), "10")
+	}
+}
+
+func TestDiscardAfterStepBackDoesNotLowerLossBound(t *testing.T) {
+	p := newTestPrimary()
+	p.writeFor(SessionRetention)
+	p.stepTime(year)
+	p.discardKinds(t, keys.KindSession, keys.KindSession)
+	expected := p.service.loadDeduplicationState(p).lossBound
+	p.stepTime(-year)
+	p.discardKinds(t, keys.KindSession, keys.KindSession)
+	testutil.RequireEqual(t, p.service.loadDeduplicationState(p).lossBound, expected)
+}

@@ -11,7 +11,7 @@ import (
 // instead: a step forward may move it only SessionRetention later, and a step back never does, since a retry below an
 // earlier horizon could execute twice. The offsets are times minus ages.
 type sessionClock struct {
-	// confirmedOffset has been valid for at least SessionRetention. It never decreases.
+	// confirmedOffset has been valid for at least SessionRetention, or was set by raiseIssueTime. It never decreases.
 	confirmedOffset id.Time
 	// pendingOffset was the offset of the cluster's time at pendingAge.
 	pendingOffset, pendingAge id.Time
@@ -25,6 +25,13 @@ func makeSessionClock(primary partition.Primary, horizon id.Time) sessionClock {
 // getIssueTime returns the issue time that a new operation should have. It exceeds the cluster's time only after a step back.
 func (c *sessionClock) getIssueTime(primary partition.Primary) id.Time {
 	return max(primary.GetTime(), primary.GetAge()+c.confirmedOffset)
+}
+
+// raiseIssueTime makes getIssueTime continue from minimum if it is lower. The horizon follows, which only refuses more retries.
+func (c *sessionClock) raiseIssueTime(primary partition.Primary, minimum id.Time) {
+	if c.getIssueTime(primary) < minimum {
+		c.confirmedOffset = minimum - primary.GetAge()
+	}
 }
 
 // advanceHorizon returns the highest issue time that is at least SessionRetention old.
