@@ -118,3 +118,15 @@ The check was right, and the fix has two parts:
 
 The rebuilt voter now becomes the primary when the wait for replicas in doubt ends. `TestCopyFromOldVoterFinishesWithoutPrimary` fails without
 either part. The gap remains if the rebuilt voter already has `ConfigFinal`, because its configuration then names no outgoing voter.
+
+## A discard and a step back left no valid issue time
+
+At `3d0b43a`, seed 54501 could not read one workflow within 3 min. The operator had discarded lost session records while the cluster's
+time was 25 h ahead, which set `lossBound` from that time, and the time then stepped back. A first attempt needs an issue time of at least
+`lossBound` and at most 30 s above the session clock. No value met both, so the partition would have refused session writes for 25 h.
+A second discard would also have lowered `lossBound`.
+
+The check was right. While `lossBound` applies, the session clock now continues from the time of the discard, and the partition names its
+lead as after any other step back. The horizon follows that clock, which only refuses more retries. Widening the skew limit was rejected:
+a discard relies on that limit to bound earlier issue times, and retries without a record would have had an unknown outcome for 25 h.
+`TestNewWriteRunsAfterDiscardAndStepBack` and `TestDiscardAfterStepBackDoesNotLowerLossBound` fail without the change.
