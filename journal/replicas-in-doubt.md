@@ -80,3 +80,13 @@ committed nothing for 30 s, and seed 9150 missed the same limit. The silence now
 nothing: the marks are volatile, and a secondary's mark of its primary predates the commit. A crash before the peer's sync and a
 rollback to that moment leave identical disks. Only a primary that has not restarted knows its commit index, and only if no later
 primary can have committed its entries, which the manager states in the fork. That one rejoins.
+
+## A holder that returns just before the deadline
+
+Seed 7324 lost three committed entries. Their only holder restarted after 19.8 s of silence and was admitted. When it became
+reachable, its deadline changed to that of a voter that is up and does not answer, which counts from the start of the wait and had
+already passed. The leader promoted 2 ms after it sent the SEAL. The check was right: the holder was no longer silent.
+
+If a holder has resumed its heartbeats or become reachable in the 3 s before the deadline, the wait now lasts 3 s longer, or until it
+answers. A wait has one such extension. Restarting the 20 s at each return would let a holder in a crash loop block the partition.
+A holder that uses up the extension without an answer and returns again can still be skipped.

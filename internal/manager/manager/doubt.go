@@ -21,6 +21,8 @@ const (
 	// maxContactGap is the longest interval between two handled heartbeats of a node that counts as uninterrupted
 	// contact. After a longer one, the silence of other nodes may have been a pause or the isolation of this Leader.
 	maxContactGap = 2500 * time.Millisecond
+	// holderReturnTimeout is how long a holder that has just returned may take to become reachable and answer SEAL.
+	holderReturnTimeout = 3 * time.Second
 )
 
 // doubtWait is a partition's wait for voters that are up but do not deliver their logs.
@@ -28,6 +30,9 @@ const (
 type doubtWait struct {
 	number    id.ConfigurationNumber
 	startTime time.Duration
+	// extendedDeadline is the end of the extension for a holder that has returned, or 0. A wait has at most one
+	// extension, so a holder in a crash loop cannot block the partition.
+	extendedDeadline time.Duration
 }
 
 // matchTrusted is matchCovered without the replicas in doubt.
@@ -155,7 +160,18 @@ func (l *Leader) updateHolderDeadline(p *partitionState, a *attempt, holders []r
 			startTime = max(startTime, min(n.unreachableSince, n.heartbeatTime))
 		}
 	}
-	return startTime + doubtTimeout
+	deadline := startTime + doubtTimeout
+	if l.now >= deadline && wait.extendedDeadline == 0 && slices.ContainsFunc(holders, l.hasRecentlyReturned) {
+		wait.extendedDeadline = l.now + holderReturnTimeout
+	}
+	return max(deadline, wait.extendedDeadline)
+}
+
+// hasRecentlyReturned reports whether the store of m resumed its heartbeats or became reachable less than
+// holderReturnTimeout ago.
+func (l *Leader) hasRecentlyReturned(m replicaMember) bool {
+	n := l.getNode(m.node)
+	return n.hasHeartbeat && n.condition.store == m.store && l.now-max(n.contactStart, n.reachableSince) < holderReturnTimeout
 }
 
 // recordStoreSilence precedes the first heartbeat from another store.
