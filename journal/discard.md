@@ -45,3 +45,10 @@ and the reset replaced its log. The older version is its applied state.
 
 Nothing records which voter has older rows, so the operator names it. Workflow records are not kept, because an older inbox or
 outbox would repeat finished work.
+
+## A discard after a step back
+
+The refusal of resends first lasted until the horizon had passed the discard, about 2.5 minutes. That assumed that no earlier issue
+time lies beyond the session clock. After a correction of the cluster's time that clock leads, and its lead is stored in the very record
+that is discarded. A unit test then ran an increment twice. The lead cannot be recovered, so the refusal now lasts a day. That costs
+unknown outcomes in failovers of that partition for the day, and still assumes that no single call is resent for longer.

@@ -10,7 +10,7 @@ import (
 
 // After the operator has discarded session records or their bounds, a missing record no longer proves that an operation
 // has not run. deduplicationState.lossBound then exceeds the issue time of every earlier first attempt. Until the horizon
-// has passed it, a retry without a record is refused, and a first attempt needs an issue time from lossBound on.
+// is a day past it, a retry without a record is refused, and a first attempt needs an issue time from lossBound on.
 
 const discardedRecordsMessage = "the partition's deduplication records were discarded, so the operation may have run"
 
@@ -48,8 +48,11 @@ func affectsSessions(primary partition.Primary, discarded keys.RangeSet) bool {
 	return hasOverlap || discarded.Contains(makeBoundsKey(primary))
 }
 
-// mayLackRecords does not compare an issue time with lossBound, because nothing bounds the issue time of a retry.
-func (state *deduplicationState) mayLackRecords() bool { return state.horizon < state.lossBound }
+// mayLackRecords does not compare an issue time with lossBound, because nothing bounds the issue time of a retry. It lasts
+// RequestRetention, because after a step back the discard may have computed lossBound from a clock that had lost its lead.
+func (state *deduplicationState) mayLackRecords() bool {
+	return state.lossBound != 0 && state.horizon < state.lossBound+RequestRetention
+}
 
 func newDeduplicationState(primary partition.Primary, horizon id.Time) *deduplicationState {
 	state := &deduplicationState{horizon: horizon, clock: makeSessionClock(primary, horizon)}

@@ -49,6 +49,7 @@ func TestDiscardOfSessionsRepeatsNoWrite(t *testing.T) {
 				p.writeFor(SessionRetention / 4)
 				p.failOver()
 			}
+			p.Time += RequestRetention
 			p.writeFor(3 * SessionRetention)
 			testutil.RequireEqual(t, p.sendWrite(p.makeRequest(makePut("b", "")), true).Code, wire.Code_CODE_OK)
 		}
@@ -91,7 +92,6 @@ func TestNewWriteRunsAfterDiscardAndStepBack(t *testing.T) {
 			testutil.RequireEqual(t, p.sendWrite(discarded, true).Code, wire.Code_CODE_OUTCOME_UNKNOWN)
 			p.Time += SessionRetention / 4
 		}
-		testutil.RequireEqual(t, p.service.loadDeduplicationState(p).mayLackRecords(), false)
 		testutil.RequireEqual(t, p.readValue("a"), "1")
 		testutil.RequireEqual(t, p.readValue("b"), "10")
 	}
@@ -106,4 +106,23 @@ func TestDiscardAfterStepBackDoesNotLowerLossBound(t *testing.T) {
 	p.stepTime(-year)
 	p.discardKinds(t, keys.KindSession, keys.KindSession)
 	testutil.RequireEqual(t, p.service.loadDeduplicationState(p).lossBound, expected)
+}
+
+// The discard takes the bounds too, so the partition no longer knows that its issue times were a year ahead.
+func TestLateRetryAfterStepBackAndDiscardDoesNotRun(t *testing.T) {
+	p := newTestPrimary()
+	p.writeFor(SessionRetention)
+	p.stepTime(year)
+	request := p.makeRequest(makeIncrement("a", 1))
+	testutil.RequireEqual(t, p.sendWrite(request, false).Code, wire.Code_CODE_OK)
+	p.stepTime(-year)
+	p.failOver()
+	p.discardKinds(t, keys.KindSessionBounds, keys.KindSession)
+	p.Time += SessionRetention
+	p.writeFor(4 * SessionRetention)
+	testutil.RequireEqual(t, p.sendWrite(request, true).Code, wire.Code_CODE_OUTCOME_UNKNOWN)
+
+	p.Time += RequestRetention
+	p.writeFor(2 * SessionRetention)
+	testutil.RequireEqual(t, p.service.loadDeduplicationState(p).mayLackRecords(), false)
 }
