@@ -106,3 +106,7 @@ Seed 5065598 at `9a852a6` delivered a copy of the first `InitCluster` a second l
 The request said that its node belonged to no cluster, which had been true, and a second cluster formed. Waiting a whole heartbeat
 interval at start would slow every `keelson dev`. The member now waits for one further heartbeat of the forwarding node, which a new node sends
 every 100 ms.
+
+One of 28 runs of the real-process test showed a second race. One member had heard from a resumed node and refused the call, while the
+coordinator, with that member's earlier status, created a cluster. The coordinator now needs statuses that are newer than the call.
+A node that reaches a member only between that status and the creation is still not noticed.

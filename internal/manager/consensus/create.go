@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -43,4 +44,12 @@ func (m *Member) CreateCluster(callerClusterID uint64) error {
 		m.createGroup(&wire.Group{ClusterId: m.config.Random.Uint64() | 1, Generation: uint64(generation)}, peers)
 	}
 	return ErrInProgress
+}
+
+// HasStatusOlderThan reports whether the status of a reachable member was requested before requestTime. That member may
+// have heard from a node of an existing cluster since.
+func (m *Member) HasStatusOlderThan(requestTime time.Duration) bool {
+	return slices.ContainsFunc(m.peers, func(other *peer) bool {
+		return m.now < other.statusUntil && other.statusUntil-reachableTimeout < requestTime
+	})
 }

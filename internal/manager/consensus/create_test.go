@@ -18,3 +18,17 @@ func TestInitIsRefusedOnceNodeOfLostClusterIsHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyMembersRefreshEachOthersStatus(t *testing.T) {
+	c := startCluster(t, 3)
+	for _, process := range c.processes {
+		process.restartWithDisk(testDisk{})
+	}
+	c.runFor(time.Second)
+	member := c.processes[0].member
+	requestTime := member.now + 1
+	if !member.HasStatusOlderThan(requestTime) {
+		t.Fatal("statuses from before the request count as new")
+	}
+	c.runUntil(reachableTimeout/2, "every status is new", func() bool { return !member.HasStatusOlderThan(requestTime) })
+}

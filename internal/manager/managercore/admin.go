@@ -145,11 +145,14 @@ func encodeResult(result adminResult) *wire.Response {
 }
 
 // prepareInit waits for a further heartbeat of the forwarding node. A delayed request can be older than the cluster that
-// this node has joined since, and whose manager has lost its disks.
+// this node has joined since, and whose manager has lost its disks. It also waits for a further status of each member,
+// so that the coordinator creates no cluster while another member refuses the same call.
 func (m *Member) prepareInit(node id.Node, callerClusterID uint64) func() (adminResult, error) {
 	heartbeatCount := m.heartbeatsWithoutGroup[node]
+	requestTime := m.now
 	return func() (adminResult, error) {
-		if m.consensus.GetGroup() == nil && callerClusterID == 0 && m.heartbeatsWithoutGroup[node] == heartbeatCount {
+		isOutdated := m.heartbeatsWithoutGroup[node] == heartbeatCount || m.consensus.HasStatusOlderThan(requestTime)
+		if m.consensus.GetGroup() == nil && callerClusterID == 0 && isOutdated {
 			return nil, consensus.ErrInProgress
 		}
 		return m.initCluster(callerClusterID)
