@@ -90,3 +90,13 @@ already passed. The leader promoted 2 ms after it sent the SEAL. The check was r
 If a holder has resumed its heartbeats or become reachable in the 3 s before the deadline, the wait now lasts 3 s longer, or until it
 answers. A wait has one such extension. Restarting the 20 s at each return would let a holder in a crash loop block the partition.
 A holder that uses up the extension without an answer and returns again can still be skipped.
+
+## A mark that was dropped during finalization
+
+In seed 76498, a secondary at cluster version 2 acknowledged an entry to a primary that was still at version 1. The primary dropped the
+message for its version before it recorded the durable position, 57344. The secondary's disk was then rolled back to 53248, the
+primary reported the previous mark, also 53248, and the old disk was activated.
+
+No acknowledged write could be lost that way, because the dropped acknowledgement counted in no quorum. But peers must remember the
+positions that they receive, so the check stays as it is. A message now raises the mark before its version and payload are checked.
+The mark is kept only in memory, so a directory at version 1 gets no newer data.

@@ -13,6 +13,10 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 	if id.Store(message.ToStore) != h.config.StoreID || h.isStopped {
 		return
 	}
+	// The high-water mark is volatile and independent of the payload format, so a message that is dropped below raises it too.
+	if message.DurablePosition != 0 {
+		h.environment.RaisePeerHighWaterMark(peer.Store, id.Position(message.DurablePosition))
+	}
 	// An earlier release can still open this directory, so it must not get newer data. The sender repeats the message.
 	if id.ClusterVersion(message.ClusterVersion) > h.environment.GetClusterVersion() {
 		return
@@ -20,9 +24,6 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 	if err := validateMessage(message); err != nil {
 		h.statistics.UnreadableMessages++
 		return
-	}
-	if message.DurablePosition != 0 {
-		h.environment.RaisePeerHighWaterMark(peer.Store, id.Position(message.DurablePosition))
 	}
 	from := address{peer, id.Replica(message.FromReplica)}
 	r := h.replicas[id.Partition(message.Partition)]
