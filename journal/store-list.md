@@ -110,3 +110,13 @@ every 100 ms.
 One of 28 runs of the real-process test showed a second race. One member had heard from a resumed node and refused the call, while the
 coordinator, with that member's earlier status, created a cluster. The coordinator now needs statuses that are newer than the call.
 A node that reaches a member only between that status and the creation is still not noticed.
+
+## A rebuild refused by an outdated membership
+
+Seed 57642 at `6f22f38` left two of five members with a log. Member 0, at index 55, knew voters 0, 1 and 2. Member 2, at index 59,
+had also applied the promotion of member 4. Member 2 had two of four voters, and refused its vote to member 0's shorter log, so neither
+could be elected. The status asked for a rebuild, which was refused forever because members 0 and 2 were a majority of member 0's voters.
+
+The check now counts, for each member, only the voters whose logs are not ahead of its own, as an election does. The result for the
+most advanced member is unchanged, so a group that can elect a leader still refuses the rebuild. Release 0.1.0 reports no last index,
+and every voter counts for such a member.

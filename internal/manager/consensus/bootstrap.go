@@ -132,9 +132,10 @@ func (m *Member) Rebuild(clusterID uint64) error {
 
 // checkRebuild returns the highest known generation of the cluster, or the reason why a rebuild is refused.
 func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, error) {
+	end := m.getLogEnd()
 	self := &peer{
 		address: m.config.Address, memberID: m.id, group: m.group,
-		status: &wire.MemberStatus{Membership: m.membership, LostGroup: m.creation.lostGroup},
+		status: &wire.MemberStatus{Membership: m.membership, LostGroup: m.creation.lostGroup, LastTerm: end.term, LastIndex: end.index},
 	}
 	peers = append(slices.Clone(peers), self)
 	var highest uint64
@@ -150,7 +151,7 @@ func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, e
 			// The peer waits for its leader's snapshot, which may be that of this rebuild.
 			return 0, ErrInProgress
 		}
-		if other.status.HasLeader || other.group != nil && hasVoterQuorum(other.status.Membership, peers) {
+		if other.status.HasLeader || other.group != nil && hasElectionQuorum(other, peers) {
 			return 0, fmt.Errorf("member %s belongs to a quorum that still has the manager's state", other.address)
 		}
 		highest = max(highest, other.group.GetGeneration())
@@ -162,6 +163,17 @@ func (m *Member) checkRebuild(clusterID uint64, peers []*peer) (id.Generation, e
 		return 0, errors.New("no node of an existing cluster has contacted the manager, so there is nothing to rebuild")
 	}
 	return id.Generation(highest), nil
+}
+
+// hasElectionQuorum reports whether a majority of the voters in candidate's membership is among peers and could vote for it.
+// That membership may be outdated, and a voter with a more advanced log refuses the vote. A member that runs 0.1.0
+// reports no LastIndex, so every voter counts for it.
+func hasElectionQuorum(candidate *peer, peers []*peer) bool {
+	end := logEnd{candidate.status.LastTerm, candidate.status.LastIndex}
+	eligibleVoters := slices.DeleteFunc(slices.Clone(peers), func(voter *peer) bool {
+		return end.index != 0 && end.isBefore(logEnd{voter.status.LastTerm, voter.status.LastIndex})
+	})
+	return hasVoterQuorum(candidate.status.Membership, eligibleVoters)
 }
 
 func hasVoterQuorum(membership *wire.Membership, peers []*peer) bool {

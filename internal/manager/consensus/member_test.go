@@ -334,3 +334,36 @@ func runFaultRound(c *testCluster) {
 		process.paused, process.isolated, process.stalled = false, false, false
 	}
 }
+
+// The first member has not applied the promotion of voter 4, whose log is lost, as is that of voter 3.
+func TestRebuildIgnoresMembershipOfUnelectableMember(t *testing.T) {
+	c := startCluster(t, 3)
+	for _, process := range c.processes {
+		process.restartWithDisk(testDisk{})
+	}
+	c.runFor(3 * time.Second)
+	newPeer := func(memberID, lastIndex, voterCount uint64) *peer {
+		membership := &wire.Membership{}
+		for index := range voterCount {
+			membership.Slots = append(membership.Slots, &wire.ManagerSlot{Address: fmt.Sprint(index + 1), MemberId: index + 1, Voter: true})
+		}
+		return &peer{
+			address: fmt.Sprint(memberID), memberID: memberID, group: &wire.Group{ClusterId: c.nodeGroup.ClusterId, Generation: 1},
+			status: &wire.MemberStatus{Membership: membership, LastTerm: min(lastIndex, 3), LastIndex: lastIndex},
+		}
+	}
+	for _, test := range []struct {
+		name      string
+		peers     []*peer
+		isRefused bool
+	}{
+		{"the most advanced member has no quorum", []*peer{newPeer(1, 55, 3), newPeer(2, 59, 4)}, false},
+		{"the most advanced member has a quorum", []*peer{newPeer(1, 55, 3), newPeer(2, 59, 3)}, true},
+		{"the logs are equal", []*peer{newPeer(1, 59, 3), newPeer(2, 59, 4)}, true},
+		{"the first member reports no last index", []*peer{newPeer(1, 0, 3), newPeer(2, 59, 4)}, true},
+	} {
+		if _, err := c.processes[0].member.checkRebuild(c.nodeGroup.ClusterId, test.peers); (err != nil) != test.isRefused {
+			t.Errorf("%s: checkRebuild returned %v, expected refusal: %t", test.name, err, test.isRefused)
+		}
+	}
+}
