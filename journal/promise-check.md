@@ -310,3 +310,7 @@ recovery was 25.8 s.
 no call on one workflow succeeded within 30 s. Its partition had a primary after the 20 s wait. The workflow then ran 525 and 287
 messages that other partitions had queued meanwhile, which a call must follow. Those runs ended before their records were checked.
 The test's limits are unchanged. The wait is for a store that the manager itself has quarantined as rolled back.
+
+At `dd47e4a`, on idle cores, the busy test failed in the same way with TLS, and passed without it and with disk faults. One combined scenario failed too:
+random flips hit the same block on both up-to-date replicas while the third was behind their logs. The product reported that range as lost, which is
+right; the scenario does not expect it. The other records, with 1.57 million operations, had no violation.

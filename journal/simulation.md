@@ -130,3 +130,28 @@ The check was right. While `lossBound` applies, the session clock now continues 
 lead as after any other step back. The horizon follows that clock, which only refuses more retries. Widening the skew limit was rejected:
 a discard relies on that limit to bound earlier issue times, and retries without a record would have had an unknown outcome for 25 h.
 `TestNewWriteRunsAfterDiscardAndStepBack` and `TestDiscardAfterStepBackDoesNotLowerLossBound` fail without the change.
+
+## Samples with the faults of format 2
+
+Each sample has about 100,000 seeds. A change of any timing makes the same range a new sample.
+
+| Commit | First seed | Violations | What they were |
+|---|--:|--:|---|
+| `78e4669` | 1,000,000 | 9 | One lost data after a single damaged block; three false clock steps; two refused nodes; one manager log; two wrong premises |
+| `bcb42de` | 2,000,000 | 1 | A committed entry lost |
+| `4630cec` | 3,000,000 | 8 | A committed entry lost; a false clock step; six from a check that had just been narrowed too far |
+| `f0db87d` | 4,000,000 | 3 | An early timer; a copy that displaced its original; a repair's backoff |
+| `9a852a6` | 5,000,000 | 2 | A second cluster from a delayed `cluster init`; a copy without a source |
+| `3d0b43a` | 0 | 2 | A committed entry lost; a partition that refused all sessions |
+| `dd47e4a` | 0 | 0 | |
+| `dd47e4a` | 6,000,000 | 1 | Seed 6081875: "no sealed replica can be the primary" for 30 s. **Its cause was not traced, and it is not fixed** |
+| `6f22f38` | 0 | 2 | An old disk activated during a finalization; a rebuild refused for good |
+| `da30b2b` | 0 | 0 | |
+| `da30b2b` | 7,000,000 | 0 | |
+
+Almost every violation was a product bug, and each needed several rare faults at once. The rate fell from 9 to about 1, not to 0:
+the two clean samples at the end do not show that nothing is left.
+
+The whole test suite also ran about 60 times on machines of 8 cores. That found an early timer, a race of `cluster init` and two wrong tests, each in
+one run, none of which a few local runs had shown. `TestFailoverCompletesWithSlowReads/after_a_crash` missed its 30 s once in 28 runs, on a machine that was also running seeds:
+the catch-up starts only after the 20 s wait. That is not fixed. Fetching the log during the wait would fix it.
