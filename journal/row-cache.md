@@ -17,7 +17,7 @@ one 512 B item, Zipf 0.99 over 200,000 keys in 48 partitions, plus one session r
 | Get | 0.62, 0.44, 0.71 µs | 5.9, 6.2, 9.7 µs |
 
 Apply meets its target. Get misses it in two of three runs. The row cache column includes the session buckets of
-[the storage format](../docs/formats.md#applied-data); the other stores one key per session record.
+[the storage format](../docs/internals/formats.md#applied-data); the other stores one key per session record.
 
 ## Decisions
 

@@ -12,7 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
-const documentationDirectory = "../../docs"
+const documentationDirectory = "../../docs/internals"
 
 func readArchitecturePage(t *testing.T) string {
 	page, err := os.ReadFile(filepath.Join(documentationDirectory, "architecture.md"))
@@ -34,7 +34,7 @@ func TestArchitecturePageNamesExistingFunctions(t *testing.T) {
 			return isFunction && function.Name.Name == name
 		})
 		if !isDeclared || !strings.HasSuffix(target, "/"+label) {
-			t.Errorf("the page names the function %s in %s, which links to %s; update docs/architecture.md", name, label, target)
+			t.Errorf("the page names the function %s in %s, which links to %s; update docs/internals/architecture.md", name, label, target)
 		}
 	}
 }
@@ -57,7 +57,7 @@ func TestSourceTourMatchesTree(t *testing.T) {
 	}
 	for name := range listPackages(t) {
 		if strings.HasPrefix(name, "internal/") && strings.Count(name, "/") == 2 && !listedPackages[name] {
-			t.Errorf("the source tour of docs/architecture.md lacks the package %s", name)
+			t.Errorf("the source tour of docs/internals/architecture.md lacks the package %s", name)
 		}
 	}
 	for name := range listedPackages {

@@ -15,7 +15,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// hashFields is the derivation as docs/formats.md states it. A field is a string or an int.
+// hashFields is the derivation as docs/internals/formats.md states it. A field is a string or an int.
 func hashFields(fields ...any) string {
 	var data []byte
 	for _, field := range fields {

@@ -1,6 +1,6 @@
 // Package replica is the replication protocol of partitions: seal, promotion, log replication, read confirmation,
 // copies, scrubbing, WAL recovery and checkpoints. It is pure logic: a driver feeds events to a Host and provides its
-// Environment. docs/architecture.md describes the protocol.
+// Environment. docs/internals/architecture.md describes the protocol.
 package replica
 
 import (

@@ -1,5 +1,5 @@
 // Package datadir manages the data directory of a node or a manager member: its lock, its format version, its
-// identity, its current and quarantined stores, and its free space. docs/formats.md describes the layout.
+// identity, its current and quarantined stores, and its free space. docs/internals/formats.md describes the layout.
 package datadir
 
 import (

@@ -3,7 +3,7 @@
 // Each sync writes one batch of records, which starts on a page boundary and is padded to the next one, so no page
 // that holds synced bytes is written again. A batch is written only after all earlier batches are durable. A valid
 // batch header therefore proves that everything before it was synced, and recovery uses that to distinguish a torn
-// tail from corruption. docs/formats.md describes the format.
+// tail from corruption. docs/internals/formats.md describes the format.
 //
 // The package starts no goroutine.
 package wal

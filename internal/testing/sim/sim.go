@@ -1,6 +1,6 @@
 // Package sim is the deterministic simulator. It runs a whole cluster of production logic in one goroutine, on a
 // simulated clock, network and disks, injects faults, and checks the guarantees. A seed selects the cluster's shape,
-// the workload and the faults, and replays exactly on the same commit. docs/simulation.md is its manual.
+// the workload and the faults, and replays exactly on the same commit. docs/internals/simulation.md is its manual.
 package sim
 
 import (

@@ -1,4 +1,4 @@
-// Command simulate runs a range of simulator seeds in parallel, or traces one. See docs/simulation.md.
+// Command simulate runs a range of simulator seeds in parallel, or traces one. See docs/internals/simulation.md.
 package main
 
 import (
