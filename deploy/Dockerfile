@@ -1,10 +1,10 @@
-# From the repository root: docker build -f deploy/Dockerfile --build-arg VERSION=v0.1.0 -t keelson:v0.1.0 .
+# From the repository root: docker build -f deploy/Dockerfile --build-arg VERSION=v0.3.0 -t keelson:v0.3.0 .
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG VERSION=devel
+ARG VERSION
 RUN mkdir /data && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o /keelson \
     -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=${VERSION}" ./cmd/keelson
 

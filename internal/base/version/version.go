@@ -1,18 +1,28 @@
 // Package version reports the version of the running binary.
 package version
 
-import "runtime/debug"
+import (
+	"fmt"
+	"runtime/debug"
+)
+
+// Number is the release that this source tree is, or will become.
+const Number = "0.3.0"
 
 // release is set by deploy/build-archive.sh with the linker's -X flag.
 var release string
 
-// Get returns the release name, else the module version that the Go toolchain recorded, else "(devel)".
+// Get returns the name that the build was given, else Number and the commit, if the Go toolchain recorded one.
 func Get() string {
 	if release != "" {
 		return release
 	}
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("v%s+%.12s", Number, setting.Value)
+			}
+		}
 	}
-	return "(devel)"
+	return "v" + Number
 }
