@@ -48,10 +48,15 @@ type Selection struct {
 	Families []string
 	// Focus lists the families whose faults are all enabled in each seed, with a higher weight.
 	Focus []string
+	// Outages selects several outages in a row with intact disks, without any waiver or operator. See outages.go.
+	Outages bool
 }
 
-// Validate returns an error if s names an unknown family.
+// Validate returns an error if s names an unknown family, or any family together with Outages.
 func (s Selection) Validate() error {
+	if s.Outages && len(s.Families)+len(s.Focus) > 0 {
+		return fmt.Errorf("the outage mode has the fixed fault families %v, expected no others", outageFamilies)
+	}
 	for _, name := range slices.Concat(s.Families, s.Focus) {
 		if !slices.Contains(ListFamilies(), name) {
 			return fmt.Errorf("unknown fault family %q, expected one of %v", name, ListFamilies())
@@ -63,6 +68,9 @@ func (s Selection) Validate() error {
 // isSelected reports whether the run draws a family's faults and parameters. A script draws none.
 func (w *world) isSelected(familyName string) bool {
 	s := w.selection
+	if s.Outages {
+		return slices.Contains(outageFamilies, familyName)
+	}
 	return !w.isScripted && (len(s.Families) == 0 || slices.Contains(s.Families, familyName) || slices.Contains(s.Focus, familyName))
 }
 

@@ -88,8 +88,6 @@ func setUpClock(w *world) {
 	})
 }
 
-func (w *world) listServers() []*machine { return w.machines[:len(w.managers)+len(w.nodes)] }
-
 func setClocks(w *world, machines []*machine, offset time.Duration) {
 	c := getState[clockFaults](w)
 	for _, stepped := range machines {

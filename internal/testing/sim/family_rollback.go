@@ -104,7 +104,7 @@ func rollBackMemberWithStaleMarks(i *injector) bool {
 		}
 		w.writeTrace("FAULT the disk of %s is rolled back, with stale marks", target.name)
 		w.counters["path: manager disk rolled back with stale marks"]++
-		for _, stopped := range w.machines[:len(w.managers)+len(w.nodes)] {
+		for _, stopped := range w.listServers() {
 			stopped.restartAfter(w.drawTailDelay(maxFaultDuration), true)
 		}
 		target.device.files = image

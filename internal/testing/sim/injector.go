@@ -59,13 +59,17 @@ var _ = registerFamily(family{name: "network", faults: []fault{
 	{"partial partition", 2, injectAlways(cutRandomLinks)},
 }})
 
-// startFaults enables a random subset of the faults. The selected families may have none.
-func (i *injector) startFaults() {
+// selectFaults enables a random subset of the faults. The selected families may have none.
+func (i *injector) selectFaults() {
 	const maxDrawCount = 20
-	w := i.world
 	for drawCount := 0; len(i.faults) == 0 && drawCount < maxDrawCount; drawCount++ {
-		i.faults = w.drawFaults()
+		i.faults = i.world.drawFaults()
 	}
+}
+
+func (i *injector) startFaults() {
+	w := i.world
+	i.selectFaults()
 	i.isEnabled = true
 	w.network.isUnreliable = true
 	w.hooks.onFaultsStart.notify(w)
@@ -87,6 +91,11 @@ func (i *injector) injectFaults() {
 		return
 	}
 	w.runAfter(w.drawDelay(w.faultInterval), i.injectFaults)
+	i.injectFault()
+}
+
+func (i *injector) injectFault() {
+	w := i.world
 	if chosen := chooseValue(w.random, i.faults...); i.isActive() && chosen.inject(i) {
 		w.writeTrace("FAULT %s", chosen.name)
 		w.counters["fault: "+chosen.name]++
@@ -162,7 +171,7 @@ func cutRandomLinks(w *world) {
 }
 
 func cutAllPower(w *world) {
-	for _, faultTarget := range w.machines[:len(w.managers)+len(w.nodes)] {
+	for _, faultTarget := range w.listServers() {
 		faultTarget.restartAfter(w.drawTailDelay(time.Second), true)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -44,6 +45,11 @@ func (w *world) addMachine(name string, software program) *machine {
 	added := &machine{world: w, index: len(w.machines), name: name, program: software}
 	w.machines = append(w.machines, added)
 	return added
+}
+
+// listServers returns the machines of the manager members, followed by those of the nodes.
+func (w *world) listServers() []*machine {
+	return slices.Clone(w.machines[:len(w.managers)+len(w.nodes)])
 }
 
 func (m *machine) getWallTime() id.Time {

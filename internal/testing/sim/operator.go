@@ -33,6 +33,9 @@ var _ = registerFamily(family{name: "admin", faults: []fault{
 // callAdmin makes one attempt, and passes the body of a successful response to receive if that is not nil.
 func (o *operator) callAdmin(method string, request interface{ MarshalVT() ([]byte, error) }, receive func(body []byte)) {
 	w := o.world
+	if w.selection.Outages && method != "GetStatus" && method != "InitCluster" {
+		w.reportViolation("operator needed: the cluster's state calls for %s, although all disks are intact", method)
+	}
 	entry := chooseValue(w.random, w.nodes...)
 	if !entry.isRunning() {
 		return

@@ -68,7 +68,7 @@ func (w *world) checkLivenessWithMajority() {
 	majority := w.chooseMajority()
 	w.writeTrace("PHASE liveness")
 	var minority []*machine
-	for _, excluded := range w.machines[:len(w.managers)+len(w.nodes)] {
+	for _, excluded := range w.listServers() {
 		if slices.Contains(majority, excluded) {
 			continue
 		}

@@ -32,6 +32,9 @@ type Result struct {
 func Run(seed uint64, selection Selection, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	w.selection = selection
+	if selection.Outages {
+		return w.runScenario(w.runOutages)
+	}
 	return continueAfterRestore(w, w.runScenario(w.runPhases))
 }
 
@@ -139,6 +142,9 @@ func (w *world) startCluster() {
 		if listed.setUp != nil {
 			listed.setUp(w)
 		}
+	}
+	if w.selection.Outages {
+		w.setUpOutages()
 	}
 	w.writeTrace("parameters %+v", w.parameters)
 	for index := range w.managerCount {

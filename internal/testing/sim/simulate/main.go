@@ -36,13 +36,18 @@ func main() {
 	flag.BoolVar(&o.checkReplay, "check-replay", false, "run each seed twice and compare all messages")
 	flag.Func("families", "draw only the faults of these comma-separated families: "+strings.Join(sim.ListFamilies(), ","), func(names string) error {
 		o.selection.Families = strings.Split(names, ",")
-		return o.selection.Validate()
+		return nil
 	})
 	flag.Func("focus", "enable every fault of these comma-separated families in each seed, with a higher weight", func(names string) error {
 		o.selection.Focus = strings.Split(names, ",")
-		return o.selection.Validate()
+		return nil
 	})
+	flag.BoolVar(&o.selection.Outages, "outages", false, "run several outages in a row with intact disks, without any waiver or operator")
 	flag.Parse()
+	if err := o.selection.Validate(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(2)
+	}
 	// The live heap is small, so the default setting would collect continuously.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(runtime.GOMAXPROCS(0)+2) << 27)
@@ -115,7 +120,7 @@ func runSeeds(o options) error {
 	fmt.Printf("%d seeds, %v of simulated time and %d events in %v\n",
 		total.seedCount, total.simulatedTime.Round(time.Second), total.eventCount, time.Since(start).Round(time.Millisecond))
 	if total.violationCount > 0 {
-		return fmt.Errorf("%d violations; replay one with -trace -seed SEED and the same -families and -focus", total.violationCount)
+		return fmt.Errorf("%d violations; replay one with -trace -seed SEED and the same -families, -focus and -outages", total.violationCount)
 	}
 	return nil
 }
