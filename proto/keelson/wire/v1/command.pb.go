@@ -30,6 +30,8 @@ const (
 	// If replica_id is an initial ID and configuration is set (number = id.InitialNumber, new_voters = the current
 	// voters, table), a node with neither the replica nor a tombstone creates it. A replica with another ID is not
 	// sealed and answers ABSENT with its own ID and configuration.
+	// If source is set, the replica also extends its log with that of source up to (last_number, last_index), and then
+	// answers again.
 	CommandType_COMMAND_TYPE_SEAL CommandType = 1
 	// Makes the replica the primary of configuration (old_voters, new_voters, table, recovery_count), on the log that
 	// source reported as (last_number, last_index). Answer: READY, repeated every second until FINALIZE, or REFUSED.

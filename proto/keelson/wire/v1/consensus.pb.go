@@ -505,8 +505,9 @@ type ConsensusMessage struct {
 	// A rebuild asks the member with this ID to discard its disk. It does so only if it has no leader.
 	DiscardMemberId uint64 `protobuf:"fixed64,11,opt,name=discard_member_id,json=discardMemberId,proto3" json:"discard_member_id,omitempty"`
 	// The version in the sender's directory, and the highest one that its process supports.
-	ClusterVersion    uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	MaxClusterVersion uint32 `protobuf:"varint,13,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	ClusterVersion    uint32          `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	MaxClusterVersion uint32          `protobuf:"varint,13,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	ProxiedControl    *ProxiedControl `protobuf:"bytes,70,opt,name=proxied_control,json=proxiedControl,proto3" json:"proxied_control,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -632,6 +633,68 @@ func (x *ConsensusMessage) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ConsensusMessage) GetProxiedControl() *ProxiedControl {
+	if x != nil {
+		return x.ProxiedControl
+	}
+	return nil
+}
+
+// ProxiedControl passes between the leader and the member through which it reaches a node.
+type ProxiedControl struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiving node, or 0 if the leader is the receiver.
+	NodeId uint64 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// A ControlMessage.
+	Message       []byte `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProxiedControl) Reset() {
+	*x = ProxiedControl{}
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxiedControl) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxiedControl) ProtoMessage() {}
+
+func (x *ProxiedControl) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxiedControl.ProtoReflect.Descriptor instead.
+func (*ProxiedControl) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ProxiedControl) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ProxiedControl) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random for each start of the sender.
@@ -644,7 +707,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +719,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +732,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatusRequest) GetIncarnation() uint64 {
@@ -703,7 +766,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +778,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +791,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MemberStatus) GetRequest() *StatusRequest {
@@ -823,7 +886,7 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xd9\x04\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\xa3\x05\n" +
 	"\x10ConsensusMessage\x12\x1a\n" +
 	"\bwarnings\x18< \x03(\tR\bwarnings\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
@@ -839,7 +902,11 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	" \x01(\v2\x1d.keelson.wire.v1.MemberStatusR\x06status\x12*\n" +
 	"\x11discard_member_id\x18\v \x01(\x06R\x0fdiscardMemberId\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x12.\n" +
-	"\x13max_cluster_version\x18\r \x01(\rR\x11maxClusterVersion\"E\n" +
+	"\x13max_cluster_version\x18\r \x01(\rR\x11maxClusterVersion\x12H\n" +
+	"\x0fproxied_control\x18F \x01(\v2\x1f.keelson.wire.v1.ProxiedControlR\x0eproxiedControl\"C\n" +
+	"\x0eProxiedControl\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"E\n" +
 	"\rStatusRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"\xb6\x02\n" +
@@ -870,7 +937,7 @@ func file_keelson_wire_v1_consensus_proto_rawDescGZIP() []byte {
 	return file_keelson_wire_v1_consensus_proto_rawDescData
 }
 
-var file_keelson_wire_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_keelson_wire_v1_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_keelson_wire_v1_consensus_proto_goTypes = []any{
 	(*HighWaterMark)(nil),     // 0: keelson.wire.v1.HighWaterMark
 	(*Group)(nil),             // 1: keelson.wire.v1.Group
@@ -880,8 +947,9 @@ var file_keelson_wire_v1_consensus_proto_goTypes = []any{
 	(*ConsensusRecord)(nil),   // 5: keelson.wire.v1.ConsensusRecord
 	(*Fragment)(nil),          // 6: keelson.wire.v1.Fragment
 	(*ConsensusMessage)(nil),  // 7: keelson.wire.v1.ConsensusMessage
-	(*StatusRequest)(nil),     // 8: keelson.wire.v1.StatusRequest
-	(*MemberStatus)(nil),      // 9: keelson.wire.v1.MemberStatus
+	(*ProxiedControl)(nil),    // 8: keelson.wire.v1.ProxiedControl
+	(*StatusRequest)(nil),     // 9: keelson.wire.v1.StatusRequest
+	(*MemberStatus)(nil),      // 10: keelson.wire.v1.MemberStatus
 }
 var file_keelson_wire_v1_consensus_proto_depIdxs = []int32{
 	3,  // 0: keelson.wire.v1.Membership.slots:type_name -> keelson.wire.v1.ManagerSlot
@@ -892,16 +960,17 @@ var file_keelson_wire_v1_consensus_proto_depIdxs = []int32{
 	1,  // 5: keelson.wire.v1.ConsensusMessage.group:type_name -> keelson.wire.v1.Group
 	0,  // 6: keelson.wire.v1.ConsensusMessage.high_water_marks:type_name -> keelson.wire.v1.HighWaterMark
 	6,  // 7: keelson.wire.v1.ConsensusMessage.raft:type_name -> keelson.wire.v1.Fragment
-	8,  // 8: keelson.wire.v1.ConsensusMessage.status_request:type_name -> keelson.wire.v1.StatusRequest
-	9,  // 9: keelson.wire.v1.ConsensusMessage.status:type_name -> keelson.wire.v1.MemberStatus
-	8,  // 10: keelson.wire.v1.MemberStatus.request:type_name -> keelson.wire.v1.StatusRequest
-	2,  // 11: keelson.wire.v1.MemberStatus.membership:type_name -> keelson.wire.v1.Membership
-	1,  // 12: keelson.wire.v1.MemberStatus.lost_group:type_name -> keelson.wire.v1.Group
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 8: keelson.wire.v1.ConsensusMessage.status_request:type_name -> keelson.wire.v1.StatusRequest
+	10, // 9: keelson.wire.v1.ConsensusMessage.status:type_name -> keelson.wire.v1.MemberStatus
+	8,  // 10: keelson.wire.v1.ConsensusMessage.proxied_control:type_name -> keelson.wire.v1.ProxiedControl
+	9,  // 11: keelson.wire.v1.MemberStatus.request:type_name -> keelson.wire.v1.StatusRequest
+	2,  // 12: keelson.wire.v1.MemberStatus.membership:type_name -> keelson.wire.v1.Membership
+	1,  // 13: keelson.wire.v1.MemberStatus.lost_group:type_name -> keelson.wire.v1.Group
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_consensus_proto_init() }
@@ -915,7 +984,7 @@ func file_keelson_wire_v1_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_consensus_proto_rawDesc), len(file_keelson_wire_v1_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -126,8 +126,10 @@ type Heartbeat struct {
 	Quarantined []*QuarantinedData `protobuf:"bytes,59,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
 	// The list in the node's directory; empty if it has none. Unset if the node runs release 0.1.0.
 	StoreListVersion *StoreListVersion `protobuf:"bytes,30,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The nanoseconds for which this process has been in contact with any manager member.
+	ManagerContactDuration int64 `protobuf:"varint,70,opt,name=manager_contact_duration,json=managerContactDuration,proto3" json:"manager_contact_duration,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -361,6 +363,13 @@ func (x *Heartbeat) GetStoreListVersion() *StoreListVersion {
 		return x.StoreListVersion
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetManagerContactDuration() int64 {
+	if x != nil {
+		return x.ManagerContactDuration
+	}
+	return 0
 }
 
 type HeartbeatResponse struct {
@@ -740,7 +749,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xe3\b\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\x9d\t\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -776,7 +785,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
 	"clean_stop\x18: \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12B\n" +
 	"\vquarantined\x18; \x03(\v2 .keelson.wire.v1.QuarantinedDataR\vquarantined\x12O\n" +
-	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\"\xd6\x05\n" +
+	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\x128\n" +
+	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\"\xd6\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

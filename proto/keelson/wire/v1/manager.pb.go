@@ -264,9 +264,12 @@ type NodeRecord struct {
 	// history cannot be compared with its high-water mark, and is never admitted again.
 	StoreHistories []*StoreHistory `protobuf:"bytes,40,rep,name=store_histories,json=storeHistories,proto3" json:"store_histories,omitempty"`
 	// The latest clean stop of the store.
-	CleanStop     *CleanStop `protobuf:"bytes,41,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CleanStop *CleanStop `protobuf:"bytes,41,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
+	// With down: the process whose heartbeats the manager handled until just before that verdict, or 0.
+	ObservedDeathIncarnation uint64       `protobuf:"fixed64,70,opt,name=observed_death_incarnation,json=observedDeathIncarnation,proto3" json:"observed_death_incarnation,omitempty"`
+	RestartWait              *RestartWait `protobuf:"bytes,71,opt,name=restart_wait,json=restartWait,proto3" json:"restart_wait,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -404,6 +407,92 @@ func (x *NodeRecord) GetCleanStop() *CleanStop {
 	return nil
 }
 
+func (x *NodeRecord) GetObservedDeathIncarnation() uint64 {
+	if x != nil {
+		return x.ObservedDeathIncarnation
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetRestartWait() *RestartWait {
+	if x != nil {
+		return x.RestartWait
+	}
+	return nil
+}
+
+// RestartWait is the time for which a process must be in contact with the manager before a failover may rest on its
+// replicas in doubt. Durations are in nanoseconds.
+type RestartWait struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The message is void unless this is NodeRecord.incarnation: an earlier release keeps it across restarts.
+	Incarnation      uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RequiredDuration int64  `protobuf:"varint,2,opt,name=required_duration,json=requiredDuration,proto3" json:"required_duration,omitempty"`
+	ContactDuration  int64  `protobuf:"varint,3,opt,name=contact_duration,json=contactDuration,proto3" json:"contact_duration,omitempty"`
+	// A partition of the node has had a primary during the wait, so the process may have acknowledged entries.
+	HasServed     bool `protobuf:"varint,4,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartWait) Reset() {
+	*x = RestartWait{}
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartWait) ProtoMessage() {}
+
+func (x *RestartWait) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartWait.ProtoReflect.Descriptor instead.
+func (*RestartWait) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RestartWait) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RestartWait) GetRequiredDuration() int64 {
+	if x != nil {
+		return x.RequiredDuration
+	}
+	return 0
+}
+
+func (x *RestartWait) GetContactDuration() int64 {
+	if x != nil {
+		return x.ContactDuration
+	}
+	return 0
+}
+
+func (x *RestartWait) GetHasServed() bool {
+	if x != nil {
+		return x.HasServed
+	}
+	return false
+}
+
 // StoreHistory is what a directory must hold to continue under a store ID.
 type StoreHistory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -423,7 +512,7 @@ type StoreHistory struct {
 
 func (x *StoreHistory) Reset() {
 	*x = StoreHistory{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +524,7 @@ func (x *StoreHistory) String() string {
 func (*StoreHistory) ProtoMessage() {}
 
 func (x *StoreHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +537,7 @@ func (x *StoreHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHistory.ProtoReflect.Descriptor instead.
 func (*StoreHistory) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoreHistory) GetStoreId() uint64 {
@@ -504,7 +593,7 @@ type ProcessStart struct {
 
 func (x *ProcessStart) Reset() {
 	*x = ProcessStart{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +605,7 @@ func (x *ProcessStart) String() string {
 func (*ProcessStart) ProtoMessage() {}
 
 func (x *ProcessStart) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +618,7 @@ func (x *ProcessStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessStart.ProtoReflect.Descriptor instead.
 func (*ProcessStart) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProcessStart) GetIncarnation() uint64 {
@@ -547,17 +636,19 @@ func (x *ProcessStart) GetPosition() uint64 {
 }
 
 type StoreHighWaterMark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeId   uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	StoreId  uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Position uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// Set if the wait has advanced.
+	RestartWait   *RestartWait `protobuf:"bytes,70,opt,name=restart_wait,json=restartWait,proto3" json:"restart_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreHighWaterMark) Reset() {
 	*x = StoreHighWaterMark{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +660,7 @@ func (x *StoreHighWaterMark) String() string {
 func (*StoreHighWaterMark) ProtoMessage() {}
 
 func (x *StoreHighWaterMark) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +673,7 @@ func (x *StoreHighWaterMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreHighWaterMark.ProtoReflect.Descriptor instead.
 func (*StoreHighWaterMark) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoreHighWaterMark) GetNodeId() uint64 {
@@ -606,6 +697,13 @@ func (x *StoreHighWaterMark) GetPosition() uint64 {
 	return 0
 }
 
+func (x *StoreHighWaterMark) GetRestartWait() *RestartWait {
+	if x != nil {
+		return x.RestartWait
+	}
+	return nil
+}
+
 type TableRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table *Table                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -620,7 +718,7 @@ type TableRecord struct {
 
 func (x *TableRecord) Reset() {
 	*x = TableRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +730,7 @@ func (x *TableRecord) String() string {
 func (*TableRecord) ProtoMessage() {}
 
 func (x *TableRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[5]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +743,7 @@ func (x *TableRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRecord.ProtoReflect.Descriptor instead.
 func (*TableRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{5}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TableRecord) GetTable() *Table {
@@ -697,7 +795,7 @@ type PartitionRecord struct {
 
 func (x *PartitionRecord) Reset() {
 	*x = PartitionRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +807,7 @@ func (x *PartitionRecord) String() string {
 func (*PartitionRecord) ProtoMessage() {}
 
 func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +820,7 @@ func (x *PartitionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRecord.ProtoReflect.Descriptor instead.
 func (*PartitionRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartitionRecord) GetPartition() uint64 {
@@ -832,7 +930,7 @@ type AdminCallRecord struct {
 
 func (x *AdminCallRecord) Reset() {
 	*x = AdminCallRecord{}
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +942,7 @@ func (x *AdminCallRecord) String() string {
 func (*AdminCallRecord) ProtoMessage() {}
 
 func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_manager_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_manager_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +955,7 @@ func (x *AdminCallRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCallRecord.ProtoReflect.Descriptor instead.
 func (*AdminCallRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_manager_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdminCallRecord) GetSessionId() uint64 {
@@ -922,7 +1020,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\vadmin_calls\x18) \x03(\v2 .keelson.wire.v1.AdminCallRecordR\n" +
 	"adminCalls\x12?\n" +
 	"\n" +
-	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xa5\x04\n" +
+	"store_list\x18\x1e \x01(\v2 .keelson.wire.v1.StoreListRecordR\tstoreList\"\xa4\x05\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
@@ -941,7 +1039,15 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x14earlier_incarnations\x18\r \x03(\x06R\x13earlierIncarnations\x12F\n" +
 	"\x0fstore_histories\x18( \x03(\v2\x1d.keelson.wire.v1.StoreHistoryR\x0estoreHistories\x129\n" +
 	"\n" +
-	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\"\xe7\x01\n" +
+	"clean_stop\x18) \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12<\n" +
+	"\x1aobserved_death_incarnation\x18F \x01(\x06R\x18observedDeathIncarnation\x12?\n" +
+	"\frestart_wait\x18G \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\"\xa6\x01\n" +
+	"\vRestartWait\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12+\n" +
+	"\x11required_duration\x18\x02 \x01(\x03R\x10requiredDuration\x12)\n" +
+	"\x10contact_duration\x18\x03 \x01(\x03R\x0fcontactDuration\x12\x1d\n" +
+	"\n" +
+	"has_served\x18\x04 \x01(\bR\thasServed\"\xe7\x01\n" +
 	"\fStoreHistory\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -951,11 +1057,12 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\x06starts\x18\x06 \x03(\v2\x1d.keelson.wire.v1.ProcessStartR\x06starts\"L\n" +
 	"\fProcessStart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"d\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa5\x01\n" +
 	"\x12StoreHighWaterMark\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\"w\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\x12?\n" +
+	"\frestart_wait\x18F \x01(\v2\x1c.keelson.wire.v1.RestartWaitR\vrestartWait\"w\n" +
 	"\vTableRecord\x12,\n" +
 	"\x05table\x18\x01 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12\x1e\n" +
 	"\n" +
@@ -1002,44 +1109,47 @@ func file_keelson_wire_v1_manager_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_manager_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_keelson_wire_v1_manager_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_keelson_wire_v1_manager_proto_goTypes = []any{
 	(DrainMode)(0),             // 0: keelson.wire.v1.DrainMode
 	(*ManagerCommand)(nil),     // 1: keelson.wire.v1.ManagerCommand
 	(*NodeRecord)(nil),         // 2: keelson.wire.v1.NodeRecord
-	(*StoreHistory)(nil),       // 3: keelson.wire.v1.StoreHistory
-	(*ProcessStart)(nil),       // 4: keelson.wire.v1.ProcessStart
-	(*StoreHighWaterMark)(nil), // 5: keelson.wire.v1.StoreHighWaterMark
-	(*TableRecord)(nil),        // 6: keelson.wire.v1.TableRecord
-	(*PartitionRecord)(nil),    // 7: keelson.wire.v1.PartitionRecord
-	(*AdminCallRecord)(nil),    // 8: keelson.wire.v1.AdminCallRecord
-	(*ClusterTime)(nil),        // 9: keelson.wire.v1.ClusterTime
-	(*StoreListRecord)(nil),    // 10: keelson.wire.v1.StoreListRecord
-	(*CleanStop)(nil),          // 11: keelson.wire.v1.CleanStop
-	(*Table)(nil),              // 12: keelson.wire.v1.Table
-	(*Member)(nil),             // 13: keelson.wire.v1.Member
+	(*RestartWait)(nil),        // 3: keelson.wire.v1.RestartWait
+	(*StoreHistory)(nil),       // 4: keelson.wire.v1.StoreHistory
+	(*ProcessStart)(nil),       // 5: keelson.wire.v1.ProcessStart
+	(*StoreHighWaterMark)(nil), // 6: keelson.wire.v1.StoreHighWaterMark
+	(*TableRecord)(nil),        // 7: keelson.wire.v1.TableRecord
+	(*PartitionRecord)(nil),    // 8: keelson.wire.v1.PartitionRecord
+	(*AdminCallRecord)(nil),    // 9: keelson.wire.v1.AdminCallRecord
+	(*ClusterTime)(nil),        // 10: keelson.wire.v1.ClusterTime
+	(*StoreListRecord)(nil),    // 11: keelson.wire.v1.StoreListRecord
+	(*CleanStop)(nil),          // 12: keelson.wire.v1.CleanStop
+	(*Table)(nil),              // 13: keelson.wire.v1.Table
+	(*Member)(nil),             // 14: keelson.wire.v1.Member
 }
 var file_keelson_wire_v1_manager_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.ManagerCommand.nodes:type_name -> keelson.wire.v1.NodeRecord
-	5,  // 1: keelson.wire.v1.ManagerCommand.high_water_marks:type_name -> keelson.wire.v1.StoreHighWaterMark
-	6,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
-	7,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
-	9,  // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	8,  // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
-	10, // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
+	6,  // 1: keelson.wire.v1.ManagerCommand.high_water_marks:type_name -> keelson.wire.v1.StoreHighWaterMark
+	7,  // 2: keelson.wire.v1.ManagerCommand.tables:type_name -> keelson.wire.v1.TableRecord
+	8,  // 3: keelson.wire.v1.ManagerCommand.partitions:type_name -> keelson.wire.v1.PartitionRecord
+	10, // 4: keelson.wire.v1.ManagerCommand.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	9,  // 5: keelson.wire.v1.ManagerCommand.admin_calls:type_name -> keelson.wire.v1.AdminCallRecord
+	11, // 6: keelson.wire.v1.ManagerCommand.store_list:type_name -> keelson.wire.v1.StoreListRecord
 	0,  // 7: keelson.wire.v1.NodeRecord.drain:type_name -> keelson.wire.v1.DrainMode
-	3,  // 8: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
-	11, // 9: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	4,  // 10: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
-	12, // 11: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
-	13, // 12: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
-	13, // 13: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
-	13, // 14: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 8: keelson.wire.v1.NodeRecord.store_histories:type_name -> keelson.wire.v1.StoreHistory
+	12, // 9: keelson.wire.v1.NodeRecord.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	3,  // 10: keelson.wire.v1.NodeRecord.restart_wait:type_name -> keelson.wire.v1.RestartWait
+	5,  // 11: keelson.wire.v1.StoreHistory.starts:type_name -> keelson.wire.v1.ProcessStart
+	3,  // 12: keelson.wire.v1.StoreHighWaterMark.restart_wait:type_name -> keelson.wire.v1.RestartWait
+	13, // 13: keelson.wire.v1.TableRecord.table:type_name -> keelson.wire.v1.Table
+	14, // 14: keelson.wire.v1.PartitionRecord.voters:type_name -> keelson.wire.v1.Member
+	14, // 15: keelson.wire.v1.PartitionRecord.pending_voters:type_name -> keelson.wire.v1.Member
+	14, // 16: keelson.wire.v1.PartitionRecord.learner:type_name -> keelson.wire.v1.Member
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_manager_proto_init() }
@@ -1058,7 +1168,7 @@ func file_keelson_wire_v1_manager_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_manager_proto_rawDesc), len(file_keelson_wire_v1_manager_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
