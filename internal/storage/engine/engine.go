@@ -1,0 +1,118 @@
+// Package engine defines what package store needs from the files below its write buffers and row caches, and holds
+// the logic that all engines share.
+package engine
+
+import (
+	"errors"
+	"iter"
+	"log/slog"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// ErrCorrupt means that stored data is wrong although its checksums match, so that no file or range can be blamed. The
+// next process quarantines all data and reports all keys as lost.
+var ErrCorrupt = errors.New("store is corrupt")
+
+// ErrStale ends a Cursor whose files have turned out to be damaged, or have been replaced. By then the DamageLog has the
+// lost ranges, and new cursors succeed.
+var ErrStale = errors.New("the files of a read have changed")
+
+// ErrDiskFull means that a call may succeed when it is repeated.
+var ErrDiskFull = errors.New("the disk is full")
+
+// Engine holds the rows and the progress record of each partition. Its methods are safe for concurrent use, and may
+// block unless they say otherwise.
+type Engine interface {
+	// Commit makes changes visible to new cursors, in order. Each is atomic, also in a crash, which loses a suffix of each
+	// partition's changes since the last Sync. Calls do not overlap. After ErrDiskFull the caller repeats the same
+	// changes, of which some may have taken effect.
+	Commit(changes []Change) error
+	// Sync makes all earlier commits durable. It can fail with ErrDiskFull.
+	Sync() error
+	// LoadProgress returns nil if the partition has no progress record.
+	LoadProgress(partitionID id.Partition) ([]byte, error)
+	// AppendCursors appends the sources of query's rows, newest first. Each row has the state that it had at some time
+	// after the call began. It does not block. The cursors retain query.
+	AppendCursors(cursors []Cursor, partitionID id.Partition, query *partition.Query) []Cursor
+	// OpenSnapshot is AppendCursors for rows that no later Commit changes. It may block, and run during a Commit.
+	OpenSnapshot(partitionID id.Partition, query *partition.Query) []Cursor
+	// EstimateSize returns the approximate size on disk of a partition, which has keyRange.
+	EstimateSize(partitionID id.Partition, keyRange keys.Range) uint64
+	// MeasureUsage is not for a hot path.
+	MeasureUsage() Usage
+	// RunMaintenance performs one step of background work, and returns false if there was none. The caller then waits
+	// for Options.OnWork, or for a second if isPending is true. Two calls may run at once.
+	RunMaintenance() (hasWorked, isPending bool, err error)
+
+	// The following methods do not block.
+
+	// IsCongested reports whether background work is so far behind that the node should refuse new client writes.
+	IsCongested() bool
+	// AreReadsStalled reports whether reads have been running for longer than timeout without any of them ending.
+	AreReadsStalled(timeout time.Duration) bool
+	// ReleaseDamage reports that the durable progress records account for the DamageLog up to sequence, so that the next
+	// process need not see that damage again. isRepaired adds that the quarantined files are no longer needed.
+	ReleaseDamage(sequence uint64, isRepaired bool)
+	// MeasureQuarantine returns the size of the files that damage has set aside.
+	MeasureQuarantine() (sizeBytes uint64, exists bool)
+	// DeleteQuarantine starts the deletion of those files, whether or not the damage is repaired.
+	DeleteQuarantine()
+
+	// Close stops the engine without a Sync. No other call may be in progress or follow.
+	Close() error
+}
+
+// Change is the net effect of consecutive writes to one partition.
+type Change struct {
+	Partition id.Partition
+	// Deleted takes effect before Rows.
+	Deleted keys.RangeSet
+	// Rows yields puts and deletes in key order, at most one for each key. It may be iterated repeatedly, and its keys
+	// and values stay valid until Commit returns. ByteCount is their approximate size.
+	Rows      iter.Seq[partition.Mutation]
+	ByteCount int
+	// Progress replaces the progress record, unless IsDropped, which removes it. It is not nil.
+	Progress  []byte
+	IsDropped bool
+	// IsChunk is true if Rows holds only puts, all inside Deleted.
+	IsChunk bool
+	// IsCopying is true while further chunks will replace the rest of the partition.
+	IsCopying bool
+}
+
+// Cursor yields the puts and deletes that one source has for a query, in the order of the query. It never blocks.
+type Cursor interface {
+	// ReadRows returns the next rows, which are valid until the next call. If it returns a DiskRead instead, the caller
+	// performs that and calls again. Neither means the end.
+	ReadRows() (rows []partition.Mutation, pending partition.DiskRead, err error)
+	// Close must not be called while a DiskRead is being performed.
+	Close()
+}
+
+// Usage is what an engine occupies.
+type Usage struct {
+	DiskBytes uint64
+	// MemoryBytes is the part of Options.MemoryBytes that the write buffers and row caches cannot have.
+	MemoryBytes int64
+}
+
+// Options holds what every engine is opened with. No field is nil.
+type Options struct {
+	// MemoryBytes is the budget of the whole store.
+	MemoryBytes int64
+	// Damage receives the ranges that the engine has lost, also in earlier processes.
+	Damage *DamageLog
+	// OnDamage runs after a running engine has added to Damage. It is never called by a method that does not block.
+	OnDamage func()
+	// OnWork does not block. It asks for RunMaintenance.
+	OnWork func()
+	// OnFailure receives an error of an engine's own goroutine, after which the store must not be used. It must not return.
+	OnFailure func(error)
+	// GetBackgroundCores returns the number of cores that flushes and merges may use together, or 0 for no limit.
+	GetBackgroundCores func() float64
+	Logger             *slog.Logger
+}
