@@ -36,7 +36,7 @@ var purePackages = []string{
 const concurrentPackage = "nodecore"
 
 // storagePackages perform I/O. concurrentPackage may use their types, constants and errors, but not their functions.
-var storagePackages = []string{"storage/datadir", "storage/store", "storage/wal"}
+var storagePackages = []string{"storage/datadir", "storage/medium", "storage/store", "storage/wal"}
 
 // impureImports are forbidden in pure packages, with their subpackages.
 var impureImports = []string{

@@ -3,6 +3,7 @@ package nodeserver
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -27,7 +28,7 @@ func (d *nodeDirectory) OpenQuarantinedData(storeID id.Store) (quarantinedstore.
 	data := &quarantinedData{failed: make(chan struct{})}
 	err := data.runCall(func() (err error) {
 		data.database, err = store.Open(d.GetPebblePathOf(storeID), store.Options{
-			MemoryBytes: quarantinedMemoryBytes, OnFailure: data.handleFailure, Logger: d.node.logger,
+			MemoryBytes: quarantinedMemoryBytes, IsReadOnly: true, OnFailure: data.handleFailure, Logger: d.node.logger,
 		})
 		if err == nil {
 			data.shard = data.database.NewShard()
@@ -48,13 +49,13 @@ type quarantinedData struct {
 	failed  chan struct{}
 }
 
-// handleFailure abandons the calling goroutine, because store.Options.OnFailure must not return.
+// handleFailure ends the calling goroutine, because store.Options.OnFailure must not return.
 func (d *quarantinedData) handleFailure(err error) {
 	d.failOnce.Do(func() {
 		d.failure = err
 		close(d.failed)
 	})
-	select {}
+	runtime.Goexit()
 }
 
 // runCall returns the result of call, or the store's failure.
@@ -102,4 +103,5 @@ func (d *quarantinedData) ScanRows(partition id.Partition, keyRange keys.Range, 
 	})
 }
 
-func (d *quarantinedData) Close() error { return d.runCall(d.database.Close) }
+// Close also follows a failure, so that the next attempt can lock the store.
+func (d *quarantinedData) Close() error { return d.database.Close() }

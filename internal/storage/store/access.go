@@ -171,13 +171,15 @@ func (db *DB) reopenPebble() error {
 	db.background.stall.setActive(true)
 	defer db.background.stall.setActive(false)
 	// Pebble has no WAL of its own, so closing it discards its memtables.
-	if err := db.pebble.Flush(); err != nil {
+	if err := db.pebble.Flush(); err != nil && !errors.Is(err, pebble.ErrReadOnly) {
 		return err
 	}
 	// An error leaves the mutex locked, because there is no instance to read from.
 	access.readMutex.Lock()
 	access.isReopening.Store(true)
-	if err := db.pebble.Close(); err != nil {
+	instance := db.pebble
+	db.pebble = nil
+	if err := instance.Close(); err != nil {
 		return err
 	}
 	access.isReopening.Store(false)

@@ -42,7 +42,9 @@ type damageFixture struct {
 
 func openDamaged(t *testing.T, disk vfs.FS) (*DB, *Shard) {
 	t.Helper()
-	db, err := Open(damagedDirectory, Options{FS: disk, MemoryBytes: 16 << 20, Logger: slog.New(slog.DiscardHandler)})
+	db, err := Open(damagedDirectory, Options{
+		FS: disk, MemoryBytes: 16 << 20, ReadRetryTime: 10 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
+	})
 	testutil.RequireNoError(t, err)
 	return db, db.NewShard()
 }
@@ -467,7 +469,7 @@ func TestTableStatisticsFindDamagedIndex(t *testing.T) {
 	db, _ = openDamaged(t, disk)
 	path := findFirstTable(t, disk)
 	data := readWholeFile(t, disk, path)
-	reader, err := db.openTable(tableFile{path: path, size: int64(len(data))}, db.makeOfflineOptions())
+	reader, err := db.openTable(path, &exactReadable{size: int64(len(data))}, db.makeOfflineOptions())
 	testutil.RequireNoError(t, err)
 	layout, err := reader.Layout()
 	testutil.RequireNoError(t, errors.Join(err, reader.Close(), db.Close()))

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +16,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -27,9 +27,6 @@ const (
 	quarantineSuffix = ".quarantine"
 	checksumBytes    = 8
 )
-
-// errUnreadable means that a small file fails its checksum or cannot be read.
-var errUnreadable = errors.New("the file is damaged")
 
 // damageLog implements partition.DamageLog for all shards. Only Open and runDamageHandler change it and its files, apart
 // from the acknowledgements.
@@ -136,7 +133,7 @@ func (db *DB) loadDamage() error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case errors.Is(err, errUnreadable):
+	case errors.Is(err, medium.ErrUnreadable):
 		return db.recordDamage(db.directory+lostRangesSuffix, err, keys.RangeSet{keys.MakeFullRange()})
 	case err != nil:
 		return err
@@ -233,23 +230,12 @@ func (db *DB) quarantineFile(path string) error {
 
 func appendChecksum(data []byte) []byte { return binary.BigEndian.AppendUint64(data, xxh3.Hash(data)) }
 
-// isMediumError reports whether err means that the disk cannot return a part of a file. Linux file systems report a
-// failed checksum of their own as EIO, EBADMSG or EUCLEAN, and the block layer a medium error as ENODATA.
-func isMediumError(err error) bool {
-	const structureNeedsCleaning = syscall.Errno(117)
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA) || errors.Is(err, structureNeedsCleaning)
-}
-
-// readFile returns errUnreadable for a medium error.
 func (db *DB) readFile(path string) ([]byte, error) {
 	file, err := db.options.FS.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	data, err := io.ReadAll(file)
-	if isMediumError(err) {
-		err = fmt.Errorf("%w: %w", errUnreadable, err)
-	}
 	return data, errors.Join(err, file.Close())
 }
 
@@ -261,7 +247,7 @@ func (db *DB) readCheckedFile(path string) ([]byte, error) {
 	}
 	length := len(data) - checksumBytes
 	if length < 0 || binary.BigEndian.Uint64(data[length:]) != xxh3.Hash(data[:length]) {
-		return nil, fmt.Errorf("%w: checksum mismatch", errUnreadable)
+		return nil, fmt.Errorf("%w: checksum mismatch", medium.ErrUnreadable)
 	}
 	return data[:length], nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 const (
@@ -46,6 +47,11 @@ type Options struct {
 	// GetBackgroundCores, which may be nil, returns the number of cores that write-backs, flushes and compactions may
 	// use together, or 0 for no limit. The store exceeds it while Pebble is behind.
 	GetBackgroundCores func() float64
+	// IsReadOnly opens a store that only LoadProgress and ScanOffline will read. Nothing runs in the background, and
+	// only the salvage of damage changes a file. Close is then allowed after a failure.
+	IsReadOnly bool
+	// ReadRetryTime is the time for which a read must fail to count as damage. The default is medium.DefaultRetryTime.
+	ReadRetryTime time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// FS defaults to the operating system's file system.
@@ -63,6 +69,7 @@ type DB struct {
 	damageHandler sync.WaitGroup
 	// corruptionMutex serializes markCorrupt.
 	corruptionMutex sync.Mutex
+	retryingFS      *retryingFS
 	// waitingFS is options.FS with writes that wait while the disk is full.
 	waitingFS  vfs.FS
 	blockCache *pebble.Cache
@@ -86,7 +93,6 @@ type DB struct {
 func Open(directory string, options Options) (*DB, error) {
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, DefaultMemoryBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	options.FS = barrierHidingFS{cmp.Or(options.FS, vfs.Default)}
 	if options.OnFailure == nil {
 		options.OnFailure = func(err error) { panic(err) }
 	}
@@ -98,6 +104,10 @@ func Open(directory string, options Options) (*DB, error) {
 		blockCache: pebble.NewCache(options.MemoryBytes * (100 - minRowCachePercent) / 100),
 		access:     pebbleAccess{reopened: make(chan struct{}), signal: wait.NewSignal(), suspects: map[string]error{}},
 	}
+	db.retryingFS = &retryingFS{
+		FS: cmp.Or(options.FS, vfs.Default), retryTime: cmp.Or(options.ReadRetryTime, medium.DefaultRetryTime), reads: &db.reads,
+	}
+	db.options.FS = barrierHidingFS{db.retryingFS}
 	db.waitingFS = db.makeWaitingFS()
 	if err := db.openFiles(); err != nil {
 		db.blockCache.Unref()
@@ -152,6 +162,9 @@ func (db *DB) Close() error {
 	db.damageHandler.Wait()
 	db.releaseReservation()
 	defer db.blockCache.Unref()
+	if db.pebble == nil {
+		return nil // A reopening has failed.
+	}
 	return db.pebble.Close()
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 const (
@@ -47,7 +49,7 @@ func (m monitoredFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func isTableDamage(err error) bool {
-	return isMediumError(err) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
+	return errors.Is(err, medium.ErrUnreadable) || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
 }
 
 func (db *DB) classifyTableError(path string, err error) error {
@@ -66,9 +68,7 @@ type monitoredTable struct {
 }
 
 func (t monitoredTable) ReadAt(buffer []byte, offset int64) (int, error) {
-	t.db.reads.BeginOperation()
 	count, err := t.File.ReadAt(buffer, offset)
-	t.db.reads.EndOperation()
 	if err != nil {
 		err = t.db.classifyTableError(t.path, err)
 	}
@@ -123,7 +123,7 @@ func (db *DB) loadManifestSize() (name string, size int64, err error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return "", 0, nil
-	case errors.Is(err, errUnreadable):
+	case errors.Is(err, medium.ErrUnreadable):
 		return "", 0, errors.Join(db.recordDamage(path, err, nil), db.quarantineFile(path))
 	case err != nil:
 		return "", 0, err

@@ -9,13 +9,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	pebblerecord "github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 const (
@@ -66,6 +66,13 @@ func (db *DB) openPebble() error {
 		return err
 	}
 	db.updateQuarantineSize()
+	db.retryingFS.unreadablePaths.Clear()
+	if db.options.IsReadOnly {
+		db.pebble, err = pebble.Open(db.directory, db.makeOfflineOptions())
+		if !errors.Is(err, pebble.ErrDBDoesNotExist) {
+			return err
+		}
+	}
 	db.pebble, err = pebble.Open(db.directory, db.makePebbleOptions())
 	return err
 }
@@ -125,13 +132,13 @@ func (db *DB) readFormatMarker() (string, error) {
 	return format, nil
 }
 
-// classifyMetadataError wraps errTablesUnknown, unless err is a condition such as a missing permission. Pebble does not
-// mark every failure to parse its metadata as corruption.
+// classifyMetadataError wraps errTablesUnknown if err proves damage. Any other error, such as a lack of descriptors or a
+// lock that is held, fails the call and changes no file.
 func classifyMetadataError(err error) error {
-	if errno := syscall.Errno(0); errors.As(err, &errno) && errno != syscall.ENOENT && !isMediumError(errno) {
-		return err
+	if pebble.IsCorruptionError(err) || errors.Is(err, medium.ErrUnreadable) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", errTablesUnknown, err)
 	}
-	return fmt.Errorf("%w: %w", errTablesUnknown, err)
+	return err
 }
 
 // restoreMarker recreates a missing marker. A marker is an empty file whose name holds its value.
@@ -222,7 +229,7 @@ func (db *DB) checkOptionsFiles(names []string) error {
 		}
 		path := db.options.FS.PathJoin(db.directory, name)
 		data, err := db.readFile(path)
-		if err != nil && !errors.Is(err, errUnreadable) {
+		if err != nil && !errors.Is(err, medium.ErrUnreadable) {
 			return err
 		}
 		if err == nil {

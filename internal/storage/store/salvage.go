@@ -26,12 +26,8 @@ import (
 // table is nearly the whole store. A narrower one ignores a failed seek in a table and then drops rows outside its span
 // (journal/damaged-tables.md).
 
-const (
-	// salvagedSuffix marks a complete replacement that has not been renamed to its table yet.
-	salvagedSuffix = ".salvaged"
-	// readAttemptCount keeps a transient error of the disk from costing a range.
-	readAttemptCount = 3
-)
+// salvagedSuffix marks a complete replacement that has not been renamed to its table yet.
+const salvagedSuffix = ".salvaged"
 
 // tableFile is what the MANIFEST says about a table.
 type tableFile struct {
@@ -59,7 +55,10 @@ func findRowEnd(pebbleKey []byte) []byte {
 // checkTableFile returns as cause why the file cannot be the table. It completes a salvage that a crash interrupted.
 func (db *DB) checkTableFile(table tableFile) (cause, err error) {
 	info, err := db.options.FS.Stat(table.path)
-	if errors.Is(err, fs.ErrNotExist) && db.renameFile(table.path+salvagedSuffix, table.path) == nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := db.renameFile(table.path+salvagedSuffix, table.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 		info, err = db.options.FS.Stat(table.path)
 	}
 	switch {
@@ -76,7 +75,8 @@ func (db *DB) checkTableFile(table tableFile) (cause, err error) {
 func (db *DB) salvageTable(table tableFile, cause error) error {
 	db.waitForSalvageSpace(table.size)
 	options := db.makeOfflineOptions()
-	reader, err := db.openTable(table, options)
+	readable := &exactReadable{size: table.size}
+	reader, err := db.openTable(table.path, readable, options)
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (db *DB) salvageTable(table tableFile, cause error) error {
 		defer reader.Close()
 	}
 	content, lost, err := buildReplacement(reader, table, options)
-	if err != nil {
+	if err := errors.Join(err, readable.failure); err != nil {
 		return err
 	}
 	if err := db.recordDamage(table.path, cause, lost); err != nil {
@@ -114,17 +114,18 @@ func (db *DB) waitForSalvageSpace(sizeBytes int64) {
 }
 
 // openTable returns nil if the file is missing, or if its footer, metaindex or properties are damaged.
-func (db *DB) openTable(table tableFile, options *pebble.Options) (*sstable.Reader, error) {
-	file, err := db.options.FS.Open(table.path)
+func (db *DB) openTable(path string, readable *exactReadable, options *pebble.Options) (*sstable.Reader, error) {
+	file, err := db.options.FS.Open(path)
 	if isTableDamage(err) {
 		return nil, nil //nolint:nilnil // See above.
 	}
 	if err != nil {
 		return nil, err
 	}
+	readable.file = file
 	readerOptions := options.MakeReaderOptions()
 	readerOptions.Filters = nil
-	reader, err := sstable.NewReader(context.Background(), &retryingReadable{file: file, size: table.size}, readerOptions)
+	reader, err := sstable.NewReader(context.Background(), readable, readerOptions)
 	if err != nil {
 		return nil, errors.Join(dropDamageError(err), file.Close())
 	}
@@ -139,25 +140,26 @@ func dropDamageError(err error) error {
 	return err
 }
 
-// retryingReadable reads exactly the requested bytes. A read-ahead would spread an unreadable sector over intact blocks.
-type retryingReadable struct {
+// exactReadable reads exactly the requested bytes. A read-ahead would spread an unreadable sector over intact blocks.
+type exactReadable struct {
 	file sstable.ReadableFile
 	size int64
+	// failure is the last error that was not damage. The salvage must not take the block for lost.
+	failure error
 }
 
-func (r *retryingReadable) ReadAt(_ context.Context, buffer []byte, offset int64) (err error) {
-	for range readAttemptCount {
-		if _, err = r.file.ReadAt(buffer, offset); err == nil {
-			return nil
-		}
+func (r *exactReadable) ReadAt(_ context.Context, buffer []byte, offset int64) error {
+	_, err := r.file.ReadAt(buffer, offset)
+	if dropDamageError(err) != nil {
+		r.failure = err
 	}
 	return err
 }
 
-func (r *retryingReadable) Close() error { return r.file.Close() }
-func (r *retryingReadable) Size() int64  { return r.size }
+func (r *exactReadable) Close() error { return r.file.Close() }
+func (r *exactReadable) Size() int64  { return r.size }
 
-func (r *retryingReadable) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
+func (r *exactReadable) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
 	return new(objstorage.MakeNoopReadHandle(r))
 }
 
