@@ -1,5 +1,7 @@
 package activation
 
+import "github.com/dilworth-freight/keelson/internal/base/keys"
+
 // The operator can delete any key range that all replicas have lost. It can hold a part of a workflow's records, so a
 // control record may count messages, effects or timers that no longer exist, or be gone while they remain.
 
@@ -11,6 +13,16 @@ func (s *Service) skipDiscardedMessage(workflow *instance) {
 	next.clearFailures()
 	s.saveControl(workflow, batch, next)
 	proposeBatch(workflow.primary, batch, nil)
+}
+
+// disownDiscardedDeliveries makes the result of a delivery from a discarded outbox remove no effect. The sequence numbers
+// of such an outbox restart at 0, so they name other effects.
+func (s *Service) disownDiscardedDeliveries(primary *primaryState, discarded keys.RangeSet) {
+	for key, loaded := range primary.outboxes {
+		if discarded.Contains(s.makeOutboxKey(primary, key, kindOutbox)) {
+			loaded.sentCount = 0
+		}
+	}
 }
 
 // skipDiscardedEffect continues an outbox that has no committed effect to send, if that is because a record is missing.

@@ -65,9 +65,18 @@ func makeOutboxEntry(primary *primaryState, key outboxKey, wakeTime int64) []byt
 
 // readOutbox returns the control record. That of an empty outbox has a tail of 0.
 func (s *Service) readOutbox(primary *primaryState, key outboxKey) *wire.OutboxControl {
-	stored := &wire.OutboxControl{}
 	data, _ := primary.Get(s.makeOutboxKey(primary, key, kindOutbox))
+	return decodeOutboxControl(data)
+}
+
+func decodeOutboxControl(data []byte) *wire.OutboxControl {
+	stored := &wire.OutboxControl{}
 	decodeRecord(data, stored)
+	if stored.Head >= stored.Tail {
+		// An empty outbox has no record. The release of format 2 could advance the head of one that had restarted at 0
+		// after a discard, although none of its effects had been delivered.
+		stored.Head = 0
+	}
 	return stored
 }
 
@@ -90,9 +99,8 @@ func (s *Service) listOutboxes(workflow *instance) (outboxes []storedOutbox, isL
 func decodeOutbox(sender instanceKey, suffix, value []byte) storedOutbox {
 	name, rest := splitName(suffix[1:])
 	destinationID, _ := splitID(rest)
-	decoded := storedOutbox{key: outboxKey{sender, poolKey{poolKind(suffix[0]), name}, destinationID}, control: &wire.OutboxControl{}}
-	decodeRecord(value, decoded.control)
-	return decoded
+	key := outboxKey{sender, poolKey{poolKind(suffix[0]), name}, destinationID}
+	return storedOutbox{key: key, control: decodeOutboxControl(value)}
 }
 
 func makeEffectOutboxKey(workflow *instance, effect *keelsonv1.Effect) outboxKey {
