@@ -113,6 +113,21 @@ func (a Admin) DeleteQuarantine(ctx context.Context, request *keelsonv1.DeleteQu
 	return invokeMethod[keelsonv1.DeleteQuarantineResponse](ctx, a.client, destination{}, "DeleteQuarantine", request)
 }
 
+// ListSuffixes calls AdminService.ListSuffixes.
+func (a Admin) ListSuffixes(ctx context.Context, request *keelsonv1.ListSuffixesRequest) (*keelsonv1.ListSuffixesResponse, error) {
+	return invokeMethod[keelsonv1.ListSuffixesResponse](ctx, a.client, destination{}, "ListSuffixes", request)
+}
+
+// GetSuffix calls AdminService.GetSuffix.
+func (a Admin) GetSuffix(ctx context.Context, request *keelsonv1.GetSuffixRequest) (*keelsonv1.GetSuffixResponse, error) {
+	return invokeMethod[keelsonv1.GetSuffixResponse](ctx, a.client, destination{}, "GetSuffix", request)
+}
+
+// DeleteSuffix calls AdminService.DeleteSuffix.
+func (a Admin) DeleteSuffix(ctx context.Context, request *keelsonv1.DeleteSuffixRequest) (*keelsonv1.DeleteSuffixResponse, error) {
+	return invokeMethod[keelsonv1.DeleteSuffixResponse](ctx, a.client, destination{}, "DeleteSuffix", request)
+}
+
 // InitCluster calls AdminService.InitCluster.
 func (a Admin) InitCluster(ctx context.Context, request *keelsonv1.InitClusterRequest) (*keelsonv1.InitClusterResponse, error) {
 	return invokeMethod[keelsonv1.InitClusterResponse](ctx, a.client, destination{}, "InitCluster", request)

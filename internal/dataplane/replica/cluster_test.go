@@ -23,6 +23,8 @@ var (
 
 // testNode drives one Host. The WAL position of a record is its index in records.
 type testNode struct {
+	suffixes                 []*wire.Suffix
+	failsSuffixSave          bool
 	cluster                  *testCluster
 	member                   *wire.Member
 	host                     *Host
@@ -93,6 +95,13 @@ func (n *testNode) ReadRecord(start id.Position) *wire.LogRecord {
 		n.cluster.t.Fatalf("read of released position %d", start)
 	}
 	return n.records[start]
+}
+
+func (n *testNode) SaveSuffix(suffix *wire.Suffix) bool {
+	if !n.failsSuffixSave {
+		n.suffixes = append(n.suffixes, suffix)
+	}
+	return !n.failsSuffixSave
 }
 
 func (n *testNode) GetDiskState() DiskState                      { return DiskReady }

@@ -103,6 +103,9 @@ func (r *replica) handlePromote(command *wire.ReplicaCommand) {
 		r.quarantineForConflict(command.Lineage)
 		return
 	}
+	if r.deferCommand(command) {
+		return
+	}
 	r.promotable = 0
 	r.fetch = &fetch{command: command, cursor: r.commit}
 	r.continueFetch()
@@ -111,16 +114,20 @@ func (r *replica) handlePromote(command *wire.ReplicaCommand) {
 func (r *replica) handleDelete(command *wire.ReplicaCommand) {
 	configuration := command.Configuration
 	replicaID := id.Replica(command.ReplicaId)
-	isVacant := r.isTombstone || r.id == 0
+	isVacant := r.isVacant()
 	switch {
 	case r.isTableDropped:
 	case command.Type == wire.CommandType_COMMAND_TYPE_DROP:
 		r.isTableDropped = true
 		r.becomeTombstone(r.getConfiguration())
 	case isVacant && replicaID > r.id, !isVacant && replicaID == r.id && r.promised <= id.ConfigurationNumber(configuration.GetNumber()):
+		reason := r.findReasonToKeep(configuration, command.Lineage)
+		if reason == wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED && r.deferCommand(command) {
+			return
+		}
 		r.id = replicaID
 		r.promised = max(r.promised, id.ConfigurationNumber(configuration.GetNumber()))
-		if reason := r.findReasonToKeep(configuration, command.Lineage); !isVacant && reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
+		if reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
 			r.enterQuarantine(reason, configuration.GetRecoveryCount())
 			return
 		}

@@ -50,6 +50,10 @@ func (h *Host) AdmitReplicas(admission *wire.ReplicaAdmission, token uint64, isL
 			r.minimumNumber = id.ConfigurationNumber(admission.GetUnlistedNumber())
 		}
 		switch {
+		case r.isQuarantinedWithoutEvidence():
+			r.releasedQuarantine, r.quarantine = r.quarantine, nil
+			r.stable = r.log.getBaseIndex()
+			r.startDoubt(number)
 		case r.quarantine != nil:
 		case !isTrusted(r.partition):
 			r.startDoubt(number)

@@ -29,7 +29,7 @@ const (
 	DiskFull
 )
 
-// Environment is the I/O of a Host. No method but ReadRecord blocks. None retains its message or record, or
+// Environment is the I/O of a Host. No method but ReadRecord and SaveSuffix blocks. None retains its message or record, or
 // calls the Host.
 type Environment interface {
 	// Send queues message for a node. It returns false if the queue is full. A queued message may still be lost.
@@ -43,6 +43,8 @@ type Environment interface {
 	// ReadRecord returns the WAL record at start, or nil if that has been released. A failed read stops the process. It
 	// blocks, so it is called only during recovery and outside the shard.
 	ReadRecord(start id.Position) *wire.LogRecord
+	// SaveSuffix durably writes suffix to a file and reports whether it has. It blocks, so it is called only outside the shard.
+	SaveSuffix(suffix *wire.Suffix) (isSaved bool)
 	GetDiskState() DiskState
 	// GetClusterClock returns the node's clock for the monotonic time of SetTime, or nil if the cluster's time is unknown.
 	GetClusterClock() *clustertime.Clock

@@ -88,7 +88,6 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 		},
 	}
 	r.primary = p
-	r.primaryNumber = r.promised
 	p.updateMembers()
 	p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, mustMarshal(p.configuration))
 }

@@ -21,7 +21,11 @@ func (r *replica) enterQuarantine(reason wire.QuarantineReason, recoveryCount ui
 	if r.copy != nil {
 		r.copy.requestID = 0
 	}
-	r.quarantine = &wire.Quarantine{Reason: reason, RecoveryCount: max(recoveryCount, r.getConfiguration().GetRecoveryCount())}
+	r.releasedQuarantine = nil
+	r.quarantine = &wire.Quarantine{
+		Reason: reason, RecoveryCount: max(recoveryCount, r.getConfiguration().GetRecoveryCount()),
+		HasEvidence: reason == wire.QuarantineReason_QUARANTINE_REASON_CONFLICT,
+	}
 	r.writeState(false)
 	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_ABSENT, r.promised)
 	r.reportQuarantinedSize()
@@ -29,6 +33,13 @@ func (r *replica) enterQuarantine(reason wire.QuarantineReason, recoveryCount ui
 
 func (r *replica) quarantineForConflict(lineage *wire.Lineage) {
 	r.enterQuarantine(wire.QuarantineReason_QUARANTINE_REASON_CONFLICT, lineage.GetRecoveryCount())
+}
+
+// isQuarantinedWithoutEvidence reports whether the release of format 2 may have quarantined the replica only for entries
+// that were in flight. Such a replica rejoins like a voter that was down, and is checked against the forks again.
+func (r *replica) isQuarantinedWithoutEvidence() bool {
+	return r.quarantine.GetReason() == wire.QuarantineReason_QUARANTINE_REASON_CONFLICT && !r.quarantine.HasEvidence &&
+		r.quarantine.RecoveryCount == r.getConfiguration().GetRecoveryCount()
 }
 
 // handleQuarantinedCommand handles every command but DROP.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -58,8 +59,10 @@ type replica struct {
 
 	// promotable is the number of the Seal that raised promised in this process, until a Promote consumes it.
 	promotable id.ConfigurationNumber
-	// primaryNumber is the latest number under which the replica has been the primary in this process.
-	primaryNumber id.ConfigurationNumber
+	// releasedQuarantine is a quarantine without evidence that the admission has suspended. It stays in the state records
+	// until the log continues.
+	releasedQuarantine *wire.Quarantine
+	suffix             suffixState
 	// doubt is nil unless the replica is in doubt.
 	doubt *doubt
 	// needsAnnouncement is true from the admission after a clean stop until the next tick.
@@ -95,6 +98,9 @@ func (h *Host) addReplica(partitionID id.Partition) *replica {
 	h.replicas[partitionID] = r
 	return r
 }
+
+// isVacant reports whether r is a tombstone or has just been added.
+func (r *replica) isVacant() bool { return r.isTombstone || r.id == 0 }
 
 func (r *replica) getApplied() id.Index { return id.Index(r.progress.AppliedIndex) }
 
@@ -180,7 +186,7 @@ func (r *replica) writeRecord(entry *wire.Entry, state *wire.ReplicaState, clear
 func (r *replica) writeState(clearLog bool) {
 	r.statePosition = r.writeRecord(nil, &wire.ReplicaState{
 		ReplicaId: uint64(r.id), Promised: uint64(r.promised), Base: r.log.base, CopyEpoch: r.copyEpoch,
-		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, Quarantine: r.quarantine,
+		Tombstone: r.isTombstone, TableDropped: r.isTableDropped, Quarantine: cmp.Or(r.quarantine, r.releasedQuarantine),
 	}, clearLog, 0)
 }
 
@@ -222,6 +228,7 @@ func (r *replica) replaceLog(base *wire.LogBase) {
 	r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: base.Index}
 	r.copy = nil
 	r.checkpoint = checkpointState{}
+	r.releasedQuarantine = nil
 	r.forgetDamage()
 	r.writeState(true)
 	r.promiseEnd = r.writtenEnd
@@ -235,6 +242,10 @@ func (r *replica) updateKeyRange() {
 }
 
 func (r *replica) appendEntry(entry *wire.Entry) {
+	if r.releasedQuarantine != nil {
+		r.releasedQuarantine = nil
+		r.writeState(false)
+	}
 	r.log.addEntry(entry, r.writeRecord(entry, nil, false, 0))
 	r.log.cached = append(r.log.cached, entry)
 	r.log.appendTime = r.host.now

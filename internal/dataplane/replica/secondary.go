@@ -15,6 +15,9 @@ func (r *replica) followPrimary(from address, message *wire.PeerMessage) {
 		r.quarantineForConflict(message.Lineage)
 		return
 	}
+	if r.deferMessage(from.Peer, message) {
+		return
+	}
 	isNewPrimary := r.primaryAddress.replica == 0
 	r.primaryAddress = from
 	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_RESET {
@@ -98,8 +101,10 @@ func (r *replica) handleReset(base *wire.LogBase) {
 func (h *Host) createFollower(r *replica, from address, reset *wire.PeerMessage) {
 	if r == nil {
 		r = h.addReplica(id.Partition(reset.Partition))
-	} else if reason := r.findReasonToKeep(reset.Base.Configuration, reset.Lineage); !r.isTombstone && reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
+	} else if reason := r.findReasonToKeep(reset.Base.Configuration, reset.Lineage); reason != wire.QuarantineReason_QUARANTINE_REASON_UNSPECIFIED {
 		r.enterQuarantine(reason, reset.Base.Configuration.RecoveryCount)
+		return
+	} else if r.deferMessage(from.Peer, reset) {
 		return
 	}
 	r.leaveTerm()

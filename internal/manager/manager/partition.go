@@ -75,8 +75,6 @@ type task struct {
 	// abandonedReplicas lists replicas of another history that have yet to confirm their quarantine.
 	abandonedReplicas []slot
 	doubtWait         doubtWait
-	// lastTerm is the highest number that can have had a primary, or 0 if the attempts in progress leave that unknown.
-	lastTerm id.ConfigurationNumber
 
 	// inventoryResponses describe a partition whose configuration is unknown.
 	inventoryResponses []slot

@@ -73,8 +73,6 @@ type attempt struct {
 	isReady     bool
 	// isUnverified is true if the log of source may lack committed entries.
 	isUnverified bool
-	// previousTerm is task.lastTerm before the promotion.
-	previousTerm id.ConfigurationNumber
 }
 
 // slot is a replica and its answer.
@@ -96,9 +94,6 @@ func (l *Leader) proposeRecord(p *partitionState, next partitionRecord, a *attem
 	number := l.takeNumber(&next)
 	next.editChange().pendingNumber = number
 	t := l.getTask(p)
-	if p.pendingNumber == 0 && p.number.GetGeneration() == l.getGeneration() {
-		t.lastTerm = p.number
-	}
 	l.window.slots = append(l.window.slots, windowSlot{p, a})
 	a.startTime = l.now
 	t.attempt = a
@@ -218,8 +213,6 @@ func (s *slot) getResponse() *wire.ReplicaResponse {
 func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source *slot) {
 	l.logStep(p, "quorum sealed", "primary", l.getNode(primary.node).record.Name, "source", l.getNode(source.node).record.Name)
 	a.isUnverified = l.mayLackEntries(p, a, source)
-	a.previousTerm = p.task.lastTerm
-	p.task.lastTerm = 0
 	if a.isUnverified && a.reason != reasonRecover {
 		l.options.Logger.Warn("a failover rests on a replica in doubt", "partition", p.getName(),
 			"silent_nodes", l.listNames(l.listPossibleHolders(a, source, p.voters)))
@@ -255,7 +248,7 @@ func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 
 func (l *Leader) makePromotion(p *partitionState, a *attempt) *wire.ReplicaCommand {
 	return &wire.ReplicaCommand{
-		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Number: uint64(p.pendingNumber), PreviousNumber: uint64(a.previousTerm),
+		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Number: uint64(p.pendingNumber),
 		Unverified: a.isUnverified, Lineage: &wire.Lineage{RecoveryCount: a.getRecoveryCount(p), Forks: a.source.response.Configuration.GetForks()},
 		Source: a.source.encodeMember(), LastNumber: a.source.response.LastNumber, LastIndex: a.source.response.LastIndex,
 		Configuration: &wire.Configuration{

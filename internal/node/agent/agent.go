@@ -56,6 +56,8 @@ type Health struct {
 	Warnings []string
 	// Quarantined lists the files that the store has set aside.
 	Quarantined []*wire.QuarantinedData
+	// HasSuffixes is true if the directory may hold saved suffixes.
+	HasSuffixes bool
 }
 
 // Host performs an Agent's effects. No method calls the Agent before it returns. Messages are not modified later.

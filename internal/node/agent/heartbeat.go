@@ -156,6 +156,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
 	heartbeat.Quarantined = health.Quarantined
+	heartbeat.HasSuffixes = health.HasSuffixes
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())
 	heartbeat.Moved = a.identity.ActiveAddress != "" && a.identity.ActiveAddress != a.identity.Address
 	heartbeat.AwaitsReadiness = !a.readiness.isRestored

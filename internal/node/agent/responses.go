@@ -39,6 +39,14 @@ func (a *Agent) SendResponses(now time.Duration, replicaResponses []*wire.Replic
 	a.sendResponseMessage(replicaResponses, inventoryID)
 }
 
+// SendSuffixResponse answers a wire.SuffixRequest and takes ownership of response.
+func (a *Agent) SendSuffixResponse(now time.Duration, response *wire.SuffixResponse) {
+	a.now = now
+	a.sendToLeader(&wire.ControlMessage{ReplicaResponses: &wire.ReplicaResponses{
+		NodeId: uint64(a.node), StoreId: uint64(a.identity.Store), SuffixResponse: response,
+	}})
+}
+
 func isStallResponse(response *wire.ReplicaResponse) bool {
 	return response.Type == wire.ResponseType_RESPONSE_TYPE_STALLED
 }

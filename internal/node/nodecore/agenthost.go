@@ -28,6 +28,7 @@ func (h agentHost) GetHealth() agent.Health {
 	return agent.Health{
 		DurablePosition: h.log.GetDurable(), Stalled: h.IsDiskStalled(), Full: h.IsDiskFull(), UsedBytes: h.space.usedBytes.Load(),
 		Warnings: append(h.listDamageWarnings(), h.driver.ListWarnings()...), Quarantined: h.listQuarantinedFiles(),
+		HasSuffixes: h.hasSuffixes.Load(),
 	}
 }
 
@@ -67,6 +68,9 @@ func (h agentHost) HandleCommands(replicaCommands *wire.ReplicaCommands) {
 	}
 	h.scheduleControlTask(func() error {
 		h.executeCommands(replicaCommands.ReplicaCommands)
+		if replicaCommands.SuffixRequest != nil {
+			h.scheduleSuffixRequest(replicaCommands.SuffixRequest)
+		}
 		if replicaCommands.InventoryId != 0 {
 			h.sendInventory(replicaCommands.InventoryId)
 		}

@@ -41,6 +41,9 @@ func (n *Node) createAgent() error {
 	if err != nil {
 		return err
 	}
+	// A list that fails here also fails the operator's call, with its cause.
+	suffixes, err := n.directory.ListSuffixes()
+	n.hasSuffixes.Store(len(suffixes) > 0 || err != nil)
 	n.control.agent = agent.New(n.driver.GetTime(), identity, agentHost{n}, n.config.Random, n.logger)
 	for _, store := range quarantinedStoreIDs {
 		n.scheduleStoreScan(store)

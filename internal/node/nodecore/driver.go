@@ -90,6 +90,7 @@ type ShardOutput interface {
 // Directory is the node's data directory. Its methods may block, except for GetIdentity. See datadir.Directory.
 type Directory interface {
 	StoreDirectory
+	SuffixDirectory
 	GetIdentity() datadir.Identity
 	JoinCluster(clusterID uint64, generation id.Generation) error
 	RaiseFormatVersion(version id.ClusterVersion) error

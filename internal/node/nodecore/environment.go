@@ -12,7 +12,7 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// replicaEnvironment is a Shard as a replica.Environment. Its methods, except for ReadRecord, run in that shard.
+// replicaEnvironment is a Shard as a replica.Environment. Its methods, except for ReadRecord and SaveSuffix, run in that shard.
 type replicaEnvironment struct{ shard *Shard }
 
 func (e replicaEnvironment) Send(to id.Node, trafficClass wire.TrafficClass, message *wire.PeerMessage) bool {

@@ -61,6 +61,8 @@ type Node struct {
 	isActive atomic.Bool
 	// isImporting is set while a storeImport runs.
 	isImporting atomic.Bool
+	// hasSuffixes is set if the directory has had a saved suffix since the process started.
+	hasSuffixes atomic.Bool
 	commit      groupCommit
 	space       spaceState
 	checkpoints checkpointer

@@ -25,6 +25,7 @@ type nodeDisk struct {
 	quarantinedStoreIDs []id.Store
 	quarantinedFiles    []storeFiles
 	incarnations        []uint64
+	suffixes            []*wire.Suffix
 	data                *memoryStore
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,8 +43,10 @@ type entryID struct {
 type protectedCopy struct {
 	// lost is a committed write that the replica holds and the partition has lost. It is zero for a replica that is
 	// protected only because a forced recovery has abandoned it.
-	lost    entryID
-	replica id.Replica
+	lost entryID
+	// lostWrites holds all such writes after a failover, whose copy may go once they are in suffix files.
+	lostWrites []entryID
+	replica    id.Replica
 }
 
 type forkOracle struct {
@@ -177,11 +180,14 @@ func (o *forkOracle) protectCopies(record *partitionRecord, command *wire.Replic
 			continue
 		}
 		protection := protectedCopy{replica: id.Replica(member.ReplicaId)}
-		for index := record.lastIndex; record.entries[index].number != 0 && protection.lost.index == 0; index-- {
+		for index := record.lastIndex; record.entries[index].number != 0; index-- {
 			entry := entryID{record.entries[index].number, index}
 			isLost := uint64(entry.number) > command.LastNumber || uint64(entry.number) == command.LastNumber && uint64(index) > command.LastIndex
 			if isLost && record.entries[index].isWrite && o.holdsEntry(n, member, record, entry) {
-				protection.lost = entry
+				protection.lost = cmp.Or(protection.lost, entry)
+				if !isRecovery {
+					protection.lostWrites = append(protection.lostWrites, entry)
+				}
 			}
 		}
 		isLatest := listsStore(record.configurations[len(record.configurations)-1].NewVoters, key.store)
@@ -223,6 +229,11 @@ func (o *forkOracle) checkChange(changed deletion, verb string) {
 	protection, isProtected := o.protected[key]
 	delete(o.protected, key)
 	isCurrentAndDamaged := changed.store == changed.node.storeID && w.oracle.getStore(changed.store).isDamaged
+	isUnsaved := func(entry entryID) bool { return !changed.node.hasSavedEntry(changed.partition, entry) }
+	if len(protection.lostWrites) > 0 && !slices.ContainsFunc(protection.lostWrites, isUnsaved) {
+		w.counters["path: lost write kept in a suffix"]++
+		return
+	}
 	if isProtected && !isCurrentAndDamaged && slices.Contains(w.oracle.partitions, w.oracle.getPartition(changed.partition)) && !w.hooks.permitsDeletion.isAnyTrue(changed) {
 		w.reportViolation("abandoned copy lost: %s %s replica %d of partition %v, whose lost committed write is (%v, %d)",
 			changed.node.name, verb, protection.replica, changed.partition, protection.lost.number, protection.lost.index)

@@ -20,12 +20,17 @@ func (firstChoiceSource) Uint64() uint64 { return 1 << 32 }
 
 // rollBackWrite leaves one acknowledged write only on the primary, which has not recorded its commit. It stops the
 // manager and all voters.
-func (s *script) rollBackWrite() (holder, rolledBack, lagging *node) {
+func (s *script) rollBackWrite() (holder, rolledBack, lagging *node) { return s.rollBackWrites(1) }
+
+// rollBackWrites is rollBackWrite for writeCount writes. The primary has recorded the commit of all but the last.
+func (s *script) rollBackWrites(writeCount int) (holder, rolledBack, lagging *node) {
 	holder, rolledBack, lagging = s.primary, s.secondaries[0], s.secondaries[1]
 	s.managers[0].stopProcess(false)
 	s.stopNodes(lagging)
 	image := rolledBack.captureImage()
-	s.commitWrite()
+	for range writeCount {
+		s.commitWrite()
+	}
 	// The crash loses the applied index too, which would prove the commit.
 	holder.data.loseUnflushedCalls(rand.New(firstChoiceSource{}))
 	s.stopNodes(holder)
@@ -175,24 +180,53 @@ func (s *script) requireNoAnswer(stale *node) {
 	}
 }
 
-// loseWrite lets the partition continue without the write that only the returned node holds.
-func (s *script) loseWrite() (holder *node) {
-	holder, rolledBack, lagging := s.rollBackWrite()
-	s.startWithManager(rolledBack, lagging)
-	s.commitWrite()
-	return holder
+// lossScript lets the partition continue without writes that only holder has.
+type lossScript struct {
+	*script
+	holder *node
+	// hasEvidence is true if holder knows that one of the writes was committed.
+	hasEvidence bool
 }
 
-func (s *script) requireQuarantine(holder *node) {
-	s.startNodes(holder)
-	s.waitUntil("the replica is quarantined", func() bool { return s.isQuarantined(holder) })
-	holder.restartAfter(0, true)
+// runLossScript runs steps after a loss with evidence and after one without. configure may be nil.
+func runLossScript(t *testing.T, nodeCount int, configure func(*parameters), steps func(lossScript)) {
+	if configure == nil {
+		configure = func(*parameters) {}
+	}
+	for index, name := range []string{"unrecorded commit", "recorded commit"} {
+		t.Run(name, func(t *testing.T) {
+			runScriptWith(t, nodeCount, configure, func(s *script) {
+				holder, rolledBack, lagging := s.rollBackWrites(index + 1)
+				s.startWithManager(rolledBack, lagging)
+				s.commitWrite()
+				steps(lossScript{s, holder, index > 0})
+			})
+		})
+	}
+}
+
+// startHolder requires a quarantine if there is evidence, and otherwise a saved suffix and a log that has continued.
+func (s lossScript) startHolder() {
+	s.startNodes(s.holder)
+	if s.hasEvidence {
+		s.waitUntil("the replica is quarantined", func() bool { return s.isQuarantined(s.holder) })
+		return
+	}
+	s.waitUntil("the saved suffix is discarded", func() bool { return s.counters["path: lost write kept in a suffix"] > 0 })
+	if s.isQuarantined(s.holder) {
+		s.reportViolation("%s is quarantined without evidence", s.holder.name)
+	}
+}
+
+func (s lossScript) requireLostWritesAreKept() {
+	s.startHolder()
+	s.holder.restartAfter(0, true)
 	s.runFor(5 * time.Second)
 	s.commitWrite()
 }
 
-func TestUnrecordedCommitIsNotOverwritten(t *testing.T) {
-	runScript(t, 3, func(s *script) { s.requireQuarantine(s.loseWrite()) })
+func TestLostWriteIsNotOverwritten(t *testing.T) {
+	runLossScript(t, 3, nil, lossScript.requireLostWritesAreKept)
 }
 
 // The holder returns two configurations later, when only a copy could bring it up to date.
@@ -201,32 +235,29 @@ func TestLostWriteIsNotReplacedByCopy(t *testing.T) {
 		p.checkpointBytes = 16 << 10
 		p.retentionBytes = 32 << 10
 	}
-	runScriptWith(t, 3, configure, func(s *script) {
-		holder := s.loseWrite()
+	runLossScript(t, 3, configure, func(s lossScript) {
 		s.stopCleanly(s.findLatestPrimary())
 		s.startNodes(s.secondaries...)
 		for range 60 {
 			s.commitWrite()
 		}
-		s.requireQuarantine(holder)
+		s.requireLostWritesAreKept()
 	})
 }
 
 func TestLostWriteIsNotDeletedWithObsoleteReplica(t *testing.T) {
-	runScriptWith(t, 4, func(p *parameters) { p.replaceDelay = time.Second }, func(s *script) {
-		holder := s.loseWrite()
-		s.waitUntil("the holder is replaced", func() bool { return !listsStore(s.getCurrentVoters(), holder.storeID) })
-		s.requireQuarantine(holder)
+	runLossScript(t, 4, func(p *parameters) { p.replaceDelay = time.Second }, func(s lossScript) {
+		s.waitUntil("the holder is replaced", func() bool { return !listsStore(s.getCurrentVoters(), s.holder.storeID) })
+		s.requireLostWritesAreKept()
 	})
 }
 
 // The primary fails before it has sent the holder anything, and the other voter drains, so the holder is promoted.
 func TestLostWriteIsNotOverwrittenByFetch(t *testing.T) {
-	runScript(t, 3, func(s *script) {
-		holder := s.loseWrite()
+	runLossScript(t, 3, nil, func(s lossScript) {
 		s.dropMessages(func(_, to *machine, message any) bool {
 			peer, _ := message.(*wire.PeerMessage)
-			return to == holder.machine && peer.GetType() == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND
+			return to == s.holder.machine && peer.GetType() == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND
 		})
 		s.stopNodes(s.findLatestPrimary())
 		for _, voter := range s.secondaries {
@@ -234,8 +265,7 @@ func TestLostWriteIsNotOverwrittenByFetch(t *testing.T) {
 				s.drainUntil(voter, "the drain has begun", func() bool { return s.operator.status.GetNodesDraining() > 0 })
 			}
 		}
-		s.startNodes(holder)
-		s.waitUntil("the replica is quarantined", func() bool { return s.isQuarantined(holder) })
+		s.startHolder()
 	})
 }
 

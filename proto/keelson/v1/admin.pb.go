@@ -3243,6 +3243,477 @@ func (*DeleteQuarantineResponse) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
+// SuffixInfo describes the file in which a node has saved the discarded end of a replica's log.
+type SuffixInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the file in GetSuffix and DeleteSuffix.
+	Id   string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Node string `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Empty if the table has been dropped.
+	Table      string `protobuf:"bytes,3,opt,name=table,proto3" json:"table,omitempty"`
+	Partition  uint32 `protobuf:"varint,4,opt,name=partition,proto3" json:"partition,omitempty"`
+	FirstIndex uint64 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex  uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	SizeBytes  uint64 `protobuf:"varint,7,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// By the node's wall clock, in Unix microseconds.
+	SaveTimeUs    int64 `protobuf:"varint,8,opt,name=save_time_us,json=saveTimeUs,proto3" json:"save_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuffixInfo) Reset() {
+	*x = SuffixInfo{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuffixInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuffixInfo) ProtoMessage() {}
+
+func (x *SuffixInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuffixInfo.ProtoReflect.Descriptor instead.
+func (*SuffixInfo) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *SuffixInfo) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SuffixInfo) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *SuffixInfo) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *SuffixInfo) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *SuffixInfo) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *SuffixInfo) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *SuffixInfo) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *SuffixInfo) GetSaveTimeUs() int64 {
+	if x != nil {
+		return x.SaveTimeUs
+	}
+	return 0
+}
+
+type ListSuffixesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSuffixesRequest) Reset() {
+	*x = ListSuffixesRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSuffixesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSuffixesRequest) ProtoMessage() {}
+
+func (x *ListSuffixesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSuffixesRequest.ProtoReflect.Descriptor instead.
+func (*ListSuffixesRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
+}
+
+type ListSuffixesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ordered by ID.
+	Suffixes []*SuffixInfo `protobuf:"bytes,1,rep,name=suffixes,proto3" json:"suffixes,omitempty"`
+	// The nodes that did not answer. Their suffixes may be missing.
+	UnconfirmedNodes []string `protobuf:"bytes,2,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ListSuffixesResponse) Reset() {
+	*x = ListSuffixesResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSuffixesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSuffixesResponse) ProtoMessage() {}
+
+func (x *ListSuffixesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSuffixesResponse.ProtoReflect.Descriptor instead.
+func (*ListSuffixesResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ListSuffixesResponse) GetSuffixes() []*SuffixInfo {
+	if x != nil {
+		return x.Suffixes
+	}
+	return nil
+}
+
+func (x *ListSuffixesResponse) GetUnconfirmedNodes() []string {
+	if x != nil {
+		return x.UnconfirmedNodes
+	}
+	return nil
+}
+
+type GetSuffixRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A SuffixInfo.id.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// 0, or the next_index of the previous page.
+	StartIndex    uint64 `protobuf:"varint,2,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSuffixRequest) Reset() {
+	*x = GetSuffixRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSuffixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSuffixRequest) ProtoMessage() {}
+
+func (x *GetSuffixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSuffixRequest.ProtoReflect.Descriptor instead.
+func (*GetSuffixRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *GetSuffixRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GetSuffixRequest) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+// SuffixChange is one change of a log entry. The changes with one index were atomic.
+type SuffixChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// "put", "delete" or "delete_range".
+	Operation string `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	// These name an item. They are empty for other rows, such as those of workflows and request IDs.
+	PartitionKey string `protobuf:"bytes,3,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	SortKey      string `protobuf:"bytes,4,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	// The storage key of another row, or the start of a range.
+	StorageKey []byte `protobuf:"bytes,5,opt,name=storage_key,json=storageKey,proto3" json:"storage_key,omitempty"`
+	// The value of the item, the stored value of another row, or the exclusive end of a range.
+	Value         []byte `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuffixChange) Reset() {
+	*x = SuffixChange{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuffixChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuffixChange) ProtoMessage() {}
+
+func (x *SuffixChange) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuffixChange.ProtoReflect.Descriptor instead.
+func (*SuffixChange) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *SuffixChange) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SuffixChange) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *SuffixChange) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return ""
+}
+
+func (x *SuffixChange) GetSortKey() string {
+	if x != nil {
+		return x.SortKey
+	}
+	return ""
+}
+
+func (x *SuffixChange) GetStorageKey() []byte {
+	if x != nil {
+		return x.StorageKey
+	}
+	return nil
+}
+
+func (x *SuffixChange) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+type GetSuffixResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*SuffixChange        `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// 0 on the last page.
+	NextIndex     uint64 `protobuf:"varint,2,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSuffixResponse) Reset() {
+	*x = GetSuffixResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSuffixResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSuffixResponse) ProtoMessage() {}
+
+func (x *GetSuffixResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSuffixResponse.ProtoReflect.Descriptor instead.
+func (*GetSuffixResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *GetSuffixResponse) GetChanges() []*SuffixChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *GetSuffixResponse) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+type DeleteSuffixRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A SuffixInfo.id.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSuffixRequest) Reset() {
+	*x = DeleteSuffixRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSuffixRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSuffixRequest) ProtoMessage() {}
+
+func (x *DeleteSuffixRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSuffixRequest.ProtoReflect.Descriptor instead.
+func (*DeleteSuffixRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *DeleteSuffixRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type DeleteSuffixResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteSuffixResponse) Reset() {
+	*x = DeleteSuffixResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteSuffixResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteSuffixResponse) ProtoMessage() {}
+
+func (x *DeleteSuffixResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteSuffixResponse.ProtoReflect.Descriptor instead.
+func (*DeleteSuffixResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{56}
+}
+
 type ManagerInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -3256,7 +3727,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3739,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3752,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ManagerInfo) GetAddress() string {
@@ -3327,7 +3798,7 @@ type ListManagersRequest struct {
 
 func (x *ListManagersRequest) Reset() {
 	*x = ListManagersRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3339,7 +3810,7 @@ func (x *ListManagersRequest) String() string {
 func (*ListManagersRequest) ProtoMessage() {}
 
 func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3352,7 +3823,7 @@ func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersRequest.ProtoReflect.Descriptor instead.
 func (*ListManagersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 type ListManagersResponse struct {
@@ -3364,7 +3835,7 @@ type ListManagersResponse struct {
 
 func (x *ListManagersResponse) Reset() {
 	*x = ListManagersResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3847,7 @@ func (x *ListManagersResponse) String() string {
 func (*ListManagersResponse) ProtoMessage() {}
 
 func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3860,7 @@ func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListManagersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListManagersResponse) GetManagers() []*ManagerInfo {
@@ -3408,7 +3879,7 @@ type AddManagerRequest struct {
 
 func (x *AddManagerRequest) Reset() {
 	*x = AddManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3891,7 @@ func (x *AddManagerRequest) String() string {
 func (*AddManagerRequest) ProtoMessage() {}
 
 func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3904,7 @@ func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerRequest.ProtoReflect.Descriptor instead.
 func (*AddManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AddManagerRequest) GetAddress() string {
@@ -3451,7 +3922,7 @@ type AddManagerResponse struct {
 
 func (x *AddManagerResponse) Reset() {
 	*x = AddManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3463,7 +3934,7 @@ func (x *AddManagerResponse) String() string {
 func (*AddManagerResponse) ProtoMessage() {}
 
 func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3476,7 +3947,7 @@ func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerResponse.ProtoReflect.Descriptor instead.
 func (*AddManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 type RemoveManagerRequest struct {
@@ -3488,7 +3959,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3971,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3984,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RemoveManagerRequest) GetAddress() string {
@@ -3531,7 +4002,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +4014,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +4027,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 type RebuildManagerRequest struct {
@@ -3567,7 +4038,7 @@ type RebuildManagerRequest struct {
 
 func (x *RebuildManagerRequest) Reset() {
 	*x = RebuildManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	mi := &file_keelson_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +4050,7 @@ func (x *RebuildManagerRequest) String() string {
 func (*RebuildManagerRequest) ProtoMessage() {}
 
 func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	mi := &file_keelson_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +4063,7 @@ func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerRequest.ProtoReflect.Descriptor instead.
 func (*RebuildManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 type RebuildManagerResponse struct {
@@ -3606,7 +4077,7 @@ type RebuildManagerResponse struct {
 
 func (x *RebuildManagerResponse) Reset() {
 	*x = RebuildManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[57]
+	mi := &file_keelson_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3618,7 +4089,7 @@ func (x *RebuildManagerResponse) String() string {
 func (*RebuildManagerResponse) ProtoMessage() {}
 
 func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[57]
+	mi := &file_keelson_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +4102,7 @@ func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerResponse.ProtoReflect.Descriptor instead.
 func (*RebuildManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RebuildManagerResponse) GetGeneration() string {
@@ -3665,7 +4136,7 @@ type ContinueRebuildRequest struct {
 
 func (x *ContinueRebuildRequest) Reset() {
 	*x = ContinueRebuildRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	mi := &file_keelson_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +4148,7 @@ func (x *ContinueRebuildRequest) String() string {
 func (*ContinueRebuildRequest) ProtoMessage() {}
 
 func (x *ContinueRebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	mi := &file_keelson_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +4161,7 @@ func (x *ContinueRebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContinueRebuildRequest.ProtoReflect.Descriptor instead.
 func (*ContinueRebuildRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ContinueRebuildRequest) GetGeneration() string {
@@ -3731,7 +4202,7 @@ type ContinueRebuildResponse struct {
 
 func (x *ContinueRebuildResponse) Reset() {
 	*x = ContinueRebuildResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	mi := &file_keelson_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +4214,7 @@ func (x *ContinueRebuildResponse) String() string {
 func (*ContinueRebuildResponse) ProtoMessage() {}
 
 func (x *ContinueRebuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	mi := &file_keelson_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +4227,7 @@ func (x *ContinueRebuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContinueRebuildResponse.ProtoReflect.Descriptor instead.
 func (*ContinueRebuildResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ContinueRebuildResponse) GetBlockers() []string {
@@ -4013,7 +4484,44 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\")\n" +
 	"\x17DeleteQuarantineRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x1a\n" +
-	"\x18DeleteQuarantineResponse\"\x90\x01\n" +
+	"\x18DeleteQuarantineResponse\"\xe5\x01\n" +
+	"\n" +
+	"SuffixInfo\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
+	"\x05table\x18\x03 \x01(\tR\x05table\x12\x1c\n" +
+	"\tpartition\x18\x04 \x01(\rR\tpartition\x12\x1f\n" +
+	"\vfirst_index\x18\x05 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12 \n" +
+	"\fsave_time_us\x18\b \x01(\x03R\n" +
+	"saveTimeUs\"\x15\n" +
+	"\x13ListSuffixesRequest\"w\n" +
+	"\x14ListSuffixesResponse\x122\n" +
+	"\bsuffixes\x18\x01 \x03(\v2\x16.keelson.v1.SuffixInfoR\bsuffixes\x12+\n" +
+	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\"C\n" +
+	"\x10GetSuffixRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
+	"\vstart_index\x18\x02 \x01(\x04R\n" +
+	"startIndex\"\xb9\x01\n" +
+	"\fSuffixChange\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1c\n" +
+	"\toperation\x18\x02 \x01(\tR\toperation\x12#\n" +
+	"\rpartition_key\x18\x03 \x01(\tR\fpartitionKey\x12\x19\n" +
+	"\bsort_key\x18\x04 \x01(\tR\asortKey\x12\x1f\n" +
+	"\vstorage_key\x18\x05 \x01(\fR\n" +
+	"storageKey\x12\x14\n" +
+	"\x05value\x18\x06 \x01(\fR\x05value\"f\n" +
+	"\x11GetSuffixResponse\x122\n" +
+	"\achanges\x18\x01 \x03(\v2\x18.keelson.v1.SuffixChangeR\achanges\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x02 \x01(\x04R\tnextIndex\"%\n" +
+	"\x13DeleteSuffixRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x16\n" +
+	"\x14DeleteSuffixResponse\"\x90\x01\n" +
 	"\vManagerInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\tR\bmemberId\x12\x14\n" +
@@ -4052,7 +4560,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\x88\x11\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xf8\x12\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
@@ -4076,7 +4584,10 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\fForceRecover\x12\x1f.keelson.v1.ForceRecoverRequest\x1a .keelson.v1.ForceRecoverResponse\x12`\n" +
 	"\x11DiscardLostRanges\x12$.keelson.v1.DiscardLostRangesRequest\x1a%.keelson.v1.DiscardLostRangesResponse\x12W\n" +
 	"\x0eListQuarantine\x12!.keelson.v1.ListQuarantineRequest\x1a\".keelson.v1.ListQuarantineResponse\x12]\n" +
-	"\x10DeleteQuarantine\x12#.keelson.v1.DeleteQuarantineRequest\x1a$.keelson.v1.DeleteQuarantineResponse\x12N\n" +
+	"\x10DeleteQuarantine\x12#.keelson.v1.DeleteQuarantineRequest\x1a$.keelson.v1.DeleteQuarantineResponse\x12Q\n" +
+	"\fListSuffixes\x12\x1f.keelson.v1.ListSuffixesRequest\x1a .keelson.v1.ListSuffixesResponse\x12H\n" +
+	"\tGetSuffix\x12\x1c.keelson.v1.GetSuffixRequest\x1a\x1d.keelson.v1.GetSuffixResponse\x12Q\n" +
+	"\fDeleteSuffix\x12\x1f.keelson.v1.DeleteSuffixRequest\x1a .keelson.v1.DeleteSuffixResponse\x12N\n" +
 	"\vInitCluster\x12\x1e.keelson.v1.InitClusterRequest\x1a\x1f.keelson.v1.InitClusterResponse\x12Q\n" +
 	"\fListManagers\x12\x1f.keelson.v1.ListManagersRequest\x1a .keelson.v1.ListManagersResponse\x12K\n" +
 	"\n" +
@@ -4098,7 +4609,7 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
@@ -4150,17 +4661,25 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*ListQuarantineResponse)(nil),    // 47: keelson.v1.ListQuarantineResponse
 	(*DeleteQuarantineRequest)(nil),   // 48: keelson.v1.DeleteQuarantineRequest
 	(*DeleteQuarantineResponse)(nil),  // 49: keelson.v1.DeleteQuarantineResponse
-	(*ManagerInfo)(nil),               // 50: keelson.v1.ManagerInfo
-	(*ListManagersRequest)(nil),       // 51: keelson.v1.ListManagersRequest
-	(*ListManagersResponse)(nil),      // 52: keelson.v1.ListManagersResponse
-	(*AddManagerRequest)(nil),         // 53: keelson.v1.AddManagerRequest
-	(*AddManagerResponse)(nil),        // 54: keelson.v1.AddManagerResponse
-	(*RemoveManagerRequest)(nil),      // 55: keelson.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),     // 56: keelson.v1.RemoveManagerResponse
-	(*RebuildManagerRequest)(nil),     // 57: keelson.v1.RebuildManagerRequest
-	(*RebuildManagerResponse)(nil),    // 58: keelson.v1.RebuildManagerResponse
-	(*ContinueRebuildRequest)(nil),    // 59: keelson.v1.ContinueRebuildRequest
-	(*ContinueRebuildResponse)(nil),   // 60: keelson.v1.ContinueRebuildResponse
+	(*SuffixInfo)(nil),                // 50: keelson.v1.SuffixInfo
+	(*ListSuffixesRequest)(nil),       // 51: keelson.v1.ListSuffixesRequest
+	(*ListSuffixesResponse)(nil),      // 52: keelson.v1.ListSuffixesResponse
+	(*GetSuffixRequest)(nil),          // 53: keelson.v1.GetSuffixRequest
+	(*SuffixChange)(nil),              // 54: keelson.v1.SuffixChange
+	(*GetSuffixResponse)(nil),         // 55: keelson.v1.GetSuffixResponse
+	(*DeleteSuffixRequest)(nil),       // 56: keelson.v1.DeleteSuffixRequest
+	(*DeleteSuffixResponse)(nil),      // 57: keelson.v1.DeleteSuffixResponse
+	(*ManagerInfo)(nil),               // 58: keelson.v1.ManagerInfo
+	(*ListManagersRequest)(nil),       // 59: keelson.v1.ListManagersRequest
+	(*ListManagersResponse)(nil),      // 60: keelson.v1.ListManagersResponse
+	(*AddManagerRequest)(nil),         // 61: keelson.v1.AddManagerRequest
+	(*AddManagerResponse)(nil),        // 62: keelson.v1.AddManagerResponse
+	(*RemoveManagerRequest)(nil),      // 63: keelson.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),     // 64: keelson.v1.RemoveManagerResponse
+	(*RebuildManagerRequest)(nil),     // 65: keelson.v1.RebuildManagerRequest
+	(*RebuildManagerResponse)(nil),    // 66: keelson.v1.RebuildManagerResponse
+	(*ContinueRebuildRequest)(nil),    // 67: keelson.v1.ContinueRebuildRequest
+	(*ContinueRebuildResponse)(nil),   // 68: keelson.v1.ContinueRebuildResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
@@ -4175,64 +4694,72 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 9: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
 	8,  // 10: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
 	45, // 11: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
-	50, // 12: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
-	1,  // 13: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	3,  // 14: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
-	5,  // 15: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
-	10, // 16: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
-	12, // 17: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	14, // 18: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
-	16, // 19: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
-	19, // 20: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
-	21, // 21: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
-	23, // 22: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
-	25, // 23: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	31, // 24: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	29, // 25: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	27, // 26: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
-	34, // 27: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	37, // 28: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	41, // 29: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	39, // 30: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
-	46, // 31: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
-	48, // 32: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
-	43, // 33: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	51, // 34: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	53, // 35: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	55, // 36: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	57, // 37: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	59, // 38: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
-	2,  // 39: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 40: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 41: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 42: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 43: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 44: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 45: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	20, // 46: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	22, // 47: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	24, // 48: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	26, // 49: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	33, // 50: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	30, // 51: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	28, // 52: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	36, // 53: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	38, // 54: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	42, // 55: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	40, // 56: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
-	47, // 57: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	49, // 58: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	44, // 59: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	52, // 60: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	54, // 61: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	56, // 62: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	58, // 63: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	60, // 64: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
-	39, // [39:65] is the sub-list for method output_type
-	13, // [13:39] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	50, // 12: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
+	54, // 13: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
+	58, // 14: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	1,  // 15: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	3,  // 16: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
+	5,  // 17: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
+	10, // 18: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
+	12, // 19: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	14, // 20: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
+	16, // 21: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
+	19, // 22: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
+	21, // 23: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
+	23, // 24: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
+	25, // 25: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
+	31, // 26: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	29, // 27: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	27, // 28: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	34, // 29: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	37, // 30: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	41, // 31: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	39, // 32: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
+	46, // 33: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	48, // 34: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	51, // 35: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
+	53, // 36: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
+	56, // 37: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
+	43, // 38: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	59, // 39: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	61, // 40: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	63, // 41: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	65, // 42: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	67, // 43: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
+	2,  // 44: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	4,  // 45: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 46: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 47: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 48: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 49: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 50: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	20, // 51: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	22, // 52: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	24, // 53: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	26, // 54: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	33, // 55: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	30, // 56: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	28, // 57: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	36, // 58: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	38, // 59: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	42, // 60: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	40, // 61: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	47, // 62: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	49, // 63: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	52, // 64: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
+	55, // 65: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
+	57, // 66: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
+	44, // 67: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	60, // 68: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	62, // 69: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	64, // 70: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	66, // 71: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	68, // 72: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
+	44, // [44:73] is the sub-list for method output_type
+	15, // [15:44] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_admin_proto_init() }
@@ -4246,7 +4773,7 @@ func file_keelson_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

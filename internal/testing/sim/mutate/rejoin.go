@@ -3,11 +3,20 @@ package main
 const lineagePath = "dataplane/replica/lineage.go"
 
 var _ = registerMutants([]mutant{
-	{name: "former-primary-quarantined", test: "TestPrimaryWithUnacknowledgedWriteRejoinsAfterTheWait", edits: []edit{{
-		lineagePath, "lastNumber == uint64(r.primaryNumber)", "false",
+	{name: "quarantine-without-evidence", test: "TestPrimaryWithUnacknowledgedWriteRejoinsAfterTheWait", edits: []edit{{
+		lineagePath, "recoveryCount < lineage.RecoveryCount && ", "",
 	}}},
-	{name: "restarted-holder-rejoins", test: "TestUnrecordedCommitIsNotOverwritten", edits: []edit{{
-		lineagePath, "lastNumber == uint64(r.primaryNumber)", "true",
+	{name: "evidence-ignored", test: "TestLostWriteIsNotReplacedByCopy", edits: []edit{{
+		lineagePath, "return number < fork.Number && (number >", "return false && (number >",
+	}}},
+	{name: "append-discards-unsaved-suffix", test: "TestLostWriteIsNotOverwritten", edits: []edit{{
+		"dataplane/replica/secondary.go", "if r.deferMessage(from.Peer, message) {", "if false {",
+	}}},
+	{name: "fetch-discards-unsaved-suffix", test: "TestLostWriteIsNotOverwrittenByFetch", edits: []edit{{
+		"dataplane/replica/commands.go", "if r.deferCommand(command) {", "if false {",
+	}}},
+	{name: "delete-discards-unsaved-suffix", test: "TestLostWriteIsNotDeletedWithObsoleteReplica", edits: []edit{{
+		"dataplane/replica/commands.go", " && r.deferCommand(command) {", " && false {",
 	}}},
 	{name: "other-store-extends-doubt-wait", test: "TestHolderThatStartsOnAnotherStoreExtendsNoWait", testPackage: "manager/manager", edits: []edit{{
 		"manager/manager/doubt.go", "n.storeHeartbeatTimes[m.store]", "n.reachableSince",

@@ -20,7 +20,7 @@ var _ = registerMutants([]mutant{
 	{name: "admission-keeps-old-promise", test: "TestAdmissionRepeatsPromiseThatRollbackUndid", edits: []edit{{
 		"dataplane/replica/doubt.go", "if number > r.promised {", "if false {",
 	}}},
-	{name: "no-fork", test: "TestUnrecordedCommitIsNotOverwritten", edits: []edit{{
+	{name: "no-fork", test: "TestLostWriteIsNotOverwritten", edits: []edit{{
 		"dataplane/replica/lineage.go", "!promotion.Unverified && ", "",
 	}}},
 	{name: "no-fork-after-removal", test: "TestRemovalOfHolderEndsWaitAndRecordsFork", edits: []edit{{
@@ -30,7 +30,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/lineage.go", "return previous.GetForks()", "return nil",
 	}}},
 	{name: "delete-ignores-fork", test: "TestLostWriteIsNotDeletedWithObsoleteReplica", edits: []edit{{
-		"dataplane/replica/lineage.go", "case r.conflictsWith(lineage):", "case false:",
+		"dataplane/replica/lineage.go", "case r.conflictsWith(lineage), ", "case ",
 	}}},
 	{name: "promotion-ignores-fork", test: "TestLostWriteIsNotOverwrittenByFetch", edits: []edit{{
 		"dataplane/replica/commands.go", "if r.conflictsWith(command.Lineage) {", "if false {",
@@ -38,7 +38,7 @@ var _ = registerMutants([]mutant{
 	{name: "copy-from-conflicting-voter", test: "TestLearnerCopiesNothingFromConflictingVoter", edits: []edit{{
 		"dataplane/replica/copy.go", "return number == 0 || ", "return true || ",
 	}}},
-	{name: "quarantined-voter-stays", test: "TestUnrecordedCommitIsNotOverwritten", edits: []edit{{
+	{name: "quarantined-voter-stays", test: "TestLostWriteIsNotOverwritten", edits: []edit{{
 		"manager/manager/quarantine.go", "return p.isMissing(m) && l.isReachable(m)", "return false",
 	}}},
 	{name: "abandoned-quorum-serves", test: "TestAbandonedQuorumStopsServingWhenItIsReachable", edits: []edit{{

@@ -86,6 +86,14 @@ const (
 	// AdminServiceDeleteQuarantineProcedure is the fully-qualified name of the AdminService's
 	// DeleteQuarantine RPC.
 	AdminServiceDeleteQuarantineProcedure = "/keelson.v1.AdminService/DeleteQuarantine"
+	// AdminServiceListSuffixesProcedure is the fully-qualified name of the AdminService's ListSuffixes
+	// RPC.
+	AdminServiceListSuffixesProcedure = "/keelson.v1.AdminService/ListSuffixes"
+	// AdminServiceGetSuffixProcedure is the fully-qualified name of the AdminService's GetSuffix RPC.
+	AdminServiceGetSuffixProcedure = "/keelson.v1.AdminService/GetSuffix"
+	// AdminServiceDeleteSuffixProcedure is the fully-qualified name of the AdminService's DeleteSuffix
+	// RPC.
+	AdminServiceDeleteSuffixProcedure = "/keelson.v1.AdminService/DeleteSuffix"
 	// AdminServiceInitClusterProcedure is the fully-qualified name of the AdminService's InitCluster
 	// RPC.
 	AdminServiceInitClusterProcedure = "/keelson.v1.AdminService/InitCluster"
@@ -143,6 +151,12 @@ type AdminServiceClient interface {
 	ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error)
 	// DeleteQuarantine returns once the node has deleted the data.
 	DeleteQuarantine(context.Context, *v1.DeleteQuarantineRequest) (*v1.DeleteQuarantineResponse, error)
+	// ListSuffixes returns the log suffixes that the reachable nodes have saved before a failover discarded them.
+	ListSuffixes(context.Context, *v1.ListSuffixesRequest) (*v1.ListSuffixesResponse, error)
+	// GetSuffix returns one page of the changes in a saved suffix.
+	GetSuffix(context.Context, *v1.GetSuffixRequest) (*v1.GetSuffixResponse, error)
+	// DeleteSuffix returns once the node has deleted the file.
+	DeleteSuffix(context.Context, *v1.DeleteSuffixRequest) (*v1.DeleteSuffixResponse, error)
 	// InitCluster creates a new cluster on empty manager members. It changes nothing if they already hold a cluster, and
 	// fails if a running node belongs to one whose manager state is lost.
 	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
@@ -288,6 +302,24 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("DeleteQuarantine")),
 			connect.WithClientOptions(opts...),
 		),
+		listSuffixes: connect.NewClient[v1.ListSuffixesRequest, v1.ListSuffixesResponse](
+			httpClient,
+			baseURL+AdminServiceListSuffixesProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListSuffixes")),
+			connect.WithClientOptions(opts...),
+		),
+		getSuffix: connect.NewClient[v1.GetSuffixRequest, v1.GetSuffixResponse](
+			httpClient,
+			baseURL+AdminServiceGetSuffixProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetSuffix")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteSuffix: connect.NewClient[v1.DeleteSuffixRequest, v1.DeleteSuffixResponse](
+			httpClient,
+			baseURL+AdminServiceDeleteSuffixProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("DeleteSuffix")),
+			connect.WithClientOptions(opts...),
+		),
 		initCluster: connect.NewClient[v1.InitClusterRequest, v1.InitClusterResponse](
 			httpClient,
 			baseURL+AdminServiceInitClusterProcedure,
@@ -349,6 +381,9 @@ type adminServiceClient struct {
 	discardLostRanges *connect.Client[v1.DiscardLostRangesRequest, v1.DiscardLostRangesResponse]
 	listQuarantine    *connect.Client[v1.ListQuarantineRequest, v1.ListQuarantineResponse]
 	deleteQuarantine  *connect.Client[v1.DeleteQuarantineRequest, v1.DeleteQuarantineResponse]
+	listSuffixes      *connect.Client[v1.ListSuffixesRequest, v1.ListSuffixesResponse]
+	getSuffix         *connect.Client[v1.GetSuffixRequest, v1.GetSuffixResponse]
+	deleteSuffix      *connect.Client[v1.DeleteSuffixRequest, v1.DeleteSuffixResponse]
 	initCluster       *connect.Client[v1.InitClusterRequest, v1.InitClusterResponse]
 	listManagers      *connect.Client[v1.ListManagersRequest, v1.ListManagersResponse]
 	addManager        *connect.Client[v1.AddManagerRequest, v1.AddManagerResponse]
@@ -537,6 +572,33 @@ func (c *adminServiceClient) DeleteQuarantine(ctx context.Context, req *v1.Delet
 	return nil, err
 }
 
+// ListSuffixes calls keelson.v1.AdminService.ListSuffixes.
+func (c *adminServiceClient) ListSuffixes(ctx context.Context, req *v1.ListSuffixesRequest) (*v1.ListSuffixesResponse, error) {
+	response, err := c.listSuffixes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetSuffix calls keelson.v1.AdminService.GetSuffix.
+func (c *adminServiceClient) GetSuffix(ctx context.Context, req *v1.GetSuffixRequest) (*v1.GetSuffixResponse, error) {
+	response, err := c.getSuffix.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteSuffix calls keelson.v1.AdminService.DeleteSuffix.
+func (c *adminServiceClient) DeleteSuffix(ctx context.Context, req *v1.DeleteSuffixRequest) (*v1.DeleteSuffixResponse, error) {
+	response, err := c.deleteSuffix.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // InitCluster calls keelson.v1.AdminService.InitCluster.
 func (c *adminServiceClient) InitCluster(ctx context.Context, req *v1.InitClusterRequest) (*v1.InitClusterResponse, error) {
 	response, err := c.initCluster.CallUnary(ctx, connect.NewRequest(req))
@@ -629,6 +691,12 @@ type AdminServiceHandler interface {
 	ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error)
 	// DeleteQuarantine returns once the node has deleted the data.
 	DeleteQuarantine(context.Context, *v1.DeleteQuarantineRequest) (*v1.DeleteQuarantineResponse, error)
+	// ListSuffixes returns the log suffixes that the reachable nodes have saved before a failover discarded them.
+	ListSuffixes(context.Context, *v1.ListSuffixesRequest) (*v1.ListSuffixesResponse, error)
+	// GetSuffix returns one page of the changes in a saved suffix.
+	GetSuffix(context.Context, *v1.GetSuffixRequest) (*v1.GetSuffixResponse, error)
+	// DeleteSuffix returns once the node has deleted the file.
+	DeleteSuffix(context.Context, *v1.DeleteSuffixRequest) (*v1.DeleteSuffixResponse, error)
 	// InitCluster creates a new cluster on empty manager members. It changes nothing if they already hold a cluster, and
 	// fails if a running node belongs to one whose manager state is lost.
 	InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error)
@@ -770,6 +838,24 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("DeleteQuarantine")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceListSuffixesHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListSuffixesProcedure,
+		svc.ListSuffixes,
+		connect.WithSchema(adminServiceMethods.ByName("ListSuffixes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetSuffixHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetSuffixProcedure,
+		svc.GetSuffix,
+		connect.WithSchema(adminServiceMethods.ByName("GetSuffix")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceDeleteSuffixHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceDeleteSuffixProcedure,
+		svc.DeleteSuffix,
+		connect.WithSchema(adminServiceMethods.ByName("DeleteSuffix")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceInitClusterHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceInitClusterProcedure,
 		svc.InitCluster,
@@ -848,6 +934,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListQuarantineHandler.ServeHTTP(w, r)
 		case AdminServiceDeleteQuarantineProcedure:
 			adminServiceDeleteQuarantineHandler.ServeHTTP(w, r)
+		case AdminServiceListSuffixesProcedure:
+			adminServiceListSuffixesHandler.ServeHTTP(w, r)
+		case AdminServiceGetSuffixProcedure:
+			adminServiceGetSuffixHandler.ServeHTTP(w, r)
+		case AdminServiceDeleteSuffixProcedure:
+			adminServiceDeleteSuffixHandler.ServeHTTP(w, r)
 		case AdminServiceInitClusterProcedure:
 			adminServiceInitClusterHandler.ServeHTTP(w, r)
 		case AdminServiceListManagersProcedure:
@@ -947,6 +1039,18 @@ func (UnimplementedAdminServiceHandler) ListQuarantine(context.Context, *v1.List
 
 func (UnimplementedAdminServiceHandler) DeleteQuarantine(context.Context, *v1.DeleteQuarantineRequest) (*v1.DeleteQuarantineResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.DeleteQuarantine is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListSuffixes(context.Context, *v1.ListSuffixesRequest) (*v1.ListSuffixesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.ListSuffixes is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetSuffix(context.Context, *v1.GetSuffixRequest) (*v1.GetSuffixResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.GetSuffix is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) DeleteSuffix(context.Context, *v1.DeleteSuffixRequest) (*v1.DeleteSuffixResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.DeleteSuffix is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) InitCluster(context.Context, *v1.InitClusterRequest) (*v1.InitClusterResponse, error) {

@@ -206,11 +206,9 @@ type ReplicaCommand struct {
 	Name      string      `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
 	KeyRanges []*KeyRange `protobuf:"bytes,30,rep,name=key_ranges,json=keyRanges,proto3" json:"key_ranges,omitempty"`
 	// DISCARD_RANGES: the items that the primary still has in key_ranges replace the lost ones.
-	KeepItems bool `protobuf:"varint,31,opt,name=keep_items,json=keepItems,proto3" json:"keep_items,omitempty"`
-	// PROMOTE: the highest earlier number that has had a primary, or 0 if that is unknown.
-	PreviousNumber uint64 `protobuf:"fixed64,32,opt,name=previous_number,json=previousNumber,proto3" json:"previous_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	KeepItems     bool `protobuf:"varint,31,opt,name=keep_items,json=keepItems,proto3" json:"keep_items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaCommand) Reset() {
@@ -353,13 +351,6 @@ func (x *ReplicaCommand) GetKeepItems() bool {
 		return x.KeepItems
 	}
 	return false
-}
-
-func (x *ReplicaCommand) GetPreviousNumber() uint64 {
-	if x != nil {
-		return x.PreviousNumber
-	}
-	return 0
 }
 
 type ReplicaResponse struct {
@@ -707,7 +698,8 @@ type ReplicaCommands struct {
 	// The node stores it if it is newer than its own, and then sends a heartbeat.
 	StoreList *StoreList `protobuf:"bytes,30,opt,name=store_list,json=storeList,proto3" json:"store_list,omitempty"`
 	// The inventory is to carry a membership_report.
-	MembershipRequested bool `protobuf:"varint,31,opt,name=membership_requested,json=membershipRequested,proto3" json:"membership_requested,omitempty"`
+	MembershipRequested bool           `protobuf:"varint,31,opt,name=membership_requested,json=membershipRequested,proto3" json:"membership_requested,omitempty"`
+	SuffixRequest       *SuffixRequest `protobuf:"bytes,56,opt,name=suffix_request,json=suffixRequest,proto3" json:"suffix_request,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -791,6 +783,13 @@ func (x *ReplicaCommands) GetMembershipRequested() bool {
 	return false
 }
 
+func (x *ReplicaCommands) GetSuffixRequest() *SuffixRequest {
+	if x != nil {
+		return x.SuffixRequest
+	}
+	return nil
+}
+
 type ReplicaResponses struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	NodeId           uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -803,6 +802,7 @@ type ReplicaResponses struct {
 	// Part of an inventory: the other stores in the node's directory that it has scanned.
 	QuarantinedStores []*QuarantinedStore `protobuf:"bytes,40,rep,name=quarantined_stores,json=quarantinedStores,proto3" json:"quarantined_stores,omitempty"`
 	MembershipReport  *MembershipReport   `protobuf:"bytes,30,opt,name=membership_report,json=membershipReport,proto3" json:"membership_report,omitempty"`
+	SuffixResponse    *SuffixResponse     `protobuf:"bytes,56,opt,name=suffix_response,json=suffixResponse,proto3" json:"suffix_response,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -882,6 +882,13 @@ func (x *ReplicaResponses) GetQuarantinedStores() []*QuarantinedStore {
 func (x *ReplicaResponses) GetMembershipReport() *MembershipReport {
 	if x != nil {
 		return x.MembershipReport
+	}
+	return nil
+}
+
+func (x *ReplicaResponses) GetSuffixResponse() *SuffixResponse {
+	if x != nil {
+		return x.SuffixResponse
 	}
 	return nil
 }
@@ -978,7 +985,7 @@ var File_keelson_wire_v1_command_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\"\xae\x05\n" +
+	"\x1dkeelson/wire/v1/command.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a\x1dkeelson/wire/v1/replica.proto\x1a keelson/wire/v1/store_list.proto\x1a\x1ckeelson/wire/v1/suffix.proto\"\x8b\x05\n" +
 	"\x0eReplicaCommand\x120\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1c.keelson.wire.v1.CommandTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x1d\n" +
@@ -1003,8 +1010,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"key_ranges\x18\x1e \x03(\v2\x19.keelson.wire.v1.KeyRangeR\tkeyRanges\x12\x1d\n" +
 	"\n" +
-	"keep_items\x18\x1f \x01(\bR\tkeepItems\x12'\n" +
-	"\x0fprevious_number\x18  \x01(\x06R\x0epreviousNumber\"\xcc\x06\n" +
+	"keep_items\x18\x1f \x01(\bR\tkeepItemsJ\x04\b \x10!\"\xcc\x06\n" +
 	"\x0fReplicaResponse\x121\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1d.keelson.wire.v1.ResponseTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1051,7 +1057,7 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12\"\n" +
 	"\funresponsive\x18\x06 \x01(\bR\funresponsive\x12\x18\n" +
 	"\amissing\x18\a \x01(\bR\amissing\x12\x18\n" +
-	"\adamaged\x18\x14 \x01(\bR\adamaged\"\xea\x02\n" +
+	"\adamaged\x18\x14 \x01(\bR\adamaged\"\xb1\x03\n" +
 	"\x0fReplicaCommands\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1062,7 +1068,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\fcluster_time\x18( \x01(\v2\x1c.keelson.wire.v1.ClusterTimeR\vclusterTime\x129\n" +
 	"\n" +
 	"store_list\x18\x1e \x01(\v2\x1a.keelson.wire.v1.StoreListR\tstoreList\x121\n" +
-	"\x14membership_requested\x18\x1f \x01(\bR\x13membershipRequested\"\x85\x03\n" +
+	"\x14membership_requested\x18\x1f \x01(\bR\x13membershipRequested\x12E\n" +
+	"\x0esuffix_request\x188 \x01(\v2\x1e.keelson.wire.v1.SuffixRequestR\rsuffixRequest\"\xcf\x03\n" +
 	"\x10ReplicaResponses\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12M\n" +
@@ -1070,7 +1077,8 @@ const file_keelson_wire_v1_command_proto_rawDesc = "" +
 	"\finventory_id\x18\x04 \x01(\x04R\vinventoryId\x12)\n" +
 	"\x10durable_position\x18\x05 \x01(\x04R\x0fdurablePosition\x12P\n" +
 	"\x12quarantined_stores\x18( \x03(\v2!.keelson.wire.v1.QuarantinedStoreR\x11quarantinedStores\x12N\n" +
-	"\x11membership_report\x18\x1e \x01(\v2!.keelson.wire.v1.MembershipReportR\x10membershipReport\"\x84\x02\n" +
+	"\x11membership_report\x18\x1e \x01(\v2!.keelson.wire.v1.MembershipReportR\x10membershipReport\x12H\n" +
+	"\x0fsuffix_response\x188 \x01(\v2\x1f.keelson.wire.v1.SuffixResponseR\x0esuffixResponse\"\x84\x02\n" +
 	"\x10QuarantinedStore\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12<\n" +
 	"\breplicas\x18\x02 \x03(\v2 .keelson.wire.v1.ReplicaResponseR\breplicas\x12\x1e\n" +
@@ -1132,7 +1140,9 @@ var file_keelson_wire_v1_command_proto_goTypes = []any{
 	(*Quarantine)(nil),       // 12: keelson.wire.v1.Quarantine
 	(*ClusterTime)(nil),      // 13: keelson.wire.v1.ClusterTime
 	(*StoreList)(nil),        // 14: keelson.wire.v1.StoreList
-	(*MembershipReport)(nil), // 15: keelson.wire.v1.MembershipReport
+	(*SuffixRequest)(nil),    // 15: keelson.wire.v1.SuffixRequest
+	(*MembershipReport)(nil), // 16: keelson.wire.v1.MembershipReport
+	(*SuffixResponse)(nil),   // 17: keelson.wire.v1.SuffixResponse
 }
 var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	0,  // 0: keelson.wire.v1.ReplicaCommand.type:type_name -> keelson.wire.v1.CommandType
@@ -1150,15 +1160,17 @@ var file_keelson_wire_v1_command_proto_depIdxs = []int32{
 	2,  // 12: keelson.wire.v1.ReplicaCommands.replica_commands:type_name -> keelson.wire.v1.ReplicaCommand
 	13, // 13: keelson.wire.v1.ReplicaCommands.cluster_time:type_name -> keelson.wire.v1.ClusterTime
 	14, // 14: keelson.wire.v1.ReplicaCommands.store_list:type_name -> keelson.wire.v1.StoreList
-	3,  // 15: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
-	7,  // 16: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
-	15, // 17: keelson.wire.v1.ReplicaResponses.membership_report:type_name -> keelson.wire.v1.MembershipReport
-	3,  // 18: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 15: keelson.wire.v1.ReplicaCommands.suffix_request:type_name -> keelson.wire.v1.SuffixRequest
+	3,  // 16: keelson.wire.v1.ReplicaResponses.replica_responses:type_name -> keelson.wire.v1.ReplicaResponse
+	7,  // 17: keelson.wire.v1.ReplicaResponses.quarantined_stores:type_name -> keelson.wire.v1.QuarantinedStore
+	16, // 18: keelson.wire.v1.ReplicaResponses.membership_report:type_name -> keelson.wire.v1.MembershipReport
+	17, // 19: keelson.wire.v1.ReplicaResponses.suffix_response:type_name -> keelson.wire.v1.SuffixResponse
+	3,  // 20: keelson.wire.v1.QuarantinedStore.replicas:type_name -> keelson.wire.v1.ReplicaResponse
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_command_proto_init() }
@@ -1169,6 +1181,7 @@ func file_keelson_wire_v1_command_proto_init() {
 	file_keelson_wire_v1_clock_proto_init()
 	file_keelson_wire_v1_replica_proto_init()
 	file_keelson_wire_v1_store_list_proto_init()
+	file_keelson_wire_v1_suffix_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -50,14 +50,6 @@ func (m *ReplicaCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PreviousNumber != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousNumber))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x81
-	}
 	if m.KeepItems {
 		i--
 		if m.KeepItems {
@@ -559,6 +551,18 @@ func (m *ReplicaCommands) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuffixRequest != nil {
+		size, err := m.SuffixRequest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.ClusterTime != nil {
 		size, err := m.ClusterTime.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -655,6 +659,18 @@ func (m *ReplicaResponses) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SuffixResponse != nil {
+		size, err := m.SuffixResponse.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.QuarantinedStores) > 0 {
 		for iNdEx := len(m.QuarantinedStores) - 1; iNdEx >= 0; iNdEx-- {
@@ -863,9 +879,6 @@ func (m *ReplicaCommand) SizeVT() (n int) {
 	if m.KeepItems {
 		n += 3
 	}
-	if m.PreviousNumber != 0 {
-		n += 10
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1021,6 +1034,10 @@ func (m *ReplicaCommands) SizeVT() (n int) {
 		l = m.ClusterTime.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SuffixRequest != nil {
+		l = m.SuffixRequest.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1058,6 +1075,10 @@ func (m *ReplicaResponses) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SuffixResponse != nil {
+		l = m.SuffixResponse.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1497,16 +1518,6 @@ func (m *ReplicaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepItems = bool(v != 0)
-		case 32:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousNumber", wireType)
-			}
-			m.PreviousNumber = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PreviousNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2463,6 +2474,42 @@ func (m *ReplicaCommands) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuffixRequest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SuffixRequest == nil {
+				m.SuffixRequest = &SuffixRequest{}
+			}
+			if err := m.SuffixRequest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2673,6 +2720,42 @@ func (m *ReplicaResponses) UnmarshalVT(dAtA []byte) error {
 			}
 			m.QuarantinedStores = append(m.QuarantinedStores, &QuarantinedStore{})
 			if err := m.QuarantinedStores[len(m.QuarantinedStores)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 56:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuffixResponse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SuffixResponse == nil {
+				m.SuffixResponse = &SuffixResponse{}
+			}
+			if err := m.SuffixResponse.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3310,16 +3393,6 @@ func (m *ReplicaCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepItems = bool(v != 0)
-		case 32:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousNumber", wireType)
-			}
-			m.PreviousNumber = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PreviousNumber = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4276,6 +4349,42 @@ func (m *ReplicaCommands) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 56:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuffixRequest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SuffixRequest == nil {
+				m.SuffixRequest = &SuffixRequest{}
+			}
+			if err := m.SuffixRequest.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4486,6 +4595,42 @@ func (m *ReplicaResponses) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.QuarantinedStores = append(m.QuarantinedStores, &QuarantinedStore{})
 			if err := m.QuarantinedStores[len(m.QuarantinedStores)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 56:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuffixResponse", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SuffixResponse == nil {
+				m.SuffixResponse = &SuffixResponse{}
+			}
+			if err := m.SuffixResponse.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

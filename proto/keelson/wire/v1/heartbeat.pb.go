@@ -124,6 +124,8 @@ type Heartbeat struct {
 	CleanStop *CleanStop `protobuf:"bytes,58,opt,name=clean_stop,json=cleanStop,proto3" json:"clean_stop,omitempty"`
 	// The complete list of the files that the node has set aside.
 	Quarantined []*QuarantinedData `protobuf:"bytes,59,rep,name=quarantined,proto3" json:"quarantined,omitempty"`
+	// The directory may hold saved suffixes, and the node answers a SuffixRequest.
+	HasSuffixes bool `protobuf:"varint,156,opt,name=has_suffixes,json=hasSuffixes,proto3" json:"has_suffixes,omitempty"`
 	// The list in the node's directory; empty if it has none. Unset if the node runs release 0.1.0.
 	StoreListVersion *StoreListVersion `protobuf:"bytes,30,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// The nanoseconds for which this process has been in contact with any manager member.
@@ -356,6 +358,13 @@ func (x *Heartbeat) GetQuarantined() []*QuarantinedData {
 		return x.Quarantined
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetHasSuffixes() bool {
+	if x != nil {
+		return x.HasSuffixes
+	}
+	return false
 }
 
 func (x *Heartbeat) GetStoreListVersion() *StoreListVersion {
@@ -749,7 +758,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\x9d\t\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xc1\t\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -784,7 +793,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\x05clock\x189 \x01(\v2\x1c.keelson.wire.v1.ClockSampleR\x05clock\x129\n" +
 	"\n" +
 	"clean_stop\x18: \x01(\v2\x1a.keelson.wire.v1.CleanStopR\tcleanStop\x12B\n" +
-	"\vquarantined\x18; \x03(\v2 .keelson.wire.v1.QuarantinedDataR\vquarantined\x12O\n" +
+	"\vquarantined\x18; \x03(\v2 .keelson.wire.v1.QuarantinedDataR\vquarantined\x12\"\n" +
+	"\fhas_suffixes\x18\x9c\x01 \x01(\bR\vhasSuffixes\x12O\n" +
 	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\x128\n" +
 	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\"\xd6\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +

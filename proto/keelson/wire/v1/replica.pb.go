@@ -25,7 +25,7 @@ type QuarantineReason int32
 
 const (
 	QuarantineReason_QUARANTINE_REASON_UNSPECIFIED QuarantineReason = 0
-	// The log holds entries that may have been committed and that the winning history lacks.
+	// The log holds committed entries that the winning history lacks.
 	QuarantineReason_QUARANTINE_REASON_CONFLICT QuarantineReason = 1
 	// A forced recovery or a manager rebuild chose another history.
 	QuarantineReason_QUARANTINE_REASON_ABANDONED QuarantineReason = 2
@@ -387,14 +387,12 @@ func (x *Configuration) GetForks() []*Fork {
 // Fork records a promotion whose log may lack committed entries: a forced recovery, or a failover that rested on
 // replicas in doubt. A log whose last entry is above (last_number, last_index) and below number may hold such entries.
 type Fork struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Number     uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
-	LastNumber uint64                 `protobuf:"fixed64,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
-	LastIndex  uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// No number between this one and number has had a primary. 0 if that is unknown, and for a forced recovery.
-	PreviousNumber uint64 `protobuf:"fixed64,4,opt,name=previous_number,json=previousNumber,proto3" json:"previous_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"fixed64,1,opt,name=number,proto3" json:"number,omitempty"`
+	LastNumber    uint64                 `protobuf:"fixed64,2,opt,name=last_number,json=lastNumber,proto3" json:"last_number,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fork) Reset() {
@@ -444,13 +442,6 @@ func (x *Fork) GetLastNumber() uint64 {
 func (x *Fork) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
-	}
-	return 0
-}
-
-func (x *Fork) GetPreviousNumber() uint64 {
-	if x != nil {
-		return x.PreviousNumber
 	}
 	return 0
 }
@@ -514,6 +505,8 @@ type Quarantine struct {
 	Reason QuarantineReason       `protobuf:"varint,1,opt,name=reason,proto3,enum=keelson.wire.v1.QuarantineReason" json:"reason,omitempty"`
 	// The highest recovery count that the replica had seen. Only a later forced recovery releases it.
 	RecoveryCount uint32 `protobuf:"varint,2,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
+	// CONFLICT: unset by the release of format 2, which also quarantined entries that were not known to be committed.
+	HasEvidence   bool `protobuf:"varint,3,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +553,13 @@ func (x *Quarantine) GetRecoveryCount() uint32 {
 		return x.RecoveryCount
 	}
 	return 0
+}
+
+func (x *Quarantine) GetHasEvidence() bool {
+	if x != nil {
+		return x.HasEvidence
+	}
+	return false
 }
 
 type Entry struct {
@@ -1477,21 +1477,21 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x0fprimary_node_id\x18\x04 \x01(\x06R\rprimaryNodeId\x12,\n" +
 	"\x05table\x18\x05 \x01(\v2\x16.keelson.wire.v1.TableR\x05table\x12%\n" +
 	"\x0erecovery_count\x18\x06 \x01(\rR\rrecoveryCount\x12+\n" +
-	"\x05forks\x18\a \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\x87\x01\n" +
+	"\x05forks\x18\a \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"d\n" +
 	"\x04Fork\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x06R\n" +
 	"lastNumber\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12'\n" +
-	"\x0fprevious_number\x18\x04 \x01(\x06R\x0epreviousNumber\"]\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndexJ\x04\b\x04\x10\x05\"]\n" +
 	"\aLineage\x12%\n" +
 	"\x0erecovery_count\x18\x01 \x01(\rR\rrecoveryCount\x12+\n" +
-	"\x05forks\x18\x02 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"n\n" +
+	"\x05forks\x18\x02 \x03(\v2\x15.keelson.wire.v1.ForkR\x05forks\"\x91\x01\n" +
 	"\n" +
 	"Quarantine\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.keelson.wire.v1.QuarantineReasonR\x06reason\x12%\n" +
-	"\x0erecovery_count\x18\x02 \x01(\rR\rrecoveryCount\"\x93\x01\n" +
+	"\x0erecovery_count\x18\x02 \x01(\rR\rrecoveryCount\x12!\n" +
+	"\fhas_evidence\x18\x03 \x01(\bR\vhasEvidence\"\x93\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

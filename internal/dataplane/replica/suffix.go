@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The entries beyond a fork may be the last copy of acknowledged writes. A message or command that could truncate, reset
+// or delete them is deferred until they are in a file, and is then handled again like one that the network has delayed.
+
+// suffixState tracks the saving of a replica's suffix in this process.
+type suffixState struct {
+	// The latest saved suffix starts at firstIndex and ends with the entry (lastNumber, lastIndex).
+	firstIndex, lastIndex, lastNumber uint64
+	// resume handles the latest deferred message or command. It is nil unless a file is being written.
+	resume func()
+}
+
+// findSuffix returns the entries that the history of lineage may lack although they were committed, or nil if those
+// hold no write. The slice is valid until the log changes. lineage may be nil.
+func (r *replica) findSuffix(lineage *wire.Lineage) []*wire.Entry {
+	forks := lineage.GetForks()
+	last := r.log.getLastIndex()
+	commonIndex := last
+	for _, fork := range listExactForks(lineage) {
+		switch {
+		case !r.endsBeyond(fork):
+		case r.log.containsEntry(id.ConfigurationNumber(fork.LastNumber), id.Index(fork.LastIndex)):
+			commonIndex = min(commonIndex, id.Index(fork.LastIndex))
+		default:
+			commonIndex = 0
+		}
+	}
+	if len(forks) >= maxForkCount && uint64(r.log.findRun(last).number) < forks[0].Number {
+		// The log may go beyond a fork that has been dropped.
+		commonIndex = 0
+	}
+	if len(forks) > 0 && uint64(r.promised) >= forks[len(forks)-1].Number {
+		// The match is with a primary of the winning history.
+		commonIndex = max(commonIndex, r.matched)
+	}
+	// The log caches every entry after the commit index.
+	entries := r.log.cached[len(r.log.cached)-int(last-min(max(commonIndex, r.commit), last)):]
+	if !slices.ContainsFunc(entries, isWriteEntry) {
+		return nil
+	}
+	return entries
+}
+
+func isWriteEntry(entry *wire.Entry) bool {
+	return entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE && len(entry.Payload) > 0
+}
+
+// findUnsavedSuffix is findSuffix, except that it returns nil for a suffix that has been saved.
+func (r *replica) findUnsavedSuffix(lineage *wire.Lineage) []*wire.Entry {
+	if lineage == nil {
+		return nil
+	}
+	entries := r.findSuffix(lineage)
+	if len(entries) == 0 {
+		return nil
+	}
+	last := entries[len(entries)-1]
+	if r.suffix.firstIndex <= entries[0].Index && r.suffix.lastIndex == last.Index && r.suffix.lastNumber == last.Number {
+		return nil
+	}
+	return entries
+}
+
+// deferMessage reports whether an APPEND or a RESET has to wait until the suffix is saved.
+func (r *replica) deferMessage(peer Peer, message *wire.PeerMessage) bool {
+	entries := r.findUnsavedSuffix(message.Lineage)
+	if entries != nil {
+		deferred := proto.CloneOf(message)
+		r.saveSuffix(entries, func() { r.host.HandleMessage(peer, deferred) })
+	}
+	return entries != nil
+}
+
+// deferCommand reports whether a PROMOTE or a DELETE has to wait until the suffix is saved.
+func (r *replica) deferCommand(command *wire.ReplicaCommand) bool {
+	entries := r.findUnsavedSuffix(command.Lineage)
+	if entries != nil {
+		r.saveSuffix(entries, func() { r.host.HandleCommand(command) })
+	}
+	return entries != nil
+}
+
+// saveSuffix writes entries outside the shard and then calls resume. After a failure it leaves the retry to the sender.
+func (r *replica) saveSuffix(entries []*wire.Entry, resume func()) {
+	isSaving := r.suffix.resume != nil
+	r.suffix.resume = resume
+	if isSaving {
+		return
+	}
+	environment := r.host.environment
+	suffix := &wire.Suffix{Partition: uint64(r.partition), Entries: slices.Clone(entries)}
+	var isSaved bool
+	environment.StartLoad(functionLoad{
+		class: partition.LoadBackground,
+		read:  func() { isSaved = environment.SaveSuffix(suffix) },
+		finish: func() {
+			resumeLatest := r.suffix.resume
+			r.suffix.resume = nil
+			if isSaved {
+				last := suffix.Entries[len(suffix.Entries)-1]
+				r.suffix = suffixState{firstIndex: suffix.Entries[0].Index, lastIndex: last.Index, lastNumber: last.Number}
+				resumeLatest()
+			}
+		},
+	})
+}
