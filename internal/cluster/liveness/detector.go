@@ -23,6 +23,8 @@ const (
 	sweepInterval    = 100 * time.Millisecond
 	// suspicionLifetime is the age up to which a new leader acts on a suspicion that it received as a follower.
 	suspicionLifetime = time.Second
+	// oneWayTimeout is the time for which a node may report that it hears no leader before its messages stop counting.
+	oneWayTimeout = time.Second
 
 	// Each repeated return of a node that had been silent adds flapPenalty, doubled per flap, to its probe timeout and
 	// to the time for which it stays dead. One flap is forgotten per flapLifetime.
@@ -82,6 +84,8 @@ type nodeState struct {
 	suspectUntil time.Duration
 	reportedLag  time.Duration
 	probe        *probe
+	// oneWayTime is oneWayTimeout after the first of the node's consecutive reports that it hears no leader, or 0.
+	oneWayTime time.Duration
 	// rack is nil until SetRacks names the node.
 	rack *rackState
 
@@ -138,6 +142,16 @@ func (d *Detector) IsAlive(node id.Node) bool {
 // IsIsolated reports whether the member has received nothing from any node recently.
 func (d *Detector) IsIsolated(now time.Duration) bool { return now-d.contactTime >= isolationTimeout }
 
+// SetReceiving precedes HandleContact for a message that shows whether node receives the leader's messages. A node that
+// only sends executes no command, so it must not count as alive.
+func (d *Detector) SetReceiving(now time.Duration, node id.Node, isReceiving bool) {
+	if state := d.ensureNode(node); isReceiving {
+		state.oneWayTime = 0
+	} else if d.leading && state.oneWayTime == 0 {
+		state.oneWayTime = now + oneWayTimeout
+	}
+}
+
 // HandleContact records a message from node.
 func (d *Detector) HandleContact(now time.Duration, node id.Node) {
 	if d.leading && d.IsIsolated(now) {
@@ -147,6 +161,9 @@ func (d *Detector) HandleContact(now time.Duration, node id.Node) {
 	}
 	d.contactTime = now
 	state := d.ensureNode(node)
+	if state.oneWayTime != 0 && now >= state.oneWayTime {
+		return
+	}
 	if state.verdict == verdictSilent || state.probe != nil {
 		d.congestion.observeAnswer(now, state, now-state.probeTime, state.isSuspected)
 	}

@@ -159,6 +159,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.HasSuffixes = health.HasSuffixes
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())
 	heartbeat.Moved = a.identity.ActiveAddress != "" && a.identity.ActiveAddress != a.identity.Address
+	heartbeat.LacksLeader = !a.HasLeader()
 	heartbeat.AwaitsReadiness = !a.readiness.isRestored
 	heartbeat.AwaitsDownVoters = a.identity.AwaitsDownVoters
 	for _, store := range a.identity.QuarantinedStoreIDs {

@@ -117,6 +117,8 @@ type Heartbeat struct {
 	AwaitsDownVoters bool `protobuf:"varint,43,opt,name=awaits_down_voters,json=awaitsDownVoters,proto3" json:"awaits_down_voters,omitempty"`
 	// The store was last active at another address, so the directory may be a copy.
 	Moved bool `protobuf:"varint,44,opt,name=moved,proto3" json:"moved,omitempty"`
+	// The process has not heard from a manager leader recently.
+	LacksLeader bool `protobuf:"varint,95,opt,name=lacks_leader,json=lacksLeader,proto3" json:"lacks_leader,omitempty"`
 	// The highest cluster version that the process supports.
 	MaxClusterVersion uint32       `protobuf:"varint,20,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	Clock             *ClockSample `protobuf:"bytes,57,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -328,6 +330,13 @@ func (x *Heartbeat) GetAwaitsDownVoters() bool {
 func (x *Heartbeat) GetMoved() bool {
 	if x != nil {
 		return x.Moved
+	}
+	return false
+}
+
+func (x *Heartbeat) GetLacksLeader() bool {
+	if x != nil {
+		return x.LacksLeader
 	}
 	return false
 }
@@ -758,7 +767,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xc1\t\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xe4\t\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -788,7 +797,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\bsequence\x18) \x01(\x04R\bsequence\x12)\n" +
 	"\x10awaits_readiness\x18* \x01(\bR\x0fawaitsReadiness\x12,\n" +
 	"\x12awaits_down_voters\x18+ \x01(\bR\x10awaitsDownVoters\x12\x14\n" +
-	"\x05moved\x18, \x01(\bR\x05moved\x12.\n" +
+	"\x05moved\x18, \x01(\bR\x05moved\x12!\n" +
+	"\flacks_leader\x18_ \x01(\bR\vlacksLeader\x12.\n" +
 	"\x13max_cluster_version\x18\x14 \x01(\rR\x11maxClusterVersion\x122\n" +
 	"\x05clock\x189 \x01(\v2\x1c.keelson.wire.v1.ClockSampleR\x05clock\x129\n" +
 	"\n" +

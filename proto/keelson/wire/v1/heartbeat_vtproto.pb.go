@@ -62,6 +62,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.LacksLeader {
+		i--
+		if m.LacksLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ManagerContactDuration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ManagerContactDuration))
 		i--
@@ -782,6 +794,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.ManagerContactDuration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ManagerContactDuration))
+	}
+	if m.LacksLeader {
+		n += 3
 	}
 	if m.HasSuffixes {
 		n += 3
@@ -1697,6 +1712,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksLeader = bool(v != 0)
 		case 156:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasSuffixes", wireType)
@@ -3496,6 +3531,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksLeader = bool(v != 0)
 		case 156:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasSuffixes", wireType)
