@@ -34,6 +34,9 @@ type forkHistory struct {
 	earlierHashes map[entryID]uint64
 }
 
+// permitsQuarantine reports whether a rollback has cost committed entries, or the operator has forced a recovery.
+func (h *forkHistory) permitsQuarantine() bool { return h.firstNumber != 0 || h.isRecoveryRequested }
+
 type entryID struct {
 	number id.ConfigurationNumber
 	index  id.Index
@@ -49,9 +52,17 @@ type protectedCopy struct {
 	replica    id.Replica
 }
 
+type savedWrites struct {
+	deletion
+	entries []entryID
+}
+
 type forkOracle struct {
-	world      *world
-	protected  map[copyKey]protectedCopy
+	world     *world
+	protected map[copyKey]protectedCopy
+	// saved holds the lost writes that have left the log of a copy, and must remain in its node's suffix files.
+	saved []savedWrites
+	// isSampling is true from the first rollback with stale marks or forced recovery on.
 	isSampling bool
 	// contactTimes holds the latest time at which each node could answer the manager leader.
 	contactTimes map[*node]time.Duration
@@ -63,6 +74,7 @@ func setUpForkChecks(w *world) {
 	w.hooks.onRecord.subscribe(o.observeRecord)
 	w.hooks.onDeletion.subscribe(func(deleted deletion) { o.checkChange(deleted, "deletes") })
 	w.hooks.onFinalCheck.subscribe(func(*world) {
+		o.checkSavedWrites()
 		for _, record := range w.oracle.partitions {
 			if stale := o.findStalePrimary(record); stale != nil {
 				w.reportViolation("stale primary: %s still serves an abandoned history of partition %v in the healed cluster", stale.name, record.id)
@@ -232,11 +244,28 @@ func (o *forkOracle) checkChange(changed deletion, verb string) {
 	isUnsaved := func(entry entryID) bool { return !changed.node.hasSavedEntry(changed.partition, entry) }
 	if len(protection.lostWrites) > 0 && !slices.ContainsFunc(protection.lostWrites, isUnsaved) {
 		w.counters["path: lost write kept in a suffix"]++
+		o.saved = append(o.saved, savedWrites{changed, protection.lostWrites})
 		return
 	}
 	if isProtected && !isCurrentAndDamaged && slices.Contains(w.oracle.partitions, w.oracle.getPartition(changed.partition)) && !w.hooks.permitsDeletion.isAnyTrue(changed) {
 		w.reportViolation("abandoned copy lost: %s %s replica %d of partition %v, whose lost committed write is (%v, %d)",
 			changed.node.name, verb, protection.replica, changed.partition, protection.lost.number, protection.lost.index)
+	}
+}
+
+// checkSavedWrites requires that only a fault of its disk has taken a suffix file with an acknowledged write.
+func (o *forkOracle) checkSavedWrites() {
+	w := o.world
+	for _, saved := range o.saved {
+		if saved.isQuarantined() || w.oracle.getStore(saved.store).isDamaged {
+			continue
+		}
+		for _, entry := range saved.entries {
+			if !saved.node.hasSavedEntry(saved.partition, entry) {
+				w.reportViolation("abandoned copy lost: %s no longer has a suffix file with the committed write (%v, %d) of partition %v",
+					saved.node.name, entry.number, entry.index, saved.partition)
+			}
+		}
 	}
 }
 

@@ -11,25 +11,19 @@ import (
 var _ = registerFamily(family{name: "quarantine", setUp: setUpQuarantine})
 
 // quarantineOracle tracks the quarantined replicas, and is the operator who deletes those that block a repair.
+// Its waiver and its operator apply only after a rollback or a forced recovery. Any other quarantine is a violation.
 type quarantineOracle struct {
 	world *world
 	// quarantined holds the replicas whose latest state record is marked as quarantined, and those deleted in that state.
 	quarantined map[copyKey]bool
 	// deletable holds the replicas whose deletion the operator has requested.
 	deletable map[copyKey]bool
-	// unverified holds the partitions that have had a promotion without an answer from every voter.
-	unverified map[id.Partition]bool
 }
 
 func setUpQuarantine(w *world) {
 	o := getState[quarantineOracle](w)
-	*o = quarantineOracle{world: w, quarantined: map[copyKey]bool{}, deletable: map[copyKey]bool{}, unverified: map[id.Partition]bool{}}
+	*o = quarantineOracle{world: w, quarantined: map[copyKey]bool{}, deletable: map[copyKey]bool{}}
 	w.hooks.onRecord.subscribe(o.observeRecord)
-	w.hooks.onCommand.subscribe(func(event commandEvent) {
-		if event.command.Unverified {
-			o.unverified[id.Partition(event.command.Partition)] = true
-		}
-	})
 	w.hooks.onStatus.subscribe(o.deleteBlockers)
 	w.hooks.permitsDeletion.subscribe(func(deleted deletion) bool {
 		key := copyKey{deleted.store, deleted.partition}
@@ -52,7 +46,8 @@ func (w *world) hasQuarantinedVoter(record *partitionRecord) bool {
 	})
 }
 
-// observeRecord requires a cause for each quarantine, since it waives liveness and would hide a conflict.
+// observeRecord requires a cause for each quarantine, since it waives liveness and would hide a conflict. The cause is a
+// fact of the world: the manager's own doubt is none.
 func (o *quarantineOracle) observeRecord(event recordEvent) {
 	state := event.record.State
 	if state == nil || state.Tombstone {
@@ -62,7 +57,7 @@ func (o *quarantineOracle) observeRecord(event recordEvent) {
 	key := copyKey{event.node.storeID, id.Partition(event.record.Partition)}
 	if state.Quarantine != nil && !o.quarantined[key] {
 		w.counters["path: replica quarantined"]++
-		if !o.unverified[key.partition] && !w.oracle.getPartition(key.partition).forks.isRecoveryRequested {
+		if !w.oracle.getPartition(key.partition).forks.permitsQuarantine() {
 			w.reportViolation("quarantine without a cause: %s set its replica of partition %v aside for %v", event.node.name, key.partition, state.Quarantine)
 		}
 	}
@@ -79,6 +74,9 @@ func (w *world) listQuarantine(receive func([]*keelsonv1.QuarantineInfo)) {
 
 func (o *quarantineOracle) deleteBlockers(status *keelsonv1.GetStatusResponse) {
 	w := o.world
+	if !getState[forkOracle](w).isSampling {
+		return
+	}
 	// While faults are injected, the copies mostly stay, for later faults to meet them.
 	if status.QuarantinedCount == 0 || status.PartitionsUnderReplicated == 0 || w.injector.isEnabled && !w.drawChance(0.1) ||
 		w.isScripted && getState[recoveryOperator](w).healTime == 0 {

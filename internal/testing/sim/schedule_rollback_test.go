@@ -374,13 +374,15 @@ func TestRemovalOfHolderEndsWaitAndRecordsFork(t *testing.T) {
 		holder, rolledBack, lagging := s.rollBackWrite()
 		holder.mayBeRemoved = true
 		holder.eraseDisk()
+		hasFork := false
+		s.hooks.onCommand.subscribe(func(event commandEvent) { hasFork = hasFork || event.command.Unverified })
 		s.startWithManager(rolledBack, lagging)
 		start := s.now
 		for s.oracle.partitions[0].forks.firstNumber == 0 && s.now < start+promptFailover {
 			s.operator.callAdmin("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: holder.name}, nil)
 			s.runFor(statusInterval)
 		}
-		if !getState[quarantineOracle](s.world).unverified[s.oracle.partitions[0].id] {
+		if !hasFork {
 			s.reportViolation("no fork: no promotion with a fork followed the removal within %v", promptFailover)
 		}
 	})
