@@ -206,11 +206,13 @@ func (w *world) checkFinalState() {
 }
 
 // readFinalWorkflows waits for pending messages and effects. Those of an unrecoverable partition may never run, so the
-// reads of its workflows are not final.
+// reads of its workflows are not final, unless they must supersede one that was.
 func (w *world) readFinalWorkflows() {
+	hasFinalRead := map[*keyState]bool{}
 	for deadline, delay := w.now+quiescenceTimeout, 100*time.Millisecond; len(w.workload.workflows) > 0; delay = min(2*delay, 10*time.Second) {
 		w.readFinalState(w.workload.workflows, func(key *keyState, done func(bool)) {
-			isFinal := !w.isKeyUnrecoverable(key.name)
+			isFinal := hasFinalRead[key] || !w.isKeyUnrecoverable(key.name)
+			hasFinalRead[key] = isFinal
 			w.workload.hasOmittedFinalRead = w.workload.hasOmittedFinalRead || !isFinal
 			w.workload.startWorkflowRead(w.clients[0], key, isFinal, done)
 		})
