@@ -115,4 +115,9 @@ type Options struct {
 	// GetBackgroundCores returns the number of cores that flushes and merges may use together, or 0 for no limit.
 	GetBackgroundCores func() float64
 	Logger             *slog.Logger
+	// IsReadOnly opens files that will only be read. Nothing runs in the background, and only the salvage of damage
+	// changes a file. Close is then allowed after a failure.
+	IsReadOnly bool
+	// ReadRetryTime is the time for which a read must fail to count as damage. 0 means medium.DefaultRetryTime.
+	ReadRetryTime time.Duration
 }

@@ -63,10 +63,10 @@ var damageMutants = []mutant{
 	{name: "divergence-ignored", test: "TestScrubRepairsDivergedRange", edits: []edit{{
 		damagePath, "r.addDamage(r.damage.scrubRange)", "",
 	}}},
-	{name: "manifest-size-unchecked", test: "TestTruncatedOrMissingFileLosesOnlyReportedKeys", testPackage: "storage/store", edits: []edit{{
-		"storage/store/open.go", "case name == syncedName && validSize < syncedSize:", "case validSize < 0 && syncedSize < 0:",
+	{name: "manifest-size-unchecked", test: "TestTruncatedOrMissingFileLosesOnlyReportedKeys", testPackage: "storage/pebbleengine", edits: []edit{{
+		"storage/pebbleengine/open.go", "case name == syncedName && validSize < syncedSize:", "case validSize < 0 && syncedSize < 0:",
 	}}},
-	{name: "lost-ranges-not-durable", test: "TestIntactBlocksBetweenDamagedOnesSurvive", testPackage: "storage/store", edits: []edit{{
-		"storage/store/damagelog.go", "range unacknowledged {", "range unacknowledged[:0] {",
+	{name: "lost-ranges-not-durable", test: "TestIntactBlocksBetweenDamagedOnesSurvive", testPackage: "storage/pebbleengine", edits: []edit{{
+		"storage/pebbleengine/damagelog.go", "range e.damage.unreleased {", "range e.damage.unreleased[:0] {",
 	}}},
 }
