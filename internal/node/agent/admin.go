@@ -59,6 +59,9 @@ func (a *Agent) ForwardAdmin(now time.Duration, request *wire.Request, respond f
 	a.admin.calls = append(a.admin.calls, call)
 	invocation := &wire.Invocation{Method: method, Body: request.Admin.GetBody(), Session: request.Session}
 	message := &wire.ControlMessage{AdminRequest: &wire.AdminRequest{Id: call.id, Invocation: invocation}}
+	if method == initMethod {
+		message.AdminRequest.ManagerAddresses = mergeAddresses(nil, a.identity.ManagerAddresses)
+	}
 	if call.broadcast {
 		a.sendToAllManagers(message)
 	} else {

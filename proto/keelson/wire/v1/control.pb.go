@@ -627,10 +627,12 @@ func (x *HighWaterMarkResponse) GetUninformed() bool {
 type AdminRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique across the node's processes; admin_response repeats it.
-	Id            uint64      `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Invocation    *Invocation `protobuf:"bytes,2,opt,name=invocation,proto3" json:"invocation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id         uint64      `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Invocation *Invocation `protobuf:"bytes,2,opt,name=invocation,proto3" json:"invocation,omitempty"`
+	// For InitCluster: the distinct addresses in the node's --managers flag.
+	ManagerAddresses []string `protobuf:"bytes,3,rep,name=manager_addresses,json=managerAddresses,proto3" json:"manager_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -673,6 +675,13 @@ func (x *AdminRequest) GetId() uint64 {
 func (x *AdminRequest) GetInvocation() *Invocation {
 	if x != nil {
 		return x.Invocation
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetManagerAddresses() []string {
+	if x != nil {
+		return x.ManagerAddresses
 	}
 	return nil
 }
@@ -738,12 +747,13 @@ const file_keelson_wire_v1_control_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\n" +
 	"uninformed\x18\x03 \x01(\bR\n" +
-	"uninformed\"[\n" +
+	"uninformed\"\x88\x01\n" +
 	"\fAdminRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12;\n" +
 	"\n" +
 	"invocation\x18\x02 \x01(\v2\x1b.keelson.wire.v1.InvocationR\n" +
-	"invocationB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"invocation\x12+\n" +
+	"\x11manager_addresses\x18\x03 \x03(\tR\x10managerAddressesB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_control_proto_rawDescOnce sync.Once
