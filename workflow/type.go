@@ -18,8 +18,8 @@
 //
 // A handler may run more than once for one message, and only one of those runs commits. It must therefore reach the
 // outside world through Step.Emit. State, inputs, outputs and payloads are encoded as JSON, except that a []byte is
-// passed unchanged. A value that JSON would drop or alter is an error, and stored fields that the state's type lacks are
-// kept.
+// passed unchanged. A value that JSON would drop or alter is an error. Stored top-level fields that the state's type
+// lacks are kept; a nested struct keeps them in a field Unknown map[string]json.RawMessage with the tag json:",embed".
 package workflow
 
 import (

@@ -19,12 +19,14 @@ const valuesType = "conformance_values"
 type valuesState struct {
 	Cents int64 `json:"cents"`
 	Owner struct {
-		Name   string `json:"name"`
-		Visits int    `json:"visits"`
+		Name    string                     `json:"name"`
+		Visits  int                        `json:"visits"`
+		Unknown map[string]json.RawMessage `json:",embed"`
 	} `json:"owner"`
 	Parcels []struct {
-		ID     string `json:"id"`
-		Visits int    `json:"visits"`
+		ID      string                     `json:"id"`
+		Visits  int                        `json:"visits"`
+		Unknown map[string]json.RawMessage `json:",embed"`
 	} `json:"parcels"`
 }
 

@@ -4,6 +4,7 @@ package values
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -34,7 +35,8 @@ type fixture struct {
 func TestValues(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{ManagerCount: 1, NodeCount: 3, PartitionCount: 2}})
 	for name, check := range map[string]func(fixture){
-		"old worker": checkOldWorker, "inputs": checkInputs, "payload": checkPayload, "dynamic state": checkDynamicState, "flags": checkFlags,
+		"old worker": checkOldWorker, "replaced object": checkReplacedObject,
+		"inputs": checkInputs, "payload": checkPayload, "dynamic state": checkDynamicState, "flags": checkFlags,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -67,7 +69,12 @@ func (f fixture) startWorker(definition workflow.Definition, sinks map[string]wo
 
 func checkOldWorker(f fixture) {
 	type (
-		oldState struct{ Parcels []struct{ Scans int } }
+		oldState struct {
+			Parcels []struct {
+				Scans   int
+				Unknown map[string]json.RawMessage `json:",embed"`
+			}
+		}
 		newState struct {
 			DutyBilled bool
 			Parcels    []struct {
@@ -108,6 +115,33 @@ func checkOldWorker(f fixture) {
 		testutil.RequireNoError(f, err)
 		stop()
 	}
+}
+
+// checkReplacedObject requires that a new payer does not get the IBAN of the previous one.
+func checkReplacedObject(f fixture) {
+	type oldState struct{ Payer struct{ Name string } }
+	const stored = `{"Payer":{"Name":"ada","IBAN":"DE02"}}`
+	store, rename := workflow.NewMethod[[]byte, struct{}]("invoice", "store"), workflow.NewMethod[string, struct{}]("invoice", "rename")
+	newCode, oldCode := workflow.NewType[[]byte]("invoice"), workflow.NewType[oldState]("invoice")
+	workflow.Handle(newCode, store, func(step *workflow.Step[[]byte], state []byte) (struct{}, error) {
+		step.State = state
+		return struct{}{}, nil
+	})
+	workflow.Handle(oldCode, rename, func(step *workflow.Step[oldState], name string) (struct{}, error) {
+		step.State.Payer = struct{ Name string }{name}
+		return struct{}{}, nil
+	})
+	stop := f.startWorker(newCode, nil)
+	_, err := store.Call(f.Context(), f.client, "a", []byte(stored))
+	testutil.RequireNoError(f, err)
+	stop()
+	f.startWorker(oldCode, nil)
+	if _, err := rename.Call(f.Context(), f.client, "a", "bob"); !strings.Contains(fmt.Sprint(err), "/Payer/IBAN") {
+		f.Errorf("the step returned %v, expected an error with /Payer/IBAN", err)
+	}
+	description, err := f.client.DescribeWorkflow(f.Context(), &keelsonv1.DescribeRequest{Type: "invoice", Id: "a"})
+	testutil.RequireNoError(f, err)
+	testutil.RequireEqual(f, string(description.State), stored)
 }
 
 type amount struct {

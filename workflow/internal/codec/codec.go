@@ -1,16 +1,14 @@
 // Package codec converts a user's Go values to and from JSON. It returns an error wherever encoding/json would drop or
-// alter a part of a value, and otherwise produces the same encoding. A []byte passes unchanged.
+// alter a part of a value, and otherwise produces the same encoding, which differential_test.go checks. A []byte passes
+// unchanged.
 package codec
 
 import (
 	"bytes"
-	stdjson "encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
-	"strconv"
 	"sync"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -31,14 +29,15 @@ var losslessOptions = json.JoinOptions(
 type Codec struct {
 	valueType reflect.Type
 	traits    typeTraits
-	// marshalers is nil for most types, because each one costs a lookup for every nested value.
-	marshalers *json.Marshalers
 
 	encodeOptions json.Options
 	// lenientOptions skip unknown fields, strictOptions refuse them, and nullOptions also refuse a misplaced null.
 	lenientOptions, strictOptions, nullOptions json.Options
 	// isOptional means that no bytes are a valid encoding, that of the zero value.
 	isOptional bool
+	// permissive also accepts duplicate names and invalid UTF-8 in stored JSON. Release 0.1.0 stored such states, for
+	// example from a json.RawMessage.
+	permissive *Codec
 }
 
 var codecsByType sync.Map
@@ -50,21 +49,25 @@ func forType(valueType reflect.Type) *Codec {
 	if cached, found := codecsByType.Load(valueType); found {
 		return cached.(*Codec)
 	}
-	c := &Codec{valueType: valueType, traits: inspectType(valueType)}
-	var unmarshalers *json.Unmarshalers
-	if c.traits.hasTime {
-		c.marshalers = json.MarshalToFunc(checkTime)
-	}
-	if c.traits.hasInterface || c.traits.hasNumber {
-		c.marshalers = json.JoinMarshalers(json.MarshalToFunc(checkDynamicType), json.MarshalToFunc(checkTime), json.MarshalFunc(encodeNumber))
-		unmarshalers = json.JoinUnmarshalers(json.UnmarshalFromFunc(decodeLargeNumber), json.UnmarshalFunc(decodeNumber))
-	}
-	c.encodeOptions = json.JoinOptions(losslessOptions, json.WithMarshalers(c.marshalers))
-	c.lenientOptions = json.JoinOptions(losslessOptions, json.WithUnmarshalers(unmarshalers))
-	c.strictOptions = json.JoinOptions(c.lenientOptions, json.RejectUnknownMembers(true))
-	c.nullOptions = json.JoinOptions(c.strictOptions, json.WithUnmarshalers(json.JoinUnmarshalers(json.UnmarshalFromFunc(checkNull), unmarshalers)))
-	c.isOptional = valueType.Kind() == reflect.Pointer || valueType.Kind() == reflect.Interface || hasNoRequiredField(valueType)
+	traits := inspectType(valueType)
+	c := newCodec(valueType, traits, losslessOptions, nil)
+	permissiveOptions := json.JoinOptions(losslessOptions, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+	c.permissive = newCodec(valueType, traits, permissiveOptions, json.MarshalToFunc(checkString))
 	codecsByType.Store(valueType, c)
+	return c
+}
+
+func newCodec(valueType reflect.Type, traits typeTraits, options json.Options, extraMarshalers *json.Marshalers) *Codec {
+	c := &Codec{valueType: valueType, traits: traits}
+	// The legacy mode parses each input twice, and its errors have no path.
+	options = json.JoinOptions(options, jsonv1.ReportErrorsWithLegacySemantics(traits.hasLegacyStruct))
+	marshalers, unmarshalers := selectHooks(traits)
+	c.encodeOptions = json.JoinOptions(options, json.WithMarshalers(json.JoinMarshalers(extraMarshalers, marshalers)))
+	c.lenientOptions = json.JoinOptions(options, json.WithUnmarshalers(unmarshalers))
+	c.strictOptions = json.JoinOptions(c.lenientOptions, json.RejectUnknownMembers(true))
+	c.nullOptions = json.JoinOptions(c.strictOptions,
+		json.WithUnmarshalers(json.JoinUnmarshalers(json.UnmarshalFromFunc(checkNull), unmarshalers)))
+	c.isOptional = valueType.Kind() == reflect.Pointer || valueType.Kind() == reflect.Interface || hasNoRequiredField(valueType)
 	return c
 }
 
@@ -117,7 +120,12 @@ func DecodeAny(data []byte, pointer any) error {
 
 // DecodeKnownFields is for data that is only read, and stays complete at its source. It skips unknown fields.
 func (c *Codec) DecodeKnownFields(data []byte, pointer any) error {
-	return c.decodeValue(data, pointer, c.lenientOptions)
+	err := c.decodeValue(data, pointer, c.lenientOptions)
+	if err != nil && c.permissive != nil && !jsontext.Value(data).IsValid() {
+		reflect.ValueOf(pointer).Elem().SetZero()
+		return c.permissive.DecodeKnownFields(data, pointer)
+	}
+	return err
 }
 
 func (c *Codec) decodeValue(data []byte, pointer any, options json.Options) error {
@@ -132,60 +140,4 @@ func (c *Codec) decodeValue(data []byte, pointer any, options json.Options) erro
 		return fmt.Errorf("it is empty, but type %v requires a JSON value", c.valueType)
 	}
 	return json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), pointer, options) // Some editors start a file with a byte order mark.
-}
-
-// The following functions return errors.ErrUnsupported to select the default conversion.
-
-func checkDynamicType(_ *jsontext.Encoder, pointer any) error {
-	if value := reflect.ValueOf(pointer).Elem(); value.Kind() == reflect.Interface && !value.IsNil() {
-		if err := forType(value.Elem().Type()).CheckEncoding(); err != nil {
-			return err
-		}
-	}
-	return errors.ErrUnsupported
-}
-
-// checkTime covers local mean times, such as the zero time in most zones. RFC 3339 has no seconds in an offset.
-func checkTime(encoder *jsontext.Encoder, instant *time.Time) error {
-	if _, offsetSeconds := instant.Zone(); offsetSeconds%60 != 0 {
-		return json.MarshalEncode(encoder, instant.UTC())
-	}
-	return errors.ErrUnsupported
-}
-
-func checkNull(decoder *jsontext.Decoder, pointer any) error {
-	if decoder.PeekKind() != 'n' {
-		return errors.ErrUnsupported
-	}
-	target := reflect.TypeOf(pointer).Elem()
-	switch target.Kind() {
-	case reflect.Pointer, reflect.Interface, reflect.Map, reflect.Slice:
-		return errors.ErrUnsupported
-	}
-	if hasNoRequiredField(target) || implementsAny(target, jsonUnmarshalers) && target != timeType {
-		return errors.ErrUnsupported
-	}
-	return errors.New("null would become the zero value; use a pointer for a nullable value")
-}
-
-func encodeNumber(number stdjson.Number) ([]byte, error) { return stdjson.Marshal(number) }
-
-func decodeNumber(data []byte, number *stdjson.Number) error { return stdjson.Unmarshal(data, number) }
-
-// decodeLargeNumber decodes an integer that a float64 would round as a json.Number, and any other number as a float64.
-func decodeLargeNumber(decoder *jsontext.Decoder, target *any) error {
-	if decoder.PeekKind() != '0' {
-		return errors.ErrUnsupported
-	}
-	literal, err := decoder.ReadValue()
-	if err != nil {
-		return err
-	}
-	number, err := strconv.ParseFloat(string(literal), 64)
-	if err != nil || !bytes.ContainsAny(literal, ".eE") && strconv.FormatFloat(number, 'f', -1, 64) != string(literal) {
-		*target = stdjson.Number(literal)
-	} else {
-		*target = number
-	}
-	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"net/netip"
+	"net/url"
 	"reflect"
 	"strings"
 	"sync"
@@ -24,7 +25,11 @@ type (
 	identified  struct{ ID string }
 	labelled    struct{ ID string }
 	withPrivate struct{ total int }
-	stamped     struct {
+	mixed       struct {
+		ID    string
+		total int //nolint:unused // Only its name matters.
+	}
+	stamped struct {
 		time.Time
 		Note string
 	}
@@ -41,14 +46,23 @@ func (writeOnly) MarshalJSON() ([]byte, error)          { return []byte("1"), ni
 
 func TestLossyTypesAreRefused(t *testing.T) {
 	for expected, refused := range map[string]*Codec{
-		"withPrivate.total is unexported": For[withPrivate](),
-		"[][].total is unexported":        For[map[string][]*withPrivate](),
-		"inherits the marshal method":     For[stamped](),
-		"no unmarshal method":             For[writeOnly](),
-		"interface type error":            For[struct{ Cause error }](),
-		"JSON cannot represent":           For[struct{ Events []chan int }](),
-		"unexported pointer":              For[struct{ *identified }](),
-		"Mutex.mu is unexported":          For[struct{ sync.Mutex }](),
+		"withPrivate.total is unexported":          For[withPrivate](),
+		"[][].total is unexported":                 For[map[string][]*withPrivate](),
+		"inherits the marshal method":              For[stamped](),
+		"marshal method of the embedded time.Time": For[struct{ stamped }](),
+		"inherits the unmarshal method": For[struct {
+			migrating
+			Balance int
+		}](),
+		"mixed.total is unexported": For[mixed](),
+		"which encoding/json ignores": For[struct {
+			Price int `json:"€"`
+		}](),
+		"no unmarshal method":    For[writeOnly](),
+		"interface type error":   For[struct{ Cause error }](),
+		"JSON cannot represent":  For[struct{ Events []chan int }](),
+		"unexported pointer":     For[struct{ *identified }](),
+		"Mutex.mu is unexported": For[struct{ sync.Mutex }](),
 		`same JSON name "ID"`: For[struct {
 			identified
 			labelled
@@ -69,12 +83,15 @@ func TestLossyTypesAreRefused(t *testing.T) {
 
 func TestLossyValuesAreRefused(t *testing.T) {
 	for expected, value := range map[string]any{
-		"invalid UTF-8":  identified{"Z\xfcrich"},
-		"UTF-8":          map[string]int{"\xff": 1},
-		"NaN":            math.NaN(),
-		"year":           time.Date(300_000, 1, 1, 0, 0, 0, 0, time.UTC),
-		"total is unexp": map[string]any{"nested": []any{withPrivate{1}}},
-		"errorString.s":  struct{ Cause error }{errors.New("cause")},
+		"invalid UTF-8":           identified{"Z\xfcrich"},
+		"UTF-8":                   map[string]int{"\xff": 1},
+		"NaN":                     math.NaN(),
+		"year":                    time.Date(300_000, 1, 1, 0, 0, 0, 0, time.UTC),
+		"total is unexp":          map[string]any{"nested": []any{withPrivate{1}}},
+		"Userinfo.username":       struct{ Link url.URL }{url.URL{User: url.User("ada")}},
+		"Userinfo.password":       []any{url.URL{User: url.UserPassword("", "secret")}},
+		"not restore the map key": map[currency]int{"EUR": 1},
+		"errorString.s":           struct{ Cause error }{errors.New("cause")},
 	} {
 		_, err := EncodeAny(value)
 		expectError(t, err, expected)

@@ -6,23 +6,28 @@ import (
 	stdjson "encoding/json"
 	"fmt"
 	"reflect"
-	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+	"unicode"
 
 	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 var (
-	timeType         = reflect.TypeFor[time.Time]()
-	numberType       = reflect.TypeFor[stdjson.Number]()
-	rawMessageType   = reflect.TypeFor[stdjson.RawMessage]()
-	jsonUnmarshalers = []reflect.Type{reflect.TypeFor[json.Unmarshaler](), reflect.TypeFor[json.UnmarshalerFrom]()}
-	allUnmarshalers  = append([]reflect.Type{reflect.TypeFor[encoding.TextUnmarshaler]()}, jsonUnmarshalers...)
-	allMarshalers    = []reflect.Type{
-		reflect.TypeFor[json.Marshaler](), reflect.TypeFor[json.MarshalerTo](), reflect.TypeFor[encoding.TextMarshaler](),
-	}
+	timeType          = reflect.TypeFor[time.Time]()
+	numberType        = reflect.TypeFor[stdjson.Number]()
+	rawMessageType    = reflect.TypeFor[stdjson.RawMessage]()
+	protoMessageType  = reflect.TypeFor[interface{ ProtoMessage() }]()
+	textMarshalerType = reflect.TypeFor[encoding.TextMarshaler]()
+	textAppenderType  = reflect.TypeFor[encoding.TextAppender]()
+	jsonMarshalers    = []reflect.Type{reflect.TypeFor[json.Marshaler](), reflect.TypeFor[json.MarshalerTo]()}
+	jsonUnmarshalers  = []reflect.Type{reflect.TypeFor[json.Unmarshaler](), reflect.TypeFor[json.UnmarshalerFrom]()}
+	allMarshalers     = append([]reflect.Type{textMarshalerType, textAppenderType}, jsonMarshalers...)
+	allUnmarshalers   = append([]reflect.Type{reflect.TypeFor[encoding.TextUnmarshaler]()}, jsonUnmarshalers...)
 )
 
 // typeTraits describes a type together with all the types that it contains.
@@ -32,15 +37,27 @@ type typeTraits struct {
 	hasInterface, hasNumber, hasTime bool
 	// hasCustomDecoder means that an UnmarshalJSON method may skip unknown fields without an error.
 	hasCustomDecoder bool
+	// hasLegacyStruct marks a struct that encoding/json accepts, and the library only in its legacy mode.
+	hasLegacyStruct bool
+	// hasKeyMethod marks a map key with a method that encoding/json does not call on keys.
+	hasKeyMethod        bool
+	hasPromotedAppender bool
+	// hasLibraryField marks an unexported field that the user can neither export nor tag. It must be zero.
+	hasLibraryField bool
+	// libraryFields are the indexes of those fields in the root struct itself, through its embedded structs.
+	libraryFields [][]int
 }
 
 type typeInspector struct {
 	typeTraits
+	root    reflect.Type
 	visited map[reflect.Type]bool
+	// libraryDepth counts the structs of other modules that contain the current type.
+	libraryDepth int
 }
 
 func inspectType(root reflect.Type) typeTraits {
-	inspector := typeInspector{visited: map[reflect.Type]bool{}}
+	inspector := typeInspector{root: root, visited: map[reflect.Type]bool{}}
 	inspector.visitType(root, root.String())
 	return inspector.typeTraits
 }
@@ -68,8 +85,8 @@ func (i *typeInspector) visitType(current reflect.Type, path string) {
 		return
 	}
 	i.hasCustomDecoder = i.hasCustomDecoder || implementsAny(current, jsonUnmarshalers)
+	i.visitMethods(current, path)
 	if implementsAny(current, allMarshalers) {
-		i.visitMarshaler(current, path)
 		return
 	}
 	switch current.Kind() {
@@ -81,6 +98,7 @@ func (i *typeInspector) visitType(current reflect.Type, path string) {
 			i.refuseDecoding("%s has the interface type %v, which JSON cannot restore", path, current)
 		}
 	case reflect.Map:
+		i.hasKeyMethod = i.hasKeyMethod || hasKeyMethod(current.Key())
 		i.visitType(current.Key(), path+"[key]")
 		i.visitType(current.Elem(), path+"[]")
 	case reflect.Slice, reflect.Array:
@@ -88,78 +106,96 @@ func (i *typeInspector) visitType(current reflect.Type, path string) {
 	case reflect.Pointer:
 		i.visitType(current.Elem(), path)
 	case reflect.Struct:
-		i.visitFields(current, path, map[string]string{}, nil)
-	}
-}
-
-func (i *typeInspector) visitMarshaler(current reflect.Type, path string) {
-	if !implementsAny(current, allUnmarshalers) {
-		i.refuseDecoding("%s has type %v, which has a marshal method but no unmarshal method", path, current)
-	}
-	if current.Kind() != reflect.Struct || len(listEncodedFields(current)) < 2 || declaresMarshalMethod(current) {
-		return
-	}
-	for _, field := range listEncodedFields(current) {
-		if field.Anonymous && implementsAny(removePointer(field.Type), allMarshalers) {
-			i.refuseEncoding("%s inherits the marshal method of the embedded %v, which omits the other fields; give that field a name", path, field.Type)
+		if !implementsAny(current, allUnmarshalers) {
+			i.hasLegacyStruct = i.hasLegacyStruct || json.Unmarshal([]byte("{}"), reflect.New(current).Interface(), losslessOptions) != nil
+		} else if _, err := json.Marshal(reflect.New(current).Interface(), losslessOptions); err != nil {
+			i.hasLegacyStruct = true
 		}
+		i.visitFields(current, path, objectScope{owner: current, pathsByName: map[string]string{}})
 	}
 }
 
-// declaresMarshalMethod tells a declared method from a promoted one, which is a wrapper that the compiler generates.
-func declaresMarshalMethod(structType reflect.Type) bool {
-	for _, receiver := range []reflect.Type{structType, reflect.PointerTo(structType)} {
-		// Constant names let the linker still remove other unused methods.
-		marshalJSON, _ := receiver.MethodByName("MarshalJSON")
-		marshalJSONTo, _ := receiver.MethodByName("MarshalJSONTo")
-		marshalText, _ := receiver.MethodByName("MarshalText")
-		for _, method := range []reflect.Method{marshalJSONTo, marshalJSON, marshalText} {
-			if !method.Func.IsValid() {
-				continue
-			}
-			entry := method.Func.Pointer()
-			if file, _ := runtime.FuncForPC(entry).FileLine(entry); file != "<autogenerated>" {
-				return true
-			}
-			break // The encoder calls only the first of these methods.
-		}
-	}
-	return false
+// objectScope is the JSON object that the fields of a struct belong to.
+type objectScope struct {
+	owner reflect.Type
+	// pathsByName holds the fields that were found so far.
+	pathsByName map[string]string
+	// embedders are the structs, and index the fields, that lead from owner to the current struct.
+	embedders []reflect.Type
+	index     []int
 }
 
-// visitFields visits the fields of one JSON object. pathsByName holds those that were found so far, and embedders the
-// structs that lead to current through embedded fields.
-func (i *typeInspector) visitFields(current reflect.Type, path string, pathsByName map[string]string, embedders []reflect.Type) {
-	for _, field := range listEncodedFields(current) {
-		fieldPath := path + "." + field.Name
-		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+func (i *typeInspector) visitFields(current reflect.Type, path string, scope objectScope) {
+	fields := listEncodedFields(current)
+	// A struct with no exported field, such as a mutex, is never of use in JSON. The field that holds it needs the tag.
+	if isLibraryType(current) && slices.ContainsFunc(fields, reflect.StructField.IsExported) {
+		i.libraryDepth++
+		defer func() { i.libraryDepth-- }()
+	}
+	for _, field := range fields {
+		fieldPath, index := path+"."+field.Name, slices.Concat(scope.index, field.Index)
+		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
 		fieldType := removePointer(field.Type)
 		isEmbeddedStruct := field.Anonymous && fieldType.Kind() == reflect.Struct
-		if !field.IsExported() && field.Type.Kind() == reflect.Pointer {
+		if !field.IsExported() && isEmbeddedStruct && field.Type.Kind() == reflect.Pointer {
 			i.refuseDecoding("%s is an unexported pointer, which JSON cannot restore", fieldPath)
 		}
 		switch {
 		case !field.IsExported() && !isEmbeddedStruct:
-			i.refuseEncoding("%s is unexported, so JSON omits it; export it, or add the tag `json:\"-\"`", fieldPath)
-		case isEmbeddedStruct && name == "" && (fieldType == current || slices.Contains(embedders, fieldType)):
+			if scope.owner == i.root {
+				i.libraryFields = append(i.libraryFields, index)
+			}
+			i.hasLibraryField = true
+			if i.libraryDepth == 0 {
+				i.refuseEncoding("%s is unexported, so JSON omits it; export it, or add the tag `json:\"-\"`", fieldPath)
+			}
+		case isEmbeddedStruct && name == "" && (fieldType == current || slices.Contains(scope.embedders, fieldType)):
 			i.refuseEncoding("%s embeds its own type, so JSON omits it; give the field a name", fieldPath)
 		case isEmbeddedStruct && name == "":
-			i.visitFields(fieldType, fieldPath, pathsByName, append(embedders, current))
+			i.visitFields(fieldType, fieldPath, objectScope{scope.owner, scope.pathsByName, append(scope.embedders, current), index})
+		case strings.ContainsFunc(name, isInvalidInName):
+			i.refuseEncoding("%s has the JSON name %q, which encoding/json ignores; use letters, digits and ASCII punctuation", fieldPath, name)
 		default:
 			name = cmp.Or(name, field.Name)
-			if otherPath, found := pathsByName[name]; found {
+			if otherPath, found := scope.pathsByName[name]; found {
 				i.refuseEncoding("%s and %s have the same JSON name %q, so JSON omits at least one", otherPath, fieldPath, name)
 			}
-			pathsByName[name] = fieldPath
+			scope.pathsByName[name] = fieldPath
+			i.hasLegacyStruct = i.hasLegacyStruct || slices.Contains(strings.Split(options, ","), "string") && !isScalar(fieldType)
 			i.visitType(field.Type, fieldPath)
 		}
 	}
 }
 
+// isInvalidInName is the rule of encoding/json for the name in a tag.
+func isInvalidInName(character rune) bool {
+	return !strings.ContainsRune("!#$%&()*+-./:;<=>?@[]^_{|}~ ", character) && !unicode.IsLetter(character) && !unicode.IsDigit(character)
+}
+
+func isScalar(valueType reflect.Type) bool {
+	zero := reflect.Zero(valueType)
+	return zero.CanInt() || zero.CanUint() || zero.CanFloat() || zero.Kind() == reflect.Bool || zero.Kind() == reflect.String
+}
+
+var getMainModulePath = sync.OnceValue(func() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return info.Main.Path
+	}
+	return ""
+})
+
+// isLibraryType reports whether another module declares structType. The answer selects only the time of an error.
+func isLibraryType(structType reflect.Type) bool {
+	path := structType.PkgPath()
+	return path != "" && path != "main" && !strings.HasPrefix(path+"/", getMainModulePath()+"/")
+}
+
 // listEncodedFields omits the fields that hold no data, and those that the user has excluded.
 func listEncodedFields(structType reflect.Type) (fields []reflect.StructField) {
 	for field := range structType.Fields() {
-		if field.Tag.Get("json") != "-" && field.Name != "_" && (field.IsExported() || field.Type.Size() > 0) {
+		isProtobufInternal := slices.Contains([]string{"state", "sizeCache", "unknownFields"}, field.Name) &&
+			reflect.PointerTo(structType).Implements(protoMessageType)
+		if field.Tag.Get("json") != "-" && field.Name != "_" && (field.IsExported() || field.Type.Size() > 0) && !isProtobufInternal {
 			fields = append(fields, field)
 		}
 	}
@@ -178,6 +214,6 @@ func hasNoRequiredField(valueType reflect.Type) bool {
 	if valueType.Kind() != reflect.Struct {
 		return false
 	}
-	encoded, err := json.Marshal(reflect.New(valueType).Interface(), losslessOptions)
+	encoded, err := json.Marshal(reflect.New(valueType).Interface(), losslessOptions, jsonv1.ReportErrorsWithLegacySemantics(true))
 	return err == nil && string(encoded) == "{}"
 }

@@ -1,7 +1,9 @@
 package codec
 
 import (
+	"cmp"
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -35,73 +37,62 @@ func runStep[State any](stored string, change func(*State)) (string, error) {
 }
 
 // expandFixture replaces the letters A to C with parcels that have the unknown field x.
-var expandFixture = strings.NewReplacer("A", `{"id":"a","n":1,"x":"of a"}`, "B", `{"id":"b","n":2,"x":"of b"}`, "C", `{"id":"c","n":3}`).Replace
+func expandFixture(text string) string {
+	parcels := map[string]string{"A": `{"id":"a","n":1,"x":"of a"}`, "B": `{"id":"b","n":2,"x":"of b"}`, "C": `{"id":"c","n":3}`}
+	return regexp.MustCompile(`"[^"]*"|[ABC]`).ReplaceAllStringFunc(text, func(token string) string { return cmp.Or(parcels[token], token) })
+}
 
-func TestUnknownFieldsSurvive(t *testing.T) {
-	for name, test := range map[string]struct {
-		stored   string
-		change   func(*depot)
-		expected string
-	}{
-		"unchanged":     {`{"x":1}`, func(*depot) {}, ``},
-		"top level":     {`{ "x": [9007199254740993, {}], "Total": 1 }`, func(d *depot) { d.Total++ }, `{"total":2,"x":[9007199254740993,{}]}`},
-		"omitted":       {`{"total":1,"x":1}`, func(d *depot) { d.Total = 0 }, `{"x":1}`},
-		"hidden":        {`{"hidden":{"x":1}}`, func(d *depot) { d.Hidden.Count++ }, `{"hidden":{"id":"","n":1,"x":1}}`},
-		"nested":        {`{"current":A}`, func(d *depot) { d.Current.Count++ }, `{"current":{"id":"a","n":2,"x":"of a"}}`},
-		"cleared":       {`{"current":A}`, func(d *depot) { d.Current = nil }, `{}`},
-		"map":           {`{"shelves":{"1":A,"2":B}}`, func(d *depot) { delete(d.Shelves, "1") }, `{"shelves":{"2":B}}`},
-		"append":        {`{"queue":[A,B]}`, func(d *depot) { d.Queue = append(d.Queue, parcel{"c", 3}) }, `{"queue":[A,B,C]}`},
-		"prepend":       {`{"queue":[A,B]}`, func(d *depot) { d.Queue = slices.Insert(d.Queue, 0, parcel{"c", 3}) }, `{"queue":[C,A,B]}`},
-		"remove":        {`{"queue":[A,B,C]}`, func(d *depot) { d.Queue = slices.Delete(d.Queue, 0, 1) }, `{"queue":[B,C]}`},
-		"reorder":       {`{"queue":[A,B,C]}`, func(d *depot) { slices.Reverse(d.Queue) }, `{"queue":[C,B,A]}`},
-		"modify":        {`{"queue":[A,B]}`, func(d *depot) { d.Queue[0].Count++ }, `{"queue":[{"id":"a","n":2,"x":"of a"},B]}`},
-		"modify target": {`{"done":[A,B]}`, func(d *depot) { d.Done[1].Count++ }, `{"done":[A,{"id":"b","n":3,"x":"of b"}]}`},
-		"modify and append": {`{"queue":[A]}`, func(d *depot) {
-			d.Queue[0].Count++
-			d.Queue = append(slices.Clip(d.Queue), parcel{"c", 3})
-		}, `{"queue":[{"id":"a","n":2,"x":"of a"},C]}`},
-		"move": {`{"queue":[A,B]}`, func(d *depot) {
-			d.Done = append(d.Done, &d.Queue[0])
-			d.Queue = d.Queue[1:]
-		}, `{"queue":[B],"done":[A]}`},
-	} {
-		encoded, err := runStep(expandFixture(test.stored), test.change)
-		if expected := expandFixture(test.expected); err != nil || encoded != expected {
-			t.Errorf("%s: the state is %s (error: %v), expected %s", name, encoded, err, expected)
-		}
+func expectState[State any](t *testing.T, stored string, change func(*State), expected string) {
+	t.Helper()
+	encoded, err := runStep(expandFixture(stored), change)
+	if expected = expandFixture(expected); err != nil || encoded != expected {
+		t.Errorf("%s became %s (error: %v), expected %s", stored, encoded, err, expected)
 	}
 }
 
-func TestUncertainOwnerIsAnError(t *testing.T) {
-	for name, test := range map[string]struct {
-		stored string
-		change func(*depot)
-	}{
-		"replace an element":  {`{"queue":[A]}`, func(d *depot) { d.Queue[0] = parcel{"c", 1} }},
-		"replace the slice":   {`{"queue":[A]}`, func(d *depot) { d.Queue = []parcel{{"a", 7}} }},
-		"remove one of twins": {`{"queue":[A,{"id":"a","n":1,"x":"other"}]}`, func(d *depot) { d.Queue = d.Queue[1:] }},
-		"move and modify": {`{"current":A}`, func(d *depot) {
-			d.Queue = []parcel{{d.Current.ID, 9}}
-			d.Current = nil
-		}},
-		"move and refill": {`{"current":A}`, func(d *depot) {
-			d.Previous = d.Current
-			d.Current = &parcel{"c", 3}
-		}},
-		"move over another": {`{"current":C,"previous":A}`, func(d *depot) {
-			d.Previous = d.Current
-			d.Current = nil
-		}},
-		"reorder and modify": {`{"queue":[A,B]}`, func(d *depot) {
-			d.Queue[0] = parcel{"b", 12}
-			d.Queue[1] = parcel{"a", 11}
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			_, err := runStep(expandFixture(test.stored), test.change)
-			expectError(t, err, "/x is unknown to this worker")
-		})
+func expectLoss[State any](t *testing.T, stored string, change func(*State), path string) {
+	t.Helper()
+	encoded, err := runStep(expandFixture(stored), change)
+	if err == nil || !strings.Contains(err.Error(), path+" is unknown") || !strings.Contains(err.Error(), "Unknown map") {
+		t.Errorf("%s became %s (error: %v), expected an error with %s and the remedy", stored, encoded, err, path)
 	}
+}
+
+func TestUnknownAndUnchangedFieldsKeepStoredBytes(t *testing.T) {
+	increment := func(d *depot) { d.Total++ }
+	expectState(t, `{"x":1}`, func(*depot) {}, ``)
+	expectState(t, `{ "x": [9007199254740993, {}], "Total": 1 }`, increment, `{"total":2,"x":[9007199254740993, {}]}`)
+	expectState(t, `{"total":0,"x":1}`, increment, `{"total":1,"x":1}`)
+	expectState(t, `{"Total":1,"x":1}`, func(d *depot) { d.Total = 0 }, `{"x":1}`)
+	expectState(t, `{"hidden":{"x":1}}`, increment, `{"total":1,"hidden":{"x":1}}`)
+	expectState(t, `{"queue":[ {"x":1.0,"id":"<"} ],"current":A}`, increment, `{"total":1,"current":A,"queue":[ {"x":1.0,"id":"<"} ]}`)
+	expectState(t, `{"queue":[A],"current":C}`, func(d *depot) { d.Current = nil }, `{"queue":[A]}`)
+	expectState(t, `{"a":A,"A":C}`, func(m *map[string]parcel) { delete(*m, "A") }, `{"a":A}`)
+
+	type twoCases struct {
+		Lower int `json:"id,omitempty"`
+		Upper int `json:"ID"`
+		Total int `json:"total"`
+	}
+	expectState(t, `{"id":0,"ID":5,"x":1}`, func(s *twoCases) { s.Total++ }, `{"ID":5,"total":1,"id":0,"x":1}`)
+}
+
+func TestLossOfNestedUnknownFieldFailsStep(t *testing.T) {
+	expectLoss(t, `{"queue":[C,B]}`, func(d *depot) { d.Queue = append(slices.Delete(d.Queue, 1, 2), parcel{"b", 9}) }, "/queue/1/x")
+	expectLoss(t, `{"queue":[A]}`, func(d *depot) { d.Queue[0].Count++ }, "/queue/0/x")
+	expectLoss(t, `{"current":A}`, func(d *depot) { d.Current = &parcel{"new", 1} }, "/current/x")
+	expectLoss(t, `{"current":A}`, func(d *depot) { d.Previous, d.Current = d.Current, nil }, "/current/x")
+	expectLoss(t, `{"hidden":A}`, func(d *depot) { d.Hidden = parcel{} }, "/hidden/x")
+	expectLoss(t, `{"hidden":{"x":1}}`, func(d *depot) { d.Hidden.Count++ }, "/hidden/x")
+	expectLoss(t, `{"shelves":{"1":A,"2":C}}`, func(d *depot) { delete(d.Shelves, "2") }, "/shelves/1/x")
+	expectLoss(t, `[C,A]`, func(queue *[]parcel) { slices.Reverse(*queue) }, "/1/x")
+	expectLoss(t, `A`, func(root **parcel) { *root = nil }, "/x")
+
+	type legacy struct {
+		TrackingID
+		Current parcel
+	}
+	expectLoss(t, `{"Current":A}`, func(s *legacy) { s.Current.Count++ }, `"x"`)
 }
 
 func TestEmbeddedMapCarriesUnknownFields(t *testing.T) {
@@ -132,5 +123,57 @@ func TestUnmarshalMethodKeepsOnlyUnreadFields(t *testing.T) {
 	encoded, err := runStep(`{"Dollars":5,"x":1}`, func(state *migrating) { state.Cents++ })
 	if expected := `{"Cents":501,"x":1}`; err != nil || encoded != expected {
 		t.Fatalf("the state is %s (error: %v), expected %s", encoded, err, expected)
+	}
+}
+
+func TestNestedUnmarshalMethodHidesNoUnknownField(t *testing.T) {
+	type ledger struct {
+		Entries []migrating
+		Total   int
+	}
+	change := func(s *ledger) { s.Entries[0].Cents++ }
+	expectState(t, `{"Entries":[{"Dollars":5},{"Dollars":0}]}`, change, `{"Entries":[{"Cents":501},{"Cents":0}],"Total":0}`)
+	expectState(t, `{"Entries":[{"Dollars":5,"x":0}]}`, func(s *ledger) { s.Total++ }, `{"Entries":[{"Dollars":5,"x":0}],"Total":1}`)
+	expectLoss(t, `{"Entries":[{"Dollars":5},{"Dollars":5,"x":false}]}`, change, "/Entries/1/x")
+	expectLoss(t, `[{"x":true}]`, func(entries *[]migrating) { *entries = nil }, "/0/x")
+}
+
+// versioned stored dollars in Amount at version 1.
+type versioned struct {
+	Version, Amount int
+	Last            *parcel `json:",omitempty"`
+}
+
+func (v *versioned) UnmarshalJSON(data []byte) error {
+	type plain versioned
+	err := json.Unmarshal(data, (*plain)(v))
+	if v.Version == 1 {
+		v.Version, v.Amount = 2, 100*v.Amount
+	}
+	return err
+}
+
+func TestMigrationIsStoredCompletely(t *testing.T) {
+	change := func(s *versioned) { s.Amount++ }
+	expectState(t, `{"Version":1,"Amount":5,"x":1}`, change, `{"Version":2,"Amount":501,"x":1}`)
+	expectState(t, `{"Version":2,"Amount":5,"Last":A}`, change, `{"Version":2,"Amount":6,"Last":A}`)
+	expectLoss(t, `{"Version":1,"Amount":5,"Last":A}`, change, "/Last/x")
+}
+
+// Release 0.1.0 stored any json.RawMessage that encoding/json accepts.
+func TestStateWithMalformedRawMessageDecodes(t *testing.T) {
+	type webhook struct {
+		Body json.RawMessage
+		Note string
+	}
+	for _, body := range []string{`{"a":1,"a":2}`, `"\ud800"`, "\"\xfc\""} {
+		stored := `{"Body":` + body + `,"Note":""}`
+		expectState(t, stored, func(s *webhook) { s.Note = "n" }, `{"Body":`+body+`,"Note":"n"}`)
+		_, err := runStep(stored, func(s *webhook) { s.Note = "\xfc" })
+		expectError(t, err, "invalid UTF-8")
+		var queried webhook
+		if err := For[webhook]().DecodeKnownFields([]byte(stored), &queried); err != nil || string(queried.Body) != body {
+			t.Errorf("a query read %s (error: %v), expected %s", queried.Body, err, body)
+		}
 	}
 }

@@ -1,0 +1,117 @@
+package codec
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// checkReplacedValue returns an error if the stored state has any unknown field.
+func (s StoredState) checkReplacedValue() error {
+	if err := s.checkStrictDecoding(s.stored); err != nil || !s.codec.traits.hasCustomDecoder {
+		return err
+	}
+	return newFieldProber(s).checkValue(member{value: s.stored}, s.baseline, "", "")
+}
+
+// checkReplacedFields returns an error if one of the stored top-level fields contains an unknown field.
+func (s StoredState) checkReplacedFields(fields []member, baseline objectFields) error {
+	if !s.codec.hasRootDecoder() {
+		if err := s.checkStrictDecoding(joinMembers(fields)); err != nil || !s.codec.traits.hasCustomDecoder {
+			return err
+		}
+	}
+	prober := newFieldProber(s)
+	for _, field := range fields {
+		path := jsontext.Pointer("").AppendToken(field.name)
+		if err := prober.checkValue(field, baseline.getValue(field.name), path, path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkStrictDecoding finds the unknown fields outside of values that have an UnmarshalJSON method.
+func (s StoredState) checkStrictDecoding(data []byte) error {
+	err := json.Unmarshal(data, reflect.New(s.codec.valueType).Interface(), s.codec.strictOptions)
+	if semantic, ok := errors.AsType[*json.SemanticError](err); ok && errors.Is(err, json.ErrUnknownName) {
+		return newLossError(string(semantic.JSONPointer))
+	}
+	if err == nil {
+		return nil
+	}
+	// The legacy mode reports only the name, as text.
+	if name, found := strings.CutPrefix(err.Error(), "json: unknown field "); found {
+		return newLossError(name)
+	}
+	return err
+}
+
+func newLossError(path string) error {
+	return fmt.Errorf("the stored field %s is unknown to this worker, and the step would lose it; add it to its struct, "+
+		"or give that struct the field Unknown map[string]json.RawMessage `json:\",embed\"`", path)
+}
+
+// isFieldRead reports whether the Go type reads a stored field, whose offset is relative to the whole state. It
+// replaces the value with a Boolean: a decoder that reads the field then fails or returns another result. This also
+// works where an UnmarshalJSON method hides unknown fields from the strict decoding.
+func (s StoredState) isFieldRead(field member) bool {
+	probe := strconv.AppendBool(nil, field.value.Kind() != 't')
+	return !s.codec.decodesTo(slices.Concat(s.stored[:field.offset], probe, s.stored[field.offset+len(field.value):]), s.baseline)
+}
+
+// fieldProber applies isFieldRead to the stored fields that the baseline lacks.
+type fieldProber struct {
+	state StoredState
+	// readPatterns saves a decoding of the whole state for each further element of an array that has the same fields.
+	readPatterns map[string]bool
+}
+
+func newFieldProber(state StoredState) fieldProber { return fieldProber{state, map[string]bool{}} }
+
+// checkValue returns an error for the first unknown field in stored. baseline is its encoding after a decoding, or nil.
+// pattern is path without the array indexes.
+func (p fieldProber) checkValue(stored member, baseline jsontext.Value, path, pattern jsontext.Pointer) error {
+	if slices.Equal(stored.value, baseline) {
+		return nil
+	}
+	children := splitMembers(stored.value)
+	var names []string
+	for index := range children {
+		children[index].offset += stored.offset
+		names = append(names, children[index].name)
+	}
+	if stored.value.Kind() == '[' {
+		elements := splitMembers(baseline)
+		if baseline.Kind() != '[' || len(elements) != len(children) {
+			elements = make([]member, len(children))
+		}
+		for index, child := range children {
+			if err := p.checkValue(child, elements[index].value, path.AppendToken(strconv.Itoa(index)), pattern+"/"); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	fields := splitObject(baseline)
+	for _, child := range children {
+		childPath, childPattern := path.AppendToken(child.name), pattern.AppendToken(child.name)
+		if fields.getValue(child.name) == nil {
+			key := fmt.Sprint(childPattern, names)
+			if !p.readPatterns[key] && !p.state.isFieldRead(child) {
+				return newLossError(string(childPath))
+			}
+			p.readPatterns[key] = true
+		}
+		if err := p.checkValue(child, fields.getValue(child.name), childPath, childPattern); err != nil {
+			return err
+		}
+	}
+	return nil
+}
