@@ -54,37 +54,11 @@ function visitMissingFields(
   }
 }
 
-/** An object of the state before the step, at a path where createState has an object with fields. */
-interface DeclaredObject {
-  path: string[];
-  object: JsonObject;
-  defaults: JsonObject;
-}
-
-function hasAllFields(object: JsonObject, defaults: JsonObject): boolean {
-  return Object.keys(defaults).every((name) => defaults[name] === undefined || Object.hasOwn(object, name));
-}
-
-/** Appends the objects that have a field which createState does not declare. */
-function findUnknownFields(object: unknown, defaults: unknown, path: string[], found: DeclaredObject[]): void {
-  if (!isPlainObject(object) || !isPlainObject(defaults)) return;
-  // An empty object is a dictionary, whose keys are data.
-  if (Object.keys(defaults).length === 0) return;
-  let hasUnknownField = false;
-  for (const name in object) {
-    if (!Object.hasOwn(defaults, name)) hasUnknownField = true;
-    else if (typeof object[name] === "object") findUnknownFields(object[name], defaults[name], [...path, name], found);
-  }
-  // An object that lacks a declared field is another variant of a union.
-  if (hasUnknownField && (path.length === 0 || hasAllFields(object, defaults))) found.push({ path, object, defaults });
-}
-
-/** The state that a step begins with. */
+/** The state that a step begins with. Fields that createState lacks are ordinary fields of value. */
 export class StoredState<State> {
   readonly value: State;
   readonly #defaults: unknown;
   readonly #removedPointers: string[] = [];
-  readonly #objectsWithUnknownFields: DeclaredObject[] = [];
   /** The JSON of value before the step. */
   readonly #text: string | undefined;
   /** Whether value has parts that came from createState, and are not stored. */
@@ -114,7 +88,6 @@ export class StoredState<State> {
         this.#hasUnstoredDefaults = true;
       },
     );
-    findUnknownFields(value, this.#defaults, [], this.#objectsWithUnknownFields);
     if (this.#hasUnstoredDefaults || this.#removedPointers.length > 0) this.#text = JSON.stringify(value);
     this.value = value as State;
   }
@@ -127,19 +100,18 @@ export class StoredState<State> {
     if (state === undefined && this.#text === undefined) return undefined;
     if (isPlainObject(state) && Object.hasOwn(state, REMOVED_FIELDS))
       throw new TypeError(`state has the field "${REMOVED_FIELDS}", which is reserved`);
-    const complete = this.#objectsWithUnknownFields.reduce(restoreUnknownFields, state);
-    const text = stringifyJson("state", complete, false);
+    const text = stringifyJson("state", state, false);
     if (!(hasOtherChanges && this.#hasUnstoredDefaults) && this.#text !== undefined && isSameJson(this.#text, text))
       return undefined;
-    const removedPointers = new Set(this.#removedPointers.filter((pointer) => isAbsent(complete, pointer)));
+    const removedPointers = new Set(this.#removedPointers.filter((pointer) => isAbsent(state, pointer)));
     visitMissingFields(
-      complete,
+      state,
       this.#defaults,
       () => "",
       (pointer) => removedPointers.add(pointer),
     );
     if (removedPointers.size === 0) return encoder.encode(text);
-    return encoder.encode(JSON.stringify({ ...(complete as JsonObject), [REMOVED_FIELDS]: [...removedPointers] }));
+    return encoder.encode(JSON.stringify({ ...(state as JsonObject), [REMOVED_FIELDS]: [...removedPointers] }));
   }
 }
 
@@ -152,22 +124,4 @@ function isSameJson(stored: string, text: string): boolean {
   // order of integer keys.
   const mayBeFormat = [stored, text].some((json) => /^(?:[\s\\.eE0+-]|\d*":)/.test(json.slice(index, index + 16)));
   return mayBeFormat && text === JSON.stringify(JSON.parse(stored));
-}
-
-/**
- * Returns root with the unknown fields of an object that the handler has replaced. Code that builds a new object cannot
- * copy the fields that only newer code knows. It modifies nothing, because the handler may still use its objects.
- */
-function restoreUnknownFields(root: unknown, { path, object, defaults }: DeclaredObject): unknown {
-  const restoreAt = (current: unknown, depth: number): unknown => {
-    if (!isPlainObject(current)) return current;
-    const name = path[depth];
-    if (name !== undefined) return { ...current, [name]: restoreAt(getField(current, name), depth + 1) };
-    if (current === object || (depth > 0 && !hasAllFields(current, defaults))) return current;
-    const unknownFields = Object.entries(object).filter(
-      ([field]) => !Object.hasOwn(defaults, field) && !Object.hasOwn(current, field),
-    );
-    return { ...current, ...Object.fromEntries(unknownFields) };
-  };
-  return restoreAt(root, 0);
 }

@@ -23,7 +23,7 @@ export interface Workflow<State, Methods extends Handlers<State> = Handlers<Stat
   name: string;
   /**
    * Returns the state of a new workflow, and so the default of each field that a stored state lacks. It runs for every
-   * step. List optional fields too, as undefined. State, inputs and outputs are JSON.
+   * step. State, inputs and outputs are JSON.
    */
   createState: () => State;
   methods: Methods;

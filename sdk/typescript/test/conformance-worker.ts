@@ -127,9 +127,9 @@ const values = defineWorkflow({
       const { cents, owner, parcels } = step.state;
       for (const parcel of parcels) parcel.visits++;
       step.state = {
+        ...step.state,
         cents: cents + input.cents,
-        owner: { name: input.name ?? owner.name, visits: owner.visits + 1 },
-        parcels,
+        owner: { ...owner, name: input.name ?? owner.name, visits: owner.visits + 1 },
       };
     },
     store_lossy_value(step) {

@@ -83,12 +83,21 @@ test("a new field gets its default, and a removed one stays removed", async () =
   assert.equal(restored, '{"count":1,"stock":{"apples":2},"duty":7}');
 });
 
-test("unknown fields survive a replacement, but not a deletion", async () => {
+test("what a handler assigns or deletes is what is stored", async () => {
   type State = { count: number; phase: { draft: string } | { sent: true }; note?: string; added?: number };
   const createState = (): State => ({ count: 0, phase: { draft: "" }, note: undefined });
   const stored = '{"count":1,"phase":{"draft":"a","added":1},"note":"n","added":2}';
   for (const [handler, expected] of [
-    [(step) => Object.assign(step, { state: createState() }), '{"count":0,"phase":{"draft":"","added":1},"added":2}'],
+    [(step) => Object.assign(step, { state: createState() }), '{"count":0,"phase":{"draft":""}}'],
+    [(step) => step.state.count++, stored.replace("1", "2")],
+    [
+      (step) => {
+        const copy = { ...step.state };
+        delete copy.added;
+        step.state = copy;
+      },
+      '{"count":1,"phase":{"draft":"a","added":1},"note":"n"}',
+    ],
     [(step) => delete step.state.added, '{"count":1,"phase":{"draft":"a","added":1},"note":"n"}'],
     [
       (step) => Object.assign(step.state, { phase: { sent: true } }),
@@ -96,6 +105,18 @@ test("unknown fields survive a replacement, but not a deletion", async () => {
     ],
   ] satisfies [(step: Step<State>) => unknown, string][])
     assert.equal(await runStep(stored, createState, (step) => void handler(step)), expected);
+});
+
+test("totals that a handler has reset are not billed again", async () => {
+  const createState = () => ({ totals: { EUR: 0 } as Record<string, number> });
+  const billed: Record<string, number>[] = [];
+  const billTotals = (step: Step<ReturnType<typeof createState>>) => {
+    billed.push(step.state.totals);
+    step.state.totals = { EUR: 0 };
+  };
+  const charged = await runStep(undefined, createState, (step) => Object.assign(step.state.totals, { EUR: 1, USD: 5 }));
+  await runStep(await runStep(charged, createState, billTotals), createState, billTotals);
+  assert.deepEqual(billed, [{ EUR: 1, USD: 5 }, { EUR: 0 }]);
 });
 
 test("workflows do not share the result of createState", async () => {
