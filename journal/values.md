@@ -66,3 +66,64 @@ searches the encoded text once and looks only at the first difference.
 |---|---|---|---|
 | 0.1.0 | 5.8, 9.2, 7.2, 11.8 | 24, 23, 27, 29 | 563, 764, 768, 691 |
 | Now | 11.1, 10.1, 8.3, 13.1 | 24, 23, 25, 30 | 560, 633, 814, 627 |
+
+## The merge was wrong: 0.3.0
+
+Both merges above guessed, and both billed wrongly on ordinary code.
+
+| Code | Result in 0.2.0 |
+|---|---|
+| TypeScript, one version: `totals = {EUR: 0}` after the totals got `USD` | `USD` is not in `createState`, so it looked like a newer worker's field, was copied back, and was billed twice. 0.1.0 was right |
+| Go, an old worker: delete an element and append another | `append` reuses the address, so the new charge inherited `DutyBilled` |
+| Go: assign a new payer | It got the old payer's IBAN. The page even documented that |
+| Go: zero a struct with `omitzero` | Its unknown fields vanished |
+
+The wrong guess was that "evident" owners exist. Two states cannot tell a change from a replacement, and an address is no identity.
+
+| Option | Assessment |
+|---|---|
+| Tighten the matching | Every rule has a counterexample of the same shape |
+| Fail every step that meets an unknown field | A rollback after adding one top-level flag, the common case, would stop the workflow |
+| Merge by top-level field, and fail if a changed one holds an unknown field (chosen) | The state itself has an identity, so its own fields need no guess. Nested structs use the `Unknown` map, as protobuf does |
+
+The price is an upgrade step: a nested field that was removed from a type now blocks changes until the struct has the map.
+TypeScript needs nothing, because its objects carry their fields.
+
+Three details cost a second attempt:
+
+- **A migration at the root.** `{"Version":1,"Amount":5}` decodes to version 2 and 500. Keeping the "unchanged" `Version` beside a new
+  `Amount` would multiply it again. For such types the merged state is decoded as a check, and else rewritten completely.
+- **Fields behind `UnmarshalJSON`.** Removing a field to see whether it is read cannot tell an unknown field from a known one that is
+  zero and omitted. Replacing its value with a Boolean can.
+- **`Id` and `ID` in one struct,** with one omitted: a match without regard to case gave one the other's bytes.
+
+Unchanged fields keep their bytes only while the state may have an unknown field. Doing it always needs a second encoding in every step,
+as the slower rows below show, to preserve spaces, number formats, and a `null` that the type reads as zero.
+
+### Like `encoding/json`, measured
+
+"With its v1 options the bytes are the same" rested on one hand-written struct, and two of those options were off. With the property
+test's generator, 0.2.0 refused or encoded differently 147,424 of 299,359 random types; the generator favours hard cases.
+
+| Option, on paper | Assessment |
+|---|---|
+| `encoding/json` itself | It has no `Unknown` map and no strictness, and 0.1.0 shows that it takes twice the time |
+| The library's two legacy options, always | They parse every input twice, drop the path from errors, and turn a `big.Int` in a map into `{}`. They still call `AppendText`, and cannot read the keys of 0.2.0 |
+| Legacy errors and hooks only for the types that need them (chosen) | Ordinary types run the same code as before |
+
+One run beside a copy of the 0.2.0 codec, on those 299,359 types: every encoding equals that of `encoding/json`, and all 169,087
+states that 0.2.0 could store and read decode to the same value. One comparison failed in the test's reference, for a type that
+`encoding/json` cannot read back. The property test found one bug in the new code, the `string` option on an `any`.
+
+A key type can make the two releases ambiguous, such as an integer that marshals as another quoted integer. Nothing can resolve that.
+A tag name that `encoding/json` ignores has two stored spellings, so it is refused.
+
+| µs a step, three alternating runs | 21 B | 1 KB | 53 KB |
+|---|---|---|---|
+| 0.2.0 | 2.9, 2.0, 1.7 | 9.5, 10.1, 8.9 | 315, 342, 309 |
+| 0.3.0 | 1.6, 1.4, 1.8 | 9.0, 7.9, 12.2 | 304, 262, 423 |
+| 0.2.0, with an unknown field | 15, 12, 12 | 221, 107, 114 | 5,764, 5,199, 5,680 |
+| 0.3.0, with an unknown field | 6.5, 5.1, 6.3 | 25, 21, 21 | 766, 636, 792 |
+
+Seven more runs on a saturated machine had medians of 3.3, 20 and 741 µs before, and 3.5, 21 and 721 µs after, with equal counts of
+allocations. With an unknown field, the largest step makes 85 allocations instead of 33,350.
