@@ -13,8 +13,11 @@ import (
 const (
 	// HeartbeatInterval is the interval of a node's heartbeats to the manager leader.
 	HeartbeatInterval = time.Second
-	heartbeatTimeout  = 2 * HeartbeatInterval
-	probeTimeout      = 100 * time.Millisecond
+	// MaxContactGap is the most that the interval between two messages adds to a duration of contact. The rest of a longer
+	// one is a pause or an outage, in which the silence of a third party proves nothing.
+	MaxContactGap    = 2500 * time.Millisecond
+	heartbeatTimeout = 2 * HeartbeatInterval
+	probeTimeout     = 100 * time.Millisecond
 	// unconfirmedProbeTimeout applies when no watcher has reported the node.
 	unconfirmedProbeTimeout = 500 * time.Millisecond
 	// isolationTimeout without a message from any node means that the member itself is cut off. It is below the

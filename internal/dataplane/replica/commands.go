@@ -42,6 +42,9 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 		r.handleAbandon(command)
 	case command.Type == wire.CommandType_COMMAND_TYPE_SEAL:
 		r.handleSeal(id.ConfigurationNumber(command.Number))
+		if command.Source != nil {
+			r.startPrefetch(command)
+		}
 	case command.Type == wire.CommandType_COMMAND_TYPE_PROMOTE:
 		r.handlePromote(command)
 	case command.Type == wire.CommandType_COMMAND_TYPE_INSPECT:

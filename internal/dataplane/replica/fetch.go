@@ -13,7 +13,7 @@ import (
 // a duplicate costs the source as many WAL reads as the original, so a fixed interval would overload a slow source.
 const minFetchTimeout = 100 * time.Millisecond
 
-// fetch is the state of a promoted replica that lacks a suffix of the source's log.
+// fetch is the state of a promoted or prefetching replica that lacks a suffix of the source's log.
 type fetch struct {
 	command *wire.ReplicaCommand
 	// cursor is the highest index known to match the source's log.
@@ -29,29 +29,29 @@ func (r *replica) continueFetch() {
 		r.fetch = nil
 		r.startPrimary(command)
 	} else {
-		r.sendFetch()
+		r.sendFetch(r.fetch)
 	}
 }
 
-func (r *replica) sendFetch() {
-	source := getAddress(r.fetch.command.Source)
+func (r *replica) sendFetch(f *fetch) {
+	source := getAddress(f.command.Source)
 	last := r.log.getLastIndex()
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCH, source, r.promised)
-	message.Index = uint64(r.fetch.cursor)
+	message.Index = uint64(f.cursor)
 	message.HintIndex = uint64(last)
 	message.IndexNumber = uint64(r.log.findRun(last).number)
 	r.sendMessage(source, message)
-	r.fetch.deadline = r.host.now + retry.DoubleDelay(minFetchTimeout, r.fetch.resendCount, maxProbeInterval)
-	r.scheduleTick(r.fetch.deadline)
+	f.deadline = r.host.now + retry.DoubleDelay(minFetchTimeout, f.resendCount, maxProbeInterval)
+	r.scheduleTick(f.deadline)
 }
 
-func (r *replica) tickFetch() {
-	if r.host.now < r.fetch.deadline {
-		r.scheduleTick(r.fetch.deadline)
+func (r *replica) tickFetch(f *fetch) {
+	if r.host.now < f.deadline {
+		r.scheduleTick(f.deadline)
 		return
 	}
-	r.fetch.resendCount++
-	r.sendFetch()
+	f.resendCount++
+	r.sendFetch(f)
 }
 
 func (r *replica) abortFetch() {
@@ -60,7 +60,7 @@ func (r *replica) abortFetch() {
 }
 
 // handleFetch serves the log that this replica reported for the promised number. Only the primary of that number can
-// change it, and that primary is the requester.
+// remove an entry of it.
 func (r *replica) handleFetch(from address, request *wire.PeerMessage) {
 	if id.ConfigurationNumber(request.Number) != r.promised {
 		return
@@ -95,6 +95,7 @@ func (r *replica) sendFetched(from address, previous id.Index, entries []*wire.E
 	message.Index = uint64(previous)
 	message.IndexNumber = uint64(r.log.findRun(previous).number)
 	message.Entries = entries
+	message.CommitIndex = uint64(r.commit)
 	r.host.environment.Send(from.Node, selectTrafficClass(byteCount), message)
 }
 

@@ -70,6 +70,8 @@ func (r *replica) handleResponse(from address, message *wire.PeerMessage) {
 	case id.ConfigurationNumber(message.Number) != r.promised:
 	case r.primary != nil:
 		r.primary.handleResponse(from, message)
+	case r.updatePrefetch() && from == getAddress(r.prefetch.command.Source):
+		r.handlePrefetchResponse(message)
 	case r.fetch == nil || from != getAddress(r.fetch.command.Source):
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED:
 		r.handleFetched(message)

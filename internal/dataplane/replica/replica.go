@@ -79,6 +79,8 @@ type replica struct {
 	fetch   *fetch
 	primary *Primary
 	copy    *copier
+	// prefetch is valid only if updatePrefetch returns true.
+	prefetch *fetch
 
 	// The loads that other replicas' requests have started.
 	isLoadingFetch bool
@@ -144,7 +146,9 @@ func (r *replica) handleTick() {
 	case r.primary != nil:
 		r.primary.handleTick()
 	case r.fetch != nil:
-		r.tickFetch()
+		r.tickFetch(r.fetch)
+	case r.updatePrefetch():
+		r.tickFetch(r.prefetch)
 	case r.copy != nil:
 		r.copy.handleTick()
 	}
@@ -204,6 +208,7 @@ func (r *replica) leaveTerm() {
 		r.primary.stopServing()
 	}
 	r.fetch = nil
+	r.prefetch = nil
 	r.promotable = 0
 	r.pendingResponse = nil
 	r.primaryAddress = address{}

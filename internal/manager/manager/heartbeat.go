@@ -131,10 +131,12 @@ func (l *Leader) commitHighWaterMarks() {
 	}
 	l.nextHighWaterMarks = l.now + markInterval
 	for _, n := range l.nodes {
-		if n.record.HighWaterMark > n.committedHighWaterMark {
+		if wait := n.takeRestartProgress(); wait != nil || n.record.HighWaterMark > n.committedHighWaterMark {
 			n.committedHighWaterMark = n.record.HighWaterMark
 			message := l.commands.getOpen().message
-			message.HighWaterMarks = append(message.HighWaterMarks, &wire.StoreHighWaterMark{NodeId: n.record.Id, StoreId: n.record.StoreId, Position: n.record.HighWaterMark})
+			message.HighWaterMarks = append(message.HighWaterMarks, &wire.StoreHighWaterMark{
+				NodeId: n.record.Id, StoreId: n.record.StoreId, Position: n.record.HighWaterMark, RestartWait: wait,
+			})
 		}
 	}
 }

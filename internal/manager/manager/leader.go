@@ -50,6 +50,9 @@ type Leader struct {
 	// failoverTime is the last time at which an unavailable partition became available.
 	failoverTime time.Duration
 
+	// inheritsObservations is set by InheritObservations.
+	inheritsObservations bool
+
 	isBootstrapped bool
 	// proposedClusterVersion runs ahead of State.clusterVersion, which alone permits a format.
 	proposedClusterVersion id.ClusterVersion
@@ -118,6 +121,7 @@ func (l *Leader) loadState() {
 		n.isActive = true
 		n.Rack = n.record.Rack
 		n.committedHighWaterMark = n.record.HighWaterMark
+		l.loadRestartWait(n)
 		l.refreshNode(n)
 		n.reachableSince = never
 		n.flaps = flapBackoff{}

@@ -68,8 +68,10 @@ type node struct {
 	inventory         inventory
 	storeList         nodeStoreList
 	quarantine        quarantineList
-	// contactStart is the time of the first heartbeat after the last restart or gap.
-	contactStart time.Duration
+	// observationTime is the latest time at which the manager is known to have heard the node, or never.
+	observationTime time.Duration
+	// committedContactDuration is that of the record's RestartWait in State.
+	committedContactDuration int64
 	// storeHeartbeatTimes holds the last heartbeatTime of each store that the node has left under this Leader.
 	storeHeartbeatTimes map[id.Store]time.Duration
 }
@@ -114,7 +116,7 @@ func (l *Leader) getNode(nodeID id.Node) *node {
 	if n == nil {
 		n = &node{
 			Node: placement.Node{ID: nodeID}, record: &wire.NodeRecord{Id: uint64(nodeID)},
-			heartbeatTime: l.now, contactStart: l.now, unreachableSince: l.now, readyTime: never,
+			heartbeatTime: l.now, observationTime: never, unreachableSince: l.now, readyTime: never,
 		}
 		l.nodesByID[nodeID] = n
 		l.nodes = append(l.nodes, n)
@@ -180,6 +182,7 @@ func (l *Leader) SetAlive(now time.Duration, nodeID id.Node, alive bool) {
 	}
 	if n := l.nodesByID[nodeID]; n != nil && n.isRegistered() && n.record.Down == alive {
 		n.record.Down = !alive
+		l.recordObservedDeath(n)
 		if n.record.Down {
 			l.commands.getOpen().message.NodeFailureCount++
 		}

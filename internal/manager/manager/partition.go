@@ -49,6 +49,8 @@ type task struct {
 	failureTime  time.Duration
 	// failedPrimaries lists the nodes that failed as the primary, the latest last.
 	failedPrimaries []id.Node
+	// failedPairs lists the failed promotions since the last finalization, the latest last.
+	failedPairs []failedPair
 
 	// needsStatus is true until the primary reports that it is finalized and has only the recorded learner.
 	needsStatus bool
@@ -175,6 +177,14 @@ func (l *Leader) countComplete(p *partitionState) int {
 // hasQuorum reports whether the voters that match can elect a primary.
 func (p *partitionState) hasQuorum(matches func(replicaMember) bool) bool {
 	return hasMajority(p.voters, matches) && (!p.isJoint || hasMajority(p.pendingVoters, matches))
+}
+
+// getJointVoters returns the second set of voters of which p needs a read quorum, or nil.
+func (p *partitionState) getJointVoters() []replicaMember {
+	if p.isJoint {
+		return p.pendingVoters
+	}
+	return nil
 }
 
 func (p *partitionState) getPrimaryMember() replicaMember {

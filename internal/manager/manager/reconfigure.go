@@ -69,8 +69,10 @@ type attempt struct {
 	incarnation uint64
 	source      slot
 	promoteTime time.Duration
-	promotion   resender
-	isReady     bool
+	// readyTimeout is the time for the promoted replica to become ready.
+	readyTimeout time.Duration
+	promotion    resender
+	isReady      bool
 	// isUnverified is true if the log of source may lack committed entries.
 	isUnverified bool
 }
@@ -79,8 +81,8 @@ type attempt struct {
 type slot struct {
 	replicaMember
 	// response is nil until the replica answers.
-	response *wire.ReplicaResponse
-	seal     resender
+	response       *wire.ReplicaResponse
+	seal, prefetch resender
 }
 
 // takeNumber returns the next unused number of r.
@@ -210,7 +212,8 @@ func (s *slot) getResponse() *wire.ReplicaResponse {
 	return s.response
 }
 
-func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source *slot) {
+func (l *Leader) promotePair(p *partitionState, a *attempt, choice pairChoice) {
+	primary, source := choice.primary, choice.source
 	l.logStep(p, "quorum sealed", "primary", l.getNode(primary.node).record.Name, "source", l.getNode(source.node).record.Name)
 	a.isUnverified = l.mayLackEntries(p, a, source)
 	if a.isUnverified && a.reason != reasonRecover {
@@ -220,6 +223,12 @@ func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source
 	a.source = *source
 	a.primary = primary.replicaMember
 	a.promoteTime = l.now
+	// The failures of other pairs say little about this one, and no timeout may outlast the wait that permits another source.
+	doublingCount := min(p.task.failureCount, p.task.countPairFailures(choice.pair)+1)
+	a.readyTimeout = retry.DoubleDelay(minPromoteTimeout, doublingCount, maxPromoteTimeout)
+	if choice.delayedSource != nil {
+		a.readyTimeout = min(a.readyTimeout, max(minPromoteTimeout, choice.deadline-l.now))
+	}
 	a.incarnation = l.getNode(primary.node).condition.incarnation
 	a.slots = nil
 	l.awaitReady(p, a)
@@ -227,8 +236,7 @@ func (l *Leader) promoteCandidate(p *partitionState, a *attempt, primary, source
 
 func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 	n := l.getNode(a.primary.node)
-	deadline := a.promoteTime + retry.DoubleDelay(minPromoteTimeout, p.task.failureCount, maxPromoteTimeout)
-	deadline = max(deadline, min(n.readyTime+busyInterval, a.promoteTime+maxPromoteTimeout))
+	deadline := max(a.promoteTime+a.readyTimeout, min(n.readyTime+busyInterval, a.promoteTime+maxPromoteTimeout))
 	switch {
 	case !l.isReachable(a.primary) || n.condition.incarnation != a.incarnation:
 		l.failAttempt(p, 0, "the promoted replica is down or has restarted")
@@ -240,7 +248,7 @@ func (l *Leader) awaitReady(p *partitionState, a *attempt) {
 		l.wakeAt(p, deadline)
 		l.sendWithBackoff(p, a.primary, &a.promotion, func() *wire.ReplicaCommand { return l.makePromotion(p, a) })
 	case p.hasQuorum(l.isReachable):
-		l.failAttempt(p, a.primary.node, "the promoted replica did not become ready")
+		l.failPromotion(p, a, "the promoted replica did not become ready")
 	default:
 		l.failAttempt(p, 0, "the voters have lost their majority")
 	}
@@ -294,6 +302,7 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 		}
 	}
 	t.isDeposed = false
+	t.failedPairs = nil
 	t.needsStatus = true
 	t.pollTime = never
 	t.status = nil

@@ -85,11 +85,13 @@ func (l *Leader) handleAttemptResponse(p *partitionState, sender replicaMember, 
 	case wire.ResponseType_RESPONSE_TYPE_READY:
 		a.isReady = a.isReady || sender == a.primary
 	case wire.ResponseType_RESPONSE_TYPE_SEALED, wire.ResponseType_RESPONSE_TYPE_REFUSED:
-		if s := findSlot(a.slots, sender); s != nil && s.response == nil {
+		s := findSlot(a.slots, sender)
+		hasPrefetched := s.isSealed() && response.Type == wire.ResponseType_RESPONSE_TYPE_SEALED && compareLogs(response, s.response) > 0
+		if s != nil && s.response == nil || hasPrefetched {
 			s.response = response
 			l.recordConsistency(p, sender, response.Consistent && !response.Damaged || !s.isSealed())
 		} else if sender == a.primary && response.Type == wire.ResponseType_RESPONSE_TYPE_REFUSED && !a.isReady && !a.hasFailed {
-			l.failAttempt(p, sender.node, "the replica refused its promotion")
+			l.failPromotion(p, a, "the replica refused its promotion")
 		}
 	case wire.ResponseType_RESPONSE_TYPE_ABSENT:
 		for index := range a.slots {

@@ -7,11 +7,10 @@ import (
 
 // trackRestart precedes updateNode for an admitted heartbeat, while the record still names the previous process.
 func (l *Leader) trackRestart(n *node, heartbeat *wire.Heartbeat) {
-	n.contactStart = n.getContactStart(l.now)
+	l.advanceRestartWait(n, heartbeat)
 	if heartbeat.Incarnation == n.record.Incarnation {
 		return
 	}
-	n.contactStart = l.now
 	if n.hasStopped() && n.record.StoreId == heartbeat.StoreId {
 		n.record.CleanStop.NextIncarnation = heartbeat.Incarnation
 	} else {

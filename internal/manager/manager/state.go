@@ -139,6 +139,9 @@ func (s *State) applyNodes(command *wire.ManagerCommand, update *wire.RoutingUpd
 	for _, mark := range command.HighWaterMarks {
 		if node := s.nodes[id.Node(mark.NodeId)]; node != nil && node.StoreId == mark.StoreId {
 			node.HighWaterMark = max(node.HighWaterMark, mark.Position)
+			if mark.RestartWait != nil && mark.RestartWait.Incarnation == node.Incarnation {
+				node.RestartWait = mark.RestartWait
+			}
 		}
 	}
 }

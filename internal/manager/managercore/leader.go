@@ -46,12 +46,30 @@ type leadership struct {
 	lostRelayRacks []string
 }
 
+// predecessorContact is the latest interval in which the member has heard, without a gap, from leaders that heard nodes.
+type predecessorContact struct{ start, end time.Duration }
+
+func (c *predecessorContact) recordContact(now time.Duration) {
+	if c.end == 0 || now-c.end > liveness.MaxContactGap {
+		c.start = now
+	}
+	c.end = now
+}
+
+// isCurrent reports whether the interval has just ended, and was long enough for a verdict on every silent node.
+func (c *predecessorContact) isCurrent(now time.Duration) bool {
+	return now-c.end <= liveness.MaxContactGap && c.end-c.start > liveness.MaxContactGap
+}
+
 func (m *Member) startLeading(number uint64) {
 	m.hasNewInput = true
 	m.term = &leadership{number: number, startTime: m.now, relays: map[string]id.Node{}, announceAt: m.now + announceInterval}
 	options := m.config.Options
 	options.ClusterVersion = m.consensus.GetClusterVersion()
 	m.term.leader = manager.NewLeader(m.now, m.state, options, leaderOutput{m}, m.config.Random)
+	if m.predecessor.isCurrent(m.now) {
+		m.term.leader.InheritObservations()
+	}
 	nodes := m.getNodes().sorted
 	m.detector.StartLeading(m.now, func(yield func(id.Node, bool) bool) {
 		for _, node := range nodes {

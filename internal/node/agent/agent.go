@@ -194,6 +194,7 @@ func (a *Agent) handleNodeMessage(from id.Node, message *wire.ControlMessage) {
 
 func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 	header := message.Manager
+	a.managers.recordContact(a.now)
 	a.memberHighWaterMarks.Merge(header.HighWaterMarks...)
 	switch {
 	case message.Probe:

@@ -30,6 +30,21 @@ type managerList struct {
 	generation   id.Generation
 	term         uint64
 	contactUntil time.Duration
+	// contactDuration is the time for which the process has been in contact with any member, last at contactTime.
+	contactDuration, contactTime time.Duration
+}
+
+// getContactDuration returns 0 before the first contact.
+func (m *managerList) getContactDuration(now time.Duration) time.Duration {
+	if m.contactDuration == 0 {
+		return 0
+	}
+	return m.contactDuration + min(now-m.contactTime, liveness.MaxContactGap)
+}
+
+func (m *managerList) recordContact(now time.Duration) {
+	m.contactDuration = max(1, m.getContactDuration(now))
+	m.contactTime = now
 }
 
 type heartbeatState struct {
@@ -152,6 +167,7 @@ func (a *Agent) sendHeartbeat() {
 		Active: a.IsActive(), Stopping: a.heartbeat.stopping,
 		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Warnings: health.Warnings,
 	}
+	heartbeat.ManagerContactDuration = int64(a.managers.getContactDuration(a.now))
 	heartbeat.CleanStop = a.cleanStop.message
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations

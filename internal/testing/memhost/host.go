@@ -156,7 +156,7 @@ func (e environment) SendResponse(response *wire.ReplicaResponse) {
 }
 
 func (e environment) StartLoad(load partition.Load)                { e.Loads = append(e.Loads, load) }
-func (e environment) SaveSuffix(*wire.Suffix) bool                 { panic("a memhost has no forks") }
+func (e environment) SaveSuffix(*wire.Suffix) bool                 { return true }
 func (e environment) GetClusterVersion() id.ClusterVersion         { return id.NewestClusterVersion }
 func (e environment) GetClusterClock() *clustertime.Clock          { return nil }
 func (e environment) GetDiskState() replica.DiskState              { return replica.DiskReady }

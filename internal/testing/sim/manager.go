@@ -188,6 +188,7 @@ func (n managerNetwork) SendToNode(to id.Node, _ string, message *wire.ControlMe
 	}
 	for _, command := range message.ReplicaCommands.GetReplicaCommands() {
 		w.counters[commandCounterNames[int32(command.Type)]]++
+		getState[forkOracle](w).observeCommand(n.managerMachine, command)
 		w.oracle.observeCommand(command)
 		w.injector.observeCommand(n.managerMachine, receiver, command)
 		w.hooks.onCommand.notify(commandEvent{n.managerMachine, receiver, command})

@@ -15,9 +15,8 @@ import (
 var _ = registerFamily(family{name: "fork", setUp: setUpForkChecks})
 
 const (
-	// minSilence is the manager's wait for a holder, less the longest disk stall and some delays, which the manager
-	// cannot tell from silence.
-	minSilence         = 15 * time.Second
+	// minHolderWait is the manager's wait for a holder, less a tolerance for the rate of its clock.
+	minHolderWait      = 2900 * time.Millisecond
 	forkSampleInterval = 50 * time.Millisecond
 )
 
@@ -64,13 +63,28 @@ type forkOracle struct {
 	saved []savedWrites
 	// isSampling is true from the first rollback with stale marks or forced recovery on.
 	isSampling bool
-	// contactTimes holds the latest time at which each node could answer the manager leader.
-	contactTimes map[*node]time.Duration
+	// heartbeatTimes holds the latest time at which each leader has handled a heartbeat of each admitted store.
+	heartbeatTimes map[heartbeatPath]time.Duration
+	// firstSeals holds each partition's first SEAL since its latest finalization.
+	firstSeals map[id.Partition]firstSeal
+	// sender is the member whose command the oracle observes.
+	sender *managerMachine
+}
+
+type heartbeatPath struct {
+	leader *managerMachine
+	store  id.Store
+}
+
+type firstSeal struct {
+	number uint64
+	time   time.Duration
 }
 
 func setUpForkChecks(w *world) {
 	o := getState[forkOracle](w)
-	*o = forkOracle{world: w, protected: map[copyKey]protectedCopy{}, contactTimes: map[*node]time.Duration{}}
+	*o = forkOracle{world: w, protected: map[copyKey]protectedCopy{}, heartbeatTimes: map[heartbeatPath]time.Duration{},
+		firstSeals: map[id.Partition]firstSeal{}}
 	w.hooks.onRecord.subscribe(o.observeRecord)
 	w.hooks.onDeletion.subscribe(func(deleted deletion) { o.checkChange(deleted, "deletes") })
 	w.hooks.onFinalCheck.subscribe(func(*world) {
@@ -87,9 +101,6 @@ func setUpForkChecks(w *world) {
 func (o *forkOracle) startSampling() {
 	if !o.isSampling {
 		o.isSampling = true
-		for _, n := range o.world.nodes {
-			o.contactTimes[n] = o.world.now
-		}
 		o.sampleWorld()
 	}
 }
@@ -97,15 +108,6 @@ func (o *forkOracle) startSampling() {
 func (o *forkOracle) sampleWorld() {
 	w := o.world
 	w.runAfter(forkSampleInterval, o.sampleWorld)
-	leader := w.findLeader()
-	for _, n := range w.nodes {
-		if leader == nil {
-			// Time without a leader is no silence of the node.
-			o.contactTimes[n] += forkSampleInterval
-		} else if n.isRunning() && n.isActive && w.isLinkUp(n.machine, leader.machine) && w.isLinkUp(leader.machine, n.machine) {
-			o.contactTimes[n] = w.now
-		}
-	}
 	for _, record := range w.oracle.partitions {
 		if o.findStalePrimary(record) != nil {
 			record.forks.staleTime = w.now + forkSampleInterval
@@ -168,12 +170,34 @@ func (o *forkOracle) permitLoss(record *partitionRecord, command *wire.ReplicaCo
 	return true
 }
 
-// areHoldersSilent reports whether no voter with the last committed entry could answer the manager for minSilence.
+// observeHeartbeat follows the delivery of heartbeat, which may be nil, to receiver.
+func (o *forkOracle) observeHeartbeat(receiver *managerMachine, heartbeat *wire.Heartbeat) {
+	if heartbeat != nil && receiver.member.IsLeader() &&
+		receiver.member.GetState().GetIncarnation(id.Node(heartbeat.NodeId)) == heartbeat.Incarnation {
+		o.heartbeatTimes[heartbeatPath{receiver, id.Store(heartbeat.StoreId)}] = o.world.now
+	}
+}
+
+// observeCommand precedes oracle.observeCommand.
+func (o *forkOracle) observeCommand(sender *managerMachine, command *wire.ReplicaCommand) {
+	o.sender = sender
+	partitionID := id.Partition(command.Partition)
+	seal, isSealed := o.firstSeals[partitionID]
+	if command.Type == wire.CommandType_COMMAND_TYPE_SEAL && !isSealed {
+		o.firstSeals[partitionID] = firstSeal{command.Number, o.world.now}
+	} else if command.Type == wire.CommandType_COMMAND_TYPE_FINALIZE && command.Number >= seal.number {
+		delete(o.firstSeals, partitionID)
+	}
+}
+
+// areHoldersSilent reports whether the manager has waited for every voter with the last committed entry, from that voter's
+// last heartbeat or from the first SEAL, whichever was earlier.
 func (o *forkOracle) areHoldersSilent(record *partitionRecord) bool {
 	w := o.world
+	lastEntry := entryID{record.entries[record.lastIndex].number, record.lastIndex}
 	return !slices.ContainsFunc(record.current.GetNewVoters(), func(member *wire.Member) bool {
-		n := w.nodesByID[id.Node(member.NodeId)]
-		return o.holdsEntry(n, member, record, entryID{record.entries[record.lastIndex].number, record.lastIndex}) && w.now-o.contactTimes[n] < minSilence
+		waitStart := min(o.heartbeatTimes[heartbeatPath{o.sender, id.Store(member.StoreId)}], o.firstSeals[record.id].time)
+		return o.holdsEntry(w.nodesByID[id.Node(member.NodeId)], member, record, lastEntry) && w.now < waitStart+minHolderWait
 	})
 }
 

@@ -19,7 +19,7 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/commands.go", " && r.deferCommand(command) {", " && false {",
 	}}},
 	{name: "other-store-extends-doubt-wait", test: "TestHolderThatStartsOnAnotherStoreExtendsNoWait", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/doubt.go", "n.storeHeartbeatTimes[m.store]", "n.reachableSince",
+		"manager/manager/doubt.go", "n.storeHeartbeatTimes[m.store]", "n.heartbeatTime",
 	}}},
 	{name: "member-change-repeated", test: "TestDelayedAttemptOfMemberChangeTakesNoEffect", edits: []edit{{
 		"manager/managercore/admin.go", "case !isComplete:", "case !isComplete || true:",

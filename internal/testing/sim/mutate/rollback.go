@@ -6,7 +6,7 @@ var _ = registerMutants([]mutant{
 		"manager/manager/doubt.go", " && !findSlot(a.slots, m).response.InDoubt", "",
 	}}},
 	{name: "doubt-wait-counts-pause", test: "TestPauseOfManagerIsNoSilenceOfHolder", edits: []edit{{
-		"manager/manager/doubt.go", "if now-n.heartbeatTime > maxContactGap {", "if false {",
+		"node/agent/heartbeat.go", "min(now-m.contactTime, liveness.MaxContactGap)", "now - m.contactTime",
 	}}},
 	{name: "clean-stop-ends-doubt", test: "TestCleanStopDoesNotEndDoubt", edits: []edit{{
 		"dataplane/replica/doubt.go", "cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))", "cleanStop != nil",

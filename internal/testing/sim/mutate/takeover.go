@@ -1,11 +1,20 @@
 package main
 
+// The waits of a failover in doubt, and the choice of its source.
 var _ = registerMutants([]mutant{
 	{name: "new-leader-skips-doubt-wait", test: "TestNewLeaderWaitsForHolderThatRunsOnAnotherStore", testPackage: "manager/manager", edits: []edit{
-		{"manager/manager/node.go", "contactStart: l.now, ", ""},
-		{"manager/manager/doubt.go", "l.loadTime, n.storeHeartbeatTimes", "n.storeHeartbeatTimes"},
+		{"manager/manager/doubt.go", "max(l.loadTime, n.storeHeartbeatTimes[m.store])", "n.storeHeartbeatTimes[m.store]"},
 	}},
 	{name: "doubt-prefers-shorter-log", test: "TestFailoverInDoubtStartsFromMostAdvancedLog", testPackage: "manager/manager", edits: []edit{{
-		"manager/manager/doubt.go", "return l.isMostAdvanced(p, a, s)", "return true",
+		"manager/manager/pair.go", "if !x.isVerified && !y.isVerified {", "if false {",
+	}}},
+	{name: "every-death-observed", test: "TestUnobservedRestartWaitsForHolder", testPackage: "manager/manager", edits: []edit{{
+		"manager/manager/restart_wait.go", "(isObserved || ", "(isObserved || true || ",
+	}}},
+	{name: "restart-ends-restart-wait", test: "TestFurtherRestartKeepsDeadline", testPackage: "manager/manager", edits: []edit{{
+		"manager/manager/restart_wait.go", "wait.RequiredDuration = remaining", "wait.RequiredDuration = 0",
+	}}},
+	{name: "served-process-keeps-deadline", test: "TestUnobservedRestartAfterServiceStartsNewWait", testPackage: "manager/manager", edits: []edit{{
+		"manager/manager/restart_wait.go", " && !previous.HasServed", "",
 	}}},
 })

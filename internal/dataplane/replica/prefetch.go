@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A sealed replica prefetches a longer log while the manager cannot promote, so that its catch-up overlaps that wait.
+// The promotion may still choose another log, so a prefetch only appends: it ends if the source lacks the replica's last
+// entry. Every entry that a response to SEAL has named therefore stays in the log until the primary changes it.
+
+// startPrefetch follows handleSeal for a SEAL that names a source.
+func (r *replica) startPrefetch(command *wire.ReplicaCommand) {
+	isRunning := r.prefetch != nil && getAddress(r.prefetch.command.Source) == getAddress(command.Source)
+	if id.ConfigurationNumber(command.Number) == r.promised && !isRunning {
+		r.prefetch = &fetch{command: command, cursor: r.commit}
+		if r.updatePrefetch() {
+			r.sendFetch(r.prefetch)
+		}
+	}
+}
+
+// updatePrefetch ends the prefetch once the log is complete or belongs to a primary, and reports whether it continues.
+func (r *replica) updatePrefetch() bool {
+	if r.prefetch != nil && (r.fetch != nil || r.primary != nil || r.copy != nil || r.primaryAddress.replica != 0 ||
+		r.log.getLastIndex() >= id.Index(r.prefetch.command.LastIndex)) {
+		r.prefetch = nil
+	}
+	return r.prefetch != nil
+}
+
+func (r *replica) handlePrefetchResponse(message *wire.PeerMessage) {
+	previous := id.Index(message.Index)
+	last := r.log.getLastIndex()
+	switch {
+	case message.Type != wire.PeerMessageType_PEER_MESSAGE_TYPE_FETCHED,
+		previous >= r.log.getBaseIndex() && !r.log.containsEntry(id.ConfigurationNumber(message.IndexNumber), previous):
+		r.prefetch = nil
+		return
+	case previous != last:
+		// The response is a duplicate, or the logs have diverged. A new SEAL restarts the prefetch.
+		if len(message.Entries) == 0 || !r.log.containsEntry(id.ConfigurationNumber(message.Entries[0].Number), previous+1) {
+			r.prefetch = nil
+		}
+		return
+	case len(message.Entries) == 0 || r.host.environment.GetDiskState() >= DiskBacklogged:
+		return // tickFetch repeats the request.
+	}
+	// Later entries belong to the primary of the promised number.
+	count := min(len(message.Entries), int(id.Index(r.prefetch.command.LastIndex)-last))
+	r.mergeEntries(message.Entries[:count])
+	r.prefetch.cursor = r.log.getLastIndex()
+	r.commit = max(r.commit, min(id.Index(message.CommitIndex), r.prefetch.cursor))
+	// If the source fails now, this log is the best substitute.
+	r.respondWhenDurable(wire.ResponseType_RESPONSE_TYPE_SEALED, r.promised)
+	if r.updatePrefetch() {
+		r.sendFetch(r.prefetch)
+	}
+}

@@ -1,0 +1,195 @@
+package manager
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// restartUnobserved restarts nodes while the manager is down, and leaves holder down.
+func (c *fakeCluster) restartUnobserved(holder *fakeNode, nodes ...*fakeNode) {
+	c.killNodes(append(nodes, holder)...)
+	// The verdicts are lost with the leader.
+	c.replaceLeader()
+	c.runFor(time.Millisecond)
+	c.startNodes(nodes...)
+}
+
+// requireWaitEnd requires that the partition has no primary for duration, and has one right afterwards.
+func (c *fakeCluster) requireWaitEnd(duration time.Duration) {
+	c.t.Helper()
+	const tolerance = 1200 * time.Millisecond
+	if elapsed := c.runUntilAvailable(); (elapsed - duration).Abs() > tolerance {
+		c.t.Fatalf("the partition had a primary after %v, expected %v with a tolerance of %v", elapsed, duration, tolerance)
+	}
+}
+
+func TestVoterThatIsLongDeadCostsNoWait(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.killNodes(voters[2])
+	c.runFor(3 * time.Second)
+	for _, restarted := range []*fakeNode{voters[0], voters[1], voters[0]} {
+		c.killNodes(restarted)
+		c.startNodes(restarted)
+		c.runFor(10 * time.Millisecond)
+		c.requireWrite(0)
+	}
+}
+
+func TestCommittedDeathShortensWaitOfNextLeader(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.killNodes(voters[0], voters[1])
+	c.runFor(time.Minute)
+	c.replaceLeader()
+	c.startNodes(voters[1])
+	c.requireWaitEnd(3 * time.Second)
+}
+
+func TestUnobservedRestartWaitsForHolder(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.restartUnobserved(voters[0], voters[1])
+	c.requireWaitEnd(20 * time.Second)
+}
+
+func TestFurtherRestartKeepsDeadline(t *testing.T) {
+	restarts := map[string]func(c *fakeCluster, voters []*fakeNode){
+		"leader": func(c *fakeCluster, _ []*fakeNode) { c.replaceLeader() },
+		"replica in doubt": func(c *fakeCluster, voters []*fakeNode) {
+			c.killNodes(voters[1])
+			c.startNodes(voters[1])
+		},
+		"leader and replica in doubt": func(c *fakeCluster, voters []*fakeNode) { c.restartUnobserved(voters[0], voters[1]) },
+	}
+	for name, restart := range restarts {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, 3, 1, Options{})
+			voters := c.listVoters(0)
+			c.restartUnobserved(voters[0], voters[1])
+			c.runFor(10200 * time.Millisecond)
+			restart(c, voters)
+			c.requireWaitEnd(10800 * time.Millisecond)
+		})
+	}
+}
+
+// The first process has acknowledged entries, so the second restart can hide a rollback of its own.
+func TestUnobservedRestartAfterServiceStartsNewWait(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.restartUnobserved(voters[0], voters[1])
+	c.startNodes(voters[0])
+	c.runFor(15 * time.Second)
+	c.requireWrite(0)
+	c.restartUnobserved(voters[0], voters[1])
+	c.requireWaitEnd(20 * time.Second)
+}
+
+func TestReplicaOutsideQuorumExtendsNoWait(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, Options{BootstrapReplicaCount: 5})
+	voters := c.listVoters(0)
+	c.killNodes(voters[4])
+	c.restartUnobserved(voters[0], voters[1:4]...)
+	c.runFor(15 * time.Second)
+	c.startNodes(voters[4])
+	c.requireWaitEnd(5 * time.Second)
+}
+
+func TestHolderThatStartsOnAnotherStoreExtendsNoWait(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.killNodes(voters[1])
+	c.unmountDirectory(voters[0])
+	c.runFor(3 * time.Second)
+	c.startNodes(voters[0])
+	c.runFor(3 * time.Second)
+	c.startNodes(voters[1])
+	c.requireWaitEnd(0)
+}
+
+// The former primary runs on an empty volume, and its directory may return with entries that the others lack.
+func TestNewLeaderWaitsForHolderThatRunsOnAnotherStore(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.killNodes(voters[1])
+	c.unmountDirectory(voters[0])
+	c.startNodes(voters[0])
+	c.runFor(5 * time.Second)
+	c.replaceLeader()
+	c.startNodes(voters[1])
+	c.requireWaitEnd(3 * time.Second)
+}
+
+func TestHolderInCrashLoopExtendsNoWait(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	holder := voters[0]
+	c.restartUnobserved(holder, voters[1])
+	c.dropsCommand = func(n *fakeNode, _ *wire.ReplicaCommand) bool { return n == holder }
+	for range 18 {
+		c.runFor(time.Second)
+		c.killNodes(holder)
+		c.startNodes(holder)
+	}
+	c.requireWaitEnd(2 * time.Second)
+}
+
+func TestLaggingVoterFetchesLogDuringWait(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters, p := c.listVoters(0), c.getPartition(0)
+	c.killNodes(voters[2])
+	for range 100 {
+		c.requireWrite(0)
+	}
+	c.restartUnobserved(voters[0], voters[1], voters[2])
+	c.runFor(time.Second)
+	testutil.RequireValue(t, "the count of partitions without a primary", c.getStatus().PartitionsWithoutPrimary, 1)
+	testutil.RequireValue(t, "the last index of the lagging voter",
+		voters[2].getReplicaStatus(p.id).LastIndex, voters[1].getReplicaStatus(p.id).LastIndex)
+}
+
+// The primary has one more entry than the others, and reaches only the manager.
+func TestFailoverSkipsLogThatCannotBeFetched(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters := c.listVoters(0)
+	c.killNodes(voters[1])
+	voters[0].isCutOff = true
+	c.writeEntry(c.getPartition(0).id)
+	c.runFor(time.Minute)
+	c.startNodes(voters[1])
+	c.runUntil(20*time.Second, "another voter is the primary", func() bool { return c.listVoters(0)[0] != voters[0] })
+	c.requireWrite(0)
+}
+
+// A voter that has failed as the primary is normally the last choice for the source, but it is the only one that
+// answers with the latest entry, and the replicas in doubt cannot show that the entry is uncommitted.
+func TestFailoverInDoubtStartsFromMostAdvancedLog(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, Options{BootstrapReplicaCount: 5})
+	voters, p := c.listVoters(0), c.getPartition(0)
+	holder := voters[1]
+	for _, lagging := range voters[2:] {
+		lagging.isCutOff = true
+	}
+	c.writeEntry(p.id)
+	c.killNodes(voters...)
+	c.startNodes(voters[1:]...)
+	c.leader.getTask(p)
+	c.leader.recordFailure(p, holder.getID())
+	hasDropped := c.dropCommands(wire.CommandType_COMMAND_TYPE_PROMOTE)
+	c.runUntil(10*time.Second, "PROMOTE is sent", hasDropped)
+	testutil.RequireValue(t, "the node of the source", c.findLastCommand(wire.CommandType_COMMAND_TYPE_PROMOTE).Source.GetNodeId(), holder.heartbeat.NodeId)
+}
+
+func (c *fakeCluster) findLastCommand(commandType wire.CommandType) *wire.ReplicaCommand {
+	for _, command := range slices.Backward(c.replicaCommands) {
+		if command.Type == commandType {
+			return command
+		}
+	}
+	return nil
+}
