@@ -47,6 +47,8 @@ type segmentSet struct {
 	identity  identity
 	sizeLimit int64
 	first     atomic.Uint64
+	// writtenBytes counts batches, with their padding, and zero fill.
+	writtenBytes atomic.Uint64
 	// active is the newest segment, or nil. The writer owns it.
 	active *segment
 
@@ -98,6 +100,7 @@ func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 	if _, err := active.file.WriteAt(data, offset); err != nil {
 		return err
 	}
+	s.writtenBytes.Add(uint64(size))
 	if end > active.initializedSize {
 		active.initializedSize = end
 		if fillSize := min(zeroFillSize, active.allocatedSize-end); size < zeroFillThreshold && fillSize > 0 {
@@ -105,6 +108,7 @@ func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 				return err
 			}
 			active.initializedSize += fillSize
+			s.writtenBytes.Add(uint64(fillSize))
 		}
 	}
 	return active.file.Sync()

@@ -216,6 +216,9 @@ func (l *Log) GetEnd() id.Position {
 // GetDurable returns the position before which every record is durable.
 func (l *Log) GetDurable() id.Position { return id.Position(l.durable.Load()) }
 
+// CountWrittenBytes returns the bytes that the log has written to its segments since Open.
+func (l *Log) CountWrittenBytes() uint64 { return l.segments.writtenBytes.Load() }
+
 // Release recycles the segments that end at or below before, except the newest one. It waits for I/O, but it blocks
 // neither Append nor Sync.
 func (l *Log) Release(before id.Position) error { return l.segments.releaseSegments(before) }
