@@ -153,7 +153,7 @@ func (p *Plan) ExecutePhases(ctx context.Context, system System, progress io.Wri
 	}
 	if slices.Contains(p.Phases, PhaseRun) {
 		if p.Rate > 0 {
-			if err := connectTargets(ctx, targets, p.Table); err != nil {
+			if err := ConnectTargets(ctx, targets, p.Table); err != nil {
 				return nil, err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -18,7 +19,7 @@ type memoryTarget struct {
 	items    map[string]map[string]*keelsonv1.Item
 	counters map[string]int64
 
-	discardWrites, keepOldValues, corruptValues, repeatIncrements, discardIncrements bool
+	discardWrites, keepOldValues, corruptValues, repeatIncrements, discardIncrements, failConditions bool
 }
 
 func newMemoryTarget() *memoryTarget {
@@ -55,6 +56,11 @@ func (m *memoryTarget) Write(_ context.Context, request *keelsonv1.WriteRequest)
 	key, response := request.GetPartitionKey(), &keelsonv1.WriteResponse{Version: m.version}
 	if m.items[key] == nil {
 		m.items[key] = map[string]*keelsonv1.Item{}
+	}
+	for _, condition := range request.GetConditions() {
+		if m.failConditions || m.items[key][condition.GetSortKey()].GetVersion() != condition.GetVersion() {
+			return nil, client.ErrConditionFailed
+		}
 	}
 	for _, mutation := range request.GetMutations() {
 		put := mutation.GetPut()

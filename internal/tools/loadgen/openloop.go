@@ -73,7 +73,7 @@ func (d *dispatcher) dispatchArrivals(ctx context.Context) {
 			changes = changes[1:]
 		}
 		next = next.Add(time.Duration(random.ExpFloat64() * float64(d.count) / rate * float64(time.Second)))
-		if !next.Before(d.end) {
+		if !next.Before(d.end) || d.Stop != nil && d.Stop.Load() {
 			break
 		}
 		if next.After(now) {

@@ -40,6 +40,38 @@ func Preload(ctx context.Context, workload Workload, targets []Target, options K
 	return nil
 }
 
+// PreloadInRounds writes the data of a tracking workload in passes over all shipments. A write holds at most
+// eventsPerWrite events, and the writes of a shipment are spread evenly over the rounds, so that a store receives them
+// as far apart as it would in production. It calls reportProgress after each round.
+func PreloadInRounds(
+	ctx context.Context, workload Workload, targets []Target, options KeyPassOptions, eventsPerWrite int,
+	reportProgress func(round, roundCount int),
+) error {
+	tracking, found := workload.(*trackingWorkload)
+	if !found || eventsPerWrite < 1 {
+		return fmt.Errorf("cannot preload workload %q with %d events in a write", workload.GetParameters().Name, eventsPerWrite)
+	}
+	countWrites := func(eventCount int) int { return (eventCount + eventsPerWrite - 1) / eventsPerWrite }
+	roundCount := countWrites(2*tracking.ItemCount - 1)
+	for round := range roundCount {
+		err := visitKeys(ctx, tracking.Parameters, targets, options, func(ctx context.Context, w *worker, index uint64) error {
+			eventCount := tracking.getPreloadedEventCount(index)
+			// The phase differs among shipments with one event count, so that all rounds have the same size.
+			writeCount, phase := countWrites(eventCount), int(index)/(2*tracking.ItemCount-1)%roundCount
+			first, end := (round*writeCount+phase)/roundCount, ((round+1)*writeCount+phase)/roundCount
+			if first == end {
+				return nil
+			}
+			return tracking.preloadEvents(ctx, w, index, first*eventsPerWrite, min(end*eventsPerWrite, eventCount))
+		})
+		if err != nil {
+			return fmt.Errorf("preload round %d of %d: %w", round+1, roundCount, err)
+		}
+		reportProgress(round+1, roundCount)
+	}
+	return nil
+}
+
 // Verify runs the checks that need all operations to have ended: it reads keys back, and compares counters with the
 // acknowledged increments.
 func Verify(ctx context.Context, workload Workload, targets []Target, options KeyPassOptions) error {

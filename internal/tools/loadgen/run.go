@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/wait"
@@ -36,6 +37,8 @@ type Options struct {
 	// Warmup is the time before Start during which operations run and are checked, but are not measured.
 	Warmup   time.Duration
 	Duration time.Duration
+	// Stop, if set to true, ends the arrivals of an open loop before Duration has passed.
+	Stop *atomic.Bool
 	// Timeout bounds an operation with its retries.
 	Timeout time.Duration
 	// Interval is the resolution of the time series.

@@ -72,9 +72,9 @@ func (t nativeTarget) connectPrimaries(ctx context.Context, table string) error 
 	return nil
 }
 
-// connectTargets opens the connections of native targets, a few at a time. Otherwise an open loop would start with a
+// ConnectTargets opens the connections of native targets, a few at a time. Otherwise an open loop would start with a
 // backlog while all clients dial at once.
-func connectTargets(ctx context.Context, targets []Target, table string) error {
+func ConnectTargets(ctx context.Context, targets []Target, table string) error {
 	const concurrency = 16
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)

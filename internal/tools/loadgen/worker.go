@@ -57,6 +57,8 @@ func (w *worker) beginWrite(table, key string) {
 	request := &w.writeRequest
 	request.Table = table
 	request.PartitionKey = key
+	request.RequestId = ""
+	request.Conditions = nil
 	request.Mutations = nil
 }
 

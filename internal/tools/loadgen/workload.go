@@ -52,6 +52,12 @@ type Parameters struct {
 	Epoch time.Time `json:"epoch,omitzero"`
 	// Shared is set if other generators use the same keys. It disables the checks for repeated increments.
 	Shared bool `json:"shared,omitempty"`
+	// Conditional adds a request ID and a condition, that the new event is absent, to each write of a tracking load.
+	Conditional bool `json:"conditional,omitempty"`
+	// A tracking load uses only the shipments whose index modulo OwnerCount is OwnerIndex. Generators that divide the
+	// shipments in this way each observe every write to theirs, so the checks are as strict as those of one generator.
+	OwnerIndex uint64 `json:"owner_index,omitempty"`
+	OwnerCount uint64 `json:"owner_count,omitempty"`
 }
 
 // Definition describes a named workload.
@@ -167,6 +173,10 @@ func NewWorkload(parameters Parameters) (Workload, error) {
 	parameters.KeyCount = cmp.Or(parameters.KeyCount, definition.defaults.KeyCount)
 	parameters.ValueSize = cmp.Or(parameters.ValueSize, definition.defaults.ValueSize)
 	parameters.ItemCount = cmp.Or(parameters.ItemCount, definition.defaults.ItemCount)
+	if count := max(parameters.OwnerCount, 1); parameters.OwnerIndex >= count || count > parameters.KeyCount {
+		return nil, fmt.Errorf("owner count %d must exceed the owner index %d and be at most the key count %d",
+			count, parameters.OwnerIndex, parameters.KeyCount)
+	}
 	return definition.create(parameters), nil
 }
 

@@ -4,10 +4,13 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -26,8 +29,8 @@ const (
 	// An event's sort key is eventPrefix and its event number in hexadecimal. eventRangeEnd follows all of them.
 	eventPrefix   = "event/"
 	eventRangeEnd = "event0"
-	// An event number is the time in microseconds, followed by this many random bits.
-	eventRandomBits = 12
+	// An event number is the time in microseconds, followed by this many bits of a sequence number.
+	eventSequenceBits = 12
 )
 
 // trackingWorkload is the shipment traffic: a shipment is a partition key with a status item and a list of events.
@@ -36,6 +39,8 @@ type trackingWorkload struct {
 	popularity *zipf
 	getEpoch   func() time.Time
 	shipments  []shipmentHistory
+	// eventSequence starts at a random value, because several generators can write to one shipment.
+	eventSequence atomic.Uint64
 }
 
 type shipmentHistory struct {
@@ -51,6 +56,7 @@ func newTrackingWorkload(parameters Parameters, exponent float64) *trackingWorkl
 		getEpoch:   sync.OnceValue(time.Now),
 		shipments:  make([]shipmentHistory, parameters.KeyCount+maxArrivalCount),
 	}
+	t.eventSequence.Store(rand.Uint64())
 	if !parameters.Epoch.IsZero() {
 		t.getEpoch = func() time.Time { return parameters.Epoch }
 	}
@@ -79,16 +85,34 @@ func (t *trackingWorkload) addPut(w *worker, sortKey string) *keelsonv1.Put {
 }
 
 func (t *trackingWorkload) preloadKey(ctx context.Context, w *worker, index uint64) error {
+	return t.preloadEvents(ctx, w, index, 0, t.getPreloadedEventCount(index))
+}
+
+// preloadEvents writes the events from first to end, exclusive, and the status with the shipment's last event.
+func (t *trackingWorkload) preloadEvents(ctx context.Context, w *worker, index uint64, first, end int) error {
 	w.beginWrite(t.Table, t.formatKey(index))
-	for number := range t.getPreloadedEventCount(index) {
+	for number := first; number < end; number++ {
 		t.addPut(w, formatEventKey(uint64(number)))
 	}
-	return w.commitWrite(ctx, t.addPut(w, statusSortKey), &t.shipments[index].status)
+	if end == t.getPreloadedEventCount(index) {
+		return w.commitWrite(ctx, t.addPut(w, statusSortKey), &t.shipments[index].status)
+	}
+	_, err := w.target.Write(ctx, &w.writeRequest)
+	return err
+}
+
+func (t *trackingWorkload) drawShipment(random *rand.Rand) uint64 {
+	arrivalCount := uint64(min(max(time.Since(t.getEpoch())/arrivalInterval, 0), maxArrivalCount))
+	for {
+		index := t.KeyCount + arrivalCount - 1 - t.popularity.drawRank(random)
+		if index%max(t.OwnerCount, 1) == t.OwnerIndex {
+			return index
+		}
+	}
 }
 
 func (t *trackingWorkload) executeOperation(ctx context.Context, w *worker) (Class, error) {
-	arrivalCount := uint64(min(max(time.Since(t.getEpoch())/arrivalInterval, 0), maxArrivalCount))
-	index := t.KeyCount + arrivalCount - 1 - t.popularity.drawRank(w.random)
+	index := t.drawShipment(w.random)
 	switch draw := w.random.Float64(); {
 	case draw < trackingGetFraction:
 		return ClassRead, t.getStatus(ctx, w, index)
@@ -112,10 +136,18 @@ func (t *trackingWorkload) getStatus(ctx context.Context, w *worker, index uint6
 
 func (t *trackingWorkload) writeEvent(ctx context.Context, w *worker, index uint64) error {
 	shipment := &t.shipments[index]
-	number := uint64(time.Now().UnixMicro())<<eventRandomBits | w.random.Uint64N(1<<eventRandomBits)
-	w.beginWrite(t.Table, t.formatKey(index))
-	t.addPut(w, formatEventKey(number))
+	number := uint64(time.Now().UnixMicro())<<eventSequenceBits | t.eventSequence.Add(1)%(1<<eventSequenceBits)
+	key, eventKey := t.formatKey(index), formatEventKey(number)
+	w.beginWrite(t.Table, key)
+	t.addPut(w, eventKey)
+	if t.Conditional {
+		w.writeRequest.RequestId = drawRequestID(w.source)
+		w.writeRequest.Conditions = []*keelsonv1.Condition{{SortKey: eventKey}}
+	}
 	if err := w.commitWrite(ctx, t.addPut(w, statusSortKey), &shipment.status); err != nil {
+		if errors.Is(err, client.ErrConditionFailed) {
+			return newWrongAnswer("item (%q, %q) exists before its only write", key, eventKey)
+		}
 		return err
 	}
 	for {
@@ -124,6 +156,14 @@ func (t *trackingWorkload) writeEvent(ctx context.Context, w *worker, index uint
 			return nil
 		}
 	}
+}
+
+// drawRequestID returns 128 random bits in hexadecimal, like the UUID of an application.
+func drawRequestID(source *rand.PCG) string {
+	var bits [16]byte
+	binary.LittleEndian.PutUint64(bits[:], source.Uint64())
+	binary.LittleEndian.PutUint64(bits[8:], source.Uint64())
+	return hex.EncodeToString(bits[:])
 }
 
 func (t *trackingWorkload) scanEvents(ctx context.Context, w *worker, index uint64) error {
