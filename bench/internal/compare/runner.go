@@ -105,7 +105,7 @@ func (r *runner) runSession(ctx context.Context, s system, l layout, round int) 
 	if l.name == rigCold {
 		// A third of the limit is left to the managers and the page cache.
 		l.nodeMemoryBytes = r.options.ColdMemoryMiB << 20 * 2 / 3 / trackingNodeCount
-		if l.memoryGroup, err = rig.NewMemoryGroup(); err != nil {
+		if l.memoryGroup, err = rig.NewMemoryGroup("servers"); err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, l.memoryGroup.Close()) }()

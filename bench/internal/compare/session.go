@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -199,30 +197,9 @@ func (s *clusterSession) measureNodeMemory() (current, peak float64, err error) 
 func (s *clusterSession) saveProfile(ctx context.Context, l load, duration time.Duration) {
 	name := strings.NewReplacer("--", "", "/", "_").Replace(strings.Join(l[1:], "-"))
 	path := filepath.Join(s.options.OutputDirectory, fmt.Sprintf("%s-%d-%s.prof", s.systemName, s.round, name))
-	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", s.nodes[0].HTTPAddress, max(int(duration.Seconds()-0.5), 1))
-	if err := downloadFile(ctx, url, path); err != nil {
+	if err := rig.SaveCPUProfile(ctx, s.nodes[0].HTTPAddress, duration, path); err != nil {
 		fmt.Fprintf(s.log, "    no profile: %v\n", err)
 	}
-}
-
-func downloadFile(ctx context.Context, url, path string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	content, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, content, 0o644)
 }
 
 // runKeelson runs a client command of the session's Keelson binary.

@@ -3,12 +3,14 @@ package rig
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 const cgroupRoot = "/sys/fs/cgroup"
@@ -18,9 +20,9 @@ type MemoryGroup struct {
 	directory, limitFile string
 }
 
-// NewMemoryGroup creates a cgroup without a limit, as a child of the caller's own. Version 2 requires that the
-// caller's cgroup delegates the memory controller.
-func NewMemoryGroup() (*MemoryGroup, error) {
+// NewMemoryGroup creates a cgroup without a limit, as a child of the caller's own. name distinguishes the cgroups of
+// one caller. Version 2 requires that the caller's cgroup delegates the memory controller.
+func NewMemoryGroup(name string) (*MemoryGroup, error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return nil, err
@@ -42,7 +44,7 @@ func NewMemoryGroup() (*MemoryGroup, error) {
 	if group.directory == "" {
 		return nil, errors.New("this process is in no memory cgroup")
 	}
-	group.directory = filepath.Join(group.directory, "keelson-bench-"+strconv.Itoa(os.Getpid()))
+	group.directory = filepath.Join(group.directory, "keelson-bench-"+strconv.Itoa(os.Getpid())+"-"+name)
 	if err := os.Mkdir(group.directory, 0o755); err != nil {
 		return nil, fmt.Errorf("create a memory cgroup: %w", err)
 	}
@@ -65,4 +67,20 @@ func (g *MemoryGroup) SetLimit(limitBytes int64) error {
 // Close removes the cgroup, whose processes must have exited.
 func (g *MemoryGroup) Close() error {
 	return os.Remove(g.directory)
+}
+
+// EvictDirectory drops the files under directory from the page cache. A cached page stays charged to the cgroup that
+// read or wrote it first, so it would not count toward the limit of a new cgroup.
+func EvictDirectory(directory string) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		// The kernel keeps dirty pages.
+		return errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
+	})
 }

@@ -2,6 +2,7 @@ package scale
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,28 @@ type AffectedCalls struct {
 	Latency    loadgen.Histogram `json:"latency"`
 }
 
+func (c *AffectedCalls) getCount() int64 { return c.Latency.GetCount() + c.ErrorCount }
+
+func (c *AffectedCalls) addCall(latency time.Duration, hasFailed bool) {
+	if hasFailed {
+		c.ErrorCount++
+	} else {
+		c.Latency.RecordLatency(latency)
+	}
+}
+
+func (c *AffectedCalls) mergeCalls(other AffectedCalls) {
+	c.ErrorCount += other.ErrorCount
+	c.Latency.MergeHistogram(other.Latency)
+}
+
+func (c *AffectedCalls) formatSummary() string {
+	timelyCount := c.Latency.GetCount() - c.Latency.CountAbove(affectedDeadline)
+	return fmt.Sprintf("%d affected calls: %.3f%% succeeded within %v; %d errors; p50 %v, p99.9 %v, max %v",
+		c.getCount(), 100*float64(timelyCount)/float64(c.getCount()), affectedDeadline, c.ErrorCount,
+		c.Latency.GetQuantile(0.5, c.ErrorCount), c.Latency.GetQuantile(0.999, c.ErrorCount), c.Latency.GetQuantile(1, c.ErrorCount))
+}
+
 // affectedRecorder selects and records the affected calls of one generator.
 type affectedRecorder struct {
 	layout     client.Layout
@@ -42,11 +65,7 @@ func (r *affectedRecorder) recordCall(partitionKey string, start time.Time, err 
 			continue
 		}
 		r.mutex.Lock()
-		if err == nil {
-			r.calls[index].Latency.RecordLatency(end.Sub(start))
-		} else {
-			r.calls[index].ErrorCount++
-		}
+		r.calls[index].addCall(end.Sub(start), err != nil)
 		r.mutex.Unlock()
 	}
 }
@@ -63,29 +82,29 @@ func (r *affectedRecorder) needsFailover(partitionKey string, faultIndex int) bo
 	return 2*len(survivors) > len(route.Voters)
 }
 
-// observedTarget passes the item operations of a Target to an affectedRecorder.
+// observedTarget passes the item operations of a Target to recordCall as they end.
 type observedTarget struct {
 	loadgen.Target
-	recorder *affectedRecorder
+	recordCall func(partitionKey string, start time.Time, err error)
 }
 
 func (t observedTarget) Get(ctx context.Context, request *keelsonv1.GetRequest) (*keelsonv1.GetResponse, error) {
 	start := time.Now()
 	response, err := t.Target.Get(ctx, request)
-	t.recorder.recordCall(request.GetPartitionKey(), start, err)
+	t.recordCall(request.GetPartitionKey(), start, err)
 	return response, err
 }
 
 func (t observedTarget) Scan(ctx context.Context, request *keelsonv1.ScanRequest) (*keelsonv1.ScanResponse, error) {
 	start := time.Now()
 	response, err := t.Target.Scan(ctx, request)
-	t.recorder.recordCall(request.GetPartitionKey(), start, err)
+	t.recordCall(request.GetPartitionKey(), start, err)
 	return response, err
 }
 
 func (t observedTarget) Write(ctx context.Context, request *keelsonv1.WriteRequest) (*keelsonv1.WriteResponse, error) {
 	start := time.Now()
 	response, err := t.Target.Write(ctx, request)
-	t.recorder.recordCall(request.GetPartitionKey(), start, err)
+	t.recordCall(request.GetPartitionKey(), start, err)
 	return response, err
 }

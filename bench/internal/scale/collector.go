@@ -32,6 +32,10 @@ type collector struct {
 func NewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "scale", Short: "Run a scenario on a cluster of many machines", SilenceUsage: true}
 	command.AddCommand(newPreloadCommand(), newLoadCommand(), newCollectCommand(), newLocalCommand())
+	command.AddCommand(newObserveCommand(), newGenerateCommand())
+	for name := range trackingDescriptions {
+		command.AddCommand(newTrackingCommand(name))
+	}
 	return command
 }
 

@@ -148,7 +148,7 @@ func (g *generator) observeTargets(ctx context.Context, native *client.Client, t
 	}
 	observed := slices.Clone(targets)
 	for index, target := range targets {
-		observed[index] = observedTarget{Target: target, recorder: recorder}
+		observed[index] = observedTarget{Target: target, recordCall: recorder.recordCall}
 	}
 	return observed, recorder, nil
 }

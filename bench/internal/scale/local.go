@@ -195,12 +195,12 @@ func (l *localCluster) createData(ctx context.Context) error {
 }
 
 // waitUntilStable waits until no partition lacks a replica and none has been reconfigured for stableDuration.
-func (l *localCluster) waitUntilStable(ctx context.Context) error {
+func waitUntilStable(ctx context.Context, admin client.Admin) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
 	var total uint64
 	for changeTime := time.Now(); time.Since(changeTime) < stableDuration; {
-		status, err := l.admin.GetAdmin().GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+		status, err := admin.GetStatus(ctx, &keelsonv1.GetStatusRequest{})
 		if err != nil || status.ReconfigurationsTotal != total || status.PartitionsUnderReplicated > 0 {
 			total, changeTime = status.GetReconfigurationsTotal(), time.Now()
 		}

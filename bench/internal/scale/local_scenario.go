@@ -186,7 +186,7 @@ func (l *localCluster) findManagerLeader(ctx context.Context) (*devcluster.Proce
 }
 
 func (l *localCluster) runScenario(ctx context.Context, name string, plan func(context.Context, *localCluster) (localScenario, error)) error {
-	if err := l.waitUntilStable(ctx); err != nil {
+	if err := waitUntilStable(ctx, l.admin.GetAdmin()); err != nil {
 		return err
 	}
 	scenario, err := plan(ctx, l)

@@ -4,20 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
+	"github.com/dilworth-freight/keelson/bench/internal/rig"
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
-	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	"github.com/dilworth-freight/keelson/internal/tools/verify"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -140,13 +135,14 @@ func (m *monitor) sampleRouting(ctx context.Context) {
 }
 
 func (m *monitor) sampleCPU(ctx context.Context, address string) {
-	httpClient := &http.Client{Transport: loadgen.NewHTTPTransport(false, nil), Timeout: sampleTimeout}
-	defer httpClient.CloseIdleConnections()
 	var previousSeconds float64
 	var previousTime time.Time
 	m.repeatSample(ctx, metricsInterval, func() {
-		seconds, err := fetchCPUSeconds(ctx, httpClient, address)
-		if err != nil {
+		ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
+		defer cancel()
+		counters, _ := rig.FetchCounters(ctx, address) // A fault can cost a sample.
+		seconds, found := counters["process_cpu_seconds_total"]
+		if !found {
 			return
 		}
 		now := time.Now()
@@ -157,26 +153,4 @@ func (m *monitor) sampleCPU(ctx context.Context, address string) {
 		}
 		previousSeconds, previousTime = seconds, now
 	})
-}
-
-func fetchCPUSeconds(ctx context.Context, httpClient *http.Client, address string) (float64, error) {
-	const name = "process_cpu_seconds_total"
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
-	if err != nil {
-		return 0, err
-	}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil {
-		return 0, err
-	}
-	if metrics := families[name].GetMetric(); len(metrics) > 0 {
-		return metrics[0].GetCounter().GetValue(), nil
-	}
-	return 0, fmt.Errorf("%s exports no %s", address, name)
 }

@@ -117,8 +117,7 @@ func (m *recordMerger) mergeRecord(body []byte) error {
 		}
 	}
 	for index, calls := range record.Affected {
-		m.affected[index].ErrorCount += calls.ErrorCount
-		m.affected[index].Latency.MergeHistogram(calls.Latency)
+		m.affected[index].mergeCalls(calls)
 	}
 	m.verifiedKeyCount += record.VerifiedKeyCount
 	if record.History != nil {

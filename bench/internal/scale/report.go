@@ -153,11 +153,8 @@ func (r *Report) writeText(output io.Writer, window time.Duration) error {
 			fault.After, fault.Victims, fault.NodeCount, fault.PrimaryDelay, fault.RedundancyDelay)
 		fmt.Fprintf(table, "  %d other verdicts that a node is down; at most %d partitions under-replicated and %d without a quorum\n",
 			fault.ExtraFailureCount, fault.MaxUnderReplicated, fault.MaxWithoutQuorum)
-		latency, errorCount := &fault.Affected.Latency, fault.Affected.ErrorCount
-		if count := latency.GetCount() + errorCount; count > 0 {
-			fmt.Fprintf(table, "  %d affected calls: %.3f%% succeeded within %v; %d errors; p50 %v, p99.9 %v, max %v\n", count,
-				100*float64(latency.GetCount()-latency.CountAbove(affectedDeadline))/float64(count), affectedDeadline, errorCount,
-				latency.GetQuantile(0.5, errorCount), latency.GetQuantile(0.999, errorCount), latency.GetQuantile(1, errorCount))
+		if fault.Affected.getCount() > 0 {
+			fmt.Fprintf(table, "  %s\n", fault.Affected.formatSummary())
 		}
 	}
 	fmt.Fprintln(table, r.Check)

@@ -1,0 +1,63 @@
+package rig
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+)
+
+// httpClient uses no proxy.
+var httpClient = &http.Client{Transport: &http.Transport{}}
+
+// FetchPage returns the body of a plaintext GET of path at address.
+func FetchPage(ctx context.Context, address, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s: %.200s", request.URL, response.Status, body)
+	}
+	return body, err
+}
+
+// SaveCPUProfile profiles the server with the HTTP address for almost duration, and writes the profile to path.
+func SaveCPUProfile(ctx context.Context, address string, duration time.Duration, path string) error {
+	profile, err := FetchPage(ctx, address, fmt.Sprint("/debug/pprof/profile?seconds=", max(int(duration.Seconds()-0.5), 1)))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, profile, 0o644)
+}
+
+// FetchCounters returns the Prometheus counters of the server with the HTTP address, summed over their labels.
+func FetchCounters(ctx context.Context, address string) (map[string]float64, error) {
+	page, err := FetchPage(ctx, address, "/metrics")
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(page))
+	counters := map[string]float64{}
+	for name, family := range families {
+		for _, metric := range family.GetMetric() {
+			if counter := metric.GetCounter(); counter != nil {
+				counters[name] += counter.GetValue()
+			}
+		}
+	}
+	return counters, err
+}

@@ -1,0 +1,173 @@
+package scale
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/bench/internal/rig"
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// server is a node or a manager member.
+type server struct {
+	name, address string
+	// rack and httpAddress are empty for a manager member.
+	rack, httpAddress string
+	// process is nil unless this program has started the server.
+	process *devcluster.Process
+}
+
+func (s server) isNode() bool { return s.rack != "" }
+
+// useLocalCluster runs step on the cluster in b.directory, with limitBytes for each node unless that is 0.
+func (b *trackingBenchmark) useLocalCluster(ctx context.Context, limitBytes int64, step func(context.Context) error) (err error) {
+	prefixes := make([][]string, b.nodeCount)
+	for index := 0; index < b.nodeCount && limitBytes > 0; index++ {
+		group, groupErr := rig.NewMemoryGroup(fmt.Sprint("node-", index))
+		if groupErr != nil {
+			return groupErr
+		}
+		defer func() { err = errors.Join(err, group.Close()) }()
+		if err := group.SetLimit(limitBytes); err != nil {
+			return err
+		}
+		prefixes[index] = group.FormatPrefix()
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	cluster, err := devcluster.Start(devcluster.Options{
+		Shape:  devcluster.Shape{NodeCount: b.nodeCount, PartitionCount: b.partitionCount, BasePort: b.basePort},
+		Binary: b.binary, Directory: b.directory,
+		Configure: func(spec *devcluster.Spec) {
+			spec.Prefix = b.managerCores.FormatPrefix()
+			if spec.Role == devcluster.RoleNode {
+				spec.Prefix = slices.Concat(prefixes[spec.Index], b.nodeCores[spec.Index].FormatPrefix())
+				spec.Flags = append([]string{"--memory", fmt.Sprint(b.memoryMiB, "MiB")}, b.nodeFlags...)
+			}
+		},
+		OnExit: func(process *devcluster.Process, err error) {
+			cancel(fmt.Errorf("%s has exited, with a memory limit of %d bytes (%w); end of its log:\n%.600s",
+				process.Name, limitBytes, err, process.ReadLogTail(2)))
+		},
+	})
+	if err != nil {
+		return err
+	}
+	// The servers are killed, because a handover of all primaries would leave them unbalanced for the next start.
+	defer cluster.Close()
+	ready, cancelReady := context.WithTimeout(ctx, readyTimeout)
+	defer cancelReady()
+	if err := cluster.WaitReady(ready); err != nil {
+		return err
+	}
+	b.endpoints = cluster.ListEndpoints()
+	err = b.useCluster(ctx, func(ctx context.Context) error {
+		for index, member := range b.servers {
+			processes := cluster.ListProcesses()
+			b.servers[index].process = processes[slices.IndexFunc(processes, func(p *devcluster.Process) bool { return p.Address == member.address })]
+		}
+		return step(ctx)
+	})
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// useCluster connects to b.endpoints, creates the cluster and the table if they are missing, and runs steps.
+func (b *trackingBenchmark) useCluster(ctx context.Context, steps ...func(context.Context) error) (err error) {
+	if b.admin, err = client.New(b.endpoints); err != nil {
+		return err
+	}
+	defer b.admin.Close()
+	ready, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for err = b.prepareCluster(ready); err != nil; err = b.prepareCluster(ready) {
+		logProgress("waiting for the cluster: %v", err)
+		if !wait.Sleep(ready, time.Second) {
+			return fmt.Errorf("the cluster is not ready within %v: %w", readyTimeout, err)
+		}
+	}
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *trackingBenchmark) prepareCluster(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
+	defer cancel()
+	admin := b.admin.GetAdmin()
+	status, err := admin.GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+	if status.GetInitRequired() {
+		_, err = admin.InitCluster(ctx, &keelsonv1.InitClusterRequest{})
+	}
+	if err == nil {
+		err = b.listServers(ctx)
+	}
+	if err == nil && status.TableCount == 0 {
+		request := &keelsonv1.CreateTableRequest{Name: trackingTable, PartitionCount: uint32(b.partitionCount), ReplicaCount: trackingReplicaCount}
+		_, err = admin.CreateTable(ctx, request)
+	}
+	if err == nil && (status.PartitionCount == 0 || status.PartitionsWithoutPrimary > 0) {
+		return fmt.Errorf("%d of %d partitions have no primary", status.PartitionsWithoutPrimary, status.PartitionCount)
+	}
+	return err
+}
+
+// listServers sets b.servers to the manager members, followed by the nodes.
+func (b *trackingBenchmark) listServers(ctx context.Context) error {
+	managers, managersErr := b.admin.GetAdmin().ListManagers(ctx, &keelsonv1.ListManagersRequest{})
+	nodes, nodesErr := b.admin.GetAdmin().ListNodes(ctx, &keelsonv1.ListNodesRequest{})
+	if err := errors.Join(managersErr, nodesErr); err != nil {
+		return err
+	}
+	b.servers = nil
+	for _, member := range managers.Managers {
+		b.servers = append(b.servers, server{name: "manager " + member.Address, address: member.Address})
+	}
+	for _, node := range nodes.Nodes {
+		if node.State == "up" {
+			b.servers = append(b.servers, server{name: node.Name, address: node.Address, rack: node.Rack, httpAddress: node.HttpAddress})
+		}
+	}
+	if upCount := len(b.servers) - len(managers.Managers); upCount != b.nodeCount {
+		return fmt.Errorf("%d nodes are up, and --nodes is %d", upCount, b.nodeCount)
+	}
+	return nil
+}
+
+// preloadData writes the shipments, unless a marker item shows that an earlier invocation has written them all.
+func (b *trackingBenchmark) preloadData(ctx context.Context) error {
+	const markerKey = "preloaded/tracking"
+	expected := fmt.Sprint("--shipments ", b.shipmentCount)
+	table := b.admin.SelectTable(trackingTable)
+	marker, err := table.Get(ctx, markerKey, "")
+	switch {
+	case err != nil:
+		return fmt.Errorf("read the preload marker: %w", err)
+	case marker.Exists() && string(marker.Value) != expected:
+		return fmt.Errorf("the cluster was preloaded with %s, not with %s", marker.Value, expected)
+	case marker.Exists():
+		return nil
+	}
+	plan := b.newGeneratorPlan()
+	plan.EventsPerWrite, plan.Concurrency, plan.ClientCount = b.eventsPerWrite, b.preloadConcurrency, len(b.clientCores)
+	generators, err := b.startGenerators(ctx, plan)
+	if err != nil {
+		return err
+	}
+	if _, err := generators.waitForOutput(); err != nil {
+		return err
+	}
+	_, err = table.Put(ctx, markerKey, "", []byte(expected))
+	return err
+}
