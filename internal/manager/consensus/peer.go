@@ -191,6 +191,23 @@ func (m *Member) GetKeepalive() (message *wire.ConsensusMessage, addresses []str
 	return m.newMessage(), m.listOtherMembers()
 }
 
+// GetLeaderAddress returns the address of the leader if that is another member, and otherwise "".
+func (m *Member) GetLeaderAddress() string {
+	if lead := m.raft.BasicStatus().Lead; lead != raft.None && lead != m.id {
+		if leader := m.findPeer(lead); leader != nil {
+			return leader.address
+		}
+	}
+	return ""
+}
+
+// SendProxiedControl sends proxied to the owner of the member at address. It may be lost.
+func (m *Member) SendProxiedControl(address string, proxied *wire.ProxiedControl) {
+	message := m.newMessage()
+	message.ProxiedControl = proxied
+	m.config.Network.SendConsensus(address, message)
+}
+
 func (m *Member) sendRaftMessage(message *raftpb.Message) {
 	to := m.findPeer(message.GetTo())
 	if to == nil {

@@ -1,6 +1,7 @@
 package managercore
 
 import (
+	"maps"
 	"math"
 	"time"
 
@@ -44,6 +45,8 @@ type leadership struct {
 	// relays maps each rack to its relay. lostRelayRacks lists the racks that must be told of a new one.
 	relays         map[string]id.Node
 	lostRelayRacks []string
+	// proxies holds the routes of the incarnations whose messages a follower forwards.
+	proxies map[uint64]proxyRoute
 }
 
 // predecessorContact is the latest interval in which the member has heard, without a gap, from leaders that heard nodes.
@@ -64,6 +67,7 @@ func (c *predecessorContact) isCurrent(now time.Duration) bool {
 func (m *Member) startLeading(number uint64) {
 	m.hasNewInput = true
 	m.term = &leadership{number: number, startTime: m.now, relays: map[string]id.Node{}, announceAt: m.now + announceInterval}
+	m.term.proxies = map[uint64]proxyRoute{}
 	options := m.config.Options
 	options.ClusterVersion = m.consensus.GetClusterVersion()
 	m.term.leader = manager.NewLeader(m.now, m.state, options, leaderOutput{m}, m.config.Random)
@@ -127,6 +131,7 @@ func (m *Member) flushLeader() time.Duration {
 	m.replaceLostRelays(term)
 	if m.now >= term.announceAt {
 		term.announceAt = m.now + announceInterval
+		maps.DeleteFunc(term.proxies, func(_ uint64, route proxyRoute) bool { return m.now >= route.until })
 		for _, node := range m.getNodes().sorted {
 			if !m.detector.IsAlive(id.Node(node.Id)) || m.detector.IsIsolated(m.now) {
 				m.announceLeader(node)

@@ -104,6 +104,7 @@ type Agent struct {
 	now         time.Duration
 
 	managers  managerList
+	proxy     leaderProxy
 	heartbeat heartbeatState
 	admission admission
 	cleanStop cleanStop
@@ -128,6 +129,7 @@ func New(now time.Duration, identity Identity, host Host, random *rand.Rand, log
 		identity: identity, node: id.HashNodeName(identity.Name), incarnation: random.Uint64() | 1, host: host,
 		logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), now: now,
 		managers:  managerList{addresses: identity.ManagerAddresses},
+		proxy:     leaderProxy{directUntil: now + proxyDelay},
 		heartbeat: heartbeatState{sendAt: now},
 		clock:     clustertime.NewFollower(now, identity.StoredTime),
 		admission: admission{isNew: identity.ClusterID == 0},
@@ -208,9 +210,11 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 	case message.AdminResponse != nil:
 		a.handleAdminResponse(message.AdminResponse)
 	}
+	isNewTerm := header.LeaderTerm != a.managers.term
 	if !a.acceptLeader(header, message.Assignment) {
 		return
 	}
+	a.recordLeaderPath(message, isNewTerm)
 	if message.Incarnation != 0 && message.Incarnation != a.incarnation {
 		// The message is for another process of this name. It still tells an unknown process who the leader is.
 		if message.Assignment.GetHeartbeatRequested() {
@@ -264,7 +268,10 @@ func (a *Agent) sendToNode(node id.Node, message *wire.ControlMessage) {
 
 func (a *Agent) sendToManager(address string, message *wire.ControlMessage) {
 	message.Incarnation = a.incarnation
-	a.host.SendToManager(address, a.setSender(message))
+	if address == a.managers.leader {
+		message.ProxyAddress = a.getProxy()
+	}
+	a.host.SendToManager(cmp.Or(message.ProxyAddress, address), a.setSender(message))
 }
 
 func (a *Agent) sendToLeader(message *wire.ControlMessage) {

@@ -79,7 +79,7 @@ func mergeAddresses(known, added []string) []string {
 // HandleManagerDisconnect reports a broken connection or a failed dial to a manager member.
 func (a *Agent) HandleManagerDisconnect(now time.Duration, address string) {
 	a.now = now
-	if address == a.managers.leader {
+	if address == a.managers.leader && a.getProxy() == "" {
 		a.setLeader("")
 	}
 }
@@ -191,11 +191,7 @@ func (a *Agent) sendHeartbeat() {
 	a.heartbeat.health = health
 	a.heartbeat.sendAt = a.now + interval
 	a.heartbeat.count++
-	if !a.HasLeader() || a.heartbeat.count%broadcastPeriod == 0 {
-		a.sendToAllManagers(&wire.ControlMessage{Heartbeat: heartbeat})
-	} else {
-		a.sendToLeader(&wire.ControlMessage{Heartbeat: heartbeat})
-	}
+	a.deliverHeartbeat(heartbeat)
 }
 
 func (a *Agent) handleHeartbeatResponse(response *wire.HeartbeatResponse, assignment *wire.Assignment) {

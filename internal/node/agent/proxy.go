@@ -1,0 +1,65 @@
+package agent
+
+import (
+	"time"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// proxyDelay without a direct answer to a heartbeat makes the node ask another member to forward its messages. A leader
+// that hears no node at all has transferred its leadership by then.
+const proxyDelay = 3 * time.Second
+
+// leaderProxy is the node's path to a manager leader whose link to it is cut, in either direction. The leader answers each
+// heartbeat on the path by which it arrived, and the node keeps sending direct copies, so it notices when the link heals.
+type leaderProxy struct {
+	// directUntil is the time from which the node needs a proxy.
+	directUntil time.Duration
+	// address is the member that has forwarded the latest answer. It is in use until confirmedUntil.
+	address        string
+	confirmedUntil time.Duration
+	attemptCount   int
+}
+
+// getProxy returns the member that is known to forward the node's messages, or "" if the node needs or has none.
+func (a *Agent) getProxy() string {
+	if a.now < a.proxy.directUntil || a.now >= a.proxy.confirmedUntil {
+		return ""
+	}
+	return a.proxy.address
+}
+
+// chooseProxy returns the member that is to forward the next heartbeat, or "". It tries the members in turn.
+func (a *Agent) chooseProxy() string {
+	addresses := a.ListManagerAddresses()
+	if address := a.getProxy(); address != "" || a.now < a.proxy.directUntil || len(addresses) == 0 {
+		return address
+	}
+	a.proxy.attemptCount++
+	return addresses[a.proxy.attemptCount%len(addresses)]
+}
+
+// recordLeaderPath follows an accepted message of the leader. The direct link to a new leader gets its own proxyDelay.
+func (a *Agent) recordLeaderPath(message *wire.ControlMessage, isNewTerm bool) {
+	switch {
+	case message.ProxyAddress != "":
+		a.proxy.address = message.ProxyAddress
+		a.proxy.confirmedUntil = a.now + leaderTimeout
+	case message.HeartbeatResponse != nil || isNewTerm:
+		a.proxy.directUntil = a.now + proxyDelay
+	}
+}
+
+// deliverHeartbeat sends heartbeat to the leader and the proxy, or to all members.
+func (a *Agent) deliverHeartbeat(heartbeat *wire.Heartbeat) {
+	message := &wire.ControlMessage{Heartbeat: heartbeat, ProxyAddress: a.chooseProxy()}
+	if !a.HasLeader() || a.heartbeat.count%broadcastPeriod == 0 {
+		a.sendToAllManagers(message)
+		return
+	}
+	a.setSender(message).Incarnation = a.incarnation
+	a.host.SendToManager(a.managers.leader, message)
+	if message.ProxyAddress != "" && message.ProxyAddress != a.managers.leader {
+		a.host.SendToManager(message.ProxyAddress, message)
+	}
+}

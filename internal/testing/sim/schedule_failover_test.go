@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// These schedules have intact disks. Each bounds the time until the partition accepts a write again.
+
+func runScriptWithThreeMembers(t *testing.T, nodeCount int, steps func(s *script)) {
+	runScriptWith(t, nodeCount, func(p *parameters) {
+		p.managerCount = 3
+		p.replicaCount = nodeCount
+	}, func(s *script) {
+		// Every follower has then heard from the leader for long enough to continue its observations.
+		s.runFor(3 * time.Second)
+		steps(s)
+	})
+}
+
+func (s *script) requireWriteWithin(start, timeout time.Duration) {
+	if s.commitWrite(); s.now > start+timeout {
+		s.reportViolation("liveness: the first write succeeded after %v, expected at most %v", s.now-start, timeout)
+	}
+}
+
+// crashClusterWithoutRack restarts every server except one member and the absent nodes, and returns the time of that.
+func (s *script) crashClusterWithoutRack(absent ...*node) time.Duration {
+	for _, server := range s.machines[:len(s.managers)+len(s.nodes)] {
+		server.stopProcess(true)
+	}
+	s.runFor(time.Second)
+	s.managers[0].startMachine()
+	s.managers[1].startMachine()
+	s.startNodes(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(absent, n) })...)
+	return s.now
+}
+
+func TestCrashBesideDeadVoterNeedsNoWait(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		s.stopNodes(s.secondaries[1])
+		s.runFor(3 * time.Second)
+		for _, crashed := range []*node{s.primary, s.secondaries[0], s.primary} {
+			s.stopNodes(crashed)
+			s.startNodes(crashed)
+			s.requireWriteWithin(s.now, 2*time.Second)
+		}
+	})
+}
+
+func TestNextLeaderObservesCrashOfItsPredecessorsRack(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		s.stopNodes(s.secondaries[1])
+		s.runFor(3 * time.Second)
+		s.findLeader().stopProcess(true)
+		s.primary.stopProcess(true)
+		s.runFor(10 * time.Second)
+		s.startNodes(s.primary)
+		s.requireWriteWithin(s.now, 2*time.Second)
+	})
+}
+
+func TestOverlappingCrashesWaitBriefly(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		s.stopNodes(s.primary, s.secondaries[0])
+		s.startNodes(s.primary)
+		s.requireWriteWithin(s.now, 5*time.Second)
+	})
+}
+
+func TestWaitForRackOverlapsWaitOfManager(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		start := s.crashClusterWithoutRack(s.primary)
+		s.requireNoNewPrimary(func() { s.runFor(19 * time.Second) })
+		s.requireWriteWithin(start, 23*time.Second)
+	})
+}
+
+func TestRestartOfLeaderKeepsDeadline(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		start := s.crashClusterWithoutRack(s.primary)
+		s.runFor(19 * time.Second)
+		s.findLeader().restartAfter(time.Millisecond, true)
+		s.requireWriteWithin(start, 26*time.Second)
+	})
+}
+
+func TestStartOfFurtherVoterKeepsDeadline(t *testing.T) {
+	runScriptWithThreeMembers(t, 5, func(s *script) {
+		start := s.crashClusterWithoutRack(s.primary, s.secondaries[0])
+		s.runFor(18 * time.Second)
+		s.startNodes(s.secondaries[0])
+		s.requireWriteWithin(start, 23*time.Second)
+	})
+}
+
+func TestLeaderReachesNodeThroughFollower(t *testing.T) {
+	for _, direction := range []string{"both", "inbound", "outbound"} {
+		t.Run(direction, func(t *testing.T) {
+			runScriptWithThreeMembers(t, 3, func(s *script) {
+				leader, cutOff := s.findLeader().machine, s.secondaries[0].machine
+				s.dropMessages(func(from, to *machine, _ any) bool {
+					return from == leader && to == cutOff && direction != "outbound" || from == cutOff && to == leader && direction != "inbound"
+				})
+				s.stopNodes(s.primary)
+				s.requireWriteWithin(s.now, 10*time.Second)
+
+				// The node is admitted through the follower too.
+				s.stopNodes(s.secondaries[0])
+				s.startNodes(s.secondaries[0])
+				s.requireWriteWithin(s.now, 10*time.Second)
+
+				s.dropMessages()
+				s.runFor(3 * time.Second)
+				var proxied capturedMessage
+				s.dropMessages(proxied.captureMatch(func(_, _ *machine, message any) bool {
+					consensus, _ := message.(*wire.ConsensusMessage)
+					return len(consensus.GetProxiedControl().GetMessage()) > 0
+				}, false))
+				if s.runFor(3 * time.Second); proxied.isCaptured() {
+					s.reportViolation("%s still forwards messages 3 s after the link has healed", proxied.from.name)
+				}
+			})
+		})
+	}
+}
