@@ -24,7 +24,7 @@ var busyDuration = flag.Duration("promises.busy", 0, "minimum time of each subte
 
 const (
 	busyNodeCount = 4
-	// bulkClientCount exceeds the 32 connections with which a busy node with one core starts its batch loop.
+	// bulkClientCount is enough for a node with one core to pace its event loop.
 	bulkClientCount      = 48
 	pageEvictionInterval = 100 * time.Millisecond
 )
@@ -48,7 +48,7 @@ var busyDiskScenarios = []scenario{
 	{"overlapping faults", (*fixture).overlapFaults},
 }
 
-// stallPrimaryDisk blocks a batch loop in a read, so that its connections must return to their own goroutines.
+// stallPrimaryDisk blocks the reads and syncs of a busy node.
 func (f *fixture) stallPrimaryDisk() {
 	node := f.chooseVoters()[0]
 	f.Logf("stall the disk of %v", node)

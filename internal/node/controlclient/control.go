@@ -45,8 +45,13 @@ func New(core *nodecore.Node, logger *slog.Logger) *Control {
 }
 
 // Run is the agent's timer. No event brings the deadline forward by more than a peer heartbeat interval, so events
-// need not reset it.
-func (c *Control) Run(ctx context.Context) error { return transport.RunTimer(ctx, c.tickAgent) }
+// need not reset it. onTick shares the timer's wake-ups.
+func (c *Control) Run(ctx context.Context, onTick func()) error {
+	return transport.RunTimer(ctx, func() time.Duration {
+		onTick()
+		return c.tickAgent()
+	})
+}
 
 func (c *Control) tickAgent() (delay time.Duration) {
 	c.core.RunOnAgent(func(a *agent.Agent, now time.Duration) {

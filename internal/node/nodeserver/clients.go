@@ -55,7 +55,7 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	if len(requests) == 0 {
 		return
 	}
-	if shed := n.dispatcher.submitRequests(requests); len(shed) > 0 {
+	if shed := n.loop.submitRequests(requests); len(shed) > 0 {
 		n.metrics.shedRequests.Add(float64(len(shed)))
 		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "too many requests are queued")
 		for _, r := range shed {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTurnLimitFollowsRequestDuration(t *testing.T) {
-	var d dispatcher
+	var d eventLoop
 	runner := &shardRunner{}
 	for _, phase := range []struct {
 		requestDuration time.Duration

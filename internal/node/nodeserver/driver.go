@@ -37,11 +37,11 @@ func (d coreDriver) AttachShard(attached *nodecore.Shard, config *shard.Config) 
 }
 
 func (d coreDriver) RunOnShards(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
-	d.enterShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) }, waitForLock)
+	d.enterShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) })
 }
 
 func (d coreDriver) PostToShards(shards nodecore.ShardSet, action func(*nodecore.Shard)) {
-	d.enterShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) }, postToHolder)
+	d.postToShards(shardSet(shards), func(runner *shardRunner) { action(runner.shard) })
 }
 
 func (d coreDriver) RecoverShards(action func(*nodecore.Shard)) {

@@ -10,28 +10,15 @@ import (
 )
 
 // This file is the only way into a shard. Every event, whether it comes from a client, a peer, a worker, a sync, a load,
-// a timer or the core, passes through enterShard, and runs below runLocked. Nothing below runLocked may wait for a disk, a
+// a timer or the core, runs below runLocked. Nothing below runLocked may wait for a disk, a
 // socket, a log line or another goroutine: an event leaves its I/O in an output, which is flushed after the unlock.
 // test/shardlock checks that in an execution trace.
 
 // shardEvent is a piece of work for one shard.
 type shardEvent func(*shardRunner)
 
-// entryMode tells what to do with an event whose shard is locked.
-type entryMode int
-
-const (
-	// waitForLock returns after the event has run.
-	waitForLock entryMode = iota
-	// postToHolder leaves the event to the holder of the lock, unless maxPostedEvents are waiting. Waiting instead would
-	// park a peer's only reader for as long as the work of the whole batch takes (journal/request-dispatch.md).
-	postToHolder
-	// alwaysPost is postToHolder for events whose number is already bounded.
-	alwaysPost
-)
-
-// maxPostedEvents bounds an inbox. Beyond it a sender waits for the shard, so a busy shard slows its peers' input.
-const maxPostedEvents = 4
+// maxPostedBytes bounds an inbox. Beyond it a peer's reader waits for the shard, so a busy shard slows its peers' input.
+const maxPostedBytes = 1 << 20
 
 // shardLock is the part of a shardRunner that only this file uses.
 type shardLock struct {
@@ -47,24 +34,19 @@ type shardInbox struct {
 	hasEvents atomic.Bool
 	mutex     sync.Mutex
 	events    []shardEvent
-	// boundedCount is the number of events with postToHolder.
-	boundedCount int
+	// byteCount is the size of the messages that the events hold.
+	byteCount int
 	// running belongs to the holder of the shard's lock.
 	running []shardEvent
 }
 
-func (b *shardInbox) tryPost(event shardEvent, mode entryMode) bool {
+func (b *shardInbox) addEvent(event shardEvent, byteCount int) (isFull bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if mode == postToHolder {
-		if b.boundedCount == maxPostedEvents {
-			return false
-		}
-		b.boundedCount++
-	}
 	b.events = append(b.events, event)
+	b.byteCount += byteCount
 	b.hasEvents.Store(true)
-	return true
+	return b.byteCount > maxPostedBytes
 }
 
 // takeEvents runs under the shard's lock. Its result is valid until the next call.
@@ -75,7 +57,7 @@ func (b *shardInbox) takeEvents() []shardEvent {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.running, b.events = b.events, b.running[:0]
-	b.boundedCount = 0
+	b.byteCount = 0
 	b.hasEvents.Store(false)
 	return b.running
 }
@@ -84,28 +66,13 @@ func (b *shardInbox) takeEvents() []shardEvent {
 func (r *shardRunner) isLocked() bool { return r.lock.lockTime.Load() != 0 }
 
 // enterShard runs event in the shard, and adds the resulting I/O to out. The events of one caller run in the order of
-// its calls.
-func (r *shardRunner) enterShard(out *output, event shardEvent, mode entryMode) {
-	lock := &r.lock
-	switch {
-	case lock.mutex.TryLock():
-		r.runLocked(out, event)
-	case mode != waitForLock && lock.inbox.tryPost(event, mode):
-	default:
+// its calls, whether it enters or posts.
+func (r *shardRunner) enterShard(out *output, event shardEvent) {
+	if !r.lock.mutex.TryLock() {
 		out.flushMessages()
-		lock.mutex.Lock()
-		r.runLocked(out, event)
+		r.lock.mutex.Lock()
 	}
-	// Whoever unlocks or posts looks at the inbox afterwards, so no event is left behind.
-	for roundCount := 0; lock.inbox.hasEvents.Load(); roundCount++ {
-		if roundCount > 0 {
-			out.flushMessages()
-		}
-		if !lock.mutex.TryLock() {
-			return
-		}
-		r.runLocked(out, nil)
-	}
+	r.runLocked(out, event)
 }
 
 // runLocked runs the posted events and event, which may be nil, and then releases the lock that its caller has taken.
@@ -126,7 +93,10 @@ func (r *shardRunner) runLocked(out *output, event shardEvent) {
 	if event != nil {
 		event(r)
 	}
-	r.setTimer(r.shard.FinishEvents(), start)
+	if deadline := r.getDeadline(); deadline != 0 && deadline <= start {
+		r.shard.Tick()
+	}
+	r.setDeadline(r.shard.FinishEvents())
 	r.output = nil
 	lock.holds.recordHold(start, r.node.getMonotonicTime()-start)
 	lock.lockTime.Store(0)
@@ -140,7 +110,7 @@ const allShards = ^shardSet(0)
 
 // enterShards is enterShard for each shard in shards, followed by the resulting I/O. It visits the shards that are not
 // locked first, because waiting for one parks the thread.
-func (n *node) enterShards(shards shardSet, event shardEvent, mode entryMode) {
+func (n *node) enterShards(shards shardSet, event shardEvent) {
 	out := acquireOutput(n)
 	defer out.flushAndRelease()
 	for shards &= 1<<len(n.shards) - 1; shards != 0; {
@@ -151,7 +121,29 @@ func (n *node) enterShards(shards shardSet, event shardEvent, mode entryMode) {
 				break
 			}
 		}
-		n.shards[index].enterShard(out, event, mode)
+		n.shards[index].enterShard(out, event)
 		shards &^= 1 << index
 	}
+}
+
+// postToShards runs event in each shard in shards, now or later. The event loop does that, and sends the output with
+// that of its cycle, unless it would have to wake for it.
+func (n *node) postToShards(shards shardSet, event shardEvent) {
+	var out *output
+	if !n.loop.isCycleExpected() {
+		out = acquireOutput(n)
+		defer out.flushAndRelease()
+	}
+	var posted shardSet
+	for index, runner := range n.shards {
+		switch {
+		case shards&(1<<index) == 0:
+		case out != nil && runner.lock.mutex.TryLock():
+			runner.runLocked(out, event)
+		default:
+			runner.lock.inbox.addEvent(event, 0)
+			posted |= 1 << index
+		}
+	}
+	n.loop.scheduleShards(posted)
 }

@@ -12,6 +12,16 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
+// newTestNode returns a node with one empty shard, and a loop that is not started.
+func newTestNode(t *testing.T) *node {
+	n := &node{startTime: time.Now().Add(-time.Second), coreCount: 1}
+	n.shards = []*shardRunner{{node: n, shard: &nodecore.Shard{Shard: shard.New(shard.Config{})}}}
+	var err error
+	n.loop, err = newEventLoop(n)
+	testutil.RequireNoError(t, err)
+	return n
+}
+
 // isWaitingForInbox reports whether a goroutine is blocked on a mutex inside runLocked.
 func isWaitingForInbox() bool {
 	buffer := make([]byte, 1<<20)
@@ -25,14 +35,13 @@ func isWaitingForInbox() bool {
 
 // A message arrives after a goroutine has taken the shard's lock, and before it has taken the inbox's events.
 func TestShardTimeIsNotBeforeArrivalOfPostedAction(t *testing.T) {
-	n := &node{startTime: time.Now().Add(-time.Second)}
-	runner := &shardRunner{node: n, shard: &nodecore.Shard{Shard: shard.New(shard.Config{})}}
-	n.shards = []*shardRunner{runner}
-	testutil.RequireValue(t, "the result of tryPost", runner.lock.inbox.tryPost(func(*shardRunner) {}, postToHolder), true)
+	n := newTestNode(t)
+	runner := n.shards[0]
+	runner.lock.inbox.addEvent(func(*shardRunner) {}, 0)
 
 	runner.lock.inbox.mutex.Lock()
 	var holder sync.WaitGroup
-	holder.Go(func() { n.enterShards(allShards, nil, waitForLock) })
+	holder.Go(func() { n.enterShards(allShards, nil) })
 	testutil.WaitUntil(t, 10*time.Second, "the holder of the shard's lock waits for the inbox", isWaitingForInbox)
 	var shardTime time.Duration
 	arrivalTime := n.getMonotonicTime()

@@ -55,7 +55,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activatio
 }
 
 func (n *node) runOnWorkflowServices(mask uint64, action func(*activation.Service)) {
-	n.enterShards(shardSet(mask), func(runner *shardRunner) { action(runner.shard.Workflows) }, waitForLock)
+	n.enterShards(shardSet(mask), func(runner *shardRunner) { action(runner.shard.Workflows) })
 }
 
 func (n *node) serveGateway(ctx context.Context, listener net.Listener) error {

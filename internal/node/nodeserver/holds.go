@@ -72,7 +72,7 @@ func (c holdCollector) Collect(metrics chan<- prometheus.Metric) {
 		}
 		sum.total += holds.total
 		sum.longest = max(sum.longest, holds.longest, holds.previousLongest)
-	}, waitForLock)
+	})
 	buckets := map[float64]uint64{}
 	var count uint64
 	for index, bound := range holdBounds {

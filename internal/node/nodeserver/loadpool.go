@@ -54,7 +54,7 @@ func (n *node) startLoads(loads []shardLoad) {
 }
 
 func (l shardLoad) finishInShard() {
-	l.runner.node.enterShards(1<<l.runner.index, func(*shardRunner) { l.Finish() }, alwaysPost)
+	l.runner.node.postToShards(1<<l.runner.index, func(*shardRunner) { l.Finish() })
 }
 
 func (p *loadPool) addLoad(load shardLoad) {

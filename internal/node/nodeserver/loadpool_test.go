@@ -2,11 +2,8 @@ package nodeserver
 
 import (
 	"testing"
-	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
-	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 )
 
 // blockedLoad reads until release is closed.
@@ -20,9 +17,9 @@ func (l blockedLoad) Read()                         { <-l.release }
 func (l blockedLoad) Finish()                       { close(l.finished) }
 
 func TestBlockedLoadDelaysNoOtherClass(t *testing.T) {
-	n := &node{startTime: time.Now().Add(-time.Second)}
-	runner := &shardRunner{node: n, shard: &nodecore.Shard{Shard: shard.New(shard.Config{})}}
-	n.shards = []*shardRunner{runner}
+	n := newTestNode(t)
+	runner := n.shards[0]
+	n.loop.startThreads(t.Context())
 	for _, pool := range []*loadPool{&n.foregroundLoads, &n.backgroundLoads} {
 		pool.startWorkers(t.Context(), 1)
 	}

@@ -51,10 +51,10 @@ func newMetrics(n *node) *metrics {
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.ScrubbedEntries }))
 	addDamageMetrics(n, addGauge, addCounter)
 	addCounter("keelson_checkpoints_total", "Store flushes followed by WAL recycling.", func() float64 { return float64(n.core.CountCheckpoints()) })
-	addCounter("keelson_batch_cycles_total", "Cycles in which a busy node served all connections together.",
-		func() float64 { return float64(n.batchLoop.CountCycles()) })
-	addCounter("keelson_blocked_cycles_total", "Batch cycles that blocked, so that the node stopped batching.",
-		func() float64 { return float64(n.batchLoop.CountBlockedCycles()) })
+	addCounter("keelson_batch_cycles_total", "Cycles of the event loop that were delayed to gather more requests.",
+		func() float64 { return float64(n.loop.pacedCycleCount.Load()) })
+	addCounter("keelson_blocked_cycles_total", "Cycles of the event loop that blocked, so that another thread took over.",
+		func() float64 { return float64(n.loop.blockedCycleCount.Load()) })
 	return &metrics{
 		get: latency.WithLabelValues("get"), scan: latency.WithLabelValues("scan"), write: latency.WithLabelValues("write"),
 		call: latency.WithLabelValues("call"), send: latency.WithLabelValues("send"),
@@ -90,7 +90,7 @@ func countTrue(condition bool) float64 {
 // sumStatistic returns a function that sums a statistic over the shards.
 func sumStatistic[T int | uint64](n *node, getValue func(replica.Statistics) T) func() float64 {
 	return func() (sum float64) {
-		n.enterShards(allShards, func(runner *shardRunner) { sum += float64(getValue(runner.shard.GetStatistics())) }, waitForLock)
+		n.enterShards(allShards, func(runner *shardRunner) { sum += float64(getValue(runner.shard.GetStatistics())) })
 		return sum
 	}
 }

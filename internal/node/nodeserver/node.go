@@ -1,10 +1,8 @@
 // Package nodeserver runs a storage node: it gives package nodecore its goroutines, its disk and its network, and
 // serves clients, workers and the gateway.
 //
-// A node has a few shards, each under a mutex that only entry.go takes. The goroutine that receives a peer's message or
-// completes a sync or a load runs the shard inline, or leaves that to the holder of the mutex. Only client requests are
-// queued, so that they yield to those and can be shed. While the node is short of CPU time, a batch loop reads the
-// connections.
+// A node has a few shards, each under a mutex that only entry.go takes. The event loop of loop.go reads the connections
+// and runs the shards. Other goroutines post their events to it, or enter a shard themselves.
 package nodeserver
 
 import (
@@ -60,10 +58,9 @@ type node struct {
 	logReads  wait.StallDetector
 	database  *store.DB
 
-	shards     []*shardRunner
-	dispatcher dispatcher
-	batchLoop  *tuning.BatchLoop
-	coreCount  int
+	shards    []*shardRunner
+	loop      *eventLoop
+	coreCount int
 	// The I/O pool.
 	foregroundLoads, backgroundLoads loadPool
 
@@ -73,7 +70,7 @@ type node struct {
 	getClient func() (*client.Client, error)
 
 	queues     [nodecore.QueueCount]taskQueue
-	syncSignal wait.Signal
+	syncSignal *tuning.Parker
 	// failure receives the first error that stops the node.
 	failure chan error
 }
@@ -92,9 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n := newNode(config, directory)
 	n.coreCount = tuning.ConfigureProcessors()
-	n.batchLoop, err = tuning.NewBatchLoop(tuning.BatchConfig{
-		CoreCount: n.coreCount, StartTime: n.startTime, RunRequests: n.dispatcher.runQueued, FlushPeerOutput: n.flushPeerOutput,
-	})
+	n.loop, err = newEventLoop(n)
 	if err != nil {
 		return err
 	}
@@ -114,13 +109,11 @@ func newNode(config Config, directory *datadir.Directory) *node {
 	n := &node{
 		config: config, id: id.HashNodeName(config.Name), logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
-		syncSignal: wait.NewSignal(),
+		syncSignal: tuning.NewParker(),
 	}
 	for queue := range n.queues {
 		n.queues[queue].signal = wait.NewSignal()
 	}
-	n.dispatcher.node = n
-	n.dispatcher.wakeups = make(chan struct{}, maxShardCount)
 	n.metrics = newMetrics(n)
 	return n
 }
@@ -193,17 +186,14 @@ func (n *node) servePorts(ctx context.Context) error {
 		}
 	}
 	go runTask(n.runSyncLoop)
-	for range n.shards {
-		go runTask(n.dispatcher.runExecutor)
-	}
+	n.loop.startThreads(running)
 	n.foregroundLoads.startWorkers(running, foregroundLoadersPerCore*n.coreCount)
 	n.backgroundLoads.startWorkers(running, backgroundLoadersPerCore*n.coreCount)
-	go runTask(n.batchLoop.RunSupervisor)
 	for queue := range n.queues {
 		go runTask(n.queues[queue].runTasks)
 	}
 	go tuning.RunMemoryMonitor(running, uint64(n.config.MemoryBytes/6))
-	go runTask(n.control.Run)
+	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.checkProgress) })
 	go runTask(n.hub.Run)
 	go runTask(func(ctx context.Context) error {
 		return transport.Serve(ctx, listener, transportConfig, n.serveConnection)
@@ -241,7 +231,7 @@ func (n *node) connectControlPlane() transport.Config {
 				ClusterVersion: uint32(n.core.GetClusterVersion()),
 			}
 		},
-		Security: n.config.Security, Poller: n.batchLoop.GetPoller(), Logger: n.logger, Metrics: transportmetrics.New(n.registry),
+		Security: n.config.Security, Poller: n.loop.poller, Logger: n.logger, Metrics: transportmetrics.New(n.registry),
 		Limits: transport.Limits{ClientMemoryBytes: max(n.config.MemoryBytes/16, 2*transport.MaxClientFrameBytes)},
 	}
 	n.mesh = transport.NewMesh(transport.MeshConfig{

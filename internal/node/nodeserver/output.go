@@ -16,12 +16,13 @@ type flusher interface{ Flush() }
 type output struct {
 	node             *node
 	flushers         []flusher
-	links            []*transport.Link
+	peers            peerOutput
 	replicaResponses []*wire.ReplicaResponse
 	loads            []shardLoad
 	startedPrimaries []startedPrimary
 	responseCount    int64
-	wakesSyncLoop    bool
+	// hasEarlierDeadline is true if a shard's next tick has moved forward.
+	hasEarlierDeadline bool
 }
 
 var outputPool = sync.Pool{New: func() any { return &output{} }}
@@ -55,29 +56,54 @@ func (o *output) flushMessages() {
 		n.logPrimaryStart(started)
 	}
 	if o.responseCount > 0 {
-		n.dispatcher.unansweredCount.Add(-o.responseCount)
+		n.loop.unansweredCount.Add(-o.responseCount)
 	}
-	if (o.wakesSyncLoop || len(o.links) > 0) && !n.batchLoop.DeferOutput(o.links, o.wakesSyncLoop) {
-		n.flushPeerOutput(o.links, o.wakesSyncLoop)
+	if o.peers.isPending() {
+		n.loop.deferOutput(&o.peers)
+		o.peers.flushToNetwork(n)
 	}
-	n.startLoads(o.loads)
+	if len(o.loads) > 0 {
+		n.startLoads(o.loads)
+		n.loop.submitReads()
+	}
 	for _, target := range o.flushers {
 		target.Flush()
 	}
 	if len(o.replicaResponses) > 0 {
 		n.core.SendResponses(o.replicaResponses)
 	}
+	if o.hasEarlierDeadline {
+		n.loop.reviewDeadline()
+	}
 	clear(o.flushers)
 	clear(o.loads)
-	*o = output{node: n, flushers: o.flushers[:0], links: o.links[:0], loads: o.loads[:0]}
+	*o = output{node: n, flushers: o.flushers[:0], peers: o.peers, loads: o.loads[:0]}
 }
 
-func (n *node) flushPeerOutput(links []*transport.Link, wakesSyncLoop bool) {
+// peerOutput is the output whose cost does not depend on the number of requests that share it.
+type peerOutput struct {
+	links         []*transport.Link
+	wakesSyncLoop bool
+}
+
+func (p *peerOutput) isPending() bool { return p.wakesSyncLoop || len(p.links) > 0 }
+
+// moveFrom leaves other empty.
+func (p *peerOutput) moveFrom(other *peerOutput) {
+	for _, link := range other.links {
+		p.links = appendUnique(p.links, link)
+	}
+	p.wakesSyncLoop = p.wakesSyncLoop || other.wakesSyncLoop
+	*other = peerOutput{links: other.links[:0]}
+}
+
+func (p *peerOutput) flushToNetwork(n *node) {
 	// A follower's sync ends later than this node's, so its entries leave first.
-	for _, link := range links {
+	for _, link := range p.links {
 		link.Flush()
 	}
-	if wakesSyncLoop {
+	if p.wakesSyncLoop {
 		n.syncSignal.Notify()
 	}
+	*p = peerOutput{links: p.links[:0]}
 }

@@ -17,11 +17,29 @@ type peerBatch struct {
 	byShard [maxShardCount][]*wire.PeerMessage
 	unused  []*wire.PeerMessage
 	peer    replica.Peer
+	// byteCounts has the memory of each shard's messages.
+	byteCounts [maxShardCount]int
+	// deliver is the method deliverToShard.
+	deliver shardEvent
 	// referenceCount counts the reader and the shards that have yet to handle their messages.
 	referenceCount atomic.Int32
 }
 
-var peerBatchPool = sync.Pool{New: func() any { return &peerBatch{} }}
+// messageOverheadBytes approximates the memory of a decoded message apart from its payload.
+const messageOverheadBytes = 256
+
+var peerBatchPool sync.Pool
+
+func acquirePeerBatch() *peerBatch {
+	b, found := peerBatchPool.Get().(*peerBatch)
+	if !found {
+		b = &peerBatch{}
+		b.deliver = b.deliverToShard
+	}
+	b.referenceCount.Store(1)
+	clear(b.byteCounts[:])
+	return b
+}
 
 func (b *peerBatch) takeMessage() *wire.PeerMessage {
 	if len(b.unused) == 0 {
@@ -56,8 +74,7 @@ func (b *peerBatch) releaseReference() {
 
 // handlePeerFrames handles the frames of one read from a node or a manager member.
 func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) {
-	batch := peerBatchPool.Get().(*peerBatch)
-	batch.referenceCount.Store(1)
+	batch := acquirePeerBatch()
 	defer batch.releaseReference()
 	var shards shardSet
 	for _, frame := range frames {
@@ -74,6 +91,7 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 			err = message.UnmarshalVT(frame.Payload)
 			index := n.findShard(message.Partition).index
 			batch.byShard[index] = append(batch.byShard[index], message)
+			batch.byteCounts[index] += len(frame.Payload) + messageOverheadBytes
 			shards |= 1 << index
 		}
 		if err != nil {
@@ -83,7 +101,16 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 	}
 	batch.peer = replica.Peer{Node: id.Node(conn.GetRemoteHello().NodeId), Store: id.Store(conn.GetRemoteHello().StoreId)}
 	batch.referenceCount.Add(int32(bits.OnesCount64(uint64(shards))))
-	n.enterShards(shards, batch.deliverToShard, postToHolder)
+	var full shardSet
+	for index, runner := range n.shards {
+		if shards&(1<<index) != 0 && runner.lock.inbox.addEvent(batch.deliver, batch.byteCounts[index]) {
+			full |= 1 << index
+		}
+	}
+	n.loop.scheduleShards(shards &^ full)
+	if full != 0 {
+		n.enterShards(full, nil)
+	}
 }
 
 func (n *node) handleDisconnect(peer transport.Peer, reason error) {

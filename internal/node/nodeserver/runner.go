@@ -1,6 +1,7 @@
 package nodeserver
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -19,15 +20,14 @@ type shardRunner struct {
 
 	lock  shardLock
 	queue requestQueue
+	// deadline is the monotonic time of the shard's next tick, or 0. It changes under lock.
+	deadline atomic.Int64
 
 	// lock guards the following fields.
 	shard *nodecore.Shard
 	// output collects the I/O of the holder of lock.
 	output *output
 	links  map[transport.Peer]*transport.Link
-	timer  *time.Timer
-	// timerDeadline is the monotonic time for which timer is set, or 0.
-	timerDeadline time.Duration
 }
 
 func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *shardRunner {
@@ -38,8 +38,6 @@ func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *s
 	config.OnPrimaryStart = func(primary *replica.Primary) {
 		runner.output.startedPrimaries = append(runner.output.startedPrimaries, startedPrimary{primary.GetID(), primary.GetConfiguration()})
 	}
-	runner.timer = time.AfterFunc(time.Hour, runner.handleTimer)
-	runner.timer.Stop()
 	return runner
 }
 
@@ -69,25 +67,18 @@ func (r *shardRunner) recoverShard(action func(*nodecore.Shard)) {
 	r.shard.BeginEvents(r.node.getMonotonicTime(), id.Time(time.Now().UnixMicro()))
 	action(r.shard)
 	out.flushAndRelease()
-	// This sets the timer and sends what the recovery has prepared.
-	r.node.enterShards(1<<r.index, nil, waitForLock)
+	// This sets the deadline and sends what the recovery has prepared.
+	r.node.enterShards(1<<r.index, nil)
 }
 
-// setTimer requests a tick at deadline, unless that is 0 or an earlier one is set.
-func (r *shardRunner) setTimer(deadline, now time.Duration) {
-	if deadline != 0 && (r.timerDeadline == 0 || deadline < r.timerDeadline) {
-		r.timerDeadline = deadline
-		r.timer.Reset(deadline - now)
+func (r *shardRunner) getDeadline() time.Duration { return time.Duration(r.deadline.Load()) }
+
+// setDeadline runs under the shard's lock.
+func (r *shardRunner) setDeadline(deadline time.Duration) {
+	if previous := r.getDeadline(); deadline != previous {
+		r.deadline.Store(int64(deadline))
+		r.output.hasEarlierDeadline = r.output.hasEarlierDeadline || deadline != 0 && (previous == 0 || deadline < previous)
 	}
-}
-
-func (r *shardRunner) handleTimer() {
-	r.node.enterShards(1<<r.index, (*shardRunner).runTick, alwaysPost)
-}
-
-func (r *shardRunner) runTick() {
-	r.timerDeadline = 0
-	r.shard.Tick()
 }
 
 // Send implements nodecore.ShardOutput.
@@ -98,7 +89,7 @@ func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *
 		link = r.node.mesh.GetLink(peer)
 		r.links[peer] = link
 	}
-	r.output.links = appendUnique(r.output.links, link)
+	r.output.peers.links = appendUnique(r.output.peers.links, link)
 	return link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, message)
 }
 
@@ -113,4 +104,4 @@ func (r *shardRunner) StartLoad(load partition.Load) {
 }
 
 // RequestSync implements nodecore.ShardOutput.
-func (r *shardRunner) RequestSync() { r.output.wakesSyncLoop = true }
+func (r *shardRunner) RequestSync() { r.output.peers.wakesSyncLoop = true }

@@ -36,7 +36,7 @@ func (d *nodeDirectory) CheckSpace() (datadir.Space, error) { return d.space.Che
 func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	n := d.node
 	n.database, err = store.Open(d.GetPebblePath(), store.Options{
-		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.batchLoop.GetBackgroundCores, Logger: n.logger,
+		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.loop.pacer.GetBackgroundCores, Logger: n.logger,
 		OnDamage: n.core.HandleDamage,
 	})
 	return nodeDatabase{n.database}, err
@@ -67,12 +67,7 @@ func (d nodeDatabase) NewShardStore() nodecore.ShardStore { return d.NewShard() 
 
 // runSyncLoop performs the syncs that the core requests.
 func (n *node) runSyncLoop(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-n.syncSignal:
-		}
+	for n.syncSignal.Wait(ctx) {
 		previous := n.log.GetDurable()
 		n.core.BeginSync()
 		durable, syncErr := n.log.SyncBatch()
@@ -83,6 +78,7 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 			n.metrics.syncDuration.Observe(n.core.GetSyncDuration().Seconds())
 		}
 	}
+	return nil
 }
 
 // RaiseFormatVersion also ends the connections of servers that cannot read version.

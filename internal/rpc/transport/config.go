@@ -46,7 +46,7 @@ type Config struct {
 	MakeClientTLS func() *tls.Config
 	// DialContext, if set, replaces net.Dialer.DialContext. It must return a *net.TCPConn.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
-	// Poller, if set, reads the connections while it is started.
+	// Poller, if set, lets an event loop read the connections.
 	Poller *Poller
 	// Logger may be nil.
 	Logger *slog.Logger

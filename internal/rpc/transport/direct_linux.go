@@ -42,6 +42,8 @@ type directConn struct {
 	waitable    waitableSocket
 	waitableRaw syscall.RawConn
 	isClosed    bool
+	// wasShortRead belongs to the reading goroutine.
+	wasShortRead bool
 
 	// The arguments and results of readOnce and writeOnce. Fields and bound methods avoid closure allocations.
 	buffer, unwritten   []byte
@@ -84,6 +86,7 @@ func (c *directConn) Read(buffer []byte) (count int, err error) {
 		c.mutex.RUnlock()
 	}
 	c.buffer = nil
+	c.wasShortRead = false
 	switch {
 	case err != nil:
 		return 0, err
@@ -92,7 +95,15 @@ func (c *directConn) Read(buffer []byte) (count int, err error) {
 	case c.count == 0:
 		return 0, io.EOF
 	}
+	c.wasShortRead = c.count < len(buffer)
 	return c.count, nil
+}
+
+// takeShortRead reports whether Read has been called since the last call, and has then emptied the socket.
+func (c *directConn) takeShortRead() bool {
+	wasShortRead := c.wasShortRead
+	c.wasShortRead = false
+	return wasShortRead
 }
 
 // SetReadDeadline must not be called while the socket is detached.

@@ -8,31 +8,32 @@ import (
 	"time"
 )
 
-// maxPolledReads is the number of full buffers after which a connection returns to its own goroutine.
+// maxPolledReads is the number of full buffers after which a connection waits for its next turn.
 const maxPolledReads = 4
 
-// Poller reads many connections in one goroutine, at the times that its owner chooses.
+// Poller tells an event loop which connections have input, so that no goroutine wakes for a message.
 //
-// A packet for a connection's own goroutine wakes a thread, which costs the sender and the receiver more than the
-// request does. While a Poller is started, connections with light traffic join it after their next read, and their
-// packets wake nothing. A connection leaves for anything that has to wait. journal/batch-loop.md has the measurements.
+// A connection joins after its first read: its goroutine lends the reader and sleeps. It leaves for anything that has
+// to wait, such as a large frame. Without epoll no connection joins, and a Poller only waits for Wake.
+// journal/event-loop.md has the measurements.
 type Poller struct {
-	groups          []*pollGroup
-	connectionCount atomic.Int64
-	nextKey         atomic.Int32
-	// stopped is nil or a channel that Stop closes.
-	stopped atomic.Pointer[chan struct{}]
-}
-
-// pollGroup holds the connections of one polling goroutine.
-type pollGroup struct {
 	sockets *socketSet
+
 	mutex   sync.Mutex
-	members map[int32]*pollMember
+	sources map[int32]*Source
+	nextKey int32
 }
 
-// pollMember is a connection whose goroutine has lent its reader to a pollGroup.
-type pollMember struct {
+// Source is a connection or another descriptor of a Poller.
+type Source struct {
+	// eventCount is not 0 from the time at which a poll returns the Source until its input is handled.
+	eventCount atomic.Int32
+	// hasEnded is true once the remote has closed the connection. A short read then does not prove that nothing is left.
+	hasEnded atomic.Bool
+	isUrgent bool
+	// handle is set for a descriptor that is not a connection.
+	handle func()
+
 	// mutex is held during a read. reader is nil once it has been returned.
 	mutex    sync.Mutex
 	reader   *reader
@@ -40,114 +41,133 @@ type pollMember struct {
 	returned chan struct{}
 }
 
-// NewPoller returns a stopped Poller for groupCount goroutines. It returns errors.ErrUnsupported except on Linux.
-func NewPoller(groupCount int) (*Poller, error) {
-	p := &Poller{}
-	for range groupCount {
-		sockets, err := newSocketSet()
-		if err != nil {
-			p.Close()
-			return nil, err
-		}
-		p.groups = append(p.groups, &pollGroup{sockets: sockets, members: map[int32]*pollMember{}})
-	}
-	return p, nil
+// NewPoller returns a Poller without connections. Its owner must poll for as long as any connection is open.
+func NewPoller() (*Poller, error) {
+	sockets, err := newSocketSet()
+	return &Poller{sockets: sockets, sources: map[int32]*Source{}}, err
 }
 
-// Close frees the Poller after all of its connections have closed.
-func (p *Poller) Close() {
-	for _, group := range p.groups {
-		group.sockets.closeSet()
-	}
+// Close frees the Poller after all of its connections have closed and all calls have returned.
+func (p *Poller) Close() { p.sockets.closeSet() }
+
+// AddDescriptor makes descriptor, such as an eventfd, an urgent Source. handle runs after each time that descriptor is
+// signalled, and its calls do not overlap. The readiness is edge-triggered, so an eventfd need not be read.
+func (p *Poller) AddDescriptor(descriptor int, handle func()) error {
+	return p.sockets.addSocket(descriptor, p.addSource(&Source{handle: handle, isUrgent: true}))
 }
 
-// CountConnections returns the number of open connections that could join.
-func (p *Poller) CountConnections() int { return int(p.connectionCount.Load()) }
-
-// Start lets connections join. Until Stop, the caller must call ReadReady regularly for each group.
-func (p *Poller) Start() { p.stopped.CompareAndSwap(nil, new(make(chan struct{}))) }
-
-// Stop returns all connections to their goroutines. It does not wait for a ReadReady whose handler blocks.
-func (p *Poller) Stop() {
-	if stopped := p.stopped.Swap(nil); stopped != nil {
-		close(*stopped)
+func (p *Poller) addSource(source *Source) (key int32) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.nextKey++; p.nextKey == wakeKey || p.sources[p.nextKey] != nil; {
+		p.nextKey++
 	}
+	p.sources[p.nextKey] = source
+	return p.nextKey
 }
 
-// ReadReady runs the handlers of a group's connections that have input, and sets hasProgressed after each. Calls for
-// one group must not be concurrent.
-func (p *Poller) ReadReady(groupIndex int, hasProgressed *atomic.Bool) {
-	group := p.groups[groupIndex]
-	group.sockets.visitReady(func(key int32) {
-		group.mutex.Lock()
-		member := group.members[key]
-		group.mutex.Unlock()
-		if member != nil {
-			member.readInput()
-			hasProgressed.Store(true)
+// Poll appends the sources with new input to ready. The caller must call HandleInput on each until that returns false.
+// If there is none, Poll waits for up to timeout, a signal or Wake. The goroutine keeps its processor, so timeout must
+// be a few milliseconds at most. Calls may be concurrent, but only one may wait.
+func (p *Poller) Poll(ready []*Source, timeout time.Duration) []*Source {
+	p.sockets.pollEvents(timeout, func(events []socketEvent) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		for _, event := range events {
+			source := p.sources[event.key]
+			if source != nil && event.hasEnded {
+				source.hasEnded.Store(true)
+			}
+			if source != nil && source.eventCount.Add(1) == 1 {
+				ready = append(ready, source)
+			}
 		}
 	})
+	return ready
 }
 
-func (m *pollMember) readInput() {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if m.reader == nil {
-		return
+// Park waits in the scheduler for input, Wake or deadline, unless that is zero. It must not overlap with another wait.
+func (p *Poller) Park(deadline time.Time) { p.sockets.parkUntil(deadline) }
+
+// Wake ends the present or the next wait.
+func (p *Poller) Wake() { p.sockets.wakeWaiter() }
+
+// IsUrgent reports whether the source is anything but the connection of a client or a worker.
+func (s *Source) IsUrgent() bool { return s.isUrgent }
+
+// HandleInput passes a bounded amount of input to the source's handler, and reports whether more may be left.
+func (s *Source) HandleInput() (hasMore bool) {
+	eventCount := s.eventCount.Load()
+	if s.handle != nil {
+		s.handle()
+	} else if s.readInput() {
+		return true
+	}
+	return s.eventCount.Add(-eventCount) != 0
+}
+
+func (s *Source) readInput() (hasMore bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reader == nil {
+		return false
 	}
 	for range maxPolledReads {
-		m.err = m.reader.readBatch()
-		if errors.Is(m.err, syscall.EAGAIN) || m.err == nil && m.reader.isDrained {
-			m.err = nil
-			return
-		}
-		if m.err != nil || m.reader.largeFrameLength != 0 {
-			break
+		err := s.reader.readBatch()
+		switch {
+		case errors.Is(err, syscall.EAGAIN):
+			return false
+		case err != nil || s.reader.largeFrameLength != 0:
+			s.err = err
+			s.reader = nil
+			close(s.returned)
+			return false
+		case s.reader.isDrained && !s.hasEnded.Load():
+			return false
 		}
 	}
-	m.reader = nil
-	close(m.returned)
+	return true
 }
 
-// lendReader lets a started Poller read the connection, until the connection needs its own goroutine again.
+// lendReader lets the Poller read the connection, until the connection needs its own goroutine again.
 func (p *Poller) lendReader(r *reader) error {
-	stopped := p.stopped.Load()
-	if stopped == nil {
-		return nil
-	}
-	if r.pollKey == 0 {
-		r.pollKey = p.nextKey.Add(1)
-	}
-	group := p.groups[uint32(r.pollKey)%uint32(len(p.groups))]
 	socket := r.conn.socket.direct
-	if !socket.detachSocket(group.sockets, r.pollKey) {
-		return nil
-	}
-	member := &pollMember{reader: r, returned: make(chan struct{})}
+	source := &Source{reader: r, returned: make(chan struct{}), isUrgent: IsPeerRole(r.conn.remote.Role)}
 	var idleTimeout <-chan time.Time
 	if !r.idleDeadline.IsZero() {
 		idleTimeout = time.After(time.Until(r.idleDeadline))
 	}
-	group.mutex.Lock()
-	group.members[r.pollKey] = member
-	group.mutex.Unlock()
-	select {
-	case <-member.returned:
-	case <-*stopped:
-	case <-r.conn.Done():
-	case <-idleTimeout:
+	source.mutex.Lock()
+	key := p.addSource(source)
+	isDetached := socket.detachSocket(p.sockets, key)
+	source.mutex.Unlock()
+	if isDetached {
+		select {
+		case <-source.returned:
+		case <-r.conn.Done():
+		case <-idleTimeout:
+		}
 	}
-	group.mutex.Lock()
-	delete(group.members, r.pollKey)
-	group.mutex.Unlock()
-	member.mutex.Lock()
-	defer member.mutex.Unlock()
-	member.reader = nil
-	if member.err != nil {
-		return member.err
+	p.mutex.Lock()
+	delete(p.sources, key)
+	p.mutex.Unlock()
+	source.mutex.Lock()
+	defer source.mutex.Unlock()
+	source.reader = nil
+	if source.err != nil || !isDetached {
+		return source.err
 	}
-	if err := socket.attachSocket(group.sockets); err != nil {
+	if err := socket.attachSocket(p.sockets); err != nil {
 		return err
 	}
 	return socket.SetReadDeadline(r.idleDeadline)
+}
+
+// wakeKey is the key of no Source.
+const wakeKey = 0
+
+// socketEvent reports that the descriptor with key has new input.
+type socketEvent struct {
+	key      int32
+	hasEnded bool
 }

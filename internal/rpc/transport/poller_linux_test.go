@@ -2,41 +2,52 @@ package transport
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// makePolledConfig returns the configuration of a server whose Poller is started, but reads nothing by itself.
+// makePolledConfig returns the configuration of a server with a Poller that reads nothing by itself.
 func makePolledConfig(t *testing.T) Config {
 	t.Helper()
 	config := makeConfig(wire.Role_ROLE_NODE)
 	var err error
-	config.Poller, err = NewPoller(1)
+	config.Poller, err = NewPoller()
 	testutil.RequireNoError(t, err)
 	t.Cleanup(config.Poller.Close)
-	config.Poller.Start()
 	config.Limits.AcknowledgeTimeout = testTimeout
 	return config
 }
 
-// runPoller calls ReadReady, and then afterCycle, until the test ends.
-func runPoller(t *testing.T, poller *Poller, afterCycle func(cycle int)) {
+// handleSources polls once, and returns the sources that have input left.
+func handleSources(poller *Poller, sources []*Source) []*Source {
+	return slices.DeleteFunc(poller.Poll(sources, 0), func(source *Source) bool { return !source.HandleInput() })
+}
+
+// runPoller is an event loop that runs until the test ends. It has no timer, so a lost event fails the test.
+func runPoller(t *testing.T, poller *Poller) {
 	var loop sync.WaitGroup
-	t.Cleanup(loop.Wait)
+	t.Cleanup(func() {
+		poller.Wake()
+		loop.Wait()
+	})
 	loop.Go(func() {
-		for cycle := 0; t.Context().Err() == nil; cycle++ {
-			poller.ReadReady(0, new(atomic.Bool))
-			afterCycle(cycle)
-			time.Sleep(100 * time.Microsecond)
+		for sources := handleSources(poller, nil); t.Context().Err() == nil; sources = handleSources(poller, sources) {
+			if len(sources) == 0 {
+				poller.Park(time.Time{})
+			}
 		}
 	})
 }
@@ -62,18 +73,14 @@ func receivePayloads(t *testing.T, conn *Conn) <-chan []byte {
 func joinPoller(t *testing.T, poller *Poller, conn *Conn) {
 	t.Helper()
 	conn.Send(requestType, testutil.RawMessage("join"))
-	group := poller.groups[0]
-	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		group.mutex.Lock()
-		memberCount := len(group.members)
-		if group.mutex.Unlock(); memberCount > 0 {
-			return
-		}
-	}
-	t.Fatal("the connection did not join the poller")
+	testutil.WaitUntil(t, testTimeout, "the connection has joined the poller", func() bool {
+		poller.mutex.Lock()
+		defer poller.mutex.Unlock()
+		return len(poller.sources) > 0
+	})
 }
 
-func TestFramesStayIntactWhilePollerStartsAndStops(t *testing.T) {
+func TestFramesStayIntactWhileConnectionJoinsAndLeavesPoller(t *testing.T) {
 	for _, useTLS := range []bool{false, true} {
 		t.Run(fmt.Sprint("tls=", useTLS), func(t *testing.T) {
 			serverConfig, clientConfig := makePolledConfig(t), makeConfig(wire.Role_ROLE_CLIENT)
@@ -83,12 +90,7 @@ func TestFramesStayIntactWhilePollerStartsAndStops(t *testing.T) {
 				serverConfig.Security = issueCredentials(t, directory, security.RoleNode)
 				clientConfig.Security = issueCredentials(t, directory, security.RoleReader)
 			}
-			runPoller(t, serverConfig.Poller, func(cycle int) {
-				if cycle%7 == 0 {
-					serverConfig.Poller.Stop()
-					serverConfig.Poller.Start()
-				}
-			})
+			runPoller(t, serverConfig.Poller)
 			address, _ := startEchoServer(t, serverConfig)
 			conn := dialServer(t, address, clientConfig)
 			payloads := receivePayloads(t, conn)
@@ -106,21 +108,21 @@ func TestFramesStayIntactWhilePollerStartsAndStops(t *testing.T) {
 	}
 }
 
-func TestJoinedConnectionIsReadByReadReadyOrAfterStop(t *testing.T) {
+func TestJoinedConnectionIsReadOnlyByPoller(t *testing.T) {
 	config := makePolledConfig(t)
 	address, _ := startEchoServer(t, config)
 	conn := dialServer(t, address, makeConfig(wire.Role_ROLE_CLIENT))
 	payloads := receivePayloads(t, conn)
 	joinPoller(t, config.Poller, conn)
 	receiveValue(t, payloads)
-	for _, read := range []func(){func() { config.Poller.ReadReady(0, new(atomic.Bool)) }, config.Poller.Stop} {
+	for range 2 {
 		conn.Send(requestType, testutil.RawMessage("request"))
 		select {
 		case <-payloads:
 			t.Fatal("the connection's own goroutine read a frame")
 		case <-time.After(100 * time.Millisecond):
 		}
-		read()
+		handleSources(config.Poller, nil)
 		receiveValue(t, payloads)
 	}
 }
@@ -134,7 +136,7 @@ func TestJoinedConnectionEnds(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			config := makePolledConfig(t)
 			config.Limits.IdleTimeout = time.Second
-			runPoller(t, config.Poller, func(int) {})
+			runPoller(t, config.Poller)
 			address, reasons := startEchoServer(t, config)
 			conn := dialServer(t, address, makeConfig(wire.Role_ROLE_CLIENT))
 			receivePayloads(t, conn)
@@ -163,5 +165,42 @@ func TestCloseInterruptsBlockedWriteOfJoinedConnection(t *testing.T) {
 	time.AfterFunc(100*time.Millisecond, conn.Close)
 	if receiveValue(t, result) == nil {
 		t.Error("a write that the remote never read succeeded")
+	}
+}
+
+// The poller is edge-triggered, so one event must be enough for a backlog, and for an end of input behind a short read.
+func TestOneEventDeliversBacklogAndEndOfInput(t *testing.T) {
+	for _, frameCount := range []int{1, 20} {
+		config := makePolledConfig(t)
+		listener, reasons := openListener(t, "127.0.0.1:0"), make(chan error, 1)
+		receivedCount := 0
+		startServer(t, listener, config, func(conn *Conn) {
+			reasons <- conn.ReadFrames(func(frames []Frame) { receivedCount += len(frames) })
+		})
+		conn := dialServer(t, listener.Addr().String(), makeConfig(wire.Role_ROLE_CLIENT))
+		joinPoller(t, config.Poller, conn)
+		for range frameCount {
+			conn.Send(requestType, make(testutil.RawMessage, 1000))
+		}
+		testutil.RequireNoError(t, conn.socket.tcp.CloseWrite())
+		runPoller(t, config.Poller)
+		if err := receiveValue(t, reasons); !errors.Is(err, io.EOF) || receivedCount != 1+frameCount {
+			t.Errorf("received %d frames and error %v, expected %d and EOF", receivedCount, err, 1+frameCount)
+		}
+	}
+}
+
+func TestEachSignalOfDescriptorRunsHandler(t *testing.T) {
+	poller := makePolledConfig(t).Poller
+	descriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { _ = unix.Close(descriptor) })
+	calls := make(chan struct{}, 1)
+	testutil.RequireNoError(t, poller.AddDescriptor(descriptor, func() { calls <- struct{}{} }))
+	runPoller(t, poller)
+	for range 1000 {
+		_, err := unix.Write(descriptor, binary.NativeEndian.AppendUint64(nil, 1))
+		testutil.RequireNoError(t, err)
+		receiveValue(t, calls)
 	}
 }

@@ -20,15 +20,13 @@ const maxIdleBatchCapacity = 64
 func (c *Conn) ReadFrames(handle func(frames []Frame)) error {
 	r := reader{conn: c, handle: handle, small: make([]byte, 0, smallBufferBytes)}
 	r.data = r.small
-	if c.poller != nil {
-		c.poller.connectionCount.Add(1)
-		defer c.poller.connectionCount.Add(-1)
-	}
+	// A bulk connection would leave the Poller for nearly every frame.
+	isPolled := c.poller != nil && c.remote.TrafficClass != wire.TrafficClass_TRAFFIC_CLASS_BULK
 	err := r.extendIdleDeadline()
 	for err == nil {
 		if r.largeFrameLength != 0 {
 			err = r.readLargeFrame()
-		} else if err = r.readBatch(); err == nil && r.isDrained && c.poller != nil {
+		} else if err = r.readBatch(); err == nil && r.isDrained && isPolled {
 			err = c.poller.lendReader(&r)
 		}
 	}
@@ -49,16 +47,15 @@ type reader struct {
 	// active is true if a frame has arrived since the idle deadline was set.
 	active       bool
 	idleDeadline time.Time
-	// isDrained is true if the last read had room for more input and needs no large frame.
+	// isDrained is true if the last read emptied the socket and the buffers of TLS, and needs no large frame.
 	isDrained bool
 	// largeFrameLength is 0, or the length of a frame that starts with data and needs a buffer of its own.
 	largeFrameLength int
-	pollKey          int32
 }
 
 func (r *reader) readBatch() error {
 	count, err := r.conn.socket.readData(r.data[len(r.data):cap(r.data)])
-	r.isDrained = count > 0 && len(r.data)+count < cap(r.data)
+	r.isDrained = r.conn.socket.direct.takeShortRead() && err == nil && len(r.data)+count < cap(r.data)
 	if count == 0 && err != nil {
 		return r.handleReadError(err)
 	}

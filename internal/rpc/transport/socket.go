@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -87,7 +88,10 @@ func (s *socket) readData(buffer []byte) (int, error) {
 		count += recordBytes
 	}
 	s.recorder.readsSuspended = false
-	return count, nil
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = nil
+	}
+	return count, err
 }
 
 // A TLS 1.3 record adds 22 bytes to at most 16 KiB.

@@ -20,14 +20,37 @@ type directConn struct {
 
 func newDirectConn(tcp *net.TCPConn, raw syscall.RawConn) *directConn { return &directConn{tcp, raw} }
 
-// socketSet needs epoll, so NewPoller fails and nothing calls the functions below.
-type socketSet struct{}
+// socketSet holds no socket, because that needs epoll. It only lets a goroutine wait for another.
+type socketSet struct{ wakeups chan struct{} }
 
-func newSocketSet() (*socketSet, error)                 { return nil, errors.ErrUnsupported }
-func (*socketSet) visitReady(func(key int32))           {}
+func newSocketSet() (*socketSet, error) { return &socketSet{make(chan struct{}, 1)}, nil }
+
+func (s *socketSet) pollEvents(timeout time.Duration, _ func([]socketEvent)) {
+	if timeout > 0 {
+		s.parkUntil(time.Now().Add(timeout))
+	}
+}
+
+func (s *socketSet) parkUntil(deadline time.Time) {
+	var timeout <-chan time.Time
+	if !deadline.IsZero() {
+		timeout = time.After(time.Until(deadline))
+	}
+	select {
+	case <-s.wakeups:
+	case <-timeout:
+	}
+}
+
+func (s *socketSet) wakeWaiter() {
+	select {
+	case s.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (*socketSet) addSocket(int, int32) error           { return errors.ErrUnsupported }
 func (*socketSet) closeSet()                            {}
 func (*directConn) detachSocket(*socketSet, int32) bool { return false }
 func (*directConn) attachSocket(*socketSet) error       { return errors.ErrUnsupported }
-
-// SleepBriefly is time.Sleep.
-func SleepBriefly(duration time.Duration) { time.Sleep(duration) }
+func (*directConn) takeShortRead() bool                 { return false }

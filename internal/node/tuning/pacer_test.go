@@ -1,0 +1,61 @@
+package tuning
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// modelLoad describes the requests of a node with one core.
+type modelLoad struct {
+	// getRate returns the requests per second at an interval.
+	getRate     func(interval time.Duration) float64
+	utilization float64
+	isLone      bool
+}
+
+// measurePacedShare runs each load for 20 s, and returns the share of the last 15 s in which the interval was not 0.
+func measurePacedShare(loads ...modelLoad) float64 {
+	const step, stepCount, skippedCount = time.Millisecond, 20_000, 5000
+	random, now, pacer := rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0), NewPacer(1)
+	var cpuTime time.Duration
+	pacer.getCPUTime = func() time.Duration { return cpuTime }
+	pacedCount := 0
+	for _, load := range loads {
+		pacedCount = 0
+		for index := range stepCount {
+			interval := pacer.GetInterval(now)
+			if interval != 0 && index >= skippedCount {
+				pacedCount++
+			}
+			rate := load.getRate(interval)
+			for elapsed := random.ExpFloat64() / rate; elapsed < step.Seconds(); elapsed += random.ExpFloat64() / rate {
+				pacer.CountRequests(1, !load.isLone)
+			}
+			now = now.Add(step)
+			cpuTime += time.Duration(load.utilization * float64(step))
+		}
+	}
+	return float64(pacedCount) / (stepCount - skippedCount)
+}
+
+func TestOnlyBusyNodeWithIndependentRequestsIsPaced(t *testing.T) {
+	getOpenRate := func(time.Duration) float64 { return 5000 }
+	getClosedRate := func(interval time.Duration) float64 { return 16 / (time.Millisecond + 2*interval).Seconds() }
+	busy, closed := modelLoad{getOpenRate, 0.6, false}, modelLoad{getClosedRate, 0.9, false}
+	for name, test := range map[string]struct {
+		loads              []modelLoad
+		minShare, maxShare float64
+	}{
+		"busy open loop":              {[]modelLoad{busy}, 0.95, 1},
+		"light open loop":             {[]modelLoad{busy, {getOpenRate, 0.1, false}}, 0, 0},
+		"lone client":                 {[]modelLoad{busy, {getOpenRate, 0.9, true}}, 0, 0},
+		"closed loop":                 {[]modelLoad{closed}, 0, 0.01},
+		"closed loop after open loop": {[]modelLoad{busy, closed}, 0, 0.01},
+		"open loop after closed loop": {[]modelLoad{closed, busy}, 0.85, 1},
+	} {
+		if share := measurePacedShare(test.loads...); share < test.minShare || share > test.maxShare {
+			t.Errorf("%s: paced for a share of %.3f, expected %v to %v", name, share, test.minShare, test.maxShare)
+		}
+	}
+}
