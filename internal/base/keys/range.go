@@ -17,3 +17,10 @@ func (r Range) ContainsBeginning(scanned Range, reverse bool) bool {
 	}
 	return r.Contains(scanned.Start)
 }
+
+// IsWithinPrefix reports whether every key from prefix up to the exclusive bound end starts with prefix.
+func IsWithinPrefix(end, prefix []byte) bool {
+	last := len(prefix) - 1
+	return bytes.HasPrefix(end, prefix) ||
+		len(end) == len(prefix) && bytes.HasPrefix(end, prefix[:last]) && prefix[last] != 0xff && end[last] == prefix[last]+1
+}

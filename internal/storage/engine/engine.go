@@ -27,9 +27,9 @@ var ErrDiskFull = errors.New("the disk is full")
 // Engine holds the rows and the progress record of each partition. Its methods are safe for concurrent use, and may
 // block unless they say otherwise.
 type Engine interface {
-	// Commit makes changes visible to new cursors, in order. Each is atomic, also in a crash, which loses a suffix of each
-	// partition's changes since the last Sync. Calls do not overlap. After ErrDiskFull the caller repeats the same
-	// changes, of which some may have taken effect.
+	// Commit makes changes, at most one for each partition, visible to new cursors. Each is atomic, also in a crash,
+	// which loses a suffix of each partition's changes since the last Sync. Calls do not overlap. After ErrDiskFull some
+	// of the changes may have taken effect, and the caller repeats each or drops its partition.
 	Commit(changes []Change) error
 	// Sync makes all earlier commits durable. It can fail with ErrDiskFull.
 	Sync() error

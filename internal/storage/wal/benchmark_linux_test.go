@@ -110,10 +110,10 @@ func BenchmarkWriteMode(b *testing.B) {
 				descriptor, err := unix.Open(filepath.Join(b.TempDir(), "file"), os.O_CREATE|os.O_WRONLY|mode.flags, 0o600)
 				testutil.RequireNoError(b, err)
 				defer func() { testutil.RequireNoError(b, unix.Close(descriptor)) }()
-				_, err = unix.Write(descriptor, allocateAligned(fileSize))
+				_, err = unix.Write(descriptor, AllocateAligned(fileSize))
 				testutil.RequireNoError(b, err)
 				testutil.RequireNoError(b, unix.Fsync(descriptor))
-				data := allocateAligned(size)
+				data := AllocateAligned(size)
 				defer startMeasurement(b, 1)()
 				for offset := 0; b.Loop(); offset = (offset + size) % fileSize {
 					_, err := unix.Pwrite(descriptor, data, int64(offset))

@@ -81,7 +81,7 @@ func (b *batch) getEnd() id.Position { return b.start + id.Position(len(b.data))
 func (b *batch) extendBuffer(size int) []byte {
 	length := len(b.data)
 	if length+size > cap(b.data) {
-		grown := allocateAligned(alignUp(max(length+size, 2*length)))
+		grown := AllocateAligned(AlignUp(max(length+size, 2*length)))
 		b.data = grown[:copy(grown, b.data)]
 	}
 	b.data = b.data[:length+size]
@@ -92,14 +92,15 @@ func (b *batch) extendBuffer(size int) []byte {
 func (b *batch) writeHeader(identity identity) {
 	binary.LittleEndian.PutUint32(b.data[checksumSize:], uint32(len(b.data)))
 	binary.LittleEndian.PutUint64(b.data, identity.computeBatchChecksum(b.data, b.start))
-	clear(b.extendBuffer(alignUp(len(b.data)) - len(b.data)))
+	clear(b.extendBuffer(AlignUp(len(b.data)) - len(b.data)))
 	b.sealed = true
 }
 
-func alignUp(size int) int { return (size + PageSize - 1) &^ (PageSize - 1) }
+// AlignUp rounds size up to a multiple of PageSize.
+func AlignUp(size int) int { return (size + PageSize - 1) &^ (PageSize - 1) }
 
-// allocateAligned returns zeroed memory that direct I/O accepts.
-func allocateAligned(size int) []byte {
+// AllocateAligned returns zeroed memory that direct I/O accepts.
+func AllocateAligned(size int) []byte {
 	buffer := make([]byte, size+PageSize)
 	skip := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) & (PageSize - 1))
 	return buffer[skip : skip+size : skip+size]

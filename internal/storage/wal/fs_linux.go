@@ -39,3 +39,9 @@ func (f *systemFile) callWithRetry(operation string, call func(descriptor int) e
 		}
 	}
 }
+
+// enableDirectIO returns false if the file system does not support direct I/O.
+func enableDirectIO(file *os.File) bool {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
+}

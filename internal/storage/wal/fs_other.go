@@ -7,3 +7,5 @@ import "os"
 func openDirectWriter(buffered *os.File) (*os.File, error) { return buffered, nil }
 
 func (f *systemFile) Allocate(size int64) error { return f.appendZeroes(size) }
+
+func enableDirectIO(*os.File) bool { return false }

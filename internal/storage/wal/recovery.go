@@ -23,7 +23,7 @@ func Open(directory string, options Options, visit func(start id.Position, recor
 		directory: directory,
 		// The identity affects only checksums and file names, so it does not disturb the replay of a simulation.
 		identity:  identity(rand.Uint64()),
-		sizeLimit: int64(alignUp(int(cmp.Or(options.SegmentSize, DefaultSegmentSize)))),
+		sizeLimit: int64(AlignUp(int(cmp.Or(options.SegmentSize, DefaultSegmentSize)))),
 	}
 	end, err := segments.recoverLog(visit)
 	if err != nil {
@@ -142,7 +142,7 @@ func (r *segmentReader) replayBatches(visit func(id.Position, []byte) error) (id
 			}
 			offset = end
 		}
-		start += id.Position(alignUp(len(data)))
+		start += id.Position(AlignUp(len(data)))
 	}
 }
 

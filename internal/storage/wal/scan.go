@@ -72,7 +72,7 @@ func (s *logScanner) scanSegment(reader *segmentReader) {
 			s.visit(data[offset+recordHeaderSize : end : end])
 			offset = end
 		}
-		position += id.Position(alignUp(len(data)))
+		position += id.Position(AlignUp(len(data)))
 		s.end = position
 	}
 }

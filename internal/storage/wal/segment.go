@@ -29,7 +29,7 @@ const (
 	readAheadSize = 1024
 )
 
-var getZeroes = sync.OnceValue(func() []byte { return allocateAligned(zeroFillSize) })
+var getZeroes = sync.OnceValue(func() []byte { return AllocateAligned(zeroFillSize) })
 
 // segment is one file. Its name holds the position of its first byte, and it ends where the next one starts.
 type segment struct {

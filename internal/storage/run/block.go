@@ -1,0 +1,157 @@
+// Package run defines the format of an extent: an immutable, self-contained sequence of puts and deletes in key order.
+// It does no I/O.
+//
+// An extent is its blocks followed by its Index. All its keys belong to one table. A block ends between two partition
+// keys unless one of them is large, so one read returns all rows of a quiet key.
+//
+//	block    checksum (8 bytes, little-endian) | codec (1) | rows, raw or compressed with MinLZ
+//	row      shared key length | unshared key length | value length << 2 | kind (varints), unshared key, value
+//
+// A block's checksum is the XXH3 of the rest of the block, seeded with the extent's salt plus the block's number. The
+// intact block of another extent or position therefore does not validate.
+package run
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/minio/minlz"
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// ErrInvalid means that bytes fail their checksum or are malformed.
+var ErrInvalid = errors.New("invalid extent")
+
+const (
+	checksumBytes    = 8
+	blockHeaderBytes = checksumBytes + 1
+
+	codecRaw, codecMinLZ = 0, 1
+
+	// Kind 2 is reserved for a put whose value is preceded by its expiry time.
+	kindPut, kindDelete = 0, 1
+	kindBits            = 2
+)
+
+// Bounds selects rows of a block. A nil bound is open.
+type Bounds struct {
+	Start, End []byte
+	// IsOneKey selects only Start.
+	IsOneKey bool
+}
+
+// BlockDecoder holds the memory of one decoded block. The zero value is ready.
+type BlockDecoder struct {
+	payload, key, keys []byte
+	rows               []partition.Mutation
+}
+
+// MeasureMemory returns the approximate size of the decoder's buffers.
+func (d *BlockDecoder) MeasureMemory() int {
+	const rowBytes = 56
+	return cap(d.payload) + cap(d.keys) + cap(d.rows)*rowBytes
+}
+
+// DecodeBlock verifies a block of index and returns its rows within bounds, in key order. They refer to block and to d.
+func (d *BlockDecoder) DecodeBlock(index *Index, blockNumber int, block []byte, bounds Bounds) ([]partition.Mutation, error) {
+	if len(block) < blockHeaderBytes || binary.LittleEndian.Uint64(block) != hashBlock(index.salt, blockNumber, block) {
+		return nil, fmt.Errorf("%w: block %d fails its checksum", ErrInvalid, blockNumber)
+	}
+	payload := block[blockHeaderBytes:]
+	switch codec := block[checksumBytes]; codec {
+	case codecRaw:
+	case codecMinLZ:
+		var err error
+		if payload, err = minlz.Decode(d.payload, payload); err != nil {
+			return nil, fmt.Errorf("%w: block %d: %w", ErrInvalid, blockNumber, err)
+		}
+		d.payload = payload
+	default:
+		return nil, fmt.Errorf("%w: block %d has the unknown codec %d", ErrInvalid, blockNumber, codec)
+	}
+	if !d.decodeRows(payload, bounds) {
+		return nil, fmt.Errorf("%w: block %d has a malformed row", ErrInvalid, blockNumber)
+	}
+	return d.rows, nil
+}
+
+func hashBlock(salt uint64, blockNumber int, block []byte) uint64 {
+	return xxh3.HashSeed(block[checksumBytes:], salt+uint64(blockNumber))
+}
+
+func (d *BlockDecoder) decodeRows(payload []byte, bounds Bounds) (isValid bool) {
+	d.rows = d.rows[:0]
+	d.keys = d.keys[:0]
+	d.key = d.key[:0]
+	input := fieldReader{data: payload}
+	for len(input.data) > 0 {
+		sharedLength, unsharedLength, tag := input.readVarint(), input.readVarint(), input.readVarint()
+		unshared, value := input.readBytes(unsharedLength), input.readBytes(tag>>kindBits)
+		kind := tag & (1<<kindBits - 1)
+		if input.hasFailed || sharedLength > uint64(len(d.key)) || kind > kindDelete {
+			return false
+		}
+		d.key = append(d.key[:sharedLength], unshared...)
+		if bounds.Start != nil {
+			order := bytes.Compare(d.key, bounds.Start)
+			if order < 0 {
+				continue
+			}
+			if bounds.IsOneKey && order > 0 {
+				break
+			}
+			bounds.Start = nil
+		}
+		if bounds.End != nil && bytes.Compare(d.key, bounds.End) >= 0 {
+			break
+		}
+		start := len(d.keys)
+		d.keys = append(d.keys, d.key...)
+		row := partition.Mutation{Operation: partition.OperationPut, Key: d.keys[start:len(d.keys):len(d.keys)], Value: value}
+		if kind == kindDelete {
+			row.Operation = partition.OperationDelete
+		}
+		d.rows = append(d.rows, row)
+		if bounds.IsOneKey {
+			break
+		}
+	}
+	return true
+}
+
+// fieldReader returns zero values once a field has exceeded its data.
+type fieldReader struct {
+	data      []byte
+	hasFailed bool
+}
+
+func (r *fieldReader) readVarint() uint64 {
+	if len(r.data) > 0 && r.data[0] < 0x80 {
+		value := r.data[0]
+		r.data = r.data[1:]
+		return uint64(value)
+	}
+	value, length := binary.Uvarint(r.data)
+	if length <= 0 {
+		*r = fieldReader{hasFailed: true}
+		return 0
+	}
+	r.data = r.data[length:]
+	return value
+}
+
+func (r *fieldReader) readBytes(length uint64) []byte {
+	if length > uint64(len(r.data)) {
+		*r = fieldReader{hasFailed: true}
+		return nil
+	}
+	field := r.data[:length:length]
+	r.data = r.data[length:]
+	return field
+}
+
+func (r *fieldReader) readField() []byte { return r.readBytes(r.readVarint()) }

@@ -1,0 +1,179 @@
+package run
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/minio/minlz"
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// DefaultBlockBytes is the usual argument of Builder.Reset.
+const DefaultBlockBytes = 4 << 10
+
+const (
+	// The rows of one partition key stay in one block up to maxKeyBlockFactor times the block size.
+	maxKeyBlockFactor = 4
+	// A block that begins inside a partition key is larger if its separator is long, so that the index stays below this
+	// fraction of the rows at the default block size.
+	separatorDivisor = 400
+	// minSavedDivisor is the fraction of a block that compression must save.
+	minSavedDivisor = 16
+)
+
+// Builder encodes one extent at a time. Its zero value needs Reset.
+type Builder struct {
+	// Output holds the finished part of the extent. The caller may consume and truncate it at any time.
+	Output []byte
+
+	salt                  uint64
+	blockBytes            int
+	rowCount, deleteCount int64
+	firstKey, lastKey     []byte
+	// filterKeyLength is that of lastKey.
+	filterKeyLength   int
+	isFilterKeyPrefix bool
+	filterHashes      []uint64
+
+	// payload holds the rows of the open block. Those of the hash of lastKey may extend to hashLimit.
+	payload    []byte
+	hashLimit  int
+	compressed []byte
+	// size is the length of the finished blocks.
+	size                         int64
+	blocks, separators, suffixes []byte
+}
+
+// Reset begins an extent whose blocks end at the first partition key after blockBytes. salt should differ between extents.
+func (b *Builder) Reset(salt uint64, blockBytes int) {
+	*b = Builder{
+		salt: salt, blockBytes: blockBytes, Output: b.Output[:0], firstKey: b.firstKey[:0], lastKey: b.lastKey[:0],
+		filterHashes: b.filterHashes[:0], payload: b.payload[:0], compressed: b.compressed,
+		blocks: b.blocks[:0], separators: b.separators[:0], suffixes: b.suffixes[:0],
+	}
+}
+
+// IsEmpty reports whether the extent has no row.
+func (b *Builder) IsEmpty() bool { return b.rowCount == 0 }
+
+// MeasureWeight returns the size of the extent so far plus that of the builder's own memory, which the caller bounds.
+func (b *Builder) MeasureWeight() int64 {
+	const weightPerFilterKey = 64
+	return b.size + int64(len(b.filterHashes))*weightPerFilterKey
+}
+
+// IsNewHash reports whether key belongs to another partition key than the last row.
+func (b *Builder) IsNewHash(key []byte) bool {
+	return b.rowCount == 0 || !bytes.Equal(key[:MinKeyBytes], b.lastKey[:MinKeyBytes])
+}
+
+// AddRow appends a put or a delete. It panics unless the key is in the table of the last one, and above it.
+func (b *Builder) AddRow(row *partition.Mutation) {
+	key := row.Key
+	shared := measureCommonPrefix(b.lastKey, key)
+	isAbove := shared < len(key) && (shared == len(b.lastKey) || key[shared] > b.lastKey[shared])
+	if len(key) < MinKeyBytes || !isAbove || b.rowCount > 0 && shared < tableBytes {
+		panic(fmt.Sprintf("the key %x cannot follow the key %x in an extent", key, b.lastKey))
+	}
+	if b.rowCount == 0 {
+		b.firstKey = append(b.firstKey, key...)
+	}
+	if !hasSameFilterKey(key, b.lastKey[:b.filterKeyLength], b.isFilterKeyPrefix) {
+		var filterKey []byte
+		filterKey, b.isFilterKeyPrefix = getFilterKey(key)
+		b.filterKeyLength = len(filterKey)
+		b.filterHashes = append(b.filterHashes, xxh3.Hash(filterKey))
+	}
+	b.lastKey = append(b.lastKey[:shared], key[shared:]...)
+	if b.selectBlock(key, shared) {
+		shared = 0
+	}
+	tag := uint64(len(row.Value))<<kindBits | kindPut
+	value := row.Value
+	if row.Operation == partition.OperationDelete {
+		tag, value = kindDelete, nil
+		b.deleteCount++
+	}
+	b.rowCount++
+	payload := binary.AppendUvarint(binary.AppendUvarint(b.payload, uint64(shared)), uint64(len(key)-shared))
+	b.payload = append(append(binary.AppendUvarint(payload, tag), key[shared:]...), value...)
+}
+
+func measureCommonPrefix(first, second []byte) (length int) {
+	limit := min(len(first), len(second))
+	for length+8 <= limit && binary.LittleEndian.Uint64(first[length:]) == binary.LittleEndian.Uint64(second[length:]) {
+		length += 8
+	}
+	for length < limit && first[length] == second[length] {
+		length++
+	}
+	return length
+}
+
+// selectBlock ends the open block if key must not join it, and reports whether key is the first of a block. key has
+// shared bytes in common with the previous key.
+func (b *Builder) selectBlock(key []byte, shared int) (isFirst bool) {
+	isNewHash := shared < MinKeyBytes
+	if isNewHash && len(b.payload) >= b.blockBytes || !isNewHash && len(b.payload) >= b.hashLimit {
+		b.finishBlock()
+	}
+	isFirst = len(b.payload) == 0
+	if isNewHash {
+		b.hashLimit = len(b.payload) + maxKeyBlockFactor*b.blockBytes
+	} else if isFirst {
+		suffix := key[MinKeyBytes : shared+1]
+		b.suffixes = append(b.suffixes, suffix...)
+		b.separators = binary.LittleEndian.AppendUint32(b.separators, uint32(len(b.blocks)/blockEntryBytes))
+		b.separators = binary.LittleEndian.AppendUint32(b.separators, uint32(len(b.suffixes)))
+		entryBytes := blockEntryBytes + separatorEntryBytes + len(suffix)
+		b.hashLimit = max(maxKeyBlockFactor*b.blockBytes, entryBytes*separatorDivisor*b.blockBytes/DefaultBlockBytes)
+	}
+	if isFirst {
+		b.blocks = binary.LittleEndian.AppendUint64(b.blocks, binary.BigEndian.Uint64(key[tableBytes:]))
+	}
+	return isFirst
+}
+
+func (b *Builder) finishBlock() {
+	codec, content := byte(codecRaw), b.payload
+	if compressed := minlz.TryEncode(b.compressed, b.payload, minlz.LevelFastest); compressed != nil {
+		b.compressed = compressed
+		if len(compressed) <= len(content)-len(content)/minSavedDivisor {
+			codec, content = codecMinLZ, compressed
+		}
+	} else {
+		// TryEncode would otherwise allocate for every incompressible block.
+		b.compressed = slices.Grow(b.compressed[:0], max(minlz.MaxEncodedLen(len(content)), 0))
+	}
+	start := len(b.Output)
+	b.Output = append(append(binary.LittleEndian.AppendUint64(b.Output, 0), codec), content...)
+	block := b.Output[start:]
+	binary.LittleEndian.PutUint64(block, hashBlock(b.salt, len(b.blocks)/blockEntryBytes, block))
+	b.size += int64(len(block))
+	b.blocks = binary.LittleEndian.AppendUint32(b.blocks, uint32(b.size))
+	b.payload = b.payload[:0]
+}
+
+// Finish appends the rest of an extent that is not empty to Output.
+func (b *Builder) Finish(filterBitsPerKey int) (*Index, Descriptor) {
+	b.finishBlock()
+	start := len(b.Output)
+	for _, number := range [...]uint64{b.salt, uint64(b.rowCount), uint64(b.deleteCount)} {
+		b.Output = binary.AppendUvarint(b.Output, number)
+	}
+	b.payload = appendFilter(b.payload, b.filterHashes, filterBitsPerKey)
+	for _, field := range [...][]byte{b.firstKey, b.lastKey, b.blocks, b.separators, b.suffixes, b.payload} {
+		b.Output = append(binary.AppendUvarint(b.Output, uint64(len(field))), field...)
+	}
+	encoded := bytes.Clone(b.Output[start:])
+	descriptor := Descriptor{BlockBytes: uint32(b.size), IndexBytes: uint32(len(encoded)), IndexChecksum: xxh3.Hash(encoded)}
+	index, err := DecodeIndex(encoded, descriptor)
+	if err != nil {
+		panic(err)
+	}
+	return index, descriptor
+}

@@ -1,0 +1,106 @@
+package runengine
+
+import (
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+)
+
+// writtenChange is a Change whose rows are in extents.
+type writtenChange struct {
+	segments  []segment
+	isBase    bool
+	chunkFile *dataFile
+}
+
+// Commit implements engine.Engine. After an error none of the changes has taken effect.
+func (e *Engine) Commit(changes []engine.Change) error {
+	writer := e.commitWriter
+	written := make([]writtenChange, len(changes))
+	var err error
+	for index := 0; index < len(changes) && err == nil; index++ {
+		written[index], err = e.writeChange(&changes[index])
+	}
+	if err == nil {
+		err = writer.flushBatch()
+	}
+	// The mutex is released between partitions, because a batch can have thousands.
+	for index := 0; index < len(changes) && err == nil; index++ {
+		e.installChange(&changes[index], written[index])
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.statistics.flushedBytes.Add(writer.releaseBatchLocked())
+	return err
+}
+
+func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err error) {
+	older := emptyVersion
+	isMerging := false
+	e.mutex.Lock()
+	if p := e.partitions[change.Partition]; p != nil {
+		older, isMerging, written.chunkFile = p.current, len(p.merges) > 0, p.chunkFile
+	}
+	e.mutex.Unlock()
+	// Merges only move rows, so what older lacks stays absent until this change is installed.
+	written.isBase = change.IsChunk || len(older.runs) == 0 && !isMerging
+	// Most data compresses to about half.
+	plan := outputPlan{expectedBytes: int64(change.ByteCount) / 2, isBase: written.isBase}
+	if change.IsChunk && (change.IsCopying || written.chunkFile != nil) {
+		plan.appendTo = &written.chunkFile
+	}
+	writer := e.commitWriter
+	hasOutput := false
+	if change.Rows == nil {
+		return written, nil
+	}
+	for row := range change.Rows {
+		if row.Operation == partition.OperationDelete && !mayContain(older.runs, row.Key) {
+			continue
+		}
+		if !hasOutput {
+			hasOutput = true
+			if err := writer.beginOutput(plan); err != nil {
+				return written, err
+			}
+		}
+		if err := writer.addRow(&row); err != nil {
+			return written, err
+		}
+	}
+	if hasOutput {
+		written.segments, err = writer.finishOutput()
+	}
+	return written, err
+}
+
+func (e *Engine) installChange(change *engine.Change, written writtenChange) {
+	var progress []byte
+	if !change.IsDropped {
+		progress = append([]byte{}, change.Progress...)
+	}
+	// The segments retain the bounds, and the caller's memory can be much larger.
+	var deleted keys.RangeSet
+	for _, keyRange := range change.Deleted {
+		deleted = deleted.Add(keyRange)
+	}
+	e.statistics.committedBytes.Add(int64(change.ByteCount))
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	p := e.getPartitionLocked(change.Partition)
+	p.chunkFile = nil
+	if change.IsCopying {
+		p.chunkFile = written.chunkFile
+	}
+	p.policy.recordCommit(change)
+	for _, running := range p.merges {
+		running.recordDeletion(deleted)
+	}
+	sequence := uint64(baseSequence)
+	if !written.isBase {
+		p.lastSequence++
+		sequence = p.lastSequence
+	}
+	addOwnerLocked(p, written.segments)
+	e.installLocked(p, insertSegments(removeRanges(p.current.runs, deleted, selectAll), sequence, written.segments), progress)
+}

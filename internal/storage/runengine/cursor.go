@@ -1,0 +1,358 @@
+package runengine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+)
+
+const (
+	// The reads of a cursor double in size between these limits. Each has at least one block.
+	minWindowBytes, maxWindowBytes = 16 << 10, 128 << 10
+	// maxTransferBytes bounds the bytes that a driver's loop decodes for one read.
+	maxTransferBytes = 64 << 10
+	// maxPooledDecoderBytes keeps the memory of large values out of the pool.
+	maxPooledDecoderBytes = 96 << 10
+)
+
+// readPurpose tells whose read a cursor serves.
+type readPurpose int
+
+const (
+	readForQuery readPurpose = iota
+	readForSnapshot
+	readForMerge
+)
+
+// runCursor reads one run. It implements engine.Cursor, and is its own partition.DiskRead.
+type runCursor struct {
+	cursorPosition
+	decoder run.BlockDecoder
+}
+
+type cursorPosition struct {
+	engine      *Engine
+	partitionID id.Partition
+	// pinned is nil if the caller has pinned the version.
+	pinned    *version
+	purpose   readPurpose
+	keyRange  keys.Range
+	isReverse bool
+	// segments have not been opened.
+	segments []segment
+
+	// The blocks [firstBlock, endBlock) of extent are unread, and hold the keys of clipped.
+	extent               *extent
+	clipped              keys.Range
+	firstBlock, endBlock int
+
+	// buffer is for the pages from windowOffset of the file, which hold the blocks [windowFirst, windowEnd).
+	buffer                 *alignedBuffer
+	windowOffset           int64
+	windowFirst, windowEnd int
+	windowBytes            int
+	isWindowRead           bool
+	// isSuspect is set after a failed read or a bad checksum. The window then has one block.
+	isSuspect bool
+	err       error
+
+	// deletedRange spans the deleteCount deletes that a query's cursor has returned.
+	deleteCount  int
+	deletedRange keys.Range
+}
+
+var cursorPool = sync.Pool{New: func() any { return &runCursor{} }}
+
+// AppendCursors implements engine.Engine.
+func (e *Engine) AppendCursors(cursors []engine.Cursor, partitionID id.Partition, query *partition.Query) []engine.Cursor {
+	return e.appendPinnedCursors(cursors, partitionID, query, readForQuery)
+}
+
+// OpenSnapshot implements engine.Engine. It does not block.
+func (e *Engine) OpenSnapshot(partitionID id.Partition, query *partition.Query) []engine.Cursor {
+	return e.appendPinnedCursors(nil, partitionID, query, readForSnapshot)
+}
+
+func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Partition, query *partition.Query, purpose readPurpose) []engine.Cursor {
+	e.mutex.Lock()
+	p := e.partitions[partitionID]
+	if p == nil || query.End != nil && query.IsEmpty() {
+		e.mutex.Unlock()
+		return cursors
+	}
+	pinned := p.current
+	pinned.referenceCount.Add(1)
+	if purpose == readForQuery {
+		p.policy.queryCount++
+	}
+	e.mutex.Unlock()
+	defer e.releaseVersion(pinned)
+	hash := run.HashFilterKey(query.Range)
+	for index := range pinned.runs {
+		segments := pinned.runs[index].findSegments(query.Range)
+		if !slices.ContainsFunc(segments, func(candidate segment) bool { return candidate.extent.index.MayContain(hash) }) {
+			continue
+		}
+		cursor := e.newCursor(partitionID, segments, query.Range, purpose)
+		cursor.isReverse = query.Reverse
+		cursor.pinned = pinned
+		pinned.referenceCount.Add(1)
+		cursors = append(cursors, cursor)
+	}
+	return cursors
+}
+
+func (e *Engine) newCursor(partitionID id.Partition, segments []segment, keyRange keys.Range, purpose readPurpose) *runCursor {
+	c := cursorPool.Get().(*runCursor)
+	c.engine, c.partitionID, c.segments, c.keyRange, c.purpose = e, partitionID, segments, keyRange, purpose
+	c.windowBytes = minWindowBytes
+	if purpose == readForMerge {
+		c.windowBytes = maxWindowBytes
+	}
+	return c
+}
+
+// Close implements engine.Cursor.
+func (c *runCursor) Close() {
+	if c.deleteCount > c.engine.options.Tuning.MaxScannedDeletes {
+		c.engine.requestRangeMerge(c.partitionID, c.deletedRange)
+	}
+	if c.pinned != nil {
+		c.engine.releaseVersion(c.pinned)
+	}
+	c.buffer.release()
+	c.cursorPosition = cursorPosition{}
+	if c.decoder.MeasureMemory() <= maxPooledDecoderBytes {
+		cursorPool.Put(c)
+	}
+}
+
+// ReadRows implements engine.Cursor.
+func (c *runCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error) {
+	for c.err == nil {
+		if c.firstBlock == c.endBlock {
+			if len(c.segments) == 0 {
+				break
+			}
+			c.openSegment()
+		}
+		blockNumber := c.firstBlock
+		if c.isReverse {
+			blockNumber = c.endBlock - 1
+		}
+		if blockNumber < c.windowFirst || blockNumber >= c.windowEnd {
+			c.planWindow(blockNumber, c.windowBytes)
+			c.windowBytes = min(2*c.windowBytes, maxWindowBytes)
+		}
+		if !c.isWindowRead {
+			return nil, c, nil
+		}
+		rows, err := c.decodeBlock(blockNumber)
+		if err != nil {
+			c.suspectBlock()
+			return nil, c, nil
+		}
+		if c.isReverse {
+			c.endBlock--
+			slices.Reverse(rows)
+		} else {
+			c.firstBlock++
+		}
+		if len(rows) > 0 {
+			c.countDeletes(rows)
+			return rows, nil, nil
+		}
+	}
+	return nil, nil, c.err
+}
+
+func (c *runCursor) openSegment() {
+	var opened *segment
+	if last := len(c.segments) - 1; c.isReverse {
+		opened, c.segments = &c.segments[last], c.segments[:last]
+	} else {
+		opened, c.segments = &c.segments[0], c.segments[1:]
+	}
+	c.extent = opened.extent
+	c.clipped = c.keyRange
+	if c.keyRange.End != nil {
+		c.clipped = c.keyRange.Intersect(opened.Range)
+	}
+	c.firstBlock, c.endBlock = c.extent.index.FindBlocks(c.clipped)
+	c.windowFirst, c.windowEnd = 0, 0
+}
+
+// planWindow selects blockNumber and the unread blocks after it that fit in maxBytes.
+func (c *runCursor) planWindow(blockNumber, maxBytes int) {
+	index := c.extent.index
+	first, end := blockNumber, blockNumber+1
+	for c.isReverse && first > c.firstBlock && index.GetBlockOffset(end)-index.GetBlockOffset(first-1) <= int64(maxBytes) {
+		first--
+	}
+	for !c.isReverse && end < c.endBlock && index.GetBlockOffset(end+1)-index.GetBlockOffset(first) <= int64(maxBytes) {
+		end++
+	}
+	c.windowFirst, c.windowEnd, c.isWindowRead = first, end, false
+	c.windowOffset = (c.extent.offset + index.GetBlockOffset(first)) &^ (wal.PageSize - 1)
+	c.buffer = c.buffer.resize(wal.AlignUp(c.locateBlock(end)))
+}
+
+// locateBlock returns the position of a block in the buffer.
+func (c *runCursor) locateBlock(blockNumber int) int {
+	return int(c.extent.offset + c.extent.index.GetBlockOffset(blockNumber) - c.windowOffset)
+}
+
+func (c *runCursor) decodeBlock(blockNumber int) ([]partition.Mutation, error) {
+	block := c.buffer.data[c.locateBlock(blockNumber):c.locateBlock(blockNumber+1)]
+	bounds := run.Bounds{Start: c.clipped.Start, End: c.clipped.End, IsOneKey: c.clipped.End == nil}
+	return c.decoder.DecodeBlock(c.extent.index, blockNumber, block, bounds)
+}
+
+// suspectBlock makes the next read a careful one of the next block alone.
+func (c *runCursor) suspectBlock() {
+	blockNumber := c.firstBlock
+	if c.isReverse {
+		blockNumber = c.endBlock - 1
+	}
+	c.planWindow(blockNumber, 0)
+	c.isSuspect = true
+}
+
+func (c *runCursor) countDeletes(rows []partition.Mutation) {
+	if c.purpose != readForQuery || c.extent.index.DeleteCount == 0 || c.keyRange.End == nil {
+		return
+	}
+	count := 0
+	for index := range rows {
+		if rows[index].Operation == partition.OperationDelete {
+			count++
+		}
+	}
+	// Scattered deletes cost a scan little, and a merge of their range would cost much.
+	if count <= len(rows)/2 {
+		return
+	}
+	low, high := rows[0].Key, rows[len(rows)-1].Key
+	if c.isReverse {
+		low, high = high, low
+	}
+	if c.deleteCount == 0 || c.isReverse {
+		c.deletedRange.Start = append(c.deletedRange.Start[:0], low...)
+	}
+	if c.deleteCount == 0 || !c.isReverse {
+		c.deletedRange.End = append(append(c.deletedRange.End[:0], high...), 0)
+	}
+	c.deleteCount += count
+}
+
+// BeginTransfer implements partition.DiskRead.
+func (c *runCursor) BeginTransfer() (partition.Transfer, bool) {
+	if c.isSuspect || len(c.buffer.data) > maxTransferBytes {
+		return partition.Transfer{}, false
+	}
+	handle := c.engine.files.tryAcquireHandle(c.extent.file)
+	direct, isDirect := handle.(wal.DirectFile)
+	if !isDirect {
+		if handle != nil {
+			c.engine.files.releaseHandle(c.extent.file)
+		}
+		return partition.Transfer{}, false
+	}
+	c.engine.reads.BeginOperation()
+	return partition.Transfer{Descriptor: direct.Descriptor, Offset: c.windowOffset, Buffer: c.buffer.data}, true
+}
+
+// FinishTransfer implements partition.DiskRead.
+func (c *runCursor) FinishTransfer(byteCount int) {
+	c.engine.reads.EndOperation()
+	c.engine.files.releaseHandle(c.extent.file)
+	c.finishRead(byteCount >= c.locateBlock(c.windowEnd))
+}
+
+func (c *runCursor) finishRead(isComplete bool) {
+	if c.purpose == readForQuery {
+		c.engine.statistics.queryReadCount.Add(1)
+	}
+	c.isWindowRead = isComplete
+	if !isComplete {
+		c.suspectBlock()
+	}
+}
+
+// Execute implements partition.DiskRead.
+func (c *runCursor) Execute() {
+	if !c.isSuspect {
+		c.finishRead(c.readWindow() == nil)
+		return
+	}
+	c.isSuspect = false
+	cause, err := c.verifyBlock(c.windowFirst)
+	c.isWindowRead = true
+	if err == nil && cause != nil {
+		err = c.reportBadBlocks(cause)
+	}
+	c.err = err
+}
+
+func (c *runCursor) readWindow() error {
+	return c.engine.readPages(c.extent.file, c.buffer.data, c.windowOffset, c.locateBlock(c.windowEnd))
+}
+
+// verifyBlock reads one block into the window. It returns the cause if the block is damaged.
+func (c *runCursor) verifyBlock(blockNumber int) (cause, err error) {
+	c.planWindow(blockNumber, 0)
+	return c.engine.confirmDamage(c.extent.file, func() error {
+		if err := c.readWindow(); err != nil {
+			return err
+		}
+		_, err := c.decodeBlock(blockNumber)
+		return err
+	})
+}
+
+// reportBadBlocks reports the damaged block of the window together with its damaged neighbours, so that a truncated or
+// unreadable file is not discovered one block at a time.
+func (c *runCursor) reportBadBlocks(cause error) error {
+	index := c.extent.index
+	c.engine.markDamaged(c.extent.file, cause)
+	isDamaged := func(blockNumber int) bool {
+		cause, _ := c.verifyBlock(blockNumber)
+		return cause != nil
+	}
+	first, last := c.windowFirst, c.windowFirst
+	for first > 0 && isDamaged(first-1) {
+		first--
+	}
+	for last+1 < index.CountBlocks() && isDamaged(last+1) {
+		last++
+	}
+	c.engine.removeDamage(c.partitionID, c.extent, keys.Range{Start: index.GetBlockRange(first).Start, End: index.GetBlockRange(last).End})
+	return engine.ErrStale
+}
+
+// readPages fills at least minBytes of buffer.
+func (e *Engine) readPages(file *dataFile, buffer []byte, offset int64, minBytes int) error {
+	return e.files.useHandle(file, func(handle wal.File) error {
+		e.reads.BeginOperation()
+		defer e.reads.EndOperation()
+		count, err := handle.ReadAt(buffer, offset)
+		switch {
+		case count >= minBytes:
+			return nil
+		// After a short direct read, the attempt to read the rest is not aligned.
+		case errors.Is(err, io.EOF) || count%wal.PageSize != 0:
+			return fmt.Errorf("%w: the file ends at offset %d", run.ErrInvalid, offset+int64(count))
+		default:
+			return err
+		}
+	})
+}

@@ -1,0 +1,208 @@
+// Package runengine stores each partition as a few sorted runs of immutable extents. It is the engine of format 3.
+//
+// A partition's version is its progress record and its runs, newest first; the last may be the base run. A run is a
+// list of segments, and a segment is a key range of one extent (package run). A commit adds a run, a merge replaces a
+// key range of consecutive runs, and a range deletion clips segments, so no file holds a range tombstone.
+//
+// The invariants:
+//  1. A version is immutable. A commit, a merge or damage installs a new one atomically, after its extents are written.
+//  2. Only Sync makes versions durable: it syncs their files, and then appends one record to both manifests.
+//  3. A file exists while any version refers to it: a current one, a durable one, or one that a reader has pinned.
+//  4. A damaged range is in the DamageLog before the version that lacks it is installed, and Sync records both together.
+//     Older rows that the removal exposes are therefore never taken for intact.
+//
+// The package starts no goroutine, and takes its file system and its clock from Options.
+package runengine
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+)
+
+// Engine implements engine.Engine.
+type Engine struct {
+	common  engine.Options
+	options Options
+	files   fileTable
+	reads   wait.StallDetector
+	// lastSalt is that of the latest extent.
+	lastSalt atomic.Uint64
+	// commitWriter belongs to the caller of Commit.
+	commitWriter *extentWriter
+	// behindCount and congestedCount are the numbers of partitions with at least behindRunCount and congestedRunCount runs.
+	behindCount, congestedCount atomic.Int32
+	statistics                  counters
+
+	// syncMutex serializes Sync, and guards manifest and unfinishedSync.
+	syncMutex      sync.Mutex
+	manifest       manifest
+	unfinishedSync *syncJob
+
+	// mutex is never held during I/O. It guards the following fields, the partitions, and the accounting of the files.
+	mutex      sync.Mutex
+	partitions map[id.Partition]*partitionState
+	// unsynced holds the partitions whose current version is not durable, and unreviewed those that may need a merge.
+	unsynced, unreviewed []*partitionState
+	// syncTime is the time at which maintenance syncs, because that frees files or saves damage. It is 0 if it need not.
+	syncTime time.Duration
+	// obsoleteFiles wait for their deletion.
+	obsoleteFiles         []*dataFile
+	lastFileNumber        uint64
+	diskBytes, indexBytes int64
+	merges                mergeScheduler
+	damage                damageState
+}
+
+var _ engine.Engine = (*Engine)(nil)
+
+// partitionState is a partition that has a current or a durable version with any content.
+type partitionState struct {
+	id                       id.Partition
+	current, durable         *version
+	isUnsynced, isUnreviewed bool
+	lastSequence             uint64
+	merges                   []*mergeJob
+	policy                   policyState
+	// chunkFile is the file to which the chunks of a copy are appended. It belongs to the caller of Commit.
+	chunkFile *dataFile
+}
+
+// Open opens or creates the engine in directory. Damage is added to common.Damage, and is no error.
+func Open(directory string, common engine.Options, options Options) (*Engine, error) {
+	options.setDefaults(directory)
+	e := &Engine{common: common, options: options, partitions: map[id.Partition]*partitionState{}}
+	e.files = fileTable{fileSystem: options.FS, directory: directory, maxOpenCount: options.MaxOpenFiles}
+	e.manifest = manifest{fileSystem: options.FS, directory: directory, minRewriteBytes: options.Tuning.MinManifestRewriteBytes}
+	e.commitWriter = &extentWriter{engine: e}
+	if err := e.recoverState(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), e.Close())
+	}
+	return e, nil
+}
+
+// Close implements engine.Engine.
+func (e *Engine) Close() error { return errors.Join(e.files.closeAll(), e.manifest.closeFiles()) }
+
+// getPartitionLocked creates the state if there is none.
+func (e *Engine) getPartitionLocked(partitionID id.Partition) *partitionState {
+	p := e.partitions[partitionID]
+	if p == nil {
+		p = &partitionState{id: partitionID, current: emptyVersion, durable: emptyVersion}
+		e.partitions[partitionID] = p
+	}
+	return p
+}
+
+// getVersion returns the current version without pinning its files.
+func (e *Engine) getVersion(partitionID id.Partition) *version {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if p := e.partitions[partitionID]; p != nil {
+		return p.current
+	}
+	return emptyVersion
+}
+
+// LoadProgress implements engine.Engine. It does not block.
+func (e *Engine) LoadProgress(partitionID id.Partition) ([]byte, error) {
+	return e.getVersion(partitionID).progress, nil
+}
+
+// ListPartitions returns the partitions that have rows or a progress record, in order.
+func (e *Engine) ListPartitions() []id.Partition {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.partitions)), func(partitionID id.Partition) bool {
+		return e.partitions[partitionID].current.isEmpty()
+	})
+}
+
+// EstimateSize implements engine.Engine. It does not block.
+func (e *Engine) EstimateSize(partitionID id.Partition, _ keys.Range) (size uint64) {
+	for _, stored := range e.getVersion(partitionID).runs {
+		size += uint64(stored.sizeBytes)
+	}
+	return size
+}
+
+// MeasureUsage implements engine.Engine.
+func (e *Engine) MeasureUsage() engine.Usage {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return engine.Usage{DiskBytes: uint64(e.diskBytes), MemoryBytes: e.indexBytes + min(workingMemoryBytes, e.common.MemoryBytes/8)}
+}
+
+// IsCongested implements engine.Engine.
+func (e *Engine) IsCongested() bool { return e.congestedCount.Load() > 0 }
+
+// AreReadsStalled implements engine.Engine.
+func (e *Engine) AreReadsStalled(timeout time.Duration) bool { return e.reads.IsStalled(timeout) }
+
+// RunMaintenance implements engine.Engine.
+func (e *Engine) RunMaintenance() (hasWorked, isPending bool, err error) {
+	if e.options.IsReadOnly {
+		return false, false, nil
+	}
+	now := e.options.GetTime()
+	e.mutex.Lock()
+	isSyncDue := e.syncTime != 0 && now >= e.syncTime
+	e.mutex.Unlock()
+	var syncErr error
+	if isSyncDue {
+		syncErr = e.Sync()
+	}
+	hasMerged, mergeErr := e.runMerges()
+	hasDeleted, deleteErr := e.deleteFiles()
+	for _, stepErr := range [...]error{syncErr, mergeErr, deleteErr} {
+		if !errors.Is(stepErr, engine.ErrDiskFull) {
+			err = cmp.Or(err, stepErr)
+		}
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return hasMerged || hasDeleted || isSyncDue && syncErr == nil, e.syncTime != 0 || len(e.merges.postponed) > 0, err
+}
+
+// requestSyncLocked makes maintenance sync after at most delay.
+func (e *Engine) requestSyncLocked(delay time.Duration) {
+	if due := e.options.GetTime() + delay; e.syncTime == 0 || due < e.syncTime {
+		e.syncTime = max(due, 1)
+		e.common.OnWork()
+	}
+}
+
+// Statistics are totals since Open, except for the last three fields.
+type Statistics struct {
+	// CommittedBytes is the size of the committed keys and values. FlushedBytes were written for them, and MergedBytes
+	// by merges.
+	CommittedBytes, FlushedBytes, MergedBytes int64
+	// QueryReadCount is the number of disk reads that were not for a merge or a snapshot.
+	QueryReadCount                  int64
+	IndexBytes, FileCount, RunCount int64
+}
+
+type counters struct {
+	committedBytes, flushedBytes, mergedBytes, queryReadCount, fileCount, runCount atomic.Int64
+}
+
+// GetStatistics does not block.
+func (e *Engine) GetStatistics() Statistics {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	s := &e.statistics
+	return Statistics{
+		CommittedBytes: s.committedBytes.Load(), FlushedBytes: s.flushedBytes.Load(), MergedBytes: s.mergedBytes.Load(),
+		QueryReadCount: s.queryReadCount.Load(), IndexBytes: e.indexBytes, FileCount: s.fileCount.Load(), RunCount: s.runCount.Load(),
+	}
+}

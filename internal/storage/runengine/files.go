@@ -1,0 +1,229 @@
+package runengine
+
+import (
+	"container/list"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+)
+
+const (
+	dataSuffix = ".run"
+	// quarantineSuffix is appended to the name of a file that damage has set aside.
+	quarantineSuffix = ".damaged"
+	// reclaimDelay is the time for which a file that only the durable versions need may keep its space. It lets one sync
+	// serve many merges.
+	reclaimDelay = 2 * time.Second
+)
+
+// dataFile is a sequence of extents. Writes only append whole pages to it.
+type dataFile struct {
+	number uint64
+	// isUnsynced is set after a write, before any version refers to that.
+	isUnsynced, isDamaged atomic.Bool
+
+	// Engine.mutex guards the following fields.
+
+	// referenceCount counts segments of versions, and a writer. A file is obsolete once it has fallen to 0.
+	referenceCount int
+	// sizeBytes includes the padding, usedBytes all extents, and liveBytes the segments of current versions.
+	sizeBytes, usedBytes, liveBytes int64
+	// isSparse files get no further extent, and their segments are rewritten.
+	isSparse bool
+	// owners has every partition with a segment in the file.
+	owners []*partitionState
+
+	// fileTable.mutex guards the following fields.
+
+	handle    wal.File
+	userCount int
+	element   *list.Element
+}
+
+func formatFileName(number uint64) string { return fmt.Sprintf("%012d%s", number, dataSuffix) }
+
+// parseFileName also accepts the name of a quarantined file.
+func parseFileName(name string) (number uint64, isValid bool) {
+	digits, isData := strings.CutSuffix(strings.TrimSuffix(name, quarantineSuffix), dataSuffix)
+	number, err := strconv.ParseUint(digits, 10, 64)
+	return number, isData && err == nil
+}
+
+// classifyWriteError marks a lack of space or of descriptors, after which the write can be repeated.
+func classifyWriteError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || isResourceError(err) {
+		return fmt.Errorf("%w: %w", engine.ErrDiskFull, err)
+	}
+	return err
+}
+
+func isResourceError(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// fileTable keeps the most recently used files open.
+type fileTable struct {
+	fileSystem   wal.FS
+	directory    string
+	maxOpenCount int
+
+	// mutex is never held during I/O.
+	mutex sync.Mutex
+	// open holds each open *dataFile, the most recently used first.
+	open list.List
+}
+
+func (t *fileTable) getPath(number uint64) string {
+	return filepath.Join(t.directory, formatFileName(number))
+}
+
+// tryAcquireHandle returns nil if file is not open. Otherwise releaseHandle must follow.
+func (t *fileTable) tryAcquireHandle(file *dataFile) wal.File {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if file.handle != nil {
+		file.userCount++
+		t.open.MoveToFront(file.element)
+	}
+	return file.handle
+}
+
+func (t *fileTable) releaseHandle(file *dataFile) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	file.userCount--
+}
+
+// useHandle runs action on the open file, which it creates if necessary.
+func (t *fileTable) useHandle(file *dataFile, action func(wal.File) error) error {
+	handle := t.tryAcquireHandle(file)
+	if handle == nil {
+		opened, _, err := t.fileSystem.OpenFile(t.getPath(file.number))
+		if err != nil {
+			return err
+		}
+		handle = t.addHandle(file, opened)
+	}
+	defer t.releaseHandle(file)
+	return action(handle)
+}
+
+// addHandle acquires and returns the handle of file, which is opened unless another caller was faster.
+func (t *fileTable) addHandle(file *dataFile, opened wal.File) wal.File {
+	var surplus []wal.File
+	t.mutex.Lock()
+	if file.handle == nil {
+		file.handle, file.element = opened, t.open.PushFront(file)
+	} else {
+		surplus = append(surplus, opened)
+	}
+	file.userCount++
+	handle := file.handle
+	for element := t.open.Back(); element != nil && t.open.Len() > t.maxOpenCount; {
+		candidate := element.Value.(*dataFile)
+		element = element.Prev()
+		if candidate.userCount == 0 {
+			surplus = append(surplus, t.detachHandleLocked(candidate))
+		}
+	}
+	t.mutex.Unlock()
+	for _, closed := range surplus {
+		// A sync through a later descriptor reports an error of an earlier write.
+		_ = closed.Close()
+	}
+	return handle
+}
+
+func (t *fileTable) detachHandleLocked(file *dataFile) wal.File {
+	handle := file.handle
+	t.open.Remove(file.element)
+	file.handle, file.element = nil, nil
+	return handle
+}
+
+// closeHandle takes a file that nobody uses.
+func (t *fileTable) closeHandle(file *dataFile) error {
+	t.mutex.Lock()
+	if file.handle == nil {
+		t.mutex.Unlock()
+		return nil
+	}
+	handle := t.detachHandleLocked(file)
+	t.mutex.Unlock()
+	return handle.Close()
+}
+
+func (t *fileTable) closeAll() (err error) {
+	for t.open.Len() > 0 {
+		err = errors.Join(err, t.closeHandle(t.open.Front().Value.(*dataFile)))
+	}
+	return err
+}
+
+// newFileLocked returns a file with one reference. Its first write creates it.
+func (e *Engine) newFileLocked() *dataFile {
+	e.lastFileNumber++
+	e.statistics.fileCount.Add(1)
+	return &dataFile{number: e.lastFileNumber, referenceCount: 1}
+}
+
+func (e *Engine) releaseFileLocked(file *dataFile) {
+	file.referenceCount--
+	if file.referenceCount == 0 {
+		file.owners = nil
+		e.obsoleteFiles = append(e.obsoleteFiles, file)
+		e.common.OnWork()
+	}
+}
+
+// reviewFileLocked follows a decrease of the file's live bytes.
+func (e *Engine) reviewFileLocked(file *dataFile) {
+	if file.liveBytes == 0 {
+		e.requestSyncLocked(reclaimDelay)
+	}
+	if deadBytes := file.usedBytes - file.liveBytes; file.isSparse || deadBytes < max(file.liveBytes, e.options.Tuning.MinDeadBytes) {
+		return
+	}
+	file.isSparse = true
+	for _, owner := range file.owners {
+		e.requestReviewLocked(owner)
+	}
+}
+
+// deleteFiles removes the obsolete files, and the quarantined ones if that is due.
+func (e *Engine) deleteFiles() (hasDeleted bool, err error) {
+	e.mutex.Lock()
+	obsolete := e.obsoleteFiles
+	e.obsoleteFiles = nil
+	e.mutex.Unlock()
+	for _, file := range obsolete {
+		err = errors.Join(err, e.files.closeHandle(file))
+		if file.isDamaged.Load() {
+			e.quarantineFile(formatFileName(file.number), file.sizeBytes)
+		} else {
+			err = errors.Join(err, ignoreAbsence(e.options.FS.Remove(e.files.getPath(file.number))))
+		}
+		e.statistics.fileCount.Add(-1)
+		e.mutex.Lock()
+		e.diskBytes -= file.sizeBytes
+		e.mutex.Unlock()
+	}
+	return len(obsolete) > 0, errors.Join(err, e.deleteQuarantinedFiles())
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,261 @@
+package runengine
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+)
+
+const (
+	// Only one merge with more than largeMergeBytes runs at a time, so that small merges never wait for long.
+	largeMergeBytes = 16 << 20
+	// mergeRetryDelay follows a lack of space.
+	mergeRetryDelay = time.Second
+	// maxChargedTime limits what one interval of a merge is charged, because a long one has waited for the disk.
+	maxChargedTime = 5 * time.Millisecond
+)
+
+// mergeScheduler is the state of all merges. Engine.mutex guards it.
+type mergeScheduler struct {
+	idleWriters []*extentWriter
+	// blocked holds the partitions whose next merge is large, while another large one runs.
+	blocked        []*partitionState
+	isLargeRunning bool
+	// postponed holds the partitions whose merge has lacked space. They are reviewed again at retryTime.
+	postponed []*partitionState
+	retryTime time.Duration
+	// resumeTime is the end of the time that the paced work of all merges has reserved.
+	resumeTime time.Duration
+}
+
+// mergeJob is a running merge.
+type mergeJob struct {
+	mergePlan
+	partition *partitionState
+	// input is pinned.
+	input *version
+	// remaining is the part of keyRange that no commit has deleted since the start. Engine.mutex guards it.
+	remaining   keys.RangeSet
+	isCancelled atomic.Bool
+	segments    []segment
+}
+
+func (j *mergeJob) recordDeletion(deleted keys.RangeSet) {
+	for _, keyRange := range deleted {
+		j.remaining = j.remaining.Remove(keyRange)
+	}
+	// This ends the merge of a dropped partition, whose files it pins.
+	j.isCancelled.Store(!slices.ContainsFunc(j.input.runs, func(input sortedRun) bool {
+		return j.includesRun(input.sequence) &&
+			slices.ContainsFunc(j.remaining, func(keyRange keys.Range) bool { return len(input.findSegments(keyRange)) > 0 })
+	}))
+}
+
+func (e *Engine) requestReviewLocked(p *partitionState) {
+	if !p.isUnreviewed {
+		p.isUnreviewed = true
+		e.unreviewed = append(e.unreviewed, p)
+		e.common.OnWork()
+	}
+}
+
+// requestRangeMerge asks for the removal of the deletes in keyRange, which it retains. It does not block.
+func (e *Engine) requestRangeMerge(partitionID id.Partition, keyRange keys.Range) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if p := e.partitions[partitionID]; p != nil && len(p.merges) == 0 {
+		p.policy.deletedRange = keyRange
+		e.requestReviewLocked(p)
+	}
+}
+
+// runMerges performs one merge, or a batch of small ones.
+func (e *Engine) runMerges() (hasWorked bool, err error) {
+	jobs, writer := e.selectMerges()
+	if len(jobs) == 0 {
+		return false, nil
+	}
+	start := e.options.GetTime()
+	writer.onWrite = func() { start = e.paceMerge(start) }
+	for _, job := range jobs {
+		if err = e.writeMerge(job, writer); err != nil {
+			break
+		}
+	}
+	if err == nil {
+		err = writer.flushBatch()
+	}
+	for _, job := range jobs {
+		e.finishMerge(job, err)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.statistics.mergedBytes.Add(writer.releaseBatchLocked())
+	e.merges.idleWriters = append(e.merges.idleWriters, writer)
+	if errors.Is(err, engine.ErrStale) {
+		return true, nil
+	}
+	return true, err
+}
+
+func (e *Engine) selectMerges() (jobs []*mergeJob, writer *extentWriter) {
+	now := e.options.GetTime()
+	s := &e.merges
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if now >= s.retryTime {
+		for _, p := range s.postponed {
+			e.requestReviewLocked(p)
+		}
+		s.postponed = nil
+	}
+	for batchBytes := int64(0); len(e.unreviewed) > 0 && batchBytes < e.options.Tuning.MinOwnFileBytes; {
+		p := e.unreviewed[0]
+		e.unreviewed = fifo.DropPrefix(e.unreviewed, 1)
+		p.isUnreviewed = false
+		if job := e.startMergeLocked(p); job != nil {
+			jobs = append(jobs, job)
+			batchBytes += job.inputBytes
+		}
+		// Queries wait for the mutex, and thousands of partitions may need no merge.
+		e.mutex.Unlock()
+		e.mutex.Lock() //nolint:staticcheck // The empty interval is the purpose.
+	}
+	if len(jobs) == 0 {
+		return nil, nil
+	}
+	if len(e.unreviewed) > 0 {
+		e.common.OnWork()
+	}
+	if last := len(s.idleWriters) - 1; last >= 0 {
+		writer, s.idleWriters = s.idleWriters[last], s.idleWriters[:last]
+		return jobs, writer
+	}
+	return jobs, &extentWriter{engine: e}
+}
+
+func (e *Engine) startMergeLocked(p *partitionState) *mergeJob {
+	s := &e.merges
+	maxInputBytes := int64(math.MaxInt64)
+	if s.isLargeRunning || p.policy.lacksSpace {
+		maxInputBytes = largeMergeBytes
+	}
+	plan, isNeeded := e.planMerge(p, maxInputBytes)
+	p.policy.lacksSpace = false
+	if !isNeeded {
+		return nil
+	}
+	if plan.inputBytes > largeMergeBytes {
+		if s.isLargeRunning {
+			if !slices.Contains(s.blocked, p) {
+				s.blocked = append(s.blocked, p)
+			}
+			return nil
+		}
+		s.isLargeRunning = true
+	}
+	if plan.lowSequence == baseSequence {
+		p.policy.deletedRange = keys.Range{}
+	}
+	job := &mergeJob{mergePlan: plan, partition: p, input: p.current, remaining: keys.RangeSet{plan.keyRange}}
+	job.input.referenceCount.Add(1)
+	p.merges = append(p.merges, job)
+	return job
+}
+
+func (e *Engine) writeMerge(job *mergeJob, writer *extentWriter) error {
+	var merger engine.Merger
+	merger.Reset(&partition.Query{Range: job.keyRange})
+	defer merger.Close()
+	var older []sortedRun
+	for index := range job.input.runs {
+		if input := &job.input.runs[index]; job.includesRun(input.sequence) {
+			merger.AddSource(e.newCursor(job.partition.id, input.findSegments(job.keyRange), job.keyRange, readForMerge), nil)
+			older = job.input.runs[index+1:]
+		}
+	}
+	err := writer.beginOutput(outputPlan{expectedBytes: job.outputBytes, isBase: job.lowSequence == baseSequence})
+	for err == nil {
+		var row *partition.Mutation
+		if row, err = merger.ExecuteRow(); row == nil {
+			break
+		}
+		if job.isCancelled.Load() {
+			return engine.ErrStale
+		}
+		if row.Operation != partition.OperationDelete || mayContain(older, row.Key) {
+			err = writer.addRow(row)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	job.segments, err = writer.finishOutput()
+	return err
+}
+
+// finishMerge installs the output if the whole batch has succeeded.
+func (e *Engine) finishMerge(job *mergeJob, err error) {
+	defer e.releaseVersion(job.input)
+	p := job.partition
+	s := &e.merges
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	p.merges = slices.DeleteFunc(p.merges, func(running *mergeJob) bool { return running == job })
+	if job.inputBytes > largeMergeBytes {
+		s.isLargeRunning = false
+		for _, blocked := range s.blocked {
+			e.requestReviewLocked(blocked)
+		}
+		s.blocked = nil
+	}
+	if errors.Is(err, engine.ErrDiskFull) {
+		p.policy.lacksSpace = true
+		s.postponed = append(s.postponed, p)
+		s.retryTime = e.options.GetTime() + mergeRetryDelay
+		return
+	}
+	if err != nil {
+		e.requestReviewLocked(p)
+		return
+	}
+	var output []segment
+	for _, written := range job.segments {
+		for _, keyRange := range job.remaining {
+			if clipped, exists := written.clipTo(keyRange); exists {
+				output = append(output, clipped)
+			}
+		}
+	}
+	addOwnerLocked(p, output)
+	runs := removeRanges(p.current.runs, job.remaining, func(sequence uint64, _ *segment) bool { return job.includesRun(sequence) })
+	e.installLocked(p, insertSegments(runs, job.getOutputSequence(), output), p.current.progress)
+}
+
+// paceMerge leaves the processors to requests for long enough that merges keep to their share. The merge has worked
+// since start. It returns the time at which the merge resumes.
+func (e *Engine) paceMerge(start time.Duration) time.Duration {
+	now := e.options.GetTime()
+	cores := e.common.GetBackgroundCores()
+	if cores == 0 || e.behindCount.Load() > 0 {
+		return now
+	}
+	busyTime := min(now-start, maxChargedTime)
+	e.mutex.Lock()
+	e.merges.resumeTime = max(e.merges.resumeTime, now-busyTime) + time.Duration(float64(busyTime)/cores)
+	delay := e.merges.resumeTime - now
+	e.mutex.Unlock()
+	if delay <= 0 {
+		return now
+	}
+	e.options.Sleep(delay)
+	return e.options.GetTime()
+}

@@ -1,0 +1,92 @@
+package runengine
+
+import (
+	"cmp"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dilworth-freight/keelson/internal/storage/run"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+)
+
+// workingMemoryBytes is about what the buffers of a commit, two merges and the running reads take.
+const workingMemoryBytes = 8 << 20
+
+// Options holds the engine's environment. The zero value selects the operating system.
+type Options struct {
+	// FS must accept aligned reads. GetAvailableBytes returns its free space, and is unlimited by default if FS is set.
+	FS                wal.FS
+	GetAvailableBytes func() int64
+	// GetTime returns a monotonic time.
+	GetTime func() time.Duration
+	Sleep   func(time.Duration)
+	// MaxOpenFiles defaults to a quarter of the process's descriptor limit.
+	MaxOpenFiles int
+	// IsReadOnly keeps the engine from changing any file. Commit and Sync must not be called.
+	IsReadOnly bool
+	Tuning     Tuning
+}
+
+// Tuning holds the sizes that tests and the simulator reduce. None changes the result of a read. A field that is 0 gets
+// its default.
+type Tuning struct {
+	BlockBytes int
+	// MaxExtentBytes bounds the memory that building one extent takes.
+	MaxExtentBytes int64
+	// MaxFileBytes bounds a file, and the temporary space of one merge into the base run.
+	MaxFileBytes int64
+	// An output below MinOwnFileBytes is appended to a file that partitions share, of up to MaxSharedFileBytes.
+	MinOwnFileBytes, MaxSharedFileBytes int64
+	// A file is rewritten when half of it, and at least MinDeadBytes, belongs to no segment.
+	MinDeadBytes int64
+	// MinManifestRewriteBytes is the growth of the manifest below which it is never rewritten.
+	MinManifestRewriteBytes int64
+	// MaxScannedDeletes is the number of deletes that one scan may pass in one run before they are merged away.
+	MaxScannedDeletes int
+	// JitterSeed should differ between nodes, so that the replicas of a partition do not merge at the same time.
+	JitterSeed uint64
+}
+
+func (o *Options) setDefaults(directory string) {
+	if o.GetAvailableBytes == nil {
+		isSystem := o.FS == nil
+		o.GetAvailableBytes = func() int64 {
+			if !isSystem {
+				return math.MaxInt64
+			}
+			// After an error, the write finds out.
+			usage, err := vfs.Default.GetDiskUsage(directory)
+			if err != nil {
+				return math.MaxInt64
+			}
+			return int64(usage.AvailBytes)
+		}
+	}
+	if o.FS == nil {
+		o.FS = wal.DirectFS{}
+	}
+	if o.GetTime == nil {
+		origin := time.Now()
+		o.GetTime = func() time.Duration { return time.Since(origin) }
+	}
+	if o.Sleep == nil {
+		o.Sleep = time.Sleep
+	}
+	if o.MaxOpenFiles == 0 {
+		limit := syscall.Rlimit{Cur: 1024}
+		_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+		o.MaxOpenFiles = int(min(limit.Cur, 1<<20) / 4)
+	}
+	t := &o.Tuning
+	t.BlockBytes = cmp.Or(t.BlockBytes, run.DefaultBlockBytes)
+	t.MaxExtentBytes = cmp.Or(t.MaxExtentBytes, 32<<20)
+	t.MaxFileBytes = cmp.Or(t.MaxFileBytes, 1<<30)
+	t.MinOwnFileBytes = cmp.Or(t.MinOwnFileBytes, 128<<10)
+	t.MaxSharedFileBytes = cmp.Or(t.MaxSharedFileBytes, 64<<20)
+	t.MinDeadBytes = cmp.Or(t.MinDeadBytes, 64<<10)
+	t.MinManifestRewriteBytes = cmp.Or(t.MinManifestRewriteBytes, 1<<20)
+	t.MaxScannedDeletes = cmp.Or(t.MaxScannedDeletes, 1024)
+}

@@ -1,0 +1,226 @@
+package runengine
+
+import (
+	"math"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+)
+
+// mergeRule tells how soon runs are merged. At least width consecutive runs merge when none is much larger than the
+// newer ones together. The small runs merge into the base run when they reach ratio times its size.
+type mergeRule struct {
+	width int
+	ratio float64
+}
+
+// journal/storage-engine.md compares the rules. A partition that is read, which only a primary is, follows eagerRule.
+var (
+	eagerRule = mergeRule{width: 2, ratio: 0.1}
+	lazyRule  = mergeRule{width: 8, ratio: 0.5}
+)
+
+const (
+	// bytesPerQuery is the amount of committed data whose eager merging costs as much as it saves one query.
+	bytesPerQuery = 16 << 10
+	// eagerCommitCount is the number of commits for which enough queries select eagerRule.
+	eagerCommitCount = 4
+	// deletedRatio is the part of the base run that deletes may hide before a merge frees it.
+	deletedRatio = 0.1
+	// maxMergeWidth bounds the read buffers of a merge.
+	maxMergeWidth = 32
+	// From behindRunCount runs in any partition on, merges are not paced. From congestedRunCount on, writes are refused.
+	behindRunCount, congestedRunCount = 28, 96
+)
+
+// policyState is what the merge policy knows about a partition besides its version.
+type policyState struct {
+	// queryCount is the number of queries since the last commit.
+	queryCount       int
+	eagerCommitsLeft int
+	// isCopying suspends merges into the base run, which would rewrite what the copy has just written.
+	isCopying bool
+	// lacksSpace lets a small merge precede the large one that has not fitted on the disk.
+	lacksSpace bool
+	// deletedRange, unless its End is nil, holds deletes that slow scans down.
+	deletedRange keys.Range
+}
+
+func (s *policyState) recordCommit(change *engine.Change) {
+	s.eagerCommitsLeft = max(s.eagerCommitsLeft-1, 0)
+	if s.queryCount*bytesPerQuery > change.ByteCount {
+		s.eagerCommitsLeft = eagerCommitCount
+	}
+	s.queryCount = 0
+	s.isCopying = change.IsCopying
+}
+
+// mergePlan names the rows of keyRange in the runs whose sequence is in [lowSequence, highSequence].
+type mergePlan struct {
+	lowSequence, highSequence uint64
+	keyRange                  keys.Range
+	inputBytes, outputBytes   int64
+}
+
+func (m *mergePlan) includesRun(sequence uint64) bool {
+	return sequence >= m.lowSequence && sequence <= m.highSequence
+}
+
+// getOutputSequence returns the run that receives the rows.
+func (m *mergePlan) getOutputSequence() uint64 {
+	if m.lowSequence == baseSequence {
+		return baseSequence
+	}
+	return m.highSequence
+}
+
+// planMerge returns false if the partition needs no merge that can start now.
+func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePlan, isNeeded bool) {
+	runs := p.current.runs
+	if len(runs) == 0 {
+		return plan, false
+	}
+	rule := lazyRule
+	if p.policy.eagerCommitsLeft > 0 {
+		rule = eagerRule
+	}
+	if len(p.merges) == 0 && !p.policy.isCopying {
+		if plan, isNeeded = e.planRewrite(p, rule); isNeeded && plan.inputBytes <= maxInputBytes {
+			return plan, true
+		}
+	}
+	// Runs that are newer than those of the running merges are independent of them.
+	minSequence := uint64(baseSequence)
+	for _, running := range p.merges {
+		minSequence = max(minSequence, running.highSequence)
+	}
+	count := 0
+	for count < len(runs) && runs[count].sequence > minSequence {
+		count++
+	}
+	if tier, hasTier := planTierMerge(runs[:count], rule.width); hasTier {
+		return tier, true
+	}
+	return plan, isNeeded
+}
+
+// planRewrite finds the merges that involve the base run or free a sparse file.
+func (e *Engine) planRewrite(p *partitionState, rule mergeRule) (plan mergePlan, isNeeded bool) {
+	runs := p.current.runs
+	if p.policy.deletedRange.End != nil {
+		plan, _ = measureBaseMerge(runs, p.policy.deletedRange)
+		return plan, true
+	}
+	// Partitions of equal size would otherwise all rewrite their base runs at the same time.
+	rule.ratio *= 0.75 + 0.5*getJitter(p.id, e.options.Tuning.JitterSeed)
+	// The slice with the most debt is first, so that every slice gets its turn under a steady load.
+	bestScore := 1.0
+	for _, keyRange := range listBaseSlices(runs, e.options.Tuning.MaxFileBytes/4) {
+		candidate, debt := measureBaseMerge(runs, keyRange)
+		score := max(float64(debt.smallBytes)/rule.ratio, float64(debt.deletedBytes)/deletedRatio) / float64(debt.baseBytes+1)
+		if score >= bestScore {
+			plan, isNeeded, bestScore = candidate, true, score
+		}
+	}
+	if isNeeded {
+		return plan, true
+	}
+	return planSparseRewrite(runs)
+}
+
+// getJitter returns a number in [0, 1).
+func getJitter(partitionID id.Partition, seed uint64) float64 {
+	return float64((uint64(partitionID)+seed)*0x9e3779b97f4a7c15>>11) / (1 << 53)
+}
+
+// listBaseSlices divides all keys at the boundaries of the base run's files, into ranges of at least minBytes.
+func listBaseSlices(runs []sortedRun, minBytes int64) []keys.Range {
+	full := keys.MakeFullRange()
+	ranges := []keys.Range{full}
+	base := &runs[len(runs)-1]
+	if base.sequence != baseSequence {
+		return ranges
+	}
+	var sliceBytes int64
+	for index, member := range base.segments {
+		if sliceBytes >= minBytes && member.extent.file != base.segments[index-1].extent.file {
+			ranges[len(ranges)-1].End = member.Start
+			ranges = append(ranges, keys.Range{Start: member.Start, End: full.End})
+			sliceBytes = 0
+		}
+		sliceBytes += member.sizeBytes
+	}
+	return ranges
+}
+
+// mergeDebt holds the sizes in one key range. deletedBytes estimates the rows that the small runs delete.
+type mergeDebt struct{ baseBytes, smallBytes, deletedBytes int64 }
+
+func measureBaseMerge(runs []sortedRun, keyRange keys.Range) (plan mergePlan, debt mergeDebt) {
+	var putCount, deleteCount float64
+	for index := range runs {
+		for _, member := range runs[index].findSegments(keyRange) {
+			clipped, _ := member.clipTo(keyRange)
+			source := member.extent
+			fraction := float64(clipped.sizeBytes) / float64(source.GetSize())
+			putCount += fraction * float64(source.index.RowCount-source.index.DeleteCount)
+			deleteCount += fraction * float64(source.index.DeleteCount)
+			if runs[index].sequence == baseSequence {
+				debt.baseBytes += clipped.sizeBytes
+			} else {
+				debt.smallBytes += clipped.sizeBytes
+			}
+		}
+	}
+	inputBytes := debt.baseBytes + debt.smallBytes
+	debt.deletedBytes = int64(float64(inputBytes) * math.Min(deleteCount/(putCount+1), 1))
+	return mergePlan{
+		lowSequence: baseSequence, highSequence: runs[0].sequence, keyRange: keyRange,
+		inputBytes: inputBytes, outputBytes: inputBytes - debt.deletedBytes,
+	}, debt
+}
+
+// planTierMerge takes small runs, newest first.
+func planTierMerge(runs []sortedRun, width int) (plan mergePlan, isNeeded bool) {
+	for first := 0; first+width <= len(runs); first++ {
+		end, sizeBytes := first+1, runs[first].sizeBytes
+		// The second run has a wider tolerance, because the sizes of two flushes differ.
+		for limit := 2 * sizeBytes; end < len(runs) && end-first < maxMergeWidth && runs[end].sizeBytes <= limit; limit = sizeBytes {
+			sizeBytes += runs[end].sizeBytes
+			end++
+		}
+		if end-first >= width {
+			return mergePlan{
+				lowSequence: runs[end-1].sequence, highSequence: runs[first].sequence, keyRange: keys.MakeFullRange(),
+				inputBytes: sizeBytes, outputBytes: sizeBytes,
+			}, true
+		}
+	}
+	return plan, false
+}
+
+// planSparseRewrite moves the first consecutive segments of one run that lie in a sparse file.
+func planSparseRewrite(runs []sortedRun) (plan mergePlan, isNeeded bool) {
+	for _, stored := range runs {
+		var file *dataFile
+		for _, member := range stored.segments {
+			if file == nil && member.extent.file.isSparse {
+				file = member.extent.file
+				plan = mergePlan{lowSequence: stored.sequence, highSequence: stored.sequence, keyRange: member.Range}
+			}
+			if file != nil && file != member.extent.file {
+				break
+			}
+			if file != nil {
+				plan.keyRange.End = member.End
+				plan.inputBytes += member.sizeBytes
+			}
+		}
+		if file != nil {
+			plan.outputBytes = plan.inputBytes
+			return plan, true
+		}
+	}
+	return plan, false
+}

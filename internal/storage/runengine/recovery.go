@@ -1,0 +1,327 @@
+package runengine
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// recovery is the state of Open. Nothing else uses the engine yet, so it does not take the mutex.
+type recovery struct {
+	*Engine
+	// names is sorted.
+	names       []string
+	listedFiles map[uint64]*dataFile
+	// extents maps a damaged extent to nil.
+	extents map[extentPosition]*extent
+	buffer  *alignedBuffer
+}
+
+type extentPosition struct{ fileNumber, offset uint64 }
+
+// loadedCopy is what one copy of the manifest holds.
+type loadedCopy struct {
+	records            []*wire.ManifestRecord
+	exists, isComplete bool
+}
+
+func (e *Engine) recoverState() (err error) {
+	r := &recovery{Engine: e, listedFiles: map[uint64]*dataFile{}, extents: map[extentPosition]*extent{}}
+	if !e.options.IsReadOnly {
+		if err := e.options.FS.CreateDirectory(e.files.directory); err != nil {
+			return err
+		}
+	}
+	if r.names, err = e.options.FS.ListDirectory(e.files.directory); err != nil {
+		return err
+	}
+	slices.Sort(r.names)
+	for _, name := range r.names {
+		if number, isData := parseFileName(name); isData {
+			e.lastFileNumber = max(e.lastFileNumber, number)
+		}
+	}
+	hasFiles := e.lastFileNumber > 0
+	records, err := r.loadManifest(hasFiles)
+	if err != nil {
+		return err
+	}
+	if err := r.loadPartitions(records); err != nil {
+		return err
+	}
+	e.lastSalt.Store((e.lastFileNumber + e.manifest.sequence) << 44)
+	if e.options.IsReadOnly {
+		return nil
+	}
+	if e.manifest.needsRewrite {
+		// A full disk must not prevent a start. Sync repeats the rewrite.
+		if err := e.rewriteManifest(); errors.Is(err, engine.ErrDiskFull) {
+			e.requestSyncLocked(0)
+		} else if err != nil {
+			return err
+		}
+	}
+	return r.removeUnlistedFiles()
+}
+
+func (r *recovery) hasFile(name string) bool {
+	_, found := slices.BinarySearch(r.names, name)
+	return found
+}
+
+// loadManifest returns the records of the best copy, or none if the store is new or has lost its manifest.
+func (r *recovery) loadManifest(hasFiles bool) ([]*wire.ManifestRecord, error) {
+	m := &r.manifest
+	var loaded [len(manifestNames)]loadedCopy
+	best := 0
+	for index := range loaded {
+		var err error
+		if loaded[index], err = r.loadCopy(index); err != nil {
+			return nil, err
+		}
+		if sequence := m.copies[index].sequence; sequence > m.sequence || sequence == m.sequence && loaded[index].isComplete {
+			best, m.sequence = index, sequence
+		}
+	}
+	m.needsRewrite = true
+	other := 1 - best
+	switch {
+	case !loaded[best].isComplete:
+		m.sequence++
+		if hasFiles || loaded[0].exists || loaded[1].exists {
+			r.logDamagedFile(filepath.Join(m.directory, manifestNames[best]), errors.New("both copies of the manifest are lost"))
+			r.addLossLocked(keys.RangeSet{keys.MakeFullRange()})
+		}
+		return nil, nil
+	case loaded[other].isComplete && m.copies[other].sequence == m.sequence:
+		m.needsRewrite = false
+	case m.copies[other].sequence+1 < m.sequence:
+		// A crash loses at most one record of a copy.
+		r.logDamagedFile(filepath.Join(m.directory, manifestNames[other]), errors.New("the copy is incomplete"))
+	}
+	m.setRewriteBytes(loaded[best].records[0].SizeVT())
+	if r.options.IsReadOnly {
+		return loaded[best].records, nil
+	}
+	// The previous process may have stopped before a sync, and this one acts on the records.
+	err := errors.Join(m.copies[best].file.Sync(), m.fileSystem.SyncDirectory(m.directory))
+	if !m.needsRewrite {
+		err = errors.Join(err, m.copies[other].file.Sync())
+	}
+	return loaded[best].records, err
+}
+
+func (r *recovery) loadCopy(index int) (loaded loadedCopy, err error) {
+	if !r.hasFile(manifestNames[index]) {
+		return loaded, nil
+	}
+	loaded.exists = true
+	stored := &r.manifest.copies[index]
+	var data []byte
+	cause, err := r.confirmDamage(nil, func() (err error) {
+		if stored.file == nil {
+			stored.file, stored.sizeBytes, err = r.options.FS.OpenFile(filepath.Join(r.manifest.directory, manifestNames[index]))
+			if err != nil {
+				return err
+			}
+		}
+		// The rest of a torn page is not needed.
+		data = wal.AllocateAligned(int(stored.sizeBytes) &^ (wal.PageSize - 1))
+		if _, err = stored.file.ReadAt(data, 0); errors.Is(err, io.EOF) && len(data) == 0 {
+			return nil
+		}
+		return err
+	})
+	if err != nil || cause != nil {
+		return loaded, err
+	}
+	if loaded.records, loaded.isComplete, err = decodeFrames(data); len(loaded.records) > 0 {
+		stored.sequence = loaded.records[len(loaded.records)-1].Sequence
+	}
+	loaded.isComplete = loaded.isComplete && int64(len(data)) == stored.sizeBytes
+	return loaded, err
+}
+
+func (r *recovery) loadPartitions(records []*wire.ManifestRecord) error {
+	latest := map[id.Partition]*wire.ManifestPartition{}
+	for _, record := range records {
+		for _, stored := range record.Partitions {
+			latest[id.Partition(stored.Partition)] = stored
+		}
+	}
+	if len(records) > 0 && records[len(records)-1].HasDamage {
+		r.common.Damage.AddRanges(wire.DecodeKeyRanges(records[len(records)-1].LostRanges))
+	}
+	var lost keys.RangeSet
+	for _, partitionID := range slices.Sorted(maps.Keys(latest)) {
+		if stored := latest[partitionID]; stored.Progress != nil || len(stored.Segments) > 0 {
+			if err := r.loadPartition(stored, &lost); err != nil {
+				return err
+			}
+		}
+	}
+	if len(lost) > 0 {
+		r.common.Logger.Error("lost key ranges", "lost_ranges", fmt.Sprint(lost))
+		r.addLossLocked(lost)
+	}
+	for _, number := range slices.Sorted(maps.Keys(r.listedFiles)) {
+		r.reviewFileLocked(r.listedFiles[number])
+	}
+	// Only the partitions that have lost a segment differ from the manifest.
+	r.unsynced = slices.DeleteFunc(r.unsynced, func(p *partitionState) bool { return !p.isUnsynced })
+	return nil
+}
+
+func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.RangeSet) error {
+	p := r.getPartitionLocked(id.Partition(stored.Partition))
+	var runs []sortedRun
+	isIntact := true
+	for _, listed := range stored.Segments {
+		keyRange := keys.Range{Start: listed.StartKey, End: listed.EndKey}
+		source, err := r.loadExtent(listed)
+		if err != nil {
+			return err
+		}
+		if source == nil {
+			isIntact = false
+			*lost = lost.Add(keyRange)
+			continue
+		}
+		if len(runs) == 0 || runs[len(runs)-1].sequence != listed.RunSequence {
+			runs = append(runs, sortedRun{sequence: listed.RunSequence})
+		}
+		last := &runs[len(runs)-1]
+		if member, exists := makeSegment(source, source.index.Range).clipTo(keyRange); exists {
+			last.segments = append(last.segments, member)
+			last.sizeBytes += member.sizeBytes
+			addOwnerLocked(p, last.segments[len(last.segments)-1:])
+		}
+		p.lastSequence = max(p.lastSequence, listed.RunSequence)
+	}
+	r.installLocked(p, runs, stored.Progress)
+	p.durable = p.current
+	p.durable.referenceCount.Add(1)
+	p.isUnsynced = !isIntact
+	return nil
+}
+
+// loadExtent returns nil if the extent's index is damaged.
+func (r *recovery) loadExtent(listed *wire.ManifestSegment) (*extent, error) {
+	position := extentPosition{listed.FileNumber, listed.Offset}
+	if loaded, isKnown := r.extents[position]; isKnown {
+		return loaded, nil
+	}
+	r.extents[position] = nil
+	file, err := r.openListedFile(listed.FileNumber)
+	if err != nil || file.sizeBytes == 0 {
+		return nil, err
+	}
+	loaded := &extent{
+		Descriptor: run.Descriptor{BlockBytes: listed.BlockBytes, IndexBytes: listed.IndexBytes, IndexChecksum: listed.IndexChecksum},
+		file:       file, offset: int64(listed.Offset),
+	}
+	indexOffset := loaded.offset + int64(loaded.BlockBytes)
+	start := int(indexOffset % wal.PageSize)
+	end := start + int(loaded.IndexBytes)
+	r.buffer = r.buffer.resize(wal.AlignUp(max(end, 1)))
+	cause, err := r.confirmDamage(file, func() (err error) {
+		if err := r.readPages(file, r.buffer.data, indexOffset-int64(start), end); err != nil {
+			return err
+		}
+		loaded.index, err = run.DecodeIndex(bytes.Clone(r.buffer.data[start:end]), loaded.Descriptor)
+		return err
+	})
+	if cause != nil {
+		r.markDamaged(file, cause)
+	}
+	if cause != nil || err != nil {
+		return nil, err
+	}
+	r.extents[position] = loaded
+	return loaded, nil
+}
+
+// openListedFile returns a damaged file without a size if the file is missing.
+func (r *recovery) openListedFile(number uint64) (*dataFile, error) {
+	if file := r.listedFiles[number]; file != nil {
+		return file, nil
+	}
+	file := &dataFile{number: number}
+	r.listedFiles[number] = file
+	r.lastFileNumber = max(r.lastFileNumber, number)
+	cause, err := fs.ErrNotExist, error(nil)
+	if r.hasFile(formatFileName(number)) {
+		cause, err = r.confirmDamage(file, func() error {
+			handle, size, err := r.options.FS.OpenFile(r.files.getPath(number))
+			if err == nil {
+				r.files.addHandle(file, handle)
+				r.files.releaseHandle(file)
+				file.sizeBytes, file.usedBytes = size, size
+			}
+			return err
+		})
+	}
+	if err == nil && file.sizeBytes == 0 {
+		r.markDamaged(file, cmp.Or(cause, io.ErrUnexpectedEOF))
+	}
+	return file, err
+}
+
+// removeUnlistedFiles deletes what a crash has left. After damage such a file may hold lost rows, so it is quarantined.
+func (r *recovery) removeUnlistedFiles() error {
+	hasDamage := r.common.Damage.GetSequence() > 0
+	for _, name := range r.names {
+		number, isData := parseFileName(name)
+		path := filepath.Join(r.files.directory, name)
+		isQuarantined := strings.HasSuffix(name, quarantineSuffix)
+		file := r.listedFiles[number]
+		switch {
+		case !isData:
+		case !isQuarantined && file != nil && file.referenceCount > 0:
+			r.diskBytes += file.sizeBytes
+			r.statistics.fileCount.Add(1)
+		case !isQuarantined && !hasDamage:
+			if err := r.options.FS.Remove(path); err != nil {
+				return err
+			}
+		default:
+			if file != nil {
+				_ = r.files.closeHandle(file) // Nothing has been written to it.
+			}
+			r.recoverQuarantinedFile(name)
+		}
+	}
+	if len(r.damage.quarantinedNames) > 0 && !hasDamage {
+		// The replicas acknowledge this event once they are repaired, which ends the quarantine.
+		r.common.Damage.AddRanges(nil)
+	}
+	return nil
+}
+
+// recoverQuarantinedFile counts a file that cannot be examined as empty.
+func (r *recovery) recoverQuarantinedFile(name string) {
+	handle, size, err := r.options.FS.OpenFile(filepath.Join(r.files.directory, name))
+	if err == nil {
+		_ = handle.Close()
+	}
+	if !strings.HasSuffix(name, quarantineSuffix) {
+		r.quarantineFile(name, size)
+		return
+	}
+	r.damage.quarantinedNames = append(r.damage.quarantinedNames, name)
+	r.damage.quarantineBytes += size
+}

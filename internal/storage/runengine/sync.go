@@ -1,0 +1,178 @@
+package runengine
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// syncJob is one manifest record. It pins its versions until both copies have it, because a crash can leave it in one.
+type syncJob struct {
+	versions []partitionVersion
+	record   *wire.ManifestRecord
+	// frame is nil until the files are durable.
+	frame []byte
+}
+
+type partitionVersion struct {
+	partition *partitionState
+	version   *version
+}
+
+// Sync implements engine.Engine.
+func (e *Engine) Sync() error {
+	e.syncMutex.Lock()
+	defer e.syncMutex.Unlock()
+	err := e.runSync()
+	if errors.Is(err, engine.ErrDiskFull) {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.syncTime = e.options.GetTime() + reclaimDelay/4
+	}
+	return err
+}
+
+func (e *Engine) runSync() error {
+	if e.manifest.needsRewrite {
+		if err := e.rewriteManifest(); err != nil {
+			return err
+		}
+	}
+	if err := e.finishSync(); err != nil {
+		return err
+	}
+	e.unfinishedSync = e.beginSync()
+	if err := e.finishSync(); err != nil {
+		return err
+	}
+	if e.manifest.isOversized() {
+		if err := e.rewriteManifest(); !errors.Is(err, engine.ErrDiskFull) {
+			return err
+		}
+	}
+	return nil
+}
+
+// beginSync returns nil if nothing has changed.
+func (e *Engine) beginSync() *syncJob {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.unsynced) == 0 && e.syncTime == 0 {
+		return nil
+	}
+	job := &syncJob{record: e.makeRecordLocked(e.manifest.sequence + 1)}
+	for _, p := range e.unsynced {
+		p.isUnsynced = false
+		p.current.referenceCount.Add(1)
+		job.versions = append(job.versions, partitionVersion{p, p.current})
+	}
+	e.unsynced = nil
+	e.syncTime = 0
+	return job
+}
+
+// makeRecordLocked returns a record without partitions.
+func (e *Engine) makeRecordLocked(sequence uint64) *wire.ManifestRecord {
+	lost, latest := e.common.Damage.GetRanges(e.damage.releasedSequence)
+	return &wire.ManifestRecord{Sequence: sequence, HasDamage: latest > e.damage.releasedSequence, LostRanges: wire.EncodeKeyRanges(lost)}
+}
+
+func (e *Engine) finishSync() error {
+	job := e.unfinishedSync
+	if job == nil {
+		return nil
+	}
+	if job.frame == nil {
+		if err := e.syncFiles(job.versions); err != nil {
+			return err
+		}
+		job.frame = encodeVersions(job.record, job.versions)
+	}
+	if err := e.manifest.appendFrame(job.frame); err != nil {
+		return err
+	}
+	e.unfinishedSync = nil
+	for _, synced := range job.versions {
+		p := synced.partition
+		e.mutex.Lock()
+		previous := p.durable
+		p.durable = synced.version
+		if p.current.isEmpty() && !p.isUnsynced && len(p.merges) == 0 {
+			delete(e.partitions, p.id)
+		}
+		e.mutex.Unlock()
+		e.releaseVersion(previous)
+	}
+	return nil
+}
+
+func (e *Engine) syncFiles(versions []partitionVersion) error {
+	hasFiles := false
+	for _, synced := range versions {
+		for member := range synced.version.iterateSegments {
+			file := member.extent.file
+			hasFiles = true
+			if !file.isUnsynced.Swap(false) {
+				continue
+			}
+			if err := e.files.useHandle(file, wal.File.Sync); isResourceError(err) {
+				file.isUnsynced.Store(true)
+				return classifyWriteError(err)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	if !hasFiles {
+		return nil
+	}
+	err := e.options.FS.SyncDirectory(e.files.directory)
+	if isResourceError(err) {
+		return classifyWriteError(err)
+	}
+	return err
+}
+
+// rewriteManifest writes the durable versions.
+func (e *Engine) rewriteManifest() error {
+	e.mutex.Lock()
+	record := e.makeRecordLocked(e.manifest.sequence)
+	versions := make([]partitionVersion, 0, len(e.partitions))
+	for _, p := range e.partitions {
+		if !p.durable.isEmpty() {
+			versions = append(versions, partitionVersion{p, p.durable})
+		}
+	}
+	e.mutex.Unlock()
+	slices.SortFunc(versions, func(a, b partitionVersion) int { return cmp.Compare(a.partition.id, b.partition.id) })
+	return e.manifest.rewriteCopies(encodeVersions(record, versions))
+}
+
+func encodeVersions(record *wire.ManifestRecord, versions []partitionVersion) (frame []byte) {
+	for _, encoded := range versions {
+		record.Partitions = append(record.Partitions, encodeVersion(encoded.partition.id, encoded.version))
+	}
+	frame = encodeFrame(record)
+	record.Partitions = nil
+	return frame
+}
+
+func encodeVersion(partitionID id.Partition, encoded *version) *wire.ManifestPartition {
+	result := &wire.ManifestPartition{Partition: uint64(partitionID), Progress: encoded.progress}
+	for _, stored := range encoded.runs {
+		for _, member := range stored.segments {
+			source := member.extent
+			result.Segments = append(result.Segments, &wire.ManifestSegment{
+				RunSequence: stored.sequence, StartKey: member.Start, EndKey: member.End,
+				FileNumber: source.file.number, Offset: uint64(source.offset),
+				BlockBytes: source.BlockBytes, IndexBytes: source.IndexBytes, IndexChecksum: source.IndexChecksum,
+			})
+		}
+	}
+	return result
+}

@@ -1,0 +1,239 @@
+package runengine
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
+)
+
+// baseSequence is the sequence number of the base run, which holds no delete.
+const baseSequence = 0
+
+// extent is a run.Index with the position of its blocks.
+type extent struct {
+	run.Descriptor
+	index  *run.Index
+	file   *dataFile
+	offset int64
+	// segmentCount counts its segments in current versions. Engine.mutex guards it.
+	segmentCount int
+}
+
+// segment is the part of an extent that belongs to a run. Its range is not empty, and is inside that of the extent.
+type segment struct {
+	keys.Range
+	extent *extent
+	// sizeBytes is the segment's part of the extent's size.
+	sizeBytes int64
+}
+
+// sortedRun has segments in key order that do not overlap.
+type sortedRun struct {
+	sequence  uint64
+	segments  []segment
+	sizeBytes int64
+}
+
+// version is one state of a partition.
+type version struct {
+	// runs is in descending order of sequence, and has no empty run.
+	runs []sortedRun
+	// progress is nil if the partition has no progress record.
+	progress       []byte
+	referenceCount atomic.Int32
+}
+
+// emptyVersion has no files, so its reference count has no meaning.
+var emptyVersion = &version{}
+
+func (v *version) isEmpty() bool { return len(v.runs) == 0 && v.progress == nil }
+
+// makeSegment takes a range inside that of the extent.
+func makeSegment(source *extent, keyRange keys.Range) segment {
+	first, end := source.index.FindBlocks(keyRange)
+	blockBytes := source.index.GetBlockOffset(end) - source.index.GetBlockOffset(first)
+	return segment{Range: keyRange, extent: source, sizeBytes: blockBytes + blockBytes*int64(source.IndexBytes)/int64(source.BlockBytes)}
+}
+
+// clipTo returns the part of s in keyRange, and false if there is none.
+func (s segment) clipTo(keyRange keys.Range) (segment, bool) {
+	clipped := s.Intersect(keyRange)
+	switch {
+	case clipped.IsEmpty():
+		return segment{}, false
+	case bytes.Equal(clipped.Start, s.Start) && bytes.Equal(clipped.End, s.End):
+		return s, true
+	default:
+		return makeSegment(s.extent, clipped), true
+	}
+}
+
+// appendRemainder appends the parts of s that are outside removed.
+func (s segment) appendRemainder(segments []segment, removed keys.RangeSet) []segment {
+	start := s.Start
+	for _, hole := range removed {
+		if !hole.Overlaps(s.Range) {
+			continue
+		}
+		if before, exists := s.clipTo(keys.Range{Start: start, End: hole.Start}); exists {
+			segments = append(segments, before)
+		}
+		start = hole.End
+	}
+	if rest, exists := s.clipTo(keys.Range{Start: start, End: s.End}); exists {
+		segments = append(segments, rest)
+	}
+	return segments
+}
+
+// findSegments returns the segments that overlap keyRange. A nil End means the single key Start.
+func (r *sortedRun) findSegments(keyRange keys.Range) []segment {
+	rest := r.segments[sort.Search(len(r.segments), func(index int) bool {
+		return bytes.Compare(r.segments[index].End, keyRange.Start) > 0
+	}):]
+	if keyRange.End == nil {
+		if len(rest) == 0 || bytes.Compare(rest[0].Start, keyRange.Start) > 0 {
+			return nil
+		}
+		return rest[:1]
+	}
+	return rest[:sort.Search(len(rest), func(index int) bool { return bytes.Compare(rest[index].Start, keyRange.End) >= 0 })]
+}
+
+// mayContain returns false only if no run of runs has a row for key.
+func mayContain(runs []sortedRun, key []byte) bool {
+	keyRange := keys.Range{Start: key}
+	hash := run.HashFilterKey(keyRange)
+	for index := range runs {
+		if found := runs[index].findSegments(keyRange); len(found) > 0 && found[0].extent.index.MayContain(hash) {
+			return true
+		}
+	}
+	return false
+}
+
+func makeRun(sequence uint64, segments []segment) sortedRun {
+	made := sortedRun{sequence: sequence, segments: segments}
+	for _, member := range segments {
+		made.sizeBytes += member.sizeBytes
+	}
+	return made
+}
+
+// removeRanges returns a copy of runs in which the segments that isSelected accepts lack removed.
+func removeRanges(runs []sortedRun, removed keys.RangeSet, isSelected func(sequence uint64, candidate *segment) bool) []sortedRun {
+	if len(removed) == 0 {
+		return slices.Clone(runs)
+	}
+	result := make([]sortedRun, 0, len(runs)+1)
+	for _, original := range runs {
+		segments := make([]segment, 0, len(original.segments))
+		for index, member := range original.segments {
+			if isSelected(original.sequence, &original.segments[index]) {
+				segments = member.appendRemainder(segments, removed)
+			} else {
+				segments = append(segments, member)
+			}
+		}
+		if len(segments) > 0 {
+			result = append(result, makeRun(original.sequence, segments))
+		}
+	}
+	return result
+}
+
+func selectAll(uint64, *segment) bool { return true }
+
+// insertSegments adds segments to the run with sequence, which has nothing in their ranges. It modifies runs.
+func insertSegments(runs []sortedRun, sequence uint64, added []segment) []sortedRun {
+	if len(added) == 0 {
+		return runs
+	}
+	position := sort.Search(len(runs), func(index int) bool { return runs[index].sequence <= sequence })
+	if position == len(runs) || runs[position].sequence != sequence {
+		return slices.Insert(runs, position, makeRun(sequence, added))
+	}
+	segments := slices.Concat(runs[position].segments, added)
+	slices.SortFunc(segments, func(a, b segment) int { return bytes.Compare(a.Start, b.Start) })
+	runs[position] = makeRun(sequence, segments)
+	return runs
+}
+
+func (v *version) iterateSegments(yield func(*segment) bool) {
+	for _, stored := range v.runs {
+		for index := range stored.segments {
+			if !yield(&stored.segments[index]) {
+				return
+			}
+		}
+	}
+}
+
+// installLocked makes a new version current.
+func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []byte) {
+	previous := p.current
+	next := &version{runs: runs, progress: progress}
+	next.referenceCount.Store(1)
+	for added := range next.iterateSegments {
+		added.extent.file.referenceCount++
+		e.accountLocked(added, 1)
+	}
+	for removed := range previous.iterateSegments {
+		e.accountLocked(removed, -1)
+	}
+	for removed := range previous.iterateSegments {
+		e.reviewFileLocked(removed.extent.file)
+	}
+	p.current = next
+	e.statistics.runCount.Add(int64(len(runs) - len(previous.runs)))
+	e.behindCount.Add(countCrossing(len(previous.runs), len(runs), behindRunCount))
+	e.congestedCount.Add(countCrossing(len(previous.runs), len(runs), congestedRunCount))
+	if previous.referenceCount.Add(-1) == 0 {
+		e.releaseFilesLocked(previous)
+	}
+	if !p.isUnsynced {
+		p.isUnsynced = true
+		e.unsynced = append(e.unsynced, p)
+	}
+	e.requestReviewLocked(p)
+}
+
+// countCrossing returns 1 if a count has risen to threshold, and -1 if it has fallen below it.
+func countCrossing(previous, next, threshold int) int32 {
+	switch {
+	case previous < threshold && next >= threshold:
+		return 1
+	case previous >= threshold && next < threshold:
+		return -1
+	default:
+		return 0
+	}
+}
+
+// accountLocked adds a segment of a current version with a sign of 1, and removes it with -1.
+func (e *Engine) accountLocked(counted *segment, sign int) {
+	const extentOverheadBytes = 512
+	source := counted.extent
+	source.file.liveBytes += int64(sign) * counted.sizeBytes
+	e.indexBytes += int64(countCrossing(source.segmentCount, source.segmentCount+sign, 1)) * (int64(source.IndexBytes) + extentOverheadBytes)
+	source.segmentCount += sign
+}
+
+// releaseVersion ends one reference. It does not block.
+func (e *Engine) releaseVersion(released *version) {
+	if released.referenceCount.Add(-1) == 0 && len(released.runs) > 0 {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.releaseFilesLocked(released)
+	}
+}
+
+func (e *Engine) releaseFilesLocked(released *version) {
+	for member := range released.iterateSegments {
+		e.releaseFileLocked(member.extent.file)
+	}
+}

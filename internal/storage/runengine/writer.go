@@ -1,0 +1,216 @@
+package runengine
+
+import (
+	"fmt"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
+)
+
+const (
+	writeBufferBytes = 256 << 10
+	// minAvailableBytes is left for the WAL and the manifest.
+	minAvailableBytes = 6 << 20
+	// A false positive in a small run costs a disk read for a key that exists, and a partition has several small runs.
+	smallRunFilterBits, baseRunFilterBits = 16, 10
+)
+
+// extentWriter turns sequences of rows, its outputs, into extents. The outputs of one batch can share pages. A batch is
+// any number of beginOutput, addRow and finishOutput calls, then flushBatch, and then releaseBatchLocked, also after an error.
+type extentWriter struct {
+	engine  *Engine
+	builder run.Builder
+	// sharedFile takes this writer's small outputs.
+	sharedFile *dataFile
+	// onWrite, which may be nil, runs after each write to the disk.
+	onWrite func()
+
+	// buffer holds the bytes that follow the first fileBytes of file.
+	file      *dataFile
+	fileBytes int64
+	buffer    []byte
+	// heldFiles are referenced until the end of the batch.
+	heldFiles    []*dataFile
+	writtenBytes int64
+
+	output outputState
+}
+
+// outputPlan describes an output before its first row.
+type outputPlan struct {
+	expectedBytes int64
+	isBase        bool
+	// appendTo, if it is not nil, holds the file that the output continues, and receives the one in which it ends.
+	appendTo **dataFile
+}
+
+type outputState struct {
+	outputPlan
+	maxFileBytes int64
+	// extentOffset is the start of the open extent in the writer's file, or -1.
+	extentOffset int64
+	segments     []segment
+}
+
+// beginOutput fails with engine.ErrDiskFull if the output is not expected to fit.
+func (w *extentWriter) beginOutput(plan outputPlan) error {
+	e := w.engine
+	tuning := &e.options.Tuning
+	if plan.expectedBytes >= tuning.MinOwnFileBytes || len(w.heldFiles) == 0 {
+		if available := e.options.GetAvailableBytes(); available-minAvailableBytes < plan.expectedBytes {
+			return fmt.Errorf("%w: %d bytes are available for a run of %d bytes", engine.ErrDiskFull, available, plan.expectedBytes)
+		}
+	}
+	// Files of equal size leave no small remainder.
+	fileCount := plan.expectedBytes/(tuning.MaxFileBytes*3/4) + 1
+	w.output = outputState{outputPlan: plan, extentOffset: -1, maxFileBytes: plan.expectedBytes/fileCount + tuning.MaxFileBytes/8}
+	switch {
+	case plan.appendTo != nil:
+		w.output.maxFileBytes = tuning.MaxFileBytes / 2
+	case plan.expectedBytes < tuning.MinOwnFileBytes:
+		w.output.appendTo = &w.sharedFile
+		w.output.maxFileBytes = tuning.MaxSharedFileBytes
+	default:
+		w.output.appendTo = new(*dataFile)
+	}
+	return nil
+}
+
+func (w *extentWriter) addRow(row *partition.Mutation) error {
+	if w.output.extentOffset >= 0 {
+		// An extent ends between partition keys if it can.
+		weight, limit := w.builder.MeasureWeight(), w.engine.options.Tuning.MaxExtentBytes
+		if weight >= limit && (w.builder.IsNewHash(row.Key) || weight >= limit+limit/8) {
+			if err := w.finishExtent(); err != nil {
+				return err
+			}
+		}
+	}
+	if w.output.extentOffset < 0 {
+		if err := w.beginExtent(); err != nil {
+			return err
+		}
+	}
+	w.builder.AddRow(row)
+	if len(w.builder.Output) == 0 {
+		return nil
+	}
+	return w.drainBuilder()
+}
+
+func (w *extentWriter) beginExtent() error {
+	e := w.engine
+	output := &w.output
+	target := *output.appendTo
+	if target == nil || target != w.file || w.fileBytes+int64(len(w.buffer)) >= output.maxFileBytes {
+		if err := w.flushBatch(); err != nil {
+			return err
+		}
+		e.mutex.Lock()
+		if target == nil || target.referenceCount == 0 || target.isSparse || target.isDamaged.Load() || target.sizeBytes >= output.maxFileBytes {
+			target = e.newFileLocked()
+		} else {
+			target.referenceCount++
+		}
+		w.file, w.fileBytes = target, target.sizeBytes
+		e.mutex.Unlock()
+		w.heldFiles = append(w.heldFiles, target)
+		*output.appendTo = target
+	}
+	output.extentOffset = w.fileBytes + int64(len(w.buffer))
+	w.builder.Reset(e.lastSalt.Add(1<<20), e.options.Tuning.BlockBytes)
+	return nil
+}
+
+func (w *extentWriter) drainBuilder() error {
+	if w.buffer == nil {
+		w.buffer = wal.AllocateAligned(writeBufferBytes)[:0]
+	}
+	for rest := w.builder.Output; len(rest) > 0; {
+		count := min(len(rest), cap(w.buffer)-len(w.buffer))
+		w.buffer = append(w.buffer, rest[:count]...)
+		rest = rest[count:]
+		if len(w.buffer) == cap(w.buffer) {
+			if err := w.flushBatch(); err != nil {
+				return err
+			}
+		}
+	}
+	w.builder.Output = w.builder.Output[:0]
+	return nil
+}
+
+func (w *extentWriter) finishExtent() error {
+	filterBits := smallRunFilterBits
+	if w.output.isBase {
+		filterBits = baseRunFilterBits
+	}
+	index, descriptor := w.builder.Finish(filterBits)
+	finished := &extent{Descriptor: descriptor, index: index, file: w.file, offset: w.output.extentOffset}
+	w.output.segments = append(w.output.segments, makeSegment(finished, index.Range))
+	w.output.extentOffset = -1
+	return w.drainBuilder()
+}
+
+// finishOutput returns the segments, which are readable after flushBatch.
+func (w *extentWriter) finishOutput() ([]segment, error) {
+	var err error
+	if w.output.extentOffset >= 0 {
+		err = w.finishExtent()
+	}
+	segments := w.output.segments
+	w.output = outputState{}
+	return segments, err
+}
+
+// flushBatch writes the buffer, padded to whole pages.
+func (w *extentWriter) flushBatch() error {
+	if len(w.buffer) == 0 {
+		return nil
+	}
+	e := w.engine
+	pages := w.buffer[:wal.AlignUp(len(w.buffer))]
+	clear(pages[len(w.buffer):])
+	err := e.files.useHandle(w.file, func(handle wal.File) error {
+		_, err := handle.WriteAt(pages, w.fileBytes)
+		return err
+	})
+	if err != nil {
+		return classifyWriteError(err)
+	}
+	w.file.isUnsynced.Store(true)
+	w.fileBytes += int64(len(pages))
+	w.writtenBytes += int64(len(pages))
+	e.mutex.Lock()
+	w.file.sizeBytes = w.fileBytes
+	w.file.usedBytes += int64(len(w.buffer))
+	e.diskBytes += int64(len(pages))
+	e.mutex.Unlock()
+	w.buffer = w.buffer[:0]
+	if w.onWrite != nil {
+		w.onWrite()
+	}
+	return nil
+}
+
+// releaseBatchLocked follows the installation of the batch's segments. It returns the number of bytes written.
+func (w *extentWriter) releaseBatchLocked() (writtenBytes int64) {
+	for _, file := range w.heldFiles {
+		w.engine.releaseFileLocked(file)
+	}
+	clear(w.heldFiles)
+	writtenBytes = w.writtenBytes
+	w.heldFiles, w.file, w.buffer, w.writtenBytes, w.output = w.heldFiles[:0], nil, w.buffer[:0], 0, outputState{}
+	return writtenBytes
+}
+
+// addOwnerLocked precedes the installation of segments in a version of p.
+func addOwnerLocked(p *partitionState, segments []segment) {
+	for _, added := range segments {
+		if file := added.extent.file; len(file.owners) == 0 || file.owners[len(file.owners)-1] != p {
+			file.owners = append(file.owners, p)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+package wal
+
+// DirectFS is the operating system's file system, with files that bypass the page cache for reads too. Their reads must
+// be aligned like their writes.
+type DirectFS struct{ systemFS }
+
+// DirectFile is a File of DirectFS on a file system that supports direct I/O.
+type DirectFile struct {
+	File
+	// Descriptor is valid until Close.
+	Descriptor int
+}
+
+// OpenFile implements FS.
+func (fs DirectFS) OpenFile(path string) (File, int64, error) {
+	opened, size, err := fs.systemFS.OpenFile(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	file := opened.(*systemFile)
+	file.writer = file.File
+	if !enableDirectIO(file.File) {
+		return file, size, nil
+	}
+	return DirectFile{File: file, Descriptor: int(file.Fd())}, size, nil
+}
