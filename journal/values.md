@@ -89,7 +89,7 @@ The wrong guess was that "evident" owners exist. Two states cannot tell a change
 The price is an upgrade step: a nested field that was removed from a type now blocks changes until the struct has the map.
 TypeScript needs nothing, because its objects carry their fields.
 
-Three details cost a second attempt:
+Three details need care:
 
 - **A migration at the root.** `{"Version":1,"Amount":5}` decodes to version 2 and 500. Keeping the "unchanged" `Version` beside a new
   `Amount` would multiply it again. For such types the merged state is decoded as a check, and else rewritten completely.
