@@ -1,0 +1,109 @@
+# Runs on 600 and 1,000 machines
+
+[The method](../docs/internals/scale-method.md) defines the load and the terms, and [Scale on real machines](real-machine-scale.md) has the analysis.
+
+These runs have not been repeated on the present code. They precede the pacing of repairs, the present extensions of probes, and
+the client's handling of a slow start, which were made because of their misses.
+
+## 600 machines: measured
+
+Commit `35c7828`, which probes each node of a rack separately. Each machine has 3 cores and runs one node and one generator.
+Three also run a manager, and one in eleven a worker. There are 15 racks of 40, 40,200 partitions, 2 million workflows and
+2 million shipments. The load is 503,000 reads/s and 177,000 writes/s, plus 6,000 workflow steps/s.
+
+| Steady state | |
+|---|---|
+| Throughput | 686,000 ops/s, no errors |
+| p50 | 6.7 ms |
+| p99 of reads / writes / steps | 28 / 30 / 46 ms |
+| Manager leader | 0.1 cores |
+| One sampled machine | node 0.4 cores, generator 0.2, whole machine 1.7 with its tunnels; node memory 186 MiB |
+
+Here a rack fails by SIGSTOP alone, so its kernels still acknowledge packets.
+
+| Rack loss at that load | Rack | Rack with the manager leader | Rack that is then removed | Target |
+|---|---|---|---|---|
+| Partitions that lose a replica / their primary | 9,646 / 2,680 | 9,645 / 2,680 | 9,646 / about 2,680 | |
+| Every partition has a primary after | 1.52 s | 1.03 s | 1.11 s | 1 s: **missed** |
+| Affected calls | 44,745 | 47,263 | 48,372 | |
+| Of those, successful within 2 s | all | all | all | 99.9% |
+| Slowest affected call | 1.16 s | 0.93 s | 1.04 s | |
+| Errors among all calls | 0 | 0 | 0 | |
+| Healthy nodes declared dead | 0 | 0 | 0 | 0 |
+| Recorded operations / violations | 204,310 / 0 | 204,279 / 0 | 372,862 / 0 | 0 |
+
+These times to a primary are upper bounds: each ends with the answer to a status request, sent every 100 ms.
+
+In the third run, `keelson node remove` starts 4 s after the failure, and a further node stops for 4 s during the repair.
+
+| Repair | |
+|---|---|
+| All 9,646 partitions have full redundancy | 16.7 s after the removal starts; a partition holds well under 1 MB |
+| Highest p99 of reads / writes in any 3 s of the repair | 82 / 88 ms |
+| Manager leader | up to 0.8 cores |
+| Second failure: every partition with a quorum has a primary after | 1.93 s; the slowest of 1,077 affected calls takes 0.86 s |
+| Partitions that lose their quorum to both failures | 21; they serve again when the node resumes, and 775 calls of the run take over 2 s |
+
+## 1,000 nodes on 100 machines: measured
+
+Commit `52c8f6c`; 25 racks of 40; 100,000 partitions; 5 million workflows; 2 million shipments. **Ten node processes share
+each machine** of 4 cores with a generator and a worker, so a node has 0.4 cores. A rack is four machines, and each manager
+has its own. Settings are the defaults, except `--memory 1GiB`, `GOMAXPROCS=2` and the log level. One call in a hundred is
+a workflow step.
+
+### Throughput
+
+The tables are ready 7.5 s after their creation. Each load runs for 6 s. The 50 nodes run on five such machines, at commit `5704f0d`.
+
+| ops/s a node | 1,000 nodes: ops/s | p99 of reads / writes | Manager leader, cores | 50 nodes: p99 of reads / writes |
+|---|---|---|---|---|
+| 50 | 50,600 | 29 / 30 ms | 0.21 | 9 / 10 ms |
+| 100 | 100,500 | 54 / 56 ms | 0.19 | 18 / 19 ms |
+| 150 | 150,400 | 110 / 114 ms | 0.24 | 45 / 47 ms |
+| 200 | 199,700 | 185 / 191 ms | 0.22 | 70 / 77 ms |
+| 250 | 243,600, with errors | 619 / 643 ms | 0.29 | 104 / 110 ms |
+| 500 | | | | 297 / 309 ms |
+
+At a p99 of about 110 ms, a node of the large cluster carries 60% of the load of one in the small cluster. The target of 80%
+is **missed**. The small cluster keeps a fifth of its traffic inside a machine, and has 5 clients where the large has 100.
+
+The target of 1.4 million ops/s is **not demonstrated**: these 400 cores saturate at 250,000. **Extrapolated** from the
+600 machines below, it needs about 3,700 such cores.
+
+### Rack loss
+
+The rack's processes stop, and its machines drop every packet of their sockets. Each loss takes a replica from 14,400
+partitions and the primary from 4,000. The time to a primary ends with the manager's commit of the last failover.
+
+| Load, ops/s | 100,000 | 100,000 | 150,000 | 150,000, with the manager leader | 200,000 | Target |
+|---|---|---|---|---|---|---|
+| Every partition has a primary after | 0.84 s | 0.78 s | 0.95 s | 1.54 s | over 4 s | 1 s, without the leader |
+| Affected calls | 4,469 | 4,171 | 6,016 | 5,948 | 8,331 | |
+| Of those, successful within 2 s | all | all | all | all | 85.9% | 99.9% |
+| Slowest affected call | 0.87 s | 1.05 s | 1.38 s | 1.90 s | 4.06 s | |
+| Healthy nodes declared dead | 0 | 0 | 0 | 0 | 0 | 0 |
+
+150,000 ops/s is the highest load that holds. At 200,000, calls already failed before the loss.
+
+### Other scenarios
+
+| Scenario | Load, ops/s | Result |
+|---|---|---|
+| The rack is removed | 100,000 | Full redundancy 19.4 s after the removal starts; p99 up to 1.5 s meanwhile; 8 healthy nodes are briefly declared dead; 6 of 4.5 million calls fail |
+| A node stops for 4 s during that repair | 100,000 | It is declared dead after 1.5 s; 32% of 77 affected calls succeed within 2 s, the slowest after 4.6 s: **missed** |
+| 60/40 network split for 20 s, with generators on both sides | 50,000 | 46% of the calls succeed during the split; every partition has a primary 4.3 s after the heal; 630,000 written shipments read back correctly |
+| Cold start after SIGKILL of every process | 2,000 | Every partition has a primary after 11.7 s (target: 30 s) |
+| 10,000 clients start at once, 100 on each machine | 20,000 | The manager leader stays at 0.2 cores. The machines saturate for several seconds, and 0.4% of the first 10 s of calls time out. In another run, during rebalancing, 0.5% do, one healthy node is declared dead, and the leader uses 0.4 cores |
+| SIGTERM and restart of 40 nodes every 5 s, without waiting for their return | 100,000 | Batches overlap, with up to 69 nodes down; 46 of 13.8 million calls fail: **missed** |
+| Overload for 16 s | 800,000 offered | 125,000 to 256,000 ops/s succeed, most after several seconds. The manager answers at least every 0.41 s. Every partition has a primary 10.8 s after the end; 1.26 million written shipments read back correctly |
+
+`keelson node upgrade` waits for each batch. It plans batches of 4% here, because a larger one would break a quorum.
+
+## 1,000 machines without load: measured
+
+Commit `cb08c08`; one node on each machine of 1 core; 25 racks of 40; 100,000 partitions. After a cold start, every partition
+has a primary after 15.4 s; up to 134 lose it again briefly, and none after 23.0 s. After a rack loss by SIGSTOP, that takes 1.11 s.
+
+The one run under load on those machines **failed**. It began before its preload had finished, saturated the network, and
+reported preloaded items as absent. [The journal](overload-collapse.md) has the analysis, and the overload above
+repeats it with a complete preload.
