@@ -1,5 +1,5 @@
 # Three manager members and five nodes with mutual TLS, for the namespace "keelson".
-# docs/operations.md has the commands that create the secret "keelson-tls", and then the cluster.
+# docs/internals/deployment.md has the commands that create the secret "keelson-tls", and then the cluster.
 apiVersion: v1
 kind: ConfigMap
 metadata:

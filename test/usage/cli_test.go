@@ -132,7 +132,10 @@ func (c *devCluster) checkAlertMetrics(t *testing.T) {
 	for _, process := range slices.Concat(c.processes[devcluster.RoleManager], c.processes[devcluster.RoleNode]) {
 		metrics += runProgram(t, "", nil, "curl", "-sS", "--fail", "http://"+process.HTTPAddress+"/metrics").requireSuccess(t)
 	}
-	documents := readFile(t, repositoryRoot, "deploy/prometheus/alerts.yml") + readFile(t, repositoryRoot, "docs/operations.md")
+	var documents string
+	for _, path := range []string{"deploy/prometheus/alerts.yml", "docs/operations.md", "docs/internals/deployment.md"} {
+		documents += readFile(t, repositoryRoot, path)
+	}
 	for _, name := range regexp.MustCompile(`\bkeelson_[a-z_]+`).FindAllString(documents, -1) {
 		if !strings.Contains(metrics, "# TYPE "+name+" ") {
 			t.Errorf("no process exports the metric %s", name)
