@@ -105,6 +105,16 @@ func FindItemPrefix(key []byte) []byte {
 	return key[:length]
 }
 
+// SplitItemKey returns the two parts of an item's key. isItem is false for the key of any other record.
+func SplitItemKey(key []byte) (partitionKey, sortKey string, isItem bool) {
+	const scopeAndLengthBytes = 3
+	prefix := FindItemPrefix(key)
+	if prefix == nil {
+		return "", "", false
+	}
+	return string(prefix[rangePrefixLength+scopeAndLengthBytes : len(prefix)-1]), string(key[len(prefix):]), true
+}
+
 // MakePrefixEnd returns the lowest key above all keys that start with prefix, which must have a byte below 0xff.
 func MakePrefixEnd(prefix []byte) []byte {
 	for prefix[len(prefix)-1] == 0xff {

@@ -31,6 +31,8 @@ type adminCall struct {
 	// inspected is the partition whose replicas were asked for their status, and answers has a slot for each.
 	inspected *partitionState
 	answers   []slot
+	// suffixQuery is the request that the call has sent to a node, or nil.
+	suffixQuery *suffixQuery
 }
 
 // HandleAdmin runs a method of AdminService, except the four that concern manager members.
@@ -92,6 +94,12 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 		l.handleListQuarantine(call)
 	case "DeleteQuarantine":
 		invokeHandler(call, body, l.handleDeleteQuarantine)
+	case "ListSuffixes":
+		invokeHandler(call, body, l.handleListSuffixes)
+	case "GetSuffix":
+		invokeHandler(call, body, l.handleGetSuffix)
+	case "DeleteSuffix":
+		invokeHandler(call, body, l.handleDeleteSuffix)
 	case "ContinueRebuild":
 		invokeHandler(call, body, l.handleContinueRebuild)
 	case "DiscardLostRanges":

@@ -2,6 +2,7 @@ package manager
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -32,6 +33,27 @@ func (l *Leader) ListNodesBelow(version id.ClusterVersion) (names []string, isKn
 	}
 	slices.Sort(names)
 	return names, l.isLoaded && !l.isRebuildStarting()
+}
+
+// ListNeededNodesBelow returns the names of the nodes that are not known to support version, and that are voters of a
+// partition whose other voters cannot form a quorum now. A raise of the version would keep those partitions down.
+func (l *Leader) ListNeededNodesBelow(version id.ClusterVersion) (names []string) {
+	isBelow := func(m replicaMember) bool { return l.getNode(m.node).maxClusterVersion < version }
+	needed := map[string]bool{}
+	for _, t := range l.tables {
+		for index := range t.partitions {
+			p := &t.partitions[index]
+			if p.hasQuorum(func(m replicaMember) bool { return l.canVote(p, m) && !isBelow(m) }) {
+				continue
+			}
+			for _, m := range slices.Concat(p.voters, p.pendingVoters) {
+				if n := l.getNode(m.node); isBelow(m) && !n.condition.isRemoved {
+					needed[n.getName()] = true
+				}
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(needed))
 }
 
 func (l *Leader) listUpgradeWarnings() []string {

@@ -97,6 +97,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	n.usedBytes = heartbeat.UsedBytes
 	n.warnings = heartbeat.Warnings
 	n.quarantine.files = heartbeat.Quarantined
+	n.quarantine.hasSuffixes = heartbeat.HasSuffixes
 	n.awaitsDownVoters = heartbeat.AwaitsDownVoters
 	n.maxClusterVersion = id.DecodeClusterVersion(heartbeat.MaxClusterVersion)
 	n.softwareVersion = heartbeat.SoftwareVersion

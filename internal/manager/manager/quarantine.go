@@ -24,8 +24,9 @@ type quarantineList struct {
 	replicas map[id.Partition]*wire.ReplicaResponse
 	// inventoryCount counts the inventories.
 	inventoryCount int
-	// files is the list of the latest heartbeat.
-	files []*wire.QuarantinedData
+	// files and hasSuffixes are as in the latest heartbeat.
+	files       []*wire.QuarantinedData
+	hasSuffixes bool
 }
 
 func (l *Leader) recordQuarantinedReplicas(n *node, inventory []*wire.ReplicaResponse) {

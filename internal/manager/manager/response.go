@@ -21,6 +21,7 @@ func (l *Leader) HandleResponses(now time.Duration, replicaResponses *wire.Repli
 	}
 	// The mark rises first, so that a disk that later lacks one of these promises is quarantined.
 	n.record.HighWaterMark = max(n.record.HighWaterMark, replicaResponses.DurablePosition)
+	l.recordSuffixResponse(replicaResponses.SuffixResponse)
 	l.handleDropEvidence(n, replicaResponses.ReplicaResponses)
 	if replicaResponses.InventoryId != 0 {
 		if replicaResponses.InventoryId == n.inventory.requestID {

@@ -151,7 +151,7 @@ func (a *Agent) isHeartbeatUrgent() bool {
 func (a *Agent) maybeSendHeartbeat() {
 	health := a.host.GetHealth()
 	last := a.heartbeat.health
-	if a.now >= a.heartbeat.sendAt || health.Stalled != last.Stalled || health.Full != last.Full {
+	if a.now >= a.heartbeat.sendAt || health.Stalled != last.Stalled || health.Full != last.Full || health.HasSuffixes != last.HasSuffixes {
 		a.sendHeartbeat()
 	}
 }

@@ -3348,7 +3348,9 @@ func (x *SuffixInfo) GetSaveTimeUs() int64 {
 }
 
 type ListSuffixesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty, or the next_page_token of the previous page.
+	PageToken     string `protobuf:"bytes,1,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3383,14 +3385,23 @@ func (*ListSuffixesRequest) Descriptor() ([]byte, []int) {
 	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
+func (x *ListSuffixesRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type ListSuffixesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Ordered by ID.
+	// Suffixes of one node, ordered by ID. A page can be empty although another follows.
 	Suffixes []*SuffixInfo `protobuf:"bytes,1,rep,name=suffixes,proto3" json:"suffixes,omitempty"`
-	// The nodes that did not answer. Their suffixes may be missing.
+	// The nodes that are down, whose suffixes are missing.
 	UnconfirmedNodes []string `protobuf:"bytes,2,rep,name=unconfirmed_nodes,json=unconfirmedNodes,proto3" json:"unconfirmed_nodes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Empty on the last page.
+	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListSuffixesResponse) Reset() {
@@ -3435,6 +3446,13 @@ func (x *ListSuffixesResponse) GetUnconfirmedNodes() []string {
 		return x.UnconfirmedNodes
 	}
 	return nil
+}
+
+func (x *ListSuffixesResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
 }
 
 type GetSuffixRequest struct {
@@ -4498,11 +4516,14 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\a \x01(\x04R\tsizeBytes\x12 \n" +
 	"\fsave_time_us\x18\b \x01(\x03R\n" +
-	"saveTimeUs\"\x15\n" +
-	"\x13ListSuffixesRequest\"w\n" +
+	"saveTimeUs\"4\n" +
+	"\x13ListSuffixesRequest\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x01 \x01(\tR\tpageToken\"\x9f\x01\n" +
 	"\x14ListSuffixesResponse\x122\n" +
 	"\bsuffixes\x18\x01 \x03(\v2\x16.keelson.v1.SuffixInfoR\bsuffixes\x12+\n" +
-	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\"C\n" +
+	"\x11unconfirmed_nodes\x18\x02 \x03(\tR\x10unconfirmedNodes\x12&\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"C\n" +
 	"\x10GetSuffixRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +

@@ -151,7 +151,7 @@ type AdminServiceClient interface {
 	ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error)
 	// DeleteQuarantine returns once the node has deleted the data.
 	DeleteQuarantine(context.Context, *v1.DeleteQuarantineRequest) (*v1.DeleteQuarantineResponse, error)
-	// ListSuffixes returns the log suffixes that the reachable nodes have saved before a failover discarded them.
+	// ListSuffixes returns one page of the log suffixes that the reachable nodes have saved before a failover discarded them.
 	ListSuffixes(context.Context, *v1.ListSuffixesRequest) (*v1.ListSuffixesResponse, error)
 	// GetSuffix returns one page of the changes in a saved suffix.
 	GetSuffix(context.Context, *v1.GetSuffixRequest) (*v1.GetSuffixResponse, error)
@@ -691,7 +691,7 @@ type AdminServiceHandler interface {
 	ListQuarantine(context.Context, *v1.ListQuarantineRequest) (*v1.ListQuarantineResponse, error)
 	// DeleteQuarantine returns once the node has deleted the data.
 	DeleteQuarantine(context.Context, *v1.DeleteQuarantineRequest) (*v1.DeleteQuarantineResponse, error)
-	// ListSuffixes returns the log suffixes that the reachable nodes have saved before a failover discarded them.
+	// ListSuffixes returns one page of the log suffixes that the reachable nodes have saved before a failover discarded them.
 	ListSuffixes(context.Context, *v1.ListSuffixesRequest) (*v1.ListSuffixesResponse, error)
 	// GetSuffix returns one page of the changes in a saved suffix.
 	GetSuffix(context.Context, *v1.GetSuffixRequest) (*v1.GetSuffixResponse, error)

@@ -1,0 +1,28 @@
+package kv
+
+import (
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+var operationNames = map[partition.Operation]string{
+	partition.OperationPut: "put", partition.OperationDelete: "delete", partition.OperationDeleteRange: "delete_range",
+}
+
+// DescribeMutation returns a mutation of the log entry at index in the terms of the API, if it changes one item, and
+// otherwise as it is stored. The result aliases mutation.
+func DescribeMutation(index uint64, mutation partition.Mutation) *keelsonv1.SuffixChange {
+	change := &keelsonv1.SuffixChange{Index: index, Operation: operationNames[mutation.Operation], Value: mutation.Value}
+	partitionKey, sortKey, isItem := keys.SplitItemKey(mutation.Key)
+	if !isItem || mutation.Operation == partition.OperationDeleteRange {
+		change.StorageKey = mutation.Key
+		return change
+	}
+	change.PartitionKey = partitionKey
+	change.SortKey = sortKey
+	if mutation.Operation == partition.OperationPut {
+		change.Value, _ = decodeItem(mutation.Value)
+	}
+	return change
+}

@@ -1,0 +1,169 @@
+package manager
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// The nodes' directories are the only record of saved suffixes. Each admin call is one request to one node. The ID of a
+// suffix is the node's name, a colon and the file's name, and a page token is the ID after which a page starts.
+
+const (
+	// suffixTimeout bounds the wait for a node's response.
+	suffixTimeout = 10 * time.Second
+	// suffixResendInterval is the time between two copies of a request.
+	suffixResendInterval = time.Second
+)
+
+// suffixQuery is a request to a node and, once it has arrived, its response.
+type suffixQuery struct {
+	request   *wire.SuffixRequest
+	response  *wire.SuffixResponse
+	sendCount int
+}
+
+func splitSuffixID(suffixID string) (nodeName, fileName string) {
+	index := strings.LastIndexByte(suffixID, ':')
+	return suffixID[:max(index, 0)], suffixID[index+1:]
+}
+
+// querySuffixes calls done with the response of n, or fails the call.
+func (c *adminCall) querySuffixes(n *node, request *wire.SuffixRequest, done func(*wire.SuffixResponse)) {
+	l := c.leader
+	request.Id = l.random.Uint64()
+	query := &suffixQuery{request: request}
+	c.suffixQuery = query
+	startTime := l.now
+	c.poll = func() {
+		// The response to an earlier copy of a deletion may have been lost.
+		isRepeatedDeletion := request.Operation == wire.SuffixOperation_SUFFIX_OPERATION_DELETE && query.sendCount > 1
+		switch response := query.response; {
+		case response.GetError() != "":
+			c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q cannot access its suffixes: %s", n.getName(), response.Error)
+		case response.GetNotFound() && !isRepeatedDeletion:
+			c.respondWithError(wire.Code_CODE_NOT_FOUND, "node %q has no suffix %q; see `keelson suffix list`", n.getName(), request.Name)
+		case response != nil:
+			done(response)
+		case l.now >= startTime+suffixTimeout:
+			c.respondWithError(wire.Code_CODE_UNAVAILABLE, "node %q has not answered within %s; repeat the call", n.getName(), suffixTimeout)
+		case l.now >= startTime+time.Duration(query.sendCount)*suffixResendInterval:
+			query.sendCount++
+			l.output.SendCommands(n.ID, &wire.ReplicaCommands{
+				Generation: uint64(l.getGeneration()), StoreId: n.record.StoreId, SuffixRequest: request,
+			})
+		}
+	}
+}
+
+// recordSuffixResponse ignores a response that is nil or that no call waits for.
+func (l *Leader) recordSuffixResponse(response *wire.SuffixResponse) {
+	if response == nil {
+		return
+	}
+	for _, call := range l.calls {
+		if query := call.suffixQuery; query != nil && query.request.Id == response.Id && query.response == nil {
+			query.response = response
+		}
+	}
+}
+
+// querySuffixFile is querySuffixes for the file that suffixID names.
+func (c *adminCall) querySuffixFile(suffixID string, request *wire.SuffixRequest, done func(*wire.SuffixResponse)) {
+	nodeName, fileName := splitSuffixID(suffixID)
+	request.Name = fileName
+	switch n := c.leader.findNode(nodeName); {
+	case n == nil:
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "the ID %q does not start with a node's name and a colon; see `keelson suffix list`", suffixID)
+	case !n.condition.isReachable:
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "node %q, which %q names, is %s", nodeName, suffixID, n.describeState())
+	default:
+		c.querySuffixes(n, request, done)
+	}
+}
+
+func (l *Leader) handleListSuffixes(call *adminCall, request *keelsonv1.ListSuffixesRequest) {
+	firstNodeName, afterName := splitSuffixID(request.PageToken)
+	page := &keelsonv1.ListSuffixesResponse{}
+	var holders []*node
+	for _, n := range l.nodes {
+		switch {
+		case !n.isRegistered():
+		case !n.condition.isReachable || !n.hasHeartbeat:
+			page.UnconfirmedNodes = append(page.UnconfirmedNodes, n.getName())
+		case n.quarantine.hasSuffixes && n.getName() >= firstNodeName:
+			holders = append(holders, n)
+		}
+	}
+	slices.Sort(page.UnconfirmedNodes)
+	if len(holders) == 0 {
+		call.respondWithResult(page)
+		return
+	}
+	slices.SortFunc(holders, func(a, b *node) int { return cmp.Compare(a.getName(), b.getName()) })
+	listRequest := &wire.SuffixRequest{Operation: wire.SuffixOperation_SUFFIX_OPERATION_LIST}
+	if holders[0].getName() == firstNodeName {
+		listRequest.Name = afterName
+	}
+	call.querySuffixes(holders[0], listRequest, func(response *wire.SuffixResponse) {
+		for _, file := range response.Files {
+			page.Suffixes = append(page.Suffixes, l.describeSuffix(holders[0], file))
+		}
+		if response.HasMore {
+			page.NextPageToken = page.Suffixes[len(page.Suffixes)-1].Id
+		} else if len(holders) > 1 {
+			page.NextPageToken = holders[1].getName() + ":"
+		}
+		call.respondWithResult(page)
+	})
+}
+
+func (l *Leader) describeSuffix(n *node, file *wire.SuffixFile) *keelsonv1.SuffixInfo {
+	info := &keelsonv1.SuffixInfo{
+		Id: n.getName() + ":" + file.Name, Node: n.getName(), Partition: id.Partition(file.Partition).GetIndex(),
+		FirstIndex: file.FirstIndex, LastIndex: file.LastIndex, SizeBytes: file.SizeBytes, SaveTimeUs: file.SaveTime,
+	}
+	if p := l.findPartition(id.Partition(file.Partition)); p != nil {
+		info.Table = p.table.info.Name
+	}
+	return info
+}
+
+func (l *Leader) handleGetSuffix(call *adminCall, request *keelsonv1.GetSuffixRequest) {
+	read := &wire.SuffixRequest{Operation: wire.SuffixOperation_SUFFIX_OPERATION_READ, StartIndex: request.StartIndex}
+	call.querySuffixFile(request.Id, read, func(response *wire.SuffixResponse) {
+		page := &keelsonv1.GetSuffixResponse{}
+		for _, entry := range response.Entries {
+			if response.HasMore {
+				page.NextIndex = entry.Index + 1
+			}
+			if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
+				continue
+			}
+			batch := partition.Batch(entry.Payload)
+			if err := batch.ValidateMutations(); err != nil {
+				call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "entry %d of %q is unreadable: %v", entry.Index, request.Id, err)
+				return
+			}
+			for mutation := range batch.IterateMutations() {
+				page.Changes = append(page.Changes, kv.DescribeMutation(entry.Index, mutation))
+			}
+		}
+		call.respondWithResult(page)
+	})
+}
+
+func (l *Leader) handleDeleteSuffix(call *adminCall, request *keelsonv1.DeleteSuffixRequest) {
+	deletion := &wire.SuffixRequest{Operation: wire.SuffixOperation_SUFFIX_OPERATION_DELETE}
+	call.querySuffixFile(request.Id, deletion, func(*wire.SuffixResponse) {
+		l.options.Logger.Info("deleted a saved suffix", "id", request.Id)
+		call.respondWithResult(&keelsonv1.DeleteSuffixResponse{})
+	})
+}
