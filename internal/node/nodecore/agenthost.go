@@ -2,6 +2,7 @@ package nodecore
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -27,8 +28,8 @@ func (h agentHost) SetNodeAddress(node id.Node, address string) {
 func (h agentHost) GetHealth() agent.Health {
 	return agent.Health{
 		DurablePosition: h.log.GetDurable(), Stalled: h.IsDiskStalled(), Full: h.IsDiskFull(), UsedBytes: h.space.usedBytes.Load(),
-		Warnings: append(h.listDamageWarnings(), h.driver.ListWarnings()...), Quarantined: h.listQuarantinedFiles(),
-		HasSuffixes: h.hasSuffixes.Load(),
+		Warnings:    slices.Concat(h.listDamageWarnings(), h.listRollbackWarnings(), h.driver.ListWarnings()),
+		Quarantined: h.listQuarantinedFiles(), HasSuffixes: h.hasSuffixes.Load(),
 	}
 }
 
@@ -46,6 +47,7 @@ func (h agentHost) DeleteQuarantinedStore(store id.Store) {
 		if err := h.directory.DeleteQuarantinedStore(store); err != nil {
 			h.logger.Error("deleting a quarantined store failed", "store", fmt.Sprintf("%016x", uint64(store)), "error", err)
 		}
+		h.updateRollbackGuard()
 		return nil
 	})
 }

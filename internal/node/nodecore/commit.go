@@ -67,6 +67,10 @@ func (n *Node) FinishSync(durable id.Position, syncErr error) error {
 	commit.durable.Store(uint64(durable))
 	commit.syncDuration.Store(int64(n.driver.GetTime() - start))
 	n.setAdmissionEnd(durable)
+	if n.rollbackGuard.isOutdated.Load() {
+		// This precedes the response that confirms a quarantine or its deletion.
+		n.updateRollbackGuard()
+	}
 	n.announceDurable(durable)
 	n.scheduleDurableWaiters()
 	if n.isCheckpointDue(durable) {

@@ -62,13 +62,14 @@ type Node struct {
 	// isImporting is set while a storeImport runs.
 	isImporting atomic.Bool
 	// hasSuffixes is set if the directory has had a saved suffix since the process started.
-	hasSuffixes atomic.Bool
-	commit      groupCommit
-	space       spaceState
-	checkpoints checkpointer
-	damage      damageTracker
-	control     controlState
-	clock       clockState
+	hasSuffixes   atomic.Bool
+	commit        groupCommit
+	space         spaceState
+	checkpoints   checkpointer
+	damage        damageTracker
+	rollbackGuard rollbackGuard
+	control       controlState
+	clock         clockState
 	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
 	peerHighWaterMarks sync.Map
 	copyLimiter        *rate.Limiter
@@ -81,6 +82,7 @@ func New(config Config) *Node {
 		config: config, driver: config.Driver, directory: config.Directory, logger: config.Logger,
 		id: id.HashNodeName(config.Identity.Name), storeID: identity.StoreID, copyLimiter: newCopyLimiter(config.Limits),
 	}
+	n.rollbackGuard.partitions = map[id.Partition]bool{}
 	n.clusterID.Store(identity.ClusterID)
 	n.clusterVersion.Store(uint32(identity.FormatVersion))
 	return n

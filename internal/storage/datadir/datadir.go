@@ -67,6 +67,8 @@ type Identity struct {
 type identityFile struct {
 	Identity
 	Checksum uint64 `json:"checksum,string"`
+	// RollbackGuard means that the directory has version 1, although FormatVersion is 2. See SetRollbackGuard.
+	RollbackGuard bool `json:"rollback_guard,omitempty"`
 }
 
 func (i Identity) computeChecksum() uint64 {
@@ -82,6 +84,8 @@ type Directory struct {
 	writeMutex sync.Mutex
 	mutex      sync.Mutex
 	identity   Identity
+	// hasRollbackGuard belongs to the holder of writeMutex.
+	hasRollbackGuard bool
 }
 
 // Open locks the directory at path, and creates it if necessary. It refuses a directory that is in use, has an
@@ -115,6 +119,10 @@ func (d *Directory) readIdentity(fileName string) (*Identity, error) {
 	// A newer format may have other field types. The decoder still sets FormatVersion in that case.
 	// The byte order mark of an editor is not damage.
 	isDecoded := json.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), &saved) == nil
+	if saved.RollbackGuard {
+		saved.FormatVersion = id.ClusterVersion1
+		d.hasRollbackGuard = true
+	}
 	switch {
 	case saved.FormatVersion > id.NewestClusterVersion:
 		return nil, fmt.Errorf("%w: %s has format version %d, and this release reads versions up to %d",
@@ -196,6 +204,23 @@ func (d *Directory) RaiseFormatVersion(version id.ClusterVersion) error {
 	return d.saveIdentity(identity)
 }
 
+// SetRollbackGuard durably makes release 0.1.0 refuse a directory of version 1, or accept it again, without a change of
+// the version. That release reads the version in identityName before the checksum. The release of format 2 finds a wrong
+// checksum there, and continues with identityCopyName.
+func (d *Directory) SetRollbackGuard(isEnabled bool) error {
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	if d.hasRollbackGuard == isEnabled {
+		return nil
+	}
+	d.hasRollbackGuard = isEnabled
+	err := d.saveIdentity(d.GetIdentity())
+	if err != nil {
+		d.hasRollbackGuard = !isEnabled
+	}
+	return err
+}
+
 // QuarantineStore durably switches to a new, empty store with a new ID. The data of the previous store stays on disk.
 func (d *Directory) QuarantineStore() error {
 	d.writeMutex.Lock()
@@ -209,11 +234,16 @@ func (d *Directory) QuarantineStore() error {
 }
 
 func (d *Directory) saveIdentity(identity Identity) error {
-	data, err := json.MarshalIndent(identityFile{identity, identity.computeChecksum()}, "", "  ")
-	if err != nil {
-		return err
-	}
 	for _, fileName := range []string{identityName, identityCopyName} {
+		file := identityFile{Identity: identity, Checksum: identity.computeChecksum()}
+		if fileName == identityName && d.hasRollbackGuard && identity.FormatVersion == id.ClusterVersion1 {
+			file.FormatVersion = id.ClusterVersion2
+			file.RollbackGuard = true
+		}
+		data, err := json.MarshalIndent(file, "", "  ")
+		if err != nil {
+			return err
+		}
 		if err := WriteFileAtomically(filepath.Join(d.path, fileName), append(data, '\n')); err != nil {
 			return err
 		}

@@ -69,6 +69,9 @@ func (d nodeDirectory) RaiseFormatVersion(version id.ClusterVersion) error {
 	return nil
 }
 
+// SetRollbackGuard changes nothing, because no simulated process runs release 0.1.0.
+func (d nodeDirectory) SetRollbackGuard(bool) error { return nil }
+
 func (d nodeDirectory) QuarantineStore() error {
 	w := d.world
 	w.writeTrace("%s quarantines store %d", d.name, d.storeID)
