@@ -136,7 +136,6 @@ func (f *fixture) cutAllPower() {
 	f.StartProcesses(harness.Exclude(f.ListProcesses(), primary)...)
 	f.requireProgress()
 	f.StartProcesses(primary)
-	f.silentPrimaries = append(f.silentPrimaries, primary)
 }
 
 // snapshotDisk restarts process and returns a function that restores its present disk after a later stop.

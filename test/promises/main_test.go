@@ -66,8 +66,6 @@ type fixture struct {
 	load      *load
 	// bulkTransports, if there are any, add a saturating load on bulkKeyCount more keys.
 	bulkTransports []transport
-	// silentPrimaries were down for the whole wait of a replica in doubt, so their replicas may be quarantined.
-	silentPrimaries []*harness.Process
 	// combined is nil except in TestPromisesHoldUnderCombinedFaults.
 	combined *combinedRun
 }
@@ -213,7 +211,6 @@ func (f *fixture) requireProgress() {
 func (f *fixture) waitUntilRecovered() {
 	f.t.Helper()
 	f.requireProgress()
-	f.unblockRepairs()
 	f.faults.WaitUntilRecovered()
 }
 

@@ -112,34 +112,6 @@ func (f *fixture) finishRepairs() {
 	})
 }
 
-// unblockRepairs follows "The status names quarantined data" in docs/operations.md until the cluster is redundant. It
-// deletes only replicas of silentPrimaries that block a repair. The record shows whether they held an acknowledged write.
-func (f *fixture) unblockRepairs() {
-	f.t.Helper()
-	if len(f.silentPrimaries) == 0 {
-		return
-	}
-	f.WaitUntil(recoveryLimit, "no quarantined replica blocks a repair", func() error {
-		// After an error, the next attempt lists and deletes again.
-		response, _ := harness.TryAdmin(f.Cluster, adminClient.ListQuarantine, &keelsonv1.ListQuarantineRequest{})
-		for _, entry := range response.GetEntries() {
-			if entry.BlocksRepair && slices.Contains(f.silentPrimaries, f.FindProcess(entry.Node)) {
-				_, err := harness.TryAdmin(f.Cluster, adminClient.DeleteQuarantine, &keelsonv1.DeleteQuarantineRequest{Id: entry.Id})
-				f.Logf("delete the quarantined {%v}: %v", entry, err)
-			}
-		}
-		for _, node := range f.silentPrimaries {
-			if _, err := node.FetchPage("/readyz"); err != nil {
-				return err
-			}
-		}
-		if status := f.GetStatus(); status.PartitionsUnderReplicated > 0 {
-			return fmt.Errorf("the status is {%v}", status)
-		}
-		return nil
-	})
-}
-
 // partitionName is a partition of one of the two recorded tables.
 type partitionName struct {
 	table string
