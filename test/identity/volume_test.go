@@ -16,6 +16,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -55,10 +56,43 @@ func TestManagerResumesAfterUnmountedVolumesReturn(t *testing.T) {
 	c.requireItems()
 }
 
+// waitForStoreList waits until every node's directory has a store list that names exactly the stores in storeMaps,
+// and that needs no majority of an earlier list.
+func (c *testCluster) waitForStoreList(storeMaps ...map[string]string) {
+	c.t.Helper()
+	const checksumBytes = 8
+	var storeIDs []string
+	for _, storeMap := range storeMaps {
+		storeIDs = slices.AppendSeq(storeIDs, maps.Values(storeMap))
+	}
+	slices.Sort(storeIDs)
+	c.WaitUntil(waitTimeout, "every node has the current store list", func() error {
+		for _, node := range c.nodes {
+			data, err := os.ReadFile(filepath.Join(node.BackingDirectory, "cluster-stores"))
+			if err != nil {
+				return err
+			}
+			list := &wire.StoreList{}
+			testutil.RequireNoError(c.t, list.UnmarshalVT(data[:len(data)-checksumBytes]))
+			var listedIDs []string
+			for _, store := range list.Stores {
+				listedIDs = append(listedIDs, fmt.Sprintf("%016x", store.StoreId))
+			}
+			if !slices.Equal(listedIDs, storeIDs) || len(list.QuorumSets) > 0 {
+				return fmt.Errorf("%s has the list {%v}, expected the stores %v", node, list, storeIDs)
+			}
+		}
+		return nil
+	})
+}
+
 func TestIntactVolumesSurviveManagerRebuild(t *testing.T) {
 	c := startCluster(t, 3)
 	storeIDs := c.listStoreIDs()
-	c.restartOnDirectories(c.nodes, c.restartOnDirectories(c.nodes, nil))
+	volumes := c.restartOnDirectories(c.nodes, nil)
+	c.waitForStoreList(storeIDs, c.listStoreIDs())
+	c.restartOnDirectories(c.nodes, volumes)
+	c.waitForStoreList(storeIDs)
 	c.Kill(c.managers...)
 	for _, member := range c.managers {
 		c.WipeData(member)
@@ -67,17 +101,7 @@ func TestIntactVolumesSurviveManagerRebuild(t *testing.T) {
 	c.WaitUntil(waitTimeout, "the manager is rebuilt", func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 3*callTimeout)
 		defer cancel()
-		arguments := []string{"manager", "rebuild", "--yes"}
-		// The nodes' store list may still name the empty directories, which the operator then declares gone.
-		status, _ := harness.TryAdmin(c.Cluster, keelsonv1connect.AdminServiceClient.GetStatus, &keelsonv1.GetStatusRequest{})
-		if awaited := status.GetRebuildAwaitedNodes(); len(awaited) > 0 {
-			arguments = append(arguments, "--missing", strings.Join(awaited, ","))
-		}
-		// They are half of that list, or of the previous one, so the intact stores are no majority of it.
-		if len(status.GetRebuildAwaitedNodes()) > 0 || strings.Contains(strings.Join(status.GetWarnings(), " "), "--allow-minority") {
-			arguments = append(arguments, "--allow-minority")
-		}
-		_, err := c.RunCommand(ctx, arguments...)
+		_, err := c.RunCommand(ctx, "manager", "rebuild", "--yes")
 		for _, node := range c.nodes {
 			if _, statErr := os.Stat(filepath.Join(node.BackingDirectory, "store-"+storeIDs[node.Name])); statErr != nil {
 				t.Fatalf("the intact store of %s is deleted: %v", node, statErr)

@@ -114,16 +114,33 @@ func omitUndoneResults(recorded *roundRecord) *roundRecord {
 	return &remaining
 }
 
+// mapUndoneMessages returns the nonces of the received messages whose sending step the rollback can have undone. That
+// step has committed between its own execution and that of the receiving step.
+func mapUndoneMessages(recorded *roundRecord) map[string]bool {
+	isUndone := map[string]bool{}
+	for _, key := range recorded.Keys {
+		for _, stored := range listByVersion(key, stepPrefix) {
+			if step := decodeJSON[stepEntry](stored.Value); step.Command.Sender != "" {
+				isUndone[step.Command.ID] = recorded.Rollback.overlapsInterval(step.Command.SendTime, step.Time)
+			}
+		}
+	}
+	return isUndone
+}
+
 // omitUndoneMessages keeps the messages that were sent after the rollback. Partitions are rolled back independently, so
 // an earlier one may have lost its sending or its receiving step. A workflow's message to itself is omitted only if it
-// has lost its sending step, whose transfer was in progress.
+// has lost its sending step, whose transfer was in progress. A sending step can be lost only within the rollback's interval.
 func omitUndoneMessages(recorded *roundRecord, messageLists ...map[[2]string][]string) {
-	stepTimes := mapStepTimes(recorded)
+	stepTimes, isUndone := mapStepTimes(recorded), mapUndoneMessages(recorded)
 	for _, messages := range messageLists {
 		for pair, nonces := range messages {
 			messages[pair] = slices.DeleteFunc(nonces, func(nonce string) bool {
 				sendTime, isCommitted := stepTimes[nonce]
-				return !isCommitted || pair[0] != pair[1] && sendTime <= recorded.Rollback.End
+				if !isCommitted {
+					return isUndone[nonce]
+				}
+				return pair[0] != pair[1] && sendTime <= recorded.Rollback.End
 			})
 		}
 	}

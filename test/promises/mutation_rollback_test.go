@@ -13,6 +13,7 @@ func (e *example) addRollback() {
 	e.addOperation(e.register, "later", methodWrite, makeWrite("later"), result{Version: 40, Counters: []string{"3"}})
 	e.register.FinalItems = append([]item{{"a", []byte("later"), 40}, {countKey, []byte("3"), 40}, {writePrefix + "later", nil, 40}}, e.register.FinalItems[2:]...)
 	e.register.VoterDigests = map[string]uint64{"node-0": computeDigest(e.register.FinalItems)}
+	e.addStep("", command{ID: "undone", Sender: e.account.Key, SendTime: start})
 	e.WorkerEvents = append([]workerEvent{
 		{Time: start, WorkflowID: e.account.Key, Nonce: "undone", IdempotencyKey: "key-undone"},
 		{Time: start, WorkflowID: e.account.Key, Charge: "timer", IdempotencyKey: "key-timer"},
@@ -39,7 +40,8 @@ var rollbackMutations = []recordMutation{
 	{"second key of a timer", promiseChargeOnce, func(e *example) { e.WorkerEvents[2].IdempotencyKey = "other" }},
 	{"late delivery of an undone step", promiseEffectDelivery, func(e *example) { e.WorkerEvents[0].Time = time.Minute }},
 	{"message lost after the rollback", promiseMessages, func(e *example) { e.steps[3].Command.Receiver = "other" }},
-	{"time follows wrong clocks", promiseClusterTime, func(e *example) { e.steps[5].PartitionTime += time.Hour.Microseconds() }},
+	{"message of a step that was lost after the rollback", promiseMessages, func(e *example) { e.steps[6].Command.SendTime = e.Rollback.End + 1 }},
+	{"time follows wrong clocks", promiseClusterTime, func(e *example) { e.steps[6].PartitionTime += time.Hour.Microseconds() }},
 	{"diverged voter", promiseEqualReplicas, func(e *example) { e.register.VoterDigests["node-1"] = computeDigest(e.register.FinalItems[1:]) }},
 	{"put lost with the earlier table", promiseTableDrop, func(e *example) { e.Tables[1].Scans[0].Result.Items = nil }},
 	{"item of the earlier table", promiseTableDrop, func(e *example) { e.Tables[1].Scans[0].Result.Items = []item{{SortKey: "new"}, {SortKey: "old"}} }},

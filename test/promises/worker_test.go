@@ -33,6 +33,8 @@ type command struct {
 	ID string
 	// Sender is set in a message from a workflow, and FiredTimer in a timer's message.
 	Sender, FiredTimer string `json:",omitempty"`
+	// SendTime is the stepEntry.Time of the step that sent this message.
+	SendTime time.Duration `json:",omitempty"`
 	// Receiver is the workflow to which the step sends a message.
 	Receiver string `json:",omitempty"`
 	// Timer is set to TimerDelay, or cancelled if that is 0.
@@ -104,7 +106,7 @@ func applyCommand(step *workflow.Step[accountState], input command) (accountStat
 		step.EmitWithKey(chargeSinkName, input.ID, []byte("operation "+input.ID))
 	}
 	if input.Receiver != "" {
-		step.Send(input.Receiver, applyToAccount.With(command{ID: entry.Nonce, Sender: step.GetWorkflowID()}))
+		step.Send(input.Receiver, applyToAccount.With(command{ID: entry.Nonce, Sender: step.GetWorkflowID(), SendTime: entry.Time}))
 	}
 	if input.TimerDelay > 0 {
 		step.SetTimer(input.Timer, input.TimerDelay, applyToAccount.With(command{ID: entry.Nonce, FiredTimer: input.Timer}))
