@@ -12,33 +12,43 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness/sandbox"
 )
 
-const (
-	// releasedCommit is release 0.1.0, which has cluster version 1.
-	releasedCommit = "e5c68b16dab7cc50ef51c515b9bab09d9ed6c94f"
-	// releasedBinaryVariable passes the path of its executable into the harness's sandbox.
-	releasedBinaryVariable = "UPGRADE_RELEASED_BINARY"
+// release is a commit whose executable the tests build from the repository's history.
+type release struct {
+	commit string
+	// binaryVariable passes the path of the executable into the harness's sandbox.
+	binaryVariable string
+}
+
+var (
+	// format1Release is release 0.1.0.
+	format1Release = release{"e5c68b16dab7cc50ef51c515b9bab09d9ed6c94f", "UPGRADE_RELEASED_BINARY"}
+	format2Release = release{"2f99de75925d008e173fc01a5dd0b8d6e388b3ae", "UPGRADE_FORMAT_2_BINARY"}
+	releases       = []release{format1Release, format2Release}
 )
 
-// MainWithRelease is Main for tests that also run release 0.1.0, which it builds from the repository's history.
+// MainWithRelease is Main for tests that also run earlier releases.
 func MainWithRelease(m *testing.M) {
 	sandbox.RunSubcommand()
-	// The build precedes the sandbox, which cannot download modules.
-	if !sandbox.IsInside() && exec.Command("git", "cat-file", "-e", releasedCommit).Run() == nil {
-		if err := buildReleasedBinary(context.Background()); err != nil {
-			fmt.Fprintln(os.Stderr, "build release 0.1.0:", err)
+	for _, r := range releases {
+		// The build precedes the sandbox, which cannot download modules.
+		if sandbox.IsInside() || exec.Command("git", "cat-file", "-e", r.commit).Run() != nil {
+			continue
+		}
+		if err := r.buildBinary(context.Background()); err != nil {
+			fmt.Fprintf(os.Stderr, "build the release at commit %s: %v\n", r.commit, err)
 			os.Exit(1)
 		}
 	}
 	Main(m)
 }
 
-// buildReleasedBinary builds in the user's cache directory, where later runs find the result.
-func buildReleasedBinary(ctx context.Context) error {
+// buildBinary builds in the user's cache directory, where later runs find the result.
+func (r release) buildBinary(ctx context.Context) error {
 	cacheDirectory, err := os.UserCacheDir()
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(cacheDirectory, "keelson-"+releasedCommit)
+	path := filepath.Join(cacheDirectory, "keelson-"+r.commit)
 	const script = `set -eo pipefail
 [ -x "$2" ] && exit
 directory=$(mktemp -d)
@@ -46,25 +56,32 @@ trap 'rm -rf "$directory"' EXIT
 git -C "$(git rev-parse --show-toplevel)" archive "$1" | tar -x -C "$directory"
 go -C "$directory" build -trimpath -buildvcs=false -o "$2.$$" ./cmd/keelson
 mv "$2.$$" "$2"`
-	if output, err := exec.CommandContext(ctx, "bash", "-c", script, "bash", releasedCommit, path).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, "bash", "-c", script, "bash", r.commit, path).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
 	}
-	return os.Setenv(releasedBinaryVariable, path)
+	return os.Setenv(r.binaryVariable, path)
 }
 
-// GetReleasedBinary returns the executable of release 0.1.0. It requires MainWithRelease.
-func GetReleasedBinary(t testing.TB) string {
-	path := os.Getenv(releasedBinaryVariable)
+func (r release) getBinary(t testing.TB) string {
+	path := os.Getenv(r.binaryVariable)
 	if path == "" {
-		t.Skipf("this source tree has no Git history with commit %s", releasedCommit)
+		t.Skipf("this source tree has no Git history with commit %s", r.commit)
 	}
 	return path
 }
 
+// GetReleasedBinary returns the executable of release 0.1.0, which has format 1. It requires MainWithRelease.
+func GetReleasedBinary(t testing.TB) string { return format1Release.getBinary(t) }
+
+// GetFormat2Binary returns the executable of the release of format 2. It requires MainWithRelease.
+func GetFormat2Binary(t testing.TB) string { return format2Release.getBinary(t) }
+
 // findBinaryIndex returns the index of the keelson executable in Argv.
 func (p *Process) findBinaryIndex() int {
-	return slices.IndexFunc(p.Argv, func(word string) bool { return word == GetBinary() || word == os.Getenv(releasedBinaryVariable) })
+	return slices.IndexFunc(p.Argv, func(word string) bool {
+		return word == GetBinary() || slices.ContainsFunc(releases, func(r release) bool { return word == os.Getenv(r.binaryVariable) })
+	})
 }
 
-// InstallBinary selects GetBinary or GetReleasedBinary as the executable of the next start.
+// InstallBinary selects GetBinary or the executable of a release for the next start.
 func (p *Process) InstallBinary(binary string) { p.Argv[p.findBinaryIndex()] = binary }
