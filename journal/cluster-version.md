@@ -35,3 +35,10 @@ node for this.
 The dangerous effect is one that the sink has seen and Keelson has not recorded as delivered: a new key would bill it twice.
 The test gives the example worker a named pipe as its ledger. Each write succeeds and each sync fails, so the test sees
 the old release's keys while the effects stay in the outbox through the upgrade, the rollback and the finalization.
+
+## Quorums at the finalization
+
+"Every running server" was too weak: two old nodes that were paused for 3 s counted as down, the finalization succeeded, and their
+partitions stayed down until both were upgraded. Requiring every node would let one dead machine of 600 block it. It is now refused if a
+partition has no quorum among the running, upgraded nodes and has a voter that is not known to be upgraded. Counting a dead, upgraded voter
+towards that quorum would be wrong, since the old voter may be the one that returns.

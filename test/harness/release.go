@@ -73,7 +73,7 @@ func (r release) getBinary(t testing.TB) string {
 // GetReleasedBinary returns the executable of release 0.1.0, which has format 1. It requires MainWithRelease.
 func GetReleasedBinary(t testing.TB) string { return format1Release.getBinary(t) }
 
-// GetFormat2Binary returns the executable of the release of format 2. It requires MainWithRelease.
+// GetFormat2Binary returns the executable of release 0.2.0. It requires MainWithRelease.
 func GetFormat2Binary(t testing.TB) string { return format2Release.getBinary(t) }
 
 // findBinaryIndex returns the index of the keelson executable in Argv.

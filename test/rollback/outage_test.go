@@ -23,7 +23,9 @@ func (f *fixture) runCommand(arguments ...string) string {
 func (f *fixture) waitForSuffix(node *harness.Process) (suffixID string) {
 	f.t.Helper()
 	f.WaitUntil(stepTimeout, node.Name+" lists one suffix", func() error {
-		var list struct{ Suffixes []struct{ ID, Node, Table string } }
+		var list struct {
+			Suffixes []struct{ ID, Node, Table string }
+		}
 		testutil.RequireNoError(f.t, json.Unmarshal([]byte(f.runCommand("suffix", "list", "--json")), &list))
 		count := 0
 		for _, suffix := range list.Suffixes {

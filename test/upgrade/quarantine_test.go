@@ -196,7 +196,7 @@ func TestRollbackToFormat1KeepsQuarantinedReplicas(t *testing.T) {
 	f.requireItem("lost")
 }
 
-// The release of format 2 keeps quarantined replicas, so it opens their directories at either cluster version.
+// Release 0.2.0 keeps quarantined replicas, so it opens their directories at either cluster version.
 func TestRollbackToFormat2KeepsQuarantinedReplicas(t *testing.T) {
 	for index, getBinary := range []func(testing.TB) string{harness.GetReleasedBinary, harness.GetFormat2Binary} {
 		clusterVersion := uint32(index + 1)

@@ -65,7 +65,7 @@ func TestDiscardedDeliveryDoesNotRemoveNewEffect(t *testing.T) {
 	f.expectDeliveredPayload("new")
 }
 
-// The release of format 2 applied the result of such a delivery to the missing record, and stored a head at or above the tail.
+// Release 0.2.0 applied the result of such a delivery to the missing record, and stored a head at or above the tail.
 func TestOutboxWithHeadAboveTailIsRepaired(t *testing.T) {
 	for _, test := range []struct{ head, effectCount uint64 }{{1, 0}, {1, 1}, {2, 2}, {3, 1}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {

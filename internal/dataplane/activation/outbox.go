@@ -73,7 +73,7 @@ func decodeOutboxControl(data []byte) *wire.OutboxControl {
 	stored := &wire.OutboxControl{}
 	decodeRecord(data, stored)
 	if stored.Head >= stored.Tail {
-		// An empty outbox has no record. The release of format 2 could advance the head of one that had restarted at 0
+		// An empty outbox has no record. Release 0.2.0 could advance the head of one that had restarted at 0
 		// after a discard, although none of its effects had been delivered.
 		stored.Head = 0
 	}

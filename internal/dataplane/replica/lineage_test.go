@@ -81,7 +81,7 @@ func (c *testCluster) requireQuarantine() {
 	}
 }
 
-// restartWithFormat2Quarantine restarts node 0 on a state record as the release of format 2 has written it.
+// restartWithFormat2Quarantine restarts node 0 on a state record as release 0.2.0 has written it.
 func (c *testCluster) restartWithFormat2Quarantine() {
 	n := c.nodes[0]
 	n.getReplica().leaveTerm()
@@ -150,7 +150,7 @@ func TestSuffixIsSavedAfterItsForkIsDropped(t *testing.T) {
 
 // Node 0 has committed entries between two forks, which a merger of the two would turn into evidence.
 func TestEntriesBetweenOldForksAreNoEvidence(t *testing.T) {
-	for name, isMerged := range map[string]bool{"dropped": false, "merged by the release of format 2": true} {
+	for name, isMerged := range map[string]bool{"dropped": false, "merged by release 0.2.0": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
 			c.promoteInDoubt(0)

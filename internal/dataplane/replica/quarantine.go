@@ -35,7 +35,7 @@ func (r *replica) quarantineForConflict(lineage *wire.Lineage) {
 	r.enterQuarantine(wire.QuarantineReason_QUARANTINE_REASON_CONFLICT, lineage.GetRecoveryCount())
 }
 
-// isQuarantinedWithoutEvidence reports whether the release of format 2 may have quarantined the replica only for entries
+// isQuarantinedWithoutEvidence reports whether release 0.2.0 may have quarantined the replica only for entries
 // that were in flight. Such a replica rejoins like a voter that was down, and is checked against the forks again.
 func (r *replica) isQuarantinedWithoutEvidence() bool {
 	return r.quarantine.GetReason() == wire.QuarantineReason_QUARANTINE_REASON_CONFLICT && !r.quarantine.HasEvidence &&

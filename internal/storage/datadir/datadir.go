@@ -205,7 +205,7 @@ func (d *Directory) RaiseFormatVersion(version id.ClusterVersion) error {
 }
 
 // SetRollbackGuard durably makes release 0.1.0 refuse a directory of version 1, or accept it again, without a change of
-// the version. That release reads the version in identityName before the checksum. The release of format 2 finds a wrong
+// the version. That release reads the version in identityName before the checksum. Release 0.2.0 finds a wrong
 // checksum there, and continues with identityCopyName.
 func (d *Directory) SetRollbackGuard(isEnabled bool) error {
 	d.writeMutex.Lock()

@@ -71,7 +71,7 @@ func setUpDamage(w *world) {
 func (w *world) mayHaveLostRange(partitionID id.Partition) bool {
 	hasExceeded, wasDamaged := getState[damageFaults](w).exceeded[partitionID]
 	// A forced recovery and a quarantine take intact copies out of the partition.
-	hasSetAside := w.oracle.getPartition(partitionID).forks.permitsQuarantine()
+	hasSetAside := w.oracle.getPartition(partitionID).forks.isRecoveryRequested || getState[quarantineOracle](w).hasQuarantined[partitionID]
 	return hasExceeded || wasDamaged && (hasSetAside || getState[excessFaults](w).isInjected || w.hasLostStoreBeyondRedundancy(partitionID))
 }
 

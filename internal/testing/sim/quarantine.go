@@ -18,11 +18,13 @@ type quarantineOracle struct {
 	quarantined map[copyKey]bool
 	// deletable holds the replicas whose deletion the operator has requested.
 	deletable map[copyKey]bool
+	// hasQuarantined holds the partitions of which a replica has been quarantined at some time.
+	hasQuarantined map[id.Partition]bool
 }
 
 func setUpQuarantine(w *world) {
 	o := getState[quarantineOracle](w)
-	*o = quarantineOracle{world: w, quarantined: map[copyKey]bool{}, deletable: map[copyKey]bool{}}
+	*o = quarantineOracle{world: w, quarantined: map[copyKey]bool{}, deletable: map[copyKey]bool{}, hasQuarantined: map[id.Partition]bool{}}
 	w.hooks.onRecord.subscribe(o.observeRecord)
 	w.hooks.onStatus.subscribe(o.deleteBlockers)
 	w.hooks.permitsDeletion.subscribe(func(deleted deletion) bool {
@@ -57,6 +59,7 @@ func (o *quarantineOracle) observeRecord(event recordEvent) {
 	key := copyKey{event.node.storeID, id.Partition(event.record.Partition)}
 	if state.Quarantine != nil && !o.quarantined[key] {
 		w.counters["path: replica quarantined"]++
+		o.hasQuarantined[key.partition] = true
 		if !w.oracle.getPartition(key.partition).forks.permitsQuarantine() {
 			w.reportViolation("quarantine without a cause: %s set its replica of partition %v aside for %v", event.node.name, key.partition, state.Quarantine)
 		}

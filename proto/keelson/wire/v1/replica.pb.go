@@ -505,7 +505,7 @@ type Quarantine struct {
 	Reason QuarantineReason       `protobuf:"varint,1,opt,name=reason,proto3,enum=keelson.wire.v1.QuarantineReason" json:"reason,omitempty"`
 	// The highest recovery count that the replica had seen. Only a later forced recovery releases it.
 	RecoveryCount uint32 `protobuf:"varint,2,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
-	// CONFLICT: unset by the release of format 2, which also quarantined entries that were not known to be committed.
+	// CONFLICT: unset by release 0.2.0, which also quarantined entries that were not known to be committed.
 	HasEvidence   bool `protobuf:"varint,3,opt,name=has_evidence,json=hasEvidence,proto3" json:"has_evidence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
