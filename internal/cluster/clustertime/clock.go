@@ -1,8 +1,8 @@
 // Package clustertime keeps the cluster's time, by which timers fire. The manager leader derives it from the nodes'
 // wall clocks with an Estimator, and each node tracks it with a Follower. It is pure logic.
 //
-// Between two messages the time follows a monotonic clock, so a reading is a lower bound however long it was delayed.
-// Nothing here infers a step from the age of a message, which is why a paused process never looks like one.
+// Between two messages the time follows an unslewed monotonic clock, so a reading is a lower bound however long it was
+// delayed. Nothing here infers a step from the age of a message, which is why a paused process never looks like one.
 package clustertime
 
 import (
@@ -28,6 +28,8 @@ func ConvertDuration(duration time.Duration) id.Time { return id.Time(duration /
 type Clock struct {
 	// offset is the cluster's time minus the monotonic time.
 	offset id.Time
+	// presentOffset is the present time minus the monotonic time, or 0. It counts only while hasGap is true.
+	presentOffset id.Time
 	// wire.ClusterTime describes the other fields.
 	revision     uint64
 	hasGap       bool
@@ -35,10 +37,14 @@ type Clock struct {
 }
 
 func decodeClock(now time.Duration, reading *wire.ClusterTime) *Clock {
-	return &Clock{
+	clock := &Clock{
 		offset: id.Time(reading.Time) - ConvertDuration(now), revision: reading.Revision,
 		hasGap: reading.HasGap, suspectedLag: id.Time(reading.SuspectedLag),
 	}
+	if reading.PresentTime != 0 {
+		clock.presentOffset = id.Time(reading.PresentTime) - ConvertDuration(now)
+	}
+	return clock
 }
 
 // ResumeClock returns a Clock that continues at now from a stored reading, or nil if stored is nil.
@@ -54,11 +60,19 @@ func ResumeClock(now time.Duration, stored *wire.ClusterTime) *Clock {
 // GetTime returns the cluster's time at the monotonic time now.
 func (c *Clock) GetTime(now time.Duration) id.Time { return ConvertDuration(now) + c.offset }
 
+// GetUnacceptedGap returns the present time minus the cluster's time. It is 0 except after a cold start.
+func (c *Clock) GetUnacceptedGap() id.Time {
+	if !c.hasGap || c.presentOffset == 0 {
+		return 0
+	}
+	return max(c.presentOffset-c.offset, 0)
+}
+
 // GetUncertainty returns by how much GetTime may turn out to be behind, or 0 if nothing suggests that it is.
 func (c *Clock) GetUncertainty(now time.Duration, wallTime id.Time) id.Time {
 	switch {
 	case c.hasGap:
-		return max(c.suspectedLag, wallTime-c.GetTime(now)) + ConvertDuration(MaxRestartGap)
+		return max(c.suspectedLag, c.GetUnacceptedGap(), wallTime-c.GetTime(now)) + ConvertDuration(MaxRestartGap)
 	case c.suspectedLag > 0:
 		return c.suspectedLag + ConvertDuration(StepThreshold)
 	default:
@@ -71,5 +85,11 @@ func (c *Clock) EncodeReading(now time.Duration) *wire.ClusterTime {
 	if c == nil {
 		return nil
 	}
-	return &wire.ClusterTime{Time: int64(c.GetTime(now)), Revision: c.revision, HasGap: c.hasGap, SuspectedLag: int64(c.suspectedLag)}
+	reading := &wire.ClusterTime{
+		Time: int64(c.GetTime(now)), Revision: c.revision, HasGap: c.hasGap, SuspectedLag: int64(c.suspectedLag),
+	}
+	if gap := c.GetUnacceptedGap(); gap > 0 {
+		reading.PresentTime = reading.Time + int64(gap)
+	}
+	return reading
 }

@@ -114,7 +114,12 @@ func (e *Estimator) AddSample(now time.Duration, node id.Node, report *wire.Cloc
 	if report.ClusterTime != nil {
 		e.adoptClock(now, decodeClock(now, report.ClusterTime))
 	}
+	_, isKnown := e.samples[node]
 	e.samples[node] = added
+	if !isKnown {
+		// A Promote can precede the next UpdateClock.
+		e.updatePresentTime(now)
+	}
 	e.raiseSuspectedLag(added.lower)
 }
 
@@ -129,7 +134,7 @@ func (e *Estimator) AddReading(now time.Duration, reading *wire.ClusterTime) {
 func (e *Estimator) adoptClock(now time.Duration, reported *Clock) {
 	switch {
 	case e.clock == nil, e.clock.hasGap && reported.revision > e.clock.revision:
-		e.clock = &Clock{offset: reported.offset, revision: reported.revision, hasGap: true}
+		e.clock = &Clock{offset: reported.offset, presentOffset: reported.presentOffset, revision: reported.revision, hasGap: true}
 		e.resumedOffset = reported.offset
 	case reported.revision > e.clock.revision:
 		// The step that the node has seen was never committed.
@@ -209,6 +214,7 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 		e.clock.suspectedLag = 0
 	}
 	e.updateConfirmation(now, len(nodes))
+	e.updatePresentTime(now)
 }
 
 // correctsFirstMedian reports whether median shows that the time has started from delayed samples. That is no step of

@@ -62,6 +62,9 @@ func (f *Follower) HandleResponse(now time.Duration, response *wire.HeartbeatRes
 	next.hasGap = next.hasGap || roundTrip > StepThreshold/2
 	if f.clock != nil && next.revision == f.clock.revision {
 		next.offset = clampOffset(f.clock.offset, next.offset, next.offset+ConvertDuration(roundTrip))
+		if next.presentOffset != 0 {
+			next.presentOffset = clampOffset(f.clock.presentOffset, next.presentOffset, next.presentOffset+ConvertDuration(roundTrip))
+		}
 		// A clock that has kept running has no gap, whatever a new leader knows.
 		next.hasGap = next.hasGap && f.clock.hasGap
 	}
@@ -80,6 +83,7 @@ func (f *Follower) HandleReading(now time.Duration, reading *wire.ClusterTime) {
 	case next.revision == f.clock.revision:
 		raised := *f.clock
 		raised.offset = max(raised.offset, next.offset)
+		raised.presentOffset = max(raised.presentOffset, next.presentOffset)
 		raised.suspectedLag = max(raised.suspectedLag, next.suspectedLag)
 		f.clock = &raised
 	}

@@ -60,13 +60,12 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 
 // storeMessage appends a message to the inbox, or stores it as a timer. index is unique in batch.
 func (s *Service) storeMessage(workflow *instance, batch *partition.Batch, next *control, message *wire.StoredMessage, delay time.Duration, index int) error {
-	message.Time = int64(workflow.primary.GetTime() + convertDuration(delay))
+	message.Time = int64(workflow.primary.GetTime())
 	if delay > 0 {
 		if next.timerCount >= MaxTimers {
 			return fmt.Errorf("the workflow has %d timers and delayed messages; the limit is %d", next.timerCount, MaxTimers)
 		}
-		message.Relative = true
-		readClocks(workflow.primary).protectDelay(message, id.Time(message.Time))
+		readClocks(workflow.primary).setDelay(workflow.primary, message, convertDuration(delay))
 		s.storeTimer(workflow, batch, next, makeDelayedMessageName(workflow.primary.GetNextVersion(), index), message)
 		return nil
 	}

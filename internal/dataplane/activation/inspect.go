@@ -92,6 +92,7 @@ func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.D
 		}
 	}
 	hasTimers := s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {
+		timer.Time = int64(computeDueTime(workflow.primary, timer))
 		description.Timers = append(description.Timers, describeMessage(name, timer))
 		return len(description.Timers) < maxDescribedEntries
 	})

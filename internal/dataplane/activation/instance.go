@@ -296,7 +296,7 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	message := &s.taskMessage
 	recordTimeOffset(workflow.primary)
 	started.clocks = readClocks(workflow.primary)
-	message.Time = int64(started.clocks.time)
+	message.Time = int64(started.clocks.presentTime)
 	message.Table = workflow.primary.GetTable().GetName()
 	message.AcceptsBusinessKeys = usesCauses(workflow.primary)
 	state := s.readState(workflow)

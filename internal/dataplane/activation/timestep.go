@@ -2,6 +2,7 @@ package activation
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -11,46 +12,103 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A timer is indexed by the cluster's time, and also stores the age at which its delay ends. That age keeps the delay
-// when the time from which the timer was computed turns out to be wrong:
+// A timer is indexed by the cluster's time, which may turn out to be wrong, and also stores what it waits for: its date,
+// or the age at which its delay ends. The index only tells when to compare those with the clocks.
 //
-//   - After a long outage the time is behind until the manager accepts the gap. A timer that was set meanwhile comes due
-//     with that step, and is postponed.
-//   - After a step back, the timers that were set while the time was ahead are late. A sweep advances them.
+//   - After a long outage the cluster's time lags the present time until the manager accepts the gap. A timer that is set
+//     meanwhile is indexed that much earlier, so it is punctual while earlier timers wait.
+//   - A step forward makes such a timer due in the index, as it does a delay that was set while the step was pending. They
+//     are indexed again.
+//   - After a step back, the delays that were set while the time was ahead are late. A sweep advances them.
 //
-// The age is a lower bound of the elapsed time, so neither makes a timer early.
+// The age is a lower bound of the elapsed time, so none of this makes a timer early.
 
 const (
 	// offsetTolerance is the change of the time offset that is neither recorded nor swept.
 	offsetTolerance = id.Time(2 * time.Second / time.Microsecond)
 	// sweepSliceEntries bounds the schedule entries, and so the timer payloads, of one slice of a sweep.
 	sweepSliceEntries = 16
+	// dateMarker is the MinAge of a timer whose date is in LatestTime. The release of format 2 also waits for that date.
+	dateMarker = math.MaxInt64
 )
 
 // timeReading holds simultaneous readings of a primary's clocks.
-type timeReading struct{ time, age, uncertainty id.Time }
+type timeReading struct{ time, presentTime, age, uncertainty id.Time }
 
 func readClocks(primary *primaryState) timeReading {
-	return timeReading{time: primary.GetTime(), age: primary.GetAge(), uncertainty: primary.GetTimeUncertainty()}
-}
-
-// protectDelay records the delay of a timer whose due time was computed from the reading.
-func (r timeReading) protectDelay(timer *wire.StoredMessage, dueTime id.Time) {
-	if timer.Relative || r.uncertainty > 0 && dueTime > r.time {
-		timer.MinAge = int64(r.age + dueTime - r.time)
-	}
-	if r.uncertainty > 0 && dueTime > r.time {
-		timer.LatestTime = int64(dueTime + r.uncertainty)
+	return timeReading{
+		time: primary.GetTime(), presentTime: primary.GetPresentTime(), age: primary.GetAge(),
+		uncertainty: primary.GetTimeUncertainty(),
 	}
 }
 
-// computeRemainingDelay returns a positive duration for a due timer that must not run yet. The age omits the downtime
-// of a cold start, so LatestTime bounds the postponement.
+// setDelay makes a new timer due at delay after the reading.
+func (r timeReading) setDelay(primary *primaryState, timer *wire.StoredMessage, delay id.Time) {
+	timer.Relative = true
+	timer.Time = int64(r.time + delay)
+	timer.MinAge = int64(r.age + delay)
+	uncertainty := r.uncertainty
+	if step := getTimeOffset(primary) - (r.time - r.age); step > offsetTolerance {
+		uncertainty = max(uncertainty, step)
+	}
+	if uncertainty > 0 && delay > 0 {
+		timer.LatestTime = timer.Time + int64(uncertainty)
+	}
+	// The step may have begun before a step back, whose sweep may have ended since.
+	if remaining, isLate := findLateDelay(primary, timer); isLate {
+		protectAdvancedTimer(timer)
+		timer.Time = int64(primary.GetTime() + remaining)
+	}
+}
+
+// setDate makes a new timer due at date. A date in the past is indexed at the time of the reading, so that the timer
+// overtakes no earlier message.
+func (r timeReading) setDate(primary *primaryState, timer *wire.StoredMessage, date id.Time) {
+	earliest := min(r.time, primary.GetTime())
+	if !usesCauses(primary) {
+		// A primary of release 0.1.0 reads only the index.
+		timer.Time = int64(max(date, earliest))
+		return
+	}
+	timer.Time = int64(max(date-(primary.GetPresentTime()-primary.GetTime()), earliest))
+	if id.Time(timer.Time) != date {
+		timer.MinAge = dateMarker
+		timer.LatestTime = int64(date)
+	}
+}
+
+// isLegacyTimer reports whether timer has the format of release 0.1.0, which does not tell delays from dates.
+func isLegacyTimer(timer *wire.StoredMessage) bool { return timer.Cause == nil && timer.MinAge == 0 }
+
+// findDate returns false for a timer that has a delay or counts as having one.
+func findDate(timer *wire.StoredMessage) (date id.Time, isDate bool) {
+	if timer.MinAge == dateMarker {
+		return id.Time(timer.LatestTime), true
+	}
+	return id.Time(timer.Time), !timer.Relative && !isLegacyTimer(timer)
+}
+
+// computeRemainingDelay returns a positive duration for a timer that must not run yet although its index is due. The age
+// omits the downtime of a cold start, so LatestTime bounds the postponement of a delay.
 func computeRemainingDelay(primary *primaryState, timer *wire.StoredMessage) id.Time {
+	if date, isDate := findDate(timer); isDate {
+		return date - primary.GetPresentTime()
+	}
 	if timer.LatestTime == 0 {
 		return 0
 	}
 	return min(id.Time(timer.MinAge)-primary.GetAge(), id.Time(timer.LatestTime)-primary.GetTime())
+}
+
+// computeDueTime returns the time at which a handler's clock reaches the timer.
+func computeDueTime(primary *primaryState, timer *wire.StoredMessage) id.Time {
+	if date, isDate := findDate(timer); isDate {
+		return date
+	}
+	if timer.LatestTime == 0 {
+		return id.Time(timer.Time)
+	}
+	return max(id.Time(timer.Time), primary.GetPresentTime()+computeRemainingDelay(primary, timer))
 }
 
 // moveTimer makes a stored timer due after delay. It proposes its own batch, because its caller may be filling the scratch batch.
@@ -60,6 +118,10 @@ func (s *Service) moveTimer(workflow *instance, name string, timer *wire.StoredM
 	recordTimeOffset(primary)
 	if timer.Cause == nil && usesCauses(primary) {
 		timer.Cause = s.deriveLegacyTimerCause(workflow, previous)
+	}
+	if date, isDate := findDate(timer); isDate {
+		timer.MinAge = dateMarker
+		timer.LatestTime = int64(date)
 	}
 	timer.Time = int64(primary.GetTime() + delay)
 	var batch partition.Batch
@@ -101,7 +163,14 @@ func recordTimeOffset(primary *primaryState) {
 // startSweepAfterStepBack does nothing at cluster version 1, where a primary of release 0.1.0 may take over.
 func (s *Service) startSweepAfterStepBack(primary *primaryState) {
 	offset := getTimeOffset(primary)
-	if offset >= primary.sweep.highestOffset-offsetTolerance || primary.sweep.isRunning || primary.GetTimeUncertainty() > 0 || !usesCauses(primary) {
+	decrease := primary.sweep.highestOffset - offset
+	if decrease <= offsetTolerance/2 || primary.sweep.isRunning || primary.GetTimeUncertainty() > 0 || !usesCauses(primary) {
+		return
+	}
+	if decrease <= offsetTolerance {
+		// The age follows an uncorrected oscillator, whose drift must not add up to a step.
+		primary.sweep.highestOffset = offset
+		saveTimeOffset(primary)
 		return
 	}
 	primary.sweep = timerSweep{highestOffset: offset, isRunning: true}
@@ -183,8 +252,8 @@ func (s *Service) advanceLateTimer(workflow *instance, name string) {
 		// The operator has discarded the timer's record.
 		return
 	}
-	if timer.Cause == nil && timer.MinAge == 0 {
-		// Release 0.1.0 does not tell delays from times. It would run the timer at this age, and so does this release.
+	if isLegacyTimer(timer) {
+		// Release 0.1.0 would run the timer at this age, and so does this release.
 		timer.Relative = true
 		timer.MinAge = timer.Time
 	}
@@ -194,24 +263,21 @@ func (s *Service) advanceLateTimer(workflow *instance, name string) {
 	}
 }
 
-// advanceNewTimer corrects a timer from a step that began before a step back, whose sweep may have ended since.
-func advanceNewTimer(primary *primaryState, timer *wire.StoredMessage) {
-	if delay, isLate := findLateDelay(primary, timer); isLate {
-		protectAdvancedTimer(timer)
-		timer.Time = int64(primary.GetTime() + delay)
-	}
-}
-
 // findLateDelay returns the rest of a timer's delay, and whether that ends well before the timer's due time.
 func findLateDelay(primary *primaryState, timer *wire.StoredMessage) (delay id.Time, isLate bool) {
-	if !timer.Relative {
+	if timer.MinAge == dateMarker {
+		delay = max(computeRemainingDelay(primary, timer), 0)
+	} else if timer.Relative {
+		delay = max(id.Time(timer.MinAge)-primary.GetAge(), 0)
+	} else {
 		return 0, false
 	}
-	delay = max(id.Time(timer.MinAge)-primary.GetAge(), 0)
 	return delay, primary.GetTime()+delay < id.Time(timer.Time)-offsetTolerance
 }
 
 // protectAdvancedTimer allows for a step back that is itself wrong. The step that corrects it must not make the timer early.
 func protectAdvancedTimer(timer *wire.StoredMessage) {
-	timer.LatestTime = max(timer.LatestTime, timer.Time)
+	if timer.Relative {
+		timer.LatestTime = max(timer.LatestTime, timer.Time)
+	}
 }

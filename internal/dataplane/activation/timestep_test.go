@@ -76,6 +76,7 @@ func TestStepForwardDuringStepKeepsDelay(t *testing.T) {
 	f.primary.TimeUncertainty = convertDuration(year)
 	f.submitRequest(makeCall("a", ""))
 	sent, change := f.takeTask(), f.makeTimer("timer", time.Hour)
+	change.Relative = true
 	f.stepTime(year)
 	f.primary.TimeUncertainty = 0
 	f.finishTask(sent, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{change}})

@@ -17,8 +17,9 @@ import (
 const (
 	// SessionRetention is the minimum time after Session.issue_time for which a retry finds its result.
 	SessionRetention = id.Time(2 * time.Minute / time.Microsecond)
-	// RequestRetention is the minimum time for which a caller-supplied request ID finds its result.
-	RequestRetention = id.Time(24 * time.Hour / time.Microsecond)
+	// RequestRetention is the minimum time for which a caller-supplied request ID finds its result. The extra minute
+	// allows for an oscillator that is up to 690 ppm fast, because the age follows an uncorrected one.
+	RequestRetention = id.Time((24*time.Hour + time.Minute) / time.Microsecond)
 	// maxClockSkew bounds the error of a first attempt's issue time, so that its retries get most of the retention.
 	maxClockSkew = SessionRetention / 4
 	// expiryInterval is the time between two removals of expired records.

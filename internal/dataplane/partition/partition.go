@@ -74,6 +74,9 @@ type Primary interface {
 	GetAge() id.Time
 	// GetTime returns the cluster's time, by which timers fire. It jumps, in either direction, when the manager accepts a step.
 	GetTime() id.Time
+	// GetPresentTime returns the time that handlers see. It exceeds GetTime after a cold start, until the manager accepts
+	// the gap.
+	GetPresentTime() id.Time
 	// GetTimeUncertainty returns by how much GetTime may turn out to be behind, or 0 if nothing suggests that it is.
 	GetTimeUncertainty() id.Time
 	// Propose appends batch to the log and takes ownership of it. done, which may be nil, runs after the batch has

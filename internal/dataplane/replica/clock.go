@@ -17,8 +17,8 @@ type primaryClock struct {
 	ageOffset id.Time
 	// fallbackOffset applies while the node does not know the cluster's time, as under a manager of release 0.1.0.
 	fallbackOffset id.Time
-	// latestTime is the latest result of GetTime.
-	latestTime id.Time
+	// The latest results of GetTime and GetPresentTime.
+	latestTime, latestPresentTime id.Time
 }
 
 // getMonotonicTime returns the monotonic time in the unit of id.Time.
@@ -63,11 +63,24 @@ func (p *Primary) GetTime() id.Time {
 		// A primary of release 0.1.0 would take the age for the time, and fire the timers below it at once.
 		now = max(now, p.GetAge())
 	}
-	// The time stands still during a small correction, and moves back only with a step.
-	if now > p.clock.latestTime || p.clock.latestTime-now > clustertime.ConvertDuration(clustertime.StepThreshold) {
-		p.clock.latestTime = now
+	return advanceTime(&p.clock.latestTime, now)
+}
+
+// GetPresentTime implements partition.Primary.
+func (p *Primary) GetPresentTime() id.Time {
+	now := p.GetTime()
+	if clock := p.host.environment.GetClusterClock(); clock != nil && clock.GetUnacceptedGap() > 0 {
+		now = max(now, clock.GetTime(p.host.now)+clock.GetUnacceptedGap())
 	}
-	return p.clock.latestTime
+	return advanceTime(&p.clock.latestPresentTime, now)
+}
+
+// advanceTime updates and returns latest. It stands still during a small correction, and moves back only with a step.
+func advanceTime(latest *id.Time, now id.Time) id.Time {
+	if now > *latest || *latest-now > clustertime.ConvertDuration(clustertime.StepThreshold) {
+		*latest = now
+	}
+	return *latest
 }
 
 // GetTimeUncertainty implements partition.Primary.

@@ -45,6 +45,7 @@ type leaderClock struct {
 func (l *Leader) loadClock() {
 	l.state.AnchorClusterTime(l.now)
 	l.clock.Estimator = clustertime.NewEstimator(l.now, l.commands.leaderID, l.state.time.clock, l.findClockOrigin(), l.options.ClockStepDelay)
+	l.clock.SetNodeCount(len(l.state.nodes))
 }
 
 // findClockOrigin can change during a term, when a rebuilt manager learns the cluster version from a node.
@@ -101,7 +102,8 @@ func (l *Leader) commitTime() {
 	if reading == nil {
 		return
 	}
-	isChanged := previous == nil || reading.Revision != previous.Revision || reading.HasGap != previous.HasGap
+	isChanged := previous == nil || reading.Revision != previous.Revision || reading.HasGap != previous.HasGap ||
+		(reading.PresentTime == 0) != (previous.PresentTime == 0)
 	if !isChanged && l.now < l.clock.proposalTime+timeCommitInterval {
 		return
 	}
@@ -135,16 +137,21 @@ func (l *Leader) handleAcceptTime(call *adminCall, _ *keelsonv1.AcceptTimeReques
 
 // describeClocks adds the cluster's time and the warnings about wall clocks to status.
 func (l *Leader) describeClocks(status *keelsonv1.GetStatusResponse) {
-	status.ClusterTime = l.clock.EncodeReading(l.now).GetTime()
+	reading := l.clock.EncodeReading(l.now)
+	status.ClusterTime = reading.GetTime()
 	if step := convertTime(l.clock.GetPendingStep()); step != 0 {
 		status.PendingClockStepSeconds = step.Seconds()
 		direction := "ahead of"
 		if step < 0 {
 			direction = "behind"
 		}
-		status.Warnings = append(status.Warnings, fmt.Sprintf("Most nodes' clocks are %v %s the cluster's time, which timers use. It steps to them in %v. "+
+		users := "handlers and timers"
+		if reading.GetPresentTime() != 0 {
+			users = "the timers from before the outage"
+		}
+		status.Warnings = append(status.Warnings, fmt.Sprintf("Most nodes' clocks are %v %s the cluster's time, which %s use. It steps to them in %v. "+
 			"If they are wrong, correct them first. If they are right, `keelson cluster accept-time` ends the wait.",
-			step.Abs().Round(time.Second), direction, max(l.clock.GetAcceptTime()-l.now, 0).Round(time.Second)))
+			step.Abs().Round(time.Second), direction, users, max(l.clock.GetAcceptTime()-l.now, 0).Round(time.Second)))
 		return
 	}
 	var names []string

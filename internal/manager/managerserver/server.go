@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dilworth-freight/keelson/internal/base/monotonic"
 	"github.com/dilworth-freight/keelson/internal/manager/consensus"
 	"github.com/dilworth-freight/keelson/internal/manager/managercore"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
@@ -31,7 +32,7 @@ type event func(now time.Duration, member *managercore.Member)
 
 type server struct {
 	config    Config
-	startTime time.Time
+	clock     monotonic.Clock
 	directory *datadir.Directory
 	registry  *prometheus.Registry
 	network   *network
@@ -54,7 +55,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer directory.Close()
 	s := &server{
-		config: config, startTime: time.Now(), directory: directory, registry: prometheus.NewRegistry(),
+		config: config, clock: monotonic.NewClock(0), directory: directory, registry: prometheus.NewRegistry(),
 		urgentEvents: make(chan event, maxEventCount), events: make(chan event, maxEventCount), stopped: make(chan struct{}),
 	}
 	return s.servePorts(ctx)
@@ -159,7 +160,7 @@ func (s *server) runMember(ctx context.Context) error {
 	return loop.runEvents(ctx)
 }
 
-func (s *server) getTime() time.Duration { return time.Since(s.startTime) }
+func (s *server) getTime() time.Duration { return s.clock.GetTime() }
 
 func (s *server) postEvent(queue chan<- event, posted event) {
 	select {

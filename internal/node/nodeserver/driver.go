@@ -14,7 +14,7 @@ import (
 // coreDriver is the node as a nodecore.Driver.
 type coreDriver struct{ *node }
 
-func (d coreDriver) GetTime() time.Duration { return d.getMonotonicTime() }
+func (d coreDriver) GetTime() time.Duration { return d.coreClock.GetTime() }
 
 func (d coreDriver) GetWallTime() id.Time { return id.Time(time.Now().UnixMicro()) }
 

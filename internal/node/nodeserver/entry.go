@@ -85,7 +85,8 @@ func (r *shardRunner) runLocked(out *output, event shardEvent) {
 	start := now.Sub(r.node.startTime)
 	lock.lockTime.Store(int64(start))
 	r.output = out
-	r.shard.BeginEvents(start, id.Time(now.UnixMicro()))
+	coreTime := r.node.coreClock.GetTime()
+	r.shard.BeginEvents(coreTime, id.Time(now.UnixMicro()))
 	for _, earlier := range posted {
 		earlier(r)
 	}
@@ -93,10 +94,10 @@ func (r *shardRunner) runLocked(out *output, event shardEvent) {
 	if event != nil {
 		event(r)
 	}
-	if deadline := r.getDeadline(); deadline != 0 && deadline <= start {
+	if r.coreDeadline != 0 && r.coreDeadline <= coreTime {
 		r.shard.Tick()
 	}
-	r.setDeadline(r.shard.FinishEvents())
+	r.setDeadline(r.shard.FinishEvents(), coreTime, start)
 	r.output = nil
 	lock.holds.recordHold(start, r.node.getMonotonicTime()-start)
 	lock.lockTime.Store(0)

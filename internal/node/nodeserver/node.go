@@ -20,6 +20,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/monotonic"
 	"github.com/dilworth-freight/keelson/internal/base/version"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
@@ -50,8 +51,9 @@ type node struct {
 	logger   *slog.Logger
 	registry *prometheus.Registry
 	metrics  *metrics
-	// startTime is the origin of the monotonic time.
+	// startTime is the origin of getMonotonicTime. The core, whose time drives ages and timers, uses coreClock.
 	startTime time.Time
+	coreClock monotonic.Clock
 
 	directory *datadir.Directory
 	log       *wal.Log
@@ -109,7 +111,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 	n := &node{
 		config: config, id: id.HashNodeName(config.Name), logger: config.Logger, directory: directory,
 		registry: prometheus.NewRegistry(), startTime: time.Now().Add(-time.Second), failure: make(chan error, 1),
-		syncSignal: tuning.NewParker(),
+		coreClock: monotonic.NewClock(time.Second), syncSignal: tuning.NewParker(),
 	}
 	for queue := range n.queues {
 		n.queues[queue].signal = wait.NewSignal()
@@ -240,5 +242,5 @@ func (n *node) connectControlPlane() transport.Config {
 	return config
 }
 
-// getMonotonicTime returns the positive monotonic time of the shards.
+// getMonotonicTime returns the positive time of the dispatcher and the metrics. NTP slews it.
 func (n *node) getMonotonicTime() time.Duration { return time.Since(n.startTime) }

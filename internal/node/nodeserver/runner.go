@@ -20,8 +20,10 @@ type shardRunner struct {
 
 	lock  shardLock
 	queue requestQueue
-	// deadline is the monotonic time of the shard's next tick, or 0. It changes under lock.
-	deadline atomic.Int64
+	// coreDeadline is the time of the shard's next tick by node.coreClock, or 0. deadline is that time by
+	// node.getMonotonicTime. Both change under lock.
+	coreDeadline time.Duration
+	deadline     atomic.Int64
 
 	// lock guards the following fields.
 	shard *nodecore.Shard
@@ -64,7 +66,7 @@ func (n *node) findShard(partitionID uint64) *shardRunner {
 func (r *shardRunner) recoverShard(action func(*nodecore.Shard)) {
 	out := acquireOutput(r.node)
 	r.output = out
-	r.shard.BeginEvents(r.node.getMonotonicTime(), id.Time(time.Now().UnixMicro()))
+	r.shard.BeginEvents(r.node.coreClock.GetTime(), id.Time(time.Now().UnixMicro()))
 	action(r.shard)
 	out.flushAndRelease()
 	// This sets the deadline and sends what the recovery has prepared.
@@ -73,12 +75,19 @@ func (r *shardRunner) recoverShard(action func(*nodecore.Shard)) {
 
 func (r *shardRunner) getDeadline() time.Duration { return time.Duration(r.deadline.Load()) }
 
-// setDeadline runs under the shard's lock.
-func (r *shardRunner) setDeadline(deadline time.Duration) {
-	if previous := r.getDeadline(); deadline != previous {
-		r.deadline.Store(int64(deadline))
-		r.output.hasEarlierDeadline = r.output.hasEarlierDeadline || deadline != 0 && (previous == 0 || deadline < previous)
+// setDeadline runs under the shard's lock. coreTime and now are simultaneous readings of the two clocks.
+func (r *shardRunner) setDeadline(coreDeadline, coreTime, now time.Duration) {
+	previous := r.getDeadline()
+	if coreDeadline == r.coreDeadline && (previous == 0 || previous > now) {
+		return
 	}
+	r.coreDeadline = coreDeadline
+	var deadline time.Duration
+	if coreDeadline != 0 {
+		deadline = now + max(coreDeadline-coreTime, 0)
+	}
+	r.deadline.Store(int64(deadline))
+	r.output.hasEarlierDeadline = r.output.hasEarlierDeadline || deadline != 0 && (previous == 0 || deadline < previous)
 }
 
 // Send implements nodecore.ShardOutput.

@@ -19,6 +19,8 @@ type Primary struct {
 	*replica.Primary
 	// Time is the cluster's time, and Time minus TimeStep is the age.
 	Time, TimeStep, TimeUncertainty id.Time
+	// UnacceptedGap is the present time minus Time.
+	UnacceptedGap id.Time
 	// Capacity is the result of CheckCapacity.
 	Capacity wire.Code
 	// ClusterVersion is the result of GetClusterVersion. 0 selects the newest.
@@ -87,7 +89,7 @@ func (p *Primary) Stop(keepUncommitted bool) *Primary {
 	if !keepUncommitted {
 		p.host.DiscardUnsyncedRecords()
 	}
-	next := &Primary{Time: p.Time, TimeStep: p.TimeStep, disk: p.disk}
+	next := &Primary{Time: p.Time, TimeStep: p.TimeStep, UnacceptedGap: p.UnacceptedGap, disk: p.disk}
 	next.startTerm(number + 1)
 	return next
 }
@@ -118,10 +120,13 @@ func (p *Primary) LoadMisses(done partition.LoadCompletion) {
 func (p *Primary) GetAge() id.Time { return p.Time - p.TimeStep }
 
 // GetTimeUncertainty implements partition.Primary.
-func (p *Primary) GetTimeUncertainty() id.Time { return p.TimeUncertainty }
+func (p *Primary) GetTimeUncertainty() id.Time { return max(p.TimeUncertainty, p.UnacceptedGap) }
 
 // GetTime implements partition.Primary.
 func (p *Primary) GetTime() id.Time { return p.Time }
+
+// GetPresentTime implements partition.Primary.
+func (p *Primary) GetPresentTime() id.Time { return p.Time + p.UnacceptedGap }
 
 // CheckCapacity implements partition.Primary.
 func (p *Primary) CheckCapacity() (wire.Code, string) { return p.Capacity, "" }

@@ -35,6 +35,7 @@ type Command struct {
 	Cents       int64         `json:"cents,omitempty"`
 	BusinessKey string        `json:"business_key,omitempty"`
 	TimerDelay  time.Duration `json:"timer_delay,omitempty"`
+	TimerDate   time.Time     `json:"timer_date,omitzero"`
 	Receiver    string        `json:"receiver,omitempty"`
 	Complete    bool          `json:"complete,omitempty"`
 	Fail        bool          `json:"fail,omitempty"`
@@ -58,6 +59,8 @@ func executeCommand(step *workflow.Step[state], command Command) (Result, error)
 	switch {
 	case command.Fail:
 		return Result{}, errors.New("the command asks for a failure")
+	case !command.TimerDate.IsZero():
+		step.SetTimerAt(fmt.Sprint("charge-", command.Cents), command.TimerDate, charge)
 	case command.TimerDelay != 0:
 		step.SetTimer(fmt.Sprint("charge-", command.Cents), command.TimerDelay, charge)
 	case command.Receiver != "":

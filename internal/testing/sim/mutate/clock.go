@@ -77,7 +77,7 @@ var _ = registerMutants([]mutant{
 		{"dataplane/kv/session_clock.go", "min(c.pendingOffset, offset)", "offset"},
 	}},
 	{name: "timer-not-postponed", test: "TestAcceptedGapFiresNoLaterTimer", edits: []edit{
-		{timeStepPath, "if timer.LatestTime == 0 {", "if true {"},
+		{timeStepPath, "if timer.LatestTime == 0 {\n\t\treturn 0", "if true {\n\t\treturn 0"},
 	}},
 	{name: "time-offset-not-stored", test: "TestStepBackKeepsDelaysAndDates", testPackage: "dataplane/activation", edits: []edit{
 		{timeStepPath, "if !primary.sweep.isRunning {", "if false {"},
@@ -86,7 +86,7 @@ var _ = registerMutants([]mutant{
 		{timeStepPath, "timer.LatestTime = max(timer.LatestTime, timer.Time)", ""},
 	}},
 	{name: "new-timer-misses-sweep", test: "TestStepBackDuringStepsKeepsDelays", testPackage: "dataplane/activation", edits: []edit{
-		{"dataplane/activation/timer.go", "advanceNewTimer(workflow.primary, timer)", ""},
+		{timeStepPath, "timer.Time = int64(primary.GetTime() + remaining)", "_ = remaining"},
 	}},
 	{name: "call-ordered-by-time", test: "TestStepBackDelaysNoMessageOrEffectAndKeepsOrder", testPackage: "dataplane/activation", edits: []edit{
 		{"dataplane/activation/instance.go", "w.removedMessageCount < queued.inboxPosition", "id.Time(next.message.Time) <= queued.time"},

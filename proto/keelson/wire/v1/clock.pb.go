@@ -31,7 +31,9 @@ type ClusterTime struct {
 	// The time resumed from a stored or delayed value, and the time since that value is not accounted for yet.
 	HasGap bool `protobuf:"varint,3,opt,name=has_gap,json=hasGap,proto3" json:"has_gap,omitempty"`
 	// The microseconds by which some wall clocks are ahead, while the manager has neither accepted nor ruled that out.
-	SuspectedLag  int64 `protobuf:"varint,4,opt,name=suspected_lag,json=suspectedLag,proto3" json:"suspected_lag,omitempty"`
+	SuspectedLag int64 `protobuf:"varint,4,opt,name=suspected_lag,json=suspectedLag,proto3" json:"suspected_lag,omitempty"`
+	// The median of the wall clocks while a long gap waits for its acceptance, and otherwise 0. Handlers see this time.
+	PresentTime   int64 `protobuf:"fixed64,5,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +92,13 @@ func (x *ClusterTime) GetHasGap() bool {
 func (x *ClusterTime) GetSuspectedLag() int64 {
 	if x != nil {
 		return x.SuspectedLag
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetPresentTime() int64 {
+	if x != nil {
+		return x.PresentTime
 	}
 	return 0
 }
@@ -227,12 +236,13 @@ var File_keelson_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"{\n" +
+	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\x9e\x01\n" +
 	"\vClusterTime\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
 	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\x12#\n" +
-	"\rsuspected_lag\x18\x04 \x01(\x03R\fsuspectedLag\"\xd3\x01\n" +
+	"\rsuspected_lag\x18\x04 \x01(\x03R\fsuspectedLag\x12!\n" +
+	"\fpresent_time\x18\x05 \x01(\x10R\vpresentTime\"\xd3\x01\n" +
 	"\vClockSample\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x10R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x12?\n" +

@@ -49,6 +49,12 @@ func (m *ClusterTime) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PresentTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PresentTime))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.SuspectedLag != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspectedLag))
 		i--
@@ -204,6 +210,9 @@ func (m *ClusterTime) SizeVT() (n int) {
 	if m.SuspectedLag != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SuspectedLag))
 	}
+	if m.PresentTime != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -345,6 +354,16 @@ func (m *ClusterTime) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresentTime", wireType)
+			}
+			m.PresentTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PresentTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -696,6 +715,16 @@ func (m *ClusterTime) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresentTime", wireType)
+			}
+			m.PresentTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PresentTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

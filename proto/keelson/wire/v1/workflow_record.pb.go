@@ -175,7 +175,8 @@ type StoredMessage struct {
 	Cause []byte `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`
 	// 16 bytes, for an effect for a sink. Empty at cluster version 1, where the key is made of version and effect_index.
 	IdempotencyKey []byte `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// The partition's age at which a timer's delay ends. Set if relative or latest_time is.
+	// The partition's age at which the delay of a relative timer ends. The maximum value marks a timer at a date that
+	// differs from time; latest_time is that date. Format 2 also has other values for dates, which are ignored.
 	MinAge int64 `protobuf:"varint,9,opt,name=min_age,json=minAge,proto3" json:"min_age,omitempty"`
 	// Set if the cluster's time may have been behind when time was computed. The timer then waits for min_age, but not
 	// beyond this time.

@@ -1,0 +1,71 @@
+package activation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// startAfterOutage sets a timer "earlier" for 10 hours, and then a timer "new" for 1 hour after the handler's time.
+func startAfterOutage(t *testing.T, isRelative bool) *fixture {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.setTimer("earlier", 10*time.Hour, isRelative)
+	f.primary.UnacceptedGap = convertDuration(outage)
+	f.failOver(true)
+	f.submitRequest(makeCall("new", ""))
+	sent := f.takeTask()
+	testutil.RequireValue(t, "the handler's time", sent.Time, int64(f.primary.Time+convertDuration(outage)))
+	change := &keelsonv1.TimerChange{Name: "new", Method: "method", DueTime: sent.Time + time.Hour.Microseconds(), Relative: isRelative}
+	f.finishTask(sent, &keelsonv1.TaskResult{Timers: []*keelsonv1.TimerChange{change}})
+	testutil.RequireValue(t, "the described time", f.describeWorkflow("new").Timers[0].Time.AsTime().UnixMicro(), change.DueTime)
+	f.advanceTime(time.Minute)
+	f.failOver(true)
+	return f
+}
+
+func (f *fixture) expectTimerAfter(workflowID string, delay time.Duration) {
+	f.Helper()
+	sent := f.expectTaskAfter(delay)
+	testutil.RequireEqual(f, sent.WorkflowId, workflowID)
+	f.finishTask(sent, makeState(""))
+}
+
+func TestNewTimerIsPunctualDuringGap(t *testing.T) {
+	for _, isRelative := range []bool{false, true} {
+		t.Run(fmt.Sprint("relative=", isRelative), func(t *testing.T) {
+			f := startAfterOutage(t, isRelative)
+			f.expectTimerAfter("new", 59*time.Minute)
+			f.expectTimerAfter("earlier", 9*time.Hour)
+		})
+	}
+}
+
+func TestAcceptedGapFiresOnlyEarlierTimer(t *testing.T) {
+	for _, isRelative := range []bool{false, true} {
+		t.Run(fmt.Sprint("relative=", isRelative), func(t *testing.T) {
+			f := startAfterOutage(t, isRelative)
+			f.primary.UnacceptedGap = 0
+			f.stepTime(outage)
+			f.advanceTime(time.Second)
+			sent := f.takeTask()
+			testutil.RequireEqual(t, sent.WorkflowId, "earlier")
+			f.finishTask(sent, makeState(""))
+			f.expectTimerAfter("new", 59*time.Minute-time.Second)
+		})
+	}
+}
+
+func TestCorrectedClocksKeepDelayAndDateOfNewTimer(t *testing.T) {
+	f := startAfterOutage(t, true)
+	f.primary.UnacceptedGap = 0
+	f.expectTimerAfter("new", 59*time.Minute)
+
+	f = startAfterOutage(t, false)
+	f.primary.UnacceptedGap = 0
+	f.expectTimerAfter("earlier", 10*time.Hour-time.Minute)
+	f.expectTimerAfter("new", outage-9*time.Hour)
+}
