@@ -111,8 +111,8 @@ func Open(path string, role Role, name string) (*Directory, error) {
 
 // readIdentity returns nil if the file is missing or damaged.
 func (d *Directory) readIdentity(fileName string) (*Identity, error) {
-	data, err := os.ReadFile(filepath.Join(d.path, fileName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	data, err := readFile(filepath.Join(d.path, fileName))
+	if err != nil {
 		return nil, err
 	}
 	var saved identityFile

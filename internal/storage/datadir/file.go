@@ -5,7 +5,21 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
+
+// readFile returns no data for a file that is missing or stays unreadable, as if its checksum were wrong.
+func readFile(path string) (data []byte, err error) {
+	err = medium.RetryRead(medium.DefaultRetryTime, func() (err error) {
+		data, err = os.ReadFile(path)
+		return err
+	})
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, medium.ErrUnreadable) {
+		return nil, nil
+	}
+	return data, err
+}
 
 // WriteFileAtomically durably replaces the file at path. After a crash it has its old or its new content. Calls for
 // one path must not overlap.

@@ -2,8 +2,6 @@ package datadir
 
 import (
 	"encoding/binary"
-	"errors"
-	"os"
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
@@ -22,8 +20,8 @@ const (
 // LoadIncarnations returns the arguments of the last SaveIncarnations on a store. It returns nothing for a damaged
 // file, which leaves the store's WAL position as its only credential.
 func (d *Directory) LoadIncarnations(store id.Store) (incarnations []uint64, address string, err error) {
-	data, err := os.ReadFile(filepath.Join(d.getPathOfStore(store), incarnationsName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+	data, err := readFile(filepath.Join(d.getPathOfStore(store), incarnationsName))
+	if err != nil {
 		return nil, "", err
 	}
 	if len(data) < incarnationsHeaderBytes || binary.LittleEndian.Uint64(data) != xxh3.Hash(data[8:]) {

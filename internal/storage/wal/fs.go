@@ -5,6 +5,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 // FS is the file system that a Log uses. A change to a directory is durable after SyncDirectory.
@@ -20,7 +23,7 @@ type FS interface {
 }
 
 // File is a segment file. Its content and size are durable after Sync. The offset, the length and the memory address
-// of each write are multiples of PageSize.
+// of each write are multiples of PageSize. A read wraps medium.ErrUnreadable only after it has failed repeatedly.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
@@ -85,6 +88,23 @@ type systemFile struct {
 	*os.File
 	// writer is opened by the first write. It is File if direct I/O is not supported.
 	writer *os.File
+	// isDamaged is true once a read has failed for the retry time. The search for the unreadable pages does not wait again.
+	isDamaged atomic.Bool
+}
+
+func (f *systemFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	retryTime := medium.DefaultRetryTime
+	if f.isDamaged.Load() {
+		retryTime = 0
+	}
+	err = medium.RetryRead(retryTime, func() (err error) {
+		count, err = f.File.ReadAt(buffer, offset)
+		return err
+	})
+	if errors.Is(err, medium.ErrUnreadable) {
+		f.isDamaged.Store(true)
+	}
+	return count, err
 }
 
 func (f *systemFile) WriteAt(data []byte, offset int64) (int, error) {

@@ -11,8 +11,12 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// replayReadSize is the size of sequential reads during recovery.
-const replayReadSize = 256 << 10
+const (
+	// replayReadSize is the size of sequential reads during recovery.
+	replayReadSize = 256 << 10
+	// maxUnreadableTailPages keeps a disk that fails as a whole from looking like a torn tail, which is truncated.
+	maxUnreadableTailPages = 16
+)
 
 // Open creates or recovers the log in directory and calls visit for each record, in order. A record is valid only
 // during its call. Open discards a torn tail, and returns ErrCorrupt if synced data is damaged. Every visited record
@@ -83,6 +87,7 @@ func (s *segmentSet) recoverLog(visit func(id.Position, []byte) error) (end id.P
 		}
 		reader.segment = current
 		reader.window = nil
+		reader.unreadableCount = 0
 		end, err = reader.replayBatches(visit)
 		if err != nil {
 			return 0, err
@@ -109,6 +114,8 @@ type segmentReader struct {
 	buffer      []byte
 	window      []byte
 	windowStart id.Position
+	// unreadableCount is the number of reads of an unreadable page of the segment.
+	unreadableCount int
 }
 
 // readRange returns size bytes at position, or fewer at the end of the file.
@@ -118,11 +125,13 @@ func (r *segmentReader) readRange(position id.Position, size int) (data []byte, 
 		if readSize > len(r.buffer) {
 			r.buffer = make([]byte, readSize)
 		}
-		r.window, err = r.segment.readAt(r.buffer[:readSize], position)
+		var unreadableCount int
+		r.window, unreadableCount, err = r.segment.readAt(r.buffer[:readSize], position)
 		if err != nil {
 			return nil, err
 		}
 		r.windowStart = position
+		r.unreadableCount += unreadableCount
 	}
 	data = r.window[position-r.windowStart:]
 	return data[:min(size, len(data))], nil
@@ -171,6 +180,9 @@ func (r *segmentReader) readBatch(start id.Position) ([]byte, error) {
 func (r *segmentReader) checkTail(end id.Position) error {
 	for position := end + PageSize; ; position += PageSize {
 		header, err := r.readRange(position, batchHeaderSize)
+		if r.unreadableCount > maxUnreadableTailPages {
+			return fmt.Errorf("%w: more than %d pages of segment %s are unreadable", ErrCorrupt, maxUnreadableTailPages, r.segment.name)
+		}
 		if len(header) < batchHeaderSize {
 			return err
 		}

@@ -33,10 +33,13 @@ func Scan(directory string, fs FS, visit func(record []byte), visitGap func()) (
 		if err != nil {
 			return 0, err
 		}
-		scanner.scanSegment(&segmentReader{identity: identity, segment: opened})
-		if err := opened.file.Close(); err != nil {
+		err = scanner.scanSegment(&segmentReader{identity: identity, segment: opened})
+		if err := errors.Join(err, opened.file.Close()); err != nil {
 			return 0, err
 		}
+	}
+	if scanner.hasUnreadablePage {
+		visitGap() // An unreadable last batch may be no torn write.
 	}
 	return scanner.end, nil
 }
@@ -48,9 +51,11 @@ type logScanner struct {
 	// end follows the last valid batch, and is set once hasStarted is true.
 	end        id.Position
 	hasStarted bool
+	// hasUnreadablePage describes the latest segment.
+	hasUnreadablePage bool
 }
 
-func (s *logScanner) scanSegment(reader *segmentReader) {
+func (s *logScanner) scanSegment(reader *segmentReader) error {
 	start := reader.segment.start
 	if !s.hasStarted {
 		s.hasStarted = true
@@ -60,7 +65,7 @@ func (s *logScanner) scanSegment(reader *segmentReader) {
 	for position := start; position < start+id.Position(reader.segment.allocatedSize); {
 		data, err := reader.readBatch(position)
 		if err != nil {
-			s.visitGap() // An unreadable last batch is no torn write.
+			return err
 		}
 		if data == nil {
 			position += PageSize
@@ -75,6 +80,8 @@ func (s *logScanner) scanSegment(reader *segmentReader) {
 		position += id.Position(AlignUp(len(data)))
 		s.end = position
 	}
+	s.hasUnreadablePage = reader.unreadableCount > 0
+	return nil
 }
 
 // skipTo reports a gap if the log continues at position, which is not its end.

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 )
 
 const (
@@ -221,10 +222,10 @@ func (s *segmentSet) readRecord(start id.Position) ([]byte, error) {
 	if source == nil {
 		return nil, fmt.Errorf("%w: position %d, first %d", ErrOutOfRange, start, s.first.Load())
 	}
-	frame, err := source.readAt(make([]byte, readAheadSize), start)
+	frame, _, err := source.readAt(make([]byte, readAheadSize), start)
 	if err == nil && len(frame) >= recordHeaderSize {
 		if length := decodeLength(frame); length <= MaxRecordSize && recordHeaderSize+length > len(frame) {
-			frame, err = source.readAt(make([]byte, recordHeaderSize+length), start)
+			frame, _, err = source.readAt(make([]byte, recordHeaderSize+length), start)
 		}
 	}
 	if err != nil {
@@ -237,13 +238,28 @@ func (s *segmentSet) readRecord(start id.Position) ([]byte, error) {
 	return payload, nil
 }
 
-// readAt returns the prefix of buffer that the file filled.
-func (s *segment) readAt(buffer []byte, position id.Position) ([]byte, error) {
-	count, err := s.file.ReadAt(buffer, int64(position-s.start))
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("read WAL at position %d: %w", position, err)
+// readAt returns the prefix of buffer that the file filled. An unreadable page reads as zeroes, so the rules for a wrong
+// checksum decide whether it is corruption, a torn tail or unused space.
+func (s *segment) readAt(buffer []byte, position id.Position) (data []byte, unreadableCount int, err error) {
+	offset := int64(position - s.start)
+	count, err := s.file.ReadAt(buffer, offset)
+	if errors.Is(err, medium.ErrUnreadable) {
+		for count, err = 0, nil; count < len(buffer) && err == nil; {
+			pageOffset := offset + int64(count)
+			page := buffer[count:min(len(buffer), count+PageSize-int(pageOffset%PageSize))]
+			var pageBytes int
+			if pageBytes, err = s.file.ReadAt(page, pageOffset); errors.Is(err, medium.ErrUnreadable) {
+				clear(page)
+				pageBytes, err = len(page), nil
+				unreadableCount++
+			}
+			count += pageBytes
+		}
 	}
-	return buffer[:count], nil
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, 0, fmt.Errorf("read WAL at position %d: %w", position, err)
+	}
+	return buffer[:count], unreadableCount, nil
 }
 
 func (s *segmentSet) closeSegments() error {
