@@ -193,3 +193,21 @@ func (c *fakeCluster) findLastCommand(commandType wire.CommandType) *wire.Replic
 	}
 	return nil
 }
+
+// Admission raises each replica's promise to the pending number, so none can be promoted for it. The two lagging logs
+// cover a quorum too, but the wait for that source is needless, and never ends if one of their nodes dies.
+func TestFailoverProposesAgainForReplicasAdmittedAfterProposal(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	voters, p := c.listVoters(0), c.getPartition(0)
+	voters[0].isCutOff = true
+	c.writeEntry(p.id)
+	c.dropCommands(wire.CommandType_COMMAND_TYPE_SEAL)
+	c.killNodes(voters...)
+	c.replaceLeader()
+	c.startNodes(voters...)
+	c.runFor(100 * time.Millisecond)
+	c.killNodes(voters...)
+	hasPromoted := c.dropCommands(wire.CommandType_COMMAND_TYPE_PROMOTE)
+	c.startNodes(voters...)
+	c.runUntil(time.Second, "PROMOTE is sent", hasPromoted)
+}

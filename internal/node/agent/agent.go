@@ -118,6 +118,9 @@ type Agent struct {
 	storeList storeListState
 	// memberHighWaterMarks makes the node a holder of the manager members' high-water marks.
 	memberHighWaterMarks highwater.Set
+	// isInformed is true once a leader has addressed this process. Any other message can be older than the marks that the
+	// previous process held.
+	isInformed bool
 	// quarantinedStores describes those of Identity.QuarantinedStoreIDs that have been scanned.
 	quarantinedStores []*wire.QuarantinedStore
 }
@@ -203,7 +206,7 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 		a.sendToManager(header.Address, &wire.ControlMessage{ProbeResponse: true})
 	case message.HighWaterMarkRequest != nil:
 		response := &wire.HighWaterMarkResponse{
-			HighWaterMark: a.memberHighWaterMarks.GetHighWaterMark(message.HighWaterMarkRequest.Id), Incarnation: message.HighWaterMarkRequest.Incarnation, Uninformed: a.managers.term == 0,
+			HighWaterMark: a.memberHighWaterMarks.GetHighWaterMark(message.HighWaterMarkRequest.Id), Incarnation: message.HighWaterMarkRequest.Incarnation, Uninformed: !a.isInformed,
 		}
 		a.sendToManager(header.Address, &wire.ControlMessage{HighWaterMarkResponse: response})
 		return
@@ -222,6 +225,7 @@ func (a *Agent) handleManagerMessage(message *wire.ControlMessage) {
 		}
 		return
 	}
+	a.isInformed = a.isInformed || message.Incarnation == a.incarnation
 	a.updateClock(message)
 	if message.Assignment != nil {
 		a.handleAssignment(message.Assignment)

@@ -309,3 +309,15 @@ func TestStallResponsesAreBatched(t *testing.T) {
 		t.Errorf("%d messages carried %d responses in 10 s, expected at most 40 with 2003", messageCount, responseCount)
 	}
 }
+
+func TestMessageForEarlierProcessLeavesNodeUninformed(t *testing.T) {
+	h := newTestHost()
+	for _, incarnation := range []uint64{0, h.incarnation + 2, h.incarnation} {
+		h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{Incarnation: incarnation})
+		h.receiveFromLeader("m2", generation, 0, &wire.ControlMessage{HighWaterMarkRequest: &wire.HighWaterMarkRequest{Id: 1}})
+		response := h.sent["m2"][len(h.sent["m2"])-1].HighWaterMarkResponse
+		if expected := incarnation != h.incarnation; response.Uninformed != expected {
+			t.Errorf("uninformed is %v after a message for incarnation %d, expected %v", response.Uninformed, incarnation, expected)
+		}
+	}
+}

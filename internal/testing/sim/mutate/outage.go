@@ -5,4 +5,10 @@ var _ = registerMutants([]mutant{
 	{name: "one-way-node-stays-alive", test: "TestPrimaryThatReceivesNothingIsReplaced", edits: []edit{{
 		"cluster/liveness/detector.go", "state.oneWayTime != 0 && now >= state.oneWayTime", "false",
 	}}},
+	{name: "unpromotable-voter-awaited", testPackage: "manager/manager", test: "TestFailoverProposesAgainForReplicasAdmittedAfterProposal", edits: []edit{{
+		"manager/manager/promotion.go", " && l.hasUnpromotableVoter(p, a) {", " && false {",
+	}}},
+	{name: "delayed-message-informs-node", testPackage: "node/agent", test: "TestMessageForEarlierProcessLeavesNodeUninformed", edits: []edit{{
+		"node/agent/agent.go", "Uninformed: !a.isInformed", "Uninformed: a.managers.term == 0",
+	}}},
 })
