@@ -144,7 +144,13 @@ func (w *world) findKeyRange(partitionID id.Partition) keys.Range {
 // isVoterCopying reports whether the voter's disk lacks a complete copy, or is in no node.
 func (w *world) isVoterCopying(query voterQuery) bool {
 	data := w.findStoreData(id.Store(query.member.StoreId))
-	return data == nil || slices.ContainsFunc(data.listPossibleStates(query.partition), func(state storedPartition) bool {
+	if data == nil {
+		return true
+	}
+	// A copy that has received no chunk yet shows only in the log.
+	held := getState[deletionOracle](w).copies[copyKey{id.Store(query.member.StoreId), query.partition}]
+	isReset := held != nil && held.copyEpoch != data.partitions[query.partition].progress.GetCopyEpoch()
+	return isReset || slices.ContainsFunc(data.listPossibleStates(query.partition), func(state storedPartition) bool {
 		cursor := state.progress.GetCopyCursor()
 		if len(state.progress.GetDamagedRanges()) > 0 {
 			cursor = state.progress.ActualCopyCursor
@@ -169,10 +175,7 @@ func (w *world) findIntactVoter(record *partitionRecord, keyRange keys.Range, ma
 		query := voterQuery{member, record.id}
 		isVoter := !slices.ContainsFunc(sets, func(voters []*wire.Member) bool { return !listsStore(voters, store) })
 		isUsable := !w.oracle.getStore(store).isDamaged && !getState[quarantineOracle](w).quarantined[copyKey{store, record.id}]
-		// A copy that has received no chunk yet shows only in the log.
-		held := getState[deletionOracle](w).copies[copyKey{store, record.id}]
-		isReset := held != nil && held.copyEpoch != n.data.partitions[record.id].progress.GetCopyEpoch()
-		if isVoter && isUsable && !isReset && slices.Contains(machines, n.machine) && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange) {
+		if isVoter && isUsable && slices.Contains(machines, n.machine) && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange) {
 			return n
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	// minHolderWait is the manager's wait for a holder, less a tolerance for the rate of its clock.
 	minHolderWait      = 2900 * time.Millisecond
 	forkSampleInterval = 50 * time.Millisecond
+	// deposalTimeout after the final heal allows for one heartbeat and one inventory. The final reads can end sooner.
+	deposalTimeout = 2 * time.Second
 )
 
 // forkHistory is the part of a partitionRecord that concerns permitted losses.
@@ -87,9 +89,12 @@ func setUpForkChecks(w *world) {
 		firstSeals: map[id.Partition]firstSeal{}}
 	w.hooks.onRecord.subscribe(o.observeRecord)
 	w.hooks.onDeletion.subscribe(func(deleted deletion) { o.checkChange(deleted, "deletes") })
+	var healTime time.Duration
+	w.hooks.onFinalHeal.subscribe(func(*world) { healTime = w.now })
 	w.hooks.onFinalCheck.subscribe(func(*world) {
 		o.checkSavedWrites()
 		for _, record := range w.oracle.partitions {
+			w.runUntil(healTime+deposalTimeout-w.now, func() bool { return o.findStalePrimary(record) == nil })
 			if stale := o.findStalePrimary(record); stale != nil {
 				w.reportViolation("stale primary: %s still serves an abandoned history of partition %v in the healed cluster", stale.name, record.id)
 			}
