@@ -38,42 +38,43 @@ type pageBuffer struct {
 	// bounds is the scanned range. nextKey is the storage key that the page token names, if there is one.
 	bounds  keys.Range
 	nextKey []byte
+
+	// Scratch space of readPage. visit is the method addRow.
+	prefix, token []byte
+	limit         int
+	visit         func(key, stored []byte) bool
 }
 
 type itemEnd struct{ sortKey, value int }
 
 // readPage fails only if the page token is malformed.
 func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *keelsonv1.ScanRequest) (isLoaded bool, err error) {
-	prefix := keys.AppendKeyPrefix(nil, table, request.PartitionKey, keys.KindItem)
+	p.prefix = keys.AppendKeyPrefix(p.prefix[:0], table, request.PartitionKey, keys.KindItem)
+	p.nextKey = p.nextKey[:0]
 	p.response = keelsonv1.ScanResponse{Items: p.response.Items[:0]}
 	p.items = p.items[:0]
 	p.sortKeys = p.sortKeys[:0]
 	p.values = p.values[:0]
 	p.ends = p.ends[:0]
-	p.bounds, err = MakeScanRange(prefix, request)
-	if err != nil {
+	if err := p.setBounds(request); err != nil {
 		return false, err
 	}
-	limit := cmp.Or(int(request.Limit), DefaultScanItems)
+	p.limit = cmp.Or(int(request.Limit), DefaultScanItems)
+	if p.visit == nil {
+		p.visit = p.addRow
+	}
 	// A page looks at one more item for its token.
-	isLoaded = reader.TryScan(partition.Query{Range: p.bounds, Reverse: request.Reverse, RowLimit: limit + 1}, func(key, stored []byte) bool {
-		sortKey := key[len(prefix):]
-		value, version := decodeItem(stored)
-		if len(p.items) == limit || len(p.sortKeys)+len(p.values)+len(sortKey)+len(value) > MaxScanBytes {
-			p.response.NextPageToken = base64.RawURLEncoding.EncodeToString(append([]byte{pageTokenPrefix}, sortKey...))
-			p.nextKey = append(p.nextKey[:0], key...)
-			return false
-		}
-		p.sortKeys = append(p.sortKeys, sortKey...)
-		p.values = append(p.values, value...)
-		p.items = append(p.items, keelsonv1.Item{Version: version})
-		p.ends = append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
-		return true
-	})
-	if !isLoaded {
+	if !reader.TryScan(partition.Query{Range: p.bounds, Reverse: request.Reverse, RowLimit: p.limit + 1}, p.visit) {
 		return false, nil
 	}
+	// One string holds the sort keys and the token.
+	tokenStart := len(p.sortKeys)
+	if len(p.nextKey) > 0 {
+		p.token = append(append(p.token[:0], pageTokenPrefix), p.nextKey[len(p.prefix):]...)
+		p.sortKeys = base64.RawURLEncoding.AppendEncode(p.sortKeys, p.token)
+	}
 	sortKeys := string(p.sortKeys)
+	p.response.NextPageToken = sortKeys[tokenStart:]
 	start := itemEnd{}
 	for index, end := range p.ends {
 		item := &p.items[index]
@@ -85,14 +86,28 @@ func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *
 	return true, nil
 }
 
-// MakeScanRange intersects the request's bounds with its page token, which names the first sort key of the page.
-func MakeScanRange(prefix []byte, request *keelsonv1.ScanRequest) (keys.Range, error) {
+func (p *pageBuffer) addRow(key, stored []byte) (hasRoom bool) {
+	sortKey := key[len(p.prefix):]
+	value, version := decodeItem(stored)
+	if len(p.items) == p.limit || len(p.sortKeys)+len(p.values)+len(sortKey)+len(value) > MaxScanBytes {
+		p.nextKey = append(p.nextKey, key...)
+		return false
+	}
+	p.sortKeys = append(p.sortKeys, sortKey...)
+	p.values = append(p.values, value...)
+	p.items = append(p.items, keelsonv1.Item{Version: version})
+	p.ends = append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
+	return true
+}
+
+// setBounds intersects the request's bounds with its page token, which names the first sort key of the page.
+func (p *pageBuffer) setBounds(request *keelsonv1.ScanRequest) error {
 	startKey := request.StartKey
 	endKey := request.EndKey
 	if request.PageToken != "" {
 		token, err := base64.RawURLEncoding.DecodeString(request.PageToken)
 		if err != nil || len(token) == 0 || len(token) > 1+MaxKeyBytes || token[0] != pageTokenPrefix {
-			return keys.Range{}, fmt.Errorf("page token %.64q did not come from a scan response", request.PageToken)
+			return fmt.Errorf("page token %.64q did not come from a scan response", request.PageToken)
 		}
 		firstKey := string(token[1:])
 		if !request.Reverse {
@@ -101,9 +116,10 @@ func MakeScanRange(prefix []byte, request *keelsonv1.ScanRequest) (keys.Range, e
 			endKey = firstKey + "\x00"
 		}
 	}
-	prefix = prefix[:len(prefix):len(prefix)]
+	p.bounds.Start = append(append(p.bounds.Start[:0], p.prefix...), startKey...)
+	p.bounds.End = append(append(p.bounds.End[:0], p.prefix...), endKey...)
 	if endKey == "" {
-		return keys.Range{Start: append(prefix, startKey...), End: keys.MakePrefixEnd(prefix)}, nil
+		p.bounds.End[len(p.prefix)-1]++ // The prefix ends with keys.KindItem, which is below 0xff.
 	}
-	return keys.Range{Start: append(prefix, startKey...), End: append(prefix, endKey...)}, nil
+	return nil
 }

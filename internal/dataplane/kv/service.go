@@ -18,16 +18,12 @@ type Service struct {
 	latestPrimary partition.Primary
 	latestState   *deduplicationState
 
-	readSets    map[readSetOwner][]*ReadSet
-	freeReplies []*reply
-	freePages   []*pageBuffer
-	freeGets    []*waitingGet
+	readSets            map[readSetOwner][]*ReadSet
+	freeReplies         []*reply
+	freeGets, freeScans readPool
 	// Scratch space that is reused between requests.
 	keyBuffer, valueBuffer []byte
 	batchBuffer            partition.Batch
-	response               wire.Response
-	getResponse            keelsonv1.GetResponse
-	item                   keelsonv1.Item
 }
 
 // NewService returns a Service without primaries.
@@ -57,37 +53,6 @@ func RespondAfter(result *wire.Response, respond partition.Responder) partition.
 	}
 }
 
-// HandleGet reads one item. It retains request until the response.
-func (s *Service) HandleGet(primary partition.Primary, request *keelsonv1.GetRequest, respond partition.Responder) {
-	get := takeOrCreate(&s.freeGets)
-	if get.done == nil {
-		get.service = s
-		get.done = get.readAndRespond
-	}
-	get.primary = primary
-	get.request = request
-	get.respond = respond
-	primary.Confirm(get.done)
-}
-
-// HandleScan reads one page of items. It retains request until the response.
-func (s *Service) HandleScan(primary partition.Primary, request *keelsonv1.ScanRequest, respond partition.Responder) {
-	r := s.takeReply(respond, wire.Code_CODE_NOT_PRIMARY)
-	r.page = takeOrCreate(&s.freePages)
-	switch isLoaded, err := r.page.readPage(primary.GetCommitted(), primary.GetID().GetTable(), request); {
-	case err != nil:
-		r.response.Code = wire.Code_CODE_INVALID_ARGUMENT
-		r.response.Message = err.Error()
-		r.completeRequest(true)
-	case !isLoaded:
-		r.releaseReply()
-		LoadAndRetry(primary, respond, func() { s.HandleScan(primary, request, respond) })
-	default:
-		r.response.Scan = &r.page.response
-		primary.Confirm(r.done)
-	}
-}
-
 // HandleWrite executes request.Write at most once. It retains request until the response.
 func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, respond partition.Responder) {
 	write := request.Write
@@ -109,7 +74,7 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 		s.RejectOperation(primary, &operation, MakeError(wire.Code_CODE_FAILED_PRECONDITION, err.Error()), respond)
 		return
 	}
-	r := s.takeReply(respond, wire.Code_CODE_INTERRUPTED)
+	r := s.takeReply(respond)
 	r.response.Write = &r.write
 	r.write.Version = primary.GetNextVersion()
 	r.write.Counters = counters

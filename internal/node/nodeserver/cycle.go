@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
@@ -60,14 +59,13 @@ func (t *loopThread) runCycles(ctx context.Context) {
 func (t *loopThread) readSources(start time.Duration) (hadWork bool) {
 	for now := start; ; now = t.node.getMonotonicTime() {
 		queue := &t.urgentSources
-		if len(*queue) == 0 {
+		if queue.Len() == 0 {
 			queue = &t.clientSources
-			if len(*queue) == 0 || now-start > maxPhaseDuration {
+			if queue.Len() == 0 || now-start > maxPhaseDuration {
 				return hadWork
 			}
 		}
-		source := (*queue)[0]
-		*queue = fifo.DropPrefix(*queue, 1)
+		source := queue.Pop()
 		hadWork = true
 		t.unlockForWork(now)
 		if source.HandleInput() {
@@ -99,7 +97,7 @@ func (t *loopThread) runShards() (hadWork bool) {
 // unlockForWork wakes another thread if the queued work has waited for too long.
 func (t *loopThread) unlockForWork(now time.Duration) {
 	var helper *loopThread
-	hasQueue := len(t.urgentSources)+len(t.clientSources)+len(t.shards) > 0
+	hasQueue := t.urgentSources.Len()+t.clientSources.Len()+len(t.shards) > 0
 	if hasQueue && now-t.helpTime > max(minHelpDelay, t.interval/2) && len(t.parked) > 1 {
 		t.helpTime = now
 		helper = t.takeParkedThread()

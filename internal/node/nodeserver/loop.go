@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
@@ -53,7 +54,7 @@ type eventLoop struct {
 	// interval is the pacer's at the end of the last cycle.
 	interval time.Duration
 	// The queued work: sources with input, and shards with events or requests.
-	urgentSources, clientSources []*transport.Source
+	urgentSources, clientSources fifo.Queue[*transport.Source]
 	shards                       []*shardRunner
 	queuedBytes                  int64
 	// deferred is the output that waits for the end of a paced cycle's execution, since deferTime.
@@ -155,7 +156,7 @@ func (l *eventLoop) unlockAndWake() {
 }
 
 func (l *eventLoop) hasWork() bool {
-	return len(l.urgentSources) > 0 || len(l.clientSources) > 0 || len(l.shards) > 0 || l.deferred.isPending()
+	return l.urgentSources.Len() > 0 || l.clientSources.Len() > 0 || len(l.shards) > 0 || l.deferred.isPending()
 }
 
 func (l *eventLoop) findDeadline() time.Duration {
@@ -180,9 +181,9 @@ func (l *eventLoop) takeParkedThread() *loopThread {
 func (l *eventLoop) queueSources(sources []*transport.Source) {
 	for _, source := range sources {
 		if source.IsUrgent() {
-			l.urgentSources = append(l.urgentSources, source)
+			l.urgentSources.Push(source)
 		} else {
-			l.clientSources = append(l.clientSources, source)
+			l.clientSources.Push(source)
 		}
 	}
 }

@@ -30,11 +30,12 @@ const (
 const (
 	sessionField protowire.Number = 3
 	getField     protowire.Number = 6
+	scanField    protowire.Number = 7
 	writeField   protowire.Number = 8
 	callField    protowire.Number = 9
 )
 
-// clientRequest is a request from its arrival to its response. It is pooled with the messages of a get, a write or a call,
+// clientRequest is a request from its arrival to its response. It is pooled with the messages of a get, a scan, a write or a call,
 // which the services do not retain beyond the response.
 type clientRequest struct {
 	// The first fields share a cache line, because they are the ones that the response needs.
@@ -52,6 +53,7 @@ type clientRequest struct {
 	payload  []byte
 	get      keelsonv1.GetRequest
 	envelope wire.Request
+	scan     keelsonv1.ScanRequest
 	session  wire.Session
 	write    keelsonv1.WriteRequest
 	call     keelsonv1.CallRequest
@@ -105,7 +107,7 @@ func (r *clientRequest) decodeFrame(frame transport.Frame) error {
 	return nil
 }
 
-// presetMessages reports whether the only body of the encoded request is a get, a write or a call. It sets the fields that
+// presetMessages reports whether the only body of the encoded request is a get, a scan, a write or a call. It sets the fields that
 // the decoder then fills instead of allocating.
 func (r *clientRequest) presetMessages(encoded []byte) bool {
 	r.envelope = wire.Request{}
@@ -120,6 +122,9 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 		case field == getField:
 			r.envelope.Get = &r.get
 			r.get = keelsonv1.GetRequest{}
+		case field == scanField:
+			r.envelope.Scan = &r.scan
+			r.scan = keelsonv1.ScanRequest{}
 		case field == writeField:
 			clear(r.write.Mutations)
 			r.envelope.Write = &r.write

@@ -18,6 +18,8 @@ const (
 	minTrialPeriod, pacedTrialPeriod, maxTrialPeriod = 8, 64, 256
 	// Pacing fails a trial if it lowers the request rate by maxRateLoss plus rateDeviationCount standard deviations.
 	maxRateLoss, rateDeviationCount = 0.08, 3
+	// With maxRequestsPerRead, the clients batch by themselves.
+	maxRequestsPerRead = 8
 
 	// Background work is limited from busyUtilization on, until the utilization falls below half of that.
 	busyUtilization = 0.6
@@ -59,7 +61,7 @@ type paceSample struct {
 	interval time.Duration
 	isTrial  bool
 	// overlappingCount counts the requests that arrived while another one was unanswered.
-	requestCount, overlappingCount int
+	requestCount, overlappingCount, readCount int
 }
 
 // NewPacer returns the Pacer of a process that may use coreCount cores.
@@ -75,9 +77,10 @@ func getProcessCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// CountRequests records new client requests. isOverlapping tells whether the node has more than one unanswered request.
+// CountRequests records the client requests of one read. isOverlapping tells whether the node has more than one unanswered request.
 func (p *Pacer) CountRequests(count int, isOverlapping bool) {
 	p.window.requestCount += count
+	p.window.readCount++
 	if isOverlapping {
 		p.window.overlappingCount += count
 	}
@@ -103,7 +106,8 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 		p.busyDeadline.Store(now.Add(8 * paceWindow).UnixNano())
 	}
 	// A cycle must have requests to share its cost.
-	canBatch := 2*ended.overlappingCount > ended.requestCount && rate > float64(paceWindow/maxPaceInterval)
+	canBatch := 2*ended.overlappingCount > ended.requestCount && rate > float64(paceWindow/maxPaceInterval) &&
+		ended.requestCount < maxRequestsPerRead*ended.readCount
 	wasPaced := p.interval != 0
 	switch {
 	case ended.isTrial:
