@@ -91,7 +91,50 @@ Making the time correctable broke four things that had relied on its never decre
 0.1.0 did not record whether a timer has a delay or a date, or when it was set. A timer from before its wrong step and one from
 after it look alike, so one of them has to be wrong. They keep the moment at which 0.1.0 would have fired them.
 
+## Dates, and the present time after a cold start
+
+The choice under "Cold starts" was wrong in the common case, where the outage is real. Handlers stamped Monday's charges as Friday
+for ten minutes. And the postponement applied to dates too: a date 3 s ahead was 63 hours ahead of the stored time, kept that
+distance through the step, and fired 63 hours late, while `describe` showed the right date.
+
+The leader now sends two readings while a gap waits: the cluster's time as before, and the median as the *present time*. Handlers
+see the second. Earlier timers must wait and new ones must not, although their due times interleave.
+
+| Option | Result |
+|---|---|
+| Step the time at once, and mark the earlier timers | A write for each timer in the cluster. Sessions and expiry would follow a wrong clock too. |
+| A second cursor by the present time, and a mark on new timers | Each new primary passes over all timers of the outage. The mark has to name its gap, or it protects nothing at the next cold start. |
+| Index a new timer earlier by the gap, and store its date beside (chosen) | One cursor. Delays are stored exactly as before. When the gap is accepted or withdrawn, the existing postponement indexes the timer again. |
+
+The date is stored in `latest_time` with the maximum `min_age`. Release 0.2.0 reads that as "wait until `latest_time`", so the
+record needs no new version. Dates that 0.2.0 stored with a postponement ignore it now. Release 0.1.0 reads only the index, so at
+cluster version 1 a date is not shifted and waits for the step.
+
+The present time is the lower median of the nodes that have reported, from the second one on. A majority of all nodes would come
+too late, because two nodes can serve a partition. A single node would let the first wrong clock set the time. The leader computes
+it on each node's first heartbeat, since a Promote can precede its next tick. Clocks that are behind at a cold start are a step as before.
+
+A date in the past was raised to the current time, and so moved too: after a step back of a year it waited for that year. Storing it
+unchanged would let a handler that keeps setting a past date overtake every call. The index is still raised, and the date is kept
+beside it. Seed 926055161 was the same clamp for a delay, with a step forward during the handler: the timer got a time whose offset
+was never recorded, so no sweep followed the step back.
+
+## Slewed monotonic clocks
+
+`CLOCK_MONOTONIC` follows NTP's slew, by up to 1/12 under chronyd. A correction of 60 s on the manager leader alone put the
+cluster's time 47 s ahead. Servers now give the protocol logic `CLOCK_MONOTONIC_RAW`.
+
+Without cgo that is a system call: 320 ns on a machine with a load average of about 25. Extrapolating from `CLOCK_MONOTONIC` between
+samples was rejected, because a correction can take the result back unless all cores share a maximum. A node instead reads the raw clock
+once for each hold of a shard, and keeps `time.Since` for its loop and its metrics.
+
+The raw clock also lacks NTP's correction of the oscillator, which had two consequences. An age that is 100 ppm fast gains 2 s on the
+cluster's time in 6 hours, which looked like a step back and advanced every delay; decreases of 1 to 2 s now only move the reference.
+And request IDs are kept for one minute more than the promised day.
+
+No test slews a real clock, which needs the whole machine. The tests check which clock is read.
+
 ## What remains
 
 A wrong majority that lasts for the step delay is believed, and timers fire by it. A new leader starts that delay again. A cold
-start takes up to a minute from the wall clocks. The first start after the upgrade trusts the median, as it has nothing else.
+start takes up to a minute from the wall clocks, and handlers believe a wrong median until it is corrected. The first start after the upgrade trusts the median, as it has nothing else.

@@ -49,6 +49,26 @@ for 271, 258 and 286 ms, and commits for 309, 302 and 335 ms. The lost range hel
 - The first version called the lost-range file enough for a downgrade. Release 0.1.0 ignores it and would answer "absent" for
   the salvaged rows. A marker of an unknown Pebble format now keeps it from starting until the progress records have the ranges.
 
+## Errors that are not damage
+
+One EIO while the store opened cost all its tables, and so did any error without an errno. The second was found through an import from
+quarantine: one EMFILE abandoned the Pebble instance with its lock, the retry got "lock held by current process", and that counted as a
+lost MANIFEST. The classification listed what was *not* damage. It now lists what is: a checksum error, a missing or short file, and a read
+that has failed for 3 s.
+
+| Where to retry | Verdict |
+|---|---|
+| In the salvage | Rejected: Pebble is closed then, so every read of the node would wait 3 s for each bad block |
+| In the file system below Pebble, 3 s for the first failure in a file and three attempts for the others | Chosen: only the read that met the sector waits |
+
+A test fails each file operation of a start and a scan once, with EMFILE and with EIO, and requires that nothing is quarantined.
+An import opens its store read-only, so that no background goroutine can fail, and closes it after a failure. The scan of a quarantined WAL
+had the same fault in another form: it took any read error for a gap, so an import could silently end at an earlier entry.
+
+An unreadable page of the WAL reads as zeroes, and the rules for torn writes decide. Calling each one corruption would cost the store ID for a
+sector in unused space. But a disk that fails as a whole for a few seconds would then look like an empty tail and be truncated, hence the
+limit of 16 pages.
+
 ## Left as it is
 
 A damaged footer, metaindex or properties block costs the table's whole bounds, although its data blocks are intact. These are

@@ -52,3 +52,12 @@ The refusal of resends first lasted until the horizon had passed the discard, ab
 time lies beyond the session clock. After a correction of the cluster's time that clock leads, and its lead is stored in the very record
 that is discarded. A unit test then ran an increment twice. The lead cannot be recovered, so the refusal now lasts a day. That costs
 unknown outcomes in failovers of that partition for the day, and still assumes that no single call is resent for longer.
+
+## A discard during a delivery
+
+Seed 931058235 discarded an outbox whose delivery was in flight. Its sequence numbers restart at 0, so the result deleted a later effect,
+or stored a head above the tail, on which each new primary panicked. The discard's completion now makes that result remove nothing.
+Cancelling the delivery instead would have needed a second path through the outbox's loads.
+
+A stored head is always below its tail, so a corrupted record is recognized when it is read, and continues from 0. One whose tail has
+since passed its head looks valid, and the effects below that head are not delivered.

@@ -111,6 +111,13 @@ One of 28 runs of the real-process test showed a second race. One member had hea
 coordinator, with that member's earlier status, created a cluster. The coordinator now needs statuses that are newer than the call.
 A node that reaches a member only between that status and the creation is still not noticed.
 
+Seed 930005714 erased the forwarding node too, whose new process then supplied the heartbeat. Heartbeats are now counted for each
+incarnation, and any message of a node, not only a heartbeat, proves that its cluster exists.
+
+Members that listed only themselves in `--managers` each created a cluster, and the nodes joined the first. The request now carries the
+node's list, and a member with a shorter one refuses. Comparing the addresses was rejected, because a node may reach the members under
+other names. If the nodes list one member too, nothing shows the mistake.
+
 ## A rebuild refused by an outdated membership
 
 Seed 57642 at `6f22f38` left two of five members with a log. Member 0, at index 55, knew voters 0, 1 and 2. Member 2, at index 59,
