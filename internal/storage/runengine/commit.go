@@ -15,6 +15,13 @@ type writtenChange struct {
 
 // Commit implements engine.Engine. After an error none of the changes has taken effect.
 func (e *Engine) Commit(changes []engine.Change) error {
+	if e.lacksManifest {
+		// The next process would take a data file without a manifest for the loss of all keys.
+		if err := e.Sync(); err != nil {
+			return err
+		}
+		e.lacksManifest = false
+	}
 	writer := e.commitWriter
 	written := make([]writtenChange, len(changes))
 	var err error

@@ -40,6 +40,8 @@ type Engine struct {
 	lastSalt atomic.Uint64
 	// commitWriter belongs to the caller of Commit.
 	commitWriter *extentWriter
+	// lacksManifest, which does too, is true if the disk was full when the store was created.
+	lacksManifest bool
 	// behindCount and congestedCount are the numbers of partitions with at least behindRunCount and congestedRunCount runs.
 	behindCount, congestedCount atomic.Int32
 	statistics                  counters

@@ -71,6 +71,7 @@ func (e *Engine) recoverState() (err error) {
 		// A full disk must not prevent a start. Sync repeats the rewrite.
 		if err := e.rewriteManifest(); errors.Is(err, engine.ErrDiskFull) {
 			e.requestSyncLocked(0)
+			e.lacksManifest = len(records) == 0
 		} else if err != nil {
 			return err
 		}
