@@ -6,6 +6,7 @@ package pebbleengine
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -75,7 +76,7 @@ func Open(directory string, options engine.Options, fileSystem vfs.FS) (*Engine,
 	return e, nil
 }
 
-// Commit implements engine.Engine. It blocks while Pebble is behind.
+// Commit implements engine.Engine. It blocks while Pebble is behind. Calls for different partitions may overlap.
 func (e *Engine) Commit(changes []engine.Change) error {
 	for index := range changes {
 		if err := e.writePebble(func(instance *pebble.DB) error { return commitChange(instance, &changes[index]) }); err != nil {
@@ -120,6 +121,22 @@ func (e *Engine) LoadProgress(partitionID id.Partition) ([]byte, error) {
 		return nil, e.classifyError(fmt.Errorf("%w: progress of partition %v: %w", engine.ErrCorrupt, partitionID, err))
 	}
 	return encoded, nil
+}
+
+// ListPartitions returns the partitions that have a progress record, in order.
+func (e *Engine) ListPartitions() (partitionIDs []id.Partition, err error) {
+	prefix := keys.MakeProgressKey(0)
+	prefix = prefix[:len(prefix)-8]
+	var merger engine.Merger
+	defer merger.Close()
+	merger.AddSource(e.newCursor(&partition.Query{Range: keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}}), nil)
+	for {
+		row, err := merger.ExecuteRow()
+		if row == nil {
+			return partitionIDs, err
+		}
+		partitionIDs = append(partitionIDs, id.Partition(binary.BigEndian.Uint64(row.Key[len(prefix):])))
+	}
 }
 
 // EstimateSize implements engine.Engine. It counts only flushed data.
