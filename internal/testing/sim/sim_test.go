@@ -8,12 +8,17 @@ import (
 // quickSeedCount seeds run in every test run. Change neither the range nor the faults to make a failure go away.
 const quickSeedCount = 150
 
-func TestQuickSeeds(t *testing.T) {
+func TestQuickSeeds(t *testing.T) { runQuickSeeds(t, Selection{}, "") }
+
+func TestQuickOutageSeeds(t *testing.T) { runQuickSeeds(t, Selection{Outages: true}, " -outages") }
+
+// runQuickSeeds needs the flags with which the simulate command makes the same selection.
+func runQuickSeeds(t *testing.T, selection Selection, flags string) {
 	for seed := range uint64(quickSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if err := Run(seed, Selection{}, nil).Violation; err != nil {
-				t.Fatalf("%v\nreplay: go run ./internal/testing/sim/simulate -trace -seed %d", err, seed)
+			if err := Run(seed, selection, nil).Violation; err != nil {
+				t.Fatalf("%v\nreplay: go run ./internal/testing/sim/simulate%s -trace -seed %d", err, flags, seed)
 			}
 		})
 	}
@@ -21,8 +26,9 @@ func TestQuickSeeds(t *testing.T) {
 
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(15) {
-		if first, second := Run(seed, Selection{}, nil), Run(seed, Selection{}, nil); first.Digest != second.Digest || first.EventCount != second.EventCount {
+	for seed := range uint64(22) {
+		selection := Selection{Outages: seed%3 == 2}
+		if first, second := Run(seed, selection, nil), Run(seed, selection, nil); first.Digest != second.Digest || first.EventCount != second.EventCount {
 			t.Errorf("seed %d: digests %x and %x after %d and %d events", seed, first.Digest, second.Digest, first.EventCount, second.EventCount)
 		}
 	}

@@ -9,7 +9,7 @@ var _ = registerMutants([]mutant{
 		{"dataplane/activation/invocation.go", "RequestID: body.GetRequestId()", `RequestID: ""`},
 	}},
 	{name: "distant-timer-is-accepted", testPackage: "dataplane/activation", test: "TestDistantTimerFailsItsStep", edits: []edit{
-		{"dataplane/activation/timer.go", "id.Time(change.DueTime) > now+convertDuration(MaxDelay)", "false"},
+		{"dataplane/activation/timer.go", "dueTime > max(clocks.presentTime, workflow.primary.GetPresentTime())+convertDuration(MaxDelay)", "false"},
 	}},
 	{name: "resent-refusal-is-not-applied", testPackage: "rpc/gateway", test: "TestHTTPRequests", edits: []edit{
 		{"rpc/gateway/resend.go", `count != "" && count != "1"`, `count == "never"`},
@@ -20,10 +20,10 @@ var _ = registerMutants([]mutant{
 	{name: "unreadable-ca-file-keeps-authorities", testPackage: "rpc/security", test: "TestEditedAuthoritiesFileRevokes", edits: []edit{
 		{"rpc/security/reload.go", "next.authorities = makePool(authorities)", "next.authorities = makePool(authorities); if err != nil { next.authorities = previous.authorities }"},
 	}},
-	{name: "unknown-state-fields-are-dropped", testPackage: "../workflow/internal/codec", test: "TestUnknownFieldsSurvive", edits: []edit{
-		{"../workflow/internal/codec/state.go", "if !s.tree.containsUnknown {", "if s.tree != nil {"},
+	{name: "unknown-state-fields-are-dropped", testPackage: "../workflow/internal/codec", test: "TestUnknownAndUnchangedFieldsKeepStoredBytes", edits: []edit{
+		{"../workflow/internal/codec/state.go", "case s.stored == nil:", "case true:"},
 	}},
-	{name: "unknown-fields-follow-the-index", testPackage: "../workflow/internal/codec", test: "TestUncertainOwnerIsAnError", edits: []edit{
-		{"../workflow/internal/codec/match.go", "after.address != nil && after.address == before.address", "after != nil"},
+	{name: "nested-unknown-field-is-lost", testPackage: "../workflow/internal/codec", test: "TestLossOfNestedUnknownFieldFailsStep", edits: []edit{
+		{"../workflow/internal/codec/state.go", "s.checkReplacedFields(replaced, before); err != nil", "s.checkReplacedFields(replaced, before); false"},
 	}},
 })
