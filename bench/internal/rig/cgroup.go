@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -27,7 +29,19 @@ func NewMemoryGroup(name string) (*MemoryGroup, error) {
 	if err != nil {
 		return nil, err
 	}
-	cgroups, err := self.Cgroups()
+	group, err := findMemoryGroup(self)
+	if err != nil {
+		return nil, err
+	}
+	group.directory = filepath.Join(group.directory, "keelson-bench-"+strconv.Itoa(os.Getpid())+"-"+name)
+	if err := os.Mkdir(group.directory, 0o755); err != nil {
+		return nil, fmt.Errorf("create a memory cgroup: %w", err)
+	}
+	return group, nil
+}
+
+func findMemoryGroup(process procfs.Proc) (*MemoryGroup, error) {
+	cgroups, err := process.Cgroups()
 	if err != nil {
 		return nil, err
 	}
@@ -42,13 +56,20 @@ func NewMemoryGroup(name string) (*MemoryGroup, error) {
 		}
 	}
 	if group.directory == "" {
-		return nil, errors.New("this process is in no memory cgroup")
-	}
-	group.directory = filepath.Join(group.directory, "keelson-bench-"+strconv.Itoa(os.Getpid())+"-"+name)
-	if err := os.Mkdir(group.directory, 0o755); err != nil {
-		return nil, fmt.Errorf("create a memory cgroup: %w", err)
+		return nil, fmt.Errorf("process %d is in no memory cgroup", process.PID)
 	}
 	return &group, nil
+}
+
+// readMemoryLimit returns the limit of the process's own cgroup in bytes, or infinity if it has no readable one.
+func readMemoryLimit(process procfs.Proc) float64 {
+	if group, err := findMemoryGroup(process); err == nil {
+		content, _ := os.ReadFile(filepath.Join(group.directory, group.limitFile))
+		if limitBytes, err := strconv.ParseFloat(strings.TrimSpace(string(content)), 64); err == nil {
+			return limitBytes
+		}
+	}
+	return math.Inf(1)
 }
 
 // FormatPrefix returns the start of an argv that runs the rest in the cgroup.

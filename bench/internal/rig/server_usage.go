@@ -16,7 +16,7 @@ type Usage struct {
 	// ReadBytes and WrittenBytes are the process's disk I/O. A buffered write counts when it dirties a page.
 	ReadBytes, WrittenBytes float64
 	PeakResidentBytes       float64
-	// MemoryBytes is the memory of the machine.
+	// MemoryBytes is the limit of the process's cgroup, or else the memory of the machine.
 	MemoryBytes float64
 	// DataBytes excludes LogBytes, the size of the WAL's segments.
 	DataBytes, LogBytes float64
@@ -53,7 +53,7 @@ func ReadUsage(pid int, directory string) (usage Usage, err error) {
 	usage = Usage{
 		UserSeconds: float64(times.UTime) / ticksPerSecond, SystemSeconds: float64(times.STime) / ticksPerSecond,
 		ReadBytes: float64(transfers.ReadBytes), WrittenBytes: float64(transfers.WriteBytes),
-		PeakResidentBytes: float64(peakBytes), MemoryBytes: float64(*memory.MemTotal) * bytesPerKiB,
+		PeakResidentBytes: float64(peakBytes), MemoryBytes: min(float64(*memory.MemTotal)*bytesPerKiB, readMemoryLimit(process)),
 	}
 	logDirectories, err := filepath.Glob(filepath.Join(directory, "*", "wal"))
 	for _, logDirectory := range logDirectories {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
@@ -47,6 +48,7 @@ type trackingBenchmark struct {
 
 	shipmentCount                      uint64
 	eventsPerWrite, preloadConcurrency int
+	shareIndex, shareCount             int
 	rates                              []int
 	warmup, duration, timeout          time.Duration
 	isConditional, isPreloadOnly       bool
@@ -57,6 +59,8 @@ type trackingBenchmark struct {
 	managerCores, clientCores rig.Cores
 	admin                     *client.Client
 	servers                   []server
+	// processes holds the servers that this program has started, by address.
+	processes map[string]*devcluster.Process
 	// epoch is the time from which shipments arrive in all runs of this invocation.
 	epoch time.Time
 }
@@ -92,9 +96,11 @@ func newTrackingCommand(name string) *cobra.Command {
 	flags.StringArrayVar(&b.nodeFlags, "node-flag", nil, "further argument of each node (repeatable)")
 	flags.IntVar(&b.generatorCount, "generators", b.generatorCount, "limit of the generator processes, which have one core each")
 	flags.IntVar(&b.clientCount, "clients", 256, "client instances of all generators")
-	flags.Uint64Var(&b.shipmentCount, "shipments", b.shipmentCount, "preloaded shipments, of 20 events on average; a million occupy 13 GB in all")
+	flags.Uint64Var(&b.shipmentCount, "shipments", b.shipmentCount, "preloaded shipments, of 20 events on average; a million occupy 14 GB in all")
 	flags.IntVar(&b.eventsPerWrite, "events-per-write", 1, "events in one write of the preload; more is faster and less realistic")
 	flags.IntVar(&b.preloadConcurrency, "preload-concurrency", 4096, "writes in flight during the preload")
+	flags.IntVar(&b.shareCount, "preload-shares", 1, "machines that divide the preload, each with --preload-only")
+	flags.IntVar(&b.shareIndex, "preload-share", 0, "index of this machine among them")
 	flags.BoolVar(&b.isPreloadOnly, "preload-only", false, "exit after the preload")
 	flags.IntSliceVar(&b.rates, "rates", b.rates, "offered operations/s of consecutive runs")
 	flags.DurationVar(&b.warmup, "warmup", 30*time.Second, "load before each measurement")
@@ -121,6 +127,8 @@ func (b *trackingBenchmark) validateFlags() error {
 		return errors.New("--nodes, --partitions, --generators, --clients, --events-per-write and --preload-concurrency must be positive")
 	case b.nodeCoreCount < 0 || b.cgroupMiB < 0 || b.warmup < 0:
 		return errors.New("--node-cores, --cgroup-mib and --warmup must not be negative")
+	case b.shareIndex < 0 || b.shareIndex >= b.shareCount:
+		return fmt.Errorf("--preload-share %d is not an index below --preload-shares %d", b.shareIndex, b.shareCount)
 	case b.shipmentCount < uint64(b.generatorCount):
 		return fmt.Errorf("--shipments %d is below --generators %d", b.shipmentCount, b.generatorCount)
 	case len(b.rates) == 0 || slices.Min(b.rates) < 1 || b.hasFault() && len(b.rates) > 1:

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,6 @@ type server struct {
 	name, address string
 	// rack and httpAddress are empty for a manager member.
 	rack, httpAddress string
-	// process is nil unless this program has started the server.
-	process *devcluster.Process
 }
 
 func (s server) isNode() bool { return s.rack != "" }
@@ -52,8 +51,8 @@ func (b *trackingBenchmark) useLocalCluster(ctx context.Context, limitBytes int6
 			}
 		},
 		OnExit: func(process *devcluster.Process, err error) {
-			cancel(fmt.Errorf("%s has exited, with a memory limit of %d bytes (%w); end of its log:\n%.600s",
-				process.Name, limitBytes, err, process.ReadLogTail(2)))
+			cancel(fmt.Errorf("%s has exited, with a memory limit of %d bytes (%s); end of its log:\n%.600s",
+				process.Name, limitBytes, fmt.Sprint(err), process.ReadLogTail(2)))
 		},
 	})
 	if err != nil {
@@ -63,21 +62,14 @@ func (b *trackingBenchmark) useLocalCluster(ctx context.Context, limitBytes int6
 	defer cluster.Close()
 	ready, cancelReady := context.WithTimeout(ctx, readyTimeout)
 	defer cancelReady()
-	if err := cluster.WaitReady(ready); err != nil {
-		return err
-	}
-	b.endpoints = cluster.ListEndpoints()
-	err = b.useCluster(ctx, func(ctx context.Context) error {
-		for index, member := range b.servers {
-			processes := cluster.ListProcesses()
-			b.servers[index].process = processes[slices.IndexFunc(processes, func(p *devcluster.Process) bool { return p.Address == member.address })]
+	if err = cluster.WaitReady(ready); err == nil {
+		b.endpoints, b.processes = cluster.ListEndpoints(), map[string]*devcluster.Process{}
+		for _, process := range cluster.ListProcesses() {
+			b.processes[process.Address] = process
 		}
-		return step(ctx)
-	})
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
+		err = b.useCluster(ctx, step)
 	}
-	return err
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // useCluster connects to b.endpoints, creates the cluster and the table if they are missing, and runs steps.
@@ -145,22 +137,30 @@ func (b *trackingBenchmark) listServers(ctx context.Context) error {
 	return nil
 }
 
-// preloadData writes the shipments, unless a marker item shows that an earlier invocation has written them all.
+// preloadData writes this invocation's share of the shipments, unless a marker item shows that an earlier one has.
 func (b *trackingBenchmark) preloadData(ctx context.Context) error {
 	const markerKey = "preloaded/tracking"
-	expected := fmt.Sprint("--shipments ", b.shipmentCount)
-	table := b.admin.SelectTable(trackingTable)
-	marker, err := table.Get(ctx, markerKey, "")
-	switch {
-	case err != nil:
-		return fmt.Errorf("read the preload marker: %w", err)
-	case marker.Exists() && string(marker.Value) != expected:
-		return fmt.Errorf("the cluster was preloaded with %s, not with %s", marker.Value, expected)
-	case marker.Exists():
+	expected := fmt.Sprintf("--shipments %d --preload-shares %d", b.shipmentCount, b.shareCount)
+	table, share := b.admin.SelectTable(trackingTable), fmt.Sprint(b.shareIndex)
+	isComplete := map[string]bool{}
+	for marker, err := range table.ScanAll(ctx, markerKey, client.ScanOptions{}) {
+		if err != nil {
+			return fmt.Errorf("read the preload markers: %w", err)
+		}
+		if string(marker.Value) != expected {
+			return fmt.Errorf("the cluster was preloaded with %s, not with %s", marker.Value, expected)
+		}
+		isComplete[marker.SortKey] = true
+	}
+	if !b.isPreloadOnly && b.shareCount > 1 && len(isComplete) < b.shareCount {
+		return fmt.Errorf("%d of %d shares are preloaded; run --preload-only with each --preload-share", len(isComplete), b.shareCount)
+	}
+	if isComplete[share] {
 		return nil
 	}
 	plan := b.newGeneratorPlan()
 	plan.EventsPerWrite, plan.Concurrency, plan.ClientCount = b.eventsPerWrite, b.preloadConcurrency, len(b.clientCores)
+	plan.ShareIndex, plan.ShareCount = b.shareIndex, b.shareCount
 	generators, err := b.startGenerators(ctx, plan)
 	if err != nil {
 		return err
@@ -168,6 +168,6 @@ func (b *trackingBenchmark) preloadData(ctx context.Context) error {
 	if _, err := generators.waitForOutput(); err != nil {
 		return err
 	}
-	_, err = table.Put(ctx, markerKey, "", []byte(expected))
+	_, err = table.Put(ctx, markerKey, share, []byte(expected))
 	return err
 }

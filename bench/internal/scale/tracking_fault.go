@@ -74,8 +74,8 @@ func (b *trackingBenchmark) measureFault(ctx context.Context) error {
 func (b *trackingBenchmark) waitForFault(ctx context.Context) (time.Time, error) {
 	logProgress("ready for the fault: waiting until %s is down", b.faultRack)
 	for _, member := range b.servers {
-		if b.isVictim(member) && member.process != nil {
-			if err := member.process.Signal(syscall.SIGSTOP); err != nil {
+		if b.isVictim(member) && b.isLocal() {
+			if err := b.processes[member.address].Signal(syscall.SIGSTOP); err != nil {
 				return time.Time{}, err
 			}
 		}

@@ -30,6 +30,7 @@ type generatorPlan struct {
 	ClientCount, Concurrency int
 	// EventsPerWrite is 0 for a measurement, and positive for the preload.
 	EventsPerWrite            int
+	ShareIndex, ShareCount    int
 	Rate                      float64
 	Start                     time.Time
 	Warmup, Duration, Timeout time.Duration
@@ -174,10 +175,12 @@ func (p *generatorPlan) executePlan(ctx context.Context, input *json.Decoder) (*
 	defer func() { _ = loadgen.CloseTargets(targets) }() // Every operation has ended, so a failure affects no result.
 	if p.EventsPerWrite > 0 {
 		start := time.Now()
-		pass := loadgen.KeyPassOptions{Concurrency: p.Concurrency, GeneratorIndex: int(p.OwnerIndex), GeneratorCount: int(p.OwnerCount)}
+		pass := loadgen.KeyPassOptions{
+			Concurrency: p.Concurrency, GeneratorIndex: int(p.OwnerIndex)*p.ShareCount + p.ShareIndex, GeneratorCount: int(p.OwnerCount) * p.ShareCount,
+		}
 		return &generatorOutput{}, loadgen.PreloadInRounds(ctx, workload, targets, pass, p.EventsPerWrite, func(round, roundCount int) {
 			seconds := time.Since(start).Seconds() / float64(round)
-			p.logProgress("preload: round %d of %d, %.0f events/s, %.0f s left", round, roundCount,
+			p.logProgress("preload: round %d of %d, %.0f events/s in all, %.0f s left", round, roundCount,
 				float64(p.KeyCount)*trackingEventCount/float64(roundCount)/seconds, seconds*float64(roundCount-round))
 		})
 	}

@@ -99,9 +99,6 @@ func (b *trackingBenchmark) writeStorage(run *trackingRun, nodes usageInterval) 
 		peakBytes = max(peakBytes, usage.PeakResidentBytes)
 	}
 	dataBytes, memoryBytes := nodes.end.sumUsage(getDataBytes)/nodeCount, nodes.end.servers[0].MemoryBytes
-	if b.isLocal() && b.cgroupMiB > 0 {
-		memoryBytes = float64(b.cgroupMiB * mebibyte)
-	}
 	b.writeLine("a node: %.2f GB of data, %.1f times its %.0f MiB; %.2f GB of WAL; peak resident %.0f MiB", dataBytes/1e9, dataBytes/memoryBytes,
 		memoryBytes/mebibyte, nodes.end.sumUsage(func(u serverUsage) float64 { return u.LogBytes })/nodeCount/1e9, peakBytes/mebibyte)
 }
@@ -134,7 +131,9 @@ func (b *trackingBenchmark) writeFault(run *trackingRun, repair usageInterval) {
 	result := run.Result
 	b.writeLine("== %s silent at %.1f s", b.faultRack, run.FaultTime.Sub(result.Start).Seconds())
 	b.writeLine("%s", run.Affected.formatSummary())
-	b.writeLine("%d failed calls in all; %d written shipments read back", result.Summarize().ErrorCount, run.VerifiedKeyCount)
+	summary := result.Summarize()
+	b.writeLine("in all: %d failed calls, %d later than %v, %d wrong answers; %d written shipments read back",
+		summary.ErrorCount, summary.Latency.CountAbove(affectedDeadline), affectedDeadline, result.WrongAnswerCount, run.VerifiedKeyCount)
 	if repair.end == nil {
 		return
 	}

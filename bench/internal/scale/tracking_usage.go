@@ -83,7 +83,7 @@ func (b *trackingBenchmark) sampleUsage(ctx context.Context, sampleTime time.Tim
 		group.Go(func() (err error) {
 			usage := &sample.servers[index]
 			usage.server = member
-			if usage.Usage, err = member.readUsage(ctx); err == nil && member.isNode() {
+			if usage.Usage, err = b.readUsage(ctx, member); err == nil && member.isNode() {
 				usage.counters, err = rig.FetchCounters(ctx, member.httpAddress)
 			}
 			if err != nil {
@@ -106,17 +106,18 @@ func (s server) getHost() string {
 	return host
 }
 
-func (s server) readUsage(ctx context.Context) (usage rig.Usage, err error) {
-	if s.process != nil {
-		return rig.ReadUsage(s.process.GetPID(), s.process.DataDirectory)
+func (b *trackingBenchmark) readUsage(ctx context.Context, member server) (usage rig.Usage, err error) {
+	if process := b.processes[member.address]; process != nil {
+		return rig.ReadUsage(process.GetPID(), process.DataDirectory)
 	}
-	host, portText, _ := net.SplitHostPort(s.address)
+	host, portText, _ := net.SplitHostPort(member.address)
 	port, _ := strconv.Atoi(portText) // The cluster has validated the address.
 	page, err := rig.FetchPage(ctx, net.JoinHostPort(host, strconv.Itoa(port+usagePortOffset)), usagePath)
 	if err != nil {
 		return usage, fmt.Errorf("ask its `scale observe`: %w", err)
 	}
-	return usage, json.Unmarshal(page, &usage)
+	err = json.Unmarshal(page, &usage)
+	return usage, err
 }
 
 // sumUsage adds a value of all servers.

@@ -101,12 +101,15 @@ func (t *trackingWorkload) preloadEvents(ctx context.Context, w *worker, index u
 	return err
 }
 
+// drawShipment gives the popularity of each OwnerCount consecutive ranks to the owned shipment among them. Every
+// shipment passes through all ranks, so its share of the operations does not depend on OwnerCount.
 func (t *trackingWorkload) drawShipment(random *rand.Rand) uint64 {
 	arrivalCount := uint64(min(max(time.Since(t.getEpoch())/arrivalInterval, 0), maxArrivalCount))
+	ownerCount, newest := max(t.OwnerCount, 1), t.KeyCount+arrivalCount-1
+	newest -= (newest - t.OwnerIndex) % ownerCount
 	for {
-		index := t.KeyCount + arrivalCount - 1 - t.popularity.drawRank(random)
-		if index%max(t.OwnerCount, 1) == t.OwnerIndex {
-			return index
+		if distance := t.popularity.drawRank(random) / ownerCount * ownerCount; distance <= newest {
+			return newest - distance
 		}
 	}
 }
