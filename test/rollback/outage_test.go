@@ -2,13 +2,19 @@ package rollback
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -84,4 +90,35 @@ func TestTwoOutagesNeedNoOperator(t *testing.T) {
 		}
 		f.requireRefusal("has no suffix", "suffix", "read", suffixID)
 	}
+}
+
+// The first node has more files than a page of the list, and each of them is larger than a page of changes.
+func TestSuffixCommandsJoinPages(t *testing.T) {
+	const fileCount, entryCount = 2100, 6
+	f := startFixture(t, harness.Options{})
+	suffix := &wire.Suffix{Partition: 1}
+	for index := range uint64(entryCount) {
+		var batch partition.Batch
+		batch.Put([]byte("row"), make([]byte, 100<<10))
+		suffix.Entries = append(suffix.Entries, &wire.Entry{Index: index + 1, Payload: batch})
+	}
+	name := datadir.DescribeSuffix(suffix).Name
+	nodes := f.ListNodes()[:2]
+	for _, node := range nodes {
+		f.Terminate(node)
+		directory, err := datadir.Open(node.BackingDirectory, datadir.RoleNode, node.Name)
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, errors.Join(directory.SaveSuffix(suffix), directory.Close()))
+	}
+	path := filepath.Join(nodes[0].BackingDirectory, "suffixes")
+	for suffix.Partition = 2; suffix.Partition <= fileCount; suffix.Partition++ {
+		testutil.RequireNoError(t, os.Link(filepath.Join(path, name), filepath.Join(path, datadir.DescribeSuffix(suffix).Name)))
+	}
+	f.StartProcesses(nodes...)
+	f.WaitUntilHealthy()
+	list := f.runCommand("suffix", "list")
+	testutil.RequireValue(t, "the number of the first node's rows", strings.Count(list, nodes[0].Name+":"), fileCount)
+	testutil.RequireValue(t, "the number of the second node's rows", strings.Count(list, nodes[1].Name+":"), 1)
+	changes := f.runCommand("suffix", "read", nodes[1].Name+":"+name)
+	testutil.RequireValue(t, "the number of changes", strings.Count(changes, "(storage key 726f77)"), entryCount)
 }

@@ -43,6 +43,19 @@ func (c *testCluster) reconnectNode() {
 	c.advanceTime(2 * time.Second)
 }
 
+// reconnectAfterTruncation lets the primary reach node 0 when only a RESET can bring it up to date.
+func (c *testCluster) reconnectAfterTruncation() {
+	c.t.Helper()
+	for range 3 {
+		c.putValue(1, "other", "value")
+	}
+	c.nodes[1].runCheckpoint(true)
+	if base, last := c.nodes[1].getReplica().log.getBaseIndex(), c.nodes[0].getReplica().log.getLastIndex(); base <= last {
+		c.t.Fatalf("the primary's base index is %d, expected more than %d", base, last)
+	}
+	c.reconnectNode()
+}
+
 // deleteReplica sends node 0 the command of a finalized configuration without it.
 func (c *testCluster) deleteReplica(forks []*wire.Fork) {
 	c.sendCommand(0, &wire.ReplicaCommand{
@@ -113,6 +126,14 @@ func TestSuffixIsNotTruncatedUntilItIsSaved(t *testing.T) {
 	c.requireRejoin()
 }
 
+func TestSuffixIsSavedBeforeReset(t *testing.T) {
+	c := newClusterWithSuffix(t)
+	c.promoteInDoubt(0)
+	c.reconnectAfterTruncation()
+	c.requireSavedSuffix()
+	c.requireRejoin()
+}
+
 func TestVerifiedFailoverSavesNoSuffix(t *testing.T) {
 	c := newClusterWithSuffix(t)
 	c.reconfigurePartition(1, 1, []int{0, 1, 2}, []int{0, 1, 2})
@@ -179,6 +200,21 @@ func TestForcedRecoveryQuarantinesVoterWithSuffix(t *testing.T) {
 	c.requireQuarantine()
 }
 
+func TestForcedRecoveryQuarantinesPromotedVoterWithSuffix(t *testing.T) {
+	c := newClusterWithSuffix(t)
+	c.promoteInDoubt(1)
+	voters := c.listMembers([]int{0, 1, 2})
+	c.nodes[0].isCutOff = false
+	c.sealReplicas([]int{1, 2, 0})
+	source := c.nodes[1].findResponse(wire.ResponseType_RESPONSE_TYPE_SEALED, c.number)
+	c.sendCommand(0, &wire.ReplicaCommand{
+		Type: wire.CommandType_COMMAND_TYPE_PROMOTE, Lineage: &wire.Lineage{RecoveryCount: 1, Forks: c.listForks()},
+		Source: c.nodes[1].member, LastNumber: source.LastNumber, LastIndex: source.LastIndex,
+		Configuration: &wire.Configuration{OldVoters: voters, NewVoters: voters, Table: testTable, RecoveryCount: 1},
+	})
+	c.requireQuarantine()
+}
+
 func TestFormat2QuarantineEndsWithoutEvidence(t *testing.T) {
 	c := newClusterWithSuffix(t)
 	c.promoteInDoubt(0)
@@ -195,6 +231,7 @@ func TestFormat2QuarantineEndsWithoutEvidence(t *testing.T) {
 func TestFormat2QuarantineStaysWithEvidence(t *testing.T) {
 	for name, contactNode := range map[string]func(*testCluster){
 		"append":                  (*testCluster).reconnectNode,
+		"reset":                   (*testCluster).reconnectAfterTruncation,
 		"deletion":                func(c *testCluster) { c.deleteReplica(c.listForks()) },
 		"deletion without a fork": func(c *testCluster) { c.deleteReplica(nil) },
 	} {

@@ -6,7 +6,7 @@ var _ = registerMutants([]mutant{
 	{name: "quarantine-without-evidence", test: "TestPrimaryWithUnacknowledgedWriteRejoinsAfterTheWait", edits: []edit{{
 		lineagePath, "recoveryCount < lineage.RecoveryCount && ", "",
 	}}},
-	{name: "evidence-ignored", test: "TestLostWriteIsNotReplacedByCopy", edits: []edit{{
+	{name: "evidence-ignored", test: "TestLostWriteIsNotDeletedWithObsoleteReplica", edits: []edit{{
 		lineagePath, "return number < fork.Number && (number >", "return false && (number >",
 	}}},
 	{name: "append-discards-unsaved-suffix", test: "TestLostWriteIsNotOverwritten", edits: []edit{{

@@ -32,7 +32,7 @@ var _ = registerMutants([]mutant{
 	{name: "delete-ignores-fork", test: "TestLostWriteIsNotDeletedWithObsoleteReplica", edits: []edit{{
 		"dataplane/replica/lineage.go", "case r.conflictsWith(lineage), ", "case ",
 	}}},
-	{name: "promotion-ignores-fork", test: "TestLostWriteIsNotOverwrittenByFetch", edits: []edit{{
+	{name: "promotion-ignores-fork", testPackage: "dataplane/replica", test: "TestForcedRecoveryQuarantinesPromotedVoterWithSuffix", edits: []edit{{
 		"dataplane/replica/commands.go", "if r.conflictsWith(command.Lineage) {", "if false {",
 	}}},
 	{name: "copy-from-conflicting-voter", test: "TestLearnerCopiesNothingFromConflictingVoter", edits: []edit{{
