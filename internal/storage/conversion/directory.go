@@ -46,7 +46,6 @@ type Options struct {
 // version later. The first commit does that.
 func Open(directory string, engineOptions engine.Options, options Options) (*Engine, error) {
 	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
-	options.Runs.IsReadOnly = engineOptions.IsReadOnly
 	options.ChunkBytes = cmp.Or(options.ChunkBytes, defaultChunkBytes)
 	e := &Engine{
 		directory: directory, engineOptions: engineOptions, options: options,
