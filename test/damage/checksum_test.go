@@ -12,6 +12,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -38,7 +40,9 @@ func (f *fixture) visitStore(node *harness.Process, visit func(shard *store.Shar
 	partitionIDs := f.listPartitionIDs()
 	f.Kill(node)
 	manifestPath, _ := findCurrentManifest(f.t, node)
-	db, err := store.Open(filepath.Dir(manifestPath), store.Options{Logger: slog.New(slog.DiscardHandler)})
+	db, err := store.Open(store.Options{Options: engine.Options{Logger: slog.New(slog.DiscardHandler)}}, func(options engine.Options) (engine.Engine, error) {
+		return pebbleengine.Open(filepath.Dir(manifestPath), options, nil)
+	})
 	testutil.RequireNoError(f.t, err)
 	shard := db.NewShard()
 	for _, partitionID := range partitionIDs {

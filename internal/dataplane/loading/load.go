@@ -7,6 +7,9 @@ import (
 // maxLoadBytes is the size after which a load reads no further row. The event misses the rest again.
 const maxLoadBytes = 4 << 20
 
+// maxSteppedParts bounds the work of one step. A load with more parts is read by blocking calls.
+const maxSteppedParts = 16
+
 // load reads the misses of one round of an event. It implements partition.Load.
 type load struct {
 	loader *Loader
@@ -20,8 +23,8 @@ type load struct {
 	parts []loadPart
 	// onlyPart spares the usual load the allocation of parts.
 	onlyPart [1]loadPart
-	// readCount is the number of leading parts that Read has read.
-	readCount int
+	// The first readCount parts have been read, and have byteCount bytes.
+	readCount, byteCount int
 }
 
 // loadPart is one miss. Read uses only query, read and result, which the shard does not change meanwhile.
@@ -53,25 +56,42 @@ func (l *load) addParts(misses []partition.Query) {
 }
 
 // GetClass implements partition.Load.
-func (l *load) GetClass() partition.LoadClass {
-	for index := range l.parts {
-		if l.parts[index].read.WaitsForWrites() {
-			return partition.LoadAfterWrites
-		}
-	}
-	return partition.LoadForeground
-}
+func (l *load) GetClass() partition.LoadClass { return partition.LoadForeground }
 
 // Read implements partition.Load.
 func (l *load) Read() {
-	for byteCount := 0; l.readCount < len(l.parts) && byteCount < maxLoadBytes; l.readCount++ {
+	for l.hasUnreadPart() {
 		part := &l.parts[l.readCount]
 		part.read.Execute(&part.result)
-		if part.keyRange != nil {
-			part.keyRange.decodeRows(&part.result, part.query.Reverse)
-		}
-		byteCount += part.result.ByteCount
+		l.finishPart()
 	}
+}
+
+// Advance implements partition.SteppedLoad.
+func (l *load) Advance(pending *[]partition.DiskRead) partition.Step {
+	for l.hasUnreadPart() {
+		part := &l.parts[l.readCount]
+		read, isStepped := part.read.(partition.SteppedRead)
+		if !isStepped || len(l.parts) > maxSteppedParts {
+			return partition.StepBlocked
+		}
+		if step := read.Advance(&part.result, pending); step != partition.StepDone {
+			return step
+		}
+		l.finishPart()
+	}
+	return partition.StepDone
+}
+
+func (l *load) hasUnreadPart() bool { return l.readCount < len(l.parts) && l.byteCount < maxLoadBytes }
+
+func (l *load) finishPart() {
+	part := &l.parts[l.readCount]
+	if part.keyRange != nil {
+		part.keyRange.decodeRows(&part.result, part.query.Reverse)
+	}
+	l.byteCount += part.result.ByteCount
+	l.readCount++
 }
 
 // Finish implements partition.Load.

@@ -17,3 +17,27 @@ type Transfer struct {
 	Offset     int64
 	Buffer     []byte
 }
+
+// Step is the result of work that must not block.
+type Step int
+
+// The results of a step.
+const (
+	// StepDone means that the work is complete.
+	StepDone Step = iota
+	// StepPending means that the step has appended reads, after all of which the next step can run.
+	StepPending
+	// StepBlocked means that the blocking method must do the rest.
+	StepBlocked
+)
+
+// SteppedRead is a Read that a driver's loop can perform. Execute continues after any step whose reads have ended.
+type SteppedRead interface {
+	Advance(rows *Rows, pending *[]DiskRead) Step
+}
+
+// SteppedLoad is a Load that a driver's loop can perform. After StepDone the driver omits Read. Otherwise Read continues
+// after any step, whether or not its reads have been performed.
+type SteppedLoad interface {
+	Advance(pending *[]DiskRead) Step
+}

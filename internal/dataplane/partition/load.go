@@ -26,8 +26,8 @@ const (
 	LoadForeground LoadClass = iota
 	// LoadBackground lets a replica catch up.
 	LoadBackground
-	// LoadAfterWrites first waits for a write of the Store, for as long as that is stalled.
-	LoadAfterWrites
+	// LoadSnapshot reads a large range, for a copy or a scrub.
+	LoadSnapshot
 )
 
 // LoadError tells why rows were not loaded. Code and Message are the response to a request that needed them.
@@ -149,6 +149,4 @@ type Cache interface {
 type Read interface {
 	// Execute blocks, and runs without the shard's lock. It returns false only if a snapshot was lost.
 	Execute(rows *Rows) bool
-	// WaitsForWrites reports whether Execute first waits for a write of the Store.
-	WaitsForWrites() bool
 }

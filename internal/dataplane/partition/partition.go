@@ -38,8 +38,9 @@ type Store interface {
 	LoadProgress(partition id.Partition) *wire.Progress
 	// WaitForCapacity blocks while too many writes wait for the disk. It is for recovery only.
 	WaitForCapacity()
-	// EstimateSize returns the approximate number of bytes in keyRange. It blocks, and may run without the shard's lock.
-	EstimateSize(keyRange keys.Range) uint64
+	// EstimateSize returns the approximate size of a partition, which has keyRange. It blocks, and may run without the
+	// shard's lock.
+	EstimateSize(partition id.Partition, keyRange keys.Range) uint64
 }
 
 // Completion receives the result of an operation on a Primary, exactly once and never during the call that

@@ -250,13 +250,13 @@ func (r *replica) makeChunkRefusal(to address, requestID uint64) *wire.PeerMessa
 // loadChunk completes chunk from a snapshot of keyRange at the present applied index, and sends it.
 func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, keyRange keys.Range) {
 	store := r.host.config.Store
-	partitionRange := r.keyRange
+	partitionID, partitionRange := r.partition, r.keyRange
 	replicaID := r.id
 	index := r.getApplied()
 	number := r.log.findRun(index).number
 	estimateSize := func(*partition.Rows) {
 		if chunk.TotalBytes == 0 {
-			chunk.TotalBytes = max(1, store.EstimateSize(partitionRange))
+			chunk.TotalBytes = max(1, store.EstimateSize(partitionID, partitionRange))
 		}
 	}
 	r.chunkLoadCount++

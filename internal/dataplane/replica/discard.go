@@ -39,7 +39,7 @@ func (p *Primary) loadKeptItems(command *wire.ReplicaCommand, damaged keys.Range
 	var isComplete bool
 	p.isLoadingDiscard = true
 	r.host.environment.StartLoad(functionLoad{
-		class: partition.LoadAfterWrites,
+		class: partition.LoadSnapshot,
 		read:  func() { isComplete = read.Execute(rows) },
 		finish: func() {
 			p.isLoadingDiscard = false

@@ -42,6 +42,11 @@ type serviceLoad struct {
 	start time.Duration
 }
 
+// Advance implements partition.SteppedLoad.
+func (l *serviceLoad) Advance(pending *[]partition.DiskRead) partition.Step {
+	return l.Load.(partition.SteppedLoad).Advance(pending)
+}
+
 func (l *serviceLoad) Finish() {
 	l.host.serviceLoadCount--
 	l.host.serviceLoadDelay = l.host.now - l.start
@@ -89,7 +94,7 @@ func (r *replica) loadSnapshot(keyRange keys.Range, maxBytes int, process func(*
 	rows := &partition.Rows{}
 	var isComplete bool
 	h.environment.StartLoad(functionLoad{
-		class: partition.LoadAfterWrites,
+		class: partition.LoadSnapshot,
 		read: func() {
 			isComplete = read.Execute(rows)
 			process(rows)
@@ -192,11 +197,11 @@ func (r *replica) canAnswerAs(replicaID id.Replica) bool {
 // loadSizeEstimate updates estimatedBytes, which takes disk reads, and then runs done.
 func (r *replica) loadSizeEstimate(done func()) {
 	store := r.host.config.Store
-	keyRange := r.keyRange
+	partitionID, keyRange := r.partition, r.keyRange
 	var size uint64
 	r.host.environment.StartLoad(functionLoad{
 		class: partition.LoadForeground,
-		read:  func() { size = store.EstimateSize(keyRange) },
+		read:  func() { size = store.EstimateSize(partitionID, keyRange) },
 		finish: func() {
 			r.estimatedBytes = size
 			done()

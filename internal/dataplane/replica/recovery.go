@@ -168,7 +168,7 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 	}
 	r.recoverEntries()
 	if r.quarantine != nil {
-		r.estimatedBytes = store.EstimateSize(r.keyRange)
+		r.estimatedBytes = store.EstimateSize(r.partition, r.keyRange)
 	}
 	return nil
 }

@@ -87,27 +87,24 @@ func (c checkpoint) beginShard(index int) error {
 		return c.flushDatabase()
 	}
 	s := c.node.shards[index]
-	var dirtyCount int
 	s.runAction(func() {
 		s.BeginCheckpoint()
-		dirtyCount = s.store.CountDirtyPartitions()
+		s.store.BeginWriteBack()
 	})
-	c.scheduleStep(func() error { return c.writeBackShard(s, dirtyCount) })
+	c.scheduleStep(func() error { return c.writeBackShard(s) })
 	return nil
 }
 
-// writeBackShard hands the shard's data to the database one partition at a time, so that requests meet neither a long
+// writeBackShard hands the shard's data to the database in small steps, so that requests meet neither a long
 // hold of the lock nor a burst of background work.
-func (c checkpoint) writeBackShard(s *Shard, dirtyCount int) error {
+func (c checkpoint) writeBackShard(s *Shard) error {
 	var waitForWriteBack func()
-	if dirtyCount > 0 {
-		s.runAction(func() { waitForWriteBack = s.store.WriteBackOldest() })
-	}
+	s.runAction(func() { waitForWriteBack = s.store.ContinueWriteBack() })
 	if waitForWriteBack == nil {
 		return c.beginShard(s.index + 1)
 	}
 	waitForWriteBack()
-	c.scheduleStep(func() error { return c.writeBackShard(s, dirtyCount-1) })
+	c.scheduleStep(func() error { return c.writeBackShard(s) })
 	return nil
 }
 

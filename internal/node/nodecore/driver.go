@@ -137,6 +137,6 @@ type ShardStore interface {
 	partition.DamageLog
 	IsCongested() bool
 	IsOverloaded() bool
-	CountDirtyPartitions() int
-	WriteBackOldest() (wait func())
+	BeginWriteBack()
+	ContinueWriteBack() (wait func())
 }

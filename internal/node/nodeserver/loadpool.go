@@ -44,7 +44,7 @@ func (n *node) startLoads(loads []shardLoad) {
 			n.foregroundLoads.addLoad(load)
 		case partition.LoadBackground:
 			n.backgroundLoads.addLoad(load)
-		case partition.LoadAfterWrites:
+		case partition.LoadSnapshot:
 			go func() {
 				load.Read()
 				load.finishInShard()

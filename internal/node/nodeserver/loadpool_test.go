@@ -28,7 +28,7 @@ func TestBlockedLoadDelaysNoOtherClass(t *testing.T) {
 		n.startLoads([]shardLoad{{load, runner}})
 		return load
 	}
-	loads := []blockedLoad{startLoad(partition.LoadBackground), startLoad(partition.LoadAfterWrites)}
+	loads := []blockedLoad{startLoad(partition.LoadBackground), startLoad(partition.LoadSnapshot)}
 	foreground := startLoad(partition.LoadForeground)
 	close(foreground.release)
 	<-foreground.finished

@@ -31,6 +31,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -84,7 +85,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validateFields(); err != nil {
 		return err
 	}
-	tuning.ConfigureHeap(config.MemoryBytes*7/8 - config.getStoreBytes()*store.ManualMemoryPercent/100)
+	tuning.ConfigureHeap(config.MemoryBytes*7/8 - config.getStoreBytes()*pebbleengine.ManualMemoryPercent/100)
 	directory, err := datadir.Open(config.DataDirectory, datadir.RoleNode, config.Name)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/node/quarantinedstore"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -27,7 +28,7 @@ func (d *nodeDirectory) OpenQuarantinedData(storeID id.Store) (quarantinedstore.
 	}
 	data := &quarantinedData{failed: make(chan struct{})}
 	err := data.runCall(func() (err error) {
-		data.database, err = store.Open(d.GetPebblePathOf(storeID), store.Options{
+		data.database, err = openStore(d.GetPebblePathOf(storeID), engine.Options{
 			MemoryBytes: quarantinedMemoryBytes, IsReadOnly: true, OnFailure: data.handleFailure, Logger: d.node.logger,
 		})
 		if err == nil {

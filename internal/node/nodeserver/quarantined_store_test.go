@@ -13,7 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
-	"github.com/dilworth-freight/keelson/internal/storage/store"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
@@ -30,7 +30,7 @@ func createTables(t *testing.T, path string, rowCount int) {
 		testutil.RequireNoError(t, instance.Compact(t.Context(), key, keys.MakeSuccessor(key), false))
 	}
 	testutil.RequireNoError(t, instance.Close())
-	db, err := store.Open(path, store.Options{MemoryBytes: quarantinedMemoryBytes})
+	db, err := openStore(path, engine.Options{MemoryBytes: quarantinedMemoryBytes})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, db.Close())
 }

@@ -7,6 +7,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
@@ -35,11 +37,17 @@ func (d *nodeDirectory) CheckSpace() (datadir.Space, error) { return d.space.Che
 
 func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	n := d.node
-	n.database, err = store.Open(d.GetPebblePath(), store.Options{
+	n.database, err = openStore(d.GetPebblePath(), engine.Options{
 		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.loop.pacer.GetBackgroundCores, Logger: n.logger,
 		OnDamage: n.core.HandleDamage,
 	})
 	return nodeDatabase{n.database}, err
+}
+
+func openStore(path string, options engine.Options) (*store.DB, error) {
+	return store.Open(store.Options{Options: options}, func(options engine.Options) (engine.Engine, error) {
+		return pebbleengine.Open(path, options, nil)
+	})
 }
 
 func (d *nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (_ nodecore.Log, err error) {

@@ -23,23 +23,23 @@ var ErrUnreadable = errors.New("the data is unreadable")
 // returns that error wrapped in ErrUnreadable. It returns any other result at once.
 func RetryRead(retryTime time.Duration, read func() error) error {
 	err := read()
-	if !isMediumError(err) {
+	if !IsMediumError(err) {
 		return err
 	}
 	deadline, delay := time.Now().Add(retryTime), minRetryDelay
 	for attemptCount := 1; attemptCount < minAttemptCount || time.Now().Before(deadline); attemptCount++ {
 		time.Sleep(min(delay, time.Until(deadline)))
 		delay = min(2*delay, maxRetryDelay)
-		if err = read(); !isMediumError(err) {
+		if err = read(); !IsMediumError(err) {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: %w", ErrUnreadable, err)
 }
 
-// isMediumError reports whether err means that the disk cannot return a part of a file. Linux file systems report a
+// IsMediumError reports whether err means that the disk cannot return a part of a file. Linux file systems report a
 // failed checksum of their own as EIO, EBADMSG or EUCLEAN, and the block layer a medium error as ENODATA.
-func isMediumError(err error) bool {
+func IsMediumError(err error) bool {
 	const structureNeedsCleaning = syscall.Errno(117)
 	return err != nil && (errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) ||
 		errors.Is(err, syscall.ENODATA) || errors.Is(err, structureNeedsCleaning))

@@ -1,22 +1,19 @@
 package runengine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"syscall"
-	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/storage/medium"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 )
 
-const (
-	// A read error is damage once it has repeated for readRetryCount times readRetryDelay.
-	readRetryCount = 10
-	readRetryDelay = 200 * time.Millisecond
-)
+// readRetryCount is the number of repetitions of a failed read within engine.Options.ReadRetryTime.
+const readRetryCount = 15
 
 // damageState is the engine's position in its engine.DamageLog, and its quarantine.
 type damageState struct {
@@ -26,14 +23,6 @@ type damageState struct {
 	quarantinedNames    []string
 	quarantineBytes     int64
 	isDeletionRequested bool
-}
-
-// isMediumError reports whether err means that the disk cannot return a part of a file. Linux file systems report a
-// failed checksum of their own as EIO, EBADMSG or EUCLEAN, and the block layer a medium error as ENODATA.
-func isMediumError(err error) bool {
-	const structureNeedsCleaning = syscall.Errno(117)
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA) ||
-		errors.Is(err, structureNeedsCleaning)
 }
 
 // confirmDamage repeats read until it succeeds or its failure has proved to last. cause is then the damage, and err any
@@ -51,12 +40,12 @@ func (e *Engine) confirmDamage(file *dataFile, read func() error) (cause, err er
 			continue
 		case isResourceError(err):
 			attempt = 0
-		case isMediumError(err) && (attempt > readRetryCount || file != nil && file.isDamaged.Load()):
+		case medium.IsMediumError(err) && (attempt > readRetryCount || file != nil && file.isDamaged.Load()):
 			return err, nil
 		case attempt > readRetryCount:
 			return nil, err
 		}
-		e.options.Sleep(readRetryDelay)
+		e.options.Sleep(cmp.Or(e.common.ReadRetryTime, medium.DefaultRetryTime) / readRetryCount)
 	}
 }
 

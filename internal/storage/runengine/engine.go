@@ -153,7 +153,7 @@ func (e *Engine) AreReadsStalled(timeout time.Duration) bool { return e.reads.Is
 
 // RunMaintenance implements engine.Engine.
 func (e *Engine) RunMaintenance() (hasWorked, isPending bool, err error) {
-	if e.options.IsReadOnly {
+	if e.common.IsReadOnly {
 		return false, false, nil
 	}
 	now := e.options.GetTime()

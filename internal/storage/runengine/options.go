@@ -25,9 +25,7 @@ type Options struct {
 	Sleep   func(time.Duration)
 	// MaxOpenFiles defaults to a quarter of the process's descriptor limit.
 	MaxOpenFiles int
-	// IsReadOnly keeps the engine from changing any file. Commit and Sync must not be called.
-	IsReadOnly bool
-	Tuning     Tuning
+	Tuning       Tuning
 }
 
 // Tuning holds the sizes that tests and the simulator reduce. None changes the result of a read. A field that is 0 gets

@@ -41,7 +41,7 @@ type loadedCopy struct {
 
 func (e *Engine) recoverState() (err error) {
 	r := &recovery{Engine: e, listedFiles: map[uint64]*dataFile{}, extents: map[extentPosition]*extent{}}
-	if !e.options.IsReadOnly {
+	if !e.common.IsReadOnly {
 		if err := e.options.FS.CreateDirectory(e.files.directory); err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func (e *Engine) recoverState() (err error) {
 		return err
 	}
 	e.lastSalt.Store((e.lastFileNumber + e.manifest.sequence) << 44)
-	if e.options.IsReadOnly {
+	if e.common.IsReadOnly {
 		return nil
 	}
 	if e.manifest.needsRewrite {
@@ -115,7 +115,7 @@ func (r *recovery) loadManifest(hasFiles bool) ([]*wire.ManifestRecord, error) {
 		r.logDamagedFile(filepath.Join(m.directory, manifestNames[other]), errors.New("the copy is incomplete"))
 	}
 	m.setRewriteBytes(loaded[best].records[0].SizeVT())
-	if r.options.IsReadOnly {
+	if r.common.IsReadOnly {
 		return loaded[best].records, nil
 	}
 	// The previous process may have stopped before a sync, and this one acts on the records.
@@ -212,6 +212,11 @@ func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.Rang
 			addOwnerLocked(p, last.segments[len(last.segments)-1:])
 		}
 		p.lastSequence = max(p.lastSequence, listed.RunSequence)
+	}
+	if err := new(wire.Progress).UnmarshalVT(stored.Progress); err != nil {
+		r.logDamagedFile(r.files.directory, fmt.Errorf("the progress of partition %v: %w", p.id, err))
+		*lost = lost.Add(keys.MakeKeyRange(keys.MakeProgressKey(p.id)))
+		stored.Progress, isIntact = []byte{}, false
 	}
 	r.installLocked(p, runs, stored.Progress)
 	p.durable = p.current

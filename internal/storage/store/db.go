@@ -1,8 +1,14 @@
-// Package store holds the applied data of all replicas of a node in one Pebble instance, behind a row cache.
+// Package store holds the applied data of all replicas of a node: write buffers and row caches above an engine.Engine.
 //
-// Pebble's own WAL is off, because the node's WAL can redo every call. A Shard coalesces the writes of a partition
-// in its cache and later commits them, with the partition's progress, as one Pebble batch. Pebble flushes batches in
-// commit order, so a crash loses a suffix of each partition's calls.
+// A write goes to its partition's memtable. When a shard's write buffer is full, or for a checkpoint, a memtable is
+// frozen into a layer and queued. One committer at a time hands the layers to the engine, each with the progress that it
+// ends at, and a checkpoint then syncs the engine. The node's WAL can redo everything since.
+//
+// The invariants:
+//  1. No method of a Shard waits for the disk, unless it says so.
+//  2. A partition's layers are committed in order and atomically, so a crash loses a suffix of its calls.
+//  3. A layer is readable until the engine has it. A read takes the layers first and the engine's cursors later, so it
+//     can see a row twice but cannot miss one.
 package store
 
 import (
@@ -10,192 +16,152 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/dilworth-freight/keelson/internal/base/wait"
-	"github.com/dilworth-freight/keelson/internal/storage/medium"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
 const (
 	// DefaultMemoryBytes is the default of Options.MemoryBytes.
 	DefaultMemoryBytes = 512 << 20
-	// The row caches get between these parts of the memory. Pebble's block cache and memtables get the rest.
-	minRowCachePercent, maxRowCachePercent = 20, 50
-	// The indexes and filters of the tables are about this fraction of their size.
-	metadataDivisor = 100
+	// minShardPercent of the memory stays with the write buffers and row caches, however large the engine's indexes are.
+	minShardPercent = 25
 )
 
-// ErrCorrupt means that stored data is wrong although its checksums match, so that no file or range can be blamed. The
-// next Open quarantines all tables and reports all keys as lost.
-var ErrCorrupt = errors.New("store is corrupt")
+// ErrCorrupt is engine.ErrCorrupt.
+var ErrCorrupt = engine.ErrCorrupt
 
 // Options configures a DB.
 type Options struct {
-	// MemoryBytes limits the live bytes of all caches and write buffers. They grow on demand.
-	MemoryBytes int64
-	// OnFailure receives an error after which the store must not be used; errors.Is(err, ErrCorrupt) identifies
-	// corruption. It can run on any goroutine and must not return or call the store. The default panics.
-	OnFailure func(error)
-	// OnDamage, which may be nil, runs on a goroutine of the store when Shard.GetDamage has a new result.
-	OnDamage func()
-	// GetBackgroundCores, which may be nil, returns the number of cores that write-backs, flushes and compactions may
-	// use together, or 0 for no limit. The store exceeds it while Pebble is behind.
-	GetBackgroundCores func() float64
-	// IsReadOnly opens a store that only LoadProgress and ScanOffline will read. Nothing runs in the background, and
-	// only the salvage of damage changes a file. Close is then allowed after a failure.
-	IsReadOnly bool
-	// ReadRetryTime is the time for which a read must fail to count as damage. The default is medium.DefaultRetryTime.
-	ReadRetryTime time.Duration
-	// Logger defaults to slog.Default().
-	Logger *slog.Logger
-	// FS defaults to the operating system's file system.
-	FS vfs.FS
+	// Options is passed to the engine. Its zero fields get defaults, and Open sets Damage. MemoryBytes limits the live bytes of
+	// all caches, write buffers and indexes. OnFailure also receives the DB's own errors; it can run on any goroutine, must
+	// not call the store, and panics by default.
+	//
+	// If OnWork is set, the DB starts no goroutine. The caller then answers OnWork by calling RunBackgroundStep.
+	engine.Options
+	// GetTime, which is monotonic, and Sleep default to the real clock.
+	GetTime func() time.Duration
+	Sleep   func(time.Duration)
 }
 
 // DB is the store of a node. Its methods are safe for concurrent use.
 type DB struct {
-	directory string
-	reads     wait.StallDetector
-	// pebble is used only through read and write.
-	pebble        *pebble.DB
-	access        pebbleAccess
-	damage        damageLog
-	damageHandler sync.WaitGroup
-	// corruptionMutex serializes markCorrupt.
-	corruptionMutex sync.Mutex
-	retryingFS      *retryingFS
-	// waitingFS is options.FS with writes that wait while the disk is full.
-	waitingFS  vfs.FS
-	blockCache *pebble.Cache
-	options    Options
-	// shardBudget is the row cache size of each shard, in bytes.
+	options Options
+	engine  engine.Engine
+	damage  engine.DamageLog
+	queue   commitQueue
+	// signalCommit follows the queueing of a job.
+	signalCommit func()
+	workers      workerSet
+	// shardBudget is the memory of each shard, in bytes.
 	shardBudget atomic.Int64
-	background  backgroundRateController
-	isOpen      atomic.Bool
-	closing     atomic.Bool
-	committers  sync.WaitGroup
 
 	mutex  sync.Mutex
 	shards []*Shard
-	// rowCacheBytes is the memory of all row caches. releaseReservation returns their part of blockCache.
-	rowCacheBytes      int64
-	releaseReservation func()
+	// totalBudget is the memory of all shards.
+	totalBudget int64
 }
 
-// Open opens or creates the store in directory. It also owns the files whose paths start with directory and a dot.
-// Damaged files are salvaged or quarantined, and Shard.GetDamage returns the keys that are lost.
-func Open(directory string, options Options) (*DB, error) {
-	options.MemoryBytes = cmp.Or(options.MemoryBytes, DefaultMemoryBytes)
-	options.Logger = cmp.Or(options.Logger, slog.Default())
-	if options.OnFailure == nil {
-		options.OnFailure = func(err error) { panic(err) }
+// Open opens the store on the engine that openEngine returns. Shard.GetDamage returns the keys that are lost.
+func Open(options Options, openEngine func(engine.Options) (engine.Engine, error)) (*DB, error) {
+	db := &DB{options: options.withDefaults(), workers: makeWorkerSet()}
+	db.queue.seen = map[id.Partition]bool{}
+	db.options.Damage = &db.damage
+	db.signalCommit = options.OnWork
+	if options.OnWork == nil {
+		db.signalCommit, db.options.OnWork = db.workers.commitSignal.Notify, db.workers.maintenanceSignal.Notify
 	}
-	if options.OnDamage == nil {
-		options.OnDamage = func() {}
+	var err error
+	if db.engine, err = openEngine(db.options.Options); err != nil {
+		return nil, err
 	}
-	db := &DB{
-		directory: filepath.Clean(directory), options: options, releaseReservation: func() {},
-		blockCache: pebble.NewCache(options.MemoryBytes * (100 - minRowCachePercent) / 100),
-		access:     pebbleAccess{reopened: make(chan struct{}), signal: wait.NewSignal(), suspects: map[string]error{}},
-	}
-	db.retryingFS = &retryingFS{
-		FS: cmp.Or(options.FS, vfs.Default), retryTime: cmp.Or(options.ReadRetryTime, medium.DefaultRetryTime), reads: &db.reads,
-	}
-	db.options.FS = barrierHidingFS{db.retryingFS}
-	db.waitingFS = db.makeWaitingFS()
-	if err := db.openFiles(); err != nil {
-		db.blockCache.Unref()
-		if pebble.IsCorruptionError(err) {
-			err = db.markCorrupt(fmt.Errorf("%w: %w", ErrCorrupt, err))
-		}
-		return nil, fmt.Errorf("open store %s: %w", directory, err)
-	}
-	db.isOpen.Store(true)
-	db.damageHandler.Go(db.runDamageHandler)
 	db.RebalanceMemory()
+	if options.OnWork == nil && !options.IsReadOnly {
+		db.startWorkers()
+	}
 	return db, nil
 }
 
-// AreReadsStalled reports whether reads of tables have been running for longer than timeout without any of them ending.
-func (db *DB) AreReadsStalled(timeout time.Duration) bool { return db.reads.IsStalled(timeout) }
+func (o Options) withDefaults() Options {
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.OnFailure == nil {
+		o.OnFailure = func(err error) { panic(err) }
+	}
+	if o.OnDamage == nil {
+		o.OnDamage = func() {}
+	}
+	if o.GetBackgroundCores == nil {
+		o.GetBackgroundCores = func() float64 { return 0 }
+	}
+	if o.GetTime == nil {
+		origin := time.Now()
+		o.GetTime = func() time.Duration { return time.Since(origin) }
+	}
+	if o.Sleep == nil {
+		o.Sleep = time.Sleep
+	}
+	return o
+}
+
+// AreReadsStalled reports whether disk reads have been running for longer than timeout without any of them ending.
+func (db *DB) AreReadsStalled(timeout time.Duration) bool { return db.engine.AreReadsStalled(timeout) }
 
 // NewShard adds a shard. All shards have an equal part of the memory.
 func (db *DB) NewShard() *Shard {
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
-	shard := newShard(db)
+	shard := &Shard{db: db, partitions: map[id.Partition]*partitionStore{}}
 	db.shards = append(db.shards, shard)
-	db.shardBudget.Store(db.rowCacheBytes / int64(len(db.shards)))
-	db.committers.Go(shard.runCommitter)
+	db.shardBudget.Store(db.totalBudget / int64(len(db.shards)))
 	return shard
 }
 
 // Flush makes durable everything that preceded the latest WriteBack of each shard. Call it without a shard's lock:
 // it waits for I/O, and for as long as the disk is full.
 func (db *DB) Flush() error {
-	db.mutex.Lock()
-	shards := db.shards
-	db.mutex.Unlock()
-	for _, shard := range shards {
-		barrier := &commitJob{done: make(chan struct{})}
-		shard.jobs.pushJob(barrier)
-		<-barrier.done
+	for {
+		err := db.TryFlush()
+		if !errors.Is(err, engine.ErrDiskFull) {
+			return err
+		}
+		db.options.Sleep(diskFullRetryDelay)
 	}
-	return db.writePebble((*pebble.DB).Flush)
+}
+
+// TryFlush is Flush, except that it fails with engine.ErrDiskFull instead of waiting for space.
+func (db *DB) TryFlush() error {
+	if !db.commitQueuedJobs() {
+		return engine.ErrDiskFull
+	}
+	return db.engine.Sync()
 }
 
 // Close stops the store without flushing it. No other call may be in progress or follow.
 func (db *DB) Close() error {
-	db.isOpen.Store(false)
-	db.closing.Store(true)
-	for _, shard := range db.shards {
-		shard.jobs.closeQueue()
-	}
-	db.committers.Wait()
-	db.access.signal.Notify()
-	db.damageHandler.Wait()
-	db.releaseReservation()
-	defer db.blockCache.Unref()
-	if db.pebble == nil {
-		return nil // A reopening has failed.
-	}
-	return db.pebble.Close()
+	db.workers.stopWorkers()
+	return db.engine.Close()
 }
 
-// RebalanceMemory moves memory from the row caches to the block cache as the tables grow, because a read that also
-// misses an index costs twice as much. It returns the size of Pebble's files. It takes Pebble's mutex, so it is not for a
-// hot path.
+// RebalanceMemory gives the shards the memory that the engine does not need, and returns the size of the engine's files.
+// It is not for a hot path.
 func (db *DB) RebalanceMemory() (diskBytes uint64) {
-	diskBytes = db.getMetrics().DiskSpaceUsage()
-	minBytes := db.options.MemoryBytes * minRowCachePercent / 100
-	maxBytes := db.options.MemoryBytes * maxRowCachePercent / 100
+	usage := db.engine.MeasureUsage()
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
-	db.rowCacheBytes = max(maxBytes-int64(diskBytes/metadataDivisor), minBytes)
-	db.shardBudget.Store(db.rowCacheBytes / int64(max(len(db.shards), 1)))
-	db.releaseReservation()
-	db.releaseReservation = db.blockCache.Reserve(int(db.rowCacheBytes - minBytes))
-	return diskBytes
+	db.totalBudget = max(db.options.MemoryBytes-usage.MemoryBytes, db.options.MemoryBytes*minShardPercent/100)
+	db.shardBudget.Store(db.totalBudget / int64(max(len(db.shards), 1)))
+	return usage.DiskBytes
 }
 
 // failOnError passes a non-nil err to OnFailure, and does not return in that case.
 func (db *DB) failOnError(operation string, err error) {
-	if err == nil {
-		return
+	if err != nil {
+		err = fmt.Errorf("store: %s: %w", operation, err)
+		db.options.OnFailure(err)
+		panic(err)
 	}
-	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	if errors.Is(err, ErrCorrupt) {
-		err = db.markCorrupt(err)
-	}
-	err = fmt.Errorf("store: %s: %w", operation, err)
-	db.options.OnFailure(err)
-	panic(err)
 }

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
@@ -148,11 +146,24 @@ func (r *loadRun) startSnapshot() {
 	})
 }
 
+// advanceLoad performs one step of load, as a driver's loop does, or all that remains.
+func (r *loadRun) advanceLoad(load partition.Load) {
+	var pending []partition.DiskRead
+	if r.random.IntN(4) > 0 && load.(partition.SteppedLoad).Advance(&pending) == partition.StepPending {
+		for _, read := range pending[r.random.IntN(2):] {
+			read.Execute()
+		}
+		r.reader.loads = append(r.reader.loads, load)
+		return
+	}
+	load.Read()
+	r.readLoads = append(r.readLoads, load)
+}
+
 func (r *loadRun) advanceLoads() {
 	if len(r.reader.loads) > 0 && r.random.IntN(2) == 0 {
 		load := takeRandom(r.random, &r.reader.loads)
-		load.Read()
-		r.readLoads = append(r.readLoads, load)
+		r.advanceLoad(load)
 	}
 	if len(r.readLoads) > 0 && r.random.IntN(2) == 0 {
 		takeRandom(r.random, &r.readLoads).Finish()
@@ -163,41 +174,37 @@ func (r *loadRun) advanceLoads() {
 }
 
 func TestLoadsThatOverlapWritesMatchModel(t *testing.T) {
-	for seed, memoryBytes := range []int64{8 << 10, 128 << 10, 16 << 20} {
-		t.Run(fmt.Sprint("memory=", memoryBytes), func(t *testing.T) {
-			t.Parallel()
-			db, err := Open("store", Options{MemoryBytes: memoryBytes, FS: vfs.NewMem()})
-			testutil.RequireNoError(t, err)
-			r := &loadRun{t: t, random: rand.New(rand.NewPCG(uint64(seed), 2)), shard: db.NewShard(), model: newPartitionModel(1)}
-			r.reader = newBlockingReader(r.shard, r.model.id)
-			for range 10_000 {
-				switch operation := r.random.IntN(100); {
-				case operation < 40:
-					r.reader.loader.ApplyBatch(r.model.applyRandomBatch(r.shard, r.random))
-					r.model.states = r.model.states[len(r.model.states)-1:]
-				case operation < 52:
-					r.startEvent()
-				case operation < 54:
-					r.startSnapshot()
-				case operation < 56:
-					r.shard.WriteBack()
-				}
-				r.advanceLoads()
+	runOnEngines(t, []int64{8 << 10, 128 << 10, 16 << 20}, func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand) {
+		db := disk.openStore(t, memoryBytes)
+		r := &loadRun{t: t, random: random, shard: db.NewShard(), model: newPartitionModel(1)}
+		r.reader = newBlockingReader(r.shard, r.model.id)
+		for range 10_000 {
+			switch operation := r.random.IntN(100); {
+			case operation < 40:
+				r.reader.loader.ApplyBatch(r.model.applyRandomBatch(r.shard, r.random))
+				r.model.states = r.model.states[len(r.model.states)-1:]
+			case operation < 52:
+				r.startEvent()
+			case operation < 54:
+				r.startSnapshot()
+			case operation < 56:
+				r.shard.WriteBack()
 			}
-			for len(r.reader.loads)+len(r.readLoads)+len(r.snapshotChecks) > 0 {
-				r.advanceLoads()
-			}
-			testutil.RequireValue(t, "the number of unfinished events", r.runningCount, 0)
-			testutil.RequireNoError(t, db.Close())
-		})
-	}
+			runBackgroundWork(db, random)
+			r.advanceLoads()
+		}
+		for len(r.reader.loads)+len(r.readLoads)+len(r.snapshotChecks) > 0 {
+			r.advanceLoads()
+		}
+		testutil.RequireValue(t, "the number of unfinished events", r.runningCount, 0)
+		testutil.RequireNoError(t, db.Close())
+	})
 }
 
-func TestWritesDoNotWaitWhilePebbleIsStalled(t *testing.T) {
-	db, err := Open("store", Options{MemoryBytes: 1 << 20, FS: vfs.NewMem()})
-	testutil.RequireNoError(t, err)
+func TestWritesDoNotWaitWhileEngineIsStalled(t *testing.T) {
+	db := systemDisk{t.TempDir()}.openStore(t, 1<<20)
 	shard, model := db.NewShard(), newPartitionModel(0)
-	db.access.writeMutex.Lock()
+	db.queue.commitMutex.Lock()
 	makeKey := func(index int) []byte { return fmt.Append(bytes.Clone(model.prefixes[2]), index) }
 	value := make([]byte, 1<<10)
 	count := 0
@@ -216,7 +223,7 @@ func TestWritesDoNotWaitWhilePebbleIsStalled(t *testing.T) {
 	}
 
 	// Without further writes, the shard must accept writes again.
-	db.access.writeMutex.Unlock()
+	db.queue.commitMutex.Unlock()
 	testutil.WaitUntil(t, time.Minute, "the backlog ends", func() bool { return !shard.IsCongested() && !shard.IsOverloaded() })
 	testutil.RequireNoError(t, db.Close())
 }

@@ -2,208 +2,213 @@ package store
 
 import (
 	"errors"
-	"fmt"
+	"math"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
+	"sync"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
-	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
-// Bounds on the pinned rows that one read copies under the shard's lock. The read covers only the keys up to there.
-const maxCopiedRows, maxCopiedBytes = 2048, 256 << 10
+const (
+	// Bounds on the work that one scan does on the active memtable under the shard's lock. Beyond them it freezes that.
+	maxOrderedRows, maxCopiedRows, maxCopiedBytes = 4096, 2048, 256 << 10
+	// maxSteppedBytes is the size of a result beyond which a read leaves the driver's loop.
+	maxSteppedBytes = 128 << 10
+	// maxReservedSnapshotBytes bounds the memory that a snapshot takes before it has found any rows.
+	maxReservedSnapshotBytes = 1280 << 10
+)
 
-// pebbleRead is a partition.Read. It refers to nothing in the shard.
-type pebbleRead struct {
-	db    *DB
-	query partition.Query
-	// barrier, unless it is nil, is closed when Pebble has the mutations that bypassed the cache.
-	barrier <-chan struct{}
-	// pinned holds the puts and deletes of the range that Pebble may lack, in the order of the query.
-	pinned partition.Batch
+// layeredRead merges what a partition had in memory at its start over the engine's rows. It refers to nothing in the shard.
+type layeredRead struct {
+	db          *DB
+	partitionID id.Partition
+	query       partition.Query
+	// copied holds the rows of the active memtable in the order of the query, and activeDeleted its range deletions.
+	copied        partition.Batch
+	activeDeleted keys.RangeSet
+	layers        []*layer
+	// scratch is nil unless the read has started and not ended.
+	scratch *readScratch
+	isDone  bool
 }
+
+type readScratch struct {
+	merger  engine.Merger
+	cursors []engine.Cursor
+	rows    []partition.Mutation
+	active  engine.SliceCursor
+}
+
+var scratchPool = sync.Pool{New: func() any { return &readScratch{} }}
 
 // BeginRead implements partition.Cache.
 func (p *partitionStore) BeginRead(query *partition.Query) partition.Read {
-	read := &pebbleRead{db: p.shard.db, query: *query}
-	if query.End != nil {
-		read.barrier = p.findBarrier(query.Range, canContainSessions(query.Range))
-		read.copyPinnedRows(&p.pinned)
-	} else if isSession := isSessionKey(query.Start); isSession || len(p.bypassedRanges) > 0 {
-		p.cacheSessions = p.cacheSessions || isSession
-		read.barrier = p.findBarrier(keys.Range{Start: query.Start, End: keys.MakeSuccessor(query.Start)}, isSession)
+	read := &layeredRead{db: p.shard.db, partitionID: p.id, query: *query}
+	if query.End != nil && p.active != nil && !read.copyRows(p.active) {
+		read.copied, read.activeDeleted = nil, nil
+		p.shard.freezePartition(p)
 	}
+	read.layers = p.appendLayers(nil)
 	return read
 }
 
-// findBarrier starts the commit of the mutations in keyRange that bypassed the cache. It returns nil if Pebble has them.
-func (p *partitionStore) findBarrier(keyRange keys.Range, includesSessions bool) <-chan struct{} {
-	if includesSessions && p.hasLoggedSessions {
-		p.shard.writeBackPartition(p)
+// copyRows returns false if the copy would take too long. Puts hide whatever is below them, so the query ends at the
+// latest where they alone reach its limit.
+func (r *layeredRead) copyRows(table *memtable) (isCopied bool) {
+	if len(table.unordered) > maxOrderedRows || canContainSessions(r.query.Range) {
+		return false
 	}
-	isBypassed := includesSessions && !isClosed(p.sessionsCommitted) ||
-		slices.ContainsFunc(p.bypassedRanges, func(bypassed bypassedRange) bool { return bypassed.Overlaps(keyRange) })
-	if !isBypassed || isClosed(p.committed) {
-		return nil
-	}
-	return p.committed
-}
-
-// isClosed is true for nil.
-func isClosed(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	default:
-		return done == nil
-	}
-}
-
-func (r *pebbleRead) copyPinnedRows(pinned *pinnedRows) {
+	r.activeDeleted = table.deleted
+	isCopied = true
 	var rowCount, putCount int
-	pinned.visitRange(r.query.Range, r.query.Reverse, func(row cacheRecord) bool {
+	table.visitRange(r.query.Range, r.query.Reverse, func(row partition.Mutation) bool {
 		rowCount++
-		if row.hasFlag(flagAbsent) {
-			r.pinned.Delete(row.getKey())
-		} else {
-			r.pinned.Put(row.getKey(), row.getValue())
-			putCount++
+		if isCopied = rowCount <= maxCopiedRows && (rowCount == 1 || len(r.copied)+len(row.Value) <= maxCopiedBytes); !isCopied {
+			return false
 		}
-		if rowCount < maxCopiedRows && len(r.pinned) < maxCopiedBytes && (r.query.RowLimit == 0 || putCount < r.query.RowLimit) {
+		if row.Operation == partition.OperationDelete {
+			r.copied.Delete(row.Key)
 			return true
 		}
-		r.query.Range = partition.ClipAfter(r.query.Range, row.getKey(), r.query.Reverse)
-		return false
+		r.copied.Put(row.Key, row.Value)
+		putCount++
+		return putCount != r.query.RowLimit
 	})
+	return isCopied
 }
 
-func (r *pebbleRead) WaitsForWrites() bool { return r.barrier != nil }
-
-func (r *pebbleRead) Execute(rows *partition.Rows) bool {
-	if r.barrier != nil {
-		<-r.barrier
+// startMerge takes the engine's cursors.
+func (r *layeredRead) startMerge(rows *partition.Rows, cursors []engine.Cursor) {
+	rows.ResetFor(&r.query)
+	s := r.scratch
+	s.merger.Reset(&r.query)
+	if len(r.copied) > 0 {
+		s.rows = slices.AppendSeq(s.rows[:0], r.copied.IterateMutations())
+		s.active.Rows = s.rows
+		s.merger.AddSource(&s.active, nil)
 	}
-	r.db.readPebble(func(instance *pebble.DB) error {
-		rows.ResetFor(&r.query)
-		if r.query.End == nil {
-			return r.readKey(instance, rows)
+	hidden := r.activeDeleted
+	for _, pending := range r.layers {
+		s.merger.AddSource(&layerCursor{layer: pending, query: &r.query}, hidden)
+		for _, deleted := range pending.deleted {
+			hidden = hidden.Add(deleted)
 		}
-		iterator, err := openIterator(instance, r.query.Range)
-		if err != nil {
-			return err
+	}
+	for _, cursor := range cursors {
+		s.merger.AddSource(cursor, hidden)
+	}
+}
+
+// mergeRows continues the result until it is complete, has maxBytes, or needs the reads that it appends to pending.
+func (r *layeredRead) mergeRows(rows *partition.Rows, pending *[]partition.DiskRead, maxBytes int) (partition.Step, error) {
+	for pendingCount := len(*pending); rows.ByteCount < maxBytes; {
+		row, err := r.scratch.merger.ReadRow(pending)
+		if err == nil && len(*pending) > pendingCount {
+			return partition.StepPending, nil
 		}
-		return r.readRange(iterator, rows)
-	})
+		if row == nil || row.Operation == partition.OperationPut && !rows.AddRow(&r.query, row.Key, row.Value) {
+			*pending = (*pending)[:pendingCount]
+			r.releaseScratch()
+			return partition.StepDone, err
+		}
+	}
+	return partition.StepBlocked, nil
+}
+
+func (r *layeredRead) releaseScratch() {
+	s := r.scratch
+	r.scratch = nil
+	s.merger.Close()
+	clear(s.cursors)
+	clear(s.rows)
+	s.rows, s.active.Rows = s.rows[:0], nil
+	scratchPool.Put(s)
+}
+
+func (r *layeredRead) advanceMerge(rows *partition.Rows, pending *[]partition.DiskRead, maxBytes int) (partition.Step, error) {
+	for !r.isDone {
+		if r.scratch == nil {
+			r.scratch = scratchPool.Get().(*readScratch)
+			r.scratch.cursors = r.db.engine.AppendCursors(r.scratch.cursors[:0], r.partitionID, &r.query)
+			r.startMerge(rows, r.scratch.cursors)
+		}
+		step, err := r.mergeRows(rows, pending, maxBytes)
+		if !errors.Is(err, engine.ErrStale) {
+			r.isDone = step == partition.StepDone && err == nil
+			return step, err
+		}
+	}
+	return partition.StepDone, nil
+}
+
+// Advance implements partition.SteppedRead. It leaves an error to Execute, which meets it again and may block.
+func (r *layeredRead) Advance(rows *partition.Rows, pending *[]partition.DiskRead) partition.Step {
+	step, err := r.advanceMerge(rows, pending, maxSteppedBytes)
+	if err != nil {
+		return partition.StepBlocked
+	}
+	return step
+}
+
+// Execute implements partition.Read.
+func (r *layeredRead) Execute(rows *partition.Rows) bool {
+	r.db.failOnError("read", executeSteps(func(pending *[]partition.DiskRead) (partition.Step, error) {
+		return r.advanceMerge(rows, pending, math.MaxInt)
+	}))
 	return true
 }
 
-func (r *pebbleRead) readKey(instance *pebble.DB, rows *partition.Rows) error {
-	key := r.query.Start
-	pebbleKey, _ := splitKey(key)
-	value, closer, err := instance.Get(pebbleKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	if !isSessionKey(key) {
-		rows.AddRow(&r.query, key, value)
-	} else if records := unpackBucket(pebbleKey, value, keys.Range{Start: key, End: keys.MakeSuccessor(key)}); len(records) > 0 {
-		rows.AddRow(&r.query, key, records[0].Value)
-	}
-	return closer.Close()
-}
-
-func openIterator(instance *pebble.DB, keyRange keys.Range) (*pebble.Iterator, error) {
-	lowerBound, _ := splitKey(keyRange.Start)
-	return instance.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: keyRange.End})
-}
-
-// readRange merges the pinned rows over Pebble's, and closes iterator.
-func (r *pebbleRead) readRange(iterator *pebble.Iterator, rows *partition.Rows) error {
-	stored := storedCursor{iterator: iterator, query: &r.query}
-	stored.seekFirst()
-	for pinned, hasRoom := r.pinned, true; hasRoom && stored.err == nil && (stored.key != nil || len(pinned) > 0); {
-		var row partition.Mutation
-		rest := pinned
-		order := 1
-		if len(pinned) > 0 {
-			row, rest = pinned.SplitFirst()
-			order = stored.compareTo(row.Key)
+func executeSteps(advance func(pending *[]partition.DiskRead) (partition.Step, error)) error {
+	for pending := make([]partition.DiskRead, 0, 4); ; pending = pending[:0] {
+		if step, err := advance(&pending); step == partition.StepDone {
+			return err
 		}
-		if order > 0 {
-			hasRoom = rows.AddRow(&r.query, stored.key, stored.value)
-		} else {
-			hasRoom = row.Operation == partition.OperationDelete || rows.AddRow(&r.query, row.Key, row.Value)
-			pinned = rest
-		}
-		if order >= 0 && hasRoom {
-			stored.advanceCursor()
+		for _, read := range pending {
+			read.Execute()
 		}
 	}
-	// Close repeats an error of the iterator.
-	if err := iterator.Close(); stored.err == nil {
-		return err
-	}
-	return stored.err
 }
 
-// snapshotRead is a partition.Read of the state after one commitJob.
+// snapshotRead is a partition.Read of the state at its start. The engine may have any prefix of its layers when the
+// cursors are opened, but nothing later.
 type snapshotRead struct {
-	pebbleRead
-	rows   partition.Rows
-	isLost bool
-	done   chan struct{}
+	read     layeredRead
+	openOnce sync.Once
+	cursors  []engine.Cursor
 }
 
-// BeginSnapshot implements partition.Cache. It writes the partition back, and the committer opens an iterator before it
-// commits anything later.
+// BeginSnapshot implements partition.Cache.
 func (p *partitionStore) BeginSnapshot(query *partition.Query) partition.Read {
-	s := p.shard
-	if p.dirty {
-		s.writeBackPartition(p)
+	p.shard.freezePartition(p)
+	snapshot := &snapshotRead{read: layeredRead{db: p.shard.db, partitionID: p.id, query: *query, layers: p.appendLayers(nil)}}
+	p.shard.db.pushJob(&commitJob{snapshot: snapshot, change: engine.Change{Partition: p.id}})
+	return snapshot
+}
+
+// openCursors is called by the reader, and before the partition's next commit.
+func (s *snapshotRead) openCursors() {
+	s.openOnce.Do(func() { s.cursors = s.read.db.engine.OpenSnapshot(s.read.partitionID, &s.read.query) })
+}
+
+func (s *snapshotRead) Execute(rows *partition.Rows) bool {
+	s.openCursors()
+	r := &s.read
+	if cap(rows.Puts) == 0 {
+		rows.Puts = make(partition.Batch, 0, min(r.query.ByteLimit+r.query.ByteLimit/8, maxReservedSnapshotBytes))
 	}
-	read := &snapshotRead{pebbleRead: pebbleRead{db: s.db, query: *query}, done: make(chan struct{})}
-	s.jobs.pushJob(&commitJob{snapshot: read, done: make(chan struct{})})
-	return read
-}
-
-// startRead returns when the iterator is open.
-func (r *snapshotRead) startRead() {
-	isOpen := make(chan struct{})
-	r.db.committers.Go(func() {
-		defer close(r.done)
-		r.db.readPebble(func(instance *pebble.DB) error {
-			if isClosed(isOpen) {
-				r.isLost = true
-				return nil
-			}
-			r.rows.Puts = make(partition.Batch, 0, min(r.query.ByteLimit+r.query.ByteLimit/8, maxReservedSnapshotBytes))
-			r.rows.ResetFor(&r.query)
-			iterator, err := openIterator(instance, r.query.Range)
-			close(isOpen)
-			if err != nil {
-				return err
-			}
-			return r.readRange(iterator, &r.rows)
-		})
+	r.scratch = scratchPool.Get().(*readScratch)
+	r.startMerge(rows, s.cursors)
+	err := executeSteps(func(pending *[]partition.DiskRead) (partition.Step, error) {
+		return r.mergeRows(rows, pending, math.MaxInt)
 	})
-	<-isOpen
-}
-
-// maxReservedSnapshotBytes bounds the memory that a snapshot takes before it has found any rows.
-const maxReservedSnapshotBytes = 1280 << 10
-
-func (r *snapshotRead) WaitsForWrites() bool { return true }
-
-func (r *snapshotRead) Execute(rows *partition.Rows) bool {
-	<-r.done
-	*rows = r.rows
-	return !r.isLost
+	if errors.Is(err, engine.ErrStale) {
+		return false
+	}
+	r.db.failOnError("read", err)
+	return true
 }
 
 // ScanOffline visits the rows of keyRange until visit returns false. It blocks, so it is for a store that no node runs on.
@@ -218,45 +223,4 @@ func (s *Shard) ScanOffline(partitionID id.Partition, keyRange keys.Range, visit
 			}
 		}
 	}
-}
-
-func (s *Shard) readUncached(key []byte) (value []byte, found bool) {
-	read := pebbleRead{db: s.db}
-	read.query.Start = key
-	var rows partition.Rows
-	read.Execute(&rows)
-	if rows.RowCount == 0 {
-		return nil, false
-	}
-	row, _ := rows.Puts.SplitFirst()
-	return row.Value, true
-}
-
-// LoadProgress implements partition.Store.
-func (s *Shard) LoadProgress(partitionID id.Partition) *wire.Progress {
-	var encoded []byte
-	var found bool
-	if p := s.partitions[partitionID]; p != nil && p.isWritten {
-		encoded = p.progress
-		found = !p.dropped
-	} else {
-		encoded, found = s.readUncached(keys.MakeProgressKey(partitionID))
-	}
-	if !found {
-		return nil
-	}
-	progress := &wire.Progress{}
-	if err := progress.UnmarshalVT(encoded); err != nil {
-		s.db.failOnError("load progress", fmt.Errorf("%w: partition %v: %w", ErrCorrupt, partitionID, err))
-	}
-	return progress
-}
-
-// EstimateSize implements partition.Store. It counts flushed data at its compressed size.
-func (s *Shard) EstimateSize(keyRange keys.Range) (size uint64) {
-	s.db.readPebble(func(instance *pebble.DB) (err error) {
-		size, err = instance.EstimateDiskUsage(keyRange.Start, keyRange.End)
-		return err
-	})
-	return size
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 )
 
-// Session records are written once for each client write and are read only for a retry. They bypass the row cache,
-// where they would cost an insertion and an eviction each and displace useful rows.
+// Session records are written once for each client write, are read only for a retry, and expire by a range deletion
+// every minute. They stay out of the row cache, which that deletion would clear, and out of a memtable's order.
 
 // The prefix of a partition's own records of one kind ends with the scope byte, which is 0, and the kind.
 const (

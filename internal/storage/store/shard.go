@@ -1,52 +1,52 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/rowcache"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Shard implements partition.Store for a set of partitions. The caller serializes all calls, those of its caches
-// included, and uses the same Shard for a partition at all times.
+// memtableOverheadBytes is the memory of a memtable without rows, and of its job.
+const memtableOverheadBytes = 512
+
+// Shard implements partition.Store and partition.DamageLog for a set of partitions. The caller serializes all calls,
+// those of its caches included, and uses the same Shard for a partition at all times.
 type Shard struct {
 	db         *DB
-	cache      recordCache
+	cache      rowcache.Cache
 	partitions map[id.Partition]*partitionStore
-	// dirtyQueue holds the dirty partitions, oldest first.
-	dirtyQueue []*partitionStore
-	dirtyBytes int64
 
-	jobs jobQueue
-	// jobsInFlight still have their rows pinned. uncommittedBytes is the size of those that Pebble does not have yet.
-	jobsInFlight     []*commitJob
+	// activeBytes is the size of the activeCount memtables. dirtyQueue holds them, and some that are frozen by now.
+	activeBytes int64
+	activeCount int
+	dirtyQueue  []dirtyEntry
+	// writeBackQueue holds those that the running write-back has yet to freeze.
+	writeBackQueue []dirtyEntry
+	// uncommittedBytes is the size of the layers that the engine does not have yet.
 	uncommittedBytes atomic.Int64
-	lastSequence     uint64
-	// resumeTime is that of the latest completed job.
-	resumeTime time.Time
+	// jobs is in order, and holds all that are not committed.
+	jobs []*commitJob
 
-	// Scratch space of the range records.
-	mutations    []partition.Mutation
-	encodedRange partition.Batch
+	acknowledgement damageAcknowledgement
 }
 
-var _ partition.Store = (*Shard)(nil)
-
-func newShard(db *DB) *Shard {
-	return &Shard{db: db, partitions: map[id.Partition]*partitionStore{}, jobs: jobQueue{signal: wait.NewSignal()}}
-}
+var (
+	_ partition.Store     = (*Shard)(nil)
+	_ partition.DamageLog = (*Shard)(nil)
+)
 
 func (s *Shard) getPartition(partitionID id.Partition) *partitionStore {
 	p := s.partitions[partitionID]
 	if p == nil {
-		p = &partitionStore{shard: s, id: partitionID, pinned: pinnedRows{cache: &s.cache}}
+		p = &partitionStore{Partition: s.cache.MakePartition(), shard: s, id: partitionID}
 		s.partitions[partitionID] = p
-		s.cache.setBudget(s.db.shardBudget.Load())
 	}
 	return p
 }
@@ -58,24 +58,70 @@ func (s *Shard) GetCache(partitionID id.Partition) partition.Cache {
 
 // Apply implements partition.Store.
 func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress *wire.Progress) {
-	p := s.beginWrite(partitionID)
+	p := s.getPartition(partitionID)
+	if p.active == nil {
+		s.activatePartition(p)
+	}
+	table := p.active
+	previousBytes := table.sizeBytes
+	needsFreeze := false
 	for mutation := range batch.IterateMutations() {
-		if mutation.Operation == partition.OperationDeleteRange {
-			p.deleteRange(mutation.GetRange())
-		} else {
-			p.writeKey(mutation.Key, mutation.Value, mutation.Operation == partition.OperationDelete)
+		switch {
+		case mutation.Operation != partition.OperationDeleteRange:
+			p.writeRow(mutation)
+		case mutation.GetRange().IsEmpty():
+		case isSessionRange(mutation.GetRange()):
+			table.deleteRange(mutation.GetRange())
+		default:
+			// Until the engine has the deletion, its space is in use and a scan passes over its rows.
+			needsFreeze = true
+			table.deleteRange(mutation.GetRange())
+			p.Clear()
 		}
 	}
-	s.endWrite(p, progress)
+	s.activeBytes += table.sizeBytes - previousBytes
+	p.setProgress(progress)
+	budget := s.db.shardBudget.Load()
+	if needsFreeze || table.sizeBytes > min(maxMemtableBytes, budget*maxMemtablePercent/100) {
+		s.freezePartition(p)
+	}
+	if s.activeBytes > budget*writeBufferPercent/100 {
+		s.shrinkWriteBuffer(budget)
+	}
+	s.updateCacheBudget()
+	s.cache.EnforceBudget()
 }
 
-// ReplaceRange implements partition.Store. The shard's committer does nearly all of the work.
+func (p *partitionStore) writeRow(mutation partition.Mutation) {
+	isAbsent := mutation.Operation == partition.OperationDelete
+	state := rowPut
+	if isAbsent {
+		state = rowDeleted
+	}
+	p.active.writeRow(mutation.Key, mutation.Value, state)
+	if !isSessionKey(mutation.Key) {
+		p.UpdateRow(mutation.Key, mutation.Value, isAbsent)
+	}
+}
+
+// setProgress removes the progress if it is nil.
+func (p *partitionStore) setProgress(progress *wire.Progress) {
+	size := progress.SizeVT()
+	p.progress = slices.Grow(p.progress[:0], size)[:size]
+	p.isWritten, p.isDropped = true, progress == nil
+	p.isCopying = len(progress.GetCopyCursor()) > 0 && (len(progress.DamagedRanges) == 0 || len(progress.ActualCopyCursor) > 0)
+	_, err := progress.MarshalToSizedBufferVT(p.progress)
+	p.shard.db.failOnError("encode progress", err)
+}
+
+// ReplaceRange implements partition.Store. The flush does nearly all of the work.
 func (s *Shard) ReplaceRange(partitionID id.Partition, keyRange keys.Range, batch partition.Batch, progress *wire.Progress) {
-	p := s.beginWrite(partitionID)
-	p.addRangeTombstone(keyRange)
-	p.chunk = batch
-	p.addDirtyBytes(len(batch))
-	s.endWrite(p, progress)
+	p := s.getPartition(partitionID)
+	s.freezePartition(p)
+	p.Clear()
+	p.setProgress(progress)
+	size := int64(len(batch))
+	s.submitLayer(p, &layer{deleted: keys.RangeSet{}.Add(keyRange), chunk: batch}, size+memtableOverheadBytes, size)
 }
 
 // Drop implements partition.Store.
@@ -83,27 +129,27 @@ func (s *Shard) Drop(partitionID id.Partition, keyRange keys.Range) {
 	s.ReplaceRange(partitionID, keyRange, nil, nil)
 }
 
-func (s *Shard) beginWrite(partitionID id.Partition) *partitionStore {
-	s.collectCompletedJobs()
-	p := s.getPartition(partitionID)
-	if !p.dirty {
-		p.dirty = true
-		p.dirtySince = s.cache.appendedBytes
-		s.dirtyQueue = append(s.dirtyQueue, p)
+// LoadProgress implements partition.Store.
+func (s *Shard) LoadProgress(partitionID id.Partition) *wire.Progress {
+	var encoded []byte
+	if p := s.partitions[partitionID]; p == nil || !p.isWritten {
+		var err error
+		encoded, err = s.db.engine.LoadProgress(partitionID)
+		s.db.failOnError("load progress", err)
+	} else if !p.isDropped {
+		encoded = append([]byte{}, p.progress...)
 	}
-	return p
+	if encoded == nil {
+		return nil
+	}
+	progress := &wire.Progress{}
+	if err := progress.UnmarshalVT(encoded); err != nil {
+		s.db.failOnError("load progress", fmt.Errorf("%w: partition %v: %w", engine.ErrCorrupt, partitionID, err))
+	}
+	return progress
 }
 
-// endWrite saves progress, or removes it if it is nil, and enforces the memory limits.
-func (s *Shard) endWrite(p *partitionStore, progress *wire.Progress) {
-	size := progress.SizeVT()
-	p.progress = slices.Grow(p.progress[:0], size)[:size]
-	p.dropped = progress == nil
-	p.isWritten = true
-	_, err := progress.MarshalToSizedBufferVT(p.progress)
-	s.db.failOnError("encode progress", err)
-	if len(p.deletedRanges) > 0 || p.dirtyBytes > maxPartitionDirtyBytes {
-		s.writeBackPartition(p)
-	}
-	s.enforceBudget()
+// EstimateSize implements partition.Store. It counts flushed data at its compressed size.
+func (s *Shard) EstimateSize(partitionID id.Partition, keyRange keys.Range) uint64 {
+	return s.db.engine.EstimateSize(partitionID, keyRange)
 }

@@ -2,21 +2,11 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -45,9 +35,11 @@ func newPartitionModel(index uint32) *partitionModel {
 	for _, kind := range []keys.Kind{keys.KindSession, keys.KindRequestExpiry} {
 		model.prefixes = append(model.prefixes, keys.AppendPartitionPrefix(nil, model.keyRange, kind))
 	}
-	for suffix := 0; len(model.prefixes) < 4; suffix++ {
+	kinds := []keys.Kind{keys.KindItem, keys.KindItem, keys.KindRequest, keys.KindItem}
+	for suffix := 0; len(kinds) > 0; suffix++ {
 		if key := fmt.Sprint("key", suffix); keys.FindPartitionIndex(key, testPartitionCount) == index {
-			model.prefixes = append(model.prefixes, keys.AppendKeyPrefix(nil, testTable, key, keys.KindItem))
+			model.prefixes = append(model.prefixes, keys.AppendKeyPrefix(nil, testTable, key, kinds[0]))
+			kinds = kinds[1:]
 		}
 	}
 	return model
@@ -159,6 +151,7 @@ func (m *partitionModel) checkRecovery(t *testing.T, shard *Shard) {
 }
 
 func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, random *rand.Rand) {
+	runBackgroundWork(shard.db, random)
 	model := models[random.IntN(len(models))]
 	switch operation := random.IntN(300); {
 	case operation < 180:
@@ -191,50 +184,41 @@ func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, ra
 // TestRepeatedReadsMatchModel writes rarely, so that most reads find a row or a range record that has survived writes
 // and evictions.
 func TestRepeatedReadsMatchModel(t *testing.T) {
-	for seed, memoryBytes := range []int64{128 << 10, 512 << 10, 2 << 20, 64 << 20} {
-		t.Run(fmt.Sprint("memory=", memoryBytes), func(t *testing.T) {
-			t.Parallel()
-			random := rand.New(rand.NewPCG(uint64(seed), 1))
-			db, err := Open("store", Options{MemoryBytes: memoryBytes, FS: vfs.NewMem()})
-			testutil.RequireNoError(t, err)
-			shard, models := db.NewShard(), []*partitionModel{newPartitionModel(0), newPartitionModel(2)}
-			for range 6000 {
-				runRandomOperation(t, shard, models, random)
-				model := models[random.IntN(len(models))]
-				prefix := model.prefixes[2+random.IntN(2)]
-				// The first prefix is mostly scanned backwards and the second forwards.
-				reverse := bytes.Equal(prefix, model.prefixes[2]) == (random.IntN(20) > 0)
-				model.checkScan(t, shard, keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}, reverse, 1+random.IntN(1+random.IntN(40)))
-			}
-			testutil.RequireNoError(t, db.Close())
-		})
-	}
+	runOnEngines(t, []int64{128 << 10, 512 << 10, 64 << 20}, func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand) {
+		db := disk.openStore(t, memoryBytes)
+		shard, models := db.NewShard(), []*partitionModel{newPartitionModel(0), newPartitionModel(2)}
+		for range 4000 {
+			runRandomOperation(t, shard, models, random)
+			model := models[random.IntN(len(models))]
+			prefix := model.prefixes[2+random.IntN(2)]
+			// The first prefix is mostly scanned backwards and the second forwards.
+			reverse := bytes.Equal(prefix, model.prefixes[2]) == (random.IntN(20) > 0)
+			model.checkScan(t, shard, keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}, reverse, 1+random.IntN(1+random.IntN(40)))
+		}
+		testutil.RequireNoError(t, db.Close())
+	})
 }
 
 func TestShardMatchesModelAcrossCrashes(t *testing.T) {
-	for seed, memoryBytes := range []int64{8 << 10, 64 << 10, 256 << 10, 16 << 20} {
-		t.Run(fmt.Sprint("memory=", memoryBytes), func(t *testing.T) {
-			t.Parallel()
-			random, fs := rand.New(rand.NewPCG(uint64(seed), 0)), vfs.NewCrashableMem()
-			models := []*partitionModel{newPartitionModel(0), newPartitionModel(1), newPartitionModel(2)}
-			for range 10 {
-				db, err := Open("store", Options{MemoryBytes: memoryBytes, FS: fs})
-				testutil.RequireNoError(t, err)
-				shard := db.NewShard()
-				for _, model := range models {
-					model.checkRecovery(t, shard)
-				}
-				for range 1500 {
-					runRandomOperation(t, shard, models, random)
-					if shard.cache.size > 2*db.shardBudget.Load() {
-						t.Fatalf("row cache has %d bytes with a budget of %d", shard.cache.size, db.shardBudget.Load())
-					}
-				}
-				fs = fs.CrashClone(vfs.CrashCloneCfg{})
-				testutil.RequireNoError(t, db.Close())
+	runOnEngines(t, []int64{8 << 10, 64 << 10, 256 << 10, 16 << 20}, func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand) {
+		models := []*partitionModel{newPartitionModel(0), newPartitionModel(1), newPartitionModel(2)}
+		for range 10 {
+			db := disk.openStore(t, memoryBytes)
+			shard := db.NewShard()
+			for _, model := range models {
+				model.checkRecovery(t, shard)
 			}
-		})
-	}
+			for range 1500 {
+				runRandomOperation(t, shard, models, random)
+				// The index and the smallest chunks of a memtable do not shrink with the budget.
+				if size, budget := shard.cache.GetSize()+shard.activeBytes, db.shardBudget.Load(); size > 2*budget {
+					t.Fatalf("the row cache and the write buffer have %d bytes with a budget of %d", size, budget)
+				}
+			}
+			testutil.RequireValue(t, "the number of losses", db.damage.GetSequence(), 0)
+			disk.crashStore(t, db)
+		}
+	})
 }
 
 // writeFlushedItem returns the key of an item that it makes durable.
@@ -248,51 +232,24 @@ func writeFlushedItem(t *testing.T, shard *Shard, model *partitionModel) []byte 
 }
 
 func TestDropRemovesDataAndProgress(t *testing.T) {
-	db, err := Open("store", Options{FS: vfs.NewMem()})
-	testutil.RequireNoError(t, err)
-	shard, model := db.NewShard(), newPartitionModel(0)
-	key := writeFlushedItem(t, shard, model)
-	if shard.EstimateSize(model.keyRange) == 0 {
-		t.Error("EstimateSize returned 0 for a flushed item")
-	}
-	shard.Drop(model.id, model.keyRange)
-	for range 2 {
-		progress := shard.LoadProgress(model.id)
-		if _, found := newBlockingReader(shard, model.id).Get(key); found || progress != nil {
-			t.Errorf("after Drop: item found %v, progress %v", found, progress)
+	runOnEngines(t, []int64{16 << 20}, func(t *testing.T, disk testDisk, memoryBytes int64, _ *rand.Rand) {
+		db := disk.openStore(t, memoryBytes)
+		shard, model := db.NewShard(), newPartitionModel(0)
+		key := writeFlushedItem(t, shard, model)
+		if shard.EstimateSize(model.id, model.keyRange) == 0 {
+			t.Error("EstimateSize returned 0 for a flushed item")
 		}
-	}
-	testutil.RequireNoError(t, db.Close())
-}
-
-func TestNewerPebbleFormatIsRefusedButIsNoCorruption(t *testing.T) {
-	directory := t.TempDir()
-	db, err := Open(directory, Options{})
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, db.Close())
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "marker.format-version.999999.999"), nil, 0o600))
-	if _, err := Open(directory, Options{}); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 999") {
-		t.Fatalf("error %v, expected one that names version 999 and is not ErrCorrupt", err)
-	}
-}
-
-func TestFlushResumesAfterFullDisk(t *testing.T) {
-	var full atomic.Bool
-	var failureCount atomic.Int64
-	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if full.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst") {
-			failureCount.Add(1)
-			return &os.PathError{Op: "write", Path: operation.Path, Err: syscall.ENOSPC}
+		shard.Drop(model.id, model.keyRange)
+		for range 2 {
+			progress := shard.LoadProgress(model.id)
+			if _, found := newBlockingReader(shard, model.id).Get(key); found || progress != nil {
+				t.Errorf("after Drop: item found %v, progress %v", found, progress)
+			}
+			testutil.RequireNoError(t, db.Flush())
+			disk.crashStore(t, db)
+			db = disk.openStore(t, memoryBytes)
+			shard = db.NewShard()
 		}
-		return nil
-	}))
-	db, err := Open("store", Options{FS: fs})
-	testutil.RequireNoError(t, err)
-	full.Store(true)
-	time.AfterFunc(2*diskFullRetryDelay, func() { full.Store(false) })
-	writeFlushedItem(t, db.NewShard(), newPartitionModel(0))
-	if count := failureCount.Load(); count > 10 {
-		t.Errorf("%d failed writes, expected a delay between attempts", count)
-	}
-	testutil.RequireNoError(t, db.Close())
+		testutil.RequireNoError(t, db.Close())
+	})
 }

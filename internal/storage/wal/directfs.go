@@ -1,7 +1,7 @@
 package wal
 
 // DirectFS is the operating system's file system, with files that bypass the page cache for reads too. Their reads must
-// be aligned like their writes.
+// be aligned like their writes, and are not repeated after an error.
 type DirectFS struct{ systemFS }
 
 // DirectFile is a File of DirectFS on a file system that supports direct I/O.
@@ -20,7 +20,13 @@ func (fs DirectFS) OpenFile(path string) (File, int64, error) {
 	file := opened.(*systemFile)
 	file.writer = file.File
 	if !enableDirectIO(file.File) {
-		return file, size, nil
+		return singleReadFile{file}, size, nil
 	}
-	return DirectFile{File: file, Descriptor: int(file.Fd())}, size, nil
+	return DirectFile{File: singleReadFile{file}, Descriptor: int(file.Fd())}, size, nil
+}
+
+type singleReadFile struct{ *systemFile }
+
+func (f singleReadFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.File.ReadAt(buffer, offset)
 }

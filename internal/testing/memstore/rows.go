@@ -99,9 +99,6 @@ func (r Rows) ReadQuery(query *partition.Query) *CompletedRead {
 // CompletedRead is a partition.Read whose rows are already in memory.
 type CompletedRead struct{ rows partition.Rows }
 
-// WaitsForWrites implements partition.Read.
-func (r *CompletedRead) WaitsForWrites() bool { return false }
-
 // Execute implements partition.Read.
 func (r *CompletedRead) Execute(rows *partition.Rows) bool {
 	*rows = r.rows

@@ -66,7 +66,7 @@ func (s *Store) LoadProgress(partitionID id.Partition) *wire.Progress {
 }
 
 // EstimateSize implements partition.Store.
-func (s *Store) EstimateSize(keyRange keys.Range) (byteCount uint64) {
+func (s *Store) EstimateSize(_ id.Partition, keyRange keys.Range) (byteCount uint64) {
 	s.Rows.Scan(keyRange, false, func(key, value []byte) bool {
 		byteCount += uint64(len(key) + len(value))
 		return true

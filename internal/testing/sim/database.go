@@ -16,6 +16,8 @@ type nodeDatabase struct {
 	damage     damageEvents
 	// writtenBack holds, for each partition, the sequence up to which its calls are written back.
 	writtenBack map[id.Partition]int
+	// writeBackCount is the number of partitions that the running write-back has left.
+	writeBackCount int
 }
 
 func (d *nodeDatabase) NewShardStore() nodecore.ShardStore {
@@ -59,13 +61,14 @@ func (s shardStore) listDirtyPartitions() (dirty []id.Partition) {
 	return dirty
 }
 
-func (s shardStore) CountDirtyPartitions() int { return len(s.listDirtyPartitions()) }
+func (s shardStore) BeginWriteBack() { s.database.writeBackCount = len(s.listDirtyPartitions()) }
 
-func (s shardStore) WriteBackOldest() (wait func()) {
+func (s shardStore) ContinueWriteBack() (wait func()) {
 	dirty := s.listDirtyPartitions()
-	if len(dirty) == 0 {
+	if len(dirty) == 0 || s.database.writeBackCount == 0 {
 		return nil
 	}
+	s.database.writeBackCount--
 	s.database.writtenBack[dirty[0]] = s.lastSequence
 	return func() {}
 }

@@ -148,8 +148,6 @@ type deferredRead struct {
 	query *partition.Query
 }
 
-func (r deferredRead) WaitsForWrites() bool { return false }
-
 func (r deferredRead) Execute(rows *partition.Rows) bool {
 	return r.rows.ReadQuery(r.query).Execute(rows)
 }

@@ -145,7 +145,7 @@ func (s *memoryStore) LoadProgress(partitionID id.Partition) *wire.Progress {
 	return cloneProgress(s.partitions[partitionID].progress)
 }
 
-func (s *memoryStore) EstimateSize(keyRange keys.Range) uint64 {
+func (s *memoryStore) EstimateSize(_ id.Partition, keyRange keys.Range) uint64 {
 	const typicalRowBytes = 64
 	return typicalRowBytes * uint64(len(s.rows.List(keyRange)))
 }

@@ -51,7 +51,7 @@ func (d nodeDirectory) SaveIncarnations(incarnations []uint64, address string) e
 
 func (d nodeDirectory) MeasureStore(store id.Store) (sizeBytes uint64) {
 	if kept, err := d.findStoreFiles(store); err == nil {
-		return kept.data.EstimateSize(keys.MakeFullRange())
+		return kept.data.EstimateSize(0, keys.MakeFullRange())
 	}
 	return 0
 }

@@ -11,7 +11,7 @@ var nodeCoreMutants = []mutant{
 		"node/nodecore/checkpoint.go", "c.node.database.Flush()", "error(nil)",
 	}}},
 	{name: "checkpoint-without-write-back", test: "TestPowerLossAfterCheckpointLosesNothing", edits: []edit{{
-		"node/nodecore/checkpoint.go", "if dirtyCount > 0 {", "if false {",
+		"node/nodecore/checkpoint.go", "s.store.BeginWriteBack()", "",
 	}}},
 	{name: "release-needed-segments", test: "TestCheckpointKeepsSegmentsOfLaggingVoter", edits: []edit{{
 		"node/nodecore/checkpoint.go", "c.node.log.Release(needed)", "c.node.log.Release(c.start)",

@@ -1,7 +1,8 @@
-package store
+package rowcache
 
 import (
 	"bytes"
+	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,16 +22,10 @@ type address uint64
 // No record is in segment 0, so its addresses are free for other uses.
 const noAddress address = 0
 
-type segment struct {
-	data []byte
-	// pinCount is the number of references to rows whose state may not be in Pebble. They prevent eviction.
-	pinCount int
-}
-
 // recordCache appends records to a queue of segments and evicts the oldest segment as a whole. A record that was read
 // meanwhile is appended again. The garbage collector sees only the segments, and a full cache allocates nothing.
 type recordCache struct {
-	segments []segment
+	segments [][]byte
 	// queue holds the indexes of the segments in use, oldest first. Records are appended to openIndex, unless it is 0.
 	queue, freeIndexes []int
 	openIndex          int
@@ -39,18 +34,15 @@ type recordCache struct {
 	spare []byte
 	index hashIndex
 	size  int64
-	// appendedBytes is the total size of all segments ever opened. The age of a record is a difference of two values.
-	appendedBytes int64
 }
 
 func (c *recordCache) setBudget(budget int64) {
-	c.segmentSize = int(min(budget/minSegmentCount, maxSegmentSize))
+	// A power of two rarely changes with the budget, so an evicted segment fits the next one.
+	c.segmentSize = 1 << bits.Len64(uint64(min(budget/minSegmentCount, maxSegmentSize))) >> 1
 }
 
-func (c *recordCache) getSegment(at address) *segment { return &c.segments[at>>offsetBits] }
-
 func (c *recordCache) getRecord(at address) cacheRecord {
-	return makeRecord(c.getSegment(at).data[at&(1<<offsetBits-1)*recordAlignment:])
+	return makeRecord(c.segments[at>>offsetBits][at&(1<<offsetBits-1)*recordAlignment:])
 }
 
 // findRecord returns noAddress if key has no row or, with isRange, no range record.
@@ -68,17 +60,16 @@ func (c *recordCache) appendRecord(key []byte, valueCapacity int, epoch uint32, 
 	switch {
 	case size > c.segmentSize/4:
 		index = c.addSegment(size)
-	case index == 0 || len(c.segments[index].data)+size > cap(c.segments[index].data):
+	case index == 0 || len(c.segments[index])+size > cap(c.segments[index]):
 		index = c.addSegment(c.segmentSize)
 		c.openIndex = index
 	}
-	target := &c.segments[index]
-	offset := len(target.data)
-	target.data = target.data[:offset+size]
+	offset := len(c.segments[index])
+	c.segments[index] = c.segments[index][:offset+size]
 	at := address(index<<offsetBits | offset/recordAlignment)
 	c.index.insertAddress(xxh3.Hash(key), at)
 	c.size += indexBytesPerRecord
-	return at, initializeRecord(target.data[offset:offset+size:offset+size], key, epoch, flags)
+	return at, initializeRecord(c.segments[index][offset:offset+size:offset+size], key, epoch, flags)
 }
 
 func (c *recordCache) addSegment(size int) (index int) {
@@ -87,16 +78,15 @@ func (c *recordCache) addSegment(size int) (index int) {
 		c.freeIndexes = c.freeIndexes[:last]
 	} else {
 		index = max(len(c.segments), 1)
-		c.segments = append(c.segments, make([]segment, index+1-len(c.segments))...)
+		c.segments = append(c.segments, make([][]byte, index+1-len(c.segments))...)
 	}
 	if cap(c.spare) != size {
 		c.spare = make([]byte, 0, size)
 	}
-	c.segments[index].data = c.spare
+	c.segments[index] = c.spare
 	c.spare = nil
 	c.queue = append(c.queue, index)
 	c.size += int64(size)
-	c.appendedBytes += int64(size)
 	return index
 }
 
@@ -109,16 +99,14 @@ func (c *recordCache) removeRecord(at address) {
 	}
 }
 
-func (c *recordCache) isOldestPinned() bool { return c.segments[c.queue[0]].pinCount > 0 }
-
-// evictOldest frees the oldest segment, which must not be pinned.
+// evictOldest frees the oldest segment.
 func (c *recordCache) evictOldest(keepsReferenced bool) {
 	index := c.queue[0]
 	c.queue = fifo.DropPrefix(c.queue, 1)
 	if index == c.openIndex {
 		c.openIndex = 0
 	}
-	data := c.segments[index].data
+	data := c.segments[index]
 	for offset := 0; offset < len(data); {
 		evicted := makeRecord(data[offset:])
 		isKept := keepsReferenced && evicted.hasFlag(flagReferenced) && !evicted.hasFlag(flagRemoved)
@@ -130,7 +118,7 @@ func (c *recordCache) evictOldest(keepsReferenced bool) {
 		}
 		offset += len(evicted)
 	}
-	c.segments[index].data = nil
+	c.segments[index] = nil
 	c.spare = data[:0]
 	c.freeIndexes = append(c.freeIndexes, index)
 	c.size -= int64(cap(data))

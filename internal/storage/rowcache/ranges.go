@@ -1,4 +1,4 @@
-package store
+package rowcache
 
 import (
 	"bytes"
@@ -8,7 +8,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
-// A scan of Pebble opens a block in every level, which costs as much as a hundred cached gets. The cache therefore keeps
+// A scan of the engine reads a block of several runs, which costs as much as a hundred cached gets. The cache therefore keeps
 // the items that the last scan of a partition key visited, in one range record under their common prefix. Writes
 // update the record.
 
@@ -22,17 +22,14 @@ type cachedRange = partition.Batch
 // findItemPrefix returns the prefix of the items of one partition key if it covers keyRange, and otherwise nil.
 func findItemPrefix(keyRange keys.Range) []byte {
 	prefix := keys.FindItemPrefix(keyRange.Start)
-	if prefix == nil || bytes.HasPrefix(keyRange.End, prefix) {
-		return prefix
+	if prefix == nil || !keys.IsWithinPrefix(keyRange.End, prefix) {
+		return nil
 	}
-	if last := len(prefix) - 1; len(keyRange.End) == len(prefix) && bytes.HasPrefix(keyRange.End, prefix[:last]) && keyRange.End[last] == prefix[last]+1 {
-		return prefix
-	}
-	return nil
+	return prefix
 }
 
-// Scan implements partition.Cache.
-func (p *partitionStore) Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) (isCached bool) {
+// Scan is the method of partition.Cache.
+func (p *Partition) Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) (isCached bool) {
 	prefix := findItemPrefix(keyRange)
 	if prefix == nil || !p.hasRanges {
 		return false
@@ -47,7 +44,7 @@ func (p *partitionStore) Scan(keyRange keys.Range, reverse bool, visit func(key,
 		return false
 	}
 	cached.setFlag(flagReferenced, true)
-	s := p.shard
+	s := p.cache
 	s.mutations = slices.AppendSeq(s.mutations[:0], encodedItems.IterateMutations())
 	defer clear(s.mutations)
 	if reverse {
@@ -61,34 +58,35 @@ func (p *partitionStore) Scan(keyRange keys.Range, reverse bool, visit func(key,
 	return covered.ContainsBeginning(keyRange, !reverse)
 }
 
-// AddRange implements partition.Cache. It replaces the record of the partition key's items, and ignores other ranges.
-func (p *partitionStore) AddRange(keyRange keys.Range, rows []partition.Mutation) {
-	s := p.shard
+// AddRange is the method of partition.Cache. It replaces the record of the partition key's items, and ignores other ranges.
+func (p *Partition) AddRange(keyRange keys.Range, rows []partition.Mutation) {
+	s := p.cache
 	prefix := findItemPrefix(keyRange)
 	size := 0
 	for _, row := range rows {
 		size += len(row.Key) + len(row.Value)
 	}
-	if prefix == nil || size > s.getMaxRangeBytes() || !s.makeRoom() {
+	if prefix == nil || size > s.getMaxRangeBytes() {
 		return
 	}
+	s.EnforceBudget()
 	if at, previous := p.findRecord(prefix, true); previous != nil {
-		s.cache.removeRecord(at)
+		s.records.removeRecord(at)
 	}
 	s.encodedRange = s.encodedRange[:0]
 	s.encodedRange.DeleteRange(keyRange.Start, keyRange.End)
 	for _, row := range rows {
 		s.encodedRange.Put(row.Key, row.Value)
 	}
-	_, cached := s.cache.appendRecord(prefix, len(s.encodedRange), p.epoch, flagRange)
+	_, cached := s.records.appendRecord(prefix, len(s.encodedRange), p.epoch, flagRange)
 	cached.setValue(s.encodedRange)
 	p.hasRanges = true
 }
 
-func (s *Shard) getMaxRangeBytes() int { return min(maxRangeBytes, s.cache.segmentSize) }
+func (c *Cache) getMaxRangeBytes() int { return min(maxRangeBytes, c.records.segmentSize) }
 
 // updateRange applies a write to the range record that covers key, if there is one.
-func (p *partitionStore) updateRange(key, value []byte, absent bool) {
+func (p *Partition) updateRange(key, value []byte, absent bool) {
 	prefix := keys.FindItemPrefix(key)
 	if prefix == nil {
 		return
@@ -102,11 +100,11 @@ func (p *partitionStore) updateRange(key, value []byte, absent bool) {
 	if !bounds.GetRange().Contains(key) {
 		return
 	}
-	s := p.shard
+	s := p.cache
 	replacedBytes, suffix := findItem(items, key)
 	start := len(previous) - len(suffix) - replacedBytes
 	if start+len(key)+len(value)+len(suffix) > s.getMaxRangeBytes() {
-		s.cache.removeRecord(at)
+		s.records.removeRecord(at)
 		return
 	}
 	s.encodedRange = s.encodedRange[:0]
@@ -115,8 +113,8 @@ func (p *partitionStore) updateRange(key, value []byte, absent bool) {
 	}
 	length := start + len(s.encodedRange) + len(suffix)
 	if length > cached.getValueCapacity() {
-		s.cache.removeRecord(at)
-		_, cached = s.cache.appendRecord(prefix, length+length/2, p.epoch, flagRange)
+		s.records.removeRecord(at)
+		_, cached = s.records.appendRecord(prefix, length+length/2, p.epoch, flagRange)
 		cached.setValue(previous[:start])
 	}
 	updated := cached.resizeValue(length)

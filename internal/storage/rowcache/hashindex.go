@@ -1,4 +1,4 @@
-package store
+package rowcache
 
 const (
 	// The index consists of 1<<tableBits tables, so that the growth of one is a short pause.

@@ -1,4 +1,4 @@
-package store
+package rowcache
 
 import "encoding/binary"
 
@@ -18,8 +18,6 @@ type recordFlags byte
 const (
 	// flagAbsent marks the row of a key that does not exist.
 	flagAbsent recordFlags = 1 << iota
-	// flagDirty marks a row that no commitJob includes yet. Only such a row is updated in place.
-	flagDirty
 	// flagReferenced marks a record that was read since it was appended.
 	flagReferenced
 	// flagRemoved marks a record that is not in the hash index.
@@ -41,8 +39,7 @@ func (r cacheRecord) setFlag(flag recordFlags, isSet bool) {
 	}
 }
 
-func (r cacheRecord) getEpoch() uint32      { return binary.LittleEndian.Uint32(r[epochOffset:]) }
-func (r cacheRecord) setEpoch(epoch uint32) { binary.LittleEndian.PutUint32(r[epochOffset:], epoch) }
+func (r cacheRecord) getEpoch() uint32 { return binary.LittleEndian.Uint32(r[epochOffset:]) }
 
 func (r cacheRecord) getKeyEnd() int {
 	return recordHeaderSize + int(binary.LittleEndian.Uint32(r[flagsOffset:])>>8)

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+)
+
+const (
+	// maxBatchBytes ends a batch of commits, whose layers all stay in memory until its end.
+	maxBatchBytes      = 1 << 20
+	diskFullRetryDelay = 500 * time.Millisecond
+)
+
+// commitJob is the commit of one layer, or the point in a partition's commits at which a snapshot must be open.
+type commitJob struct {
+	// change lacks its rows and deletions, which are in layer.
+	change engine.Change
+	// layer is nil once the engine has it.
+	layer     atomic.Pointer[layer]
+	partition *partitionStore
+	sizeBytes int64
+	snapshot  *snapshotRead
+	// sequence orders the jobs of all shards.
+	sequence uint64
+}
+
+// commitQueue never blocks a shard: admission control bounds the size of its jobs.
+type commitQueue struct {
+	// commitMutex is held by whoever takes jobs and commits them.
+	commitMutex sync.Mutex
+	seen        map[id.Partition]bool
+
+	mutex        sync.Mutex
+	jobs         []*commitJob
+	lastSequence uint64
+}
+
+func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, dataBytes int64) {
+	for len(s.jobs) > 0 && s.jobs[0].layer.Load() == nil {
+		owner := s.jobs[0].partition
+		owner.jobs = fifo.DropPrefix(owner.jobs, 1)
+		s.jobs = fifo.DropPrefix(s.jobs, 1)
+	}
+	job := &commitJob{partition: p, sizeBytes: sizeBytes, change: engine.Change{
+		Partition: p.id, ByteCount: int(dataBytes), Progress: append([]byte{}, p.progress...),
+		IsDropped: p.isDropped, IsChunk: submitted.table == nil, IsCopying: p.isCopying,
+	}}
+	job.layer.Store(submitted)
+	p.jobs = append(p.jobs, job)
+	s.jobs = append(s.jobs, job)
+	s.uncommittedBytes.Add(sizeBytes)
+	s.db.pushJob(job)
+}
+
+func (db *DB) pushJob(job *commitJob) {
+	queue := &db.queue
+	queue.mutex.Lock()
+	queue.lastSequence++
+	job.sequence = queue.lastSequence
+	queue.jobs = append(queue.jobs, job)
+	queue.mutex.Unlock()
+	db.signalCommit()
+}
+
+// commitQueuedJobs commits the jobs that were queued before the call. It returns false if the disk is too full for that.
+func (db *DB) commitQueuedJobs() (isDone bool) {
+	queue := &db.queue
+	queue.mutex.Lock()
+	lastSequence := queue.lastSequence
+	queue.mutex.Unlock()
+	for {
+		hasCommitted, err := db.commitBatch(lastSequence)
+		if errors.Is(err, engine.ErrDiskFull) {
+			return false
+		}
+		db.failOnError("commit", err)
+		if !hasCommitted {
+			return true
+		}
+	}
+}
+
+// commitBatch returns false if no job up to lastSequence is left.
+func (db *DB) commitBatch(lastSequence uint64) (hasCommitted bool, err error) {
+	queue := &db.queue
+	queue.commitMutex.Lock()
+	defer queue.commitMutex.Unlock()
+	// Only the holder of commitMutex changes the jobs that are in the queue already.
+	queue.mutex.Lock()
+	queued := queue.jobs
+	queue.mutex.Unlock()
+	if len(queued) == 0 || queued[0].sequence > lastSequence {
+		return false, nil
+	}
+	var batch []*commitJob
+	var batchBytes int64
+	for _, job := range queued {
+		if queue.seen[job.change.Partition] || batchBytes >= maxBatchBytes {
+			break
+		}
+		queue.seen[job.change.Partition] = true
+		batch = append(batch, job)
+		batchBytes += job.sizeBytes
+	}
+	clear(queue.seen)
+	if err := db.commitJobs(batch); err != nil {
+		if errors.Is(err, engine.ErrDiskFull) {
+			db.failOnError("commit", db.commitDrops(queued))
+		}
+		return false, err
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.jobs = fifo.DropPrefix(queue.jobs, len(batch))
+	return true, nil
+}
+
+// commitJobs takes at most one job of each partition, and skips those that are done.
+func (db *DB) commitJobs(jobs []*commitJob) error {
+	changes := make([]engine.Change, 0, len(jobs))
+	for _, job := range jobs {
+		if job.snapshot != nil {
+			job.snapshot.openCursors()
+		} else if pending := job.layer.Load(); pending != nil {
+			change := job.change
+			change.Deleted, change.Rows = pending.deleted, slices.Values(pending.getRows())
+			changes = append(changes, change)
+		}
+	}
+	if len(changes) == 0 {
+		return nil
+	}
+	if err := db.engine.Commit(changes); err != nil {
+		return err
+	}
+	for _, job := range jobs {
+		job.releaseLayer()
+	}
+	return nil
+}
+
+func (j *commitJob) releaseLayer() {
+	if j.layer.Swap(nil) != nil {
+		j.partition.shard.uncommittedBytes.Add(-j.sizeBytes)
+	}
+}
+
+// commitDrops lets the removal of a partition free space although earlier jobs do not fit on the disk. It supersedes the
+// earlier jobs of its own partition.
+func (db *DB) commitDrops(queued []*commitJob) error {
+	for index, drop := range queued {
+		if !drop.change.IsDropped || drop.layer.Load() == nil {
+			continue
+		}
+		earlier := slices.DeleteFunc(slices.Clone(queued[:index]), func(job *commitJob) bool { return job.change.Partition != drop.change.Partition })
+		for _, job := range earlier {
+			if job.snapshot != nil {
+				job.snapshot.openCursors()
+			}
+		}
+		if err := db.commitJobs(queued[index : index+1]); errors.Is(err, engine.ErrDiskFull) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, job := range earlier {
+			job.releaseLayer()
+		}
+	}
+	return nil
+}

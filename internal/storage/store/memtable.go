@@ -1,0 +1,195 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/google/btree"
+	"github.com/zeebo/xxh3"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+const (
+	// A memtable's chunks double from minChunkBytes to maxChunkBytes. A larger record has a chunk of its own.
+	minChunkBytes, maxChunkBytes = 256, 1 << (chunkOffsetBits + 2)
+	chunkOffsetBits              = 13
+	minSlotCount                 = 8
+	// rowOverheadBytes is the memory of a row in a half-full hash table, and in the tree or the sorted rows.
+	rowOverheadBytes = 48
+	treeDegree       = 16
+)
+
+// rowAddress is the index of a chunk, above an offset in units of 4 bytes.
+type rowAddress uint32
+
+// rowRecord is a row in a chunk: a header of three little-endian 32-bit fields, the key, the value and unused capacity.
+// The fields are the record's size, the key's length above the rowState, and the value's length.
+type rowRecord []byte
+
+const rowHeaderBytes = 12
+
+type rowState byte
+
+const (
+	rowPut rowState = iota
+	rowDeleted
+	// rowRemoved is a record that a larger one has replaced, or that a range deletion covers.
+	rowRemoved
+)
+
+func (r rowRecord) getState() rowState      { return rowState(r[4]) }
+func (r rowRecord) setState(state rowState) { r[4] = byte(state) }
+func (r rowRecord) getKeyEnd() int          { return rowHeaderBytes + int(binary.LittleEndian.Uint32(r[4:])>>8) }
+func (r rowRecord) getKey() []byte          { return r[rowHeaderBytes:r.getKeyEnd():r.getKeyEnd()] }
+
+func (r rowRecord) getMutation() partition.Mutation {
+	keyEnd := r.getKeyEnd()
+	if r.getState() != rowPut {
+		return partition.Mutation{Operation: partition.OperationDelete, Key: r[rowHeaderBytes:keyEnd:keyEnd]}
+	}
+	end := keyEnd + int(binary.LittleEndian.Uint32(r[8:]))
+	return partition.Mutation{Operation: partition.OperationPut, Key: r[rowHeaderBytes:keyEnd:keyEnd], Value: r[keyEnd:end:end]}
+}
+
+// memtable holds the net effect of a partition's latest writes: range deletions, and then one put or delete for each key.
+// A write overwrites the key's record. Only a scan puts the rows in order, so a secondary does not pay for that.
+type memtable struct {
+	deleted keys.RangeSet
+	chunks  [][]byte
+	// openChunk is the index of the chunk that takes small records.
+	openChunk int
+	// A slot is 0, or holds 32 bits of a key's hash, the highest of them set, above a rowAddress.
+	slots    []uint64
+	rowCount int
+	// sizeBytes is the memory in use, and dataBytes the size of the keys and values.
+	sizeBytes, dataBytes int64
+	deleteCount          int
+
+	// tree and unordered together hold the rows that are no session records.
+	tree      *btree.BTreeG[orderedRow]
+	unordered []rowAddress
+	// bounds holds the keys of startBound and endBound.
+	bounds keys.Range
+}
+
+func (m *memtable) getRecord(at rowAddress) rowRecord {
+	data := m.chunks[at>>chunkOffsetBits][at&(1<<chunkOffsetBits-1)<<2:]
+	return data[:binary.LittleEndian.Uint32(data)]
+}
+
+// findSlot returns the slot of key, which is empty if key has no record, and the tag that it has or needs.
+func (m *memtable) findSlot(key []byte) (slot *uint64, tag uint64) {
+	tag = xxh3.Hash(key)>>32 | 1<<31
+	for mask, index := uint64(len(m.slots)-1), tag; ; index++ {
+		slot = &m.slots[index&mask]
+		if *slot == 0 || *slot>>32 == tag && bytes.Equal(m.getRecord(rowAddress(*slot)).getKey(), key) {
+			return slot, tag
+		}
+	}
+}
+
+// getRow returns false if the memtable says nothing about key.
+func (m *memtable) getRow(key []byte) (row partition.Mutation, isKnown bool) {
+	if m.rowCount > 0 {
+		if slot, _ := m.findSlot(key); *slot != 0 {
+			return m.getRecord(rowAddress(*slot)).getMutation(), true
+		}
+	}
+	return partition.Mutation{Operation: partition.OperationDelete}, len(m.deleted) > 0 && m.deleted.Contains(key)
+}
+
+func (m *memtable) writeRow(key, value []byte, state rowState) {
+	if m.rowCount >= len(m.slots)/4*3 {
+		m.growSlots()
+	}
+	slot, tag := m.findSlot(key)
+	var record rowRecord
+	capacity := len(value)
+	if *slot == 0 {
+		m.rowCount++
+	} else if record = m.getRecord(rowAddress(*slot)); record.getState() == rowRemoved || len(record)-record.getKeyEnd() < len(value) {
+		record.setState(rowRemoved)
+		record = nil
+		// A value that keeps growing is moved a logarithmic number of times.
+		capacity += capacity / 4
+	}
+	if record == nil {
+		var at rowAddress
+		at, record = m.appendRecord(key, capacity)
+		*slot = tag<<32 | uint64(at)
+		m.dataBytes += int64(len(key) + len(value))
+		if !isSessionKey(key) {
+			m.unordered = append(m.unordered, at)
+		}
+	}
+	if state == rowDeleted {
+		m.deleteCount++
+	}
+	record.setState(state)
+	binary.LittleEndian.PutUint32(record[8:], uint32(len(value)))
+	copy(record[record.getKeyEnd():], value)
+}
+
+func (m *memtable) growSlots() {
+	previous := m.slots
+	m.slots = make([]uint64, max(minSlotCount, 2*len(previous)))
+	mask := uint64(len(m.slots) - 1)
+	for _, slot := range previous {
+		index := slot >> 32
+		for slot != 0 && m.slots[index&mask] != 0 {
+			index++
+		}
+		if slot != 0 {
+			m.slots[index&mask] = slot
+		}
+	}
+}
+
+func (m *memtable) appendRecord(key []byte, valueCapacity int) (rowAddress, rowRecord) {
+	size := (rowHeaderBytes + len(key) + valueCapacity + 3) &^ 3
+	index := m.openChunk
+	if index >= len(m.chunks) || len(m.chunks[index])+size > cap(m.chunks[index]) {
+		chunkBytes := max(size, int(min(max(m.sizeBytes/2, minChunkBytes), maxChunkBytes)))
+		index = len(m.chunks)
+		if size > maxChunkBytes/8 {
+			chunkBytes = size
+		} else {
+			m.openChunk = index
+		}
+		m.chunks = append(m.chunks, make([]byte, 0, chunkBytes))
+		m.sizeBytes += int64(chunkBytes)
+	}
+	offset := len(m.chunks[index])
+	m.chunks[index] = m.chunks[index][:offset+size]
+	record := rowRecord(m.chunks[index][offset:])
+	binary.LittleEndian.PutUint32(record, uint32(size))
+	binary.LittleEndian.PutUint32(record[4:], uint32(len(key))<<8)
+	copy(record[rowHeaderBytes:], key)
+	m.sizeBytes += rowOverheadBytes
+	return rowAddress(index<<chunkOffsetBits | offset>>2), record
+}
+
+// iterateRecords yields the records that are not removed, in the order of their creation.
+func (m *memtable) iterateRecords(yield func(rowAddress, rowRecord) bool) {
+	for index, chunk := range m.chunks {
+		for offset := 0; offset < len(chunk); {
+			at := rowAddress(index<<chunkOffsetBits | offset>>2)
+			record := m.getRecord(at)
+			if record.getState() != rowRemoved && !yield(at, record) {
+				return
+			}
+			offset += len(record)
+		}
+	}
+}
+
+func (m *memtable) deleteRange(keyRange keys.Range) {
+	m.deleted = m.deleted.Add(keyRange)
+	for _, record := range m.iterateRecords {
+		if keyRange.Contains(record.getKey()) {
+			record.setState(rowRemoved)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/google/btree"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// These addresses stand for the bounds of a scan.
+const startBound, endBound rowAddress = math.MaxUint32 - 1, math.MaxUint32
+
+// orderedRow orders a row of a memtable. The first bytes of its key decide most comparisons: the table and the hash,
+// and for the records of the partition itself their kind and time.
+type orderedRow struct {
+	words [4]uint64
+	at    rowAddress
+}
+
+func makeOrderedRow(key []byte, at rowAddress) (row orderedRow) {
+	var padded [32]byte
+	copy(padded[:], key)
+	for index := range row.words {
+		row.words[index] = binary.BigEndian.Uint64(padded[8*index:])
+	}
+	row.at = at
+	return row
+}
+
+func (m *memtable) getOrderedKey(at rowAddress) []byte {
+	switch at {
+	case startBound:
+		return m.bounds.Start
+	case endBound:
+		return m.bounds.End
+	default:
+		return m.getRecord(at).getKey()
+	}
+}
+
+func (m *memtable) compareRows(a, b orderedRow) int {
+	for index := range a.words {
+		if a.words[index] != b.words[index] {
+			return cmp.Compare(a.words[index], b.words[index])
+		}
+	}
+	return bytes.Compare(m.getOrderedKey(a.at), m.getOrderedKey(b.at))
+}
+
+// visitRange visits the puts and deletes of a range without session records, until visit returns false.
+func (m *memtable) visitRange(keyRange keys.Range, reverse bool, visit func(partition.Mutation) bool) {
+	if m.tree == nil {
+		m.tree = btree.NewG(treeDegree, func(a, b orderedRow) bool { return m.compareRows(a, b) < 0 })
+	}
+	for _, at := range m.unordered {
+		m.tree.ReplaceOrInsert(makeOrderedRow(m.getRecord(at).getKey(), at))
+	}
+	m.unordered = m.unordered[:0]
+	m.bounds = keyRange
+	start, end := makeOrderedRow(keyRange.Start, startBound), makeOrderedRow(keyRange.End, endBound)
+	visitRow := func(row orderedRow) bool {
+		record := m.getRecord(row.at)
+		return record.getState() == rowRemoved || visit(record.getMutation())
+	}
+	if !reverse {
+		m.tree.AscendRange(start, end, visitRow)
+		return
+	}
+	m.tree.DescendLessOrEqual(end, func(row orderedRow) bool {
+		return m.compareRows(row, start) >= 0 && (m.compareRows(row, end) == 0 || visitRow(row))
+	})
+}
+
+// sortRows returns the puts and deletes of a memtable that no longer changes, in key order.
+func (m *memtable) sortRows() []partition.Mutation {
+	ordered := make([]orderedRow, 0, m.rowCount)
+	for at, record := range m.iterateRecords {
+		ordered = append(ordered, makeOrderedRow(record.getKey(), at))
+	}
+	slices.SortFunc(ordered, m.compareRows)
+	rows := make([]partition.Mutation, len(ordered))
+	for index := range ordered {
+		rows[index] = m.getRecord(ordered[index].at).getMutation()
+	}
+	return rows
+}

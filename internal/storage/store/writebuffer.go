@@ -1,0 +1,134 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+)
+
+const (
+	// maxMemtableBytes bounds the work of a range deletion under the shard's lock, and the size of one commit.
+	maxMemtableBytes = 8 << 20
+	// Parts of a shard's budget. The active memtables may fill writeBufferPercent, and the row cache gets the rest, less
+	// what the uncommitted layers take beyond uncommittedPercent.
+	writeBufferPercent, uncommittedPercent, maxMemtablePercent = 50, 5, 20
+	// The shard is congested while the uncommitted layers exceed congestedPercent, and overloaded while they exceed
+	// the whole budget and minOverloadBytes.
+	congestedPercent = 45
+	minOverloadBytes = 4 << 20
+	// Small memtables are frozen in groups of groupBytes, so that they share pages and system calls.
+	groupBytes = 256 << 10
+	// writeBackPauseFactor is the ratio of a checkpoint's pauses to its work, on a node that is short of CPU time.
+	writeBackPauseFactor = 8
+	maxWriteBackPause    = 50 * time.Millisecond
+)
+
+// dirtyEntry is current while its partition's active memtable has that number.
+type dirtyEntry struct {
+	partition *partitionStore
+	number    uint64
+}
+
+func (e dirtyEntry) isCurrent() bool {
+	return e.partition.active != nil && e.partition.memtableNumber == e.number
+}
+
+func (s *Shard) activatePartition(p *partitionStore) {
+	p.active = &memtable{sizeBytes: memtableOverheadBytes}
+	p.memtableNumber++
+	s.activeBytes += memtableOverheadBytes
+	s.activeCount++
+	if len(s.dirtyQueue) > 2*s.activeCount+16 {
+		s.dirtyQueue = slices.DeleteFunc(s.dirtyQueue, func(entry dirtyEntry) bool { return !entry.isCurrent() })
+	}
+	s.dirtyQueue = append(s.dirtyQueue, dirtyEntry{p, p.memtableNumber})
+}
+
+// freezePartition hands the active memtable, if there is one, to the engine.
+func (s *Shard) freezePartition(p *partitionStore) {
+	table := p.active
+	if table == nil {
+		return
+	}
+	p.active = nil
+	s.activeBytes -= table.sizeBytes
+	s.activeCount--
+	table.tree, table.unordered, table.bounds = nil, nil, keys.Range{}
+	s.submitLayer(p, &layer{deleted: table.deleted, table: table}, table.sizeBytes, table.dataBytes)
+}
+
+// shrinkWriteBuffer freezes the oldest memtables that are not small. Under an even load those are the largest, so each
+// is about twice the mean.
+func (s *Shard) shrinkWriteBuffer(budget int64) {
+	target := budget*writeBufferPercent/100 - min(groupBytes, budget/32)
+	for s.activeBytes > target {
+		entry := s.dirtyQueue[0]
+		s.dirtyQueue = fifo.DropPrefix(s.dirtyQueue, 1)
+		switch {
+		case !entry.isCurrent():
+		case entry.partition.active.sizeBytes*int64(s.activeCount) < s.activeBytes:
+			s.dirtyQueue = append(s.dirtyQueue, entry)
+		default:
+			s.freezePartition(entry.partition)
+		}
+	}
+}
+
+func (s *Shard) updateCacheBudget() {
+	budget := s.db.shardBudget.Load()
+	uncommittedBytes := max(s.uncommittedBytes.Load(), budget*uncommittedPercent/100)
+	s.cache.SetBudget(max(budget*(100-writeBufferPercent)/100-uncommittedBytes, budget/8))
+}
+
+// WriteBack hands every earlier write to the engine, so that the next DB.Flush makes it durable.
+func (s *Shard) WriteBack() {
+	s.BeginWriteBack()
+	for s.ContinueWriteBack() != nil {
+	}
+}
+
+// BeginWriteBack is WriteBack in steps. It is complete when ContinueWriteBack returns nil.
+func (s *Shard) BeginWriteBack() { s.writeBackQueue = slices.Clone(s.dirtyQueue) }
+
+// ContinueWriteBack freezes a bounded amount of data. It returns a function, to be called without the shard's lock, that
+// commits the data and leaves time to requests.
+func (s *Shard) ContinueWriteBack() (wait func()) {
+	previousBytes := s.activeBytes
+	for ; len(s.writeBackQueue) > 0 && previousBytes-s.activeBytes < groupBytes; s.writeBackQueue = s.writeBackQueue[1:] {
+		if entry := s.writeBackQueue[0]; entry.isCurrent() {
+			s.freezePartition(entry.partition)
+		}
+	}
+	if s.activeBytes == previousBytes {
+		s.writeBackQueue = nil
+		return nil
+	}
+	db := s.db
+	return func() {
+		start := db.options.GetTime()
+		db.commitQueuedJobs()
+		if db.options.GetBackgroundCores() != 0 {
+			db.options.Sleep(min(writeBackPauseFactor*(db.options.GetTime()-start), maxWriteBackPause))
+		}
+	}
+}
+
+// IsCongested reports whether the engine is behind. The caller should then refuse new client writes.
+func (s *Shard) IsCongested() bool {
+	return s.uncommittedBytes.Load() > s.db.shardBudget.Load()*congestedPercent/100 || s.db.engine.IsCongested()
+}
+
+// IsOverloaded reports whether the engine is so far behind that the caller must accept no further entries. Writes never
+// wait, so only this bounds the memory.
+func (s *Shard) IsOverloaded() bool {
+	return s.uncommittedBytes.Load() > max(s.db.shardBudget.Load(), minOverloadBytes)
+}
+
+// WaitForCapacity implements partition.Store.
+func (s *Shard) WaitForCapacity() {
+	for s.uncommittedBytes.Load() > s.db.shardBudget.Load()*congestedPercent/100 && !s.db.commitQueuedJobs() && s.IsOverloaded() {
+		s.db.options.Sleep(diskFullRetryDelay)
+	}
+}
