@@ -63,10 +63,14 @@ func (m *partitionModel) drawRange(random *rand.Rand) keys.Range {
 	return keys.Range{Start: start, End: append(end, make([]byte, random.IntN(2))...)}
 }
 
-func listKeys(state map[string]string, keyRange keys.Range) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(state)), func(key string) bool {
-		return key < string(keyRange.Start) || key >= string(keyRange.End)
-	})
+func listKeys(state map[string]string, keyRange keys.Range) (listed []string) {
+	for key := range state {
+		if key >= string(keyRange.Start) && key < string(keyRange.End) {
+			listed = append(listed, key)
+		}
+	}
+	slices.Sort(listed)
+	return listed
 }
 
 func (m *partitionModel) getState() map[string]string { return m.states[len(m.states)-1] }
@@ -177,6 +181,7 @@ func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, ra
 		testutil.RequireNoError(t, shard.db.Flush())
 		for _, flushed := range models {
 			flushed.flushedIndex = len(flushed.states) - 1
+			clear(flushed.states[:flushed.flushedIndex])
 		}
 	}
 }
