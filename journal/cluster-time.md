@@ -114,6 +114,10 @@ The present time is the lower median of the nodes that have reported, from the s
 too late, because two nodes can serve a partition. A single node would let the first wrong clock set the time. The leader computes
 it on each node's first heartbeat, since a Promote can precede its next tick. Clocks that are behind at a cold start are a step as before.
 
+A trial check in the simulator, that no handler is an hour behind while every clock is right, failed in 1 of 10,500 seeds with the `clock` focus. In seed
+106661 the leader withdrew the present time, apparently for a heartbeat from before the outage: a report of a running clock does that for 5 s. Only the
+simulator delays a message by 25 hours, so the check was not kept.
+
 A date in the past was raised to the current time, and so moved too: after a step back of a year it waited for that year. Storing it
 unchanged would let a handler that keeps setting a past date overtake every call. The index is still raised, and the date is kept
 beside it. Seed 926055161 was the same clamp for a delay, with a step forward during the handler: the timer got a time whose offset

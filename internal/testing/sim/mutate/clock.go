@@ -79,6 +79,12 @@ var _ = registerMutants([]mutant{
 	{name: "timer-not-postponed", test: "TestAcceptedGapFiresNoLaterTimer", edits: []edit{
 		{timeStepPath, "if timer.LatestTime == 0 {\n\t\treturn 0", "if true {\n\t\treturn 0"},
 	}},
+	{name: "date-not-stored", test: "TestAcceptedGapFiresOnlyEarlierTimer", testPackage: "dataplane/activation", edits: []edit{
+		{timeStepPath, "if id.Time(timer.Time) != date {", "if false {"},
+	}},
+	{name: "present-time-waits-for-tick", test: "TestPresentTimeIsMedianFromSecondHeartbeatUntilAcceptance", testPackage: "cluster/clustertime", edits: []edit{
+		{estimatorPath, "if !isKnown {", "if !isKnown && false {"},
+	}},
 	{name: "time-offset-not-stored", test: "TestStepBackKeepsDelaysAndDates", testPackage: "dataplane/activation", edits: []edit{
 		{timeStepPath, "if !primary.sweep.isRunning {", "if false {"},
 	}},
