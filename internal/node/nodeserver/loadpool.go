@@ -41,7 +41,9 @@ func (n *node) startLoads(loads []shardLoad) {
 	for _, load := range loads {
 		switch load.GetClass() {
 		case partition.LoadForeground:
-			n.foregroundLoads.addLoad(load)
+			if !n.diskReader.startLoad(load) {
+				n.foregroundLoads.addLoad(load)
+			}
 		case partition.LoadBackground:
 			n.backgroundLoads.addLoad(load)
 		case partition.LoadSnapshot:

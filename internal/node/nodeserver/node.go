@@ -66,6 +66,8 @@ type node struct {
 	coreCount int
 	// The I/O pool.
 	foregroundLoads, backgroundLoads loadPool
+	// diskReader is nil if the system has no asynchronous I/O.
+	diskReader *diskReader
 
 	mesh      *transport.Mesh
 	control   *controlclient.Control
@@ -171,6 +173,9 @@ func (n *node) servePorts(ctx context.Context) error {
 	if err := transport.VerifyAddress(ctx, listener, n.config.Address, n.logger); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
+		return err
+	}
+	if err := n.attachDiskReader(); err != nil {
 		return err
 	}
 	n.createFrontEnds()

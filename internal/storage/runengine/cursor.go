@@ -61,6 +61,8 @@ type cursorPosition struct {
 	windowFirst, windowEnd int
 	windowBytes            int
 	isWindowRead           bool
+	// needsExecute is set after a transfer has failed.
+	needsExecute bool
 	// isSuspect is set after a failed read or a bad checksum. The window then has one block.
 	isSuspect bool
 	err       error
@@ -256,7 +258,7 @@ func (c *runCursor) countDeletes(rows []partition.Mutation) {
 
 // BeginTransfer implements partition.DiskRead.
 func (c *runCursor) BeginTransfer() (partition.Transfer, bool) {
-	if c.isSuspect || len(c.buffer.data) > maxTransferBytes {
+	if c.isSuspect || c.needsExecute || len(c.buffer.data) > maxTransferBytes {
 		return partition.Transfer{}, false
 	}
 	handle := c.engine.files.tryAcquireHandle(c.extent.file)
@@ -275,7 +277,10 @@ func (c *runCursor) BeginTransfer() (partition.Transfer, bool) {
 func (c *runCursor) FinishTransfer(byteCount int) {
 	c.engine.reads.EndOperation()
 	c.engine.files.releaseHandle(c.extent.file)
-	c.finishRead(byteCount >= c.locateBlock(c.windowEnd))
+	// Most failures only mean that the submission would have had to wait.
+	if c.needsExecute = byteCount < c.locateBlock(c.windowEnd); !c.needsExecute {
+		c.finishRead(true)
+	}
 }
 
 func (c *runCursor) finishRead(isComplete bool) {
