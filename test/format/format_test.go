@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// itemCount items fill several checkpoints, so that some are only in Pebble's tables and some only in the WAL.
+	// itemCount items fill several checkpoints, so that some are only in the engine's files and some only in the WAL.
 	itemCount = 150
 	// basePort is fixed, because a manager member's address is part of its identity.
 	basePort = 9740

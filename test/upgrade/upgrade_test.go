@@ -88,7 +88,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 	// The other order: nodes first. One worker keeps the old release throughout.
 	f.rollBinary(load, f.newBinary, slices.Concat(f.ListNodes(), f.ListManagers(), workers[:1])...)
 	testutil.RequireNoError(t, f.finalizeUpgrade())
-	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 2)
+	testutil.RequireValue(t, "the cluster version", f.GetStatus().ClusterVersion, 3)
 	load.WaitForProgress()
 	f.Restart(servers...)
 	load.WaitForProgress()
@@ -100,7 +100,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 		process.InstallBinary(f.oldBinary)
 		f.StartProcesses(process)
 		process.AllowExit()
-		f.WaitForLogText(timeout, process, "has format version 2, and this release reads version 1")
+		f.WaitForLogText(timeout, process, "has format version 3, and this release reads version 1")
 	}
 }
 

@@ -9,8 +9,10 @@ const (
 	// ClusterVersion1 is that of release 0.1.0, which can be reinstalled while a cluster has it.
 	ClusterVersion1 ClusterVersion = 1
 	ClusterVersion2 ClusterVersion = 2
+	// ClusterVersion3 stores the applied data as runs instead of Pebble.
+	ClusterVersion3 ClusterVersion = 3
 
-	NewestClusterVersion = ClusterVersion2
+	NewestClusterVersion = ClusterVersion3
 )
 
 // DecodeClusterVersion returns the version in a protobuf field. Release 0.1.0 sets no such field.

@@ -239,6 +239,14 @@ func (h *Host) HandleDisconnect(node id.Node) {
 	}
 }
 
+// FindRange returns the key range of the partition's replica or tombstone. It is empty if there is neither.
+func (h *Host) FindRange(partitionID id.Partition) keys.Range {
+	if r := h.replicas[partitionID]; r != nil {
+		return r.keyRange
+	}
+	return keys.Range{}
+}
+
 // FindPrimary returns the partition's primary if it serves here. Otherwise it returns nil and the known primary, if any.
 func (h *Host) FindPrimary(partitionID id.Partition) (*Primary, *wire.PrimaryHint) {
 	r := h.replicas[partitionID]

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
@@ -111,6 +112,17 @@ func (n *Node) StopNode(cause error) { n.driver.StopNode(cause) }
 // FindShard returns the shard that holds a partition.
 func (n *Node) FindShard(partitionID id.Partition) *Shard {
 	return n.shards[shard.FindIndex(partitionID, len(n.shards))]
+}
+
+// FindReplicaRange is replica.Host.FindRange for a caller that is not in a shard. isKnown is false until the node is
+// active, because only the admission shows that the WAL lists all replicas.
+func (n *Node) FindReplicaRange(partitionID id.Partition) (keyRange keys.Range, isKnown bool) {
+	if !n.IsActive() {
+		return keys.Range{}, false
+	}
+	s := n.FindShard(partitionID)
+	s.runAction(func() { keyRange = s.FindRange(partitionID) })
+	return keyRange, true
 }
 
 // HandleStop prepares the directory for the next process, after cause has stopped this one. If it returns nil, the

@@ -50,6 +50,10 @@ func newMetrics(n *node) *metrics {
 	addCounter("keelson_scrubbed_ranges_total", "Key ranges that were read and compared with the other replicas.",
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.ScrubbedEntries }))
 	addDamageMetrics(n, addGauge, addCounter)
+	addGauge("keelson_conversion_remaining_partitions", "Partitions whose data is not in format 3 yet.",
+		func() float64 { return float64(n.engine.GetProgress().RemainingCount) })
+	addCounter("keelson_conversion_copied_bytes_total", "Bytes of the rows that were copied into format 3.",
+		func() float64 { return float64(n.engine.GetProgress().CopiedBytes) })
 	addCounter("keelson_checkpoints_total", "Store flushes followed by WAL recycling.", func() float64 { return float64(n.core.CountCheckpoints()) })
 	addCounter("keelson_batch_cycles_total", "Cycles of the event loop that were delayed to gather more requests.",
 		func() float64 { return float64(n.loop.pacedCycleCount.Load()) })

@@ -30,6 +30,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
+	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
@@ -60,6 +61,7 @@ type node struct {
 	log       *wal.Log
 	logReads  wait.StallDetector
 	database  *store.DB
+	engine    *conversion.Engine
 
 	shards    []*shardRunner
 	loop      *eventLoop

@@ -12,6 +12,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
@@ -30,7 +31,7 @@ func createTables(t *testing.T, path string, rowCount int) {
 		testutil.RequireNoError(t, instance.Compact(t.Context(), key, keys.MakeSuccessor(key), false))
 	}
 	testutil.RequireNoError(t, instance.Close())
-	db, err := openStore(path, engine.Options{MemoryBytes: quarantinedMemoryBytes})
+	db, _, err := openStore(filepath.Dir(path), engine.Options{MemoryBytes: quarantinedMemoryBytes}, conversion.Options{})
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, db.Close())
 }
@@ -40,7 +41,7 @@ func TestQuarantinedStoreIsReadableAfterFailedImport(t *testing.T) {
 	directory, err := datadir.Open(t.TempDir(), datadir.RoleNode, "node-1")
 	testutil.RequireNoError(t, err)
 	defer directory.Close()
-	storeID, path, partitionID := directory.GetIdentity().StoreID, directory.GetPebblePath(), id.MakePartition(1, 0)
+	storeID, path, partitionID := directory.GetIdentity().StoreID, filepath.Join(directory.GetStorePath(), "pebble"), id.MakePartition(1, 0)
 	createTables(t, path, expectedCount)
 	testutil.RequireNoError(t, directory.QuarantineStore())
 	source := &nodeDirectory{Directory: directory, node: &node{logger: slog.Default()}}

@@ -6,9 +6,9 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
+	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
-	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
@@ -37,17 +37,24 @@ func (d *nodeDirectory) CheckSpace() (datadir.Space, error) { return d.space.Che
 
 func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	n := d.node
-	n.database, err = openStore(d.GetPebblePath(), engine.Options{
+	n.database, n.engine, err = openStore(d.GetStorePath(), engine.Options{
 		MemoryBytes: n.config.getStoreBytes(), OnFailure: n.failProcess, GetBackgroundCores: n.loop.pacer.GetBackgroundCores, Logger: n.logger,
 		OnDamage: n.core.HandleDamage,
+	}, conversion.Options{
+		IsRunsEnabled: d.GetIdentity().FormatVersion >= id.ClusterVersion3,
+		FindRange:     n.core.FindReplicaRange, HasSpace: d.space.HasSpace,
 	})
 	return nodeDatabase{n.database}, err
 }
 
-func openStore(path string, options engine.Options) (*store.DB, error) {
-	return store.Open(store.Options{Options: options}, func(options engine.Options) (engine.Engine, error) {
-		return pebbleengine.Open(path, options, nil)
+// openStore opens the applied data in a store's directory, in any format.
+func openStore(directory string, common engine.Options, options conversion.Options) (*store.DB, *conversion.Engine, error) {
+	var opened *conversion.Engine
+	database, err := store.Open(store.Options{Options: common}, func(common engine.Options) (_ engine.Engine, err error) {
+		opened, err = conversion.Open(directory, common, options)
+		return opened, err
 	})
+	return database, opened, err
 }
 
 func (d *nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (_ nodecore.Log, err error) {
@@ -89,8 +96,12 @@ func (n *node) runSyncLoop(ctx context.Context) error {
 	return nil
 }
 
-// RaiseFormatVersion also ends the connections of servers that cannot read version.
+// RaiseFormatVersion also ends the connections of servers that cannot read version, and enables its format.
 func (d *nodeDirectory) RaiseFormatVersion(version id.ClusterVersion) error {
 	d.node.mesh.RequireWireVersion(uint32(version))
-	return d.Directory.RaiseFormatVersion(version)
+	err := d.Directory.RaiseFormatVersion(version)
+	if err == nil && version >= id.ClusterVersion3 {
+		d.node.engine.EnableRuns()
+	}
+	return err
 }

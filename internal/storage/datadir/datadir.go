@@ -227,7 +227,7 @@ func (d *Directory) QuarantineStore() error {
 	defer d.writeMutex.Unlock()
 	identity := d.GetIdentity()
 	identity.StoreID = id.Store(max(1, rand.Uint64()))
-	if err := createDirectory(d.getPathOfStore(identity.StoreID)); err != nil {
+	if err := createDirectory(d.GetPathOfStore(identity.StoreID)); err != nil {
 		return fmt.Errorf("create store: %w", err)
 	}
 	return d.saveIdentity(identity)
@@ -254,18 +254,16 @@ func (d *Directory) saveIdentity(identity Identity) error {
 	return nil
 }
 
-func (d *Directory) getPathOfStore(store id.Store) string {
+// GetPathOfStore is GetStorePath for any store in the directory.
+func (d *Directory) GetPathOfStore(store id.Store) string {
 	return filepath.Join(d.path, fmt.Sprintf(storeFormat, uint64(store)))
 }
 
 // GetStorePath returns the directory of the current store.
-func (d *Directory) GetStorePath() string { return d.getPathOfStore(d.GetIdentity().StoreID) }
+func (d *Directory) GetStorePath() string { return d.GetPathOfStore(d.GetIdentity().StoreID) }
 
 // GetWALPath returns the directory of the current store's WAL.
 func (d *Directory) GetWALPath() string { return filepath.Join(d.GetStorePath(), "wal") }
-
-// GetPebblePath returns the directory of the current store's applied data.
-func (d *Directory) GetPebblePath() string { return filepath.Join(d.GetStorePath(), "pebble") }
 
 // ListQuarantinedStores returns the IDs of the earlier stores whose data is still on disk, in order.
 func (d *Directory) ListQuarantinedStores() ([]id.Store, error) {
@@ -289,7 +287,7 @@ func (d *Directory) DeleteQuarantinedStore(store id.Store) error {
 		return fmt.Errorf("delete store %016x: it is the current store of %s", uint64(store), d.path)
 	}
 	// The rename keeps a crash from leaving a partial store under its original name.
-	path := d.getPathOfStore(store)
+	path := d.GetPathOfStore(store)
 	if err := os.Rename(path, path+deletedSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}

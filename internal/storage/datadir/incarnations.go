@@ -20,7 +20,7 @@ const (
 // LoadIncarnations returns the arguments of the last SaveIncarnations on a store. It returns nothing for a damaged
 // file, which leaves the store's WAL position as its only credential.
 func (d *Directory) LoadIncarnations(store id.Store) (incarnations []uint64, address string, err error) {
-	data, err := readFile(filepath.Join(d.getPathOfStore(store), incarnationsName))
+	data, err := readFile(filepath.Join(d.GetPathOfStore(store), incarnationsName))
 	if err != nil {
 		return nil, "", err
 	}

@@ -50,7 +50,7 @@ func (m *SpaceMonitor) Check() (Space, error) {
 	if err != nil {
 		return Space{}, fmt.Errorf("measure free space of %s: %w", m.directory, err)
 	}
-	reserve := min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
+	reserve := computeReserve(usage)
 	// The gap between the two thresholds is the size of the ballast, so its creation does not fill the disk again.
 	threshold := reserve
 	if m.full {
@@ -66,6 +66,17 @@ func (m *SpaceMonitor) Check() (Space, error) {
 	}
 	m.hasChecked = true
 	return Space{AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, ReserveBytes: reserve, Full: m.full}, err
+}
+
+func computeReserve(usage vfs.DiskUsage) uint64 {
+	return min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
+}
+
+// HasSpace reports whether the disk stays one reserve away from full after byteCount more bytes. Unlike Check, it is safe
+// for concurrent use.
+func (m *SpaceMonitor) HasSpace(byteCount uint64) bool {
+	usage, err := m.fs.GetDiskUsage(m.directory)
+	return err == nil && usage.AvailBytes >= byteCount+2*computeReserve(usage)
 }
 
 func (m *SpaceMonitor) getBallastPath(index int) string {
