@@ -11,9 +11,14 @@ const (
 	// paceWindow is the time for which the interval is constant. Windows are aligned with the wall clock, so that the
 	// trials of all nodes coincide and have a larger effect.
 	paceWindow = 25 * time.Millisecond
-	// The interval grows by two paceSteps above highUtilization, and shrinks by one below lowUtilization.
-	paceStep, maxPaceInterval       = 125 * time.Microsecond, 1500 * time.Microsecond
-	highUtilization, lowUtilization = 0.35, 0.25
+	// Pacing starts above startUtilization and ends below stopUtilization.
+	startUtilization, stopUtilization = 0.3, 0.15
+	// The interval is maxPaceInterval times the utilization. Above basePaceInterval it grows only while a cycle has fewer
+	// than fullCycleRequests, because more would share nothing that is still expensive.
+	basePaceInterval, maxPaceInterval = 1500 * time.Microsecond, 3 * time.Millisecond
+	fullCycleRequests                 = 20
+	// coreSampleWindows separate two samples of the cores, whose counters have a resolution of 10 ms.
+	coreSampleWindows = 8
 	// The number of windows from one trial to the next. It doubles with each trial in which pacing fails.
 	minTrialPeriod, pacedTrialPeriod, maxTrialPeriod = 8, 64, 256
 	// Pacing fails a trial if it lowers the request rate by maxRateLoss plus rateDeviationCount standard deviations.
@@ -39,14 +44,19 @@ const (
 type Pacer struct {
 	coreCount  int
 	getCPUTime func() time.Duration
+	// sampleCores returns the utilization of the process's cores since its last call, by any process or the kernel.
+	sampleCores func() float64
 
 	window paceSample
 	// previousRate is the request rate of the last window, in requests per paceWindow.
 	previousRate float64
-	utilization  float64
-	// interval is 0 while the node is not paced. A trial does not change it.
-	interval    time.Duration
+	// processUtilization is a moving average, and coreUtilization the last result of sampleCores.
+	processUtilization, coreUtilization float64
+	// isPaced is the mode outside of trials.
+	isPaced     bool
 	trialPeriod int64
+	// batchIndex is the last window that followed one with requests to batch.
+	batchIndex int64
 
 	backgroundShare atomic.Int64
 	// busyDeadline is the time, in Unix nanoseconds, until which background work is limited.
@@ -66,7 +76,7 @@ type paceSample struct {
 
 // NewPacer returns the Pacer of a process that may use coreCount cores.
 func NewPacer(coreCount int) *Pacer {
-	p := &Pacer{coreCount: coreCount, getCPUTime: getProcessCPUTime, trialPeriod: minTrialPeriod}
+	p := &Pacer{coreCount: coreCount, getCPUTime: getProcessCPUTime, sampleCores: new(coreMeter).sampleUtilization, trialPeriod: minTrialPeriod}
 	p.backgroundShare.Store(maxBackgroundShare)
 	return p
 }
@@ -98,42 +108,43 @@ func (p *Pacer) GetInterval(now time.Time) time.Duration {
 func (p *Pacer) startWindow(index int64, now time.Time) {
 	ended := p.window
 	p.window = paceSample{index: index, start: now, cpuTime: p.getCPUTime()}
-	elapsed := float64(max(now.Sub(ended.start), 1))
-	rate := float64(ended.requestCount) * float64(paceWindow) / elapsed
-	weight := min(elapsed/float64(4*paceWindow), 1)
-	p.utilization += weight * (float64(p.window.cpuTime-ended.cpuTime)/elapsed/float64(p.coreCount) - p.utilization)
-	if p.utilization > busyUtilization || p.utilization > busyUtilization/2 && now.UnixNano() < p.busyDeadline.Load() {
-		p.busyDeadline.Store(now.Add(8 * paceWindow).UnixNano())
-	}
-	// A cycle must have requests to share its cost.
-	canBatch := 2*ended.overlappingCount > ended.requestCount && rate > float64(paceWindow/maxPaceInterval) &&
+	elapsed := max(now.Sub(ended.start), 1)
+	rate := float64(ended.requestCount) * float64(paceWindow) / float64(elapsed)
+	p.recordCPUTime(now, p.window.cpuTime-ended.cpuTime, elapsed)
+	// A cycle must have requests to share its cost. One window without them can be a pause of the callers.
+	canBatch := 2*ended.overlappingCount > ended.requestCount && rate > float64(paceWindow/basePaceInterval) &&
 		ended.requestCount < maxRequestsPerRead*ended.readCount
-	wasPaced := p.interval != 0
-	switch {
-	case ended.isTrial:
+	if canBatch {
+		p.batchIndex = index
+	}
+	if canBatch && index%coreSampleWindows == 0 {
+		// On a tunnelled network, the packets take several times the CPU time of the process.
+		p.coreUtilization = p.sampleCores()
+	}
+	utilization := min(max(p.processUtilization, p.coreUtilization), 1)
+	if ended.isTrial {
 		p.finishTrial(ended.interval != 0, rate)
-	case p.interval == 0:
-	case !canBatch:
-		p.interval = max(p.interval-4*paceStep*time.Duration(max(index-ended.index, 1)), 0)
-	case p.utilization > highUtilization:
-		p.interval = min(p.interval+2*paceStep, maxPaceInterval)
-	case p.utilization < lowUtilization:
-		p.interval -= paceStep
+	} else if p.isPaced && (index-p.batchIndex > 2 || utilization < stopUtilization) || index-p.batchIndex > maxTrialPeriod {
+		p.isPaced = false
+		p.trialPeriod = minTrialPeriod
 	}
 	p.previousRate = rate
-	p.window.interval = p.interval
-	if p.interval == 0 {
+	p.window.isTrial = index%p.trialPeriod == 0 && canBatch && (p.isPaced || utilization > startUtilization)
+	if p.isPaced != p.window.isTrial {
+		fullInterval := time.Duration(fullCycleRequests * float64(paceWindow) / max(rate, 1))
+		p.window.interval = min(time.Duration(utilization*float64(maxPaceInterval)), max(basePaceInterval, fullInterval))
+	}
+	if !p.isPaced {
 		p.backgroundShare.Store(maxBackgroundShare)
 	}
-	if index%p.trialPeriod == 0 && (p.interval != 0 || canBatch && p.utilization > highUtilization) {
-		p.window.isTrial = true
-		p.window.interval = 0
-		if p.interval == 0 {
-			p.window.interval = maxPaceInterval
-		}
-	}
-	if p.interval == 0 && (wasPaced || p.utilization < lowUtilization) {
-		p.trialPeriod = minTrialPeriod
+}
+
+func (p *Pacer) recordCPUTime(now time.Time, cpuTime, elapsed time.Duration) {
+	weight := min(float64(elapsed)/float64(4*paceWindow), 1)
+	p.processUtilization += weight * (float64(cpuTime)/float64(elapsed)/float64(p.coreCount) - p.processUtilization)
+	wasBusy := now.UnixNano() < p.busyDeadline.Load()
+	if p.processUtilization > busyUtilization || wasBusy && p.processUtilization > busyUtilization/2 {
+		p.busyDeadline.Store(now.Add(8 * paceWindow).UnixNano())
 	}
 }
 
@@ -148,16 +159,17 @@ func (p *Pacer) finishTrial(wasPaced bool, rate float64) {
 	case isHarmful && wasPaced:
 		p.trialPeriod = min(2*p.trialPeriod, maxTrialPeriod)
 	case isHarmful:
-		p.interval = 0
+		p.isPaced = false
+		p.trialPeriod = minTrialPeriod
 	case wasPaced:
-		p.interval = maxPaceInterval / 2
+		p.isPaced = true
 		p.trialPeriod = pacedTrialPeriod
 	}
 }
 
 // RecordCycle gives background work the time that paced cycles do not need.
 func (p *Pacer) RecordCycle(duration time.Duration) {
-	if p.interval == 0 {
+	if !p.isPaced {
 		return
 	}
 	change := int64(2)

@@ -22,6 +22,7 @@ func measurePacedShare(loads ...modelLoad) float64 {
 	pacer.getCPUTime = func() time.Duration { return cpuTime }
 	pacedCount := 0
 	for _, load := range loads {
+		pacer.sampleCores = func() float64 { return load.utilization }
 		pacedCount = 0
 		for index := range stepCount {
 			interval := pacer.GetInterval(now)
@@ -33,7 +34,7 @@ func measurePacedShare(loads ...modelLoad) float64 {
 				pacer.CountRequests(1, !load.isLone)
 			}
 			now = now.Add(step)
-			cpuTime += time.Duration(load.utilization * float64(step))
+			cpuTime += time.Duration(load.utilization / 4 * float64(step)) // The rest is the kernel's.
 		}
 	}
 	return float64(pacedCount) / (stepCount - skippedCount)
