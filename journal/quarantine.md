@@ -57,6 +57,12 @@ deleted with its suffix; the match now counts only at a promised number from the
 oldest is now dropped. One dead voter and 8 restarts beside it drop exactly the fork that matters to that voter. A replica that is older than the
 oldest fork of a full list therefore saves all its uncommitted writes. That fork itself is never used as evidence, because 0.2.0 may have merged it.
 
+Eight power losses in a row under the promise check's load, each with a primary that returns after the wait, now end with nothing
+quarantined and 32 suffixes of at most 17 KiB. In 8,000 seeds that focus on rollbacks and damage, 121 lost entries to a rollback, and in 32 of
+them a lost write was kept in a suffix. The oracle lets a copy go only once every lost write that it holds is in a file, and found no violation.
+Two mutants survived their first scripts, because the comparison of appended or fetched entries with the commit index also finds the
+evidence. Only a reset, a deletion and a forced recovery need the forks for that.
+
 ## Replicas that 0.2.0 has quarantined
 
 Their record does not say why, so new records have `has_evidence`. With two of three voters quarantined there is no primary to ask, so the node
