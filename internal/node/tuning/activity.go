@@ -10,9 +10,6 @@ const (
 	MaxKernelWait = 10 * time.Millisecond
 	// minShortWaitCount consecutive waits below MaxKernelWait make a goroutine active. Heartbeats alone do not.
 	minShortWaitCount = 4
-	// yieldInterval is below the 10 ms after which the runtime's monitor preempts a goroutine. It would also take the
-	// processor of one in a system call, and then poll every 20 µs for a while.
-	yieldInterval = 9 * time.Millisecond
 )
 
 // Activity decides how one goroutine waits. An active goroutine waits in the kernel and keeps its processor, so that an
@@ -20,20 +17,19 @@ const (
 // scheduler, so that an idle process sleeps (journal/event-loop.md). The zero value is inactive.
 type Activity struct {
 	shortWaitCount int
-	// yieldTime is the time at which the goroutine last yielded.
-	yieldTime time.Time
+	// wasActive is the result of the last BeginWait.
+	wasActive bool
 }
 
 // BeginWait returns the argument for EndWait, and whether the wait should be in the kernel.
 func (a *Activity) BeginWait() (start time.Time, isActive bool) {
-	start = time.Now()
 	isActive = a.shortWaitCount == minShortWaitCount
-	if isActive && start.Sub(a.yieldTime) > yieldInterval {
-		// This also wakes a thread for the runtime's network poller, if the goroutine has come from there.
-		a.yieldTime = start
+	if isActive && !a.wasActive {
+		// This wakes a thread for the runtime's network poller, in case the goroutine has taken the one that waited there.
 		runtime.Gosched()
 	}
-	return start, isActive
+	a.wasActive = isActive
+	return time.Now(), isActive
 }
 
 // EndWait records the duration of a wait.

@@ -2,8 +2,14 @@ package tuning
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
+	"time"
 )
+
+// yieldInterval is well below the 10 ms after which the runtime's monitor takes the processor of a goroutine that has not
+// yielded and is in a system call. The monitor then polls every 20 µs for a while.
+const yieldInterval = 6 * time.Millisecond
 
 // The states of a Parker.
 const (
@@ -15,9 +21,10 @@ const (
 
 // Parker lets one goroutine wait for notifications from others, in the way that its Activity selects.
 type Parker struct {
-	state    atomic.Uint32
-	wakeups  chan struct{}
-	activity Activity
+	state     atomic.Uint32
+	wakeups   chan struct{}
+	activity  Activity
+	yieldTime time.Time
 }
 
 // NewParker returns a Parker without a notification.
@@ -37,6 +44,10 @@ func (p *Parker) Notify() {
 // not be called again.
 func (p *Parker) Wait(ctx context.Context) bool {
 	start, isActive := p.activity.BeginWait()
+	if isActive && start.Sub(p.yieldTime) > yieldInterval {
+		p.yieldTime = start
+		runtime.Gosched()
+	}
 	if isActive && p.state.CompareAndSwap(parkerRunning, parkerInKernel) {
 		waitForFutex(&p.state, parkerInKernel, start.Add(MaxKernelWait))
 		p.state.CompareAndSwap(parkerInKernel, parkerRunning)
