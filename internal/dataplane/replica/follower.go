@@ -287,7 +287,9 @@ func (p *Primary) isCaughtUp(f *follower) bool {
 	if f.isDamaged && p.isLearner(f) {
 		return false
 	}
-	return f.isConsistent() && f.isReplicating() && !f.isInDoubt && f.match+caughtUpEntryCount >= p.replica.commit
+	// A voter that an earlier term has left out is deleted on this status, so f must hold all entries of those terms.
+	return f.isConsistent() && f.isReplicating() && !f.isInDoubt && f.match >= p.changeIndex &&
+		f.match+caughtUpEntryCount >= p.replica.commit
 }
 
 // isLagging reports whether f is a voter that makes progress but is in danger of falling behind the retained log.

@@ -381,3 +381,25 @@ func TestLaggingVoterSlowsWritesOnlyWhileItMakesProgress(t *testing.T) {
 		t.Fatalf("code %v with a lagging voter and %v with a stalled one", codeWhileLagging, codeWhileStalled)
 	}
 }
+
+func TestFollowerWithoutEntriesOfEarlierTermIsNotCaughtUp(t *testing.T) {
+	c := newTestCluster(t)
+	voters := []int{0, 1, 2}
+	c.nodes[2].isCutOff = true
+	c.putValue(0, "key", "value")
+	c.sealReplicas(voters)
+	// The follower accepts the probe at the end of its log, and syncs nothing after it.
+	c.nodes[2].isCutOff = false
+	c.nodes[2].onSend = func(message *wire.PeerMessage) {
+		c.nodes[2].isSyncBlocked = c.nodes[2].isSyncBlocked || message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED
+	}
+	c.promoteReplica(0, 0, voters, voters)
+	c.finalizeConfiguration(0)
+	for _, expected := range []bool{false, true} {
+		c.advanceTime(100 * time.Millisecond)
+		if status := c.nodes[0].host.ListReplicas()[0].Followers[1]; status.CaughtUp != expected || status.MatchIndex == 0 {
+			t.Fatalf("the status is {%v}, expected a match_index and caught_up %v", status, expected)
+		}
+		c.nodes[2].onSend, c.nodes[2].isSyncBlocked = nil, false
+	}
+}

@@ -1,9 +1,12 @@
 package main
 
-// The rules that the outage mode has shown to be necessary.
+// The rules that large samples of seeds have shown to be necessary.
 var _ = registerMutants([]mutant{
 	{name: "one-way-node-stays-alive", test: "TestPrimaryThatReceivesNothingIsReplaced", edits: []edit{{
 		"cluster/liveness/detector.go", "state.oneWayTime != 0 && now >= state.oneWayTime", "false",
+	}}},
+	{name: "lagging-follower-is-caught-up", testPackage: "dataplane/replica", test: "TestFollowerWithoutEntriesOfEarlierTermIsNotCaughtUp", edits: []edit{{
+		"dataplane/replica/follower.go", " && f.match >= p.changeIndex &&", " &&",
 	}}},
 	{name: "unpromotable-voter-awaited", testPackage: "manager/manager", test: "TestFailoverProposesAgainForReplicasAdmittedAfterProposal", edits: []edit{{
 		"manager/manager/promotion.go", " && l.hasUnpromotableVoter(p, a) {", " && false {",
