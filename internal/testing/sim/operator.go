@@ -16,6 +16,8 @@ type operator struct {
 	// status is the latest status, or nil. statusTime is the time of its request.
 	status     *keelsonv1.GetStatusResponse
 	statusTime time.Duration
+	// statusNode has delivered status, so it reaches the manager.
+	statusNode *node
 	// removalTime is the time of the latest request to remove a manager member, or 0.
 	removalTime time.Duration
 	// hasSeenCluster is true once a status has named a cluster, or a table has existed. The operator never initializes a second one.
@@ -30,13 +32,18 @@ var _ = registerFamily(family{name: "admin", faults: []fault{
 	{"manager member removed", 1, func(i *injector) bool { return i.world.operator.removeManager() }},
 }})
 
+type adminRequest interface{ MarshalVT() ([]byte, error) }
+
 // callAdmin makes one attempt, and passes the body of a successful response to receive if that is not nil.
-func (o *operator) callAdmin(method string, request interface{ MarshalVT() ([]byte, error) }, receive func(body []byte)) {
+func (o *operator) callAdmin(method string, request adminRequest, receive func(body []byte)) {
+	o.callAdminThrough(chooseValue(o.world.random, o.world.nodes...), method, request, receive)
+}
+
+func (o *operator) callAdminThrough(entry *node, method string, request adminRequest, receive func(body []byte)) {
 	w := o.world
 	if w.selection.Outages && method != "GetStatus" && method != "InitCluster" {
 		w.reportViolation("operator needed: the cluster's state calls for %s, although all disks are intact", method)
 	}
-	entry := chooseValue(w.random, w.nodes...)
 	if !entry.isRunning() {
 		return
 	}
@@ -59,7 +66,9 @@ func (o *operator) pollStatus() {
 	w := o.world
 	requestTime := o.world.now
 	w.runAfter(statusInterval, o.pollStatus)
-	o.callAdmin("GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) {
+	entry := chooseValue(w.random, w.nodes...)
+	o.callAdminThrough(entry, "GetStatus", &keelsonv1.GetStatusRequest{}, func(body []byte) {
+		o.statusNode = entry
 		o.status = &keelsonv1.GetStatusResponse{}
 		o.statusTime = requestTime
 		mustSucceed(o.status.UnmarshalVT(body))
@@ -73,7 +82,7 @@ func (o *operator) pollStatus() {
 			o.callAdmin("InitCluster", &keelsonv1.InitClusterRequest{}, nil)
 		}
 		if o.status.RebuildRequired {
-			o.callAdmin("RebuildManager", &keelsonv1.RebuildManagerRequest{}, nil)
+			o.callAdminThrough(entry, "RebuildManager", &keelsonv1.RebuildManagerRequest{}, nil)
 		}
 	})
 }

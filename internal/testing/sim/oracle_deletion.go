@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -72,6 +73,14 @@ func setUpDeletionChecks(w *world) {
 	w.hooks.onRecord.subscribe(o.observeRecord)
 	w.hooks.onStoreWrite.subscribe(o.sampleReplica)
 	w.hooks.onResponse.subscribe(func(event responseEvent) { o.samplePartition(id.Partition(event.response.Partition)) })
+	w.hooks.onActivation.subscribe(func(n *node) {
+		for _, record := range w.oracle.partitions {
+			if held := o.copies[copyKey{n.storeID, record.id}]; held != nil && held.isRolledBack {
+				// Other records will take the position of the lost one.
+				held.creationEnd = math.MaxInt64
+			}
+		}
+	})
 	w.hooks.onNodeStart.subscribe(func(n *node) {
 		for _, record := range w.oracle.partitions {
 			if held := o.copies[copyKey{n.storeID, record.id}]; held != nil {

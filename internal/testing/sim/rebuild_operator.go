@@ -67,7 +67,7 @@ func (o *rebuildOperator) handleStatus(w *world, status *keelsonv1.GetStatusResp
 		return
 	}
 	o.hasAcceptedMinority = o.hasAcceptedMinority || request.AllowMinority
-	w.operator.callAdmin("ContinueRebuild", request, func(body []byte) {
+	w.operator.callAdminThrough(w.operator.statusNode, "ContinueRebuild", request, func(body []byte) {
 		var response keelsonv1.ContinueRebuildResponse
 		mustSucceed(response.UnmarshalVT(body))
 		if len(response.Blockers) > 0 {
