@@ -1,6 +1,7 @@
 package rollback
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -25,10 +26,12 @@ func startMeasuredCluster(t *testing.T) (cluster *harness.Cluster, writeAllKeys 
 	cluster = harness.Start(t, harness.Options{Shape: devcluster.Shape{PartitionCount: 32}})
 	store := cluster.NewClient()
 	return cluster, func() {
+		ctx, cancel := context.WithTimeout(t.Context(), stepTimeout)
+		defer cancel()
 		results := make(chan error, measuredKeyCount)
 		for index := range measuredKeyCount {
 			go func() {
-				_, err := store.Put(t.Context(), fmt.Sprint("key-", index), "", []byte("value"))
+				_, err := store.Put(ctx, fmt.Sprint("key-", index), "", []byte("value"))
 				results <- err
 			}()
 		}
@@ -81,4 +84,53 @@ func TestMeasureRollingRestartWithRackDown(t *testing.T) {
 		writeAllKeys()
 	}
 	t.Logf("MEASURED rolling %d ms", time.Since(start).Milliseconds())
+}
+
+// measureRestart starts processes, and logs the time until every partition has accepted a write.
+func measureRestart(t *testing.T, name string, cluster *harness.Cluster, writeAllKeys func(), processes ...*harness.Process) {
+	start := time.Now()
+	cluster.StartProcesses(processes...)
+	writeAllKeys()
+	t.Logf("MEASURED %s %d ms", name, time.Since(start).Milliseconds())
+}
+
+// Each node is killed as soon as every partition has accepted a write after the restart of the previous one.
+func TestMeasureRollingKillWithRackDown(t *testing.T) {
+	cluster, writeAllKeys := startMeasuredCluster(t)
+	nodes := cluster.ListNodes()
+	cluster.Kill(nodes[0])
+	time.Sleep(3 * time.Second)
+	for index, node := range nodes[1:] {
+		cluster.Kill(node)
+		measureRestart(t, fmt.Sprintf("crash_%d_beside_dead_rack", index+1), cluster, writeAllKeys, node)
+	}
+}
+
+func TestMeasureOverlappingCrashes(t *testing.T) {
+	cluster, writeAllKeys := startMeasuredCluster(t)
+	writeAllKeys()
+	voters := cluster.ListVoters(0)
+	cluster.Kill(voters[:2]...)
+	measureRestart(t, "overlapping_crashes", cluster, writeAllKeys, voters[0])
+}
+
+// The missing rack holds a node and a manager member. The later restart of the leader is just before the end of the wait.
+func TestMeasureClusterCrashWithRackMissing(t *testing.T) {
+	for _, leaderRestartDelay := range []time.Duration{0, 10 * time.Second, 19500 * time.Millisecond} {
+		t.Run(fmt.Sprint("leader_restart_delay_", leaderRestartDelay), func(t *testing.T) {
+			cluster, writeAllKeys := startMeasuredCluster(t)
+			writeAllKeys()
+			processes := cluster.ListProcesses()
+			cluster.Kill(processes...)
+			start := time.Now()
+			measureRestart(t, "cluster_crash", cluster, func() {
+				if leaderRestartDelay != 0 {
+					leader := cluster.FindManagerLeader()
+					time.Sleep(leaderRestartDelay - time.Since(start))
+					cluster.Restart(leader)
+				}
+				writeAllKeys()
+			}, harness.Exclude(processes, cluster.ListNodes()[0], cluster.ListManagers()[0])...)
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -126,4 +127,43 @@ func TestLeaderReachesNodeThroughFollower(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The former primary has one more entry than the others, which are both in doubt, and reaches only the manager.
+func TestColdStartSkipsLogThatCannotBeFetched(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		s.dropMessages(func(from, to *machine, message any) bool {
+			_, isPeerMessage := message.(*wire.PeerMessage)
+			return isPeerMessage && (from == s.primary.machine || to == s.primary.machine)
+		})
+		s.sendPut(s.primary, 10, map[wire.Code]int{})
+		s.runFor(10 * time.Millisecond)
+		s.requireWriteWithin(s.crashClusterWithoutRack(), 26*time.Second)
+	})
+}
+
+func TestNodeThatRegistersDuringFlapBackoffAndDiesIsDown(t *testing.T) {
+	runScript(t, 4, func(s *script) {
+		flapping, manager := s.spares[0], s.managers[0]
+		isRegistered := func() bool { return manager.member.GetState().GetIncarnation(flapping.id) != 0 }
+		for range 3 {
+			flapping.process.isPaused = true
+			s.runFor(2 * time.Second)
+			flapping.process.resumeActions()
+			s.runFor(2 * time.Second)
+		}
+		// The silence makes the next contact a further flap.
+		flapping.process.isPaused = true
+		s.runFor(3 * time.Second)
+		s.stopNodes(flapping)
+		flapping.mayBeRemoved = true
+		s.repeatUntil("the node is removed", func() {
+			s.operator.callAdmin("RemoveNode", &keelsonv1.RemoveNodeRequest{Node: flapping.name}, nil)
+		}, func() bool { return !isRegistered() })
+		flapping.eraseDisk()
+		s.startNodes(flapping)
+		s.waitUntil("the node is registered", isRegistered)
+		s.stopNodes(flapping)
+		s.waitUntil("the node is down", func() bool { return manager.member.GetStatus(manager.process.getTime()).NodesDown == 1 })
+	})
 }
