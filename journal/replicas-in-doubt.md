@@ -100,3 +100,54 @@ primary reported the previous mark, also 53248, and the old disk was activated.
 No acknowledged write could be lost that way, because the dropped acknowledgement counted in no quorum. But peers must remember the
 positions that they receive, so the check stays as it is. A message now raises the mark before its version and payload are checked.
 The mark is kept only in memory, so a directory at version 1 gets no newer data.
+
+## Two waits instead of one
+
+The 20 s above applied after every crash. One crash beside a dead machine is a daily event in a large cluster, and it stalled calls for
+20 s to guard against a rollback that almost never happens. The wait also began again with every new leader and every restart of a replica
+in doubt, so the 30 s promise failed. This section replaces the rules for the wait above, and the extension for a returning holder.
+
+| Option | Verdict |
+|---|---|
+| 3 s after every restart | A restore of an old snapshot while the manager is down would lose everything since that snapshot to a holder that starts 4 s late |
+| No wait if the manager saw the death | The mark is a second old, and two overlapping crashes would record a fork although the holder is back in a moment |
+| **3 s if the manager saw the death, 20 s otherwise** | Chosen. The long wait remains where the loss is unbounded |
+
+- **The process measures the 20 s,** as its time in contact with any member, and reports it in heartbeats. That overlaps the members' own
+  6 s and survives a new leader. A gap counts for at most 2.5 s, so a pause of the manager is still no silence of the holder. A
+  deadline in the cluster's time would have needed no reports, but that time is unknown or steps in exactly these cold starts.
+- **The leader commits the progress** with the high-water marks. Without that, a record would still ask for 20 s an hour later, and a
+  node that dies together with the leader would pay them. A write of the node's record was rejected, because each one reaches every node as routing.
+- **A further restart keeps the remainder,** also an observed one: a crash must not shorten the wait. There is one exception. If a partition
+  of the node has had a primary meanwhile and the manager misses the next death too, new acknowledgements can be lost, and the 20 s start again.
+- **A rack takes the leader and nodes at once.** The next leader has never heard those nodes, yet their marks are fresh. It counts as an observer
+  if it had heard, for 2.5 s and until 2.5 s ago, from a leader that heard nodes.
+- **Only the quorum counts.** The deadline is the one at which a majority of the covered voters has no wait left, not the latest of all.
+
+The simulator's oracle required 15 s of silence before a loss. It now records each leader's heartbeats and the first SEAL, and requires the 3 s. Scripts
+and unit tests check the 20 s.
+
+Five nodes, 32 partitions, 4 cores of a busy machine, three runs of each release, which partly overlapped
+(`go test ./test/rollback -run Measure -measure -v`). Each time runs from the restart until every partition has taken a write.
+
+| Event | 0.2.0 | Now | Goal |
+|---|---|---|---|
+| SIGKILL of four nodes in turn beside a dead rack, each | 20.2 to 20.5 s | 0.08 to 0.35 s | 2 s |
+| Two overlapping crashes | 20.3 to 20.4 s | 2.9 to 3.1 s | 5 s |
+| Crash of all servers, one rack missing | 26.4 to 26.7 s | 20.2 to 20.4 s | 23 s |
+| The same, the leader restarts after 10 s | 30.4 to 30.6 s | 20.2 to 20.4 s | 26 s |
+| The same, after 19.5 s | 40.0 to 40.1 s | 22.9 to 23.0 s | 26 s |
+
+## Prefetch
+
+A lagging voter used to catch up only after the wait. Now the manager repeats SEAL with a source, and the voter fetches meanwhile. A node of 0.2.0
+ignores those fields; a new command would have made it answer REFUSED, which can fail the attempt.
+
+- **It only appends.** A prefetch that truncates would change a log that another replica is fetching under the same number, and would void the
+  voter's own response. A voter with a conflicting suffix therefore still catches up after the promotion.
+- **It takes the source's commit index,** because unapplied entries stay in memory.
+- **It reports each step.** If the source dies midway, the manager must know that this log is now the longest. Otherwise it could start from a
+  shorter one, against entries that this voter knows to be committed, and quarantine a replica of its own quorum.
+
+`TestFailoverCompletesWithSlowReads` allows 30 s. Its failovers now take 3.0 to 6.0 s, including the check of the history (8 runs). Its crash is observed,
+so most of that gain is the shorter wait. The gain of the prefetch alone was not timed; a unit test shows that the log is complete before the wait ends.
