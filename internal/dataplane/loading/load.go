@@ -50,6 +50,7 @@ func (l *load) addParts(misses []partition.Query) {
 		} else {
 			part.query.ByteLimit = maxLoadBytes
 			part.keyRange = l.loader.pinRange(query.Range)
+			part.result.Puts = part.keyRange.puts
 		}
 		part.read = l.loader.cache.BeginRead(&part.query)
 	}

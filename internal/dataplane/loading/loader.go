@@ -22,6 +22,7 @@ const rowLimitGrowth = 4
 // Host is the environment of a Loader.
 type Host interface {
 	StartLoad(load partition.Load)
+	GetRangePool() *RangePool
 	// CheckIntact returns an error if the applied data of [start, end) must not be read. A nil end means the key start.
 	CheckIntact(start, end []byte) *partition.LoadError
 }

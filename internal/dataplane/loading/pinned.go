@@ -97,6 +97,8 @@ type pinnedRange struct {
 	covered keys.Range
 	// rows is in key order. The load's Read owns it while the range is pending.
 	rows []partition.Mutation
+	// puts is the memory of the load's result.
+	puts partition.Batch
 	// mutations have been applied to the partition but not yet to rows.
 	mutations []partition.Mutation
 	// index is the position in Loader.ranges.
@@ -104,7 +106,9 @@ type pinnedRange struct {
 }
 
 func (l *Loader) pinRange(keyRange keys.Range) *pinnedRange {
-	pinned := &pinnedRange{covered: keyRange, index: len(l.ranges)}
+	pinned := l.host.GetRangePool().takeRange()
+	pinned.covered = keyRange
+	pinned.index = len(l.ranges)
 	l.ranges = append(l.ranges, pinned)
 	return pinned
 }
@@ -115,6 +119,7 @@ func (l *Loader) unpinRange(pinned *pinnedRange) {
 	l.ranges[pinned.index].index = pinned.index
 	l.ranges[last] = nil
 	l.ranges = l.ranges[:last]
+	l.host.GetRangePool().releaseRange(pinned)
 }
 
 func (r *pinnedRange) recordMutation(mutation partition.Mutation) {
@@ -125,7 +130,8 @@ func (r *pinnedRange) recordMutation(mutation partition.Mutation) {
 }
 
 func (r *pinnedRange) decodeRows(result *partition.Rows, reverse bool) {
-	r.rows = slices.AppendSeq(make([]partition.Mutation, 0, result.RowCount), result.Puts.IterateMutations())
+	r.puts = result.Puts
+	r.rows = slices.AppendSeq(slices.Grow(r.rows, result.RowCount), result.Puts.IterateMutations())
 	if reverse {
 		slices.Reverse(r.rows)
 	}

@@ -136,7 +136,7 @@ type Cache interface {
 	Scan(keyRange keys.Range, reverse bool, visit func(key, value []byte) bool) (isCached bool)
 	// AddRow offers the present state of key.
 	AddRow(key, value []byte, found bool)
-	// AddRange offers the present rows of keyRange, in key order.
+	// AddRange offers the present rows of keyRange, in key order. It must not retain them.
 	AddRange(keyRange keys.Range, rows []Mutation)
 	// BeginRead prepares a read of a range, or of a key that is not cached. It retains query. Each row of the result has
 	// the state that it had at some time between BeginRead and the end of Execute.

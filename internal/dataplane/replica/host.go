@@ -11,6 +11,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -123,6 +124,7 @@ type Host struct {
 	// serviceLoadCount is the number of loads that services wait for, and serviceLoadDelay the duration of the latest one.
 	serviceLoadCount int
 	serviceLoadDelay time.Duration
+	rangePool        loading.RangePool
 	// cachedBytes is the payload size of the entries in memory.
 	cachedBytes int
 

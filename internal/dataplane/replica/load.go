@@ -7,6 +7,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/loading"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -63,6 +64,8 @@ func (l loaderHost) StartLoad(load partition.Load) {
 	h.serviceLoadCount++
 	h.environment.StartLoad(&serviceLoad{load, h, h.now})
 }
+
+func (l loaderHost) GetRangePool() *loading.RangePool { return &l.replica.host.rangePool }
 
 func (l loaderHost) CheckIntact(start, end []byte) *partition.LoadError {
 	return l.replica.checkIntact(start, end)

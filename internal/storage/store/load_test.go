@@ -21,6 +21,7 @@ import (
 type testReader struct {
 	loader *loading.Loader
 	loads  []partition.Load
+	ranges loading.RangePool
 }
 
 func newBlockingReader(shard *Shard, partitionID id.Partition) *testReader {
@@ -30,6 +31,7 @@ func newBlockingReader(shard *Shard, partitionID id.Partition) *testReader {
 }
 
 func (r *testReader) StartLoad(load partition.Load)                { r.loads = append(r.loads, load) }
+func (r *testReader) GetRangePool() *loading.RangePool             { return &r.ranges }
 func (r *testReader) CheckIntact(_, _ []byte) *partition.LoadError { return nil }
 
 // startEvent repeats event until it has not missed a row.

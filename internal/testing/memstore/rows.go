@@ -101,6 +101,9 @@ type CompletedRead struct{ rows partition.Rows }
 
 // Execute implements partition.Read.
 func (r *CompletedRead) Execute(rows *partition.Rows) bool {
+	// The caller's memory is reused, as by the real store.
+	puts := append(rows.Puts[:0], r.rows.Puts...)
 	*rows = r.rows
+	rows.Puts = puts
 	return true
 }

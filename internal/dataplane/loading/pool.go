@@ -1,0 +1,40 @@
+package loading
+
+const (
+	// A RangePool keeps ranges up to these bounds, of one range's memory and of all of them.
+	maxReusedRangeBytes, maxFreeRangeBytes = 64 << 10, 1 << 20
+	// rangeOverheadBytes and rowOverheadBytes approximate the memory of a pinnedRange and of an element of its rows.
+	rangeOverheadBytes, rowOverheadBytes = 160, 56
+)
+
+// RangePool reuses the memory of loaded ranges, which is most of what a cold scan would allocate. The Loaders of one
+// shard share it. The zero value is empty.
+type RangePool struct {
+	ranges    []*pinnedRange
+	byteCount int
+}
+
+func (p *RangePool) takeRange() *pinnedRange {
+	last := len(p.ranges) - 1
+	if last < 0 {
+		return &pinnedRange{}
+	}
+	taken := p.ranges[last]
+	p.ranges[last] = nil
+	p.ranges = p.ranges[:last]
+	p.byteCount -= taken.measureMemory()
+	return taken
+}
+
+func (p *RangePool) releaseRange(r *pinnedRange) {
+	if byteCount := r.measureMemory(); byteCount <= maxReusedRangeBytes && p.byteCount+byteCount <= maxFreeRangeBytes {
+		clear(r.rows)
+		*r = pinnedRange{rows: r.rows[:0], puts: r.puts[:0]}
+		p.ranges = append(p.ranges, r)
+		p.byteCount += byteCount
+	}
+}
+
+func (r *pinnedRange) measureMemory() int {
+	return rangeOverheadBytes + cap(r.puts) + rowOverheadBytes*cap(r.rows)
+}
