@@ -72,6 +72,8 @@ type Query struct {
 	RowLimit, ByteLimit int
 	// Summarize may be nil.
 	Summarize Summarizer
+	// VisitRow, unless it is nil, receives the rows in place of Rows.Puts. Only a snapshot may have it.
+	VisitRow func(key, value []byte)
 }
 
 // Rows is the result of a Query.
@@ -96,6 +98,19 @@ func (r *Rows) AddRow(query *Query, key, value []byte) bool {
 	}
 	r.RowCount++
 	r.ByteCount += len(key) + len(value)
+	if query.VisitRow != nil {
+		query.VisitRow(key, value)
+	} else {
+		r.appendPut(query, key, value)
+	}
+	if r.RowCount == query.RowLimit {
+		r.Covered = ClipAfter(r.Covered, key, query.Reverse)
+		return false
+	}
+	return true
+}
+
+func (r *Rows) appendPut(query *Query, key, value []byte) {
 	if query.Summarize != nil && len(value) >= minSummarizedBytes {
 		value = query.Summarize(value)
 		r.HasSummaries = true
@@ -105,11 +120,6 @@ func (r *Rows) AddRow(query *Query, key, value []byte) bool {
 		r.Puts = make(Batch, 0, min(max(query.RowLimit, 1)*(len(key)+len(value)+rowOverheadBytes), maxReservedBytes))
 	}
 	r.Puts.Put(key, value)
-	if r.RowCount == query.RowLimit {
-		r.Covered = ClipAfter(r.Covered, key, query.Reverse)
-		return false
-	}
-	return true
 }
 
 // ClipBefore returns the part of keyRange that a scan passes before it reaches key.

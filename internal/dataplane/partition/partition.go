@@ -32,6 +32,12 @@ type Store interface {
 	Apply(partition id.Partition, batch Batch, progress *wire.Progress)
 	// ReplaceRange replaces the content of keyRange with the puts in batch, which are in key order, and saves progress.
 	ReplaceRange(partition id.Partition, keyRange keys.Range, batch Batch, progress *wire.Progress)
+	// InstallExtent is ReplaceRange for puts that are a portable extent, which has passed run.VerifyPortable.
+	InstallExtent(partition id.Partition, keyRange keys.Range, extent []byte, progress *wire.Progress)
+	// HasChunkBacklog reports whether so much of what these two methods took waits for the disk that copies must pause.
+	HasChunkBacklog() bool
+	// WriteBackPartition makes the driver's next flush cover all earlier calls for partition.
+	WriteBackPartition(partition id.Partition)
 	// Drop removes keyRange and the partition's progress.
 	Drop(partition id.Partition, keyRange keys.Range)
 	// LoadProgress returns the saved progress, or nil if there is none. It blocks, and is for recovery only.

@@ -9,8 +9,7 @@ import (
 
 // checkpointState is what a replica had handed to the store at BeginCheckpoint.
 type checkpointState struct {
-	applied    id.Index
-	hasAllData bool
+	applied id.Index
 	// isUndamaged is true if no range has been damaged since then either.
 	isUndamaged bool
 	// replayedBase is the base of the latest state record. It is used only between Replay and Recover.
@@ -19,7 +18,7 @@ type checkpointState struct {
 	replayedRewrite *entryLog
 }
 
-// NeedsCheckpoint reports whether a finished copy waits for a checkpoint to become consistent.
+// NeedsCheckpoint reports whether damage or its repair waits for a checkpoint.
 func (h *Host) NeedsCheckpoint() bool { return h.needsCheckpoint }
 
 // BeginCheckpoint starts a checkpoint. The driver then makes every preceding call on the store durable, calls
@@ -29,7 +28,7 @@ func (h *Host) BeginCheckpoint() {
 	h.PollDamage()
 	h.needsCheckpoint = false
 	for _, r := range h.replicas {
-		r.checkpoint = checkpointState{applied: r.getApplied(), hasAllData: r.hasAllData()}
+		r.checkpoint = checkpointState{applied: r.getApplied()}
 	}
 	h.saveDamage()
 }
@@ -41,11 +40,6 @@ func (h *Host) BeginCheckpoint() {
 func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewriter {
 	rewriter := &LogRewriter{host: h, limitPosition: limitPosition, readBudget: maxRewriteReadCount}
 	for _, r := range h.listReplicas() {
-		if r.copy != nil && r.checkpoint.hasAllData {
-			r.copy = nil
-			r.isProbed = true
-			r.markDirty()
-		}
 		r.compactLog(oldPosition, limitPosition)
 		if len(r.log.positions) > 0 && r.log.positions[0] < oldPosition {
 			r.requestCommit()

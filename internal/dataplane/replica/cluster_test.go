@@ -104,10 +104,12 @@ func (n *testNode) SaveSuffix(suffix *wire.Suffix) bool {
 	return !n.failsSuffixSave
 }
 
-func (n *testNode) GetDiskState() DiskState                      { return DiskReady }
-func (n *testNode) GetClusterVersion() id.ClusterVersion         { return id.NewestClusterVersion }
-func (n *testNode) GetSyncDuration() time.Duration               { return 0 }
-func (n *testNode) ReserveCopyBandwidth(int) time.Duration       { return 10 * time.Millisecond }
+func (n *testNode) GetDiskState() DiskState              { return DiskReady }
+func (n *testNode) GetClusterVersion() id.ClusterVersion { return id.NewestClusterVersion }
+func (n *testNode) GetSyncDuration() time.Duration       { return 0 }
+func (n *testNode) ReserveCopyBandwidth(CopyDirection, int) time.Duration {
+	return 10 * time.Millisecond
+}
 func (n *testNode) RaisePeerHighWaterMark(id.Store, id.Position) {}
 func (n *testNode) ReportDamage(DamageReport)                    {}
 func (n *testNode) HandleDivergence(id.Partition)                { n.hasDiverged = true }
@@ -179,6 +181,11 @@ func (c *testCluster) runUntilIdle() {
 	for isActive := true; isActive; {
 		isActive = false
 		for _, node := range c.nodes {
+			if node.host.NeedsCopyFlush() {
+				finishFlush := node.host.BeginCopyFlush()
+				node.flushedStore = node.store.Clone()
+				finishFlush()
+			}
 			if node.host.NeedsCheckpoint() {
 				node.runCheckpoint(false)
 			}

@@ -34,8 +34,8 @@ type damageState struct {
 	isRebuilding bool
 	// needsSave is true if the store's progress record is arbitrary or may lack a range.
 	needsSave bool
-	// repair is set while ranges is not empty.
-	repair *repairer
+	// lost is the part of ranges that all other voters have lost too, as of the fetcher's latest pass.
+	lost keys.RangeSet
 	// The latest scrub entry, whose range a divergence condemns.
 	scrubIndex id.Index
 	scrubRange keys.Range
@@ -107,19 +107,18 @@ func (r *replica) addDamage(ranges ...keys.Range) {
 	r.damage.needsSave = true
 	r.checkpoint.isUndamaged = false
 	r.host.needsCheckpoint = true
-	if r.damage.repair == nil {
-		r.damage.repair = &repairer{replica: r}
-		r.damage.repair.delayRequest(0)
-	}
+	r.startFetcher()
 	r.reportDamage()
 }
 
 // removeDamage precedes the write that replaces keyRange and saves the progress.
 func (r *replica) removeDamage(keyRange keys.Range) {
 	r.damage.ranges = r.damage.ranges.Remove(keyRange)
-	r.damage.repair.lost = r.damage.repair.lost.Remove(keyRange)
+	r.damage.lost = r.damage.lost.Remove(keyRange)
 	if len(r.damage.ranges) == 0 {
-		r.damage.repair = nil
+		if len(r.progress.CopyCursor) == 0 {
+			r.stopFetcher()
+		}
 		r.host.needsCheckpoint = true
 	}
 }
@@ -140,9 +139,7 @@ func (r *replica) reportDamage() {
 		Partition: r.partition, TableName: r.log.base.Configuration.GetTable().GetName(), Damaged: r.damage.ranges, IsRebuilding: r.damage.isRebuilding,
 	}
 	report.IsPending = r.damage.isReported || r.damage.isRebuilding
-	if r.damage.repair != nil {
-		report.Lost = r.damage.repair.lost
-	}
+	report.Lost = r.damage.lost
 	r.host.environment.ReportDamage(report)
 }
 
@@ -167,7 +164,7 @@ func (r *replica) checkIntact(start, end []byte) *partition.LoadError {
 	}
 	table := r.getConfiguration().GetTable().GetName()
 	index := r.partition.GetIndex()
-	if _, isLost := r.damage.repair.lost.FindOverlap(keyRange); isLost {
+	if _, isLost := r.damage.lost.FindOverlap(keyRange); isLost {
 		return &partition.LoadError{Code: wire.Code_CODE_DATA_LOSS, Message: fmt.Sprintf(
 			"the request needs a key range of partition %s/%d that is damaged on every replica; `keelson partition discard-lost %d --table %s` gives that range up",
 			table, index, index, table)}
@@ -212,6 +209,7 @@ func (r *replica) restoreDamage(saved *wire.Progress) {
 func (r *replica) startRebuild() {
 	r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: r.log.base.Index}
 	r.damage = damageState{needsSave: true}
+	r.stopFetcher()
 	if r.log.getBaseIndex() == 1 {
 		// The log holds the whole history.
 		r.host.config.Store.ReplaceRange(r.partition, r.keyRange, nil, &r.progress)
@@ -248,7 +246,7 @@ func (h *Host) saveDamage() {
 	}
 }
 
-// acknowledgeDamage belongs to FinishCheckpoint, after the copies that are durable have ended.
+// acknowledgeDamage belongs to FinishCheckpoint.
 func (h *Host) acknowledgeDamage() {
 	isRepaired := true
 	for _, r := range h.listReplicas() {
@@ -289,7 +287,7 @@ func (r *replica) handleDivergence(index id.Index) {
 
 // applyToDamage precedes the application of batch to a damaged replica.
 func (r *replica) applyToDamage(batch partition.Batch) {
-	r.damage.repair.recordMutations(batch)
+	r.fetcher.recordMutations(batch)
 	var deleted keys.RangeSet
 	for mutation := range batch.IterateMutations() {
 		if mutation.Operation == partition.OperationDeleteRange {

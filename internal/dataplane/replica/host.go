@@ -30,6 +30,15 @@ const (
 	DiskFull
 )
 
+// CopyDirection tells whether a node is the receiver or the source of a chunk.
+type CopyDirection int
+
+// The directions.
+const (
+	CopyReceived CopyDirection = iota
+	CopySent
+)
+
 // Environment is the I/O of a Host. No method but ReadRecord and SaveSuffix blocks. None retains its message or record, or
 // calls the Host.
 type Environment interface {
@@ -53,8 +62,8 @@ type Environment interface {
 	GetClusterVersion() id.ClusterVersion
 	// GetSyncDuration returns the duration of a recent sync, for the timeouts that must allow for a slow disk.
 	GetSyncDuration() time.Duration
-	// ReserveCopyBandwidth accounts for a received chunk and returns the delay before the next request.
-	ReserveCopyBandwidth(byteCount int) time.Duration
+	// ReserveCopyBandwidth accounts for a chunk, and returns the delay before the next request of its receiver.
+	ReserveCopyBandwidth(direction CopyDirection, byteCount int) time.Duration
 	// RaisePeerHighWaterMark records that a peer's WAL was durable up to position, before its acknowledgement counts.
 	RaisePeerHighWaterMark(store id.Store, position id.Position)
 	// HandleDivergence is called if a quorum agrees that a local range is wrong. That range then counts as damaged.
@@ -75,8 +84,8 @@ type Config struct {
 	PrepareDiscard func(primary partition.Primary, discarded keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool)
 	// DamageLog belongs to Store. It is nil if Store never loses data.
 	DamageLog partition.DamageLog
-	// ChunkBytes is the smallest target size of a chunk. A copy below its rate limit grows it up to MaxChunkGrowth times.
-	ChunkBytes int
+	// ChunkBytes is the size of the rows of a chunk. The chunks of a copy grow from it up to MaxChunkBytes.
+	ChunkBytes, MaxChunkBytes int
 	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
 	// so that it does not lose its log to sustained overload. 0 means unlimited.
 	MaxLagBytes id.Position
@@ -95,7 +104,7 @@ type Statistics struct {
 	Replicas, Primaries, Copying                int
 	InDoubt, Quarantined                        int
 	CopiesStarted, CopiedBytes, ScrubbedEntries uint64
-	// UnreadableMessages counts the messages that were dropped for an unknown entry kind or operation.
+	// UnreadableMessages counts the messages that were dropped for an unknown entry kind or operation, or an invalid extent.
 	UnreadableMessages uint64
 }
 
@@ -141,6 +150,12 @@ type Host struct {
 	// isStopped is set by StopReplicas.
 	isStopped bool
 
+	fetchers hostFetchers
+	// completeCopies wait for BeginCopyFlush.
+	completeCopies []*copyState
+	// chunkLoadCount is the number of chunks that the replicas read for others.
+	chunkLoadCount int
+
 	damage          hostDamage
 	needsCheckpoint bool
 	lastScrubbed    id.Partition
@@ -157,11 +172,13 @@ func NewHost(config Config) *Host {
 	if config.DamageLog == nil {
 		config.DamageLog = undamagedLog{config.Store}
 	}
+	config.MaxChunkBytes = max(config.MaxChunkBytes, config.ChunkBytes)
 	return &Host{
 		config:        config,
 		environment:   config.Environment,
 		replicas:      map[id.Partition]*replica{},
 		congested:     map[id.Node]bool{},
+		fetchers:      hostFetchers{silentUntil: map[id.Node]time.Duration{}},
 		absentNumbers: map[id.Partition]id.ConfigurationNumber{},
 	}
 }
@@ -235,9 +252,8 @@ func (h *Host) HandleDisconnect(node id.Node) {
 	for _, r := range h.scheduled {
 		if r.primary != nil {
 			r.primary.handleDisconnect(node)
-		} else if r.copy != nil {
-			r.copy.handleDisconnect(node)
 		}
+		r.fetcher.handleDisconnect(node)
 	}
 }
 

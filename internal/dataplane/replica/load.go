@@ -85,15 +85,15 @@ func (p *Primary) ShedMisses() *partition.LoadError {
 	return errTooManyLoads
 }
 
-// loadSnapshot reads the rows of keyRange, as they are at the present applied index, until their size reaches maxBytes.
+// loadSnapshot reads the rows of query, as they are at the present applied index.
 // process runs outside the shard and finish inside it. The rows are arbitrary unless isIntact is true.
-func (r *replica) loadSnapshot(keyRange keys.Range, maxBytes int, process func(*partition.Rows), finish func(rows *partition.Rows, isIntact bool)) {
+func (r *replica) loadSnapshot(query *partition.Query, process func(*partition.Rows), finish func(rows *partition.Rows, isIntact bool)) {
 	h := r.host
 	h.PollDamage()
 	// A repair during the load does not change the snapshot.
 	damageSequence := h.damage.sequence
 	damagedRanges := slices.Clone(r.damage.ranges)
-	read := h.config.Store.GetCache(r.partition).BeginSnapshot(&partition.Query{Range: keyRange, ByteLimit: maxBytes})
+	read := h.config.Store.GetCache(r.partition).BeginSnapshot(query)
 	rows := &partition.Rows{}
 	var isComplete bool
 	h.environment.StartLoad(functionLoad{

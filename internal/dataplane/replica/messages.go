@@ -63,11 +63,9 @@ func (r *replica) handlePrimaryMessage(from address, message *wire.PeerMessage) 
 
 func (r *replica) handleResponse(from address, message *wire.PeerMessage) {
 	switch {
-	case r.copy != nil:
-		r.copy.handleResponse(from, message)
-	case r.damage.repair.isResponse(from, message):
-		r.damage.repair.handleResponse(message)
-	case id.ConfigurationNumber(message.Number) != r.promised:
+	case r.fetcher.isResponse(from, message):
+		r.fetcher.handleResponse(message)
+	case r.copy != nil || id.ConfigurationNumber(message.Number) != r.promised:
 	case r.primary != nil:
 		r.primary.handleResponse(from, message)
 	case r.updatePrefetch() && from == getAddress(r.prefetch.command.Source):

@@ -18,8 +18,8 @@ import (
 func (r *replica) enterQuarantine(reason wire.QuarantineReason, recoveryCount uint32) {
 	r.leaveTerm()
 	r.doubt = nil
-	if r.copy != nil {
-		r.copy.requestID = 0
+	if r.fetcher != nil {
+		r.fetcher.endAttempt(0)
 	}
 	r.releasedQuarantine = nil
 	r.quarantine = &wire.Quarantine{
@@ -96,7 +96,7 @@ const (
 )
 
 // ImportChunk builds a quarantined replica from chunks that cover the partition in key order. An import that was
-// interrupted starts again with its first chunk. The replica is consistent after the next checkpoint.
+// interrupted starts again with its first chunk. The replica is consistent after its flush.
 func (h *Host) ImportChunk(chunk *ImportedChunk) ImportResult {
 	r := h.replicas[chunk.Partition]
 	keyRange := keys.MakePartitionRange(chunk.Partition, chunk.Base.Configuration.Table.PartitionCount)
@@ -106,7 +106,7 @@ func (h *Host) ImportChunk(chunk *ImportedChunk) ImportResult {
 	switch {
 	case r == nil || !r.isImporting() || r.id != chunk.ReplicaID || !bytes.Equal(chunk.Range.Start, r.progress.CopyCursor):
 		return ImportRefused
-	case r.resetEnd > h.durable || h.environment.GetDiskState() != DiskReady:
+	case r.resetEnd > h.durable || !h.canStoreChunk():
 		return ImportPostponed
 	}
 	r.progress.CopyCursor = chunk.Range.End

@@ -78,7 +78,9 @@ type replica struct {
 	// At most one of fetch, primary and copy is set.
 	fetch   *fetch
 	primary *Primary
-	copy    *copier
+	copy    *copyState
+	// fetcher is nil if the replica has no missing range that it could fetch.
+	fetcher *rangeFetcher
 	// prefetch is valid only if updatePrefetch returns true.
 	prefetch *fetch
 
@@ -138,8 +140,8 @@ func (r *replica) scheduleMaintenance() {
 
 func (r *replica) handleTick() {
 	r.tickRestart()
-	if r.damage.repair != nil && !r.host.isStopped {
-		r.damage.repair.handleTick()
+	if r.fetcher != nil && !r.host.isStopped {
+		r.fetcher.handleTick()
 	}
 	switch {
 	case r.quarantine != nil:
@@ -149,8 +151,6 @@ func (r *replica) handleTick() {
 		r.tickFetch(r.fetch)
 	case r.updatePrefetch():
 		r.tickFetch(r.prefetch)
-	case r.copy != nil:
-		r.copy.handleTick()
 	}
 }
 
@@ -232,6 +232,7 @@ func (r *replica) replaceLog(base *wire.LogBase) {
 	r.retain = 0
 	r.progress = wire.Progress{CopyEpoch: r.copyEpoch, AppliedIndex: base.Index}
 	r.copy = nil
+	r.stopFetcher()
 	r.checkpoint = checkpointState{}
 	r.releasedQuarantine = nil
 	r.forgetDamage()
@@ -306,18 +307,19 @@ func (r *replica) applyCommitted() {
 		return
 	}
 	limit := min(r.commit, r.durableIndex)
-	if r.copy != nil {
-		limit = r.copy.limitApply(limit)
+	if attempt := r.fetcher.getAttempt(); attempt != nil && attempt.isCopy {
+		limit = min(limit, attempt.firstIndex)
 	}
 	for r.getApplied() < limit {
 		r.applyEntry(r.log.getCachedEntry(r.getApplied() + 1))
 	}
-	r.damage.repair.maybeInstallChunk()
+	r.fetcher.maybeInstallChunk()
 	if r.primary == nil {
 		h.cachedBytes -= r.log.evictThrough(r.getApplied())
 	}
-	if r.copy != nil && r.hasAllData() {
-		h.needsCheckpoint = true
+	if r.copy != nil && !r.copy.isComplete && r.hasAllData() {
+		r.copy.isComplete = true
+		h.completeCopies = append(h.completeCopies, r.copy)
 	}
 }
 
@@ -329,10 +331,10 @@ func (r *replica) applyEntry(entry *wire.Entry) {
 	case wire.EntryKind_ENTRY_KIND_SCRUB:
 		r.scrubRange(entry)
 	case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE:
-		r.damage.repair.resetBackoff()
+		r.fetcher.resetBackoff()
 	case wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
 	}
-	if r.damage.repair != nil {
+	if len(r.damage.ranges) > 0 {
 		r.applyToDamage(batch)
 	}
 	r.progress.AppliedIndex++

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,10 +20,14 @@ import (
 // replicas must end the range at the same key.
 const ScrubBytes = 256 << 10
 
+const scrubVoteTimeout = time.Second
+
 // scrubVote collects the digests for one scrub entry.
 type scrubVote struct {
-	index   id.Index
-	ballots []scrubBallot
+	index id.Index
+	// Until deadline, the next scrub entry waits for all ballots. It would otherwise leave this range uncompared.
+	deadline time.Duration
+	ballots  []scrubBallot
 }
 
 type scrubBallot struct {
@@ -51,9 +56,12 @@ func (h *Host) StartScrub() {
 		return
 	}
 	h.lastScrubbed = next.partition
+	if vote := next.primary.scrubVote; vote != nil && len(vote.ballots) <= len(next.primary.followers) && h.now < vote.deadline {
+		return
+	}
 	if code, _ := next.primary.CheckCapacity(); code == wire.Code_CODE_OK {
 		payload := mustMarshal(&wire.ScrubRange{StartKey: next.progress.ScrubCursor})
-		next.primary.scrubVote = &scrubVote{index: next.primary.appendEntry(wire.EntryKind_ENTRY_KIND_SCRUB, payload)}
+		next.primary.scrubVote = &scrubVote{index: next.primary.appendEntry(wire.EntryKind_ENTRY_KIND_SCRUB, payload), deadline: h.now + scrubVoteTimeout}
 	}
 }
 
@@ -73,7 +81,8 @@ func (r *replica) scrubRange(entry *wire.Entry) {
 	replicaID := r.id
 	var digest uint64
 	computeDigest := func(rows *partition.Rows) { digest = hashRows(rows.Puts) }
-	r.loadSnapshot(keys.Range{Start: scrubRange.StartKey, End: r.keyRange.End}, ScrubBytes, computeDigest, func(rows *partition.Rows, isIntact bool) {
+	query := &partition.Query{Range: keys.Range{Start: scrubRange.StartKey, End: r.keyRange.End}, ByteLimit: ScrubBytes}
+	r.loadSnapshot(query, computeDigest, func(rows *partition.Rows, isIntact bool) {
 		if !r.canAnswerAs(replicaID) || r.promised != number {
 			return
 		}

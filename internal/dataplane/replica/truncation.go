@@ -10,7 +10,7 @@ import "github.com/dilworth-freight/keelson/internal/base/id"
 // journal/deletion-oracle.md has the counterexample.
 func (r *replica) getTruncationLimit() id.Index {
 	for _, damaged := range r.damage.ranges {
-		if r.quarantine == nil && !r.damage.repair.lost.Covers(damaged) {
+		if r.quarantine == nil && !r.damage.lost.Covers(damaged) {
 			return r.log.getBaseIndex()
 		}
 	}

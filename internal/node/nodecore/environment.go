@@ -60,14 +60,9 @@ func (e replicaEnvironment) GetClusterVersion() id.ClusterVersion {
 
 func (e replicaEnvironment) GetSyncDuration() time.Duration { return e.shard.node.GetSyncDuration() }
 
-func (e replicaEnvironment) ReserveCopyBandwidth(byteCount int) (delay time.Duration) {
-	limiter := e.shard.node.copyLimiter
-	now := time.Unix(0, int64(e.shard.node.driver.GetTime()))
-	// A chunk exceeds the burst by up to one item.
-	for ; byteCount > 0 && limiter.Burst() > 0; byteCount -= limiter.Burst() {
-		delay = limiter.ReserveN(now, min(byteCount, limiter.Burst())).DelayFrom(now)
-	}
-	return delay
+func (e replicaEnvironment) ReserveCopyBandwidth(direction replica.CopyDirection, byteCount int) time.Duration {
+	n := e.shard.node
+	return n.copyPacer.reserveBandwidth(n.driver.GetTime(), direction, byteCount)
 }
 
 func (e replicaEnvironment) RaisePeerHighWaterMark(store id.Store, position id.Position) {

@@ -1,10 +1,7 @@
 package nodecore
 
 import (
-	"golang.org/x/time/rate"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
 
@@ -18,34 +15,26 @@ type Limits struct {
 	BatchBytes uint64
 	// BacklogBytes bounds the records that wait for a sync.
 	BacklogBytes uint64
-	// ChunkBytes is replica.Config.ChunkBytes.
-	ChunkBytes int
-	// CopyBytesPerSecond limits the data that all copies to this node transfer. 0 means unlimited.
+	// ChunkBytes and MaxChunkBytes are those of replica.Config.
+	ChunkBytes, MaxChunkBytes int
+	// CopyBytesPerSecond limits the data that all copies to this node transfer. 0 leaves that to the clients' latency.
 	CopyBytesPerSecond int64
+	// ScrubBytesPerSecond limits the rows that this node's primaries have compared. 0 selects one pass in scrubPeriod.
+	ScrubBytesPerSecond int64
 }
 
 // ComputeLimits returns the limits of a server.
 func ComputeLimits(node id.Node, memoryBytes, retentionBytes uint64, copyBytesPerSecond int64) Limits {
+	// Each chunk of a copy becomes an extent, so it is as large as the memory and a hold of the shard's lock allow.
+	const minChunkBytes, usualChunkBytes, maxChunkBytes, chunksPerMemory, chunksPerSecond = 16 << 10, 256 << 10, 8 << 20, 64, 16
+	chunkBytes := min(int64(memoryBytes/chunksPerMemory), maxChunkBytes)
+	if copyBytesPerSecond != 0 {
+		chunkBytes = min(chunkBytes, max(copyBytesPerSecond/chunksPerSecond, minChunkBytes))
+	}
 	return Limits{
 		// The interval differs between nodes, so that the replicas of a partition do not flush at the same time.
 		CheckpointBytes: id.Position(retentionBytes) / 8 * id.Position(40+node%25) / 64,
 		RetentionBytes:  id.Position(retentionBytes), BatchBytes: wal.MaxBatchSize, BacklogBytes: memoryBytes / 16,
-		ChunkBytes: computeChunkBytes(copyBytesPerSecond), CopyBytesPerSecond: copyBytesPerSecond,
+		ChunkBytes: int(min(chunkBytes, usualChunkBytes)), MaxChunkBytes: int(chunkBytes), CopyBytesPerSecond: copyBytesPerSecond,
 	}
-}
-
-// computeChunkBytes sizes a chunk of a copy so that it holds a shard's lock briefly if copies are throttled.
-func computeChunkBytes(copyBytesPerSecond int64) int {
-	const minBytes, maxBytes, chunksPerSecond = 16 << 10, 4 << 20, 500
-	if copyBytesPerSecond == 0 {
-		return maxBytes
-	}
-	return int(min(max(copyBytesPerSecond/chunksPerSecond, minBytes), maxBytes))
-}
-
-func newCopyLimiter(limits Limits) *rate.Limiter {
-	if limits.CopyBytesPerSecond == 0 {
-		return rate.NewLimiter(rate.Inf, 0)
-	}
-	return rate.NewLimiter(rate.Limit(limits.CopyBytesPerSecond), 2*replica.MaxChunkGrowth*limits.ChunkBytes)
 }

@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
@@ -72,8 +70,9 @@ type Node struct {
 	control       controlState
 	clock         clockState
 	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
-	peerHighWaterMarks sync.Map
-	copyLimiter        *rate.Limiter
+	peerHighWaterMarks   sync.Map
+	copyPacer            copyPacer
+	isCopyFlushScheduled atomic.Bool
 }
 
 // New returns a Node that does nothing until Recover.
@@ -81,8 +80,9 @@ func New(config Config) *Node {
 	identity := config.Directory.GetIdentity()
 	n := &Node{
 		config: config, driver: config.Driver, directory: config.Directory, logger: config.Logger,
-		id: id.HashNodeName(config.Identity.Name), storeID: identity.StoreID, copyLimiter: newCopyLimiter(config.Limits),
+		id: id.HashNodeName(config.Identity.Name), storeID: identity.StoreID,
 	}
+	n.copyPacer.maxReceiveRate, n.copyPacer.sumLatencies = float64(config.Limits.CopyBytesPerSecond), n.sumLatencies
 	n.rollbackGuard.partitions = map[id.Partition]bool{}
 	n.clusterID.Store(identity.ClusterID)
 	n.clusterVersion.Store(uint32(identity.FormatVersion))

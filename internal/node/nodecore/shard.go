@@ -24,6 +24,7 @@ type Shard struct {
 	writtenEnd atomic.Uint64
 	// announcedDurable is the latest durable position that the shard was sent. It belongs to the caller of FinishSync.
 	announcedDurable id.Position
+	latencies        latencyCounters
 }
 
 func (n *Node) newShard(index int) *Shard {
@@ -31,7 +32,8 @@ func (n *Node) newShard(index int) *Shard {
 	config := shard.Config{
 		Host: replica.Config{
 			Node: n.id, StoreID: n.storeID, Environment: replicaEnvironment{s}, Store: s.store, DamageLog: s.store,
-			ChunkBytes: n.config.Limits.ChunkBytes, MaxLagBytes: n.config.Limits.RetentionBytes / 2,
+			ChunkBytes: n.config.Limits.ChunkBytes, MaxChunkBytes: n.config.Limits.MaxChunkBytes,
+			MaxLagBytes: n.config.Limits.RetentionBytes / 2,
 		},
 		Workflows: activation.Config{ShardIndex: uint8(index)},
 	}
@@ -51,6 +53,9 @@ func (s *Shard) FinishEvents() (deadline time.Duration) {
 	s.Flush()
 	if s.checksInvariants {
 		s.AssertInvariants()
+	}
+	if s.NeedsCopyFlush() {
+		s.node.requestCopyFlush()
 	}
 	if s.NeedsCheckpoint() {
 		s.node.requestCheckpoint()

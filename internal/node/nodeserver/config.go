@@ -11,9 +11,8 @@ import (
 
 // Defaults of Config.
 const (
-	DefaultMemoryBytes        = 2 << 30
-	DefaultCopyBytesPerSecond = 64 << 20
-	DefaultLogRetentionBytes  = 4 << 30
+	DefaultMemoryBytes       = 2 << 30
+	DefaultLogRetentionBytes = 4 << 30
 )
 
 // Lower limits of Config.
@@ -40,8 +39,10 @@ type Config struct {
 
 	// MemoryBytes is the budget of the process.
 	MemoryBytes int64
-	// CopyBytesPerSecond limits the data that all copies to this node transfer. 0 means unlimited.
+	// CopyBytesPerSecond limits the data that all copies to this node transfer. 0 leaves that to the clients' latency.
 	CopyBytesPerSecond int64
+	// ScrubBytesPerSecond limits the rows that this node's primaries have compared. 0 selects one pass in 14 days.
+	ScrubBytesPerSecond int64
 	// LogRetentionBytes is the size of the WAL up to which entries are kept for replicas that are down. At most a
 	// quarter of the disk is used.
 	LogRetentionBytes int64
@@ -66,6 +67,8 @@ func (c *Config) validateFields() error {
 		return fmt.Errorf("the log retention is %d bytes; the minimum is %d bytes", c.LogRetentionBytes, minLogRetentionBytes)
 	case c.CopyBytesPerSecond < 0:
 		return fmt.Errorf("the copy rate is %d bytes per second; it must not be negative", c.CopyBytesPerSecond)
+	case c.ScrubBytesPerSecond < 0:
+		return fmt.Errorf("the scrub rate is %d bytes per second; it must not be negative", c.ScrubBytesPerSecond)
 	default:
 		return nil
 	}

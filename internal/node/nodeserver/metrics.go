@@ -47,6 +47,8 @@ func newMetrics(n *node) *metrics {
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.CopiesStarted }))
 	addCounter("keelson_copy_received_bytes_total", "Bytes of the chunks that this node installed.",
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.CopiedBytes }))
+	addGauge("keelson_copy_rate_bytes", "Bytes a second that the clients' latency allowed for the latest chunk of a copy.",
+		func() float64 { return n.core.GetCopyRate() })
 	addCounter("keelson_scrubbed_ranges_total", "Key ranges that were read and compared with the other replicas.",
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.ScrubbedEntries }))
 	addDamageMetrics(n, addGauge, addCounter)

@@ -135,14 +135,15 @@ func (n *node) recoverCore() error {
 	if err != nil {
 		return err
 	}
+	limits := nodecore.ComputeLimits(n.id, uint64(n.config.MemoryBytes), directory.retentionBytes, n.config.CopyBytesPerSecond)
+	limits.ScrubBytesPerSecond = n.config.ScrubBytesPerSecond
 	n.core = nodecore.New(nodecore.Config{
 		Identity: agent.Identity{
 			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,
 			SoftwareVersion: version.Get(), ManagerAddresses: n.config.ManagerAddresses, AwaitsDownVoters: n.config.QuorumWait > 0,
 		},
 		ShardCount: n.getShardCount(), Driver: coreDriver{n}, Directory: directory, Logger: n.logger,
-		Limits: nodecore.ComputeLimits(n.id, uint64(n.config.MemoryBytes), directory.retentionBytes, n.config.CopyBytesPerSecond),
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Limits: limits, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	return n.core.Recover()
 }

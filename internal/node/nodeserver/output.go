@@ -3,6 +3,7 @@ package nodeserver
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -21,6 +22,8 @@ type output struct {
 	loads            []shardLoad
 	startedPrimaries []startedPrimary
 	responseCount    int64
+	// responseTime is the time of a recent response.
+	responseTime time.Duration
 	// hasEarlierDeadline is true if a shard's next tick has moved forward.
 	hasEarlierDeadline bool
 }

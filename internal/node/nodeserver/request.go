@@ -12,6 +12,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -175,6 +176,21 @@ func (r *clientRequest) authorizeCaller() error {
 	return r.conn.GetIdentity().AuthorizeRequest(r.request, primary.GetTable().Name)
 }
 
+// recordLatency leaves out workflow calls, whose latency is that of their handlers.
+func (r *clientRequest) recordLatency() {
+	const responsesPerClockRead = 16
+	out := r.runner.output
+	if out.responseCount%responsesPerClockRead == 0 {
+		out.responseTime = r.runner.node.getMonotonicTime()
+	}
+	switch {
+	case r.request.Get != nil || r.request.Scan != nil:
+		r.runner.shard.RecordLatency(nodecore.RequestRead, out.responseTime-r.arrivalTime)
+	case r.request.Call == nil:
+		r.runner.shard.RecordLatency(nodecore.RequestWrite, out.responseTime-r.arrivalTime)
+	}
+}
+
 // sendResponse runs under the lock of the request's shard.
 func (r *clientRequest) sendResponse(response *wire.Response) {
 	n := r.runner.node
@@ -184,6 +200,7 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 	if r.latency != nil {
 		r.latency.Observe((n.getMonotonicTime() - r.arrivalTime).Seconds())
 	}
+	r.recordLatency()
 	response.Id = r.id
 	r.conn.Respond(response)
 	out := r.runner.output

@@ -80,6 +80,8 @@ type Change struct {
 	IsDropped bool
 	// IsChunk is true if Rows holds only puts, all inside Deleted.
 	IsChunk bool
+	// Extent is nil, or holds the rows of a chunk as a verified portable extent of package run.
+	Extent []byte
 	// IsCopying is true while further chunks will replace the rest of the partition.
 	IsCopying bool
 }

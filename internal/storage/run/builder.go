@@ -12,8 +12,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
-// DefaultBlockBytes is the usual argument of Builder.Reset.
-const DefaultBlockBytes = 4 << 10
+// DefaultBlockBytes is the usual argument of Builder.Reset, and DefaultFilterBits that of Builder.Finish for a base run.
+const DefaultBlockBytes, DefaultFilterBits = 4 << 10, 10
 
 const (
 	// The rows of one partition key stay in one block up to maxKeyBlockFactor times the block size.

@@ -57,6 +57,11 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 		plan.appendTo = &written.chunkFile
 	}
 	writer := e.commitWriter
+	if change.Extent != nil {
+		plan.expectedBytes = int64(len(change.Extent))
+		written.segments, err = writer.writePortable(plan, change.Extent)
+		return written, err
+	}
 	hasOutput := false
 	if change.Rows == nil {
 		return written, nil

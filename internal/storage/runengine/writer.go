@@ -14,7 +14,7 @@ const (
 	// minAvailableBytes is left for the WAL and the manifest.
 	minAvailableBytes = 6 << 20
 	// A false positive in a small run costs a disk read for a key that exists, and a partition has several small runs.
-	smallRunFilterBits, baseRunFilterBits = 16, 10
+	smallRunFilterBits = 16
 )
 
 // extentWriter turns sequences of rows, its outputs, into extents. The outputs of one batch can share pages. A batch is
@@ -124,11 +124,36 @@ func (w *extentWriter) beginExtent() error {
 	return nil
 }
 
+// writePortable is a whole output, which consists of a verified portable extent. Its bytes are stored as they are.
+func (w *extentWriter) writePortable(plan outputPlan, portable []byte) ([]segment, error) {
+	index, descriptor, err := run.OpenPortable(portable)
+	if err == nil {
+		err = w.beginOutput(plan)
+	}
+	if err == nil {
+		err = w.beginExtent()
+	}
+	if err != nil {
+		return nil, err
+	}
+	w.addSegment(index, descriptor)
+	if err := w.appendBytes(portable[:descriptor.GetSize()]); err != nil {
+		return nil, err
+	}
+	return w.finishOutput()
+}
+
 func (w *extentWriter) drainBuilder() error {
+	output := w.builder.Output
+	w.builder.Output = output[:0]
+	return w.appendBytes(output)
+}
+
+func (w *extentWriter) appendBytes(data []byte) error {
 	if w.buffer == nil {
 		w.buffer = wal.AllocateAligned(writeBufferBytes)[:0]
 	}
-	for rest := w.builder.Output; len(rest) > 0; {
+	for rest := data; len(rest) > 0; {
 		count := min(len(rest), cap(w.buffer)-len(w.buffer))
 		w.buffer = append(w.buffer, rest[:count]...)
 		rest = rest[count:]
@@ -138,20 +163,23 @@ func (w *extentWriter) drainBuilder() error {
 			}
 		}
 	}
-	w.builder.Output = w.builder.Output[:0]
 	return nil
 }
 
 func (w *extentWriter) finishExtent() error {
 	filterBits := smallRunFilterBits
 	if w.output.isBase {
-		filterBits = baseRunFilterBits
+		filterBits = run.DefaultFilterBits
 	}
-	index, descriptor := w.builder.Finish(filterBits)
+	w.addSegment(w.builder.Finish(filterBits))
+	return w.drainBuilder()
+}
+
+// addSegment ends the open extent.
+func (w *extentWriter) addSegment(index *run.Index, descriptor run.Descriptor) {
 	finished := &extent{Descriptor: descriptor, index: index, file: w.file, offset: w.output.extentOffset}
 	w.output.segments = append(w.output.segments, makeSegment(finished, index.Range))
 	w.output.extentOffset = -1
-	return w.drainBuilder()
 }
 
 // finishOutput returns the segments, which are readable after flushBatch.

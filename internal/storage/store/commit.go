@@ -55,7 +55,7 @@ func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, data
 	job.layer.Store(submitted)
 	p.jobs = append(p.jobs, job)
 	s.jobs = append(s.jobs, job)
-	s.uncommittedBytes.Add(sizeBytes)
+	job.getBacklog().Add(sizeBytes)
 	s.db.pushJob(job)
 }
 
@@ -130,7 +130,7 @@ func (db *DB) commitJobs(jobs []*commitJob) error {
 			job.snapshot.openCursors()
 		} else if pending := job.layer.Load(); pending != nil {
 			change := job.change
-			change.Deleted, change.Rows = pending.deleted, slices.Values(pending.getRows())
+			change.Deleted, change.Rows, change.Extent = pending.deleted, pending.iterateRows, pending.extent
 			changes = append(changes, change)
 		}
 	}
@@ -148,8 +148,16 @@ func (db *DB) commitJobs(jobs []*commitJob) error {
 
 func (j *commitJob) releaseLayer() {
 	if j.layer.Swap(nil) != nil {
-		j.partition.shard.uncommittedBytes.Add(-j.sizeBytes)
+		j.getBacklog().Add(-j.sizeBytes)
 	}
+}
+
+// getBacklog returns the counter of the job's size. Chunks have their own, so that a copy causes no refusal of a write.
+func (j *commitJob) getBacklog() *atomic.Int64 {
+	if j.change.IsChunk {
+		return &j.partition.shard.db.chunkBytes
+	}
+	return &j.partition.shard.uncommittedBytes
 }
 
 // commitDrops lets the removal of a partition free space although earlier jobs do not fit on the disk. It supersedes the

@@ -58,6 +58,8 @@ type DB struct {
 	workers      workerSet
 	// shardBudget is the memory of each shard, in bytes.
 	shardBudget atomic.Int64
+	// chunkBytes is the size of the chunks that the engine does not have yet.
+	chunkBytes atomic.Int64
 
 	mutex  sync.Mutex
 	shards []*Shard

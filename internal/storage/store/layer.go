@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 )
 
 // layer is an immutable change of a partition that waits for the engine: a frozen memtable, or the chunk of a copy. It
@@ -17,7 +18,9 @@ type layer struct {
 	deleted keys.RangeSet
 	// table is nil for a chunk.
 	table *memtable
-	chunk partition.Batch
+	// A chunk has its rows in chunk, or in extent, which is decoded only for a read or for Pebble.
+	chunk  partition.Batch
+	extent []byte
 
 	sortOnce sync.Once
 	isSorted atomic.Bool
@@ -27,15 +30,20 @@ type layer struct {
 // getRows returns the puts and deletes in key order. The first call takes time.
 func (l *layer) getRows() []partition.Mutation {
 	l.sortOnce.Do(func() {
-		if l.table != nil {
+		switch {
+		case l.table != nil:
 			l.rows = l.table.sortRows()
-		} else {
+		case l.extent != nil:
+			l.rows = slices.Collect(run.DecodePortable(l.extent).IterateMutations())
+		default:
 			l.rows = slices.Collect(l.chunk.IterateMutations())
 		}
 		l.isSorted.Store(true)
 	})
 	return l.rows
 }
+
+func (l *layer) iterateRows(yield func(partition.Mutation) bool) { slices.Values(l.getRows())(yield) }
 
 // layerCursor is an engine.Cursor. It presents the sorting of its layer as a partition.DiskRead, to keep that out of the
 // driver's loop.

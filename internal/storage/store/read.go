@@ -196,7 +196,7 @@ func (s *snapshotRead) openCursors() {
 func (s *snapshotRead) Execute(rows *partition.Rows) bool {
 	s.openCursors()
 	r := &s.read
-	if cap(rows.Puts) == 0 {
+	if cap(rows.Puts) == 0 && r.query.VisitRow == nil {
 		rows.Puts = make(partition.Batch, 0, min(r.query.ByteLimit+r.query.ByteLimit/8, maxReservedSnapshotBytes))
 	}
 	r.scratch = scratchPool.Get().(*readScratch)

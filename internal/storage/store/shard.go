@@ -29,7 +29,7 @@ type Shard struct {
 	dirtyQueue  []dirtyEntry
 	// writeBackQueue holds those that the running write-back has yet to freeze.
 	writeBackQueue []dirtyEntry
-	// uncommittedBytes is the size of the layers that the engine does not have yet.
+	// uncommittedBytes is the size of the frozen memtables that the engine does not have yet.
 	uncommittedBytes atomic.Int64
 	// jobs is in order, and holds all that are not committed.
 	jobs []*commitJob
@@ -116,12 +116,21 @@ func (p *partitionStore) setProgress(progress *wire.Progress) {
 
 // ReplaceRange implements partition.Store. The flush does nearly all of the work.
 func (s *Shard) ReplaceRange(partitionID id.Partition, keyRange keys.Range, batch partition.Batch, progress *wire.Progress) {
+	s.submitChunk(partitionID, &layer{deleted: keys.RangeSet{}.Add(keyRange), chunk: batch}, progress)
+}
+
+// InstallExtent implements partition.Store.
+func (s *Shard) InstallExtent(partitionID id.Partition, keyRange keys.Range, extent []byte, progress *wire.Progress) {
+	s.submitChunk(partitionID, &layer{deleted: keys.RangeSet{}.Add(keyRange), extent: extent}, progress)
+}
+
+func (s *Shard) submitChunk(partitionID id.Partition, chunk *layer, progress *wire.Progress) {
 	p := s.getPartition(partitionID)
 	s.freezePartition(p)
 	p.Clear()
 	p.setProgress(progress)
-	size := int64(len(batch))
-	s.submitLayer(p, &layer{deleted: keys.RangeSet{}.Add(keyRange), chunk: batch}, size+memtableOverheadBytes, size)
+	size := int64(len(chunk.chunk) + len(chunk.extent))
+	s.submitLayer(p, chunk, size+memtableOverheadBytes, size)
 }
 
 // Drop implements partition.Store.

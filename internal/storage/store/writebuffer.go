@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 )
 
@@ -18,6 +19,8 @@ const (
 	// the whole budget and minOverloadBytes.
 	congestedPercent = 45
 	minOverloadBytes = 4 << 20
+	// Copies pause while the uncommitted chunks of all shards exceed chunkBacklogPercent of the store's memory.
+	chunkBacklogPercent = 5
 	// Small memtables are frozen in groups of groupBytes, so that they share pages and system calls.
 	groupBytes = 256 << 10
 	// writeBackPauseFactor is the ratio of a checkpoint's pauses to its work, on a node that is short of CPU time.
@@ -89,6 +92,11 @@ func (s *Shard) WriteBack() {
 	}
 }
 
+// WriteBackPartition implements partition.Store.
+func (s *Shard) WriteBackPartition(partitionID id.Partition) {
+	s.freezePartition(s.getPartition(partitionID))
+}
+
 // BeginWriteBack is WriteBack in steps. It is complete when ContinueWriteBack returns nil.
 func (s *Shard) BeginWriteBack() { s.writeBackQueue = slices.Clone(s.dirtyQueue) }
 
@@ -124,6 +132,11 @@ func (s *Shard) IsCongested() bool {
 // wait, so only this bounds the memory.
 func (s *Shard) IsOverloaded() bool {
 	return s.uncommittedBytes.Load() > max(s.db.shardBudget.Load(), minOverloadBytes)
+}
+
+// HasChunkBacklog implements partition.Store.
+func (s *Shard) HasChunkBacklog() bool {
+	return s.db.chunkBytes.Load() > s.db.options.MemoryBytes*chunkBacklogPercent/100
 }
 
 // WaitForCapacity implements partition.Store.

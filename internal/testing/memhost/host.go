@@ -85,6 +85,9 @@ func (h *Host) RunUntilIdle() {
 			h.FinishLoad(0)
 		case h.durable < h.disk.getEnd():
 			h.SyncLog()
+		case h.NeedsCopyFlush():
+			finishFlush := h.BeginCopyFlush()
+			finishFlush()
 		case h.NeedsCheckpoint():
 			h.RunCheckpoint(false)
 		default:
@@ -155,13 +158,13 @@ func (e environment) SendResponse(response *wire.ReplicaResponse) {
 	e.Responses = append(e.Responses, response)
 }
 
-func (e environment) StartLoad(load partition.Load)                { e.Loads = append(e.Loads, load) }
-func (e environment) SaveSuffix(*wire.Suffix) bool                 { return true }
-func (e environment) GetClusterVersion() id.ClusterVersion         { return id.NewestClusterVersion }
-func (e environment) GetClusterClock() *clustertime.Clock          { return nil }
-func (e environment) GetDiskState() replica.DiskState              { return replica.DiskReady }
-func (e environment) GetSyncDuration() time.Duration               { return 0 }
-func (e environment) ReserveCopyBandwidth(int) time.Duration       { return 0 }
-func (e environment) RaisePeerHighWaterMark(id.Store, id.Position) {}
-func (e environment) HandleDivergence(id.Partition)                {}
-func (e environment) ReportDamage(replica.DamageReport)            {}
+func (e environment) StartLoad(load partition.Load)                                 { e.Loads = append(e.Loads, load) }
+func (e environment) SaveSuffix(*wire.Suffix) bool                                  { return true }
+func (e environment) GetClusterVersion() id.ClusterVersion                          { return id.NewestClusterVersion }
+func (e environment) GetClusterClock() *clustertime.Clock                           { return nil }
+func (e environment) GetDiskState() replica.DiskState                               { return replica.DiskReady }
+func (e environment) GetSyncDuration() time.Duration                                { return 0 }
+func (e environment) ReserveCopyBandwidth(replica.CopyDirection, int) time.Duration { return 0 }
+func (e environment) RaisePeerHighWaterMark(id.Store, id.Position)                  {}
+func (e environment) HandleDivergence(id.Partition)                                 {}
+func (e environment) ReportDamage(replica.DamageReport)                             {}

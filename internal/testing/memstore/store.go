@@ -6,6 +6,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -43,6 +44,17 @@ func (s *Store) ReplaceRange(partitionID id.Partition, keyRange keys.Range, batc
 	s.Drop(partitionID, keyRange)
 	s.Apply(partitionID, batch, progress)
 }
+
+// InstallExtent implements partition.Store.
+func (s *Store) InstallExtent(partitionID id.Partition, keyRange keys.Range, extent []byte, progress *wire.Progress) {
+	s.ReplaceRange(partitionID, keyRange, run.DecodePortable(extent), progress)
+}
+
+// HasChunkBacklog implements partition.Store.
+func (s *Store) HasChunkBacklog() bool { return false }
+
+// WriteBackPartition implements partition.Store.
+func (s *Store) WriteBackPartition(id.Partition) {}
 
 // Drop implements partition.Store.
 func (s *Store) Drop(partitionID id.Partition, keyRange keys.Range) {

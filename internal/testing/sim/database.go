@@ -47,8 +47,13 @@ func (s shardStore) IsOverloaded() bool {
 	return n.world.now < n.device.stalledUntil && len(s.unflushed) > maxUnflushedCallCount
 }
 
-func (s shardStore) IsCongested() bool { return false }
-func (s shardStore) WaitForCapacity()  {}
+func (s shardStore) IsCongested() bool     { return false }
+func (s shardStore) HasChunkBacklog() bool { return false }
+func (s shardStore) WaitForCapacity()      {}
+
+func (s shardStore) WriteBackPartition(partitionID id.Partition) {
+	s.database.writtenBack[partitionID] = s.lastSequence
+}
 
 // listDirtyPartitions returns the partition that has been dirty for the longest time first.
 func (s shardStore) listDirtyPartitions() (dirty []id.Partition) {

@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/testing/memstore"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -135,6 +136,10 @@ func (s *memoryStore) Apply(partitionID id.Partition, batch partition.Batch, pro
 
 func (s *memoryStore) ReplaceRange(partitionID id.Partition, keyRange keys.Range, batch partition.Batch, progress *wire.Progress) {
 	s.onWrite(partitionID, s.writeBatches(partitionID, progress, makeRangeDeletion(keyRange), batch), nil, false)
+}
+
+func (s *memoryStore) InstallExtent(partitionID id.Partition, keyRange keys.Range, extent []byte, progress *wire.Progress) {
+	s.ReplaceRange(partitionID, keyRange, run.DecodePortable(extent), progress)
 }
 
 func (s *memoryStore) Drop(partitionID id.Partition, keyRange keys.Range) {

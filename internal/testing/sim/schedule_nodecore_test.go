@@ -81,7 +81,7 @@ func TestCheckpointKeepsSegmentsOfLaggingVoter(t *testing.T) {
 }
 
 // Without writes, only the learner's own request starts the checkpoint that makes its copy durable.
-func TestFinishedCopyCausesCheckpoint(t *testing.T) {
+func TestFinishedCopyCausesFlush(t *testing.T) {
 	runScript(t, 4, func(s *script) { s.replaceVoter(s.secondaries[0]) })
 }
 

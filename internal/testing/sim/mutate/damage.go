@@ -4,8 +4,9 @@ package main
 var _ = registerMutants(damageMutants)
 
 const (
-	damagePath = "dataplane/replica/damage.go"
-	repairPath = "dataplane/replica/repair.go"
+	damagePath  = "dataplane/replica/damage.go"
+	fetcherPath = "dataplane/replica/fetcher.go"
+	sourcePath  = "dataplane/replica/source.go"
 )
 
 var damageMutants = []mutant{
@@ -19,18 +20,18 @@ var damageMutants = []mutant{
 		"manager/manager/maintain.go", "len(status.DamagedRanges) > 0", "false",
 	}}},
 	{name: "repair-without-replay", test: "TestRepairReplaysWritesThatOvertakeItsChunk", edits: []edit{{
-		repairPath, "replayMutations(repaired, chunk.Data, attempt.mutations)", "replayMutations(repaired, chunk.Data, nil)",
+		"dataplane/replica/repair.go", "Chunk.Data, attempt.mutations)", "Chunk.Data, nil)",
 	}}},
 	{name: "repair-with-newer-chunk", test: "TestRepairHoldsChunkThatIsNewerThanReplica", edits: []edit{
-		{repairPath, " || p.replica.getApplied() < id.Index(p.attempt.response.Index) {", " {"},
-		{repairPath, "|| !r.sharesHistory(attempt) {", "{"},
+		{fetcherPath, "r.getApplied() < id.Index(attempt.response.Index):", "false:"},
+		{fetcherPath, "!r.sharesHistory(attempt):", "false:"},
 	}},
 	{name: "repair-from-abandoned-history", test: "TestChunkOfAbandonedHistoryRepairsNothing", edits: []edit{{
-		repairPath, "|| !r.sharesHistory(attempt) {", "{",
+		fetcherPath, "!r.sharesHistory(attempt):", "false:",
 	}}},
 	{name: "damaged-range-as-source", test: "TestDamagedRangeIsNoSourceAndOutvotesNoScrub", edits: []edit{
-		{repairPath, "damaged, found := r.findDamage(keyRange)", "damaged, found := keyRange, false"},
-		{"dataplane/replica/copy.go", "if isIntact {", "if true {"},
+		{sourcePath, "damaged, found := r.findDamage(keyRange)", "damaged, found := keyRange, false"},
+		{sourcePath, "if isIntact {", "if true {"},
 	}},
 	{name: "damaged-range-in-scrub", test: "TestDamagedRangeIsNoSourceAndOutvotesNoScrub", edits: []edit{{
 		"dataplane/replica/scrub.go", "if isIntact {", "if true {",

@@ -16,8 +16,8 @@ var nodeCoreMutants = []mutant{
 	{name: "release-needed-segments", test: "TestCheckpointKeepsSegmentsOfLaggingVoter", edits: []edit{{
 		"node/nodecore/checkpoint.go", "c.node.log.Release(needed)", "c.node.log.Release(c.start)",
 	}}},
-	{name: "no-checkpoint-after-copy", test: "TestFinishedCopyCausesCheckpoint", edits: []edit{{
-		"node/nodecore/shard.go", "if s.NeedsCheckpoint() {", "if false {",
+	{name: "no-flush-after-copy", test: "TestFinishedCopyCausesFlush", edits: []edit{{
+		"node/nodecore/shard.go", "if s.NeedsCopyFlush() {", "if false {",
 	}}},
 	{name: "no-sync-of-backlog", test: "TestBacklogIsSyncedBatchByBatch", edits: []edit{{
 		"node/nodecore/commit.go", "case durable < commit.requestedEnd:", "case false:",

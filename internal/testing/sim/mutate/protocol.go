@@ -78,6 +78,6 @@ var _ = registerMutants([]mutant{
 		"dataplane/replica/pipeline.go", "message.DurablePosition = uint64(p.host.durable)", "",
 	}}},
 	{name: "no-range-replacement", edits: []edit{{
-		"dataplane/replica/copy.go", "keys.Range{Start: chunk.StartKey, End: chunk.EndKey}", "keys.Range{Start: chunk.StartKey, End: chunk.StartKey}",
+		"dataplane/replica/copy.go", "	if len(chunk.Extent) > 0 {", "	if keyRange.End = keyRange.Start; len(chunk.Extent) > 0 {",
 	}}},
 })

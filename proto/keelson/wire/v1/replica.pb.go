@@ -1388,7 +1388,13 @@ type Chunk struct {
 	// The source's estimate of the partition's size.
 	TotalBytes uint64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// CHUNK_REQUEST: the size after which the source ends the chunk.
-	MaxBytes      uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// CHUNK_REQUEST, from cluster version 3 on: the source may send extent in place of data.
+	AcceptsExtent bool `protobuf:"varint,6,opt,name=accepts_extent,json=acceptsExtent,proto3" json:"accepts_extent,omitempty"`
+	// The puts as a portable extent of package run.
+	Extent []byte `protobuf:"bytes,7,opt,name=extent,proto3" json:"extent,omitempty"`
+	// CHUNK: the time in microseconds for which the source asks the receiver to delay its next request.
+	DelayMicros   uint64 `protobuf:"varint,8,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1454,6 +1460,27 @@ func (x *Chunk) GetTotalBytes() uint64 {
 func (x *Chunk) GetMaxBytes() uint32 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Chunk) GetAcceptsExtent() bool {
+	if x != nil {
+		return x.AcceptsExtent
+	}
+	return false
+}
+
+func (x *Chunk) GetExtent() []byte {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
+func (x *Chunk) GetDelayMicros() uint64 {
+	if x != nil {
+		return x.DelayMicros
 	}
 	return 0
 }
@@ -1572,14 +1599,17 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\alineage\x18\x19 \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x1f\n" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
 	"doubtToken\x12\x18\n" +
-	"\adamaged\x18\x1b \x01(\bR\adamaged\"\x8f\x01\n" +
+	"\adamaged\x18\x1b \x01(\bR\adamaged\"\xf1\x01\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12\x1b\n" +
-	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes*\x96\x01\n" +
+	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12%\n" +
+	"\x0eaccepts_extent\x18\x06 \x01(\bR\racceptsExtent\x12\x16\n" +
+	"\x06extent\x18\a \x01(\fR\x06extent\x12!\n" +
+	"\fdelay_micros\x18\b \x01(\x04R\vdelayMicros*\x96\x01\n" +
 	"\x10QuarantineReason\x12!\n" +
 	"\x1dQUARANTINE_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aQUARANTINE_REASON_CONFLICT\x10\x01\x12\x1f\n" +

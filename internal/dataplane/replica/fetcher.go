@@ -1,0 +1,418 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/cluster/retry"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A replica's missing ranges are the keys from its copy cursor on, and its damaged ranges. The fetcher gets them in
+// that order, one chunk at a time. An attempt asks each other voter in turn for the first missing key, and a source
+// answers with the rows from there on, from one snapshot and with its applied index (source.go).
+//
+// The invariants:
+//  1. A range stops being missing in the store call that replaces its rows. The progress record holds the missing ranges,
+//     so a fetch resumes after any restart, from any source.
+//  2. No applied entry is lost. A chunk reflects at least the entries that were applied when its attempt began. A copy
+//     applies no further ones during the attempt (copy.go); a repair replays them on the chunk (repair.go).
+//  3. No client sees an entry early. A repair holds a newer chunk until its index is applied. A copy installs it, and the
+//     replica is not consistent before it has applied that index.
+//  4. A chunk is installed only if its index belongs to this replica's history, and an extent only after all its
+//     checksums have been verified, outside the shard.
+//  5. A range that no source has keeps no other range from being fetched.
+//
+// journal/fetcher.md has the alternatives and the measurements.
+
+const (
+	// chunkTimeout is that of a copy's request. A client may be waiting for a repair, whose chunks are small, so its timeout
+	// begins at minRepairTimeout, and doubles with each pass that repairs nothing.
+	chunkTimeout                       = 3 * time.Second
+	minRepairTimeout, maxRepairTimeout = 500 * time.Millisecond, 8 * time.Second
+	// chunkRetryDelay follows a refusal. The source usually lacks only the latest commit index.
+	chunkRetryDelay = 10 * time.Millisecond
+	// maxPassDelay bounds the time between two passes over the missing ranges.
+	maxPassDelay = time.Second
+	// maxRefusalCount is the number of requests to a source that has not applied enough, before the next one is asked.
+	maxRefusalCount = 4
+	// silentSourceDelay is the time for which a node that has not answered is asked last.
+	silentSourceDelay = 5 * time.Minute
+	// maxLargeChunks bounds the memory of a Host's attempts whose chunks exceed Config.ChunkBytes.
+	maxLargeChunks = 2
+)
+
+// hostFetchers is what the fetchers of a Host share.
+type hostFetchers struct {
+	// silentUntil spares the other replicas the timeout of a dead node.
+	silentUntil map[id.Node]time.Duration
+	// largeQueue holds the fetchers that need a large chunk. The first maxLargeChunks may have an attempt.
+	largeQueue []*rangeFetcher
+}
+
+// rangeFetcher passes over a replica's missing ranges in key order.
+type rangeFetcher struct {
+	replica *replica
+	// cursor is the key from which the pass over the damaged ranges continues.
+	cursor []byte
+	// idlePassCount is the number of passes since the last chunk.
+	idlePassCount int
+	// deadline is the timeout of the attempt's request or chunk, or the time of the next request.
+	deadline time.Duration
+	// chunkBytes is the size of the next request.
+	chunkBytes int
+	attempt    *fetchAttempt
+}
+
+// fetchAttempt is the search for one chunk.
+type fetchAttempt struct {
+	target keys.Range
+	isCopy bool
+	// number is that of the configuration that listed the sources.
+	number uint64
+	// sources are yet to be asked, the current one first.
+	sources []address
+	// Of all sourceCount sources, damagedCount have reported damage at the target, and copyingCount an incomplete copy.
+	sourceCount, damagedCount, copyingCount int
+	// unavailableEnd is the lowest end of the reported damage.
+	unavailableEnd []byte
+	refusalCount   int
+	// requestID is 0 while no request is outstanding.
+	requestID   uint64
+	requestTime time.Duration
+	// firstIndex is the applied index at the start. mutations are those of later applied entries that touch target.
+	firstIndex id.Index
+	mutations  partition.Batch
+	// response holds a chunk until it is verified and can be installed.
+	response   *wire.PeerMessage
+	isVerified bool
+}
+
+// startFetcher follows the addition of a missing range.
+func (r *replica) startFetcher() {
+	if r.fetcher == nil {
+		r.fetcher = &rangeFetcher{replica: r, chunkBytes: r.host.config.ChunkBytes}
+		r.fetcher.delayRequest(0)
+	}
+}
+
+func (r *replica) stopFetcher() {
+	if r.fetcher != nil {
+		r.fetcher.releaseAttempt()
+		r.fetcher = nil
+	}
+}
+
+// getAttempt accepts a nil f.
+func (f *rangeFetcher) getAttempt() *fetchAttempt {
+	if f == nil {
+		return nil
+	}
+	return f.attempt
+}
+
+func (f *rangeFetcher) delayRequest(delay time.Duration) {
+	f.deadline = f.replica.host.now + delay
+	f.replica.scheduleTick(f.deadline)
+}
+
+// endAttempt begins the next one after delay.
+func (f *rangeFetcher) endAttempt(delay time.Duration) {
+	f.releaseAttempt()
+	f.delayRequest(delay)
+}
+
+func (f *rangeFetcher) releaseAttempt() {
+	f.attempt = nil
+	queue := &f.replica.host.fetchers.largeQueue
+	if index := slices.Index(*queue, f); index >= 0 {
+		*queue = slices.Delete(*queue, index, index+1)
+		if index < maxLargeChunks && len(*queue) >= maxLargeChunks {
+			(*queue)[maxLargeChunks-1].delayRequest(0)
+		}
+	}
+}
+
+// acquireMemory reports whether an attempt may begin. Otherwise releaseAttempt of another fetcher causes a tick.
+func (f *rangeFetcher) acquireMemory() bool {
+	h := f.replica.host
+	queue := &h.fetchers.largeQueue
+	if f.chunkBytes > h.config.ChunkBytes && !slices.Contains(*queue, f) {
+		*queue = append(*queue, f)
+	}
+	return slices.Index(*queue, f) < maxLargeChunks
+}
+
+func (h *Host) canStoreChunk() bool {
+	return h.environment.GetDiskState() == DiskReady && !h.config.Store.HasChunkBacklog()
+}
+
+func (f *rangeFetcher) handleTick() {
+	r := f.replica
+	h := r.host
+	isCopy := len(r.progress.CopyCursor) > 0
+	switch {
+	case !isCopy && r.copy != nil:
+		r.stopFetcher() // The end of the copy starts the repair.
+	case r.quarantine != nil || h.environment.GetDiskState() == DiskFull:
+		f.endAttempt(maxPassDelay / 4)
+	case h.now < f.deadline:
+		r.scheduleTick(f.deadline)
+	case f.attempt != nil && (f.attempt.requestID != 0 || f.attempt.response != nil):
+		f.skipSilentSource()
+	case f.attempt != nil:
+		f.sendRequest()
+	case h.config.Store.HasChunkBacklog() || isCopy && (r.resetEnd > h.durable || !h.canStoreChunk()):
+		f.delayRequest(chunkRetryDelay)
+	case !isCopy:
+		f.continuePass()
+	case f.acquireMemory():
+		f.beginAttempt(keys.Range{Start: r.progress.CopyCursor, End: r.keyRange.End}, true)
+	}
+}
+
+func (f *rangeFetcher) continuePass() {
+	r := f.replica
+	if f.cursor == nil {
+		r.announceDamage()
+	}
+	if target, found := r.damage.ranges.FindOverlap(keys.Range{Start: f.cursor, End: r.keyRange.End}); found {
+		f.chunkBytes = r.host.config.ChunkBytes
+		f.beginAttempt(target, false)
+	} else {
+		f.endPass()
+	}
+}
+
+func (f *rangeFetcher) endPass() {
+	f.cursor = nil
+	f.idlePassCount++
+	f.endAttempt(retry.DoubleDelay(chunkRetryDelay, f.idlePassCount, maxPassDelay))
+}
+
+func (f *rangeFetcher) beginAttempt(target keys.Range, isCopy bool) {
+	r := f.replica
+	sources := r.listSources()
+	f.attempt = &fetchAttempt{
+		target: target, isCopy: isCopy, number: r.getConfiguration().Number, sources: sources, sourceCount: len(sources),
+		firstIndex: r.getApplied(), unavailableEnd: target.End,
+	}
+	f.sendRequest()
+}
+
+// resetBackoff follows the application of a configuration change, which may have made a source available: without a
+// primary, a voter cannot learn the commit index that a request needs. It cancels an attempt that has no chunk, because
+// that may be waiting up to maxRepairTimeout for a silent source. f may be nil.
+func (f *rangeFetcher) resetBackoff() {
+	if f == nil {
+		return
+	}
+	f.idlePassCount = 0
+	if f.attempt != nil && f.attempt.response == nil {
+		f.endAttempt(0)
+	}
+}
+
+// listSources returns the other voters: secondaries, the primary, voters of Old only, and then the silent ones, the
+// latest last. Without a primary, a voter of Old can be the only reachable one that has applied enough entries.
+func (r *replica) listSources() (sources []address) {
+	h := r.host
+	configuration := r.getConfiguration()
+	voters := configuration.NewVoters
+	// The rotation spreads the copies of many partitions over their secondaries.
+	firstIndex := int(r.partition.GetIndex()) % max(len(voters), 1)
+	for _, member := range slices.Concat(voters[firstIndex:], voters[:firstIndex], configuration.OldVoters) {
+		if source := getAddress(member); source.replica != r.id && !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+	}
+	getRank := func(source address) time.Duration {
+		switch silentUntil := h.fetchers.silentUntil[source.Node]; {
+		case silentUntil > h.now:
+			return silentUntil
+		case !listsReplica(voters, source.replica):
+			return 2
+		case source.Node == id.Node(configuration.PrimaryNodeId):
+			return 1
+		default:
+			return 0
+		}
+	}
+	slices.SortStableFunc(sources, func(a, b address) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return sources
+}
+
+func (f *rangeFetcher) sendRequest() {
+	r := f.replica
+	h := r.host
+	attempt := f.attempt
+	if len(attempt.sources) == 0 {
+		f.skipRange()
+		return
+	}
+	h.nextRequestID++
+	attempt.requestID, attempt.requestTime = h.nextRequestID, h.now
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST, attempt.sources[0], 0)
+	message.Round = attempt.requestID
+	message.Index = uint64(attempt.firstIndex)
+	// A TotalBytes of 1 spares the source an estimate.
+	message.Chunk = &wire.Chunk{StartKey: attempt.target.Start, EndKey: attempt.target.End, MaxBytes: uint32(f.chunkBytes), TotalBytes: 1}
+	timeout := retry.DoubleDelay(minRepairTimeout, f.idlePassCount, maxRepairTimeout)
+	if attempt.isCopy {
+		message.Chunk.TotalBytes, message.Chunk.AcceptsExtent = r.copy.totalBytes, h.acceptsExtents()
+		timeout = chunkTimeout
+	}
+	h.environment.Send(attempt.sources[0].Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, message)
+	f.delayRequest(timeout)
+}
+
+// handleDisconnect accepts a nil f.
+func (f *rangeFetcher) handleDisconnect(node id.Node) {
+	if attempt := f.getAttempt(); attempt != nil && attempt.requestID != 0 && attempt.sources[0].Node == node {
+		f.delayRequest(0)
+	}
+}
+
+func (f *rangeFetcher) skipSilentSource() {
+	h := f.replica.host
+	h.fetchers.silentUntil[f.attempt.sources[0].Node] = h.now + silentSourceDelay
+	f.chunkBytes = h.config.ChunkBytes
+	f.skipSource()
+}
+
+func (f *rangeFetcher) skipSource() {
+	attempt := f.attempt
+	attempt.sources = attempt.sources[1:]
+	attempt.refusalCount = 0
+	attempt.response = nil
+	f.sendRequest()
+}
+
+// skipRange ends an attempt that has asked all sources, and continues at the first key that one of them may have.
+func (f *rangeFetcher) skipRange() {
+	r := f.replica
+	attempt := f.attempt
+	skipped := keys.Range{Start: attempt.target.Start, End: attempt.unavailableEnd}
+	switch {
+	case !attempt.isCopy:
+		f.cursor = skipped.End
+		f.endAttempt(0)
+		r.updateLoss(skipped, attempt.damagedCount == attempt.sourceCount)
+		return
+	case attempt.damagedCount > 0 || r.areAllVotersCopying(attempt):
+		f.endAttempt(0)
+		r.inheritDamage(skipped)
+	default:
+		f.endPass()
+	}
+	r.applyCommitted()
+}
+
+// isResponse reports whether message answers the outstanding request. f may be nil.
+func (f *rangeFetcher) isResponse(from address, message *wire.PeerMessage) bool {
+	attempt := f.getAttempt()
+	if attempt == nil || message.Round == 0 || message.Round != attempt.requestID || from != attempt.sources[0] {
+		return false
+	}
+	return message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK || message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED ||
+		message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING
+}
+
+func (f *rangeFetcher) handleResponse(message *wire.PeerMessage) {
+	attempt := f.attempt
+	attempt.requestID = 0
+	chunk := message.Chunk
+	// Request IDs restart with the process, so a response can belong to a request of an earlier one.
+	isAtTarget := bytes.Equal(chunk.GetStartKey(), attempt.target.Start) && bytes.Compare(chunk.GetEndKey(), attempt.target.Start) > 0
+	switch {
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK && isAtTarget && id.Index(message.Index) >= attempt.firstIndex &&
+		(attempt.isCopy || len(chunk.Extent) == 0):
+		f.handleChunk(&wire.PeerMessage{Index: message.Index, IndexNumber: message.IndexNumber, Chunk: chunk})
+	case message.Damaged && isAtTarget:
+		attempt.damagedCount++
+		if bytes.Compare(chunk.EndKey, attempt.unavailableEnd) < 0 {
+			attempt.unavailableEnd = chunk.EndKey
+		}
+		f.skipSource()
+	case message.Copying:
+		attempt.copyingCount++
+		f.skipSource()
+	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING || attempt.refusalCount == maxRefusalCount:
+		f.skipSource()
+	default:
+		f.delayRequest(chunkRetryDelay << attempt.refusalCount)
+		attempt.refusalCount++
+	}
+}
+
+func (f *rangeFetcher) handleChunk(response *wire.PeerMessage) {
+	r := f.replica
+	h := r.host
+	attempt := f.attempt
+	attempt.response = response
+	attempt.isVerified = len(response.Chunk.Extent) == 0
+	delete(h.fetchers.silentUntil, attempt.sources[0].Node)
+	if !attempt.isCopy && r.commit < id.Index(response.Index) {
+		r.requestCommit()
+	}
+	if attempt.isVerified {
+		f.maybeInstallChunk()
+		return
+	}
+	var err error
+	keyRange := attempt.getChunkRange()
+	h.environment.StartLoad(functionLoad{
+		class: partition.LoadSnapshot,
+		read:  func() { err = run.VerifyPortable(response.Chunk.Extent, keyRange) },
+		finish: func() {
+			switch {
+			case f.attempt != attempt || attempt.response != response || h.isStopped:
+			case err != nil:
+				h.statistics.UnreadableMessages++
+				f.skipSilentSource()
+			default:
+				attempt.isVerified = true
+				f.maybeInstallChunk()
+			}
+		},
+	})
+}
+
+// getChunkRange clips the response, because a source of release 0.1.0 ignores the end of the request.
+func (a *fetchAttempt) getChunkRange() keys.Range {
+	return a.target.Intersect(keys.Range{Start: a.response.Chunk.StartKey, End: a.response.Chunk.EndKey})
+}
+
+// maybeInstallChunk replaces a range if the attempt's chunk is ready. f may be nil.
+func (f *rangeFetcher) maybeInstallChunk() {
+	attempt := f.getAttempt()
+	if attempt == nil || attempt.response == nil || !attempt.isVerified {
+		return
+	}
+	r := f.replica
+	chunk, keyRange := attempt.response.Chunk, attempt.getChunkRange()
+	switch {
+	case !attempt.isCopy && r.getApplied() < id.Index(attempt.response.Index):
+		return
+	case attempt.isCopy && !r.isFromOwnHistory(attempt.response), !attempt.isCopy && !r.sharesHistory(attempt):
+		f.skipSource()
+		return
+	}
+	f.idlePassCount = 0
+	delay := r.host.environment.ReserveCopyBandwidth(CopyReceived, measureChunk(chunk))
+	if attempt.isCopy {
+		f.resizeChunk(r.host.now - attempt.requestTime)
+		f.endAttempt(max(delay, min(time.Duration(chunk.DelayMicros)*time.Microsecond, maxSourceDelay)))
+		r.installCopy(keyRange, attempt.response)
+	} else {
+		f.cursor = keyRange.End
+		f.endAttempt(delay)
+		r.installRepair(keyRange, attempt)
+	}
+}
