@@ -29,7 +29,7 @@ var purePackages = []string{
 	"cluster/clustertime", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
 	"dataplane/activation", "dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",
 	"manager/consensus", "manager/manager", "manager/managercore", "manager/placement",
-	"node/agent", "node/nodecore", "node/quarantinedstore",
+	"node/agent", "node/nodecore", "node/quarantinedstore", "storage/run",
 }
 
 // concurrentPackage is pure, but the server runs it on several goroutines, so it may use locks and atomics.

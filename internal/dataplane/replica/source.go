@@ -74,7 +74,7 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 	var encoder *run.PortableEncoder
 	if chunk.AcceptsExtent {
 		// Two extents with this salt begin with the same rows.
-		encoder = run.AcquirePortableEncoder(xxh3.HashSeed(keyRange.Start, uint64(index)))
+		encoder = run.NewPortableEncoder(xxh3.HashSeed(keyRange.Start, uint64(index)), query.ByteLimit)
 		query.VisitRow = encoder.AddPut
 	}
 	completeChunk := func(rows *partition.Rows) {
@@ -86,7 +86,6 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 	r.chunkLoadCount++
 	h.chunkLoadCount++
 	r.loadSnapshot(query, completeChunk, func(_ *partition.Rows, isIntact bool) {
-		defer encoder.Release()
 		r.chunkLoadCount--
 		h.chunkLoadCount--
 		if !r.canAnswerAs(replicaID) {

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"sync"
+	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -16,23 +16,29 @@ import (
 const trailerBytes = 12
 
 // PortableEncoder encodes one portable extent. A nil PortableEncoder is an empty one that takes no rows.
-type PortableEncoder struct{ builder Builder }
+type PortableEncoder struct {
+	builder  Builder
+	maxBytes int
+}
 
-var encoderPool = sync.Pool{New: func() any { return &PortableEncoder{} }}
-
-// AcquirePortableEncoder takes the salt of Builder.Reset.
-func AcquirePortableEncoder(salt uint64) *PortableEncoder {
-	e := encoderPool.Get().(*PortableEncoder)
+// NewPortableEncoder takes the salt of Builder.Reset, and the approximate limit of the size of the rows.
+func NewPortableEncoder(salt uint64, maxBytes int) *PortableEncoder {
+	e := &PortableEncoder{maxBytes: maxBytes}
 	e.builder.Reset(salt, DefaultBlockBytes)
 	return e
 }
 
 // AddPut is Builder.AddRow.
 func (e *PortableEncoder) AddPut(key, value []byte) {
+	const smallOutputBytes = 16 << 10
+	// Gradual growth would allocate five times the result.
+	if output := e.builder.Output; len(output) > smallOutputBytes && cap(output) < e.maxBytes {
+		e.builder.Output = slices.Grow(output, e.maxBytes+e.maxBytes/32)
+	}
 	e.builder.AddRow(&partition.Mutation{Operation: partition.OperationPut, Key: key, Value: value})
 }
 
-// Finish returns the portable extent, which is valid until Release, or nil if it has no row.
+// Finish returns the portable extent, or nil if it has no row.
 func (e *PortableEncoder) Finish() []byte {
 	if e == nil || e.builder.IsEmpty() {
 		return nil
@@ -41,13 +47,6 @@ func (e *PortableEncoder) Finish() []byte {
 	_, descriptor := b.Finish(DefaultFilterBits)
 	b.Output = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(b.Output, descriptor.IndexBytes), descriptor.IndexChecksum)
 	return b.Output
-}
-
-// Release lets another caller reuse the encoder's memory.
-func (e *PortableEncoder) Release() {
-	if e != nil {
-		encoderPool.Put(e)
-	}
 }
 
 // OpenPortable verifies only the index, which does not refer to portable. The extent is the first Descriptor.GetSize bytes.
