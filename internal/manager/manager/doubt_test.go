@@ -176,12 +176,12 @@ func TestFailoverInDoubtStartsFromMostAdvancedLog(t *testing.T) {
 		lagging.isCutOff = true
 	}
 	c.writeEntry(p.id)
-	c.killNodes(voters...)
-	c.startNodes(voters[1:]...)
+	c.restartUnobserved(voters[0], voters[1:]...)
+	p = c.getPartition(0)
 	c.leader.getTask(p)
 	c.leader.recordFailure(p, holder.getID())
 	hasDropped := c.dropCommands(wire.CommandType_COMMAND_TYPE_PROMOTE)
-	c.runUntil(10*time.Second, "PROMOTE is sent", hasDropped)
+	c.runUntil(25*time.Second, "PROMOTE is sent", hasDropped)
 	testutil.RequireValue(t, "the node of the source", c.findLastCommand(wire.CommandType_COMMAND_TYPE_PROMOTE).Source.GetNodeId(), holder.heartbeat.NodeId)
 }
 

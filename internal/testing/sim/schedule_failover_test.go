@@ -167,3 +167,19 @@ func TestNodeThatRegistersDuringFlapBackoffAndDiesIsDown(t *testing.T) {
 		s.waitUntil("the node is down", func() bool { return manager.member.GetStatus(manager.process.getTime()).NodesDown == 1 })
 	})
 }
+
+// The wait for the dead voter would be short, so the fork shows the doubt.
+func TestFailoverAfterCleanStopsRecordsNoFork(t *testing.T) {
+	runScript(t, 3, func(s *script) {
+		s.stopNodes(s.secondaries[1])
+		s.stopCleanly(s.primary)
+		s.stopCleanly(s.secondaries[0])
+		s.hooks.onCommand.subscribe(func(event commandEvent) {
+			if event.command.Unverified {
+				s.reportViolation("needless fork: a promotion after clean stops rested on a replica in doubt")
+			}
+		})
+		s.startNodes(s.primary, s.secondaries[0])
+		s.commitWrite()
+	})
+}

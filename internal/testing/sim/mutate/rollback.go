@@ -11,7 +11,7 @@ var _ = registerMutants([]mutant{
 	{name: "clean-stop-ends-doubt", test: "TestCleanStopDoesNotEndDoubt", edits: []edit{{
 		"dataplane/replica/doubt.go", "cleanStop != nil && !slices.Contains(cleanStop.DoubtedPartitions, uint64(partitionID))", "cleanStop != nil",
 	}}},
-	{name: "clean-stop-ignored", test: "TestCleanStopNeedsNoWait", edits: []edit{{
+	{name: "clean-stop-ignored", test: "TestFailoverAfterCleanStopsRecordsNoFork", edits: []edit{{
 		"manager/manager/restart.go", "if n.hasStopped() && n.record.StoreId == heartbeat.StoreId {", "if false {",
 	}}},
 	{name: "match-index-survives-rollback", test: "TestRolledBackFollowerCatchesUpWithIdlePrimary", edits: []edit{{
