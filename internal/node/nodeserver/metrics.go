@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -52,6 +53,7 @@ func newMetrics(n *node) *metrics {
 	addCounter("keelson_scrubbed_ranges_total", "Key ranges that were read and compared with the other replicas.",
 		sumStatistic(n, func(s replica.Statistics) uint64 { return s.ScrubbedEntries }))
 	addDamageMetrics(n, addGauge, addCounter)
+	addEngineMetrics(n, addGauge, addCounter)
 	addGauge("keelson_conversion_remaining_partitions", "Partitions whose data is not in format 3 yet.",
 		func() float64 { return float64(n.engine.GetProgress().RemainingCount) })
 	addCounter("keelson_conversion_copied_bytes_total", "Bytes of the rows that were copied into format 3.",
@@ -67,6 +69,24 @@ func newMetrics(n *node) *metrics {
 		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{Name: "keelson_wal_sync_duration_seconds", Help: "Duration of a group commit.", Buckets: buckets}),
 		shedRequests: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_requests_shed_total", Help: "Requests refused because of overload."}),
 	}
+}
+
+func addEngineMetrics(n *node, addGauge, addCounter func(name, help string, getValue func() float64)) {
+	read := func(selectValue func(runengine.Statistics) int64) func() float64 {
+		return func() float64 { return float64(selectValue(n.engine.GetRunStatistics())) }
+	}
+	type statistics = runengine.Statistics
+	addCounter("keelson_store_committed_bytes_total", "Bytes of the keys and values that left the write buffer.",
+		read(func(s statistics) int64 { return s.CommittedBytes }))
+	addCounter("keelson_store_flushed_bytes_total", "Bytes written for them.", read(func(s statistics) int64 { return s.FlushedBytes }))
+	addCounter("keelson_store_merged_bytes_total", "Bytes written by merges.", read(func(s statistics) int64 { return s.MergedBytes }))
+	addCounter("keelson_store_cold_gets_total", "Gets that missed the memory.", read(func(s statistics) int64 { return s.Gets.QueryCount }))
+	addCounter("keelson_store_cold_get_reads_total", "Their disk reads.", read(func(s statistics) int64 { return s.Gets.ReadCount }))
+	addCounter("keelson_store_cold_scans_total", "Scans that missed the memory.", read(func(s statistics) int64 { return s.Scans.QueryCount }))
+	addCounter("keelson_store_cold_scan_reads_total", "Their disk reads.", read(func(s statistics) int64 { return s.Scans.ReadCount }))
+	addGauge("keelson_store_index_bytes", "Memory of the indexes and filters.", read(func(s statistics) int64 { return s.IndexBytes }))
+	addGauge("keelson_store_files", "Data files of the store.", read(func(s statistics) int64 { return s.FileCount }))
+	addGauge("keelson_store_runs", "Runs of all replicas.", read(func(s statistics) int64 { return s.RunCount }))
 }
 
 func addDamageMetrics(n *node, addGauge, addCounter func(name, help string, getValue func() float64)) {

@@ -9,6 +9,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
@@ -43,6 +44,7 @@ func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	}, conversion.Options{
 		IsRunsEnabled: d.GetIdentity().FormatVersion >= id.ClusterVersion3,
 		FindRange:     n.core.FindReplicaRange, HasSpace: d.space.HasSpace,
+		Runs: runengine.Options{Tuning: runengine.Tuning{JitterSeed: uint64(n.id)}},
 	})
 	return nodeDatabase{n.database}, err
 }

@@ -13,6 +13,8 @@ const maxRetainingEvictions = 8
 type Cache struct {
 	records recordCache
 	budget  int64
+	// recentMisses is a direct-mapped table of the hashes of ranges that were not admitted.
+	recentMisses []uint32
 
 	// Scratch space of the range records.
 	mutations    []partition.Mutation

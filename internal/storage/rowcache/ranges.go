@@ -2,7 +2,10 @@ package rowcache
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -14,6 +17,9 @@ import (
 
 // maxRangeBytes limits a range record, and so the bytes that one write moves. A record that outgrows it is removed.
 const maxRangeBytes = 32 << 10
+
+// bytesPerRecentMiss is the budget for each range whose miss the cache remembers.
+const bytesPerRecentMiss = 128 << 10
 
 // cachedRange is the value of a range record: the deletion of a key range, followed by a put of each key that exists
 // in it, in key order.
@@ -66,7 +72,7 @@ func (p *Partition) AddRange(keyRange keys.Range, rows []partition.Mutation) {
 	for _, row := range rows {
 		size += len(row.Key) + len(row.Value)
 	}
-	if prefix == nil || size > s.getMaxRangeBytes() {
+	if prefix == nil || size > s.getMaxRangeBytes() || !s.admitRange(prefix) {
 		return
 	}
 	s.EnforceBudget()
@@ -81,6 +87,22 @@ func (p *Partition) AddRange(keyRange keys.Range, rows []partition.Mutation) {
 	_, cached := s.records.appendRecord(prefix, len(s.encodedRange), p.epoch, flagRange)
 	cached.setValue(s.encodedRange)
 	p.hasRanges = true
+}
+
+// admitRange lets a range into a full cache only if its partition key has also missed a short time ago. A range displaces
+// tens of rows, so it must be that much more popular to save as many disk reads (journal/row-cache.md).
+func (c *Cache) admitRange(prefix []byte) bool {
+	if c.records.size < c.budget/8*7 {
+		return true
+	}
+	if slotCount := 1 << bits.Len64(uint64(c.budget/bytesPerRecentMiss)); len(c.recentMisses) != slotCount {
+		c.recentMisses = make([]uint32, slotCount)
+	}
+	hash := xxh3.Hash(prefix)
+	slot := &c.recentMisses[hash&uint64(len(c.recentMisses)-1)]
+	isRecent := *slot == uint32(hash>>32)
+	*slot = uint32(hash >> 32)
+	return isRecent
 }
 
 func (c *Cache) getMaxRangeBytes() int { return min(maxRangeBytes, c.records.segmentSize) }

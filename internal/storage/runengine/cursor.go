@@ -61,6 +61,8 @@ type cursorPosition struct {
 	windowFirst, windowEnd int
 	windowBytes            int
 	isWindowRead           bool
+	// transferStart is the position in buffer at which the running transfer begins.
+	transferStart int
 	// needsExecute is set after a transfer has failed.
 	needsExecute bool
 	// isSuspect is set after a failed read or a bad checksum. The window then has one block.
@@ -95,6 +97,7 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 	pinned.referenceCount.Add(1)
 	if purpose == readForQuery {
 		p.policy.queryCount++
+		e.statistics.selectQueryCounters(query.Range).queryCount.Add(1)
 	}
 	e.mutex.Unlock()
 	defer e.releaseVersion(pinned)
@@ -270,7 +273,11 @@ func (c *runCursor) BeginTransfer() (partition.Transfer, bool) {
 		return partition.Transfer{}, false
 	}
 	c.engine.reads.BeginOperation()
-	return partition.Transfer{Descriptor: direct.Descriptor, Offset: c.windowOffset, Buffer: c.buffer.data}, true
+	// Whole pages would nearly double the bytes of a typical read.
+	mask := direct.ReadAlignment - 1
+	c.transferStart = c.locateBlock(c.windowFirst) &^ mask
+	buffer := c.buffer.data[c.transferStart : (c.locateBlock(c.windowEnd)+mask)&^mask]
+	return partition.Transfer{Descriptor: direct.Descriptor, Offset: c.windowOffset + int64(c.transferStart), Buffer: buffer}, true
 }
 
 // FinishTransfer implements partition.DiskRead.
@@ -278,14 +285,14 @@ func (c *runCursor) FinishTransfer(byteCount int) {
 	c.engine.reads.EndOperation()
 	c.engine.files.releaseHandle(c.extent.file)
 	// Most failures only mean that the submission would have had to wait.
-	if c.needsExecute = byteCount < c.locateBlock(c.windowEnd); !c.needsExecute {
+	if c.needsExecute = c.transferStart+byteCount < c.locateBlock(c.windowEnd); !c.needsExecute {
 		c.finishRead(true)
 	}
 }
 
 func (c *runCursor) finishRead(isComplete bool) {
 	if c.purpose == readForQuery {
-		c.engine.statistics.queryReadCount.Add(1)
+		c.engine.statistics.selectQueryCounters(c.keyRange).readCount.Add(1)
 	}
 	c.isWindowRead = isComplete
 	if !isComplete {

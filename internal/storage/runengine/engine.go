@@ -189,13 +189,30 @@ type Statistics struct {
 	// CommittedBytes is the size of the committed keys and values. FlushedBytes were written for them, and MergedBytes
 	// by merges.
 	CommittedBytes, FlushedBytes, MergedBytes int64
-	// QueryReadCount is the number of disk reads that were not for a merge or a snapshot.
-	QueryReadCount                  int64
+	// Gets and Scans are the queries of single keys and of ranges, without those of merges and snapshots.
+	Gets, Scans                     QueryStatistics
 	IndexBytes, FileCount, RunCount int64
 }
 
+// QueryStatistics counts queries and their disk reads.
+type QueryStatistics struct{ QueryCount, ReadCount int64 }
+
 type counters struct {
-	committedBytes, flushedBytes, mergedBytes, queryReadCount, fileCount, runCount atomic.Int64
+	committedBytes, flushedBytes, mergedBytes, fileCount, runCount atomic.Int64
+	gets, scans                                                    queryCounters
+}
+
+type queryCounters struct{ queryCount, readCount atomic.Int64 }
+
+func (c *counters) selectQueryCounters(keyRange keys.Range) *queryCounters {
+	if keyRange.End == nil {
+		return &c.gets
+	}
+	return &c.scans
+}
+
+func (c *queryCounters) loadCounts() QueryStatistics {
+	return QueryStatistics{c.queryCount.Load(), c.readCount.Load()}
 }
 
 // GetStatistics does not block.
@@ -205,6 +222,7 @@ func (e *Engine) GetStatistics() Statistics {
 	s := &e.statistics
 	return Statistics{
 		CommittedBytes: s.committedBytes.Load(), FlushedBytes: s.flushedBytes.Load(), MergedBytes: s.mergedBytes.Load(),
-		QueryReadCount: s.queryReadCount.Load(), IndexBytes: e.indexBytes, FileCount: s.fileCount.Load(), RunCount: s.runCount.Load(),
+		Gets: s.gets.loadCounts(), Scans: s.scans.loadCounts(),
+		IndexBytes: e.indexBytes, FileCount: s.fileCount.Load(), RunCount: s.runCount.Load(),
 	}
 }

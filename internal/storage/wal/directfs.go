@@ -9,6 +9,8 @@ type DirectFile struct {
 	File
 	// Descriptor is valid until Close.
 	Descriptor int
+	// ReadAlignment divides PageSize. It suffices for the offset and the length of a read.
+	ReadAlignment int
 }
 
 // OpenFile implements FS.
@@ -22,7 +24,7 @@ func (fs DirectFS) OpenFile(path string) (File, int64, error) {
 	if !enableDirectIO(file.File) {
 		return singleReadFile{file}, size, nil
 	}
-	return DirectFile{File: singleReadFile{file}, Descriptor: int(file.Fd())}, size, nil
+	return DirectFile{File: singleReadFile{file}, Descriptor: int(file.Fd()), ReadAlignment: getDirectAlignment(file.File)}, size, nil
 }
 
 type singleReadFile struct{ *systemFile }

@@ -45,3 +45,13 @@ func enableDirectIO(file *os.File) bool {
 	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	return err == nil
 }
+
+// getDirectAlignment returns PageSize unless the kernel reports a smaller alignment, which it does from version 6.1 on.
+func getDirectAlignment(file *os.File) int {
+	var status unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+	if err != nil || status.Mask&unix.STATX_DIOALIGN == 0 || status.Dio_offset_align == 0 {
+		return PageSize
+	}
+	return int(min(max(status.Dio_offset_align, status.Dio_mem_align), PageSize))
+}

@@ -9,3 +9,5 @@ func openDirectWriter(buffered *os.File) (*os.File, error) { return buffered, ni
 func (f *systemFile) Allocate(size int64) error { return f.appendZeroes(size) }
 
 func enableDirectIO(*os.File) bool { return false }
+
+func getDirectAlignment(*os.File) int { return PageSize }
