@@ -95,7 +95,13 @@ func (d *BlockDecoder) decodeRows(payload []byte, bounds Bounds) (isValid bool) 
 		if input.hasFailed || sharedLength > uint64(len(d.key)) || kind > kindDelete {
 			return false
 		}
-		d.key = append(d.key[:sharedLength], unshared...)
+		// A merge relies on the order of the keys.
+		if len(unshared) == 0 || int(sharedLength) < len(d.key) && unshared[0] <= d.key[sharedLength] {
+			return false
+		}
+		if d.key = append(d.key[:sharedLength], unshared...); len(d.key) < MinKeyBytes {
+			return false
+		}
 		if bounds.Start != nil {
 			order := bytes.Compare(d.key, bounds.Start)
 			if order < 0 {

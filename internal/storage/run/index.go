@@ -58,7 +58,8 @@ func DecodeIndex(encoded []byte, descriptor Descriptor) (*Index, error) {
 	x.Range = keys.Range{Start: firstKey, End: keys.MakeSuccessor(lastKey)}
 	x.blocks, x.separators, x.suffixes, x.filter = input.readField(), input.readField(), input.readField(), input.readField()
 	isValid := !input.hasFailed && len(input.data) == 0 && len(firstKey) >= MinKeyBytes && len(lastKey) >= MinKeyBytes &&
-		bytes.Equal(firstKey[:tableBytes], lastKey[:tableBytes]) && x.RowCount > 0 &&
+		bytes.Equal(firstKey[:tableBytes], lastKey[:tableBytes]) && bytes.Compare(firstKey, lastKey) <= 0 &&
+		x.RowCount > 0 &&
 		len(x.filter) > 0 && len(x.filter)%filterLineBytes == 0 && len(x.blocks) > 0 &&
 		areEndsAscending(x.blocks, blockEntryBytes, descriptor.BlockBytes) &&
 		areEndsAscending(x.separators, separatorEntryBytes, uint32(len(x.suffixes)))

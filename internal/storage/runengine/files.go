@@ -191,7 +191,9 @@ func (e *Engine) reviewFileLocked(file *dataFile) {
 	if file.liveBytes == 0 {
 		e.requestSyncLocked(reclaimDelay)
 	}
-	if deadBytes := file.usedBytes - file.liveBytes; file.isSparse || deadBytes < max(file.liveBytes, e.options.Tuning.MinDeadBytes) {
+	// The rewrite of a damaged file verifies the rest of it. Otherwise a lost index would cost its extent at the next start.
+	isHalfDead := file.usedBytes-file.liveBytes >= max(file.liveBytes, e.options.Tuning.MinDeadBytes)
+	if file.isSparse || !isHalfDead && !file.isDamaged.Load() {
 		return
 	}
 	file.isSparse = true

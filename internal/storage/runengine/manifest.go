@@ -1,9 +1,9 @@
 package runengine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
@@ -21,6 +21,8 @@ const (
 	// A frame is the XXH3 of the rest (8 bytes), the length of a wire.ManifestRecord (8), that record, and zeroes up to
 	// a multiple of wal.PageSize, so that no page is written twice. Integers are little-endian.
 	frameHeaderBytes = 16
+	// maxListedNumber is above every sequence number, file number and offset, and cannot overflow.
+	maxListedNumber = 1 << 56
 )
 
 // manifest writes the two copies.
@@ -56,7 +58,7 @@ func encodeFrame(record *wire.ManifestRecord) []byte {
 }
 
 // decodeFrames returns the leading records that are valid and consecutive, and whether they are all of data.
-func decodeFrames(data []byte) (records []*wire.ManifestRecord, isComplete bool, err error) {
+func decodeFrames(data []byte) (records []*wire.ManifestRecord, isComplete bool) {
 	for len(data) >= frameHeaderBytes {
 		size := binary.LittleEndian.Uint64(data[8:])
 		if size > uint64(len(data)-frameHeaderBytes) {
@@ -67,8 +69,8 @@ func decodeFrames(data []byte) (records []*wire.ManifestRecord, isComplete bool,
 			break
 		}
 		record := &wire.ManifestRecord{}
-		if err := record.UnmarshalVT(data[frameHeaderBytes : frameHeaderBytes+size]); err != nil {
-			return nil, false, fmt.Errorf("a manifest record matches its checksum but is malformed: %w", err)
+		if record.UnmarshalVT(data[frameHeaderBytes:frameHeaderBytes+size]) != nil || !isValidRecord(record) {
+			break
 		}
 		if len(records) > 0 && record.Sequence != records[len(records)-1].Sequence+1 {
 			break
@@ -76,7 +78,23 @@ func decodeFrames(data []byte) (records []*wire.ManifestRecord, isComplete bool,
 		records = append(records, record)
 		data = data[frameBytes:]
 	}
-	return records, len(data) == 0 && len(records) > 0, nil
+	return records, len(data) == 0 && len(records) > 0
+}
+
+// isValidRecord finds what faulty memory has changed before the checksum was computed.
+func isValidRecord(record *wire.ManifestRecord) bool {
+	for _, stored := range record.Partitions {
+		previous := &wire.ManifestSegment{RunSequence: maxListedNumber}
+		for _, listed := range stored.Segments {
+			isInOrder := listed.RunSequence < previous.RunSequence ||
+				listed.RunSequence == previous.RunSequence && bytes.Compare(previous.EndKey, listed.StartKey) <= 0
+			if !isInOrder || bytes.Compare(listed.StartKey, listed.EndKey) >= 0 || max(listed.FileNumber, listed.Offset) > maxListedNumber {
+				return false
+			}
+			previous = listed
+		}
+	}
+	return record.Sequence <= maxListedNumber
 }
 
 // appendFrame makes the record with the next sequence durable. After an error it must be called with the same frame.
@@ -99,7 +117,9 @@ func (m *manifest) appendFrame(frame []byte) error {
 	return nil
 }
 
-func (m *manifest) isOversized() bool { return m.copies[0].sizeBytes > m.rewriteBytes }
+func (m *manifest) isOversized() bool {
+	return max(m.copies[0].sizeBytes, m.copies[1].sizeBytes) > m.rewriteBytes
+}
 
 func (m *manifest) setRewriteBytes(snapshotBytes int) {
 	m.rewriteBytes = 3*int64(snapshotBytes) + m.minRewriteBytes
@@ -131,7 +151,9 @@ func (m *manifest) rewriteCopies(frame []byte) error {
 		if replaced != nil {
 			_ = replaced.Close() // Its content is no longer needed.
 		}
-		if err := m.fileSystem.SyncDirectory(m.directory); err != nil {
+		if err := syncDirectory(m.fileSystem, m.directory); err != nil {
+			// A record must not be appended to a file whose name is not durable.
+			m.needsRewrite = true
 			return err
 		}
 	}

@@ -127,7 +127,7 @@ func (e *Engine) selectMerges() (jobs []*mergeJob, writer *extentWriter) {
 		}
 		// Queries wait for the mutex, and thousands of partitions may need no merge.
 		e.mutex.Unlock()
-		e.mutex.Lock() //nolint:staticcheck // The empty interval is the purpose.
+		e.mutex.Lock()
 	}
 	if len(jobs) == 0 {
 		return nil, nil
@@ -210,6 +210,11 @@ func (e *Engine) finishMerge(job *mergeJob, err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	p.merges = slices.DeleteFunc(p.merges, func(running *mergeJob) bool { return running == job })
+	if p.current.isEmpty() {
+		// A sync forgets a dropped partition only if it has no merge.
+		e.markUnsyncedLocked(p)
+		e.requestSyncLocked(reclaimDelay)
+	}
 	if job.inputBytes > largeMergeBytes {
 		s.isLargeRunning = false
 		for _, blocked := range s.blocked {

@@ -94,7 +94,8 @@ func (r *recovery) loadManifest(hasFiles bool) ([]*wire.ManifestRecord, error) {
 		if loaded[index], err = r.loadCopy(index); err != nil {
 			return nil, err
 		}
-		if sequence := m.copies[index].sequence; sequence > m.sequence || sequence == m.sequence && loaded[index].isComplete {
+		// On a tie the first copy wins, because it is rewritten first.
+		if sequence := m.copies[index].sequence; sequence > m.sequence || sequence == m.sequence && !loaded[best].isComplete {
 			best, m.sequence = index, sequence
 		}
 	}
@@ -150,11 +151,11 @@ func (r *recovery) loadCopy(index int) (loaded loadedCopy, err error) {
 	if err != nil || cause != nil {
 		return loaded, err
 	}
-	if loaded.records, loaded.isComplete, err = decodeFrames(data); len(loaded.records) > 0 {
+	if loaded.records, loaded.isComplete = decodeFrames(data); len(loaded.records) > 0 {
 		stored.sequence = loaded.records[len(loaded.records)-1].Sequence
 	}
 	loaded.isComplete = loaded.isComplete && int64(len(data)) == stored.sizeBytes
-	return loaded, err
+	return loaded, nil
 }
 
 func (r *recovery) loadPartitions(records []*wire.ManifestRecord) error {
@@ -239,6 +240,10 @@ func (r *recovery) loadExtent(listed *wire.ManifestSegment) (*extent, error) {
 	loaded := &extent{
 		Descriptor: run.Descriptor{BlockBytes: listed.BlockBytes, IndexBytes: listed.IndexBytes, IndexChecksum: listed.IndexChecksum},
 		file:       file, offset: int64(listed.Offset),
+	}
+	if loaded.offset+loaded.GetSize() > file.sizeBytes {
+		r.markDamaged(file, fmt.Errorf("the file ends at offset %d", file.sizeBytes))
+		return nil, nil
 	}
 	indexOffset := loaded.offset + int64(loaded.BlockBytes)
 	start := int(indexOffset % wal.PageSize)

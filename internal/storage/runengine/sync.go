@@ -131,7 +131,12 @@ func (e *Engine) syncFiles(versions []partitionVersion) error {
 	if !hasFiles {
 		return nil
 	}
-	err := e.options.FS.SyncDirectory(e.files.directory)
+	return syncDirectory(e.options.FS, e.files.directory)
+}
+
+// syncDirectory can be repeated if it has lacked a descriptor, but not after a failed sync.
+func syncDirectory(fileSystem wal.FS, directory string) error {
+	err := fileSystem.SyncDirectory(directory)
 	if isResourceError(err) {
 		return classifyWriteError(err)
 	}

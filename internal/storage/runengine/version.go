@@ -195,11 +195,15 @@ func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []b
 	if previous.referenceCount.Add(-1) == 0 {
 		e.releaseFilesLocked(previous)
 	}
+	e.markUnsyncedLocked(p)
+	e.requestReviewLocked(p)
+}
+
+func (e *Engine) markUnsyncedLocked(p *partitionState) {
 	if !p.isUnsynced {
 		p.isUnsynced = true
 		e.unsynced = append(e.unsynced, p)
 	}
-	e.requestReviewLocked(p)
 }
 
 // countCrossing returns 1 if a count has risen to threshold, and -1 if it has fallen below it.
