@@ -133,6 +133,12 @@ func (l *eventLoop) reviewDeadline() {
 	}
 }
 
+// handleTick runs about ten times a second.
+func (l *eventLoop) handleTick() {
+	l.checkProgress()
+	l.poller.ReleaseInput()
+}
+
 // checkProgress starts another thread if those in a cycle have not polled for blockedTimeout.
 func (l *eventLoop) checkProgress() {
 	now := l.node.getMonotonicTime()

@@ -204,7 +204,7 @@ func (n *node) servePorts(ctx context.Context) error {
 		go runTask(n.queues[queue].runTasks)
 	}
 	go tuning.RunMemoryMonitor(running, uint64(n.config.MemoryBytes/6))
-	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.checkProgress) })
+	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.handleTick) })
 	go runTask(n.hub.Run)
 	go runTask(func(ctx context.Context) error {
 		return transport.Serve(ctx, listener, transportConfig, n.serveConnection)

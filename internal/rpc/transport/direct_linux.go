@@ -15,6 +15,8 @@ import (
 const (
 	// maxDirectBytes bounds the time for which a system call keeps the scheduler from using its thread's processor.
 	maxDirectBytes = 256 << 10
+	// maxPeekedBytes bounds the share of the receive buffer that input holds after it was read.
+	maxPeekedBytes = 16 << 10
 	noDescriptor   = -1
 )
 
@@ -42,8 +44,9 @@ type directConn struct {
 	waitable    waitableSocket
 	waitableRaw syscall.RawConn
 	isClosed    bool
-	// wasShortRead belongs to the reading goroutine.
-	wasShortRead bool
+	// These belong to the reading goroutine. peekedBytes have been read, but are still in the socket.
+	wasShortRead, peeksInput bool
+	peekedBytes              int
 
 	// The arguments and results of readOnce and writeOnce. Fields and bound methods avoid closure allocations.
 	buffer, unwritten   []byte
@@ -55,7 +58,7 @@ type directConn struct {
 func newDirectConn(tcp *net.TCPConn, raw syscall.RawConn) *directConn {
 	c := &directConn{TCPConn: tcp, originalRaw: raw, descriptor: noDescriptor, waitable: tcp, waitableRaw: raw}
 	c.readOnce = func(descriptor uintptr) bool {
-		c.count, c.errno = callDirect(syscall.SYS_RECVFROM, descriptor, c.buffer, 0)
+		c.receiveData(descriptor)
 		return c.errno != syscall.EAGAIN
 	}
 	c.writeOnce = func(descriptor uintptr) bool {
@@ -66,6 +69,52 @@ func newDirectConn(tcp *net.TCPConn, raw syscall.RawConn) *directConn {
 		return true
 	}
 	return c
+}
+
+// receiveData fills buffer. With peeksInput, the data stays in the socket until the next read. Linux sends a bare ACK when
+// a read empties a socket that has received two small segments, although the cycle's own packet would carry that ACK.
+// Those were a sixth of the packets between nodes (journal/event-loop.md).
+func (c *directConn) receiveData(descriptor uintptr) {
+	if c.errno = c.discardPeeked(descriptor); c.errno != 0 {
+		return
+	}
+	if !c.peeksInput {
+		c.count, c.errno = callDirect(syscall.SYS_RECVFROM, descriptor, c.buffer, 0)
+		return
+	}
+	if c.count, c.errno = callDirect(syscall.SYS_RECVFROM, descriptor, c.buffer, syscall.MSG_PEEK); c.errno == 0 {
+		c.peekedBytes = c.count
+	}
+	if c.peekedBytes > maxPeekedBytes {
+		c.errno = c.discardPeeked(descriptor)
+	}
+}
+
+// discardPeeked removes the peeked bytes from the socket. MSG_TRUNC spares the copy, but not every kernel implements it
+// without a buffer.
+func (c *directConn) discardPeeked(descriptor uintptr) syscall.Errno {
+	for c.peekedBytes > 0 {
+		count, errno := callDirect(syscall.SYS_RECVFROM, descriptor, discardedInput[:min(c.peekedBytes, maxPeekedBytes)], syscall.MSG_TRUNC)
+		if errno != 0 && errno != syscall.EAGAIN {
+			return errno
+		} else if count <= 0 {
+			return syscall.ECONNRESET // Only a reset removes data that has arrived.
+		}
+		c.peekedBytes -= count
+	}
+	return 0
+}
+
+// discardedInput is never read.
+var discardedInput [maxPeekedBytes]byte
+
+// releaseInput frees the receive buffer of a detached socket. It must not overlap with Read, which reports any error.
+func (c *directConn) releaseInput() {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if c.descriptor != noDescriptor {
+		_ = c.discardPeeked(uintptr(c.descriptor))
+	}
 }
 
 // Read must not be called concurrently. While the socket is detached, it returns syscall.EAGAIN instead of waiting.
@@ -170,7 +219,7 @@ func (c *directConn) Close() error {
 
 // detachSocket moves the socket from the runtime's poller to set. It does nothing and returns false during a write, or
 // if the process is out of descriptors.
-func (c *directConn) detachSocket(set *socketSet, key int32) bool {
+func (c *directConn) detachSocket(set *socketSet, key int32, peeksInput bool) bool {
 	if !c.mutex.TryLock() {
 		return false
 	}
@@ -191,6 +240,7 @@ func (c *directConn) detachSocket(set *socketSet, key int32) bool {
 	c.descriptor = descriptor
 	c.waitable = nil
 	c.waitableRaw = nil
+	c.peeksInput = peeksInput
 	return true
 }
 
@@ -204,6 +254,7 @@ func (c *directConn) attachSocket(set *socketSet) error {
 	if err := set.removeSocket(c.descriptor); err != nil {
 		return err
 	}
+	c.peeksInput = false
 	file, err := c.openWaitable()
 	if err == nil {
 		c.waitable = file

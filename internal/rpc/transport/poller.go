@@ -2,6 +2,8 @@ package transport
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,6 +23,8 @@ type Poller struct {
 
 	mutex   sync.Mutex
 	sources map[int32]*Source
+	// peers holds the urgent connections.
+	peers   map[int32]*Source
 	nextKey int32
 }
 
@@ -44,7 +48,7 @@ type Source struct {
 // NewPoller returns a Poller without connections. Its owner must poll for as long as any connection is open.
 func NewPoller() (*Poller, error) {
 	sockets, err := newSocketSet()
-	return &Poller{sockets: sockets, sources: map[int32]*Source{}}, err
+	return &Poller{sockets: sockets, sources: map[int32]*Source{}, peers: map[int32]*Source{}}, err
 }
 
 // Close frees the Poller after all of its connections have closed and all calls have returned.
@@ -63,6 +67,9 @@ func (p *Poller) addSource(source *Source) (key int32) {
 		p.nextKey++
 	}
 	p.sources[p.nextKey] = source
+	if source.isUrgent && source.handle == nil {
+		p.peers[p.nextKey] = source
+	}
 	return p.nextKey
 }
 
@@ -84,6 +91,22 @@ func (p *Poller) Poll(ready []*Source, timeout time.Duration) []*Source {
 		}
 	})
 	return ready
+}
+
+// ReleaseInput must be called several times a second. The last input of a peer stays in its socket until more arrives,
+// and in a very small receive buffer it could keep that from happening.
+func (p *Poller) ReleaseInput() {
+	p.mutex.Lock()
+	peers := slices.Collect(maps.Values(p.peers))
+	p.mutex.Unlock()
+	for _, source := range peers {
+		if source.mutex.TryLock() {
+			if source.reader != nil {
+				source.reader.conn.socket.direct.releaseInput()
+			}
+			source.mutex.Unlock()
+		}
+	}
 }
 
 // Park waits in the scheduler for input, Wake or deadline, unless that is zero. It must not overlap with another wait.
@@ -139,7 +162,10 @@ func (p *Poller) lendReader(r *reader) error {
 	}
 	source.mutex.Lock()
 	key := p.addSource(source)
-	isDetached := socket.detachSocket(p.sockets, key)
+	isDetached := socket.detachSocket(p.sockets, key, source.isUrgent)
+	if !isDetached {
+		source.reader = nil
+	}
 	source.mutex.Unlock()
 	if isDetached {
 		select {
@@ -150,6 +176,7 @@ func (p *Poller) lendReader(r *reader) error {
 	}
 	p.mutex.Lock()
 	delete(p.sources, key)
+	delete(p.peers, key)
 	p.mutex.Unlock()
 	source.mutex.Lock()
 	defer source.mutex.Unlock()

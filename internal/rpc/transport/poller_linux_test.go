@@ -81,20 +81,25 @@ func joinPoller(t *testing.T, poller *Poller, conn *Conn) {
 }
 
 func TestFramesStayIntactWhileConnectionJoinsAndLeavesPoller(t *testing.T) {
-	for _, useTLS := range []bool{false, true} {
-		t.Run(fmt.Sprint("tls=", useTLS), func(t *testing.T) {
-			serverConfig, clientConfig := makePolledConfig(t), makeConfig(wire.Role_ROLE_CLIENT)
+	for variant := range 4 {
+		// The input of a node is peeked, and that of a client is not.
+		useTLS, role := variant&1 != 0, []wire.Role{wire.Role_ROLE_CLIENT, wire.Role_ROLE_NODE}[variant/2]
+		t.Run(fmt.Sprint("tls=", useTLS, ",", role), func(t *testing.T) {
+			serverConfig, clientConfig := makePolledConfig(t), makeConfig(role)
 			clientConfig.Limits.AcknowledgeTimeout = testTimeout
 			if useTLS {
 				directory := createAuthority(t)
 				serverConfig.Security = issueCredentials(t, directory, security.RoleNode)
-				clientConfig.Security = issueCredentials(t, directory, security.RoleReader)
+				clientConfig.Security = issueCredentials(t, directory, security.RoleNode)
 			}
 			runPoller(t, serverConfig.Poller)
 			address, _ := startEchoServer(t, serverConfig)
 			conn := dialServer(t, address, clientConfig)
 			payloads := receivePayloads(t, conn)
 			for round := range byte(250) {
+				if round%3 == 0 {
+					serverConfig.Poller.ReleaseInput()
+				}
 				for sequence := range 1 + round%4 {
 					conn.Send(requestType, testutil.RawMessage(makePayload(round, sequence)))
 				}
@@ -170,14 +175,15 @@ func TestCloseInterruptsBlockedWriteOfJoinedConnection(t *testing.T) {
 
 // The poller is edge-triggered, so one event must be enough for a backlog, and for an end of input behind a short read.
 func TestOneEventDeliversBacklogAndEndOfInput(t *testing.T) {
-	for _, frameCount := range []int{1, 20} {
+	for variant := range 4 {
+		frameCount, role := 1+variant%2*20, []wire.Role{wire.Role_ROLE_CLIENT, wire.Role_ROLE_NODE}[variant/2]
 		config := makePolledConfig(t)
 		listener, reasons := openListener(t, "127.0.0.1:0"), make(chan error, 1)
 		receivedCount := 0
 		startServer(t, listener, config, func(conn *Conn) {
 			reasons <- conn.ReadFrames(func(frames []Frame) { receivedCount += len(frames) })
 		})
-		conn := dialServer(t, listener.Addr().String(), makeConfig(wire.Role_ROLE_CLIENT))
+		conn := dialServer(t, listener.Addr().String(), makeConfig(role))
 		joinPoller(t, config.Poller, conn)
 		for range frameCount {
 			conn.Send(requestType, make(testutil.RawMessage, 1000))
@@ -202,5 +208,25 @@ func TestEachSignalOfDescriptorRunsHandler(t *testing.T) {
 		_, err := unix.Write(descriptor, binary.NativeEndian.AppendUint64(nil, 1))
 		testutil.RequireNoError(t, err)
 		receiveValue(t, calls)
+	}
+}
+
+func TestPeerInputStaysInSocketUntilReleased(t *testing.T) {
+	config, listener := makePolledConfig(t), openListener(t, "127.0.0.1:0")
+	received := make(chan *Conn, 1)
+	startServer(t, listener, config, func(conn *Conn) { _ = conn.ReadFrames(func([]Frame) { received <- conn }) })
+	dialled := dialServer(t, listener.Addr().String(), makeConfig(wire.Role_ROLE_NODE))
+	joinPoller(t, config.Poller, dialled)
+	accepted := receiveValue(t, received)
+	dialled.Send(requestType, testutil.RawMessage("input"))
+	testutil.WaitUntil(t, testTimeout, "the frame is handled", func() bool {
+		handleSources(config.Poller, nil)
+		return len(received) > 0
+	})
+	for _, expected := range []int{headerBytes + len("input"), 0} {
+		byteCount, err := unix.IoctlGetInt(accepted.socket.direct.descriptor, unix.SIOCINQ)
+		testutil.RequireNoError(t, err)
+		testutil.RequireValue(t, "the number of bytes in the socket", byteCount, expected)
+		config.Poller.ReleaseInput()
 	}
 }

@@ -49,8 +49,9 @@ func (s *socketSet) wakeWaiter() {
 	}
 }
 
-func (*socketSet) addSocket(int, int32) error           { return errors.ErrUnsupported }
-func (*socketSet) closeSet()                            {}
-func (*directConn) detachSocket(*socketSet, int32) bool { return false }
-func (*directConn) attachSocket(*socketSet) error       { return errors.ErrUnsupported }
-func (*directConn) takeShortRead() bool                 { return false }
+func (*socketSet) addSocket(int, int32) error                 { return errors.ErrUnsupported }
+func (*socketSet) closeSet()                                  {}
+func (*directConn) detachSocket(*socketSet, int32, bool) bool { return false }
+func (*directConn) attachSocket(*socketSet) error             { return errors.ErrUnsupported }
+func (*directConn) takeShortRead() bool                       { return false }
+func (*directConn) releaseInput()                             {}
