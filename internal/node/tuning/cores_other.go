@@ -5,4 +5,4 @@ package tuning
 type coreMeter struct{}
 
 // sampleUtilization returns 0, which stands for unknown.
-func (*coreMeter) sampleUtilization() float64 { return 0 }
+func (*coreMeter) sampleUtilization(int) float64 { return 0 }

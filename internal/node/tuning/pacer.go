@@ -19,6 +19,8 @@ const (
 	fullCycleRequests                 = 20
 	// coreSampleWindows separate two samples of the cores, whose counters have a resolution of 10 ms.
 	coreSampleWindows = 8
+	// The utilization of the cores counts up to maxNetworkFactor times that of the process. The rest is foreign work.
+	maxNetworkFactor = 6
 	// The number of windows from one trial to the next. It doubles with each trial in which pacing fails.
 	minTrialPeriod, pacedTrialPeriod, maxTrialPeriod = 8, 64, 256
 	// Pacing fails a trial if it lowers the request rate by maxRateLoss plus rateDeviationCount standard deviations.
@@ -45,7 +47,7 @@ type Pacer struct {
 	coreCount  int
 	getCPUTime func() time.Duration
 	// sampleCores returns the utilization of the process's cores since its last call, by any process or the kernel.
-	sampleCores func() float64
+	sampleCores func(coreCount int) float64
 
 	window paceSample
 	// previousRate is the request rate of the last window, in requests per paceWindow.
@@ -119,9 +121,9 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 	}
 	if canBatch && index%coreSampleWindows == 0 {
 		// On a tunnelled network, the packets take several times the CPU time of the process.
-		p.coreUtilization = p.sampleCores()
+		p.coreUtilization = p.sampleCores(p.coreCount)
 	}
-	utilization := min(max(p.processUtilization, p.coreUtilization), 1)
+	utilization := min(max(p.processUtilization, min(p.coreUtilization, maxNetworkFactor*p.processUtilization)), 1)
 	if ended.isTrial {
 		p.finishTrial(ended.interval != 0, rate)
 	} else if p.isPaced && (index-p.batchIndex > 2 || utilization < stopUtilization) || index-p.batchIndex > maxTrialPeriod {

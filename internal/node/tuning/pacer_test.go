@@ -22,7 +22,7 @@ func measurePacedShare(loads ...modelLoad) float64 {
 	pacer.getCPUTime = func() time.Duration { return cpuTime }
 	pacedCount := 0
 	for _, load := range loads {
-		pacer.sampleCores = func() float64 { return load.utilization }
+		pacer.sampleCores = func(int) float64 { return load.utilization }
 		pacedCount = 0
 		for index := range stepCount {
 			interval := pacer.GetInterval(now)
