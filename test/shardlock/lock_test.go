@@ -16,11 +16,11 @@ import (
 
 // expectedFrames names the I/O that the traces must contain outside the shards, so that the test cannot pass by missing it.
 var expectedFrames = map[string]string{
-	"a read for a request":    "loading.(*load).Read",
-	"a read for a chunk":      "store.(*snapshotRead).startRead",
-	"a read for a catch-up":   "replica.(*entryRead).readEntries",
-	"the log of a failover":   "nodeserver.(*node).logPrimaryStart",
-	"a write of Pebble's own": "store.(*bufferedFile).Sync",
+	"a read for a request":  "loading.(*load).Read",
+	"a read for a chunk":    "store.(*snapshotRead).Execute",
+	"a read for a catch-up": "replica.(*entryRead).readEntries",
+	"the log of a failover": "nodeserver.(*node).logPrimaryStart",
+	"a sync of the engine":  "runengine.(*Engine).Sync",
 }
 
 // traceReader follows the execution traces of nodes across their restarts.
