@@ -4,6 +4,7 @@ import (
 	"flag"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
@@ -26,16 +28,21 @@ type testDisk interface {
 
 // runOnEngines is the conformance suite's entry: it runs test on each engine with each memory budget.
 func runOnEngines(t *testing.T, budgets []int64, test func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand)) {
-	for _, name := range []string{"pebble", "runs", "tuned-runs", "runs-on-disk"} {
+	for _, name := range []string{"pebble", "runs", "tuned-runs", "concurrent-runs", "runs-on-disk"} {
 		for index, memoryBytes := range budgets {
+			// A small budget writes thousands of files, and concurrent-runs has the same interleavings.
+			if name == "runs-on-disk" && index < len(budgets)-1 {
+				continue
+			}
 			t.Run(name+"/"+humanize.IBytes(uint64(memoryBytes)), func(t *testing.T) {
 				t.Parallel()
 				random := rand.New(rand.NewPCG(uint64(index), *testSeed))
 				disks := map[string]testDisk{
-					"pebble":       &pebbleDisk{vfs.NewCrashableMem()},
-					"runs":         &runDisk{Disk: memdisk.New(), random: random},
-					"tuned-runs":   &runDisk{Disk: memdisk.New(), random: random, isTuned: true},
-					"runs-on-disk": systemDisk{t.TempDir()},
+					"pebble":          &pebbleDisk{vfs.NewCrashableMem()},
+					"runs":            &runDisk{Disk: memdisk.New(), random: random},
+					"tuned-runs":      &runDisk{Disk: memdisk.New(), random: random, isTuned: true},
+					"concurrent-runs": &concurrentDisk{Disk: memdisk.New(), random: random},
+					"runs-on-disk":    systemDisk{t.TempDir()},
 				}
 				test(t, disks[name], memoryBytes, random)
 			})
@@ -100,12 +107,78 @@ func (d *runDisk) crashStore(t *testing.T, db *DB) {
 	d.LosePower(d.random)
 }
 
+// concurrentDisk serializes the calls of a store that has its own goroutines.
+type concurrentDisk struct {
+	*memdisk.Disk
+	random *rand.Rand
+	mutex  sync.Mutex
+}
+
+func (d *concurrentDisk) openStore(t *testing.T, memoryBytes int64) *DB {
+	db, err := Open(makeTestOptions(memoryBytes), func(common engine.Options) (engine.Engine, error) {
+		return runengine.Open("store", common, runengine.Options{FS: d, Tuning: drawTuning(d.random)})
+	})
+	testutil.RequireNoError(t, err)
+	return db
+}
+
+func (d *concurrentDisk) crashStore(t *testing.T, db *DB) {
+	testutil.RequireNoError(t, db.Close())
+	d.LosePower(d.random)
+}
+
+func (d *concurrentDisk) lockDisk() (unlock func()) {
+	d.mutex.Lock()
+	return d.mutex.Unlock
+}
+
+func (d *concurrentDisk) SyncDirectory(path string) error {
+	defer d.lockDisk()()
+	return d.Disk.SyncDirectory(path)
+}
+
+func (d *concurrentDisk) Rename(oldPath, newPath string) error {
+	defer d.lockDisk()()
+	return d.Disk.Rename(oldPath, newPath)
+}
+
+func (d *concurrentDisk) Remove(path string) error {
+	defer d.lockDisk()()
+	return d.Disk.Remove(path)
+}
+
+func (d *concurrentDisk) OpenFile(path string) (wal.File, int64, error) {
+	defer d.lockDisk()()
+	file, size, err := d.Disk.OpenFile(path)
+	return concurrentFile{file, d}, size, err
+}
+
+type concurrentFile struct {
+	wal.File
+	disk *concurrentDisk
+}
+
+func (f concurrentFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.disk.lockDisk()()
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (f concurrentFile) WriteAt(data []byte, offset int64) (int, error) {
+	defer f.disk.lockDisk()()
+	return f.File.WriteAt(data, offset)
+}
+
+func (f concurrentFile) Sync() error {
+	defer f.disk.lockDisk()()
+	return f.File.Sync()
+}
+
 // systemDisk runs the background work concurrently, with direct I/O. Its crash is that of a process.
 type systemDisk struct{ directory string }
 
 func (d systemDisk) openStore(t *testing.T, memoryBytes int64) *DB {
 	db, err := Open(makeTestOptions(memoryBytes), func(common engine.Options) (engine.Engine, error) {
-		return runengine.Open(d.directory, common, runengine.Options{Tuning: drawTuning(rand.New(rand.NewPCG(uint64(memoryBytes), *testSeed)))})
+		return runengine.Open(d.directory, common, runengine.Options{Tuning: runengine.Tuning{BlockBytes: 256}})
 	})
 	testutil.RequireNoError(t, err)
 	return db

@@ -3,7 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -105,7 +105,7 @@ func (r *loadRun) startEvent() {
 			if !isLoaded {
 				return false
 			}
-			if expected, exists := state[string(key)]; found != exists || string(value) != expected {
+			if expected, exists := state.getValue(key); found != exists || string(value) != expected {
 				r.t.Fatalf("TryGet(%x) returned %x and %v, expected %x and %v", key, value, found, expected, exists)
 			}
 		}
@@ -124,14 +124,10 @@ func (r *loadRun) startEvent() {
 	})
 }
 
-func (r *loadRun) checkRows(rows partition.Batch, state map[string]string, query partition.Query, limit int) {
-	expectedKeys := listKeys(state, query.Range)
-	if query.Reverse {
-		slices.Reverse(expectedKeys)
-	}
+func (r *loadRun) checkRows(rows partition.Batch, state modelState, query partition.Query, limit int) {
 	var expected partition.Batch
-	for _, key := range expectedKeys[:min(limit, len(expectedKeys))] {
-		expected.Put([]byte(key), []byte(state[key]))
+	for _, row := range state.listRows(query.Range, query.Reverse, limit) {
+		expected.Put([]byte(row[0]), []byte(row[1]))
 	}
 	if !bytes.Equal(rows, expected) {
 		r.t.Fatalf("the rows of %x are %x, expected %x", query.Range, rows, expected)
@@ -140,11 +136,11 @@ func (r *loadRun) checkRows(rows partition.Batch, state map[string]string, query
 
 func (r *loadRun) startSnapshot() {
 	query := partition.Query{Range: r.model.keyRange, ByteLimit: 1 + r.random.IntN(50_000)}
-	read, state := r.shard.GetCache(r.model.id).BeginSnapshot(&query), maps.Clone(r.model.getState())
+	read, state := r.shard.GetCache(r.model.id).BeginSnapshot(&query), r.model.getState()
 	r.snapshotChecks = append(r.snapshotChecks, func() {
 		var rows partition.Rows
 		testutil.RequireValue(r.t, "the result of Execute", read.Execute(&rows), true)
-		r.checkRows(rows.Puts, state, partition.Query{Range: rows.Covered}, len(state))
+		r.checkRows(rows.Puts, state, partition.Query{Range: rows.Covered}, math.MaxInt)
 	})
 }
 

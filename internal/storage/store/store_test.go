@@ -3,10 +3,12 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/google/btree"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -25,12 +27,12 @@ type partitionModel struct {
 	id           id.Partition
 	keyRange     keys.Range
 	prefixes     [][]byte
-	states       []map[string]string
+	states       []modelState
 	flushedIndex int
 }
 
 func newPartitionModel(index uint32) *partitionModel {
-	model := &partitionModel{id: id.MakePartition(testTable, index), states: []map[string]string{{}}}
+	model := &partitionModel{id: id.MakePartition(testTable, index), states: []modelState{newModelState()}}
 	model.keyRange = keys.MakePartitionRange(model.id, testPartitionCount)
 	for _, kind := range []keys.Kind{keys.KindSession, keys.KindRequestExpiry} {
 		model.prefixes = append(model.prefixes, keys.AppendPartitionPrefix(nil, model.keyRange, kind))
@@ -63,29 +65,43 @@ func (m *partitionModel) drawRange(random *rand.Rand) keys.Range {
 	return keys.Range{Start: start, End: append(end, make([]byte, random.IntN(2))...)}
 }
 
-func listKeys(state map[string]string, keyRange keys.Range) (listed []string) {
-	for key := range state {
-		if key >= string(keyRange.Start) && key < string(keyRange.End) {
-			listed = append(listed, key)
-		}
-	}
-	slices.Sort(listed)
-	return listed
+// modelState holds keys with their values. A clone shares its memory.
+type modelState struct{ *btree.BTreeG[[2]string] }
+
+func newModelState() modelState {
+	return modelState{btree.NewG(8, func(a, b [2]string) bool { return a[0] < b[0] })}
 }
 
-func (m *partitionModel) getState() map[string]string { return m.states[len(m.states)-1] }
+func (s modelState) getValue(key []byte) (value string, exists bool) {
+	row, exists := s.Get([2]string{string(key)})
+	return row[1], exists
+}
+
+// listRows returns the first limit rows in the order of a scan.
+func (s modelState) listRows(keyRange keys.Range, reverse bool, limit int) (rows [][2]string) {
+	s.AscendRange([2]string{string(keyRange.Start)}, [2]string{string(keyRange.End)}, func(row [2]string) bool {
+		rows = append(rows, row)
+		return reverse || len(rows) < limit
+	})
+	if reverse {
+		slices.Reverse(rows)
+	}
+	return rows[:min(limit, len(rows))]
+}
+
+func (m *partitionModel) getState() modelState { return m.states[len(m.states)-1] }
 
 func (m *partitionModel) recordBatch(batch partition.Batch) *wire.Progress {
-	state := maps.Clone(m.getState())
+	state := modelState{m.getState().Clone()}
 	for mutation := range batch.IterateMutations() {
 		switch mutation.Operation {
 		case partition.OperationPut:
-			state[string(mutation.Key)] = string(mutation.Value)
+			state.ReplaceOrInsert([2]string{string(mutation.Key), string(mutation.Value)})
 		case partition.OperationDelete:
-			delete(state, string(mutation.Key))
+			state.Delete([2]string{string(mutation.Key)})
 		case partition.OperationDeleteRange:
-			for _, key := range listKeys(state, keys.Range{Start: mutation.Key, End: mutation.Value}) {
-				delete(state, key)
+			for _, row := range state.listRows(mutation.GetRange(), false, math.MaxInt) {
+				state.Delete(row)
 			}
 		}
 	}
@@ -112,34 +128,27 @@ func (m *partitionModel) applyRandomBatch(shard *Shard, random *rand.Rand) parti
 }
 
 func (m *partitionModel) replaceRandomRange(shard *Shard, random *rand.Rand) {
-	keyRange, puts := m.drawRange(random), map[string]string{}
+	keyRange, puts := m.drawRange(random), newModelState()
 	for range 300 {
-		puts[string(m.drawKey(random))] = ""
+		puts.ReplaceOrInsert([2]string{string(m.drawKey(random))})
 	}
 	var deletion, chunk partition.Batch
 	deletion.DeleteRange(keyRange.Start, keyRange.End)
-	for _, key := range listKeys(puts, keyRange) {
-		chunk.Put([]byte(key), fmt.Append(nil, random.Uint32()))
+	for _, row := range puts.listRows(keyRange, false, math.MaxInt) {
+		chunk.Put([]byte(row[0]), fmt.Append(nil, random.Uint32()))
 	}
 	shard.ReplaceRange(m.id, keyRange, chunk, m.recordBatch(append(deletion, chunk...)))
 }
 
 func (m *partitionModel) checkScan(t *testing.T, shard *Shard, keyRange keys.Range, reverse bool, limit int) {
 	t.Helper()
-	expected := listKeys(m.getState(), keyRange)
-	if reverse {
-		slices.Reverse(expected)
-	}
-	var actual []string
+	var actual [][2]string
 	newBlockingReader(shard, m.id).Scan(keyRange.Start, keyRange.End, reverse, func(key, value []byte) bool {
-		if string(value) != m.getState()[string(key)] {
-			t.Fatalf("Scan returned a wrong value for key %x", key)
-		}
-		actual = append(actual, string(key))
+		actual = append(actual, [2]string{string(key), string(value)})
 		return len(actual) < limit
 	})
-	if expected = expected[:min(limit, len(expected))]; !slices.Equal(actual, expected) {
-		t.Fatalf("Scan of %x returned the keys %x, expected %x", keyRange, actual, expected)
+	if expected := m.getState().listRows(keyRange, reverse, limit); !slices.Equal(actual, expected) {
+		t.Fatalf("Scan of %x returned the rows %.40x, expected %.40x", keyRange, actual, expected)
 	}
 }
 
@@ -162,7 +171,7 @@ func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, ra
 		model.applyRandomBatch(shard, random)
 	case operation < 260:
 		key := model.drawKey(random)
-		expected, exists := model.getState()[string(key)]
+		expected, exists := model.getState().getValue(key)
 		if value, found := newBlockingReader(shard, model.id).Get(key); found != exists || string(value) != expected {
 			t.Fatalf("Get(%x) returned %x and %v, expected %x and %v", key, value, found, expected, exists)
 		}
