@@ -50,8 +50,9 @@ type Leader struct {
 	// failoverTime is the last time at which an unavailable partition became available.
 	failoverTime time.Duration
 
-	// inheritsObservations is set by InheritObservations.
+	// inheritsObservations and verdictTimes are set by InheritObservations.
 	inheritsObservations bool
+	verdictTimes         map[id.Node]time.Duration
 
 	isBootstrapped bool
 	// proposedClusterVersion runs ahead of State.clusterVersion, which alone permits a format.

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -22,8 +23,11 @@ const (
 )
 
 // InheritObservations tells a new Leader that its predecessor handled the nodes' heartbeats until just now. The nodes that
-// are not down then count as heard at the start of the term.
-func (l *Leader) InheritObservations() { l.inheritsObservations = true }
+// are not down then count as heard at the start of the term, and the others at their verdictTimes.
+func (l *Leader) InheritObservations(verdictTimes map[id.Node]time.Duration) {
+	l.inheritsObservations = true
+	l.verdictTimes = verdictTimes
+}
 
 // loadRestartWait follows the copy of n's record.
 func (l *Leader) loadRestartWait(n *node) {

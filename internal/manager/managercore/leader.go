@@ -1,6 +1,7 @@
 package managercore
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"time"
@@ -64,6 +65,25 @@ func (c *predecessorContact) isCurrent(now time.Duration) bool {
 	return now-c.end <= liveness.MaxContactGap && c.end-c.start > liveness.MaxContactGap
 }
 
+// verdictTimes holds the time since which the member has known each node to be down.
+type verdictTimes struct {
+	nodeVersion uint64
+	byNode      map[id.Node]time.Duration
+}
+
+func (v *verdictTimes) recordVerdicts(now time.Duration, nodes *nodeList) {
+	if v.nodeVersion == nodes.version {
+		return
+	}
+	next := verdictTimes{nodes.version, map[id.Node]time.Duration{}}
+	for _, node := range nodes.sorted {
+		if !node.Alive {
+			next.byNode[id.Node(node.Id)] = cmp.Or(v.byNode[id.Node(node.Id)], now)
+		}
+	}
+	*v = next
+}
+
 func (m *Member) startLeading(number uint64) {
 	m.hasNewInput = true
 	m.term = &leadership{number: number, startTime: m.now, relays: map[string]id.Node{}, announceAt: m.now + announceInterval}
@@ -72,7 +92,8 @@ func (m *Member) startLeading(number uint64) {
 	options.ClusterVersion = m.consensus.GetClusterVersion()
 	m.term.leader = manager.NewLeader(m.now, m.state, options, leaderOutput{m}, m.config.Random)
 	if m.predecessor.isCurrent(m.now) {
-		m.term.leader.InheritObservations()
+		m.verdictTimes.recordVerdicts(m.now, m.getNodes())
+		m.term.leader.InheritObservations(m.verdictTimes.byNode)
 	}
 	nodes := m.getNodes().sorted
 	m.detector.StartLeading(m.now, func(yield func(id.Node, bool) bool) {

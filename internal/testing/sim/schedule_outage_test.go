@@ -1,11 +1,30 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // The old primary still sends heartbeats to every member, and learns of no leader to which it could report a stall.
 func TestPrimaryThatReceivesNothingIsReplaced(t *testing.T) {
 	runScriptWith(t, 3, func(p *parameters) { p.managerCount = 3 }, func(s *script) {
 		s.dropMessages(func(_, to *machine, _ any) bool { return to == s.primary.machine })
+		s.requirePromptWrite()
+	})
+}
+
+// The previous leader has heard the holder less than 3 s ago, although the new one inherits it as down.
+func TestNewLeaderWaitsForHolderThatHasJustDied(t *testing.T) {
+	runScriptWith(t, 3, func(p *parameters) { p.managerCount = 3 }, func(s *script) {
+		holder, restarted := s.primary, s.secondaries[0]
+		s.runFor(5 * time.Second)
+		s.stopNodes(holder, restarted)
+		s.requireNoNewPrimary(func() {
+			s.runFor(100 * time.Millisecond)
+			s.findLeader().stopProcess(false)
+			s.startNodes(restarted)
+			s.runFor(1800 * time.Millisecond)
+		})
 		s.requirePromptWrite()
 	})
 }
