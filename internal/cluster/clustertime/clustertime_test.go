@@ -194,3 +194,17 @@ func TestStoredTimeIsDroppedOnlyUnderReleasedManager(t *testing.T) {
 	follower.HandleResponse(time.Second, &wire.HeartbeatResponse{Admission: wire.Admission_ADMISSION_ADMITTED})
 	testutil.RequireEqual(t, follower.GetClock(), nil)
 }
+
+func TestDelayedSamplesAcceptNoTime(t *testing.T) {
+	c := newTestCluster(t)
+	reports := []*wire.ClockSample{c.makeSample(0), c.makeSample(1), c.makeSample(2)}
+	c.now += 2 * StepThreshold
+	for index, report := range reports {
+		c.leader.AddSample(c.now, c.nodes[index], report)
+	}
+	_, succeeded := c.leader.AcceptStep(c.now, c.nodes)
+	testutil.RequireValue(t, "whether delayed samples are accepted", succeeded, false)
+	c.runFor(2 * time.Second)
+	_, succeeded = c.leader.AcceptStep(c.now, c.nodes)
+	testutil.RequireValue(t, "whether prompt samples are accepted", succeeded, true)
+}

@@ -280,10 +280,10 @@ func (e *Estimator) applyStep(median interval) id.Time {
 }
 
 // AcceptStep moves the cluster's time to the median at once, and returns the change. It fails unless a majority of
-// nodes have a recent sample.
+// nodes have a recent sample, and those bound the median to StepThreshold. A delayed sample would confirm a wrong time.
 func (e *Estimator) AcceptStep(now time.Duration, nodes []id.Node) (step id.Time, succeeded bool) {
 	median, _, found := e.findMedian(now, nodes)
-	if !found {
+	if !found || median.upper-median.lower > ConvertDuration(StepThreshold) {
 		return 0, false
 	}
 	if e.clock == nil {

@@ -5,6 +5,12 @@ var _ = registerMutants([]mutant{
 	{name: "one-way-node-stays-alive", test: "TestPrimaryThatReceivesNothingIsReplaced", edits: []edit{{
 		"cluster/liveness/detector.go", "state.oneWayTime != 0 && now >= state.oneWayTime", "false",
 	}}},
+	{name: "inherited-verdict-ends-wait", test: "TestNewLeaderWaitsForHolderThatHasJustDied", edits: []edit{{
+		"manager/manager/doubt.go", "max(n.observationTime, l.verdictTimes[n.ID])", "n.observationTime",
+	}}},
+	{name: "delayed-samples-accept-time", testPackage: "cluster/clustertime", test: "TestDelayedSamplesAcceptNoTime", edits: []edit{{
+		"cluster/clustertime/estimator.go", "if !found || median.upper-median.lower > ConvertDuration(StepThreshold) {", "if !found {",
+	}}},
 	{name: "lagging-follower-is-caught-up", testPackage: "dataplane/replica", test: "TestFollowerWithoutEntriesOfEarlierTermIsNotCaughtUp", edits: []edit{{
 		"dataplane/replica/follower.go", " && f.match >= p.changeIndex &&", " &&",
 	}}},
