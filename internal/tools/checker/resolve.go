@@ -125,6 +125,9 @@ func (e *evidence) resolveWrite(write *Operation) (start, end time.Duration, ver
 	if seen, isObserved := e.findObservation(write); isObserved {
 		return write.Start, max(seen.end, write.Start), seen.version, true
 	}
+	if write.Start > e.lastEnd {
+		return 0, 0, 0, false
+	}
 	start = write.Start
 	if absence := e.findLastAbsence(write); absence != nil {
 		if absence.Start > e.secondLastEnd {

@@ -10,9 +10,8 @@ import (
 // searchLinearization is Porcupine's search with a shortcut for keys without a final scan.
 //
 // Such a key can have many unresolved writes, and Porcupine tries each order of them before it tries to leave them out.
-// An unresolved write may never have been applied, so a linearization with only a few of them is one of the whole history.
+// An unresolved write may never have been applied, so a linearization with only some of them is one of the whole history.
 func searchLinearization(history []porcupine.Operation, timeout time.Duration) porcupine.CheckResult {
-	const maxAppliedCount = 3
 	// Porcupine takes a timeout of 0 for none.
 	attemptTimeout := max(timeout/60, 1)
 	if result := porcupine.CheckOperationsTimeout(keyModel, history, attemptTimeout); result != porcupine.Unknown {
@@ -27,7 +26,7 @@ func searchLinearization(history []porcupine.Operation, timeout time.Duration) p
 		}
 	}
 	search := subsetSearch{deadline: time.Now().Add(timeout / 2), attemptTimeout: attemptTimeout}
-	for count := range min(maxAppliedCount+1, len(unresolved)) {
+	for count := range len(unresolved) {
 		if search.hasLinearization(required, unresolved, count) {
 			return porcupine.Ok
 		}
