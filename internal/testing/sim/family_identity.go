@@ -57,7 +57,11 @@ func setUpIdentity(w *world) {
 	state.ambiguousUntil = map[*node]time.Duration{}
 	w.hooks.explainsNodeExit.subscribe(func(exit nodeExit) bool {
 		_, winner, isDisplaced := strings.Cut(exit.cause.Error(), "belongs to the running node at ")
-		return w.now < state.ambiguousUntil[exit.node] && isDisplaced && !strings.HasPrefix(winner, exit.node.getAddress())
+		// A leader can record the clone and lose its term before it answers.
+		c := state.clone
+		isCloneRival := c != nil && c.original == exit.node && c.verdict == wire.Admission_ADMISSION_PENDING &&
+			id.Store(c.heartbeat.StoreId) != exit.node.storeID && strings.HasPrefix(winner, c.heartbeat.Address)
+		return isCloneRival || w.now < state.ambiguousUntil[exit.node] && isDisplaced && !strings.HasPrefix(winner, exit.node.getAddress())
 	})
 	w.hooks.onFinalHeal.subscribe(func(*world) {
 		state.mountBestVolumes(w)

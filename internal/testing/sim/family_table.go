@@ -62,6 +62,14 @@ func setUpTables(w *world) {
 
 // needsForcedDrop reports whether faults may have cost a partition outside the default table its quorum.
 func (w *world) needsForcedDrop() bool {
+	for _, t := range getState[tableState](w).tables {
+		for index := range uint32(extraPartitionCount) {
+			// The manager sends no command for a partition that has never had a reachable quorum.
+			if t.endTime == 0 && w.oracle.records[id.MakePartition(t.id, index)] == nil {
+				return true
+			}
+		}
+	}
 	for _, record := range w.oracle.records {
 		// The oracle learns the voters from the first promotion.
 		mayHaveLostVoters := len(record.configurations) == 0 || w.hasLostQuorum(record) || w.hasQuarantinedVoter(record)

@@ -190,6 +190,9 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 	entry, isKnown := record.entries[index]
 	store := o.getStore(n.storeID)
 	number := id.ConfigurationNumber(findDurableValue(store.getReplica(partitionID).entries[index], n.device.log.GetDurable()))
+	if isEntry {
+		getState[forkOracle](o.world).permitLateLoss(n, record, entryID{number, index}, len(batch) > 0)
+	}
 	if number < record.forks.firstNumber {
 		if isEntry && !store.isDamaged {
 			o.checkEarlierEntry(n, record, entryID{number, index}, xxh3.Hash(batch))

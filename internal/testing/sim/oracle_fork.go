@@ -33,6 +33,18 @@ type forkHistory struct {
 	staleTime time.Duration
 	// earlierHashes holds the batch hashes of the entries below firstNumber, of all histories.
 	earlierHashes map[entryID]uint64
+	// lateLoss is the latest promotion that has lost no committed entry yet, but may still do so, or nil.
+	lateLoss *lateLoss
+}
+
+// lateLoss is a promotion without entries that a voter acknowledged before its rollback. That acknowledgement can still
+// be in flight to a silent primary, which then commits them.
+type lateLoss struct {
+	number id.ConfigurationNumber
+	// source is the last entry of the promoted log, and lastIndex that of the voter before its rollback.
+	source       entryID
+	lastIndex    id.Index
+	silentVoters []*wire.Member
 }
 
 // permitsQuarantine reports whether a rollback has cost committed entries, or the operator has forced a recovery.
@@ -150,29 +162,66 @@ func (o *forkOracle) permitLoss(record *partitionRecord, command *wire.ReplicaCo
 	isRollback := isLossy && slices.ContainsFunc(command.Configuration.OldVoters, func(member *wire.Member) bool {
 		return o.world.oracle.getStore(id.Store(member.StoreId)).rolledBackIndexes != nil
 	})
+	if !isLossy {
+		o.recordLateLoss(record, command)
+	}
 	if id.ConfigurationNumber(command.Number) < record.forks.firstNumber || !isRecovery && (!isRollback || !o.areHoldersSilent(record)) {
 		return false
 	}
-	o.world.writeTrace("partition %v starts a new history at %v", record.id, id.ConfigurationNumber(command.Number))
 	if isRecovery {
 		o.world.counters["path: forced recovery promoted"]++
 	} else {
 		o.world.counters["path: entries lost to a rollback with silent holders"]++
 	}
-	o.world.recordLoss()
 	o.protectCopies(record, command, isRecovery)
+	o.startHistory(record, id.ConfigurationNumber(command.Number))
+	record.forks.recoveryCount = recoveryCount
+	record.entries = map[id.Index]committedEntry{}
+	record.lastIndex = 0
+	return true
+}
+
+func (o *forkOracle) startHistory(record *partitionRecord, firstNumber id.ConfigurationNumber) {
+	o.world.writeTrace("partition %v starts a new history at %v", record.id, firstNumber)
+	o.world.recordLoss()
 	if record.forks.earlierHashes == nil {
 		record.forks.earlierHashes = map[entryID]uint64{}
 	}
 	for index, entry := range record.entries {
 		record.forks.earlierHashes[entryID{entry.number, index}] = entry.batchHash
 	}
-	record.forks.firstNumber = id.ConfigurationNumber(command.Number)
-	record.forks.recoveryCount = recoveryCount
+	record.forks.firstNumber = firstNumber
 	record.forks.staleTime = o.world.now + forkSampleInterval
-	record.entries = map[id.Index]committedEntry{}
-	record.lastIndex = 0
-	return true
+	record.forks.lateLoss = nil
+}
+
+func (o *forkOracle) recordLateLoss(record *partitionRecord, command *wire.ReplicaCommand) {
+	loss := &lateLoss{
+		number: id.ConfigurationNumber(command.Number), source: entryID{id.ConfigurationNumber(command.LastNumber), id.Index(command.LastIndex)},
+	}
+	for _, member := range command.Configuration.OldVoters {
+		loss.lastIndex = max(loss.lastIndex, o.world.oracle.getStore(id.Store(member.StoreId)).rolledBackIndexes[record.id])
+		if o.hasWaitedFor(record, member) {
+			loss.silentVoters = append(loss.silentVoters, &wire.Member{StoreId: member.StoreId})
+		}
+	}
+	if loss.lastIndex > loss.source.index {
+		record.forks.lateLoss = loss
+	}
+}
+
+// permitLateLoss starts a new history if n applies an entry that the partition's lateLoss has left out.
+func (o *forkOracle) permitLateLoss(n *node, record *partitionRecord, entry entryID, isWrite bool) {
+	loss := record.forks.lateLoss
+	if loss == nil || entry.number != loss.source.number || entry.index <= loss.source.index || entry.index > loss.lastIndex ||
+		!listsStore(loss.silentVoters, n.storeID) {
+		return
+	}
+	o.world.counters["path: entry committed after its loss to a rollback"]++
+	o.startHistory(record, loss.number)
+	if key := (copyKey{n.storeID, record.id}); isWrite {
+		o.protected[key] = protectedCopy{lost: entry, lostWrites: []entryID{entry}, replica: getState[deletionOracle](o.world).copies[key].replica}
+	}
 }
 
 // observeHeartbeat follows the delivery of heartbeat, which may be nil, to receiver.
@@ -201,9 +250,13 @@ func (o *forkOracle) areHoldersSilent(record *partitionRecord) bool {
 	w := o.world
 	lastEntry := entryID{record.entries[record.lastIndex].number, record.lastIndex}
 	return !slices.ContainsFunc(record.current.GetNewVoters(), func(member *wire.Member) bool {
-		waitStart := min(o.heartbeatTimes[heartbeatPath{o.sender, id.Store(member.StoreId)}], o.firstSeals[record.id].time)
-		return o.holdsEntry(w.nodesByID[id.Node(member.NodeId)], member, record, lastEntry) && w.now < waitStart+minHolderWait
+		return o.holdsEntry(w.nodesByID[id.Node(member.NodeId)], member, record, lastEntry) && !o.hasWaitedFor(record, member)
 	})
+}
+
+func (o *forkOracle) hasWaitedFor(record *partitionRecord, member *wire.Member) bool {
+	waitStart := min(o.heartbeatTimes[heartbeatPath{o.sender, id.Store(member.StoreId)}], o.firstSeals[record.id].time)
+	return o.world.now >= waitStart+minHolderWait
 }
 
 func (o *forkOracle) holdsEntry(n *node, member *wire.Member, record *partitionRecord, entry entryID) bool {
