@@ -26,7 +26,7 @@ func searchLinearization(history []porcupine.Operation, timeout time.Duration) p
 		}
 	}
 	search := subsetSearch{deadline: time.Now().Add(timeout / 2), attemptTimeout: attemptTimeout}
-	for count := range len(unresolved) {
+	for count := range unresolved {
 		if search.hasLinearization(required, unresolved, count) {
 			return porcupine.Ok
 		}
