@@ -1,79 +1,354 @@
 package sim
 
 import (
-	"slices"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
+	"github.com/dilworth-freight/keelson/internal/storage/runengine"
+	"github.com/dilworth-freight/keelson/internal/storage/store"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// nodeDatabase is a node's memoryStore as a nodecore.Database. As in package store, a flush covers only the calls that
-// their shard has written back.
-type nodeDatabase struct {
-	node       *node
-	shardCount int
-	damage     damageEvents
-	// writtenBack holds, for each partition, the sequence up to which its calls are written back.
-	writtenBack map[id.Partition]int
-	// writeBackCount is the number of partitions that the running write-back has left.
-	writeBackCount int
+// maxStoreWorkerCount is the number of background steps that may overlap, as in a server.
+const maxStoreWorkerCount = 2
+
+// storeParameters configures the stores of a run. The zero value selects the defaults of a server.
+type storeParameters struct {
+	storeMemoryBytes int64
+	maxOpenFiles     int
+	tuning           runengine.Tuning
+	// mergeDelay is the longest time for which a merge waits after each write.
+	mergeDelay time.Duration
 }
 
-func (d *nodeDatabase) NewShardStore() nodecore.ShardStore {
-	d.shardCount++
-	return shardStore{memoryStore: d.node.data, database: d, index: d.shardCount - 1}
+// drawStoreParameters returns sizes at which some kilobytes cause evictions, flushes, merges and manifest rewrites.
+func drawStoreParameters(random *rand.Rand) storeParameters {
+	return storeParameters{
+		storeMemoryBytes: chooseValue[int64](random, 24<<10, 48<<10, 128<<10, 1<<20),
+		maxOpenFiles:     1 + random.IntN(8),
+		mergeDelay:       chooseValue(random, time.Millisecond, 30*time.Millisecond, 300*time.Millisecond),
+		tuning: runengine.Tuning{
+			BlockBytes: 32 << random.IntN(7), MaxExtentBytes: 512 << random.IntN(7), MaxFileBytes: 8192 << random.IntN(5),
+			MinOwnFileBytes: 128 << random.IntN(8), MaxSharedFileBytes: 8192 << random.IntN(4), MinDeadBytes: 64 << random.IntN(9),
+			MinManifestRewriteBytes: 4096 << random.IntN(4), MaxScannedDeletes: 1 + random.IntN(8),
+		},
+	}
+}
+
+// nodeDatabase is the production store on the run engine, as a nodecore.Database. It repeats each write in the model,
+// and stands for the goroutines of the store.
+type nodeDatabase struct {
+	*store.DB
+	node   *node
+	data   *appliedData
+	engine observedEngine
+	damage *engine.DamageLog
+	shards []*shardStore
+
+	// workerCount counts the background steps that are scheduled or running. isStepScheduled is true if one has not begun.
+	workerCount                                  int
+	isStepScheduled, isRetryScheduled, needsStep bool
+	// isCrashing is true during the work that the end of the process interrupts.
+	isCrashing bool
+
+	// The model knows the damage up to markedSequence, and a shard that up to seenSequence. The replicas have reported
+	// the repair of that up to repairedSequence.
+	markedSequence, seenSequence, repairedSequence uint64
+	isDeletionRequested                            bool
+	// lastCall is the end of the list that running reads hold.
+	lastCall   *callLink
+	readBuffer []byte
+}
+
+func (d nodeDirectory) OpenDatabase() (nodecore.Database, error) {
+	w := d.world
+	database := &nodeDatabase{node: d.node, data: d.data, lastCall: &callLink{}}
+	// The process starts the work that Open asks for.
+	database.workerCount = maxStoreWorkerCount
+	options := store.Options{GetTime: d.process.getTime, Sleep: d.suspendThread, Options: engine.Options{
+		MemoryBytes: w.storeMemoryBytes, Logger: d.newLogger(), OnWork: database.requestStep, OnDamage: database.handleDamage,
+		OnFailure: database.handleFailure, GetBackgroundCores: database.suspendMerge,
+	}}
+	runOptions := runengine.Options{
+		FS: observedFiles{d.data.files, database}, GetAvailableBytes: database.getAvailableBytes,
+		GetTime: options.GetTime, Sleep: options.Sleep, MaxOpenFiles: w.maxOpenFiles, Tuning: w.tuning,
+	}
+	runOptions.Tuning.JitterSeed = uint64(d.id)
+	d.data.files.Full = d.device.drawAllocationFailure()
+	var err error
+	database.DB, err = store.Open(options, func(common engine.Options) (engine.Engine, error) {
+		opened, err := runengine.Open(engineDirectory, common, runOptions)
+		database.engine, database.damage = observedEngine{opened, database}, common.Damage
+		return database.engine, err
+	})
+	d.data.files.Full = false
+	if err != nil {
+		return nil, err
+	}
+	d.database, database.workerCount = database, 0
+	database.markDamage()
+	database.requestStep()
+	return database, nil
+}
+
+func (d *nodeDatabase) getAvailableBytes() int64 {
+	if d.data.files.Full && d.node.world.drawChance(0.5) {
+		return 0
+	}
+	return math.MaxInt64
+}
+
+// requestStep schedules a background step that begins after the call.
+func (d *nodeDatabase) requestStep() {
+	n := d.node
+	d.needsStep = true
+	if d.isStepScheduled || d.workerCount == maxStoreWorkerCount || n.database != d {
+		return
+	}
+	d.isStepScheduled = true
+	d.workerCount++
+	n.device.runAfterIO(n.world.syncDelay, func() {
+		d.isStepScheduled, d.needsStep = false, false
+		var hasWorked, isPending bool
+		n.startThread(func() { hasWorked, isPending = d.RunBackgroundStep() }, func() { d.finishStep(hasWorked, isPending) })
+	})
+}
+
+func (d *nodeDatabase) finishStep(hasWorked, isPending bool) {
+	d.workerCount--
+	if hasWorked || d.needsStep {
+		d.requestStep()
+	} else if isPending && !d.isRetryScheduled {
+		d.isRetryScheduled = true
+		d.node.process.runAfter(store.PendingWorkDelay, func() {
+			d.isRetryScheduled = false
+			d.requestStep()
+		})
+	}
+}
+
+// suspendMerge runs after each write of a merge and each step of a write-back, when no lock is held. Commits, syncs, reads,
+// damage and crashes then fall between the start of a merge and its end.
+func (d *nodeDatabase) suspendMerge() (backgroundCores float64) {
+	if n := d.node; n.runningThread != nil && d.workerCount > 0 {
+		n.suspendThread(n.world.drawTailDelay(n.world.mergeDelay + time.Millisecond))
+	}
+	return 0
+}
+
+func (d *nodeDatabase) handleFailure(err error) {
+	if d.isCrashing {
+		panic(processExit{})
+	}
+	d.node.stopOnError(err)
+}
+
+// handleDamage can be late in telling the node.
+func (d *nodeDatabase) handleDamage() {
+	if n := d.node; !d.isCrashing {
+		n.world.counters["path: damage found by a running engine"]++
+		d.markDamage()
+		n.process.runAfter(n.world.drawDelay(20*time.Millisecond), n.core.HandleDamage)
+	}
+}
+
+// markDamage passes the engine's new losses to the model.
+func (d *nodeDatabase) markDamage() {
+	var lost keys.RangeSet
+	lost, d.markedSequence = d.damage.GetRanges(d.markedSequence)
+	d.node.checkLossHasCause(d.data, lost)
+	for _, partitionID := range d.data.listPartitions() {
+		d.data.markGarbled(partitionID, lost.Intersect(keys.RangeSet{d.node.world.getStoredRange(partitionID)})...)
+	}
+}
+
+// interruptWork leaves a sync or a background step unfinished, as the end of a process can.
+func (d *nodeDatabase) interruptWork() {
+	w := d.node.world
+	defer func() {
+		if cause := recover(); cause != nil && cause != (processExit{}) {
+			panic(cause)
+		}
+	}()
+	d.isCrashing = true
+	d.data.files.FailOperation(1 + w.random.IntN(12))
+	if w.drawChance(0.5) || d.TryFlush() == nil {
+		d.RunBackgroundStep()
+	}
+}
+
+// stopStore applies the loss of the process, or of the power, to the applied data.
+func (n *node) stopStore(losesPower bool) {
+	w := n.world
+	d := n.database
+	n.database = nil
+	if d != nil {
+		// A process that ends itself may hold a lock of the store.
+		if n.stopCause == nil && !w.isScripted && w.drawChance(0.5) {
+			d.interruptWork()
+		}
+		d.countWork()
+	}
+	n.stopThreads()
+	n.data.clearTransientFaults()
+	if losesPower && n.data.files.LosePower(w.random) {
+		w.counters["path: power loss with unsynced runs"]++
+	}
+	n.recoverModel(n.data)
+}
+
+func (d *appliedData) clearTransientFaults() {
+	d.files.Full = false
+	d.files.FailOperation(0)
+	d.files.FailReads(0)
+}
+
+func (d *nodeDatabase) countWork() {
+	statistics, counters := d.engine.GetStatistics(), d.node.world.counters
+	counters["engine: KiB flushed"] += int(statistics.FlushedBytes >> 10)
+	counters["engine: KiB merged"] += int(statistics.MergedBytes >> 10)
+	counters["engine: disk reads of queries"] += int(statistics.Gets.ReadCount + statistics.Scans.ReadCount)
 }
 
 func (d *nodeDatabase) Flush() error {
-	data := d.node.data
-	data.unflushed = slices.DeleteFunc(data.unflushed, func(call unflushedCall) bool { return call.sequence <= d.writtenBack[call.partition] })
-	return nil
+	err := d.DB.Flush()
+	if err == nil {
+		d.data.markFlushed()
+	}
+	return err
 }
 
-func (d *nodeDatabase) RebalanceMemory() (diskBytes uint64) { return 0 }
+func (d *nodeDatabase) DeleteQuarantine() {
+	d.isDeletionRequested = true
+	d.DB.DeleteQuarantine()
+}
+
+func (d *nodeDatabase) NewShardStore() nodecore.ShardStore {
+	added := &shardStore{Shard: d.NewShard(), database: d}
+	d.shards = append(d.shards, added)
+	return added
+}
+
+// observedEngine and observedFiles show the oracle when the quarantined files are given up.
+type observedEngine struct {
+	*runengine.Engine
+	database *nodeDatabase
+}
+
+func (e observedEngine) ReleaseDamage(sequence uint64, isRepaired bool) {
+	if d := e.database; isRepaired && sequence > d.repairedSequence && sequence == d.damage.GetSequence() {
+		d.repairedSequence = sequence
+		d.node.world.counters["path: damage repaired"]++
+		d.node.checkQuarantineDeletion()
+	}
+	e.Engine.ReleaseDamage(sequence, isRepaired)
+}
+
+type observedFiles struct {
+	*memdisk.Disk
+	database *nodeDatabase
+}
+
+func (f observedFiles) Remove(path string) error {
+	if d := f.database; strings.HasSuffix(path, ".damaged") && !d.isDeletionRequested {
+		d.node.world.counters["path: quarantined file deleted"]++
+		d.node.checkQuarantineDeletion()
+	}
+	return f.Disk.Remove(path)
+}
+
+func (f observedFiles) Rename(oldPath, newPath string) error {
+	if strings.HasSuffix(newPath, manifestNames[0]) {
+		f.database.node.world.counters["engine: manifests rewritten"]++
+	}
+	return f.Disk.Rename(oldPath, newPath)
+}
 
 // shardStore is one shard's part of a nodeDatabase.
 type shardStore struct {
-	*memoryStore
+	*store.Shard
 	database *nodeDatabase
-	index    int
+	// writeBackSequence is that of the model's latest call at the start of the write-back.
+	writeBackSequence int
 }
 
-// IsOverloaded is true while the disk is stalled and the store has a backlog.
-func (s shardStore) IsOverloaded() bool {
-	const maxUnflushedCallCount = 64
-	n := s.database.node
-	return n.world.now < n.device.stalledUntil && len(s.unflushed) > maxUnflushedCallCount
+func (d *nodeDatabase) findShard(partitionID id.Partition) *shardStore {
+	return d.shards[shard.FindIndex(partitionID, d.node.world.shardCount)]
 }
 
-func (s shardStore) IsCongested() bool     { return false }
-func (s shardStore) HasChunkBacklog() bool { return false }
-func (s shardStore) WaitForCapacity()      {}
-
-func (s shardStore) WriteBackPartition(partitionID id.Partition) {
-	s.database.writtenBack[partitionID] = s.lastSequence
+func (d *nodeDatabase) recordCall(partitionID id.Partition, progress *wire.Progress, batches ...partition.Batch) {
+	clear(d.readBuffer)
+	d.lastCall.next = &callLink{modelCall: d.data.writeBatches(partitionID, progress, batches...)}
+	d.lastCall = d.lastCall.next
 }
 
-// listDirtyPartitions returns the partition that has been dirty for the longest time first.
-func (s shardStore) listDirtyPartitions() (dirty []id.Partition) {
-	for _, call := range s.unflushed {
-		if !slices.Contains(dirty, call.partition) && call.sequence > s.database.writtenBack[call.partition] &&
-			shard.FindIndex(call.partition, s.database.shardCount) == s.index {
-			dirty = append(dirty, call.partition)
-		}
+// observeWrite follows each call that saves progress. batch is nil unless isEntry is set.
+func (d *nodeDatabase) observeWrite(partitionID id.Partition, batch partition.Batch, isEntry bool) {
+	w := d.node.world
+	w.oracle.checkWrite(d.node, partitionID, d.data.partitions[partitionID], batch, isEntry)
+	w.hooks.onStoreWrite.notify(replicaQuery{d.node, partitionID})
+}
+
+func (s *shardStore) Apply(partitionID id.Partition, batch partition.Batch, progress *wire.Progress) {
+	s.Shard.Apply(partitionID, batch, progress)
+	s.database.recordCall(partitionID, progress, batch)
+	s.database.observeWrite(partitionID, batch, true)
+}
+
+func (s *shardStore) ReplaceRange(partitionID id.Partition, keyRange keys.Range, batch partition.Batch, progress *wire.Progress) {
+	s.Shard.ReplaceRange(partitionID, keyRange, batch, progress)
+	s.database.recordCall(partitionID, progress, makeRangeDeletion(keyRange), batch)
+	s.database.observeWrite(partitionID, nil, false)
+}
+
+func (s *shardStore) InstallExtent(partitionID id.Partition, keyRange keys.Range, extent []byte, progress *wire.Progress) {
+	s.Shard.InstallExtent(partitionID, keyRange, extent, progress)
+	s.database.node.world.counters["path: extent installed"]++
+	s.database.recordCall(partitionID, progress, makeRangeDeletion(keyRange), run.DecodePortable(extent))
+	s.database.observeWrite(partitionID, nil, false)
+}
+
+func (s *shardStore) SaveProgress(partitionID id.Partition, progress *wire.Progress) {
+	s.Shard.SaveProgress(partitionID, progress)
+	s.database.recordCall(partitionID, progress)
+	s.database.observeWrite(partitionID, nil, false)
+}
+
+func (s *shardStore) Drop(partitionID id.Partition, keyRange keys.Range) {
+	s.Shard.Drop(partitionID, keyRange)
+	s.database.recordCall(partitionID, nil, makeRangeDeletion(keyRange))
+}
+
+func (s *shardStore) GetDamage(after uint64) (ranges keys.RangeSet, sequence uint64) {
+	ranges, s.database.seenSequence = s.Shard.GetDamage(after)
+	return ranges, s.database.seenSequence
+}
+
+func (s *shardStore) WriteBackPartition(partitionID id.Partition) {
+	s.Shard.WriteBackPartition(partitionID)
+	s.database.data.markWrittenBack(func(call *modelCall) bool { return call.partition == partitionID })
+}
+
+func (s *shardStore) BeginWriteBack() {
+	s.writeBackSequence = s.database.data.lastSequence
+	s.Shard.BeginWriteBack()
+}
+
+func (s *shardStore) ContinueWriteBack() (wait func()) {
+	if wait = s.Shard.ContinueWriteBack(); wait == nil {
+		s.database.data.markWrittenBack(func(call *modelCall) bool {
+			return call.sequence <= s.writeBackSequence && s.database.findShard(call.partition) == s
+		})
 	}
-	return dirty
-}
-
-func (s shardStore) BeginWriteBack() { s.database.writeBackCount = len(s.listDirtyPartitions()) }
-
-func (s shardStore) ContinueWriteBack() (wait func()) {
-	dirty := s.listDirtyPartitions()
-	if len(dirty) == 0 || s.database.writeBackCount == 0 {
-		return nil
-	}
-	s.database.writeBackCount--
-	s.database.writtenBack[dirty[0]] = s.lastSequence
-	return func() {}
+	return wait
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
@@ -26,7 +25,7 @@ type nodeDisk struct {
 	quarantinedFiles    []storeFiles
 	incarnations        []uint64
 	suffixes            []*wire.Suffix
-	data                *memoryStore
+	data                *appliedData
 }
 
 func (n *node) createStore() {
@@ -34,7 +33,7 @@ func (n *node) createStore() {
 	// The IDs are short enough to read in a trace, and their low bits make them unique.
 	w.storeCount++
 	n.storeID = id.Store(w.random.IntN(1<<12)<<12 | w.storeCount)
-	n.data = newMemoryStore()
+	n.data = newAppliedData()
 	n.incarnations = nil
 	n.activeAddress = ""
 	n.device.files = memdisk.New()
@@ -97,15 +96,6 @@ func (d nodeDirectory) DeleteQuarantinedStore(store id.Store) error {
 
 func (d nodeDirectory) CheckSpace() (datadir.Space, error) {
 	return datadir.Space{ReserveBytes: 2 * segmentSize, Full: d.device.isFull()}, nil
-}
-
-func (d nodeDirectory) OpenDatabase() (nodecore.Database, error) {
-	d.data.onWrite = func(partitionID id.Partition, stored storedPartition, batch partition.Batch, isEntry bool) {
-		d.world.oracle.checkWrite(d.node, partitionID, stored, batch, isEntry)
-		d.world.hooks.onStoreWrite.notify(replicaQuery{d.node, partitionID})
-	}
-	d.database = &nodeDatabase{node: d.node, damage: loadDamageEvents(d.data.damage), writtenBack: map[id.Partition]int{}}
-	return d.database, nil
 }
 
 func (d nodeDirectory) OpenLog(visit func(start id.Position, data []byte) error) (nodecore.Log, error) {

@@ -55,6 +55,11 @@ func (d *logDevice) exitOnError(err error) {
 
 func (d *logDevice) isFull() bool { return d.machine.world.now < d.fullUntil }
 
+// drawAllocationFailure is true only sometimes on a full disk, which usually has its reserve left.
+func (d *logDevice) drawAllocationFailure() bool {
+	return d.isFull() && d.machine.world.drawChance(0.5)
+}
+
 // runAfterIO schedules action for the end of an operation that normally takes about mean.
 func (d *logDevice) runAfterIO(mean time.Duration, action func()) {
 	w := d.machine.world
@@ -80,8 +85,7 @@ func (d *logDevice) requestSync() {
 func (d *logDevice) runSync(sync func() (id.Position, error)) (id.Position, error) {
 	w := d.machine.world
 	previous := d.log.GetDurable()
-	// A full disk usually has its reserve left, so only some allocations fail.
-	d.files.Full = d.isFull() && w.drawChance(0.5)
+	d.files.Full = d.drawAllocationFailure()
 	durable, err := sync()
 	d.syncStart = 0
 	d.files.Full = false

@@ -116,7 +116,7 @@ type nodeImage struct {
 
 func (n *node) captureImage() *nodeImage {
 	image := &nodeImage{nodeDisk: n.nodeDisk, files: n.device.files.Clone(), end: n.device.log.GetDurable()}
-	image.data = n.data.cloneStore()
+	image.data = n.cloneData()
 	image.quarantinedStoreIDs = slices.Clone(n.quarantinedStoreIDs)
 	return image
 }
@@ -126,7 +126,6 @@ func (n *node) restoreImage(image *nodeImage) {
 	n.stopProcess(true)
 	n.nodeDisk = image.nodeDisk
 	n.device.files = image.files
-	n.data.loseUnflushedCalls(n.world.random)
 	n.world.oracle.getStore(image.storeID).isDamaged = true
 }
 

@@ -44,20 +44,26 @@ func (d nodeDriver) ScheduleTask(queue nodecore.Queue, delay time.Duration, task
 func (d nodeDriver) startTask(queue nodecore.Queue) {
 	const controlTaskDuration = 20 * time.Microsecond
 	w := d.world
+	var err error
+	runTask := func() { err = d.queues[queue][0]() }
 	finishTask := func() {
-		d.stopOnError(d.queues[queue][0]())
+		d.stopOnError(err)
 		d.queues[queue] = d.queues[queue][1:]
 		if len(d.queues[queue]) > 0 {
 			d.startTask(queue)
 		}
 	}
+	runWithoutBlocking := func() {
+		runTask()
+		finishTask()
+	}
 	switch {
 	case queue != nodecore.QueueControl && queue != nodecore.QueueMonitor:
-		d.device.runAfterIO(w.syncDelay, finishTask)
+		d.device.runAfterIO(w.syncDelay, func() { d.startThread(runTask, finishTask) })
 	case !d.isActive || w.drawChance(0.05):
-		d.process.runAfter(w.drawDelay(w.syncDelay), finishTask)
+		d.process.runAfter(w.drawDelay(w.syncDelay), runWithoutBlocking)
 	default:
-		d.process.runAfter(w.drawDelay(controlTaskDuration), finishTask)
+		d.process.runAfter(w.drawDelay(controlTaskDuration), runWithoutBlocking)
 	}
 }
 

@@ -3,19 +3,20 @@ package sim
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// The damage family destroys parts of the applied data, at the moment at which package store salvages a table or
-// quarantines its directory. In most runs every key stays intact on a majority of each voter set, so nothing may be
-// lost. In the others a range may be lost: calls for it may then fail, but no answer may be wrong.
+// The damage family damages the files of the engine, which finds that only when it reads them. In most runs every key
+// stays intact on a majority of each voter set, so nothing may be lost. In the others a range may be lost: calls for it
+// may then fail, but no answer may be wrong.
 var _ = registerFamily(family{name: "damage", setUp: setUpDamage, faults: []fault{
-	{"damaged block", 4, damageBlock},
+	{"flipped bit in a run", 3, damageRunFile(flipBit, false)},
+	{"unreadable sector in a run", 1, damageRunFile(markUnreadable, false)},
+	{"missing run file", 1, damageRunFile(removeFile, true)},
+	{"truncated run file", 1, damageRunFile(truncateFile, true)},
 	{"damaged progress record", 1, damageProgress},
 	{"damaged MANIFEST", 1, damageManifest},
 	{"needless discard of lost ranges", 1, requestNeedlessDiscard},
@@ -43,7 +44,8 @@ func setUpDamage(w *world) {
 	w.hooks.lacksData.subscribe(func(query voterQuery) bool { return w.isVoterDamaged(query, keys.MakeFullRange()) })
 	w.hooks.hasDamagedData.subscribe(func(query replicaQuery) bool {
 		// A running node learns of damage when its shards ask the store.
-		return query.node.data.isGarbled(query.partition, keys.MakeFullRange()) && !query.node.data.damage.isUnseen
+		d := query.node.database
+		return query.node.data.isGarbled(query.partition, keys.MakeFullRange()) && (d == nil || d.seenSequence == d.markedSequence)
 	})
 	w.hooks.isUnrecoverable.subscribe(func(record *partitionRecord) bool {
 		return w.mayHaveLostRange(record.id) && w.hasIncompleteVoter(record)
@@ -57,7 +59,7 @@ func setUpDamage(w *world) {
 	})
 	w.hooks.delaysFinalReads.subscribe(func(*world) bool {
 		return slices.ContainsFunc(w.oracle.partitions, func(record *partitionRecord) bool {
-			return w.hasDamagedVoter(record) && !w.hooks.isUnrecoverable.isAnyTrue(record)
+			return w.hasVoterWithDetectedDamage(record) && !w.hooks.isUnrecoverable.isAnyTrue(record)
 		})
 	})
 	w.hooks.onStoreWrite.subscribe(func(query replicaQuery) {
@@ -89,48 +91,40 @@ func (w *world) hasLostStoreBeyondRedundancy(partitionID id.Partition) bool {
 	})
 }
 
-func (w *world) findStoreData(store id.Store) *memoryStore {
+func (w *world) findStoreNode(store id.Store) *node {
 	for _, candidate := range w.nodes {
 		if candidate.storeID == store {
-			return candidate.data
+			return candidate
 		}
 	}
 	return nil
 }
 
-// listPossibleStates returns the states that a partition can have after a crash.
-func (s *memoryStore) listPossibleStates(partitionID id.Partition) []storedPartition {
-	states := []storedPartition{s.partitions[partitionID]}
-	for _, call := range s.unflushed {
-		if call.partition == partitionID {
-			states = append(states, call.previous)
-		}
-	}
-	return states
-}
-
-func (s *memoryStore) isGarbled(partitionID id.Partition, keyRange keys.Range) bool {
-	_, found := s.partitions[partitionID].garbled.FindOverlap(keyRange)
-	return found
-}
-
-// isVoterDamaged reports whether damage has taken a key of keyRange from the voter's disk, or from the source of its copy.
+// isVoterDamaged reports whether damage, detected or not, has taken a key of keyRange from the voter's disk, or from the
+// source of its copy.
 func (w *world) isVoterDamaged(query voterQuery, keyRange keys.Range) bool {
-	data := w.findStoreData(id.Store(query.member.StoreId))
-	if data == nil {
+	n := w.findStoreNode(id.Store(query.member.StoreId))
+	if n == nil {
 		return false
 	}
-	return data.damage.lost.Contains(keys.MakeProgressKey(query.partition)) ||
-		slices.ContainsFunc(data.listPossibleStates(query.partition), func(state storedPartition) bool {
-			_, isGarbled := state.garbled.FindOverlap(keyRange)
-			_, isListed := wire.DecodeKeyRanges(state.progress.GetDamagedRanges()).FindOverlap(keyRange)
-			return isGarbled || isListed
-		}) || hasOverlap(data.damage.lost, keyRange.Intersect(w.findKeyRange(query.partition)))
+	lost := n.findLostRanges()
+	return lost.Contains(keys.MakeProgressKey(query.partition)) || n.data.hasDetectedDamage(query.partition, keyRange) ||
+		hasOverlap(lost, keyRange.Intersect(w.getStoredRange(query.partition)))
 }
 
-func hasOverlap(ranges keys.RangeSet, keyRange keys.Range) bool {
-	_, found := ranges.FindOverlap(keyRange)
-	return found
+// hasDetectedDamage is true until the repair is durable.
+func (m *storeModel) hasDetectedDamage(partitionID id.Partition, keyRange keys.Range) bool {
+	return slices.ContainsFunc(m.listPossibleStates(partitionID), func(state storedPartition) bool {
+		return hasOverlap(state.garbled, keyRange) || hasOverlap(wire.DecodeKeyRanges(state.progress.GetDamagedRanges()), keyRange)
+	})
+}
+
+func (w *world) hasVoterWithDetectedDamage(record *partitionRecord) bool {
+	return slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
+		n := w.findStoreNode(id.Store(member.StoreId))
+		return n != nil &&
+			(n.data.hasDetectedDamage(record.id, keys.MakeFullRange()) || n.findLostRanges().Contains(keys.MakeProgressKey(record.id)))
+	})
 }
 
 // findKeyRange returns an empty range for a partition outside the default table.
@@ -143,19 +137,16 @@ func (w *world) findKeyRange(partitionID id.Partition) keys.Range {
 
 // isVoterCopying reports whether the voter's disk lacks a complete copy, or is in no node.
 func (w *world) isVoterCopying(query voterQuery) bool {
-	data := w.findStoreData(id.Store(query.member.StoreId))
-	if data == nil {
+	n := w.findStoreNode(id.Store(query.member.StoreId))
+	if n == nil {
 		return true
 	}
+	data := n.data
 	// A copy that has received no chunk yet shows only in the log.
 	held := getState[deletionOracle](w).copies[copyKey{id.Store(query.member.StoreId), query.partition}]
 	isReset := held != nil && held.copyEpoch != data.partitions[query.partition].progress.GetCopyEpoch()
 	return isReset || slices.ContainsFunc(data.listPossibleStates(query.partition), func(state storedPartition) bool {
-		cursor := state.progress.GetCopyCursor()
-		if len(state.progress.GetDamagedRanges()) > 0 {
-			cursor = state.progress.ActualCopyCursor
-		}
-		return len(cursor) > 0 || state.progress.GetAppliedIndex() < state.progress.GetCopyIndex()
+		return len(getCopyCursor(state.progress)) > 0 || state.progress.GetAppliedIndex() < state.progress.GetCopyIndex()
 	})
 }
 
@@ -201,135 +192,25 @@ func (w *world) canLoseRange(target *node, partitionID id.Partition, keyRange ke
 		!slices.ContainsFunc(record.listVoterSets(), func(voters []*wire.Member) bool { return !hasMajority(voters, isIntact) })
 }
 
-// admitDamage reports whether the run may damage keyRange of the partitions on target, and records that it does.
-func (w *world) admitDamage(target *node, keyRange keys.Range, partitions ...id.Partition) bool {
+// admitDamage reports whether the run may let target lose the ranges, and records that it does.
+func (w *world) admitDamage(target *node, lost keys.RangeSet) bool {
 	state := getState[damageFaults](w)
-	for _, partitionID := range partitions {
-		if !w.canLoseRange(target, partitionID, keyRange) && (!state.isUnguarded || w.findKeyRange(partitionID).IsEmpty()) {
+	exceeded := map[id.Partition]bool{}
+	for _, partitionID := range target.data.listPartitions() {
+		ranges := lost.Intersect(keys.RangeSet{w.getStoredRange(partitionID)})
+		if lost.Contains(keys.MakeProgressKey(partitionID)) {
+			ranges = keys.RangeSet{keys.MakeFullRange()}
+		}
+		isExceeded := slices.ContainsFunc(ranges, func(keyRange keys.Range) bool { return !w.canLoseRange(target, partitionID, keyRange) })
+		if isExceeded && (!state.isUnguarded || w.findKeyRange(partitionID).IsEmpty()) {
 			return false
 		}
-	}
-	for _, partitionID := range partitions {
-		state.exceeded[partitionID] = state.exceeded[partitionID] || !w.canLoseRange(target, partitionID, keyRange)
-	}
-	return len(partitions) > 0
-}
-
-func (s *memoryStore) listPartitions() []id.Partition {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.partitions)), func(listed id.Partition) bool { return s.partitions[listed].progress == nil })
-}
-
-// chooseReplica returns a node and a partition of the default table of which it has data, or a nil node.
-func (w *world) chooseReplica() (*node, id.Partition) {
-	target := chooseValue(w.random, w.nodes...)
-	partitions := slices.DeleteFunc(target.data.listPartitions(), func(listed id.Partition) bool { return w.findKeyRange(listed).IsEmpty() })
-	if len(partitions) == 0 {
-		return nil, 0
-	}
-	return target, chooseValue(w.random, partitions...)
-}
-
-func damageBlock(i *injector) bool {
-	w := i.world
-	target, partitionID := w.chooseReplica()
-	if target == nil {
-		return false
-	}
-	keyRange := w.findKeyRange(partitionID)
-	bounds := [][]byte{keyRange.Start}
-	for _, row := range target.data.rows.List(keyRange) {
-		bounds = append(bounds, row.Key)
-	}
-	bounds = append(bounds, keyRange.End)
-	first := w.random.IntN(len(bounds) - 1)
-	keyRange = keys.Range{Start: bounds[first], End: bounds[min(first+1+w.random.IntN(chooseValue(w.random, 3, len(bounds))), len(bounds)-1)]}
-	if !w.admitDamage(target, keyRange, partitionID) {
-		return false
-	}
-	target.garbleRange(partitionID, keyRange)
-	target.reportLoss(keyRange)
-	return true
-}
-
-// garbleRange deletes the rows of keyRange and adds one that does not belong there, as an older table would.
-func (n *node) garbleRange(partitionID id.Partition, keyRange keys.Range) {
-	n.world.writeTrace("%s loses the range %v of partition %v", n.name, keyRange, partitionID)
-	batch := makeRangeDeletion(keyRange)
-	if rows := n.data.rows.List(keyRange); len(rows) > 1 {
-		batch.Put(rows[0].Key, rows[1].Value)
-	}
-	n.data.overwriteDurably(partitionID, n.data.partitions[partitionID].progress, batch)
-	n.data.markGarbled(partitionID, keyRange)
-}
-
-// overwriteDurably changes the disk behind the node's back. The store has flushed before it salvages a table.
-func (s *memoryStore) overwriteDurably(partitionID id.Partition, progress *wire.Progress, batch partition.Batch) {
-	s.writeBatches(partitionID, progress, batch)
-	s.unflushed = slices.DeleteFunc(s.unflushed, func(call unflushedCall) bool { return call.partition == partitionID })
-}
-
-func (s *memoryStore) markGarbled(partitionID id.Partition, keyRange keys.Range) {
-	stored := s.partitions[partitionID]
-	stored.garbled = stored.garbled.Add(keyRange)
-	s.partitions[partitionID] = stored
-}
-
-// reportLoss does what package store does after a salvage. The node's callback can be late.
-func (n *node) reportLoss(keyRange keys.Range) {
-	stored := &n.data.damage
-	*stored = storedDamage{lost: stored.lost.Add(keyRange), hasRecord: true, hasQuarantine: true}
-	if n.database == nil {
-		return
-	}
-	stored.isUnseen = true
-	n.database.damage.events = append(n.database.damage.events, keys.RangeSet{keyRange})
-	n.process.runAfter(n.world.drawDelay(20*time.Millisecond), n.core.HandleDamage)
-}
-
-func damageProgress(i *injector) bool {
-	w := i.world
-	target, partitionID := w.chooseReplica()
-	if target == nil || !w.admitDamage(target, keys.MakeFullRange(), partitionID) {
-		return false
-	}
-	target.garbleProgress(partitionID, w.random.Uint64N(3))
-	if w.drawChance(0.5) {
-		i.killProcess(target.machine)
-	}
-	return true
-}
-
-// garbleProgress lets a record show through that is entryCount entries older, and knows of no copy and no damage.
-func (n *node) garbleProgress(partitionID id.Partition, entryCount uint64) {
-	n.world.writeTrace("%s loses the progress of partition %v", n.name, partitionID)
-	progress := n.data.partitions[partitionID].progress
-	n.data.overwriteDurably(partitionID, &wire.Progress{CopyEpoch: progress.CopyEpoch, AppliedIndex: max(progress.AppliedIndex, entryCount+1) - entryCount}, nil)
-	n.reportLoss(keys.MakeKeyRange(keys.MakeProgressKey(partitionID)))
-}
-
-func damageManifest(i *injector) bool {
-	target := chooseValue(i.world.random, i.world.nodes...)
-	if !i.world.admitDamage(target, keys.MakeFullRange(), target.data.listPartitions()...) {
-		return false
-	}
-	i.cutPower(target.machine)
-	target.loseAllTables()
-	return true
-}
-
-// loseAllTables requires a node that is not running.
-func (n *node) loseAllTables() {
-	w := n.world
-	previous := n.data
-	w.writeTrace("%s loses all its tables", n.name)
-	n.data = newMemoryStore()
-	n.data.lastSequence = previous.lastSequence
-	for _, partitionID := range slices.Sorted(maps.Keys(previous.partitions)) {
-		if stored := previous.partitions[partitionID]; stored.progress != nil || len(stored.garbled) > 0 {
-			n.data.markGarbled(partitionID, w.findKeyRange(partitionID))
+		if len(ranges) > 0 {
+			exceeded[partitionID] = isExceeded || state.exceeded[partitionID]
 		}
 	}
-	n.reportLoss(keys.MakeFullRange())
+	maps.Copy(state.exceeded, exceeded)
+	return true
 }
 
 // requestNeedlessDiscard relies on observeDiscard to refuse the loss of a range that a replica still has.

@@ -166,8 +166,7 @@ func swapMemberVolume(i *injector, s *identityFaults) bool {
 func copyVolume(n *node) (copied *volume, end id.Position) {
 	copied = &volume{nodeDisk: n.nodeDisk, owner: n, files: n.device.files.Clone(), wasDamaged: true}
 	copied.hostPrefix = copyHost + n.hostPrefix
-	copied.data = n.data.cloneStore()
-	copied.data.loseUnflushedCalls(n.world.random)
+	copied.data = n.cloneData()
 	copied.quarantinedStoreIDs = slices.Clone(n.quarantinedStoreIDs)
 	return copied, n.device.log.GetDurable()
 }

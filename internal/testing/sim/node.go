@@ -42,6 +42,7 @@ type nodeProcess struct {
 	// seenPositions holds, for each store, the end of the latest durable record of a partition when that store sent
 	// an APPEND or an acknowledgement for the partition that this process has received.
 	seenPositions map[id.Store]id.Position
+	threadSet
 }
 
 func newNode(w *world, index int) *node {
@@ -112,7 +113,7 @@ func (n *node) stopOnError(cause error) {
 
 func (n *node) handleStop(losesPower bool) {
 	n.device.handleStop(losesPower)
-	n.data.loseUnflushedCalls(n.world.random)
+	n.stopStore(losesPower)
 	n.nodeProcess = nodeProcess{}
 }
 

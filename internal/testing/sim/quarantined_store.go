@@ -7,6 +7,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/node/quarantinedstore"
+	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -16,15 +17,16 @@ import (
 type storeFiles struct {
 	id           id.Store
 	files        *memdisk.Disk
-	data         *memoryStore
+	data         *memdisk.Disk
 	incarnations []uint64
 }
 
 // keepStoreFiles moves the current store to the quarantined ones. The process is about to exit.
 func (n *node) keepStoreFiles() {
-	n.data.loseUnflushedCalls(n.world.random)
+	n.data.clearTransientFaults()
+	n.recoverModel(n.data)
 	n.device.files.FailOperation(0)
-	n.quarantinedFiles = append(slices.Clip(n.quarantinedFiles), storeFiles{n.storeID, n.device.files, n.data, n.incarnations})
+	n.quarantinedFiles = append(slices.Clip(n.quarantinedFiles), storeFiles{n.storeID, n.device.files, n.data.files, n.incarnations})
 }
 
 func (d nodeDirectory) findStoreFiles(store id.Store) (storeFiles, error) {
@@ -51,9 +53,11 @@ func (d nodeDirectory) SaveIncarnations(incarnations []uint64, address string) e
 
 func (d nodeDirectory) MeasureStore(store id.Store) (sizeBytes uint64) {
 	if kept, err := d.findStoreFiles(store); err == nil {
-		return kept.data.EstimateSize(0, keys.MakeFullRange())
+		for _, path := range kept.data.ListPaths() {
+			sizeBytes += uint64(len(kept.data.GetContent(path)))
+		}
 	}
-	return 0
+	return sizeBytes
 }
 
 func (d nodeDirectory) ScanQuarantinedLog(store id.Store, visit func(record []byte), visitGap func()) (id.Position, error) {
@@ -65,24 +69,34 @@ func (d nodeDirectory) ScanQuarantinedLog(store id.Store, visit func(record []by
 }
 
 func (d nodeDirectory) OpenQuarantinedData(store id.Store) (quarantinedstore.Data, error) {
-	return d.findStoreFiles(store)
+	kept, err := d.findStoreFiles(store)
+	if err != nil {
+		return nil, err
+	}
+	opened := openOfflineStore(kept.data, true)
+	return quarantinedData{opened.DB, opened.NewShard()}, nil
 }
 
-func (s storeFiles) LoadProgress(partition id.Partition) (*wire.Progress, error) {
-	return s.data.LoadProgress(partition), s.checkDamage(keys.MakeKeyRange(keys.MakeProgressKey(partition)))
+// quarantinedData is a store as a quarantinedstore.Data.
+type quarantinedData struct {
+	*store.DB
+	shard *store.Shard
 }
 
-func (s storeFiles) ScanRows(_ id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error {
-	s.data.Scan(keyRange.Start, keyRange.End, false, visit)
-	return s.checkDamage(keyRange)
+func (d quarantinedData) LoadProgress(partition id.Partition) (*wire.Progress, error) {
+	return d.shard.LoadProgress(partition), d.checkDamage(keys.MakeKeyRange(keys.MakeProgressKey(partition)))
+}
+
+func (d quarantinedData) ScanRows(partition id.Partition, keyRange keys.Range, visit func(key, value []byte) bool) error {
+	d.shard.ScanOffline(partition, keyRange, visit)
+	return d.checkDamage(keyRange)
 }
 
 // checkDamage fails for a lost range that the store's replicas had not saved, as the server does.
-func (s storeFiles) checkDamage(keyRange keys.Range) error {
-	if overlap, found := s.data.damage.lost.FindOverlap(keyRange); found {
+func (d quarantinedData) checkDamage(keyRange keys.Range) error {
+	lost, _ := d.shard.GetDamage(0)
+	if overlap, found := lost.FindOverlap(keyRange); found {
 		return fmt.Errorf("the key range %v is damaged", overlap)
 	}
 	return nil
 }
-
-func (s storeFiles) Close() error { return nil }

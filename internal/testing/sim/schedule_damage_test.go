@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -19,9 +21,23 @@ func (s *script) getPartitionID() id.Partition { return s.oracle.partitions[0].i
 
 func (s *script) damageRange(keyRange keys.Range, nodes ...*node) {
 	for _, target := range nodes {
-		target.garbleRange(s.getPartitionID(), keyRange)
-		target.reportLoss(keyRange)
+		s.writeTrace("%s loses the range %v", target.name, keyRange)
+		// A row that does not belong there shows through, as from an older run.
+		var batch partition.Batch
+		if rows := target.data.rows.List(keyRange); len(rows) > 1 {
+			batch.Put(rows[0].Key, rows[1].Value)
+		}
+		target.overwriteRange(s.getPartitionID(), keyRange, batch, target.data.partitions[s.getPartitionID()].progress, keyRange)
 	}
+}
+
+// loseManifests requires a node that is not running.
+func (n *node) loseManifests() {
+	n.tryDamage(func(files *memdisk.Disk) {
+		for _, name := range manifestNames {
+			flipBit(files, filepath.Join(engineDirectory, name), 0)
+		}
+	}, func(keys.RangeSet) bool { return true })
 }
 
 func (s *script) damagePartition(nodes ...*node) {
@@ -31,7 +47,11 @@ func (s *script) damagePartition(nodes ...*node) {
 func (s *script) waitForDamageRepair(nodes ...*node) {
 	s.waitUntil("the damage is repaired and the quarantined files are deleted", func() bool {
 		return !slices.ContainsFunc(nodes, func(n *node) bool {
-			return n.data.damage.hasQuarantine || n.data.isGarbled(s.getPartitionID(), keys.MakeFullRange())
+			if n.database == nil || n.database.repairedSequence != n.database.damage.GetSequence() {
+				return true
+			}
+			_, hasQuarantine := n.database.MeasureQuarantine()
+			return hasQuarantine || n.data.isGarbled(s.getPartitionID(), keys.MakeFullRange())
 		})
 	})
 }
@@ -111,7 +131,7 @@ func TestDamageSurvivesCrashAfterItsAcknowledgement(t *testing.T) {
 		target := s.secondaries[0]
 		s.dropMessages(matchChunkRequestTo())
 		s.damagePartition(target)
-		s.waitUntil("the store forgets the damage", func() bool { return !target.data.damage.hasRecord })
+		s.waitUntil("the store forgets the damage", func() bool { return len(target.findLostRanges()) == 0 })
 		target.restartAfter(time.Millisecond, true)
 		s.runFor(5 * time.Second)
 		s.dropMessages()
@@ -149,7 +169,7 @@ func TestReplicaWithoutProgressIsRebuiltAndKeepsVoting(t *testing.T) {
 		s.truncateLogs()
 		s.dropMessages(matchChunkRequestTo())
 		s.damagePartition(target)
-		s.waitUntil("the store forgets the damage", func() bool { return !target.data.damage.hasRecord })
+		s.waitUntil("the store forgets the damage", func() bool { return len(target.findLostRanges()) == 0 })
 		s.stopNodes(target)
 		target.garbleProgress(s.getPartitionID(), 0)
 		s.startNodes(target)
@@ -189,7 +209,7 @@ func TestDamagedSuccessorKeepsObsoleteReplica(t *testing.T) {
 func TestRebuiltSuccessorKeepsObsoleteReplica(t *testing.T) {
 	runWithObsoleteReplica(t, func(s *script, successor *node) {
 		s.stopNodes(successor)
-		successor.loseAllTables()
+		successor.loseManifests()
 		s.startNodes(successor)
 	})
 }
@@ -267,8 +287,7 @@ func TestScrubRepairsDivergedRange(t *testing.T) {
 		keyRange := s.writeUnrecordedItem()
 		var batch partition.Batch
 		batch.Put(keyRange.Start, []byte("a wrong value with a valid checksum"))
-		target.data.overwriteDurably(s.getPartitionID(), target.data.partitions[s.getPartitionID()].progress, batch)
-		target.data.markGarbled(s.getPartitionID(), keyRange)
+		target.overwriteRange(s.getPartitionID(), keyRange, batch, target.data.partitions[s.getPartitionID()].progress, keys.Range{})
 		storeID := target.storeID
 		s.primary.process.runAction(func() { s.primary.setTime(s.primary.shards[0]).StartScrub() })
 		s.waitForDamageRepair(target)
@@ -284,7 +303,7 @@ func TestOperatorCanRecoverVotersThatAllLackData(t *testing.T) {
 		s.stopNodes(s.primary)
 		s.stopNodes(s.secondaries...)
 		for _, target := range s.secondaries {
-			target.loseAllTables()
+			target.loseManifests()
 		}
 		s.requireNoNewPrimary(func() {
 			s.startNodes(s.secondaries...)

@@ -188,7 +188,7 @@ func TestPeersDetectOldDisk(t *testing.T) {
 		restored := s.secondaries[0]
 		s.dropMessages(func(from, to *machine, _ any) bool { return from == restored.machine && to == s.managers[0].machine })
 		disk, files := restored.nodeDisk, restored.device.files.Clone()
-		disk.data = restored.data.cloneStore()
+		disk.data = restored.cloneData()
 		s.commitWrite()
 		restored.stopProcess(true)
 		restored.nodeDisk = disk

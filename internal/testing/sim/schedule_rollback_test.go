@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -12,11 +11,6 @@ import (
 
 // promptFailover is far below the wait for a silent voter.
 const promptFailover = 8 * time.Second
-
-// firstChoiceSource makes every IntN of a small bound return 0.
-type firstChoiceSource struct{}
-
-func (firstChoiceSource) Uint64() uint64 { return 1 << 32 }
 
 // rollBackWrite leaves one acknowledged write only on the primary, which has not recorded its commit. It stops the
 // manager and all voters.
@@ -32,7 +26,6 @@ func (s *script) rollBackWrites(writeCount int) (holder, rolledBack, lagging *no
 		s.commitWrite()
 	}
 	// The crash loses the applied index too, which would prove the commit.
-	holder.data.loseUnflushedCalls(rand.New(firstChoiceSource{}))
 	s.stopNodes(holder)
 	s.restoreImageUnseen(rolledBack, image)
 	return holder, rolledBack, lagging

@@ -57,6 +57,7 @@ type parameters struct {
 	copyBytesPerSecond int64
 	// creationVersion is the version of the new cluster, or 0 for the newest.
 	creationVersion id.ClusterVersion
+	storeParameters
 }
 
 func chooseValue[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
@@ -84,6 +85,7 @@ func drawParameters(random *rand.Rand) parameters {
 		largeValueRate:         chooseValue(random, 0, 0, 0, 0, 0, 0.03),
 		copyBytesPerSecond:     chooseValue[int64](random, 0, 512<<10, 4<<20),
 	}
+	p.storeParameters = drawStoreParameters(random)
 	p.replicaCount = min(chooseValue(random, 3, 3, 3, 4, 5), p.nodeCount)
 	p.rackCount = chooseValue(random, 3, 4, p.nodeCount)
 	p.retentionBytes = p.checkpointBytes * chooseValue[id.Position](random, 1, 2, 64)
@@ -174,6 +176,7 @@ func (w *world) reportViolation(format string, arguments ...any) {
 
 // runScenario runs scenario on a new cluster. A panic of the production logic is a violation too.
 func (w *world) runScenario(scenario func()) (result Result) {
+	defer w.stopAllThreads()
 	defer func() {
 		result = Result{Seed: w.seed, SimulatedTime: w.now, EventCount: w.eventCount, Counters: w.counters, Digest: w.digest}
 		switch cause := recover().(type) {
@@ -187,6 +190,17 @@ func (w *world) runScenario(scenario func()) (result Result) {
 	w.startCluster()
 	scenario()
 	return result
+}
+
+// stopAllThreads ends a run.
+func (w *world) stopAllThreads() {
+	for _, n := range w.nodes {
+		if n.database != nil {
+			n.database.countWork()
+		}
+		n.database = nil
+		n.stopThreads()
+	}
 }
 
 func (w *world) drawChance(probability float64) bool {

@@ -27,6 +27,8 @@ type Disk struct {
 	unsyncedChanges []directoryChange
 	// failureCountdown is the number of operations up to and including the one that fails, or 0.
 	failureCountdown int
+	// failingReadCount is the number of the next reads that fail.
+	failingReadCount int
 }
 
 // directoryChange is a creation (no oldPath), a removal (no newPath) or a rename.
@@ -52,6 +54,15 @@ func New() *Disk { return &Disk{files: map[string]*file{}, durableFiles: map[str
 // FailOperation makes the count-th next write, sync or directory change fail with EIO and without effect. Later
 // operations succeed. A count of 0 cancels the failure.
 func (d *Disk) FailOperation(count int) { d.failureCountdown = count }
+
+// FailReads makes the next count reads fail with EIO.
+func (d *Disk) FailReads(count int) { d.failingReadCount = count }
+
+// MarkUnreadable makes every read of the sector that holds offset fail with EIO, also in clones.
+func (d *Disk) MarkUnreadable(path string, offset int) {
+	marked := d.files[path]
+	marked.unreadableSectors = append(slices.Clip(marked.unreadableSectors), offset/sectorSize)
+}
 
 func (d *Disk) beginOperation() error {
 	if d.failureCountdown > 0 {
@@ -85,7 +96,9 @@ func (d *Disk) LosePower(random *rand.Rand) (hadUnsyncedWrites bool) {
 func (d *Disk) Clone() *Disk {
 	clone := New()
 	for path, source := range d.files {
-		clone.files[path] = &file{disk: clone, data: slices.Clone(source.data), durableSize: len(source.data)}
+		clone.files[path] = &file{
+			disk: clone, data: slices.Clone(source.data), durableSize: len(source.data), unreadableSectors: source.unreadableSectors,
+		}
 	}
 	clone.durableFiles = maps.Clone(clone.files)
 	return clone
@@ -161,13 +174,23 @@ type file struct {
 	data        []byte
 	durableSize int
 	// unsyncedWrites is an undo log. undoData holds the bytes that its writes replaced, in the same order.
-	unsyncedWrites []byteRange
-	undoData       []byte
+	unsyncedWrites    []byteRange
+	undoData          []byte
+	unreadableSectors []int
 }
 
 type byteRange struct{ offset, length int }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.disk.failingReadCount > 0 {
+		f.disk.failingReadCount--
+		return 0, syscall.EIO
+	}
+	for _, sector := range f.unreadableSectors {
+		if int(offset) < (sector+1)*sectorSize && sector*sectorSize < int(offset)+len(buffer) {
+			return 0, syscall.EIO
+		}
+	}
 	count := copy(buffer, f.data[min(int(offset), len(f.data)):])
 	if count < len(buffer) {
 		return count, io.EOF

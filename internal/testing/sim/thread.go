@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"iter"
+	"runtime/debug"
+	"slices"
+	"time"
+)
+
+// thread stands for a goroutine of a node that blocks in the store. It is a coroutine, so it runs only within an event.
+type thread struct {
+	resume  func() (delay time.Duration, isSuspended bool)
+	suspend func(delay time.Duration) (isResumed bool)
+	stop    func()
+	onEnd   func()
+}
+
+// threadSet holds the threads of a process that have not ended.
+type threadSet struct {
+	threads []*thread
+	// runningThread is nil outside a thread.
+	runningThread *thread
+}
+
+// threadStop is the panic value that unwinds a suspended thread.
+type threadStop struct{}
+
+// startThread runs body until it ends or calls suspendThread. onEnd follows its end, outside the thread.
+func (n *node) startThread(body, onEnd func()) {
+	started := &thread{onEnd: onEnd}
+	started.resume, started.stop = iter.Pull(func(suspend func(time.Duration) bool) {
+		defer func() {
+			switch cause := recover().(type) {
+			case nil, threadStop:
+			case violation, processExit:
+				panic(cause)
+			default:
+				panic(fmt.Sprintf("%v\n%s", cause, debug.Stack()))
+			}
+		}()
+		started.suspend = suspend
+		body()
+	})
+	n.threads = append(n.threads, started)
+	n.resumeThread(started)
+}
+
+func (n *node) resumeThread(resumed *thread) {
+	n.runningThread = resumed
+	n.data.files.Full = n.device.drawAllocationFailure()
+	delay, isSuspended := resumed.resume()
+	n.data.files.Full = false
+	n.data.isLossOutdated = true
+	n.runningThread = nil
+	if isSuspended {
+		n.device.runAfterIO(delay/2+1, func() { n.resumeThread(resumed) })
+		return
+	}
+	n.threads = slices.DeleteFunc(n.threads, func(listed *thread) bool { return listed == resumed })
+	resumed.onEnd()
+}
+
+// suspendThread lets other events run for up to delay. Outside a thread it returns at once.
+func (s *threadSet) suspendThread(delay time.Duration) {
+	if s.runningThread != nil && !s.runningThread.suspend(delay) {
+		panic(threadStop{})
+	}
+}
+
+// stopThreads ends the suspended threads. A running one is ending its process, and unwinds by itself.
+func (s *threadSet) stopThreads() {
+	for _, stopped := range s.threads {
+		if stopped != s.runningThread {
+			stopped.stop()
+		}
+	}
+	*s = threadSet{}
+}
