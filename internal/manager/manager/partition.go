@@ -248,6 +248,7 @@ func (l *Leader) adjustLoads(p *partitionState, delta int) {
 		target := &l.getNode(p.learner.node).Node
 		nodes = append(nodes, target)
 		target.CopyCount += delta
+		p.table.repairs.learnerCount += delta
 		for _, m := range p.voters {
 			l.getNode(m.node).sourceCount += delta
 		}

@@ -293,7 +293,7 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	if slices.Contains(next.voters, next.learner) {
 		next.clearLearner()
 		message.CopyCount++
-		l.repairs.recordCompletion(l.now, t.copy)
+		l.repairs.recordCompletion(l.now, p)
 		t.copy = copyProgress{}
 	}
 	for _, m := range p.voters {

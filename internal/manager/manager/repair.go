@@ -10,26 +10,9 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-const (
-	// minRepairInterval is the least time between two passes over the repair queue.
-	minRepairInterval = 20 * time.Millisecond
-	// maxRepairMissCount bounds the partitions for which one pass searches a target in vain.
-	maxRepairMissCount = 256
-	// sourceLimitFactor times Options.CopiesPerNode bounds the partitions of one node that have a learner. A copy
-	// reads from only one of the voters.
-	sourceLimitFactor = 4
-)
-
-// repairQueue holds the partitions that wait for a learner.
-type repairQueue struct {
-	// lists[i] holds the partitions with i live voters. An entry counts only if its repairPriority is i.
-	lists [id.MaxInitialReplica + 1][]*partitionState
-	// isDue is true if a partition may have become repairable since the last pass.
-	isDue    bool
-	passTime time.Duration
-	// meanDuration is a moving average of the time that a copy takes.
-	meanDuration time.Duration
-}
+// sourceLimitFactor times the limit of a node's learners bounds its partitions that have a learner. A copy reads from
+// only one of the voters.
+const sourceLimitFactor = 4
 
 // copyProgress is the latest state of a learner's copy.
 type copyProgress struct {
@@ -82,52 +65,6 @@ func (c *copyProgress) estimateSecondsLeft() float64 {
 	return float64(c.totalBytes-c.copiedBytes) / c.bytesPerSecond
 }
 
-func (q *repairQueue) recordCompletion(now time.Duration, progress copyProgress) {
-	switch duration := now - progress.startTime; {
-	case progress.startTime == 0: // An earlier Leader started the copy.
-	case q.meanDuration == 0:
-		q.meanDuration = duration
-	default:
-		q.meanDuration += (duration - q.meanDuration) / 16
-	}
-}
-
-func (q *repairQueue) setPriority(p *partitionState, isQueued bool, liveCount int) {
-	priority := uint8(0)
-	if isQueued {
-		priority = uint8(min(max(liveCount, 1), len(q.lists)-1))
-	}
-	if priority != p.repairPriority && isQueued {
-		q.lists[priority] = append(q.lists[priority], p)
-		q.isDue = true
-	}
-	p.repairPriority = priority
-}
-
-func (q *repairQueue) countQueued() int {
-	count := 0
-	for priority, list := range q.lists {
-		for _, p := range list {
-			if int(p.repairPriority) == priority && !p.table.isDropped {
-				count++
-			}
-		}
-	}
-	return count
-}
-
-func (q *repairQueue) isEmpty() bool {
-	return !slices.ContainsFunc(q.lists[:], func(list []*partitionState) bool { return len(list) > 0 })
-}
-
-// getDeadline returns the time of the next pass, or fallback if none is due.
-func (q *repairQueue) getDeadline(fallback time.Duration) time.Duration {
-	if q.isDue && !q.isEmpty() {
-		return q.passTime + minRepairInterval
-	}
-	return fallback
-}
-
 // findDeficit reports whether p needs a new replica, and which voter that replaces. It replaces none if the partition
 // has too few voters.
 func (l *Leader) findDeficit(p *partitionState) (replaced replicaMember, needsCopy bool) {
@@ -156,42 +93,15 @@ func (l *Leader) findDeficit(p *partitionState) (replaced replicaMember, needsCo
 	return replicaMember{}, false
 }
 
-// scheduleRepairs starts copies, for the partitions with the fewest live voters first.
-func (l *Leader) scheduleRepairs() {
-	q := &l.repairs
-	if q.isEmpty() || l.now < q.passTime+minRepairInterval || !q.isDue && l.now < q.passTime+pollInterval {
-		return
-	}
-	for priority, list := range q.lists {
-		var missed []*partitionState
-		waiting := slices.DeleteFunc(list, func(p *partitionState) bool {
-			if int(p.repairPriority) != priority || p.table.isDropped {
-				return true
-			}
-			if len(missed) >= maxRepairMissCount || !l.rateController.hasCredit() || !l.canStartCopy(p) {
-				return false
-			}
-			if !l.startRepair(p) {
-				missed = append(missed, p)
-			}
-			return true
-		})
-		// The misses go last, so that every partition gets its turn.
-		q.lists[priority] = append(waiting, missed...)
-	}
-	q.isDue = !l.rateController.hasCredit()
-	q.passTime = l.now
-}
-
 // canStartCopy reports whether p is serving, has no change in progress, and has sources that are not too busy.
-func (l *Leader) canStartCopy(p *partitionState) bool {
+func (l *Leader) canStartCopy(p *partitionState, copyLimit int) bool {
 	if p.change != noChange || p.sequence > l.commands.appliedSequence || p.health.isUnavailable() {
 		return false
 	}
 	return !slices.ContainsFunc(p.voters, func(m replicaMember) bool {
 		n := l.getNode(m.node)
 		return n.condition.isReachable && n.condition.store == m.store && !n.condition.isEvacuating &&
-			n.sourceCount >= sourceLimitFactor*l.options.CopiesPerNode
+			n.sourceCount >= sourceLimitFactor*copyLimit
 	})
 }
 
@@ -219,13 +129,13 @@ func (l *Leader) chooseRepairTarget(p *partitionState, replaced replicaMember, c
 	return placement.ChooseTarget(l.loads, kept, excluded, copyLimit)
 }
 
-func (l *Leader) startRepair(p *partitionState) bool {
+func (l *Leader) startRepair(p *partitionState, copyLimit int) bool {
 	replaced, needsCopy := l.findDeficit(p)
 	if !needsCopy {
 		p.repairPriority = 0
 		return true
 	}
-	target := l.chooseRepairTarget(p, replaced, l.options.CopiesPerNode)
+	target := l.chooseRepairTarget(p, replaced, copyLimit)
 	if target == nil {
 		return false
 	}

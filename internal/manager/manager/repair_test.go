@@ -171,3 +171,20 @@ func TestVoterRebuiltInPlaceCountsAsMissing(t *testing.T) {
 	c.holdsCopies = false
 	c.runUntilIdle()
 }
+
+func TestSmallTableIsNotRepairedAfterLargeTable(t *testing.T) {
+	const partitionCount = 2000
+	c := startCluster(t, 5, 5, partitionCount, Options{})
+	c.invokeMethod("CreateTable", &keelsonv1.CreateTableRequest{Name: "events", PartitionCount: 5}, &keelsonv1.CreateTableResponse{})
+	c.runUntilIdle()
+	c.killNodes(c.nodes[0])
+	c.runFor(299 * time.Second)
+	events := c.leader.findTable("events")
+	if events.underReplicatedCount == 0 {
+		t.Fatal("the dead node had no replica of the table with 5 partitions")
+	}
+	c.runUntil(time.Minute, "the table with 5 partitions is repaired", func() bool { return events.underReplicatedCount == 0 })
+	if count := c.getStatus().CopiesTotal; count > partitionCount/20 {
+		t.Errorf("%d copies have ended with or before those of the table with 5 partitions, expected at most %d", count, partitionCount/20)
+	}
+}

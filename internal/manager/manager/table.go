@@ -34,6 +34,7 @@ type table struct {
 	loadedCount int
 	// All partitions before placementIndex are placed.
 	placementIndex int
+	repairs        tableRepairs
 }
 
 func (l *Leader) addTable(encoded *wire.TableRecord) *table {

@@ -13,6 +13,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
+	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -137,7 +139,16 @@ func (m *partitionModel) replaceRandomRange(shard *Shard, random *rand.Rand) {
 	for _, row := range puts.listRows(keyRange, false, math.MaxInt) {
 		chunk.Put([]byte(row[0]), fmt.Append(nil, random.Uint32()))
 	}
-	shard.ReplaceRange(m.id, keyRange, chunk, m.recordBatch(append(deletion, chunk...)))
+	progress := m.recordBatch(append(deletion, chunk...))
+	if len(chunk) == 0 || random.IntN(2) == 0 {
+		shard.ReplaceRange(m.id, keyRange, chunk, progress)
+		return
+	}
+	encoder := run.NewPortableEncoder(random.Uint64(), len(chunk))
+	for row := range chunk.IterateMutations() {
+		encoder.AddPut(row.Key, row.Value)
+	}
+	shard.InstallExtent(m.id, keyRange, encoder.Finish(), progress)
 }
 
 func (m *partitionModel) checkScan(t *testing.T, shard *Shard, keyRange keys.Range, reverse bool, limit int) {
@@ -266,4 +277,22 @@ func TestDropRemovesDataAndProgress(t *testing.T) {
 		}
 		testutil.RequireNoError(t, db.Close())
 	})
+}
+
+func TestChunkBacklogPausesCopiesAndNoWrites(t *testing.T) {
+	const memoryBytes = 16 << 20
+	db := (&runDisk{Disk: memdisk.New()}).openStore(t, memoryBytes)
+	defer func() { testutil.RequireNoError(t, db.Close()) }()
+	shard, model := db.NewShard(), newPartitionModel(0)
+	var chunk partition.Batch
+	chunk.Put(model.prefixes[2], make([]byte, 2*memoryBytes))
+	shard.ReplaceRange(model.id, model.keyRange, chunk, &wire.Progress{})
+	if !shard.HasChunkBacklog() || shard.IsCongested() || shard.IsOverloaded() {
+		t.Fatalf("HasChunkBacklog, IsCongested and IsOverloaded are %v, %v and %v, expected only the first",
+			shard.HasChunkBacklog(), shard.IsCongested(), shard.IsOverloaded())
+	}
+	db.RunBackgroundStep()
+	if shard.HasChunkBacklog() {
+		t.Fatal("the backlog has outlasted its commit")
+	}
 }

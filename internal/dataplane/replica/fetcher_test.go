@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/memstore"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// startRebuildOfNode2 leaves node 2 behind the primary's log. The first source of its copy is node 1.
+func startRebuildOfNode2(t *testing.T) *testCluster {
+	t.Helper()
+	c := newTestCluster(t)
+	c.nodes[2].isCutOff = true
+	for index := range 40 {
+		c.requireOutcome(c.putValue(0, fmt.Sprint("key", index), "value"), outcomeSucceeded)
+	}
+	c.advanceTime(time.Second)
+	c.nodes[0].runCheckpoint(true)
+	c.nodes[2].isCutOff = false
+	return c
+}
+
+func TestDamagedExtentIsNotInstalled(t *testing.T) {
+	c := startRebuildOfNode2(t)
+	flipCount := 0
+	c.nodes[1].onSend = func(message *wire.PeerMessage) {
+		if extent := message.Chunk.GetExtent(); len(extent) > 0 {
+			extent[20] ^= 1
+			flipCount++
+		}
+	}
+	c.advanceTime(chunkTimeout)
+	statistics := c.nodes[2].host.GetStatistics()
+	if flipCount != 1 || statistics.UnreadableMessages != 1 || statistics.Copying != 0 {
+		t.Fatalf("after %d damaged extents the statistics are %+v, expected 1 that is refused, and a complete copy", flipCount, statistics)
+	}
+	c.requireSameData(0, 2)
+}
+
+func TestSilentSourceCostsOneTimeout(t *testing.T) {
+	c := startRebuildOfNode2(t)
+	c.nodes[1].isCutOff = true
+	requestCounts := map[uint64]int{}
+	c.nodes[2].onSend = func(message *wire.PeerMessage) {
+		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST {
+			requestCounts[message.ToReplica]++
+		}
+	}
+	c.advanceTime(2 * chunkTimeout)
+	if requestCounts[c.nodes[1].member.ReplicaId] != 1 || requestCounts[c.nodes[0].member.ReplicaId] < 2 {
+		t.Fatalf("the request counts by replica are %v, expected 1 for node 1 and several for node 0", requestCounts)
+	}
+	c.requireSameData(0, 2)
+}
+
+func TestLargeChunksTakeTurns(t *testing.T) {
+	h := NewHost(Config{Store: memstore.New(), ChunkBytes: 1, MaxChunkBytes: 2})
+	h.SetTime(time.Second, 0)
+	var fetchers []*rangeFetcher
+	for index := range maxLargeChunks + 2 {
+		fetchers = append(fetchers, &rangeFetcher{replica: &replica{host: h}, chunkBytes: 2})
+		if hasMemory := fetchers[index].acquireMemory(); hasMemory != (index < maxLargeChunks) {
+			t.Fatalf("acquireMemory of fetcher %d returned %v with a limit of %d", index, hasMemory, maxLargeChunks)
+		}
+	}
+	fetchers[0].releaseAttempt()
+	next := fetchers[maxLargeChunks]
+	if next.replica.deadline != h.now || !next.acquireMemory() || fetchers[0].acquireMemory() || fetchers[maxLargeChunks+1].acquireMemory() {
+		t.Fatal("the released memory did not go to the first waiting fetcher alone")
+	}
+}

@@ -1,0 +1,79 @@
+package nodecore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+)
+
+// pacedNode is a node whose reads take slowLatency while a copy moves more than harmlessRate.
+type pacedNode struct {
+	pacer                     copyPacer
+	totals                    [requestClassCount]latencyHistogram
+	now                       time.Duration
+	usualLatency, slowLatency time.Duration
+	harmlessRate              float64
+}
+
+func newPacedNode(harmlessRate float64) *pacedNode {
+	n := &pacedNode{now: time.Second, usualLatency: 2 * time.Millisecond, slowLatency: 5 * time.Millisecond, harmlessRate: harmlessRate}
+	n.pacer.sumLatencies = func() [requestClassCount]latencyHistogram { return n.totals }
+	n.runFor(time.Minute, false)
+	return n
+}
+
+// runFor returns the bytes a second that the copy has received.
+func (n *pacedNode) runFor(duration time.Duration, isCopying bool) (bytesPerSecond float64) {
+	const chunkBytes, stepDuration = 1 << 20, time.Millisecond
+	var requestTime time.Duration
+	for end := n.now + duration; n.now < end; n.now += stepDuration {
+		if isCopying && n.now >= requestTime {
+			requestTime = n.now + n.pacer.reserveBandwidth(n.now, replica.CopyReceived, chunkBytes)
+			bytesPerSecond += chunkBytes / duration.Seconds()
+		}
+		latency := n.usualLatency
+		if isCopying && n.pacer.rate > n.harmlessRate {
+			latency = n.slowLatency
+		}
+		n.totals[RequestRead][findLatencyBucket(latency)]++
+		if n.now%maintenanceInterval == 0 {
+			n.pacer.learnBaseline()
+		}
+	}
+	return bytesPerSecond
+}
+
+func requireRate(t *testing.T, actual, lowest, highest float64) {
+	t.Helper()
+	if actual < lowest || actual > highest {
+		t.Fatalf("the copy received %.0f bytes/s, expected %.0f to %.0f", actual, lowest, highest)
+	}
+}
+
+func TestCopyRateFollowsLatency(t *testing.T) {
+	for _, harmlessRate := range []float64{16 << 20, 300 << 20} {
+		n := newPacedNode(harmlessRate)
+		n.runFor(10*time.Second, true)
+		requireRate(t, n.runFor(time.Minute, true), 0.8*harmlessRate, harmlessRate)
+	}
+}
+
+func TestCopyRateHasFloorAndLimit(t *testing.T) {
+	n := newPacedNode(0)
+	n.runFor(3*time.Second, true)
+	requireRate(t, n.runFor(20*time.Second, true), 0.95*minCopyRate, 1.05*minCopyRate)
+
+	const limit = 3 << 20
+	n = newPacedNode(1 << 30)
+	n.pacer.maxReceiveRate = limit
+	requireRate(t, n.runFor(time.Minute, true), 0.95*limit, 1.05*limit)
+}
+
+func TestCopyRateRecoversAfterWorkloadHasChanged(t *testing.T) {
+	const harmlessRate = 100 << 20
+	n := newPacedNode(harmlessRate)
+	n.usualLatency, n.slowLatency = 20*time.Millisecond, 50*time.Millisecond
+	n.runFor(90*time.Second, true)
+	requireRate(t, n.runFor(time.Minute, true), 0.8*harmlessRate, harmlessRate)
+}
