@@ -86,6 +86,8 @@ type Config struct {
 	DamageLog partition.DamageLog
 	// ChunkBytes is the size of the rows of a chunk. The chunks of a copy grow from it up to MaxChunkBytes.
 	ChunkBytes, MaxChunkBytes int
+	// EncoderPool, which may be nil, keeps the memory of sent chunks.
+	EncoderPool Pool
 	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
 	// so that it does not lose its log to sustained overload. 0 means unlimited.
 	MaxLagBytes id.Position
@@ -171,6 +173,9 @@ type Host struct {
 func NewHost(config Config) *Host {
 	if config.DamageLog == nil {
 		config.DamageLog = undamagedLog{config.Store}
+	}
+	if config.EncoderPool == nil {
+		config.EncoderPool = emptyPool{}
 	}
 	config.MaxChunkBytes = max(config.MaxChunkBytes, config.ChunkBytes)
 	return &Host{

@@ -35,8 +35,9 @@ type scrubBallot struct {
 	digest uint64
 }
 
-// StartScrub makes the replicas of the next primary, in rotation, read and compare their next range of data.
-func (h *Host) StartScrub() {
+// StartScrub makes the replicas of the next primary, in rotation, read and compare their next range of data. It returns
+// false if the Host has no primary.
+func (h *Host) StartScrub() (hasPrimary bool) {
 	var first, next *replica
 	for _, r := range h.replicas {
 		if r.primary == nil || !r.primary.isFinalized() {
@@ -53,16 +54,17 @@ func (h *Host) StartScrub() {
 		next = first
 	}
 	if next == nil {
-		return
+		return false
 	}
 	h.lastScrubbed = next.partition
 	if vote := next.primary.scrubVote; vote != nil && len(vote.ballots) <= len(next.primary.followers) && h.now < vote.deadline {
-		return
+		return true
 	}
 	if code, _ := next.primary.CheckCapacity(); code == wire.Code_CODE_OK {
 		payload := mustMarshal(&wire.ScrubRange{StartKey: next.progress.ScrubCursor})
 		next.primary.scrubVote = &scrubVote{index: next.primary.appendEntry(wire.EntryKind_ENTRY_KIND_SCRUB, payload), deadline: h.now + scrubVoteTimeout}
 	}
+	return true
 }
 
 // scrubRange executes a scrub entry. Every consistent replica has the same data when it applies that entry.

@@ -19,6 +19,17 @@ const (
 	maxLargeChunkLoads = 4
 )
 
+// Pool is the interface of a sync.Pool.
+type Pool interface {
+	Get() any
+	Put(value any)
+}
+
+type emptyPool struct{}
+
+func (emptyPool) Get() any { return nil }
+func (emptyPool) Put(any)  {}
+
 func (r *replica) handleChunkRequest(from address, request *wire.PeerMessage) {
 	refusal := r.makeChunkRefusal(from, request.Round)
 	keyRange := r.clipChunk(request.Chunk, refusal)
@@ -71,10 +82,13 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 	if h.chunkLoadCount >= maxLargeChunkLoads {
 		query.ByteLimit = min(query.ByteLimit, h.config.ChunkBytes)
 	}
-	var encoder *run.PortableEncoder
+	encoder, isPooled := h.config.EncoderPool.Get().(*run.PortableEncoder)
+	if !isPooled {
+		encoder = &run.PortableEncoder{}
+	}
+	// Two extents with this salt begin with the same rows.
+	encoder.Reset(xxh3.HashSeed(keyRange.Start, uint64(index)), query.ByteLimit)
 	if chunk.AcceptsExtent {
-		// Two extents with this salt begin with the same rows.
-		encoder = run.NewPortableEncoder(xxh3.HashSeed(keyRange.Start, uint64(index)), query.ByteLimit)
 		query.VisitRow = encoder.AddPut
 	}
 	completeChunk := func(rows *partition.Rows) {
@@ -86,6 +100,7 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 	r.chunkLoadCount++
 	h.chunkLoadCount++
 	r.loadSnapshot(query, completeChunk, func(_ *partition.Rows, isIntact bool) {
+		defer h.config.EncoderPool.Put(encoder)
 		r.chunkLoadCount--
 		h.chunkLoadCount--
 		if !r.canAnswerAs(replicaID) {

@@ -36,9 +36,13 @@ func (n *Node) measureStore() error {
 
 func (n *Node) scheduleScrub(shardIndex int, delay time.Duration) {
 	n.driver.ScheduleTask(QueueMaintenance, delay, func() error {
-		s := n.shards[shardIndex]
-		s.runAction(s.StartScrub)
-		n.scheduleScrub((shardIndex+1)%len(n.shards), n.getScrubInterval())
+		hasPrimary := false
+		for count := 0; count < len(n.shards) && !hasPrimary; count++ {
+			s := n.shards[shardIndex]
+			s.runAction(func() { hasPrimary = s.StartScrub() })
+			shardIndex = (shardIndex + 1) % len(n.shards)
+		}
+		n.scheduleScrub(shardIndex, n.getScrubInterval())
 		return nil
 	})
 }

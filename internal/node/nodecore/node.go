@@ -73,6 +73,7 @@ type Node struct {
 	peerHighWaterMarks   sync.Map
 	copyPacer            copyPacer
 	isCopyFlushScheduled atomic.Bool
+	encoderPool          sync.Pool
 }
 
 // New returns a Node that does nothing until Recover.

@@ -33,7 +33,7 @@ func (n *Node) newShard(index int) *Shard {
 		Host: replica.Config{
 			Node: n.id, StoreID: n.storeID, Environment: replicaEnvironment{s}, Store: s.store, DamageLog: s.store,
 			ChunkBytes: n.config.Limits.ChunkBytes, MaxChunkBytes: n.config.Limits.MaxChunkBytes,
-			MaxLagBytes: n.config.Limits.RetentionBytes / 2,
+			EncoderPool: &n.encoderPool, MaxLagBytes: n.config.Limits.RetentionBytes / 2,
 		},
 		Workflows: activation.Config{ShardIndex: uint8(index)},
 	}

@@ -135,7 +135,7 @@ func (n *node) recoverCore() error {
 	if err != nil {
 		return err
 	}
-	limits := nodecore.ComputeLimits(n.id, uint64(n.config.MemoryBytes), directory.retentionBytes, n.config.CopyBytesPerSecond)
+	limits := nodecore.ComputeLimits(n.id, n.getShardCount(), uint64(n.config.MemoryBytes), directory.retentionBytes, n.config.CopyBytesPerSecond)
 	limits.ScrubBytesPerSecond = n.config.ScrubBytesPerSecond
 	n.core = nodecore.New(nodecore.Config{
 		Identity: agent.Identity{

@@ -15,17 +15,16 @@ import (
 // IndexBytes (4 bytes) and IndexChecksum (8), both little-endian.
 const trailerBytes = 12
 
-// PortableEncoder encodes one portable extent. A nil PortableEncoder is an empty one that takes no rows.
+// PortableEncoder encodes one portable extent at a time. Its zero value needs Reset.
 type PortableEncoder struct {
 	builder  Builder
 	maxBytes int
 }
 
-// NewPortableEncoder takes the salt of Builder.Reset, and the approximate limit of the size of the rows.
-func NewPortableEncoder(salt uint64, maxBytes int) *PortableEncoder {
-	e := &PortableEncoder{maxBytes: maxBytes}
+// Reset takes the salt of Builder.Reset, and the approximate limit of the size of the rows.
+func (e *PortableEncoder) Reset(salt uint64, maxBytes int) {
+	e.maxBytes = maxBytes
 	e.builder.Reset(salt, DefaultBlockBytes)
-	return e
 }
 
 // AddPut is Builder.AddRow.
@@ -38,9 +37,9 @@ func (e *PortableEncoder) AddPut(key, value []byte) {
 	e.builder.AddRow(&partition.Mutation{Operation: partition.OperationPut, Key: key, Value: value})
 }
 
-// Finish returns the portable extent, or nil if it has no row.
+// Finish returns the portable extent, which is valid until Reset, or nil if it has no row.
 func (e *PortableEncoder) Finish() []byte {
-	if e == nil || e.builder.IsEmpty() {
+	if e.builder.IsEmpty() {
 		return nil
 	}
 	b := &e.builder

@@ -12,7 +12,8 @@ import (
 )
 
 func makePortable(rowCount int) (portable []byte, puts partition.Batch) {
-	encoder := NewPortableEncoder(1, 1<<20)
+	var encoder PortableEncoder
+	encoder.Reset(1, 1<<20)
 	for index := range uint64(rowCount) {
 		key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 1), index/4)
 		key, value := fmt.Append(key, index%4), bytes.Repeat(fmt.Append(nil, index), 40)
@@ -47,7 +48,8 @@ func TestPortableExtentIsRefusedAfterAnyChange(t *testing.T) {
 }
 
 func TestPortableExtentWithDeleteIsRefused(t *testing.T) {
-	encoder := NewPortableEncoder(1, 1)
+	var encoder PortableEncoder
+	encoder.Reset(1, 1)
 	encoder.builder.AddRow(&partition.Mutation{Operation: partition.OperationDelete, Key: bytes.Repeat([]byte{1}, MinKeyBytes)})
 	if err := VerifyPortable(encoder.Finish(), keys.MakeFullRange()); !errors.Is(err, ErrInvalid) {
 		t.Fatalf("the error is %v, expected ErrInvalid", err)

@@ -144,7 +144,8 @@ func (m *partitionModel) replaceRandomRange(shard *Shard, random *rand.Rand) {
 		shard.ReplaceRange(m.id, keyRange, chunk, progress)
 		return
 	}
-	encoder := run.NewPortableEncoder(random.Uint64(), len(chunk))
+	var encoder run.PortableEncoder
+	encoder.Reset(random.Uint64(), len(chunk))
 	for row := range chunk.IterateMutations() {
 		encoder.AddPut(row.Key, row.Value)
 	}
