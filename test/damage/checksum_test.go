@@ -13,7 +13,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
-	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
+	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -39,9 +39,9 @@ func (f *fixture) visitStore(node *harness.Process, visit func(shard *store.Shar
 	f.t.Helper()
 	partitionIDs := f.listPartitionIDs()
 	f.Kill(node)
-	manifestPath, _ := findCurrentManifest(f.t, node)
+	manifestPath := listManifests(f.t, node)[0]
 	db, err := store.Open(store.Options{Options: engine.Options{Logger: slog.New(slog.DiscardHandler)}}, func(options engine.Options) (engine.Engine, error) {
-		return pebbleengine.Open(filepath.Dir(manifestPath), options, nil)
+		return runengine.Open(filepath.Dir(manifestPath), options, runengine.Options{})
 	})
 	testutil.RequireNoError(f.t, err)
 	shard := db.NewShard()

@@ -1,4 +1,4 @@
-// Package damage_test damages the applied data of real nodes: their tables, and the files that list the tables.
+// Package damage_test damages the applied data of real nodes: the files with their rows, and the manifests that list those.
 package damage_test
 
 import (
@@ -24,11 +24,11 @@ import (
 )
 
 const (
-	// Each partition key has itemCount items of valueBytes, so that each item fills a block of a table. The tests damage
+	// Each partition key has itemCount items of valueBytes, so that each item fills a block. The tests damage
 	// the item in the middle, whose neighbours bound the damaged range.
 	itemCount, damagedItem = 5, 2
 	valueBytes             = 16 << 10
-	// The first targetKeyCount of the keyCount partition keys are in tables on every node.
+	// The first targetKeyCount of the keyCount partition keys are in files on every node.
 	keyCount, targetKeyCount = 56, 24
 	waitTimeout              = 90 * time.Second
 )
@@ -129,37 +129,52 @@ func (f *fixture) requireKeysOn(node *harness.Process, excludedKeys ...int) {
 	f.requireKeys(excludedKeys...)
 }
 
-// listStoreFiles omits the quarantined files.
-func listStoreFiles(node *harness.Process, pattern string) []string {
-	return slices.DeleteFunc(node.ListDataFiles(pattern), func(path string) bool { return strings.Contains(path, ".quarantine/") })
+type filePosition struct {
+	path   string
+	offset int64
 }
 
-// locateItem returns the offset of the middle item of key in each table that holds it.
-func locateItem(node *harness.Process, key int) map[string]int64 {
-	offsets, pattern := map[string]int64{}, generateValue(key, damagedItem)[valueBytes/2:][:16]
-	for _, path := range listStoreFiles(node, "*.sst") {
-		// A compaction may have deleted the file.
+// locateItem returns the position of each copy of the middle item of key.
+func locateItem(node *harness.Process, key int) (positions []filePosition) {
+	pattern := generateValue(key, damagedItem)[valueBytes/2:][:16]
+	for _, path := range node.ListRowFiles() {
+		// A merge may have deleted the file.
 		content, _ := os.ReadFile(path)
-		if offset := bytes.Index(content, pattern); offset >= 0 {
-			offsets[path] = int64(offset)
+		for end := len(content); ; {
+			if end = bytes.LastIndex(content[:end], pattern); end < 0 {
+				break
+			}
+			positions = append(positions, filePosition{path, int64(end)})
 		}
 	}
-	return offsets
+	return positions
 }
 
-// stopWithItem kills node at a time when a table holds the middle item of key, and returns locateItem.
-func (f *fixture) stopWithItem(node *harness.Process, key int) map[string]int64 {
+// flipBitInItem damages the middle item of key on a node that is not running.
+func (f *fixture) flipBitInItem(node *harness.Process, key int) {
+	f.t.Helper()
+	positions := locateItem(node, key)
+	if len(positions) == 0 {
+		f.t.Fatalf("no file of %s holds %s", node, formatKey(key))
+	}
+	for _, position := range positions {
+		f.FlipBit(position.path, position.offset)
+	}
+}
+
+// stopWithItem kills node at a time when a file holds the middle item of key, and returns locateItem.
+func (f *fixture) stopWithItem(node *harness.Process, key int) []filePosition {
 	f.t.Helper()
 	f.waitForFlush(node)
 	f.Kill(node)
-	offsets := locateItem(node, key)
-	if len(offsets) == 0 {
-		f.t.Fatalf("no table of %s holds %s", node, formatKey(key))
+	positions := locateItem(node, key)
+	if len(positions) == 0 {
+		f.t.Fatalf("no file of %s holds %s", node, formatKey(key))
 	}
-	return offsets
+	return positions
 }
 
-// waitForFlush returns once the target keys are in tables that Pebble's MANIFEST lists. A flush that started after theirs
+// waitForFlush returns once the target keys are in files that the manifest lists. A flush that started after theirs
 // proves that.
 func (f *fixture) waitForFlush(node *harness.Process) {
 	f.t.Helper()
@@ -255,7 +270,7 @@ func (f *fixture) runCommand(arguments ...string) string {
 
 func findLargestFile(t *testing.T, node *harness.Process, pattern string) (path string, size int64) {
 	t.Helper()
-	for _, candidate := range listStoreFiles(node, pattern) {
+	for _, candidate := range node.ListStoreFiles(pattern) {
 		info, err := os.Stat(candidate)
 		testutil.RequireNoError(t, err)
 		if info.Size() >= size {

@@ -11,18 +11,19 @@ import (
 	"testing"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-// startAndRequireTables starts node, and requires that it has deleted none of its tables when it has opened its store. No
+// startAndRequireRuns starts node, and requires that it has deleted none of its runs when it has opened its store. No
 // other node may run, so that no repair can end before the check.
-func (f *fixture) startAndRequireTables(node *harness.Process) {
+func (f *fixture) startAndRequireRuns(node *harness.Process) {
 	f.t.Helper()
-	// Tables that an interrupted flush or compaction has left are no data.
+	// Files that an interrupted flush or merge has left are no data.
 	var required []string
 	for key := range targetKeyCount {
-		if offsets := locateItem(node, key); len(offsets) > 0 {
+		if len(locateItem(node, key)) > 0 {
 			required = append(required, string(generateValue(key, damagedItem)[valueBytes/2:][:16]))
 		}
 	}
@@ -34,24 +35,26 @@ func (f *fixture) startAndRequireTables(node *harness.Process) {
 		}
 		return nil
 	})
-	// A compaction can move an item between the listing and the reads, so one attempt is not enough.
-	f.WaitUntil(waitTimeout, "the tables of "+node.Name+" still hold their items", func() error {
+	// A merge can move an item between the listing and the reads, so one attempt is not enough.
+	f.WaitUntil(waitTimeout, "the files of "+node.Name+" still hold their items", func() error {
 		missing := slices.Clone(required)
-		for _, path := range node.ListDataFiles("*.sst") {
+		for _, path := range node.ListDataFiles("*.run*") {
 			content, _ := os.ReadFile(path)
 			missing = slices.DeleteFunc(missing, func(pattern string) bool { return bytes.Contains(content, []byte(pattern)) })
 		}
 		if len(missing) > 0 {
-			return errors.New("tables were deleted")
+			return errors.New("files were deleted")
 		}
 		return nil
 	})
 }
 
-func findCurrentManifest(t *testing.T, node *harness.Process) (path string, size int64) {
+// listManifests returns both copies.
+func listManifests(t *testing.T, node *harness.Process) []string {
 	t.Helper()
-	markers := listStoreFiles(node, "marker.manifest.*")
-	return findLargestFile(t, node, strings.TrimPrefix(filepath.Ext(markers[len(markers)-1]), "."))
+	paths := node.ListStoreFiles("MANIFEST-[AB]")
+	testutil.RequireValue(t, "the number of manifests", len(paths), 2)
+	return paths
 }
 
 func TestDamagedManifestOnCopiedNodeDeletesNothing(t *testing.T) {
@@ -66,10 +69,11 @@ func TestDamagedManifestOnCopiedNodeDeletesNothing(t *testing.T) {
 	f.storeIDs = f.ListStoreIDs()
 	f.waitForFlush(node)
 	f.Kill(nodes...)
-	path, _ := findCurrentManifest(t, node)
-	// The offset is in the second record, so that the first is an empty store.
-	f.FlipBit(path, 60)
-	f.startAndRequireTables(node)
+	for _, path := range listManifests(t, node) {
+		// The offset is in the second record, so that the first is an empty store.
+		f.FlipBit(path, wal.PageSize+20)
+	}
+	f.startAndRequireRuns(node)
 	f.waitForMetric(node, "keelson_quarantined_file_bytes", isPositive)
 	f.waitForWarning("damaged")
 
@@ -81,52 +85,74 @@ func TestDamagedManifestOnCopiedNodeDeletesNothing(t *testing.T) {
 	f.requireKeysOn(node)
 }
 
-func TestDamagedOrMissingFileIsRepaired(t *testing.T) {
-	t.Parallel()
-	removeFiles := func(pattern string) func(*fixture, *harness.Process) {
-		return func(f *fixture, node *harness.Process) {
-			for _, path := range listStoreFiles(node, pattern) {
-				testutil.RequireNoError(f.t, os.Remove(path))
-			}
+// fileFault damages a node that is not running.
+type fileFault func(*fixture, *harness.Process)
+
+func removeFiles(pattern string) fileFault {
+	return func(f *fixture, node *harness.Process) {
+		findLargestFile(f.t, node, pattern)
+		for _, path := range node.ListStoreFiles(pattern) {
+			testutil.RequireNoError(f.t, os.Remove(path))
 		}
 	}
-	groups := map[string][]func(*fixture, *harness.Process){
-		"MANIFEST": {
+}
+
+func truncateFilesOfItem(f *fixture, node *harness.Process) {
+	for _, position := range locateItem(node, 0) {
+		testutil.RequireNoError(f.t, os.Truncate(position.path, 100))
+	}
+}
+
+func (f *fixture) requireRepairs(node *harness.Process, faults ...fileFault) {
+	f.t.Helper()
+	for _, injectFault := range faults {
+		f.stopWithItem(node, 0)
+		injectFault(f, node)
+		f.StartProcesses(node)
+		f.detectDamage(node, 0)
+		f.waitForRepair(node)
+		f.requireKeysOn(node)
+	}
+}
+
+func TestDamagedOrMissingFileIsRepaired(t *testing.T) {
+	t.Parallel()
+	groups := map[string][]fileFault{
+		"both manifests": {
 			func(f *fixture, node *harness.Process) {
-				path, size := findCurrentManifest(f.t, node)
-				testutil.RequireNoError(f.t, os.Truncate(path, size/2))
-			},
-			removeFiles("MANIFEST-*"),
-		},
-		"markers and OPTIONS": {
-			removeFiles("marker.*"),
-			func(f *fixture, node *harness.Process) {
-				path, _ := findLargestFile(f.t, node, "OPTIONS-*")
-				testutil.RequireNoError(f.t, os.WriteFile(path, []byte("[Options]\n  comparer=damaged\n"), 0o600))
-			},
-		},
-		"tables": {
-			func(f *fixture, node *harness.Process) {
-				for path := range locateItem(node, 0) {
-					testutil.RequireNoError(f.t, os.Truncate(path, 100))
+				for _, path := range listManifests(f.t, node) {
+					info, err := os.Stat(path)
+					testutil.RequireNoError(f.t, err)
+					testutil.RequireNoError(f.t, os.Truncate(path, info.Size()/2-1))
 				}
 			},
-			removeFiles("*.sst"),
+			removeFiles("MANIFEST-*"),
+			func(f *fixture, node *harness.Process) {
+				testutil.RequireNoError(f.t, os.RemoveAll(filepath.Dir(listManifests(f.t, node)[0])))
+			},
 		},
+		"runs": {truncateFilesOfItem, removeFiles("*.run")},
 	}
 	for name, faults := range groups {
 		t.Run(name, func(t *testing.T) {
 			f := startFixture(t, 3, 2, false)
-			node := f.ListNodes()[0]
-			for _, injectFault := range faults {
-				f.stopWithItem(node, 0)
-				injectFault(f, node)
-				f.StartProcesses(node)
-				f.detectDamage(node, 0)
-				f.waitForRepair(node)
-				f.requireKeysOn(node)
-			}
+			f.requireRepairs(f.ListNodes()[0], faults...)
 		})
+	}
+}
+
+func TestLossOfOneManifestCostsNoRange(t *testing.T) {
+	f := startFixture(t, 3, 2, true)
+	node := f.ListNodes()[0]
+	for _, injectFault := range []fileFault{
+		removeFiles("MANIFEST-A"),
+		func(f *fixture, node *harness.Process) {
+			testutil.RequireNoError(f.t, node.Disk.FailSector(listManifests(f.t, node)[1], 0))
+		},
+	} {
+		f.requireRepairs(node, injectFault)
+		f.waitForMetric(node, "keelson_repaired_bytes_total", isZero)
+		f.waitForMetric(node, "keelson_copy_received_bytes_total", isZero)
 	}
 }
 
@@ -138,8 +164,7 @@ func TestPartitionThatLostAllStoresFailsClearlyAndCanBeDiscarded(t *testing.T) {
 	}
 	f.Kill(nodes...)
 	for _, node := range nodes {
-		path, _ := findCurrentManifest(t, node)
-		testutil.RequireNoError(t, os.Remove(path))
+		removeFiles("MANIFEST-*")(f, node)
 	}
 	f.StartProcesses(nodes...)
 	f.WaitUntil(waitTimeout, "a read reports the loss", func() error {

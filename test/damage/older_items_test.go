@@ -22,9 +22,7 @@ func TestItemsOfVoterBehindTheLogSurviveDiscard(t *testing.T) {
 	}
 	f.Kill(others...)
 	for _, node := range others {
-		for path, offset := range locateItem(node, key) {
-			f.FlipBit(path, offset)
-		}
+		f.flipBitInItem(node, key)
 	}
 	f.StartProcesses(f.ListNodes()...)
 	f.WaitUntil(waitTimeout, "a read reports the loss", func() error {

@@ -1,8 +1,12 @@
 package damage_test
 
 import (
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
@@ -12,9 +16,8 @@ func TestDamageIsRepairedFromReleasedNodes(t *testing.T) {
 	f := startFixtureWith(t, harness.GetReleasedBinary(t), 3, 1, false)
 	const key = 0
 	node := f.ListNodes()[0]
-	for path, offset := range f.stopWithItem(node, key) {
-		f.FlipBit(path, offset)
-	}
+	f.stopWithItem(node, key)
+	f.flipBitInItem(node, key)
 	node.InstallBinary(harness.GetBinary())
 	f.StartProcesses(node)
 	f.detectDamage(node, key)
@@ -26,4 +29,24 @@ func TestDamageIsRepairedFromReleasedNodes(t *testing.T) {
 	f.StartProcesses(node)
 	f.requireKeysOn(node)
 	f.requireSameStores()
+}
+
+// Until its upgrade is finalized, a node keeps its rows in Pebble.
+func TestDamagedMetadataOfPebbleIsRepaired(t *testing.T) {
+	t.Parallel()
+	f := startFixtureWith(t, harness.GetReleasedBinary(t), 3, 2, false)
+	processes := append(f.ListManagers(), f.ListNodes()...)
+	f.Kill(processes...)
+	for _, process := range processes {
+		process.InstallBinary(harness.GetBinary())
+	}
+	f.StartProcesses(processes...)
+	f.WaitUntilHealthy()
+	f.requireRepairs(f.ListNodes()[0],
+		func(f *fixture, node *harness.Process) {
+			markers := node.ListStoreFiles("marker.manifest.*")
+			path, size := findLargestFile(f.t, node, strings.TrimPrefix(filepath.Ext(markers[len(markers)-1]), "."))
+			testutil.RequireNoError(f.t, os.Truncate(path, size/2))
+		},
+		removeFiles("marker.*"), truncateFilesOfItem)
 }

@@ -29,7 +29,7 @@ func TestUnreadableSectorOfWALIsRepaired(t *testing.T) {
 	node, member := f.ListNodes()[0], f.ListManagers()[0]
 	f.Kill(node, member)
 	for _, server := range []*harness.Process{node, member} {
-		testutil.RequireNoError(t, server.Disk.FailSector(slices.Min(listStoreFiles(server, "*.wal")), 0))
+		testutil.RequireNoError(t, server.Disk.FailSector(slices.Min(server.ListStoreFiles("*.wal")), 0))
 	}
 	f.StartProcesses(node, member)
 	f.WaitForLogText(waitTimeout, node, harness.StoreQuarantineLogText)

@@ -24,16 +24,12 @@ func TestBitFlipOnEveryNodeCostsOnlyItsRange(t *testing.T) {
 		t.Run(fmt.Sprint(partitionCount, " partitions"), func(t *testing.T) {
 			f := startFixture(t, 3, partitionCount, false)
 			nodes := f.ListNodes()
-			var offsets []map[string]int64
 			for _, node := range nodes {
 				f.waitForFlush(node)
 			}
 			f.Kill(nodes...)
 			for key, node := range nodes {
-				offsets = append(offsets, locateItem(node, key))
-				for path, offset := range offsets[key] {
-					f.FlipBit(path, offset)
-				}
+				f.flipBitInItem(node, key)
 			}
 			f.StartProcesses(nodes...)
 			load := f.StartLoad(verify.Options{})
@@ -62,9 +58,7 @@ func TestBitFlipInSourceOfCopyReachesNoLearner(t *testing.T) {
 	// Whichever voter is the source has a damaged range.
 	f.Kill(voters...)
 	for key, node := range voters {
-		for path, offset := range locateItem(node, key) {
-			f.FlipBit(path, offset)
-		}
+		f.flipBitInItem(node, key)
 	}
 	f.StartProcesses(voters...)
 	harness.CallAdmin(f.Cluster, keelsonv1connect.AdminServiceClient.SetReplicas, &keelsonv1.SetReplicasRequest{ReplicaCount: 4})
@@ -83,8 +77,8 @@ func TestUnreadableSectorIsRepairedWithoutRestart(t *testing.T) {
 	f := startFixture(t, 3, 2, true)
 	const key = 0
 	node := f.ListNodes()[0]
-	for path, offset := range f.stopWithItem(node, key) {
-		testutil.RequireNoError(t, node.Disk.FailSector(path, offset))
+	for _, position := range f.stopWithItem(node, key) {
+		testutil.RequireNoError(t, node.Disk.FailSector(position.path, position.offset))
 	}
 	f.StartProcesses(node)
 	f.detectDamage(node, key)
@@ -101,9 +95,7 @@ func TestRangeThatIsDamagedEverywhereFailsAloneAndCanBeDiscarded(t *testing.T) {
 	}
 	f.Kill(nodes...)
 	for _, node := range nodes {
-		for path, offset := range locateItem(node, key) {
-			f.FlipBit(path, offset)
-		}
+		f.flipBitInItem(node, key)
 	}
 	f.StartProcesses(nodes...)
 	f.WaitUntil(waitTimeout, "a read reports the loss", func() error {
@@ -161,8 +153,8 @@ func TestRangeThatIsDamagedEverywhereFailsAloneAndCanBeDiscarded(t *testing.T) {
 	}
 }
 
-// Bits flip at random offsets of the running nodes' tables, one node at a time, so that any kind of block is hit, and a
-// read, a compaction, a repair or a start finds it.
+// Bits flip at random offsets of the running nodes' files, one node at a time, so that any kind of block is hit, and a
+// read, a merge, a repair or a start finds it.
 func TestRepeatedBitFlipsUnderLoad(t *testing.T) {
 	f := startFixture(t, 3, 4, false)
 	load := f.StartLoad(verify.Options{})
@@ -170,7 +162,7 @@ func TestRepeatedBitFlipsUnderLoad(t *testing.T) {
 	for round := range 4 {
 		f.waitForFlush(node)
 		f.Pause(node)
-		for _, path := range listStoreFiles(node, "*.sst") {
+		for _, path := range node.ListRowFiles() {
 			flipRandomBit(f, path, round%2 == 0)
 		}
 		f.Resume(node)
@@ -186,10 +178,10 @@ func TestRepeatedBitFlipsUnderLoad(t *testing.T) {
 	load.Check()
 }
 
-// flipRandomBit prefers the end of a table, with its index, filter, properties and footer, if isNearEnd is set.
+// flipRandomBit prefers the last bytes of a file's content, which are an index and a filter, if isNearEnd is set.
 func flipRandomBit(f *fixture, path string, isNearEnd bool) {
-	const metadataBytes = 4 << 10
-	// A pause takes effect after a delay, in which a compaction can delete the file.
+	const metadataBytes = 256
+	// A pause takes effect after a delay, in which a merge can delete the file.
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return
@@ -197,7 +189,8 @@ func flipRandomBit(f *fixture, path string, isNearEnd bool) {
 	defer file.Close()
 	content, err := io.ReadAll(file)
 	testutil.RequireNoError(f.t, err)
-	if len(content) <= metadataBytes {
+	// A file is padded to whole pages.
+	if content = bytes.TrimRight(content, "\x00"); len(content) <= metadataBytes {
 		return
 	}
 	offset := f.Random.IntN(len(content))

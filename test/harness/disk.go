@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/dilworth-freight/keelson/test/harness/faultfs"
 )
@@ -81,6 +83,16 @@ func (p *Process) ListDataFiles(pattern string) []string {
 		return nil
 	})
 	return paths
+}
+
+// ListStoreFiles is ListDataFiles without the files of Pebble's quarantine.
+func (p *Process) ListStoreFiles(pattern string) []string {
+	return slices.DeleteFunc(p.ListDataFiles(pattern), func(path string) bool { return strings.Contains(path, ".quarantine/") })
+}
+
+// ListRowFiles returns the paths of the files that hold the rows of either engine, without those that damage has set aside.
+func (p *Process) ListRowFiles() []string {
+	return append(p.ListStoreFiles("*.run"), p.ListStoreFiles("*.sst")...)
 }
 
 // FlipBit inverts one bit of the byte at offset in the file at path. The file's process may be running.

@@ -2,8 +2,6 @@ package promises
 
 import (
 	"os"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -48,10 +46,6 @@ func (f *fixture) listDamagedNodes() []*harness.Process {
 	return f.ListNodes()[:f.combined.damagedNodeCount]
 }
 
-func listStoreFiles(node *harness.Process, pattern string) []string {
-	return slices.DeleteFunc(node.ListDataFiles(pattern), func(path string) bool { return strings.Contains(path, ".quarantine/") })
-}
-
 // damageFile flips a bit or fails a sector, often in the metadata at the file's end. It ignores errors, because the
 // running node may delete the file.
 func (f *fixture) damageFile(node *harness.Process, path string) {
@@ -85,7 +79,7 @@ func (f *fixture) damageFile(node *harness.Process, path string) {
 
 func (f *fixture) damageTables(node *harness.Process) {
 	const maxFileCount = 3
-	paths := listStoreFiles(node, "*.sst")
+	paths := node.ListRowFiles()
 	for range min(len(paths), maxFileCount) {
 		f.damageFile(node, paths[f.Random.IntN(len(paths))])
 	}
@@ -118,7 +112,7 @@ func (f *fixture) damageManifests() {
 			f.damageTables(node)
 			continue
 		}
-		for _, path := range listStoreFiles(node, "MANIFEST-*") {
+		for _, path := range node.ListStoreFiles("MANIFEST-*") {
 			f.damageFile(node, path)
 		}
 	}
@@ -145,7 +139,7 @@ func (f *fixture) damageCopySources() {
 func (f *fixture) damageBlocks() {
 	const minTableBytes = 4 << 20
 	for _, node := range f.ListNodes() {
-		for _, path := range listStoreFiles(node, "*.sst") {
+		for _, path := range node.ListRowFiles() {
 			if info, err := os.Stat(path); err == nil && info.Size() >= minTableBytes {
 				f.damageFile(node, path)
 			}
