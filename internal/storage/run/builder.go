@@ -29,6 +29,8 @@ const (
 type Builder struct {
 	// Output holds the finished part of the extent. The caller may consume and truncate it at any time.
 	Output []byte
+	// DeletedBytes becomes that of the Index.
+	DeletedBytes int64
 
 	salt                  uint64
 	blockBytes            int
@@ -97,6 +99,9 @@ func (b *Builder) AddRow(row *partition.Mutation) {
 	if row.Operation == partition.OperationDelete {
 		tag, value = kindDelete, nil
 		b.deleteCount++
+	}
+	if len(value) >= largeValueBytes {
+		b.filterHashes = append(b.filterHashes, hashLargeRow(key, len(value) >= hugeValueBytes))
 	}
 	b.rowCount++
 	payload := binary.AppendUvarint(binary.AppendUvarint(b.payload, uint64(shared)), uint64(len(key)-shared))
@@ -168,6 +173,9 @@ func (b *Builder) Finish(filterBitsPerKey int) (*Index, Descriptor) {
 	b.payload = appendFilter(b.payload, b.filterHashes, filterBitsPerKey)
 	for _, field := range [...][]byte{b.firstKey, b.lastKey, b.blocks, b.separators, b.suffixes, b.payload} {
 		b.Output = append(binary.AppendUvarint(b.Output, uint64(len(field))), field...)
+	}
+	if b.DeletedBytes > 0 {
+		b.Output = binary.AppendUvarint(b.Output, uint64(b.DeletedBytes))
 	}
 	encoded := bytes.Clone(b.Output[start:])
 	descriptor := Descriptor{BlockBytes: uint32(b.size), IndexBytes: uint32(len(encoded)), IndexChecksum: xxh3.Hash(encoded)}

@@ -44,6 +44,16 @@ func HashFilterKey(keyRange keys.Range) FilterHash {
 	return FilterHash{xxh3.Hash(filterKey), true}
 }
 
+// A row with a large value is in the filter a second time, with its size class. A huge one is most of its block.
+const largeValueBytes, hugeValueBytes = DefaultBlockBytes, maxKeyBlockFactor * DefaultBlockBytes
+
+func hashLargeRow(key []byte, isHuge bool) uint64 {
+	if isHuge {
+		return xxh3.HashSeed(key, hugeValueBytes)
+	}
+	return xxh3.HashSeed(key, largeValueBytes)
+}
+
 // hasSameFilterKey reports whether key has the filter key that getFilterKey has returned for another key.
 func hasSameFilterKey(key, filterKey []byte, isPrefix bool) bool {
 	return isPrefix && bytes.HasPrefix(key, filterKey)

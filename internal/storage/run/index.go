@@ -33,11 +33,14 @@ func (d Descriptor) GetSize() int64 { return int64(d.BlockBytes) + int64(d.Index
 //
 //	salt, row count, delete count (varints), then these fields, each after its length as a varint:
 //	first key, last key, blocks, separators, separator suffixes, filter
+//	DeletedBytes (varint), unless it is 0
 //
 // A block's lower bound is the table, its first hash and, if the previous block has that hash too, a separator suffix.
 type Index struct {
 	salt                  uint64
 	RowCount, DeleteCount int64
+	// DeletedBytes is the EstimateLargeRow of older extents, summed over the deletes.
+	DeletedBytes int64
 	// Range contains all keys of the extent.
 	Range keys.Range
 	// blocks holds the first hash (8 bytes) and the end offset (4) of each block.
@@ -57,6 +60,9 @@ func DecodeIndex(encoded []byte, descriptor Descriptor) (*Index, error) {
 	firstKey, lastKey := input.readField(), input.readField()
 	x.Range = keys.Range{Start: firstKey, End: keys.MakeSuccessor(lastKey)}
 	x.blocks, x.separators, x.suffixes, x.filter = input.readField(), input.readField(), input.readField(), input.readField()
+	if len(input.data) > 0 {
+		x.DeletedBytes = int64(input.readVarint())
+	}
 	isValid := !input.hasFailed && len(input.data) == 0 && len(firstKey) >= MinKeyBytes && len(lastKey) >= MinKeyBytes &&
 		bytes.Equal(firstKey[:tableBytes], lastKey[:tableBytes]) && bytes.Compare(firstKey, lastKey) <= 0 &&
 		x.RowCount > 0 &&
@@ -85,6 +91,21 @@ func areEndsAscending(entries []byte, entryBytes int, lastEnd uint32) bool {
 // MayContain returns false only if the extent has no row with that filter key.
 func (x *Index) MayContain(hash FilterHash) bool {
 	return !hash.isKnown || x.filter.mayContain(hash.hash)
+}
+
+// EstimateLargeRow returns the approximate stored size of the row of key if that is large, and otherwise usually 0. key
+// must be in Range.
+func (x *Index) EstimateLargeRow(key []byte) int64 {
+	isHuge := x.filter.mayContain(hashLargeRow(key, true))
+	if !isHuge && !x.filter.mayContain(hashLargeRow(key, false)) {
+		return 0
+	}
+	first, end := x.FindBlocks(keys.Range{Start: key})
+	blockBytes := x.GetBlockOffset(end) - x.GetBlockOffset(first)
+	if isHuge {
+		return blockBytes
+	}
+	return min(blockBytes, 2*largeValueBytes)
 }
 
 // CountBlocks returns the number of blocks, which is positive.

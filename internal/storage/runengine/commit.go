@@ -2,7 +2,6 @@ package runengine
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
-	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
@@ -67,7 +66,8 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 		return written, nil
 	}
 	for row := range change.Rows {
-		if row.Operation == partition.OperationDelete && !mayContain(older.runs, row.Key) {
+		deletedBytes, isNeeded := reviewRow(&row, older.runs)
+		if !isNeeded {
 			continue
 		}
 		if !hasOutput {
@@ -76,7 +76,7 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 				return written, err
 			}
 		}
-		if err := writer.addRow(&row); err != nil {
+		if err := writer.addRow(&row, deletedBytes); err != nil {
 			return written, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,8 +37,8 @@ type manifest struct {
 	sequence uint64
 	// needsRewrite is true while a copy is missing, damaged or behind. Nothing can be appended then.
 	needsRewrite bool
-	// rewriteBytes is the size at which the copies are rewritten.
-	rewriteBytes int64
+	// snapshotBytes is the size of the first record, which has all partitions. It may be read without Engine.syncMutex.
+	snapshotBytes atomic.Int64
 }
 
 type manifestCopy struct {
@@ -118,11 +119,7 @@ func (m *manifest) appendFrame(frame []byte) error {
 }
 
 func (m *manifest) isOversized() bool {
-	return max(m.copies[0].sizeBytes, m.copies[1].sizeBytes) > m.rewriteBytes
-}
-
-func (m *manifest) setRewriteBytes(snapshotBytes int) {
-	m.rewriteBytes = 3*int64(snapshotBytes) + m.minRewriteBytes
+	return max(m.copies[0].sizeBytes, m.copies[1].sizeBytes) > 3*m.snapshotBytes.Load()+m.minRewriteBytes
 }
 
 // rewriteCopies replaces each copy with one frame that has the present sequence. After engine.ErrDiskFull each copy is
@@ -158,7 +155,7 @@ func (m *manifest) rewriteCopies(frame []byte) error {
 		}
 	}
 	m.needsRewrite = false
-	m.setRewriteBytes(len(frame))
+	m.snapshotBytes.Store(int64(len(frame)))
 	return nil
 }
 

@@ -191,8 +191,8 @@ func (e *Engine) writeMerge(job *mergeJob, writer *extentWriter) error {
 		if job.isCancelled.Load() {
 			return engine.ErrStale
 		}
-		if row.Operation != partition.OperationDelete || mayContain(older, row.Key) {
-			err = writer.addRow(row)
+		if deletedBytes, isNeeded := reviewRow(row, older); isNeeded {
+			err = writer.addRow(row, deletedBytes)
 		}
 	}
 	if err != nil {

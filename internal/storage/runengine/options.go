@@ -15,6 +15,8 @@ import (
 // workingMemoryBytes is about what the buffers of a commit, two merges and the running reads take.
 const workingMemoryBytes = 8 << 20
 
+const maxFileBytes = 1 << 30
+
 // Options holds the engine's environment. The zero value selects the operating system.
 type Options struct {
 	// FS must accept aligned reads. GetAvailableBytes returns its free space, and is unlimited by default if FS is set.
@@ -34,7 +36,7 @@ type Tuning struct {
 	BlockBytes int
 	// MaxExtentBytes bounds the memory that building one extent takes.
 	MaxExtentBytes int64
-	// MaxFileBytes bounds a file, and the temporary space of one merge into the base run.
+	// MaxFileBytes bounds a file, and the temporary space of one merge into the base run. It is at most 1 GiB.
 	MaxFileBytes int64
 	// An output below MinOwnFileBytes is appended to a file that partitions share, of up to MaxSharedFileBytes.
 	MinOwnFileBytes, MaxSharedFileBytes int64
@@ -80,10 +82,10 @@ func (o *Options) setDefaults(directory string) {
 	}
 	t := &o.Tuning
 	t.BlockBytes = cmp.Or(t.BlockBytes, run.DefaultBlockBytes)
-	t.MaxExtentBytes = cmp.Or(t.MaxExtentBytes, 32<<20)
-	t.MaxFileBytes = cmp.Or(t.MaxFileBytes, 1<<30)
+	t.MaxFileBytes = min(cmp.Or(t.MaxFileBytes, maxFileBytes), maxFileBytes)
+	t.MaxExtentBytes = cmp.Or(t.MaxExtentBytes, min(32<<20, t.MaxFileBytes/8))
 	t.MinOwnFileBytes = cmp.Or(t.MinOwnFileBytes, 128<<10)
-	t.MaxSharedFileBytes = cmp.Or(t.MaxSharedFileBytes, 64<<20)
+	t.MaxSharedFileBytes = cmp.Or(t.MaxSharedFileBytes, min(64<<20, t.MaxFileBytes))
 	t.MinDeadBytes = cmp.Or(t.MinDeadBytes, 64<<10)
 	t.MinManifestRewriteBytes = cmp.Or(t.MinManifestRewriteBytes, 1<<20)
 	t.MaxScannedDeletes = cmp.Or(t.MaxScannedDeletes, 1024)

@@ -1,8 +1,6 @@
 package runengine
 
 import (
-	"math"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
@@ -158,14 +156,18 @@ func listBaseSlices(runs []sortedRun, minBytes int64) []keys.Range {
 type mergeDebt struct{ baseBytes, smallBytes, deletedBytes int64 }
 
 func measureBaseMerge(runs []sortedRun, keyRange keys.Range) (plan mergePlan, debt mergeDebt) {
-	var putCount, deleteCount float64
+	var putCount, deleteCount, largeBytes float64
 	for index := range runs {
 		for _, member := range runs[index].findSegments(keyRange) {
 			clipped, _ := member.clipTo(keyRange)
 			source := member.extent
 			fraction := float64(clipped.sizeBytes) / float64(source.GetSize())
 			putCount += fraction * float64(source.index.RowCount-source.index.DeleteCount)
-			deleteCount += fraction * float64(source.index.DeleteCount)
+			if source.index.DeleteCount > 0 {
+				fraction *= estimateBlockShare(&runs[len(runs)-1], clipped)
+				deleteCount += fraction * float64(source.index.DeleteCount)
+				largeBytes += fraction * float64(source.index.DeletedBytes)
+			}
 			if runs[index].sequence == baseSequence {
 				debt.baseBytes += clipped.sizeBytes
 			} else {
@@ -174,11 +176,20 @@ func measureBaseMerge(runs []sortedRun, keyRange keys.Range) (plan mergePlan, de
 		}
 	}
 	inputBytes := debt.baseBytes + debt.smallBytes
-	debt.deletedBytes = int64(float64(inputBytes) * math.Min(deleteCount/(putCount+1), 1))
+	debt.deletedBytes = int64(min(max(float64(inputBytes)*deleteCount/(putCount+1), largeBytes), float64(inputBytes)))
 	return mergePlan{
 		lowSequence: baseSequence, highSequence: runs[0].sequence, keyRange: keyRange,
 		inputBytes: inputBytes, outputBytes: inputBytes - debt.deletedBytes,
 	}, debt
+}
+
+// estimateBlockShare returns the part of the rows in the blocks of clipped that are inside it. A block of deletes can span
+// gigabytes of the oldest run, and would otherwise cause a rewrite of them all.
+func estimateBlockShare(oldest *sortedRun, clipped segment) float64 {
+	index := clipped.extent.index
+	first, end := index.FindBlocks(clipped.Range)
+	span := keys.Range{Start: index.GetBlockRange(first).Start, End: index.GetBlockRange(end - 1).End}
+	return float64(max(len(oldest.findSegments(clipped.Range)), 1)) / float64(max(len(oldest.findSegments(span)), 1))
 }
 
 // planTierMerge takes small runs, newest first.

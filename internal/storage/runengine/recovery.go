@@ -115,7 +115,7 @@ func (r *recovery) loadManifest(hasFiles bool) ([]*wire.ManifestRecord, error) {
 		// A crash loses at most one record of a copy.
 		r.logDamagedFile(filepath.Join(m.directory, manifestNames[other]), errors.New("the copy is incomplete"))
 	}
-	m.setRewriteBytes(loaded[best].records[0].SizeVT())
+	m.snapshotBytes.Store(int64(loaded[best].records[0].SizeVT()))
 	if r.common.IsReadOnly {
 		return loaded[best].records, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 )
 
@@ -104,16 +105,21 @@ func (r *sortedRun) findSegments(keyRange keys.Range) []segment {
 	return rest[:sort.Search(len(rest), func(index int) bool { return bytes.Compare(rest[index].Start, keyRange.End) >= 0 })]
 }
 
-// mayContain returns false only if no run of runs has a row for key.
-func mayContain(runs []sortedRun, key []byte) bool {
-	keyRange := keys.Range{Start: key}
+// reviewRow returns false for a delete that hides nothing in the older runs. deletedBytes estimates the large rows that
+// it hides.
+func reviewRow(row *partition.Mutation, older []sortedRun) (deletedBytes int64, isNeeded bool) {
+	if row.Operation != partition.OperationDelete {
+		return 0, true
+	}
+	keyRange := keys.Range{Start: row.Key}
 	hash := run.HashFilterKey(keyRange)
-	for index := range runs {
-		if found := runs[index].findSegments(keyRange); len(found) > 0 && found[0].extent.index.MayContain(hash) {
-			return true
+	for index := range older {
+		if found := older[index].findSegments(keyRange); len(found) > 0 && found[0].extent.index.MayContain(hash) {
+			deletedBytes += found[0].extent.index.EstimateLargeRow(row.Key)
+			isNeeded = true
 		}
 	}
-	return false
+	return deletedBytes, isNeeded
 }
 
 func makeRun(sequence uint64, segments []segment) sortedRun {

@@ -11,8 +11,9 @@ import (
 
 const (
 	writeBufferBytes = 256 << 10
-	// minAvailableBytes is left for the WAL and the manifest.
-	minAvailableBytes = 6 << 20
+	// These are left for the WAL, besides the space for one manifest record. A small output may take more, because the
+	// deletes and merges that free a full disk have one.
+	minAvailableBytes, minAvailableBytesForSmall = 6 << 20, 1 << 20
 	// A false positive in a small run costs a disk read for a key that exists, and a partition has several small runs.
 	smallRunFilterBits = 16
 )
@@ -34,6 +35,8 @@ type extentWriter struct {
 	// heldFiles are referenced until the end of the batch.
 	heldFiles    []*dataFile
 	writtenBytes int64
+	// spareBytes is the space that was expected to remain at the last measurement.
+	spareBytes int64
 
 	output outputState
 }
@@ -58,9 +61,11 @@ type outputState struct {
 func (w *extentWriter) beginOutput(plan outputPlan) error {
 	e := w.engine
 	tuning := &e.options.Tuning
-	if plan.expectedBytes >= tuning.MinOwnFileBytes || len(w.heldFiles) == 0 {
-		if available := e.options.GetAvailableBytes(); available-minAvailableBytes < plan.expectedBytes {
-			return fmt.Errorf("%w: %d bytes are available for a run of %d bytes", engine.ErrDiskFull, available, plan.expectedBytes)
+	isLarge := plan.expectedBytes >= tuning.MinOwnFileBytes
+	if isLarge || len(w.heldFiles) == 0 || w.spareBytes < minAvailableBytes {
+		w.spareBytes = e.options.GetAvailableBytes() - int64(len(manifestNames))*e.manifest.snapshotBytes.Load() - plan.expectedBytes
+		if w.spareBytes < minAvailableBytesForSmall || isLarge && w.spareBytes < minAvailableBytes {
+			return fmt.Errorf("%w: a run of %d bytes would leave %d bytes", engine.ErrDiskFull, plan.expectedBytes, w.spareBytes)
 		}
 	}
 	// Files of equal size leave no small remainder.
@@ -78,7 +83,7 @@ func (w *extentWriter) beginOutput(plan outputPlan) error {
 	return nil
 }
 
-func (w *extentWriter) addRow(row *partition.Mutation) error {
+func (w *extentWriter) addRow(row *partition.Mutation, deletedBytes int64) error {
 	if w.output.extentOffset >= 0 {
 		// An extent ends between partition keys if it can.
 		weight, limit := w.builder.MeasureWeight(), w.engine.options.Tuning.MaxExtentBytes
@@ -94,6 +99,7 @@ func (w *extentWriter) addRow(row *partition.Mutation) error {
 		}
 	}
 	w.builder.AddRow(row)
+	w.builder.DeletedBytes += deletedBytes
 	if len(w.builder.Output) == 0 {
 		return nil
 	}
