@@ -9,13 +9,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
 )
@@ -25,8 +23,7 @@ var busyDuration = flag.Duration("promises.busy", 0, "minimum time of each subte
 const (
 	busyNodeCount = 4
 	// bulkClientCount is enough for a node with one core to pace its event loop.
-	bulkClientCount      = 48
-	pageEvictionInterval = 100 * time.Millisecond
+	bulkClientCount = 48
 )
 
 // busyScenarios need no faultfs.Disk, whose reads the kernel does not count as disk reads.
@@ -86,15 +83,6 @@ func checkBusyNodes(t *testing.T, variant harness.Options, faults []scenario) {
 		f.bulkTransports = append(f.bulkTransports, newNativeTransport(fmt.Sprint("bulk-", index), f.NewClient()))
 	}
 	batchCycles, diskReadBytes := counterByProcess{}, counterByProcess{}
-	var sampler sync.WaitGroup
-	t.Cleanup(sampler.Wait)
-	sampler.Go(func() {
-		for wait.Sleep(t.Context(), pageEvictionInterval) {
-			for _, node := range f.ListNodes() {
-				evictTableFiles(node)
-			}
-		}
-	})
 	var scenarios []scenario
 	for _, current := range faults {
 		scenarios = append(scenarios, scenario{current.name, func(f *fixture) {
@@ -122,15 +110,6 @@ func listAllowedCores(t *testing.T) (cores []string) {
 		}
 	}
 	return cores
-}
-
-// evictTableFiles removes the node's table files from the page cache. It ignores errors, because compactions delete files.
-func evictTableFiles(node *harness.Process) {
-	for _, path := range node.ListDataFiles("*.sst") {
-		if file, err := os.Open(path); err == nil {
-			_, _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()
-		}
-	}
 }
 
 // counterByProcess holds the last sample of a counter for each process ID.

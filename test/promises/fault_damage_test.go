@@ -8,8 +8,8 @@ import (
 )
 
 var damageScenarios = []scenario{
-	{"repeated damage of tables", func(f *fixture) {
-		f.damageTablesRepeatedly(6)
+	{"repeated damage of runs", func(f *fixture) {
+		f.damageRunsRepeatedly(6)
 		f.eraseManagerRandomly()
 	}},
 	{"damaged manifests", (*fixture).damageManifests},
@@ -17,12 +17,12 @@ var damageScenarios = []scenario{
 	{"damage on a full disk", func(f *fixture) {
 		node := f.faults.ChooseProcess(f.listDamagedNodes())
 		node.Disk.SetFull(true)
-		f.damageTablesRepeatedly(2)
+		f.damageRunsRepeatedly(2)
 		node.Disk.SetFull(false)
 	}},
 	{"damage and rollback", func(f *fixture) {
 		nodes := f.chooseProcesses(f.listDamagedNodes(), 2)
-		f.damageTables(nodes[0])
+		f.damageRuns(nodes[0])
 		f.Restart(nodes[0])
 		f.rollBackAndReturn(nodes[1])
 	}},
@@ -61,7 +61,7 @@ func (f *fixture) damageFile(node *harness.Process, path string) {
 	}
 	offset := f.Random.Int64N(info.Size())
 	if f.combined.damagedNodeCount == len(f.ListNodes()) {
-		// The first half of a table has only data blocks.
+		// The first half of a large file has only data blocks.
 		offset /= 2
 	} else if f.Random.IntN(3) == 0 {
 		offset = info.Size() - 1 - offset%metadataBytes
@@ -77,7 +77,7 @@ func (f *fixture) damageFile(node *harness.Process, path string) {
 	f.Logf("flip a bit at offset %d of the %d bytes of %s: %v", offset, info.Size(), path, err)
 }
 
-func (f *fixture) damageTables(node *harness.Process) {
+func (f *fixture) damageRuns(node *harness.Process) {
 	const maxFileCount = 3
 	paths := node.ListRowFiles()
 	for range min(len(paths), maxFileCount) {
@@ -85,11 +85,11 @@ func (f *fixture) damageTables(node *harness.Process) {
 	}
 }
 
-// damageTablesRepeatedly damages the tables of two nodes again before their repairs have ended.
-func (f *fixture) damageTablesRepeatedly(damageCount int) {
+// damageRunsRepeatedly damages the runs of two nodes again before their repairs have ended.
+func (f *fixture) damageRunsRepeatedly(damageCount int) {
 	for range damageCount {
 		for _, node := range f.listDamagedNodes() {
-			f.damageTables(node)
+			f.damageRuns(node)
 		}
 		switch f.Random.IntN(3) {
 		case 0:
@@ -102,17 +102,18 @@ func (f *fixture) damageTablesRepeatedly(damageCount int) {
 	}
 }
 
-// damageManifests damages the manifest of one node, and the manifest or the tables of the other.
+// damageManifests damages the manifest of one node, and the manifest or the runs of the other.
 func (f *fixture) damageManifests() {
 	nodes := f.chooseProcesses(f.listDamagedNodes(), 2)
 	f.Kill(nodes...)
 	for index, node := range nodes {
 		f.requireNoError(node.Disk.SyncAll())
 		if index > 0 && f.Random.IntN(2) == 0 {
-			f.damageTables(node)
+			f.damageRuns(node)
 			continue
 		}
-		for _, path := range node.ListStoreFiles("MANIFEST-*") {
+		// One damaged copy costs nothing, and two a rebuild.
+		for _, path := range node.ListStoreFiles([...]string{"MANIFEST-A", "MANIFEST-B", "MANIFEST-?", "MANIFEST-?"}[f.Random.IntN(4)]) {
 			f.damageFile(node, path)
 		}
 	}
@@ -122,25 +123,25 @@ func (f *fixture) damageManifests() {
 	f.interruptRecovery()
 }
 
-// damageCopySources wipes one node, whose new replicas are copied from damaged tables of another.
+// damageCopySources wipes one node, whose new replicas are copied from damaged runs of another.
 func (f *fixture) damageCopySources() {
 	nodes := f.chooseProcesses(f.listDamagedNodes(), 2)
-	f.damageTables(nodes[0])
+	f.damageRuns(nodes[0])
 	f.Restart(nodes[0])
 	f.wipeNode(nodes[1])
 	for range 3 {
 		f.faults.SleepRandomly(time.Second)
-		f.damageTables(nodes[f.Random.IntN(2)])
+		f.damageRuns(nodes[f.Random.IntN(2)])
 	}
 }
 
-// damageBlocks damages one of the hundreds of data blocks of each large table on each node. The blocks of all
+// damageBlocks damages one of the hundreds of data blocks of each large file on each node. The blocks of all
 // current replicas rarely share a key; a run in which they do reports data_loss.
 func (f *fixture) damageBlocks() {
-	const minTableBytes = 4 << 20
+	const minFileBytes = 4 << 20
 	for _, node := range f.ListNodes() {
 		for _, path := range node.ListRowFiles() {
-			if info, err := os.Stat(path); err == nil && info.Size() >= minTableBytes {
+			if info, err := os.Stat(path); err == nil && info.Size() >= minFileBytes {
 				f.damageFile(node, path)
 			}
 		}

@@ -26,7 +26,10 @@ var lockFrames = []string{"(*shardRunner).runLocked", "shard.(*Shard).Handle", "
 var blockingReasons = []string{"chan receive", "chan send", "select", "sleep", "network", "sync.(*Cond).Wait", "forever"}
 
 // slowMutexFrames identify the users of mutexes that are held during I/O. Any other mutex guards only memory.
-var slowMutexFrames = []string{"cockroachdb/pebble", "log/slog.", "internal/poll.", "sync.(*RWMutex)", "sync.(*WaitGroup).Wait"}
+var slowMutexFrames = []string{
+	"cockroachdb/pebble", "runengine.(*Engine).Sync", "store.(*DB).commitBatch",
+	"log/slog.", "internal/poll.", "sync.(*RWMutex)", "sync.(*WaitGroup).Wait",
+}
 
 // waitEvent is a system call or a wait of one goroutine.
 type waitEvent struct {

@@ -292,5 +292,5 @@ func TestConcurrentCallsDuringConversion(t *testing.T) {
 		t.Errorf("the engine keeps %d of %d bytes of memory", memoryBytes, memoryBefore)
 	}
 	testutil.RequireNoError(t, e.Close())
-	testutil.RequireValue(t, "the files", listNames(t, directory), runsName)
+	testutil.RequireValue(t, "the files", listNames(t, directory), "runs runs.created")
 }

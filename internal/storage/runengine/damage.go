@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -19,6 +20,8 @@ const readRetryCount = 15
 type damageState struct {
 	// The manifest need not hold the damage up to releasedSequence. The repair of that up to repairedSequence is durable.
 	releasedSequence, repairedSequence uint64
+	// damagedFiles holds the numbers of the damaged files that are not quarantined yet.
+	damagedFiles []uint64
 	// quarantinedNames end with quarantineSuffix.
 	quarantinedNames    []string
 	quarantineBytes     int64
@@ -50,7 +53,13 @@ func (e *Engine) confirmDamage(file *dataFile, read func() error) (cause, err er
 }
 
 func (e *Engine) markDamaged(file *dataFile, cause error) {
-	if !file.isDamaged.Swap(true) {
+	e.mutex.Lock()
+	isNew := !file.isDamaged.Swap(true)
+	if isNew {
+		e.damage.damagedFiles = append(e.damage.damagedFiles, file.number)
+	}
+	e.mutex.Unlock()
+	if isNew {
 		e.logDamagedFile(e.files.getPath(file.number), cause)
 	}
 }
@@ -122,12 +131,14 @@ func (e *Engine) DeleteQuarantine() {
 func (e *Engine) quarantineFile(name string, sizeBytes int64) {
 	path := filepath.Join(e.files.directory, name)
 	if err := e.options.FS.Rename(path, path+quarantineSuffix); err != nil {
-		// A file that keeps its name is not listed in the manifest, so the next Open handles it.
+		// A file that keeps its name has no segment in the manifest, so the next Open handles it.
 		e.common.Logger.Warn("cannot quarantine a file", "path", path, "error", err)
 		return
 	}
+	isDurable := e.options.FS.SyncDirectory(e.files.directory) == nil
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	e.damage.damagedFiles = slices.DeleteFunc(e.damage.damagedFiles, func(number uint64) bool { return isDurable && formatFileName(number) == name })
 	e.damage.quarantinedNames = append(e.damage.quarantinedNames, name+quarantineSuffix)
 	e.damage.quarantineBytes += sizeBytes
 }

@@ -114,7 +114,7 @@ func TestDamageInEveryFile(t *testing.T) {
 		for name, fault := range fileFaults {
 			for _, path := range original.disk.ListPaths() {
 				size := len(original.disk.GetContent(path))
-				for variant := range uint64(6) {
+				for variant := range uint64(min(size, 6)) {
 					f := original.cloneFixture(variant)
 					f.openEngine()
 					allowed, isRunning := f.listRangesInFile(path), variant%2 == 0
@@ -177,6 +177,48 @@ func TestLossOfBothManifestsQuarantinesAllFiles(t *testing.T) {
 				f.checkRepair()
 			}
 		})
+	}
+}
+
+func TestMissingDirectoryLosesAllKeys(t *testing.T) {
+	f := makeLayeredStore(t, 0)
+	f.allowsDamage = true
+	for _, path := range f.disk.ListPaths() {
+		if filepath.Dir(path) == testDirectory {
+			removeFile(f, path, 0)
+		}
+	}
+	f.openEngine()
+	f.checkAllRows()
+	f.checkRepair()
+}
+
+// A damaged file may hold the last copy of a row, so no crash may cause its deletion before the repair.
+func TestDamagedFileReachesQuarantineAcrossCrash(t *testing.T) {
+	t.Parallel()
+	for operationCount, isStopped := 0, true; isStopped; operationCount++ {
+		f := newFixture(t, uint64(operationCount), 4)
+		f.options.Tuning, f.allowsDamage = Tuning{}, true
+		f.openEngine()
+		change := modelChange{model: f.models[0], puts: rowMap{}}
+		for _, prefix := range change.model.prefixes {
+			change.puts[string(prefix)] = f.drawIncompressibleValue(20_000)
+		}
+		f.commitChanges(change)
+		path := f.disk.listDataPaths()[0]
+		flipBit(f, path, 100)
+		f.checkAllRows()
+		f.recordDamage()
+		f.stopAfter(operationCount)
+		isStopped = f.runUntilStop(f.finishMaintenance)
+		f.disk.LosePower(f.random)
+		f.disk.intercept = nil
+		f.openEngine()
+		f.finishMaintenance()
+		if !slices.Contains(f.disk.listDataPaths(), path+quarantineSuffix) {
+			t.Fatalf("after %d operations the files are %v, expected %s in quarantine", operationCount, f.disk.listDataPaths(), path)
+		}
+		f.checkRepair()
 	}
 }
 

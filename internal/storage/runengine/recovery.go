@@ -20,6 +20,9 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
+// markerSuffix names an empty file beside the engine's directory, which tells a missing directory from a new one.
+const markerSuffix = ".created"
+
 // recovery is the state of Open. Nothing else uses the engine yet, so it does not take the mutex.
 type recovery struct {
 	*Engine
@@ -55,8 +58,12 @@ func (e *Engine) recoverState() (err error) {
 			e.lastFileNumber = max(e.lastFileNumber, number)
 		}
 	}
-	hasFiles := e.lastFileNumber > 0
-	records, err := r.loadManifest(hasFiles)
+	siblings, err := e.options.FS.ListDirectory(filepath.Dir(e.files.directory))
+	if err != nil {
+		return err
+	}
+	hasMarker := slices.Contains(siblings, filepath.Base(e.files.directory)+markerSuffix)
+	records, err := r.loadManifest(hasMarker || e.lastFileNumber > 0)
 	if err != nil {
 		return err
 	}
@@ -76,7 +83,17 @@ func (e *Engine) recoverState() (err error) {
 			return err
 		}
 	}
+	if !hasMarker && !e.lacksManifest {
+		r.createMarker()
+	}
 	return r.removeUnlistedFiles()
+}
+
+// createMarker ignores errors, because the next Open repeats it.
+func (r *recovery) createMarker() {
+	if file, _, err := r.options.FS.OpenFile(r.files.directory + markerSuffix); err == nil {
+		_, _ = file.Close(), r.options.FS.SyncDirectory(filepath.Dir(r.files.directory))
+	}
 }
 
 func (r *recovery) hasFile(name string) bool {
@@ -85,7 +102,7 @@ func (r *recovery) hasFile(name string) bool {
 }
 
 // loadManifest returns the records of the best copy, or none if the store is new or has lost its manifest.
-func (r *recovery) loadManifest(hasFiles bool) ([]*wire.ManifestRecord, error) {
+func (r *recovery) loadManifest(wasCreated bool) ([]*wire.ManifestRecord, error) {
 	m := &r.manifest
 	var loaded [len(manifestNames)]loadedCopy
 	best := 0
@@ -104,7 +121,7 @@ func (r *recovery) loadManifest(hasFiles bool) ([]*wire.ManifestRecord, error) {
 	switch {
 	case !loaded[best].isComplete:
 		m.sequence++
-		if hasFiles || loaded[0].exists || loaded[1].exists {
+		if wasCreated || loaded[0].exists || loaded[1].exists {
 			r.logDamagedFile(filepath.Join(m.directory, manifestNames[best]), errors.New("both copies of the manifest are lost"))
 			r.addLossLocked(keys.RangeSet{keys.MakeFullRange()})
 		}
@@ -165,8 +182,12 @@ func (r *recovery) loadPartitions(records []*wire.ManifestRecord) error {
 			latest[id.Partition(stored.Partition)] = stored
 		}
 	}
-	if len(records) > 0 && records[len(records)-1].HasDamage {
-		r.common.Damage.AddRanges(wire.DecodeKeyRanges(records[len(records)-1].LostRanges))
+	if len(records) > 0 {
+		last := records[len(records)-1]
+		if last.HasDamage {
+			r.common.Damage.AddRanges(wire.DecodeKeyRanges(last.LostRanges))
+		}
+		r.damage.damagedFiles = last.DamagedFiles
 	}
 	var lost keys.RangeSet
 	for _, partitionID := range slices.Sorted(maps.Keys(latest)) {
@@ -272,6 +293,7 @@ func (r *recovery) openListedFile(number uint64) (*dataFile, error) {
 		return file, nil
 	}
 	file := &dataFile{number: number}
+	file.isDamaged.Store(slices.Contains(r.damage.damagedFiles, number))
 	r.listedFiles[number] = file
 	r.lastFileNumber = max(r.lastFileNumber, number)
 	cause, err := fs.ErrNotExist, error(nil)
@@ -295,6 +317,7 @@ func (r *recovery) openListedFile(number uint64) (*dataFile, error) {
 // removeUnlistedFiles deletes what a crash has left. After damage such a file may hold lost rows, so it is quarantined.
 func (r *recovery) removeUnlistedFiles() error {
 	hasDamage := r.common.Damage.GetSequence() > 0
+	r.damage.damagedFiles = slices.DeleteFunc(r.damage.damagedFiles, func(number uint64) bool { return !r.hasFile(formatFileName(number)) })
 	for _, name := range r.names {
 		number, isData := parseFileName(name)
 		path := filepath.Join(r.files.directory, name)
@@ -305,7 +328,7 @@ func (r *recovery) removeUnlistedFiles() error {
 		case !isQuarantined && file != nil && file.referenceCount > 0:
 			r.diskBytes += file.sizeBytes
 			r.statistics.fileCount.Add(1)
-		case !isQuarantined && !hasDamage:
+		case !isQuarantined && !hasDamage && !slices.Contains(r.damage.damagedFiles, number):
 			if err := r.options.FS.Remove(path); err != nil {
 				return err
 			}
@@ -316,7 +339,7 @@ func (r *recovery) removeUnlistedFiles() error {
 			r.recoverQuarantinedFile(name)
 		}
 	}
-	if len(r.damage.quarantinedNames) > 0 && !hasDamage {
+	if len(r.damage.quarantinedNames)+len(r.damage.damagedFiles) > 0 && !hasDamage {
 		// The replicas acknowledge this event once they are repaired, which ends the quarantine.
 		r.common.Damage.AddRanges(nil)
 	}

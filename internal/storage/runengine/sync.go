@@ -79,7 +79,10 @@ func (e *Engine) beginSync() *syncJob {
 // makeRecordLocked returns a record without partitions.
 func (e *Engine) makeRecordLocked(sequence uint64) *wire.ManifestRecord {
 	lost, latest := e.common.Damage.GetRanges(e.damage.releasedSequence)
-	return &wire.ManifestRecord{Sequence: sequence, HasDamage: latest > e.damage.releasedSequence, LostRanges: wire.EncodeKeyRanges(lost)}
+	return &wire.ManifestRecord{
+		Sequence: sequence, HasDamage: latest > e.damage.releasedSequence, LostRanges: wire.EncodeKeyRanges(lost),
+		DamagedFiles: slices.Clone(e.damage.damagedFiles),
+	}
 }
 
 func (e *Engine) finishSync() error {

@@ -1145,6 +1145,8 @@ type PeerMessage struct {
 	Probe bool `protobuf:"varint,22,opt,name=probe,proto3" json:"probe,omitempty"`
 	// APPEND_ACCEPTED: the sender's disk is nearly full.
 	DiskFull bool `protobuf:"varint,23,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// With disk_full: the sender still has space for writes that only delete.
+	AcceptsDeletes bool `protobuf:"varint,28,opt,name=accepts_deletes,json=acceptsDeletes,proto3" json:"accepts_deletes,omitempty"`
 	// The version in the sender's directory. A receiver that has not stored it yet drops the message.
 	ClusterVersion uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// APPEND, RESET: set until the receiver has acknowledged the term's ConfigChange entry.
@@ -1346,6 +1348,13 @@ func (x *PeerMessage) GetProbe() bool {
 func (x *PeerMessage) GetDiskFull() bool {
 	if x != nil {
 		return x.DiskFull
+	}
+	return false
+}
+
+func (x *PeerMessage) GetAcceptsDeletes() bool {
+	if x != nil {
+		return x.AcceptsDeletes
 	}
 	return false
 }
@@ -1567,7 +1576,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x12actual_copy_cursor\x18\x15 \x01(\fR\x10actualCopyCursor\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\x9a\a\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xc3\a\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1595,6 +1604,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x06digest\x18\x15 \x01(\x06R\x06digest\x12\x14\n" +
 	"\x05probe\x18\x16 \x01(\bR\x05probe\x12\x1b\n" +
 	"\tdisk_full\x18\x17 \x01(\bR\bdiskFull\x12'\n" +
+	"\x0faccepts_deletes\x18\x1c \x01(\bR\x0eacceptsDeletes\x12'\n" +
 	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\x122\n" +
 	"\alineage\x18\x19 \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x1f\n" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +

@@ -28,8 +28,10 @@ type ManifestRecord struct {
 	// Each replaces the earlier state of its partition.
 	Partitions []*ManifestPartition `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// True while the replicas have not acknowledged some damage. lost_ranges may be empty even then.
-	HasDamage     bool        `protobuf:"varint,3,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
-	LostRanges    []*KeyRange `protobuf:"bytes,4,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
+	HasDamage  bool        `protobuf:"varint,3,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
+	LostRanges []*KeyRange `protobuf:"bytes,4,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
+	// The numbers of the files with damage that are not in the quarantine yet.
+	DamagedFiles  []uint64 `protobuf:"varint,5,rep,packed,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *ManifestRecord) GetHasDamage() bool {
 func (x *ManifestRecord) GetLostRanges() []*KeyRange {
 	if x != nil {
 		return x.LostRanges
+	}
+	return nil
+}
+
+func (x *ManifestRecord) GetDamagedFiles() []uint64 {
+	if x != nil {
+		return x.DamagedFiles
 	}
 	return nil
 }
@@ -260,7 +269,7 @@ var File_keelson_wire_v1_storage_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/storage.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\"\xcb\x01\n" +
+	"\x1dkeelson/wire/v1/storage.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\"\xf0\x01\n" +
 	"\x0eManifestRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12B\n" +
 	"\n" +
@@ -269,7 +278,8 @@ const file_keelson_wire_v1_storage_proto_rawDesc = "" +
 	"\n" +
 	"has_damage\x18\x03 \x01(\bR\thasDamage\x12:\n" +
 	"\vlost_ranges\x18\x04 \x03(\v2\x19.keelson.wire.v1.KeyRangeR\n" +
-	"lostRanges\"\x9d\x01\n" +
+	"lostRanges\x12#\n" +
+	"\rdamaged_files\x18\x05 \x03(\x04R\fdamagedFiles\"\x9d\x01\n" +
 	"\x11ManifestPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x1f\n" +
 	"\bprogress\x18\x02 \x01(\fH\x00R\bprogress\x88\x01\x01\x12<\n" +
