@@ -31,7 +31,7 @@ func listNames(t *testing.T, directory string) string {
 
 func TestNewStoreCreatesOnlyTheEngineOfItsVersion(t *testing.T) {
 	t.Parallel()
-	for expected, isRunsEnabled := range map[string]bool{"runs": true, "pebble pebble.manifest-size": false} {
+	for expected, isRunsEnabled := range map[string]bool{"runs runs.created": true, "pebble pebble.manifest-size": false} {
 		directory, m := t.TempDir(), newPartitionModel(0)
 		e, err := Open(directory, makeEngineOptions(), Options{})
 		testutil.RequireNoError(t, err)
