@@ -43,6 +43,11 @@ func (t *loopThread) runCycles(ctx context.Context) {
 			start := t.node.getMonotonicTime()
 			t.executingCount++
 			hadWork := t.readSources(start)
+			if hadWork && t.interval != 0 && t.waiter == waiterAbsent {
+				// What a peer has sent meanwhile would otherwise wait for a whole interval.
+				t.pollWithoutWaiting()
+				t.readSources(start)
+			}
 			hadWork = t.runShards() || hadWork
 			t.executingCount--
 			t.flushOutput()
@@ -98,7 +103,7 @@ func (t *loopThread) runShards() (hadWork bool) {
 func (t *loopThread) unlockForWork(now time.Duration) {
 	var helper *loopThread
 	hasQueue := t.urgentSources.Len()+t.clientSources.Len()+len(t.shards) > 0
-	if hasQueue && now-t.helpTime > max(minHelpDelay, t.interval/2) && len(t.parked) > 1 {
+	if hasQueue && len(t.parked) > 1 && now-t.helpTime > max(minHelpDelay, t.interval/2) {
 		t.helpTime = now
 		helper = t.takeParkedThread()
 	}
@@ -187,4 +192,13 @@ func (t *loopThread) pollSources(state waiterState, timeout time.Duration) {
 	t.helpTime = t.pollTime
 	t.queueSources(t.sources)
 	t.sources = t.sources[:0]
+}
+
+func (t *loopThread) pollWithoutWaiting() {
+	t.mutex.Unlock()
+	unfinishedCount := len(t.sources)
+	t.sources = t.poller.Poll(t.sources, 0)
+	t.mutex.Lock()
+	t.queueSources(t.sources[unfinishedCount:])
+	t.sources = t.sources[:unfinishedCount]
 }
