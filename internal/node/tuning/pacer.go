@@ -13,8 +13,8 @@ const (
 	paceWindow = 25 * time.Millisecond
 	// Pacing starts above startUtilization and ends below stopUtilization.
 	startUtilization, stopUtilization = 0.3, 0.15
-	// The interval is maxPaceInterval times the utilization. Above basePaceInterval it grows only while a cycle has fewer
-	// than fullCycleRequests, because more would share nothing that is still expensive.
+	// The interval is maxPaceInterval times the utilization to the power of 1.5, so spare CPU time goes to latency. It
+	// exceeds basePaceInterval only while a cycle has fewer than fullCycleRequests.
 	basePaceInterval, maxPaceInterval = 1500 * time.Microsecond, 3 * time.Millisecond
 	fullCycleRequests                 = 20
 	// coreSampleWindows separate two samples of the cores, whose counters have a resolution of 10 ms.
@@ -134,7 +134,7 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 	p.window.isTrial = index%p.trialPeriod == 0 && canBatch && (p.isPaced || utilization > startUtilization)
 	if p.isPaced != p.window.isTrial {
 		fullInterval := time.Duration(fullCycleRequests * float64(paceWindow) / max(rate, 1))
-		p.window.interval = min(time.Duration(utilization*float64(maxPaceInterval)), max(basePaceInterval, fullInterval))
+		p.window.interval = min(time.Duration(math.Pow(utilization, 1.5)*float64(maxPaceInterval)), max(basePaceInterval, fullInterval))
 	}
 	if !p.isPaced {
 		p.backgroundShare.Store(maxBackgroundShare)
