@@ -42,7 +42,12 @@ type pageBuffer struct {
 	// Scratch space of readPage. visit is the method addRow.
 	prefix, token []byte
 	limit         int
-	visit         func(key, stored []byte) bool
+	// If maxHeldBytes is not 0, a page that exceeds it is abandoned, and isOversized is set.
+	maxHeldBytes int
+	isOversized  bool
+	// spare may be nil.
+	spare *partition.SpareBuffer
+	visit func(key, stored []byte) bool
 }
 
 type itemEnd struct{ sortKey, value int }
@@ -56,6 +61,7 @@ func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *
 	p.sortKeys = p.sortKeys[:0]
 	p.values = p.values[:0]
 	p.ends = p.ends[:0]
+	p.isOversized = false
 	if err := p.setBounds(request); err != nil {
 		return false, err
 	}
@@ -93,8 +99,12 @@ func (p *pageBuffer) addRow(key, stored []byte) (hasRoom bool) {
 		p.nextKey = append(p.nextKey, key...)
 		return false
 	}
+	if p.maxHeldBytes != 0 && len(p.sortKeys)+len(p.values)+len(value) > p.maxHeldBytes {
+		p.isOversized = true
+		return false
+	}
 	p.sortKeys = append(p.sortKeys, sortKey...)
-	p.values = append(p.values, value...)
+	p.values = append(partition.GrowBuffer(p.values, len(value), MaxScanBytes, p.spare), value...)
 	p.items = append(p.items, keelsonv1.Item{Version: version})
 	p.ends = append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
 	return true

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// maxHeldValueBytes is the largest value that a get copies while it waits for its confirmation. It reads a larger
+	// These are the largest value and page that a read copies while it waits for its confirmation. It reads a larger
 	// one again afterwards.
-	maxHeldValueBytes = 8 << 10
+	maxHeldValueBytes, maxHeldPageBytes = 8 << 10, 32 << 10
 	// A Service keeps reads for reuse up to these bounds, of one read's buffers and of all of them.
 	maxReusedReadBytes, maxFreeReadBytes = 64 << 10, 1 << 20
 	// readOverheadBytes and itemOverheadBytes approximate the memory of a pendingRead and of an item of a page.
@@ -147,14 +147,27 @@ func (r *pendingRead) readItem() (isLoaded bool) {
 }
 
 func (r *pendingRead) readPage() (isLoaded bool) {
+	r.page.maxHeldBytes, r.page.spare = 0, &r.service.spareValues
+	if r.isConfirming {
+		r.page.maxHeldBytes, r.page.spare = maxHeldPageBytes, nil
+	}
 	isLoaded, err := r.page.readPage(r.primary.GetCommitted(), r.primary.GetID().GetTable(), r.scan)
 	if err != nil {
 		r.setError(wire.Code_CODE_INVALID_ARGUMENT, err.Error())
 		return true
 	}
-	r.hasResult = isLoaded
+	if r.hasResult = isLoaded && !r.page.isOversized; !r.hasResult {
+		r.dropLargePage() // No budget covers the part of a page that a waiting read would hold.
+	}
 	r.response.Scan = &r.page.response
 	return isLoaded
+}
+
+func (r *pendingRead) dropLargePage() {
+	if r.measureMemory() > maxReusedReadBytes {
+		r.service.spareValues.KeepBuffer(r.page.values)
+		r.page = &pageBuffer{}
+	}
 }
 
 func (r *pendingRead) setError(code wire.Code, message string) {
@@ -191,6 +204,7 @@ func (r *pendingRead) respondIfFinished() {
 	if r.get != nil {
 		r.service.freeGets.releaseRead(r)
 	} else {
+		r.dropLargePage()
 		r.service.freeScans.releaseRead(r)
 	}
 }

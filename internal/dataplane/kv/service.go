@@ -21,6 +21,7 @@ type Service struct {
 	readSets            map[readSetOwner][]*ReadSet
 	freeReplies         []*reply
 	freeGets, freeScans readPool
+	spareValues         partition.SpareBuffer
 	// Scratch space that is reused between requests.
 	keyBuffer, valueBuffer []byte
 	batchBuffer            partition.Batch

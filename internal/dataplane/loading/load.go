@@ -1,11 +1,10 @@
 package loading
 
 import (
+	"slices"
+
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
-
-// maxLoadBytes is the size after which a load reads no further row. The event misses the rest again.
-const maxLoadBytes = 4 << 20
 
 // maxSteppedParts bounds the work of one step. A load with more parts is read by blocking calls.
 const maxSteppedParts = 16
@@ -25,6 +24,14 @@ type load struct {
 	onlyPart [1]loadPart
 	// The first readCount parts have been read, and have byteCount bytes.
 	readCount, byteCount int
+
+	queue *loadQueue
+	// After allowance bytes the load reads no further row, and the event misses the rest again. nextAllowance is then
+	// that of the next round, and otherwise 0.
+	allowance, nextAllowance int
+	// chargedBytes is the load's part of queue.usedBytes.
+	chargedBytes     int
+	followsLargeLoad bool
 }
 
 // loadPart is one miss. Read uses only query, read and result, which the shard does not change meanwhile.
@@ -32,7 +39,7 @@ type loadPart struct {
 	query  partition.Query
 	read   partition.Read
 	result partition.Rows
-	// Exactly one of row and keyRange is set.
+	// Exactly one of row and keyRange is set once the load has started.
 	row      *pinnedRow
 	keyRange *pinnedRange
 }
@@ -43,17 +50,46 @@ func (l *load) addParts(misses []partition.Query) {
 		l.parts = make([]loadPart, len(misses))
 	}
 	for index, query := range misses {
+		l.parts[index].query = query
+	}
+}
+
+// removeCachedParts omits the keys that were written or loaded while the load waited, as Cache.BeginRead requires.
+func (l *load) removeCachedParts() {
+	l.parts = slices.DeleteFunc(l.parts, func(part loadPart) (isCached bool) {
+		if part.query.End == nil {
+			_, _, isCached = l.loader.cache.Get(part.query.Start)
+		}
+		return isCached
+	})
+}
+
+func (l *load) startLoad() {
+	l.queue.runningCount++
+	l.setCharge(l.allowance)
+	for index := range l.parts {
 		part := &l.parts[index]
-		part.query = query
-		if query.End == nil {
-			part.row = l.loader.pinRow(query.Start)
+		part.query.ByteLimit = l.allowance
+		if l.allowance < maxLoadBytes {
+			part.query.MaxRowBytes = l.allowance
+		}
+		if part.query.End == nil {
+			part.row = l.loader.pinRow(part.query.Start)
 		} else {
-			part.query.ByteLimit = maxLoadBytes
-			part.keyRange = l.loader.pinRange(query.Range)
+			part.keyRange = l.loader.pinRange(part.query.Range)
 			part.result.Puts = part.keyRange.puts
+			if l.allowance == maxLoadBytes && part.query.Summarize == nil {
+				part.result.Puts = l.loader.host.GetRangePool().sparePuts.TakeBuffer()
+			}
 		}
 		part.read = l.loader.cache.BeginRead(&part.query)
 	}
+	l.loader.host.StartLoad(l)
+}
+
+func (l *load) setCharge(byteCount int) {
+	l.queue.usedBytes += byteCount - l.chargedBytes
+	l.chargedBytes = byteCount
 }
 
 // GetClass implements partition.Load.
@@ -84,7 +120,7 @@ func (l *load) Advance(pending *[]partition.DiskRead) partition.Step {
 	return partition.StepDone
 }
 
-func (l *load) hasUnreadPart() bool { return l.readCount < len(l.parts) && l.byteCount < maxLoadBytes }
+func (l *load) hasUnreadPart() bool { return l.readCount < len(l.parts) && l.nextAllowance == 0 }
 
 func (l *load) finishPart() {
 	part := &l.parts[l.readCount]
@@ -92,23 +128,38 @@ func (l *load) finishPart() {
 		part.keyRange.decodeRows(&part.result, part.query.Reverse)
 	}
 	l.byteCount += part.result.ByteCount
-	l.readCount++
+	oversizedBytes := part.result.OversizedBytes
+	if oversizedBytes > 0 || l.byteCount >= l.allowance {
+		l.nextAllowance = min(max(allowanceGrowth*l.allowance, oversizedBytes+oversizedBytes/8), maxLoadBytes)
+	}
+	if oversizedBytes == 0 || part.result.RowCount > 0 {
+		l.readCount++
+	}
 }
 
 // Finish implements partition.Load.
 func (l *load) Finish() {
-	loader := l.loader
-	if loader.isStopped {
-		return
+	l.queue.runningCount--
+	if !l.loader.isStopped {
+		l.completeRound()
 	}
+	l.releaseReference()
+	l.loader.budget.small.admitLoads()
+	l.loader.budget.large.admitLoads()
+}
+
+func (l *load) completeRound() {
+	loader := l.loader
 	last := len(loader.running) - 1
 	loader.running[l.runningIndex] = loader.running[last]
 	loader.running[l.runningIndex].runningIndex = l.runningIndex
 	loader.running[last] = nil
 	loader.running = loader.running[:last]
 
+	pinnedBytes := 0
 	for index := range l.parts[:l.readCount] {
 		part := &l.parts[index]
+		pinnedBytes += len(part.result.Puts)
 		if part.row != nil {
 			part.row.installResult(&part.result)
 		} else {
@@ -116,10 +167,10 @@ func (l *load) Finish() {
 		}
 		loader.offerToCache(part)
 	}
+	l.setCharge(pinnedBytes)
 	loader.current = l
 	l.done(l.err)
 	loader.current = nil
-	l.releaseReference()
 }
 
 func (l *Loader) offerToCache(part *loadPart) {
@@ -138,10 +189,11 @@ func (l *load) releaseReference() {
 		if released.referenceCount > 0 {
 			return
 		}
+		released.setCharge(0)
 		for index := range released.parts {
 			if part := &released.parts[index]; part.row != nil {
 				l.loader.unpinRow(part.row)
-			} else {
+			} else if part.keyRange != nil {
 				l.loader.unpinRange(part.keyRange)
 			}
 		}

@@ -7,7 +7,8 @@
 //  1. From the start of a load, every applied mutation of its rows is recorded and overrides what the disk returns. A
 //     pinned row is therefore current, however long the load took.
 //  2. A load that starts in the completion of another keeps that one's rows pinned. Each round of an event pins at least
-//     one more row, so the event finishes however small the cache is.
+//     one more row or raises the allowance of the next, so the event finishes however small the cache is.
+//  3. A load pins and reads nothing until the shard's Budget has admitted it.
 package loading
 
 import (
@@ -29,8 +30,9 @@ type Host interface {
 
 // Loader is the partition.Reader of one primary's applied data.
 type Loader struct {
-	cache partition.Cache
-	host  Host
+	cache  partition.Cache
+	host   Host
+	budget *Budget
 
 	// misses and missError come from the reads since the last LoadMisses or DiscardMisses.
 	misses    []partition.Query
@@ -48,7 +50,9 @@ type Loader struct {
 var _ partition.Reader = (*Loader)(nil)
 
 // New returns a Loader without loads.
-func New(cache partition.Cache, host Host) *Loader { return &Loader{cache: cache, host: host} }
+func New(cache partition.Cache, host Host, budget *Budget) *Loader {
+	return &Loader{cache: cache, host: host, budget: budget}
+}
 
 // Get implements partition.Reader.
 func (l *Loader) Get(key []byte) (value []byte, found bool) {
@@ -149,7 +153,7 @@ func (l *Loader) LoadMisses(done partition.LoadCompletion) {
 	}
 	l.DiscardMisses()
 	l.running = append(l.running, started)
-	l.host.StartLoad(started)
+	l.budget.submitLoad(started)
 }
 
 // ApplyBatch must receive every change of the partition's applied data. It retains batch.

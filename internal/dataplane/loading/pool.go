@@ -1,5 +1,7 @@
 package loading
 
+import "github.com/dilworth-freight/keelson/internal/dataplane/partition"
+
 const (
 	// A RangePool keeps ranges up to these bounds, of one range's memory and of all of them.
 	maxReusedRangeBytes, maxFreeRangeBytes = 64 << 10, 1 << 20
@@ -12,6 +14,7 @@ const (
 type RangePool struct {
 	ranges    []*pinnedRange
 	byteCount int
+	sparePuts partition.SpareBuffer
 }
 
 func (p *RangePool) takeRange() *pinnedRange {
@@ -32,6 +35,8 @@ func (p *RangePool) releaseRange(r *pinnedRange) {
 		*r = pinnedRange{rows: r.rows[:0], puts: r.puts[:0]}
 		p.ranges = append(p.ranges, r)
 		p.byteCount += byteCount
+	} else {
+		p.sparePuts.KeepBuffer(r.puts)
 	}
 }
 

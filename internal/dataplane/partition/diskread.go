@@ -5,6 +5,8 @@ package partition
 type DiskRead interface {
 	// Execute blocks.
 	Execute()
+	// GetBufferBytes returns the memory that the read fills, or 0 if that is unknown.
+	GetBufferBytes() int
 	// BeginTransfer returns the arguments of a direct read, or false if only Execute will do. It does not block.
 	BeginTransfer() (transfer Transfer, isPossible bool)
 	// FinishTransfer receives the number of bytes that were read, which is negative after an error. It does not block.

@@ -70,6 +70,8 @@ type Query struct {
 	// A read ends after RowLimit rows, or after the row with which the keys and values reach ByteLimit. 0 means unlimited.
 	// For Reader.TryScan they only size the load.
 	RowLimit, ByteLimit int
+	// A read also ends before a row or a disk read that is larger than MaxRowBytes, unless that is 0.
+	MaxRowBytes int
 	// Summarize may be nil.
 	Summarize Summarizer
 	// VisitRow, unless it is nil, receives the rows in place of Rows.Puts. Only a snapshot may have it.
@@ -85,6 +87,8 @@ type Rows struct {
 	// ByteCount is the size of the keys and values before any summary.
 	RowCount, ByteCount int
 	HasSummaries        bool
+	// OversizedBytes is the size that has exceeded MaxRowBytes, or 0. If there is no row then, Covered is not valid.
+	OversizedBytes int
 }
 
 // ResetFor prepares r for the rows of query. It reuses the memory of Puts.
@@ -94,6 +98,9 @@ func (r *Rows) ResetFor(query *Query) { *r = Rows{Puts: r.Puts[:0], Covered: que
 func (r *Rows) AddRow(query *Query, key, value []byte) bool {
 	if query.ByteLimit != 0 && r.ByteCount >= query.ByteLimit {
 		r.Covered = ClipBefore(r.Covered, key, query.Reverse)
+		return false
+	}
+	if !r.AdmitBytes(query, len(key)+len(value)) {
 		return false
 	}
 	r.RowCount++
@@ -119,7 +126,22 @@ func (r *Rows) appendPut(query *Query, key, value []byte) {
 		// Growing row by row would allocate and copy twice the result.
 		r.Puts = make(Batch, 0, min(max(query.RowLimit, 1)*(len(key)+len(value)+rowOverheadBytes), maxReservedBytes))
 	}
+	r.Puts = GrowBuffer(r.Puts, len(key)+len(value)+rowOverheadBytes, query.ByteLimit+query.ByteLimit/8, nil)
 	r.Puts.Put(key, value)
+}
+
+// AdmitBytes ends the result after its last row and returns false, if byteCount exceeds the query's MaxRowBytes.
+func (r *Rows) AdmitBytes(query *Query, byteCount int) bool {
+	if query.MaxRowBytes == 0 || byteCount <= query.MaxRowBytes {
+		return true
+	}
+	r.OversizedBytes = byteCount
+	var lastKey []byte
+	for put := range r.Puts.IterateMutations() {
+		lastKey = put.Key
+	}
+	r.Covered = ClipAfter(r.Covered, lastKey, query.Reverse)
+	return false
 }
 
 // ClipBefore returns the part of keyRange that a scan passes before it reaches key.

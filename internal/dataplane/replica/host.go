@@ -4,6 +4,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -91,6 +92,8 @@ type Config struct {
 	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
 	// so that it does not lose its log to sustained overload. 0 means unlimited.
 	MaxLagBytes id.Position
+	// LoadBytes bounds the memory of the loads of services. 0 selects loading.DefaultBudgetBytes.
+	LoadBytes int
 }
 
 // Peer is the authenticated sender of a message.
@@ -136,6 +139,7 @@ type Host struct {
 	serviceLoadCount int
 	serviceLoadDelay time.Duration
 	rangePool        loading.RangePool
+	loadBudget       *loading.Budget
 	// cachedBytes is the payload size of the entries in memory.
 	cachedBytes int
 
@@ -181,6 +185,7 @@ func NewHost(config Config) *Host {
 	return &Host{
 		config:        config,
 		environment:   config.Environment,
+		loadBudget:    loading.NewBudget(cmp.Or(config.LoadBytes, loading.DefaultBudgetBytes)),
 		replicas:      map[id.Partition]*replica{},
 		congested:     map[id.Node]bool{},
 		fetchers:      hostFetchers{silentUntil: map[id.Node]time.Duration{}},

@@ -74,11 +74,13 @@ func (l loaderHost) CheckIntact(start, end []byte) *partition.LoadError {
 // LoadMisses implements partition.Primary.
 func (p *Primary) LoadMisses(done partition.LoadCompletion) { p.loader.LoadMisses(done) }
 
-// ShedMisses implements partition.Primary. It does not waste the earlier loads of a request.
+// ShedMisses implements partition.Primary. It does not waste the earlier loads of a request, unless they were small
+// and the next is large.
 func (p *Primary) ShedMisses() *partition.LoadError {
 	h := p.host
-	hasRoom := h.serviceLoadCount < minShedLoads || h.serviceLoadCount < maxServiceLoads && h.serviceLoadDelay <= maxLoadDelay
-	if hasRoom || p.loader.IsRetrying() {
+	loadCount := h.serviceLoadCount + h.loadBudget.CountWaitingSmallLoads()
+	hasRoom := loadCount < minShedLoads || loadCount < maxServiceLoads && h.serviceLoadDelay <= maxLoadDelay
+	if (hasRoom || p.loader.IsRetrying()) && !p.loader.IsQueueFull() {
 		return nil
 	}
 	p.loader.DiscardMisses()

@@ -80,7 +80,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 	h := r.host
 	command := promotion.Configuration
 	p := &Primary{
-		replica: r, host: h, loader: loading.New(h.config.Store.GetCache(r.partition), loaderHost{r}),
+		replica: r, host: h, loader: loading.New(h.config.Store.GetCache(r.partition), loaderHost{r}, h.loadBudget),
 		state: primaryStarting, changeIndex: r.log.getLastIndex() + 1, clock: r.makePrimaryClock(),
 		configuration: &wire.Configuration{
 			Number: uint64(r.promised), OldVoters: command.OldVoters, NewVoters: command.NewVoters, PrimaryNodeId: uint64(h.config.Node),

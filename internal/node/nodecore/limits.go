@@ -15,6 +15,8 @@ type Limits struct {
 	BatchBytes uint64
 	// BacklogBytes bounds the records that wait for a sync.
 	BacklogBytes uint64
+	// LoadBytes bounds the memory of the loads of all shards. 0 selects a default for each.
+	LoadBytes int
 	// ChunkBytes and MaxChunkBytes are those of replica.Config.
 	ChunkBytes, MaxChunkBytes int
 	// CopyBytesPerSecond limits the data that all copies to this node transfer. 0 leaves that to the clients' latency.
@@ -38,5 +40,6 @@ func ComputeLimits(node id.Node, shardCount int, memoryBytes, retentionBytes uin
 		CheckpointBytes: id.Position(retentionBytes) / 8 * id.Position(40+node%25) / 64,
 		RetentionBytes:  id.Position(retentionBytes), BatchBytes: wal.MaxBatchSize, BacklogBytes: memoryBytes / 16,
 		ChunkBytes: int(min(chunkBytes, usualChunkBytes)), MaxChunkBytes: int(chunkBytes), CopyBytesPerSecond: copyBytesPerSecond,
+		LoadBytes: int(memoryBytes / 8),
 	}
 }

@@ -6,14 +6,36 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
 
 // Defaults of Config.
 const (
-	DefaultMemoryBytes       = 2 << 30
 	DefaultLogRetentionBytes = 4 << 30
 )
+
+// fallbackMemoryBytes is the default budget of a process without a memory limit.
+const fallbackMemoryBytes = 2 << 30
+
+// ComputeDefaultMemoryBytes returns the default of Config.MemoryBytes.
+func ComputeDefaultMemoryBytes() int64 {
+	return deriveMemoryBytes(memlimit.FromCgroup, memlimit.FromSystem)
+}
+
+// deriveMemoryBytes leaves a quarter of a cgroup's limit to the kernel's socket buffers and page cache, which count too.
+func deriveMemoryBytes(getCgroupLimit, getSystemBytes memlimit.Provider) int64 {
+	budgetBytes := uint64(fallbackMemoryBytes)
+	if limitBytes, err := getCgroupLimit(); err == nil {
+		budgetBytes = limitBytes / 4 * 3
+	}
+	if systemBytes, err := getSystemBytes(); err == nil {
+		budgetBytes = min(budgetBytes, systemBytes/4*3)
+	}
+	return max(int64(budgetBytes), minMemoryBytes)
+}
 
 // Lower limits of Config.
 const (
@@ -72,6 +94,11 @@ func (c *Config) validateFields() error {
 	default:
 		return nil
 	}
+}
+
+// getClientBytes returns the memory of each buffer pool for clients: native input, native output, and HTTP bodies.
+func (c *Config) getClientBytes() int64 {
+	return max(c.MemoryBytes/16, 2*transport.MaxClientFrameBytes)
 }
 
 // getStoreBytes returns the store's part of the memory. The rest is for queues, logs, workflows and garbage.

@@ -63,5 +63,6 @@ func (n *node) serveGateway(ctx context.Context, listener net.Listener) error {
 		Security: n.config.Security, Logger: n.logger, Gatherer: n.registry, Registerer: n.registry,
 		AllowedHosts: append([]string{n.config.HTTPAddress}, n.config.AllowedHosts...),
 		CheckReady:   n.core.CheckReady, GetClient: n.getClient, Dashboard: dashboard.NewHandler(), Worker: n.hub,
+		BodyMemoryBytes: n.config.getClientBytes(),
 	})
 }

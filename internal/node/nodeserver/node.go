@@ -43,6 +43,8 @@ const (
 	handoverTimeout = 30 * time.Second
 
 	minShardCount, maxShardCount = 4, 16
+	// minBytesPerShard limits the shards of a small node, because each must have memory for the largest page.
+	minBytesPerShard = 64 << 20
 )
 
 // node is a running node.
@@ -126,7 +128,7 @@ func newNode(config Config, directory *datadir.Directory) *node {
 }
 
 func (n *node) getShardCount() int {
-	return min(max(2*n.coreCount, minShardCount), maxShardCount)
+	return max(min(2*n.coreCount, maxShardCount, int(n.config.MemoryBytes/minBytesPerShard)), minShardCount)
 }
 
 // recoverCore creates the core, once the node's addresses are known.
@@ -243,7 +245,7 @@ func (n *node) connectControlPlane() transport.Config {
 			}
 		},
 		Security: n.config.Security, Poller: n.loop.poller, Logger: n.logger, Metrics: transportmetrics.New(n.registry),
-		Limits: transport.Limits{ClientMemoryBytes: max(n.config.MemoryBytes/16, 2*transport.MaxClientFrameBytes)},
+		Limits: transport.Limits{ClientMemoryBytes: n.config.getClientBytes()},
 	}
 	n.mesh = transport.NewMesh(transport.MeshConfig{
 		Config: config, Resolve: n.control.LookupAddress, OnFrames: n.handlePeerFrames, OnDisconnect: n.handleDisconnect,

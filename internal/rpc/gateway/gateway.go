@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -59,8 +60,10 @@ type Config struct {
 	// GetClient returns the client that executes calls. It runs for each call, so it can create the client on first
 	// use. If it is nil, as on a manager member, the API is not served.
 	GetClient func() (*client.Client, error)
-	Dashboard http.Handler
-	Worker    keelsonv1connect.WorkerServiceHandler
+	// BodyMemoryBytes bounds the bodies of all calls in progress, beyond a small allowance for each. Default 128 MiB.
+	BodyMemoryBytes int64
+	Dashboard       http.Handler
+	Worker          keelsonv1connect.WorkerServiceHandler
 }
 
 type gateway struct {
@@ -78,7 +81,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	g := &gateway{
 		Config: config, lifetime: ctx,
-		callSlots: semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: semaphore.NewWeighted(bodyMemoryBytes),
+		callSlots: semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: semaphore.NewWeighted(cmp.Or(config.BodyMemoryBytes, bodyMemoryBytes)),
 		calls: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "keelson_gateway_calls_total", Help: "Calls on the HTTP port, by result code.",
 		}, []string{"code"}),

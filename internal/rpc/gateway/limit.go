@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,12 +18,12 @@ const (
 	maxConcurrentCalls = 8192
 	// maxBodyBytes fits the largest write in base64.
 	maxBodyBytes = transport.MaxClientFrameBytes
-	// bodyMemoryBytes bounds the bodies of all calls in progress, beyond freeBodyBytes for each call.
+	// bodyMemoryBytes is the default of Config.BodyMemoryBytes, and freeBodyBytes the allowance of each call.
 	bodyMemoryBytes = 128 << 20
 	freeBodyBytes   = 8 << 10
 )
 
-var errMemoryLimit = fmt.Errorf("the gateway has reached its limit of %d bytes for the bodies of calls in progress", bodyMemoryBytes)
+var errMemoryLimit = errors.New("the gateway has reached its memory limit for the bodies of calls in progress")
 
 // callState is the request body of one call, and its account with the memory budget.
 type callState struct {

@@ -76,6 +76,7 @@ func (c *cursor) Close() {
 	}
 }
 
+func (c *cursor) GetBufferBytes() int                       { return 0 }
 func (c *cursor) BeginTransfer() (partition.Transfer, bool) { return partition.Transfer{}, false }
 func (c *cursor) FinishTransfer(int)                        {}
 

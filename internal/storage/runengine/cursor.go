@@ -259,6 +259,9 @@ func (c *runCursor) countDeletes(rows []partition.Mutation) {
 	c.deleteCount += count
 }
 
+// GetBufferBytes implements partition.DiskRead.
+func (c *runCursor) GetBufferBytes() int { return len(c.buffer.data) }
+
 // BeginTransfer implements partition.DiskRead.
 func (c *runCursor) BeginTransfer() (partition.Transfer, bool) {
 	if c.isSuspect || c.needsExecute || len(c.buffer.data) > maxTransferBytes {

@@ -89,5 +89,6 @@ func selectRows(rows []partition.Mutation, keyRange keys.Range) []partition.Muta
 
 func (c *layerCursor) Close()                                    {}
 func (c *layerCursor) Execute()                                  { c.layer.getRows() }
+func (c *layerCursor) GetBufferBytes() int                       { return 0 }
 func (c *layerCursor) BeginTransfer() (partition.Transfer, bool) { return partition.Transfer{}, false }
 func (c *layerCursor) FinishTransfer(int)                        {}

@@ -26,7 +26,7 @@ type testReader struct {
 
 func newBlockingReader(shard *Shard, partitionID id.Partition) *testReader {
 	reader := &testReader{}
-	reader.loader = loading.New(shard.GetCache(partitionID), reader)
+	reader.loader = loading.New(shard.GetCache(partitionID), reader, loading.NewBudget(loading.DefaultBudgetBytes))
 	return reader
 }
 
@@ -172,10 +172,19 @@ func (r *loadRun) advanceLoads() {
 }
 
 func TestLoadsThatOverlapWritesMatchModel(t *testing.T) {
+	runOverlappingLoads(t, loading.DefaultBudgetBytes)
+}
+
+// Under this budget, loads wait and end early.
+func TestLoadsThatWaitForTheBudgetMatchModel(t *testing.T) { runOverlappingLoads(t, 1<<10) }
+
+func runOverlappingLoads(t *testing.T, budgetBytes int) {
 	runOnEngines(t, []int64{8 << 10, 128 << 10, 16 << 20}, func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand) {
 		db := disk.openStore(t, memoryBytes)
 		r := &loadRun{t: t, random: random, shard: db.NewShard(), model: newPartitionModel(1)}
-		r.reader = newBlockingReader(r.shard, r.model.id)
+		budget := loading.NewBudget(budgetBytes)
+		r.reader = &testReader{}
+		r.reader.loader = loading.New(r.shard.GetCache(r.model.id), r.reader, budget)
 		for range 10_000 {
 			switch operation := r.random.IntN(100); {
 			case operation < 40:
@@ -195,6 +204,7 @@ func TestLoadsThatOverlapWritesMatchModel(t *testing.T) {
 			r.advanceLoads()
 		}
 		testutil.RequireValue(t, "the number of unfinished events", r.runningCount, 0)
+		testutil.RequireValue(t, "the used bytes of the budget", budget.GetUsedBytes(), 0)
 		testutil.RequireNoError(t, db.Close())
 	})
 }

@@ -106,7 +106,7 @@ func (r *layeredRead) startMerge(rows *partition.Rows, cursors []engine.Cursor) 
 func (r *layeredRead) mergeRows(rows *partition.Rows, pending *[]partition.DiskRead, maxBytes int) (partition.Step, error) {
 	for pendingCount := len(*pending); rows.ByteCount < maxBytes; {
 		row, err := r.scratch.merger.ReadRow(pending)
-		if err == nil && len(*pending) > pendingCount {
+		if err == nil && len(*pending) > pendingCount && r.admitReads(rows, (*pending)[pendingCount:]) {
 			return partition.StepPending, nil
 		}
 		if row == nil || row.Operation == partition.OperationPut && !rows.AddRow(&r.query, row.Key, row.Value) {
@@ -116,6 +116,16 @@ func (r *layeredRead) mergeRows(rows *partition.Rows, pending *[]partition.DiskR
 		}
 	}
 	return partition.StepBlocked, nil
+}
+
+// admitReads ends the result and returns false if one of reads is too large for the query.
+func (r *layeredRead) admitReads(rows *partition.Rows, reads []partition.DiskRead) bool {
+	for _, read := range reads {
+		if !rows.AdmitBytes(&r.query, read.GetBufferBytes()) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *layeredRead) releaseScratch() {

@@ -130,7 +130,8 @@ func newNodeServerCommand(connection *connectionFlags) *cobra.Command {
 	command.Flags().StringVar(&config.Rack, "rack", "", "failure domain; a partition's replicas are spread across racks (required)")
 	command.Flags().StringVar(&config.HTTPAddress, "http-advertise", "", "HTTP address that gRPC workers dial (default: the host of --advertise with the port of --http-listen)")
 	command.Flags().StringSliceVar(&config.AllowedHosts, "allowed-hosts", nil, "further host names under which the HTTP port is called, such as a load balancer's")
-	addSizeFlag(command, &config.MemoryBytes, "memory", nodeserver.DefaultMemoryBytes, "memory budget of the process")
+	addSizeFlag(command, &config.MemoryBytes, "memory", nodeserver.ComputeDefaultMemoryBytes(),
+		"memory budget of the process; the default is 3/4 of the cgroup's limit, or 2GiB without one")
 	addSizeFlag(command, &config.CopyBytesPerSecond, "copy-rate", 0, "most bytes per second that all copies to this node transfer (0: as many as the clients' latency allows)")
 	addSizeFlag(command, &config.ScrubBytesPerSecond, "scrub-rate", 0, "bytes per second of its primaries' data that the node has all replicas read and compare (0: all of it in 14 days)")
 	addSizeFlag(command, &config.LogRetentionBytes, "log-retention", nodeserver.DefaultLogRetentionBytes, "size up to which the WAL is kept for replicas that are down")

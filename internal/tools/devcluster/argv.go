@@ -87,7 +87,8 @@ func (c *Cluster) buildArguments(spec Spec, process *Process) []string {
 		"--listen", process.Address, "--http-listen", process.HTTPAddress, "--managers", joinAddresses(c.specs[RoleManager]),
 	}
 	if spec.Role == RoleNode {
-		return append(arguments, "--rack", spec.Rack)
+		// The nodes share one cgroup, so none may take the default part of its limit.
+		return append(arguments, "--rack", spec.Rack, "--memory", "2GiB")
 	}
 	return append(arguments, "--partitions", strconv.Itoa(c.options.PartitionCount),
 		"--replicas", strconv.Itoa(c.options.ReplicaCount), "--initial-nodes", strconv.Itoa(c.options.NodeCount))

@@ -1,0 +1,28 @@
+package nodeserver
+
+import (
+	"testing"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func TestDefaultMemoryFollowsTheCgroupLimit(t *testing.T) {
+	getNoLimit := func() (uint64, error) { return 0, memlimit.ErrNoLimit }
+	for name, test := range map[string]struct {
+		getCgroupLimit memlimit.Provider
+		systemBytes    uint64
+		expectedBytes  int64
+	}{
+		"no limit":               {getNoLimit, 64 << 30, 2 << 30},
+		"a small machine":        {getNoLimit, 1 << 30, 768 << 20},
+		"a small limit":          {memlimit.Limit(320 << 20), 64 << 30, 240 << 20},
+		"a large limit":          {memlimit.Limit(32 << 30), 64 << 30, 24 << 30},
+		"a limit above the RAM":  {memlimit.Limit(32 << 30), 4 << 30, 3 << 30},
+		"a limit below the need": {memlimit.Limit(32 << 20), 64 << 30, minMemoryBytes},
+	} {
+		actualBytes := deriveMemoryBytes(test.getCgroupLimit, memlimit.Limit(test.systemBytes))
+		testutil.RequireValue(t, "the budget with "+name, actualBytes, test.expectedBytes)
+	}
+}
