@@ -211,3 +211,25 @@ func TestFailoverProposesAgainForReplicasAdmittedAfterProposal(t *testing.T) {
 	c.startNodes(voters...)
 	c.runUntil(time.Second, "PROMOTE is sent", hasPromoted)
 }
+
+// The two most advanced voters reach only the manager, and the second is no source until the restart wait ends.
+func TestFailoverSkipsTwoLogsThatCannotBeFetched(t *testing.T) {
+	c := startCluster(t, 5, 5, 1, Options{BootstrapReplicaCount: 5})
+	voters, p := c.listVoters(0), c.getPartition(0)
+	for _, cut := range [][]*fakeNode{voters[2:], voters[1:]} {
+		for _, n := range voters {
+			n.isCutOff = slices.Contains(cut, n)
+		}
+		c.writeEntry(p.id)
+	}
+	for index, n := range voters {
+		n.isCutOff = index < 2
+	}
+	c.killNodes(voters...)
+	c.replaceLeader()
+	c.runFor(time.Millisecond)
+	c.startNodes(voters...)
+	c.runFor(time.Second)
+	c.runUntil(25*time.Second, "the partition has a primary", func() bool { return c.getStatus().PartitionsWithoutPrimary == 0 })
+	c.requireWrite(0)
+}

@@ -11,9 +11,9 @@ import (
 // The source and the primary of a promotion are chosen together: the primary must be able to continue the source's log,
 // and any link between two nodes can be cut. A pair that has failed is tried again only after all others.
 
-// maxFetchFailureCount primaries that have failed with one source show that its log cannot be fetched. After one
-// failure, that primary is as likely to be the cause.
-const maxFetchFailureCount = 2
+// maxSourceFailureCount primaries that have failed with one source, which may be one of them, show that the source is cut
+// off. After one failure, that primary is as likely to be the cause.
+const maxSourceFailureCount = 2
 
 // pair is a possible promotion. source is primary, or has a more advanced log.
 type pair struct {
@@ -105,7 +105,8 @@ func (l *Leader) comparePairs(p *partitionState, a *attempt, x, y pair) int {
 	return cmp.Or(
 		orderTrueFirst(isTarget(x), isTarget(y)),
 		t.findFailedPair(x)-t.findFailedPair(y),
-		orderTrueFirst(t.isFetchable(x), t.isFetchable(y)),
+		orderTrueFirst(!t.isCutOff(x.source.node), !t.isCutOff(y.source.node)),
+		orderTrueFirst(!t.isCutOff(x.primary.node), !t.isCutOff(y.primary.node)),
 		safetyOrder,
 		// A node that has failed as the primary may be cut off from the others.
 		t.compareFailures(x.source.node, y.source.node),
@@ -126,14 +127,14 @@ func (t *task) countPairFailures(c pair) int {
 	return 0
 }
 
-func (t *task) isFetchable(c pair) bool {
+func (t *task) isCutOff(source id.Node) bool {
 	count := 0
 	for _, failed := range t.failedPairs {
-		if failed.source == c.source.node && failed.primary != failed.source {
+		if failed.source == source {
 			count++
 		}
 	}
-	return count < maxFetchFailureCount
+	return count >= maxSourceFailureCount
 }
 
 // failPromotion is failAttempt for a promotion whose primary or source may be the cause.

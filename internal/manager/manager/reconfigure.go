@@ -112,7 +112,12 @@ func (l *Leader) retryAttempt(p *partitionState, why reason) {
 		return
 	}
 	if t := p.task; t != nil && t.failureCount > immediateRetryCount {
-		if deadline := t.failureTime + retry.DoubleDelay(minRetryDelay, t.failureCount-immediateRetryCount, maxRetryDelay); l.now < deadline {
+		// Except under overload, the delay counts from the start of the failed attempt, and so does not add to a timeout.
+		start := t.failureTime
+		if t.attempt != nil && !l.areStallsWidespread() {
+			start = min(start, t.attempt.startTime)
+		}
+		if deadline := start + retry.DoubleDelay(minRetryDelay, t.failureCount-immediateRetryCount, maxRetryDelay); l.now < deadline {
 			l.wakeAt(p, deadline)
 			return
 		}

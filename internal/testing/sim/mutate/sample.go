@@ -5,6 +5,13 @@ var _ = registerMutants([]mutant{
 	{name: "one-way-node-stays-alive", test: "TestPrimaryThatReceivesNothingIsReplaced", edits: []edit{{
 		"cluster/liveness/detector.go", "state.oneWayTime != 0 && now >= state.oneWayTime", "false",
 	}}},
+	{name: "failed-primary-stays-source", testPackage: "manager/manager", test: "TestFailoverSkipsTwoLogsThatCannotBeFetched", edits: []edit{
+		{"manager/manager/pair.go", "if failed.source == source {", "if failed.source == source && failed.primary != source {"},
+		{"manager/manager/reconfigure.go", "start = min(start, t.attempt.startTime)", ""},
+	}},
+	{name: "unsaved-store-list-reported", testPackage: "node/agent", test: "TestRebuildGetsOnlySavedStoreList", edits: []edit{{
+		"node/agent/store_list.go", "StoreList: a.storeList.savedList}", "StoreList: a.storeList.accepted}",
+	}}},
 	{name: "inherited-verdict-ends-wait", test: "TestNewLeaderWaitsForHolderThatHasJustDied", edits: []edit{{
 		"manager/manager/doubt.go", "max(n.observationTime, l.verdictTimes[n.ID])", "n.observationTime",
 	}}},
