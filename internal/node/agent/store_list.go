@@ -16,6 +16,9 @@ type storeListState struct {
 	accepted *wire.StoreList
 	saved    *wire.StoreListVersion
 	saveTime time.Duration
+	// savedList is the list of version saved, or nil. A rebuild gets only that: it would demand a majority of the stores
+	// of a later list, which no leader can have relied on through this node.
+	savedList *wire.StoreList
 	// reportInventoryID names the inventory that is to carry a membership report.
 	reportInventoryID uint64
 }
@@ -23,7 +26,7 @@ type storeListState struct {
 // newStoreListState ignores the list of another cluster, which a directory with a damaged identity may hold.
 func newStoreListState(identity *Identity) storeListState {
 	if list := identity.StoreList; list != nil && list.ClusterId == identity.ClusterID {
-		return storeListState{accepted: list, saved: list.Version}
+		return storeListState{accepted: list, saved: list.Version, savedList: list}
 	}
 	return storeListState{saved: &wire.StoreListVersion{}}
 }
@@ -51,6 +54,7 @@ func (a *Agent) handleStoreListCommands(commands *wire.ReplicaCommands) {
 func (a *Agent) HandleStoreListSaved(now time.Duration, list *wire.StoreList) {
 	a.now = now
 	a.storeList.saved = list.Version
+	a.storeList.savedList = list
 	a.sendHeartbeat()
 }
 
@@ -60,7 +64,7 @@ func (a *Agent) makeMembershipReport(inventoryID uint64) *wire.MembershipReport 
 	if inventoryID == 0 || inventoryID != a.storeList.reportInventoryID {
 		return nil
 	}
-	report := &wire.MembershipReport{StoreList: a.storeList.accepted}
+	report := &wire.MembershipReport{StoreList: a.storeList.savedList}
 	isListReliable := id.ClusterVersion(report.StoreList.GetVersion().GetClusterVersion()) >= id.ClusterVersion2
 	if table := a.routing.table; !isListReliable && table.GetVersion() != 0 {
 		report.Routing = &wire.RoutingUpdate{

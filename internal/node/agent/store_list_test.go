@@ -41,3 +41,16 @@ func TestStoreListOfAnotherClusterIsIgnored(t *testing.T) {
 	state := newStoreListState(&Identity{ClusterID: clusterID, StoreList: list})
 	testutil.RequireValue(t, "the generation of the node's list", state.saved.Generation, 0)
 }
+
+func TestRebuildGetsOnlySavedStoreList(t *testing.T) {
+	const inventoryID = 7
+	h := startActiveHost()
+	h.HandleStoreListSaved(h.now, h.receiveStoreList(1))
+	h.receiveStoreList(2)
+	h.receiveFromLeader("m1", generation, 1, &wire.ControlMessage{
+		ReplicaCommands: &wire.ReplicaCommands{Generation: generation, StoreId: storeID, InventoryId: inventoryID, MembershipRequested: true},
+	})
+	if version := h.makeMembershipReport(inventoryID).GetStoreList().GetVersion(); version.GetSequence() != 1 {
+		t.Fatalf("the report has the version {%v}, expected sequence 1", version)
+	}
+}
