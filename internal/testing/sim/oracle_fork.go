@@ -205,7 +205,8 @@ func (o *forkOracle) recordLateLoss(record *partitionRecord, command *wire.Repli
 			loss.silentVoters = append(loss.silentVoters, &wire.Member{StoreId: member.StoreId})
 		}
 	}
-	if loss.lastIndex > loss.source.index {
+	// A deposed leader can still send the promotion of an earlier number.
+	if loss.lastIndex > loss.source.index && command.Number > record.current.GetNumber() {
 		record.forks.lateLoss = loss
 	}
 }
@@ -214,7 +215,7 @@ func (o *forkOracle) recordLateLoss(record *partitionRecord, command *wire.Repli
 func (o *forkOracle) permitLateLoss(n *node, record *partitionRecord, entry entryID, isWrite bool) {
 	loss := record.forks.lateLoss
 	if loss == nil || entry.number != loss.source.number || entry.index <= loss.source.index || entry.index > loss.lastIndex ||
-		!listsStore(loss.silentVoters, n.storeID) {
+		record.entries[entry.index].number == entry.number || !listsStore(loss.silentVoters, n.storeID) {
 		return
 	}
 	o.world.counters["path: entry committed after its loss to a rollback"]++

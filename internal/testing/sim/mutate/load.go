@@ -23,17 +23,17 @@ var _ = registerMutants([]mutant{
 	{name: "rewrite-in-one-round", test: "TestRewriteIncludesEntriesAppendedDuringItsRead", testPackage: "dataplane/replica", edits: []edit{{
 		"dataplane/replica/rewrite.go", "maxRewriteRounds = 4", "maxRewriteRounds = 1",
 	}}},
-	{name: "read-before-bypassed-writes", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
-		"storage/store/read.go", "includesSessions && p.hasLoggedSessions", "false",
+	{name: "read-without-active-memtable", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
+		"storage/store/read.go", "query.End != nil && p.active != nil &&", "false &&",
 	}}},
-	{name: "read-without-pinned-rows", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
-		"storage/store/read.go", "read.copyPinnedRows(&p.pinned)", "",
+	{name: "read-without-uncommitted-layers", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
+		"storage/store/read.go", "read.layers = p.appendLayers(nil)", "",
 	}}},
 	{name: "snapshot-without-write-back", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
-		"storage/store/read.go", "if p.dirty {", "if false {",
+		"storage/store/read.go", "p.shard.freezePartition(p)\n\tsnapshot :=", "snapshot :=",
 	}}},
-	{name: "unbounded-store-backlog", test: "TestWritesDoNotWaitWhilePebbleIsStalled", testPackage: "storage/store", edits: []edit{{
-		"storage/store/writeback.go", "if uncommittedBytes == 0 {", "if true {",
+	{name: "unbounded-store-backlog", test: "TestWritesDoNotWaitWhileEngineIsStalled", testPackage: "storage/store", edits: []edit{{
+		"storage/store/writebuffer.go", "> max(s.db.shardBudget.Load(), minOverloadBytes)", "< 0",
 	}}},
 	{name: "step-ignores-conflict", test: "TestStepRunsAgainAfterConflict", testPackage: "dataplane/activation", edits: []edit{{
 		"dataplane/kv/evaluate.go", "len(s.readSets) > 0", "false",
