@@ -30,3 +30,21 @@ hides bugs, so each was counted in seeds 0 to 2,999 and compared with the guaran
 - A voter whose copy had no chunk yet counted as intact, because only its log showed the reset.
 - The final cleanup was to drop tables without `--force` unless a quorum was lost. A rebuild can also recover a table whose
   partitions were never created, so it forces after any loss of the manager.
+
+## A cause must be a fact of the world
+
+The quarantine's waiver and its deleting operator applied after any promotion that the manager had marked as unverified. Every
+crash beside a dead voter causes one, so the code under test granted its own exemption. The same mark excused a lost key range.
+Both now need a promotion that has really lost a committed entry, or a forced recovery. Any other quarantine is a violation.
+
+A lost write may leave its replica's log only once it is in a suffix file, and that file must still exist at the end. In 500,000
+seeds at `f0af9a2`, 3,062 promotions lost entries to a rollback, and in 846 cases a suffix file took over lost writes.
+
+Four checks were relaxed, each for one traced seed (simulation.md has the samples):
+
+| Seed | What is now permitted | Bound |
+|---|---|---|
+| 12092221 | A silent primary commits an entry after the promotion that left it out, because an acknowledgement from before the rollback was in flight | Only indexes that the rolled-back voter held, and a primary for which the manager has waited. 9 of 500,000 seeds |
+| 10107477 | An abandoned primary still serves when the final reads end, 260 ms after the heal | It must be deposed 2 s after the heal. The limit used to be whenever the run ended |
+| 12012159 | A node exits for a clone that a leader has recorded but not answered | Only while the clone runs, and has another store than the node |
+| 12495340 | The final cleanup forces the drop of a table | Only if the manager has never sent a command for one of its partitions |

@@ -155,3 +155,55 @@ the two clean samples at the end do not show that nothing is left.
 The whole test suite also ran about 60 times on machines of 8 cores. That found an early timer, a race of `cluster init` and two wrong tests, each in
 one run, none of which a few local runs had shown. `TestFailoverCompletesWithSlowReads/after_a_crash` missed its 30 s once in 28 runs, on a machine that was also running seeds:
 the catch-up starts only after the 20 s wait. That is not fixed. Fetching the log during the wait would fix it.
+
+## Outages without a waiver
+
+Release 0.2.0 passed 200,000 seeds although two plain crashes could leave a partition without a primary. Three things hid that.
+The oracle took the manager's own doubt as a cause for a quarantine, the operator deleted whatever blocked a repair, and each
+seed had one phase of faults of at most 3 s each, followed by a majority that was cleanly cut from the rest.
+
+`simulate -outages` has 2 to 5 outages in a row with intact disks. The servers outside the majority are not simply gone: they are
+paused, restart, or keep some of their links. The exemption hooks are empty, and any admin call but `InitCluster` and `GetStatus`
+is a violation, so a family that is added later cannot bring a waiver back.
+
+On the code of 0.2.0, 44 of its first 400 seeds failed: 18 on a quarantine and 26 on the 30 s. With a sketch of the rule of
+evidence, and with only whole servers cut off, 8,000 seeds passed. Partial cuts were therefore the whole remainder.
+
+| Commit | Mode | First seed | Seeds | Violations |
+|---|---|--:|--:|--:|
+| A draft of `07fc6c0` | all faults | 10,000,000 | 240,000 | 11 |
+| `b10a1ea` | outages | 1,000,000 | 100,800 | 0 |
+| `b10a1ea` | all faults | 11,000,000 | 240,000 | 3 |
+| `7cddd10` | all faults | 12,000,000 | 500,000 | 6 |
+| `f0af9a2` | outages | 2,000,000 | 100,000 | 2 |
+| `f0af9a2` | all faults | 13,000,000 | 500,000 | 2 |
+
+These samples ran on the imitated storage engine. The clean sample of outages was followed by one with two violations of a cause
+that both commits had, so one clean sample proves little.
+
+**Product bugs.** Each has a test, and all but the checker's have a mutant in `mutate/sample.go`.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| Outage seeds 712, 916, 1509 and 1812 | A node that sent but received nothing stayed alive by its heartbeats. It remained the primary, or a failover awaited its answer for good | A heartbeat says whether the node hears a leader. After 1 s without one, only a probe's answer counts as contact |
+| 10017506 and 7 more | Admission raises a replica's promise to the pending number, so it cannot be promoted. The attempt waited for a shorter log, whose restart wait never ends once its node is dead | Such a response fails the attempt at once |
+| 10233216 | Delayed messages of a dead leader made three restarted nodes count as holders of the members' marks. A rolled-back member won without its wait | Only a message to the present process counts |
+| 11131355 | A voter of an abandoned change was deleted while one of four voters was copying and another lagged by 8 entries | A follower is caught up only with the term's first entry |
+| 12498500 | **Committed entries lost** after a rollback. A new leader took an inherited verdict as old, and did not wait 3 s for a holder that had only just died | Each member notes since when it has known a node as down |
+| 12226445 | `accept-time` on one delayed sample confirmed a time that was 1.2 s behind | It needs samples that bound the median to the step threshold |
+| 12078881 | The history checker tried at most 3 applied writes with an unknown outcome, and timed out on a valid history with 5 | No limit; writes after the last result are left out |
+| 13193205 | A node reported a store list that its full disk had refused, and the rebuild demanded a majority of that list | It reports the saved list |
+| Outage seeds 2059419 and 2065902 | Two of five voters had the longest logs and reached only the manager. After the 20 s wait, three failed pairs and their backoffs took over 10 s | A failure as its own source counts against a source, and the backoff overlaps the timeout |
+
+Overlapping the backoff in every case left 96 instead of at most 64 partitions without a primary in
+`TestWidespreadStallsReplaceFewPrimariesAtATime`, so it still adds up under overload.
+
+**Wrong premises of the simulator.** oracle-exemptions.md has those that relax a check.
+
+| Seed | Premise |
+|---|---|
+| 472 with `-focus rollback` | A workflow's first final read stayed the last one when its partition came to count as unrecoverable |
+| 10175268 | A voter whose reset was only in its log counted as a complete copy, so the guards let faults destroy both others |
+| 11214032 | A replica whose first record never reached the disk counted as present again once the WAL had grown |
+| 11117252 | The operator sent each rebuild call through a random node, and missed the manager for 8 s in a row |
+| 13045756 | A deposed leader's late promotion counted as a possible loss |
