@@ -126,6 +126,9 @@ func (d *nodeDatabase) requestStep() {
 
 func (d *nodeDatabase) finishStep(hasWorked, isPending bool) {
 	d.workerCount--
+	if d.CountDamagedFiles() > 0 && !d.data.hasFileDamage {
+		d.node.world.reportViolation("damage without a cause: %s has found a damaged file, but no fault has changed one", d.node.name)
+	}
 	if hasWorked || d.needsStep {
 		d.requestStep()
 	} else if isPending && !d.isRetryScheduled {
