@@ -48,27 +48,29 @@ func (w *world) chooseOffset(content []byte) int {
 	return offset
 }
 
-// syncStore makes the files of a running engine hold its current versions, so that an inspection shows what damage costs.
+// syncStore makes the current versions durable, so that an inspection of the files shows what damage costs.
 func (n *node) syncStore() {
 	n.data.clearTransientFaults()
 	if n.database != nil {
 		mustSucceed(n.database.TryFlush())
 		n.data.isLossOutdated = true
+	} else {
+		n.data.files = n.data.files.Clone()
 	}
 }
 
 // tryDamage applies damage to a copy of the files first. It changes the real ones if isAdmitted accepts the ranges
-// that this adds to the lost ones.
-func (n *node) tryDamage(damage func(files *memdisk.Disk), isAdmitted func(added keys.RangeSet) bool) bool {
+// that are then lost. Those include the earlier ones, because the damage can hit rows that have repaired them.
+func (n *node) tryDamage(damage func(files *memdisk.Disk), isAdmitted func(lost keys.RangeSet) bool) bool {
 	trial := n.data.files.Clone()
 	damage(trial)
-	added := removeRanges(inspectFiles(trial).lost, n.findLostRanges())
-	if !isAdmitted(added) {
+	lost := inspectFiles(trial).lost
+	if !isAdmitted(lost) {
 		return false
 	}
-	n.world.writeTrace("%s has a damaged file, which costs the ranges %v", n.name, added)
+	n.world.writeTrace("%s has a damaged file, and has now lost %v", n.name, lost)
+	n.data.lost, n.data.hasFileDamage = addRanges(n.findLostRanges(), lost), true
 	damage(n.data.files)
-	n.data.lost, n.data.hasFileDamage = addRanges(n.data.lost, added), true
 	if n.database == nil {
 		n.recoverModel(n.data)
 	}
@@ -93,9 +95,10 @@ func damageRunFile(damage fileDamage, stopsNode bool) func(*injector) bool {
 		for attempt := 1; attempt <= attemptCount && len(paths) > 0; attempt++ {
 			path := chooseValue(w.random, paths...)
 			offset := w.chooseOffset(files.GetContent(path))
-			if target.tryDamage(func(files *memdisk.Disk) { damage(files, path, offset) }, func(added keys.RangeSet) bool {
+			if target.tryDamage(func(files *memdisk.Disk) { damage(files, path, offset) }, func(lost keys.RangeSet) bool {
+				isLive := len(removeRanges(lost, target.findLostRanges())) > 0
 				// Bytes that hold no live row can be the output of a running merge.
-				return (len(added) > 0 || attempt == attemptCount && len(target.threads) == 0) && w.admitDamage(target, added)
+				return (isLive || attempt == attemptCount && len(target.threads) == 0) && w.admitDamage(target, lost)
 			}) {
 				target.scheduleFullRead()
 				return true
@@ -145,7 +148,7 @@ func damageManifest(i *injector) bool {
 		for _, path := range slices.Sorted(maps.Keys(offsets)) {
 			damage(files, path, offsets[path])
 		}
-	}, func(added keys.RangeSet) bool { return w.admitDamage(target, added) })
+	}, func(lost keys.RangeSet) bool { return w.admitDamage(target, lost) })
 }
 
 // overwriteRange replaces a range and the progress of a partition behind the replica's back, and makes the store report

@@ -265,7 +265,9 @@ type observedFiles struct {
 func (f observedFiles) Remove(path string) error {
 	if d := f.database; strings.HasSuffix(path, ".damaged") && !d.isDeletionRequested {
 		d.node.world.counters["path: quarantined file deleted"]++
-		d.node.checkQuarantineDeletion()
+		if d.repairedSequence != d.damage.GetSequence() {
+			d.node.world.reportViolation("needed copy deleted: %s deletes %s before its replicas have reported their repair", d.node.name, path)
+		}
 	}
 	return f.Disk.Remove(path)
 }

@@ -188,8 +188,16 @@ func (w *world) canLoseRange(target *node, partitionID id.Partition, keyRange ke
 		return store != target.storeID && !w.oracle.getStore(store).isDamaged && !w.isVoterCopying(query) && !w.isVoterDamaged(query, keyRange)
 	}
 	// A voter set can shrink around damage that the primary has not reported yet, and a learner becomes a voter.
-	return record.isFinalized && w.oracle.canLoseStore(0) &&
-		!slices.ContainsFunc(record.listVoterSets(), func(voters []*wire.Member) bool { return !hasMajority(voters, isIntact) })
+	damagedCount := 0
+	for _, n := range w.nodes {
+		if n == target || w.isVoterDamaged(voterQuery{&wire.Member{StoreId: uint64(n.storeID)}, partitionID}, keyRange) &&
+			n.data.partitions[partitionID].progress != nil {
+			damagedCount++
+		}
+	}
+	return record.isFinalized && w.oracle.canLoseStore(0) && !slices.ContainsFunc(record.listVoterSets(), func(voters []*wire.Member) bool {
+		return !hasMajority(voters, isIntact) || 2*damagedCount >= len(voters)
+	})
 }
 
 // admitDamage reports whether the run may let target lose the ranges, and records that it does.
