@@ -134,6 +134,9 @@ func TestDamageSurvivesCrashAfterItsAcknowledgement(t *testing.T) {
 		s.waitUntil("the store forgets the damage", func() bool { return len(target.findLostRanges()) == 0 })
 		target.restartAfter(time.Millisecond, true)
 		s.runFor(5 * time.Second)
+		if target.core.GetDamageStatistics().DamagedReplicas == 0 {
+			s.reportViolation("%s has forgotten its damage", target.name)
+		}
 		s.dropMessages()
 		s.waitForDamageRepair(target)
 	})
