@@ -21,10 +21,12 @@ const (
 	coreSampleWindows = 8
 	// The utilization of the cores counts up to maxNetworkFactor times that of the process. The rest is foreign work.
 	maxNetworkFactor = 6
-	// The number of windows from one trial to the next. It doubles with each trial in which pacing fails.
-	minTrialPeriod, pacedTrialPeriod, maxTrialPeriod = 8, 64, 256
-	// Pacing fails a trial if it lowers the request rate by maxRateLoss plus rateDeviationCount standard deviations.
-	maxRateLoss, rateDeviationCount = 0.08, 3
+	// The number of windows from one trial to the next. It doubles with each result that confirms the present mode.
+	minTrialPeriod, maxPacedTrialPeriod, maxTrialPeriod = 8, 64, 256
+	// Pacing is harmful if it lowers the request rate by more than harmfulLoss, and harmless if by less than harmlessLoss,
+	// each with a margin of standard deviations. Trials accumulate until one of the two is shown.
+	harmfulLoss, harmfulMargin   = 0.05, 3
+	harmlessLoss, harmlessMargin = 0.15, 1.5
 	// With maxRequestsPerRead, the clients batch by themselves.
 	maxRequestsPerRead = 8
 
@@ -55,8 +57,11 @@ type Pacer struct {
 	// processUtilization is a moving average, and coreUtilization the last result of sampleCores.
 	processUtilization, coreUtilization float64
 	// isPaced is the mode outside of trials.
-	isPaced     bool
-	trialPeriod int64
+	isPaced bool
+	// decidedPeriod is the trialPeriod that the last decision has set.
+	trialPeriod, decidedPeriod int64
+	// The sums of the request rates in the undecided trials, and in the windows before them.
+	pacedSum, unpacedSum float64
 	// batchIndex is the last window that followed one with requests to batch.
 	batchIndex int64
 
@@ -78,7 +83,8 @@ type paceSample struct {
 
 // NewPacer returns the Pacer of a process that may use coreCount cores.
 func NewPacer(coreCount int) *Pacer {
-	p := &Pacer{coreCount: coreCount, getCPUTime: getProcessCPUTime, sampleCores: new(coreMeter).sampleUtilization, trialPeriod: minTrialPeriod}
+	p := &Pacer{coreCount: coreCount, getCPUTime: getProcessCPUTime, sampleCores: new(coreMeter).sampleUtilization}
+	p.setMode(false, minTrialPeriod)
 	p.backgroundShare.Store(maxBackgroundShare)
 	return p
 }
@@ -125,10 +131,9 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 	}
 	utilization := min(max(p.processUtilization, min(p.coreUtilization, maxNetworkFactor*p.processUtilization)), 1)
 	if ended.isTrial {
-		p.finishTrial(ended.interval != 0, rate)
+		p.finishTrial(rate)
 	} else if p.isPaced && (index-p.batchIndex > 2 || utilization < stopUtilization) || index-p.batchIndex > maxTrialPeriod {
-		p.isPaced = false
-		p.trialPeriod = minTrialPeriod
+		p.setMode(false, minTrialPeriod)
 	}
 	p.previousRate = rate
 	p.window.isTrial = index%p.trialPeriod == 0 && canBatch && (p.isPaced || utilization > startUtilization)
@@ -151,22 +156,32 @@ func (p *Pacer) recordCPUTime(now time.Time, cpuTime, elapsed time.Duration) {
 }
 
 // finishTrial compares the request rate of a trial with that of the window before it.
-func (p *Pacer) finishTrial(wasPaced bool, rate float64) {
-	pacedRate, unpacedRate := p.previousRate, rate
-	if wasPaced {
-		pacedRate, unpacedRate = rate, p.previousRate
+func (p *Pacer) finishTrial(rate float64) {
+	pacedRate, unpacedRate := rate, p.previousRate
+	if p.isPaced {
+		pacedRate, unpacedRate = unpacedRate, pacedRate
 	}
-	isHarmful := unpacedRate-pacedRate > maxRateLoss*unpacedRate+rateDeviationCount*math.Sqrt(unpacedRate+pacedRate)
-	switch {
-	case isHarmful && wasPaced:
-		p.trialPeriod = min(2*p.trialPeriod, maxTrialPeriod)
-	case isHarmful:
-		p.isPaced = false
+	p.pacedSum += pacedRate
+	p.unpacedSum += unpacedRate
+	loss, deviation := p.unpacedSum-p.pacedSum, math.Sqrt(p.unpacedSum+p.pacedSum)
+	isHarmless := loss+harmlessMargin*deviation < harmlessLoss*p.unpacedSum
+	if !isHarmless && loss-harmfulMargin*deviation <= harmfulLoss*p.unpacedSum {
 		p.trialPeriod = minTrialPeriod
-	case wasPaced:
-		p.isPaced = true
-		p.trialPeriod = pacedTrialPeriod
+		return
 	}
+	period := int64(minTrialPeriod)
+	if isHarmless && p.isPaced {
+		period = min(2*p.decidedPeriod, maxPacedTrialPeriod)
+	} else if !isHarmless && !p.isPaced {
+		period = min(2*p.decidedPeriod, maxTrialPeriod)
+	}
+	p.setMode(isHarmless, period)
+}
+
+func (p *Pacer) setMode(isPaced bool, trialPeriod int64) {
+	p.isPaced = isPaced
+	p.trialPeriod, p.decidedPeriod = trialPeriod, trialPeriod
+	p.pacedSum, p.unpacedSum = 0, 0
 }
 
 // RecordCycle gives background work the time that paced cycles do not need.

@@ -43,6 +43,7 @@ func measurePacedShare(loads ...modelLoad) float64 {
 func TestOnlyBusyNodeWithIndependentRequestsIsPaced(t *testing.T) {
 	getOpenRate := func(time.Duration) float64 { return 5000 }
 	getClosedRate := func(interval time.Duration) float64 { return 16 / (time.Millisecond + 2*interval).Seconds() }
+	getSlowRate := func(interval time.Duration) float64 { return 10 / (3*time.Millisecond + interval).Seconds() }
 	busy, closed := modelLoad{getOpenRate, 0.6, false}, modelLoad{getClosedRate, 0.9, false}
 	for name, test := range map[string]struct {
 		loads              []modelLoad
@@ -51,6 +52,8 @@ func TestOnlyBusyNodeWithIndependentRequestsIsPaced(t *testing.T) {
 		"busy open loop":              {[]modelLoad{busy}, 0.95, 1},
 		"light open loop":             {[]modelLoad{busy, {getOpenRate, 0.1, false}}, 0, 0},
 		"lone client":                 {[]modelLoad{busy, {getOpenRate, 0.9, true}}, 0, 0},
+		"slow open loop":              {[]modelLoad{{func(time.Duration) float64 { return 1500 }, 0.6, false}}, 0.85, 1},
+		"slow closed loop":            {[]modelLoad{busy, {getSlowRate, 0.9, false}}, 0, 0.03},
 		"closed loop":                 {[]modelLoad{closed}, 0, 0.01},
 		"closed loop after open loop": {[]modelLoad{busy, closed}, 0, 0.01},
 		"open loop after closed loop": {[]modelLoad{closed, busy}, 0.85, 1},
