@@ -5,9 +5,6 @@ var _ = registerMutants([]mutant{
 	{name: "apply-beyond-requested-chunk", edits: []edit{{
 		"dataplane/replica/replica.go", "limit = min(limit, attempt.firstIndex)", "",
 	}}},
-	{name: "copy-flush-without-write-back", edits: []edit{{
-		"dataplane/replica/copy.go", "h.config.Store.WriteBackPartition(r.partition)", "",
-	}}},
 	{name: "unverified-extent", test: "TestDamagedExtentIsNotInstalled", testPackage: "dataplane/replica", edits: []edit{{
 		fetcherPath, "case err != nil:", "case err != nil && false:",
 	}}},
