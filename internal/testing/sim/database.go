@@ -24,9 +24,9 @@ const maxStoreWorkerCount = 2
 
 // storeParameters configures the stores of a run. The zero value selects the defaults of a server.
 type storeParameters struct {
-	storeMemoryBytes int64
-	maxOpenFiles     int
-	tuning           runengine.Tuning
+	storeMemoryBytes        int64
+	loadBytes, maxOpenFiles int
+	tuning                  runengine.Tuning
 	// mergeDelay is the longest time for which a merge waits after each write.
 	mergeDelay time.Duration
 }
@@ -35,6 +35,7 @@ type storeParameters struct {
 func drawStoreParameters(random *rand.Rand) storeParameters {
 	return storeParameters{
 		storeMemoryBytes: chooseValue[int64](random, 24<<10, 48<<10, 128<<10, 1<<20),
+		loadBytes:        chooseValue(random, 0, 32<<10, 256<<10),
 		maxOpenFiles:     1 + random.IntN(8),
 		mergeDelay:       chooseValue(random, time.Millisecond, 30*time.Millisecond, 300*time.Millisecond),
 		tuning: runengine.Tuning{
