@@ -165,12 +165,9 @@ func (r *checkedRead) Advance(rows *partition.Rows, pending *[]partition.DiskRea
 }
 
 func (r *checkedRead) checkResult(result *partition.Rows) {
-	if result.OversizedBytes != 0 && result.RowCount == 0 {
-		return // Such a result covers nothing.
-	}
 	if result.OversizedBytes > 0 && result.RowCount == 0 {
 		r.cache.database.node.world.counters["path: read ended before a large row"]++
-		return
+		return // Such a result covers nothing.
 	}
 	rows, covered := append(listPuts(result.Puts), listPuts(r.visited)...), result.Covered
 	if r.query.Reverse {
