@@ -34,6 +34,8 @@ type Operation struct {
 	BodyHash uint64
 	Session  *wire.Session
 	Retry    bool
+	// IsDeleteOnly admits the operation on a full disk.
+	IsDeleteOnly bool
 }
 
 // HashBody returns the Operation.BodyHash of a request. The caller must normalize the table name first.
@@ -125,7 +127,11 @@ func (s *Service) AdmitOperation(primary partition.Primary, operation *Operation
 		primary.AddBarrier(RespondAfter(result, respond))
 		return false
 	}
-	if code, message := primary.CheckCapacity(); code != wire.Code_CODE_OK {
+	checkCapacity := partition.Primary.CheckCapacity
+	if operation.IsDeleteOnly {
+		checkCapacity = partition.Primary.CheckDeleteCapacity
+	}
+	if code, message := checkCapacity(primary); code != wire.Code_CODE_OK {
 		respond(MakeError(code, message))
 		return false
 	}

@@ -4,6 +4,7 @@ package kv
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -66,6 +67,8 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 	if operation.RequestID != "" {
 		operation.BodyHash = HashBody(&keelsonv1.WriteRequest{Conditions: write.Conditions, Mutations: write.Mutations})
 	}
+	operation.IsDeleteOnly = len(write.Mutations) > 0 &&
+		!slices.ContainsFunc(write.Mutations, func(mutation *keelsonv1.Mutation) bool { return mutation.GetDelete() == nil })
 	if !s.AdmitOperation(primary, &operation, respond) {
 		return
 	}

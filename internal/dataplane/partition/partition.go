@@ -38,7 +38,7 @@ type Store interface {
 	HasChunkBacklog() bool
 	// WriteBackPartition makes the driver's next flush cover all earlier calls for partition.
 	WriteBackPartition(partition id.Partition)
-	// Drop removes keyRange and the partition's progress.
+	// Drop removes keyRange and the partition's progress. Earlier results of GetCache must not be used afterwards.
 	Drop(partition id.Partition, keyRange keys.Range)
 	// LoadProgress returns the saved progress, or nil if there is none. It blocks, and is for recovery only.
 	LoadProgress(partition id.Partition) *wire.Progress
@@ -96,6 +96,8 @@ type Primary interface {
 	// CheckCapacity returns wire.Code_CODE_OK if the node has room for a new client write. Otherwise it returns
 	// CODE_OVERLOADED, or CODE_RESOURCE_EXHAUSTED if the disk is full, with a message.
 	CheckCapacity() (wire.Code, string)
+	// CheckDeleteCapacity is CheckCapacity for a write that only deletes, which may use the reserve of a full disk.
+	CheckDeleteCapacity() (wire.Code, string)
 }
 
 // VersionIndexBits is the number of low bits of a version that hold the log index.

@@ -160,7 +160,7 @@ func (f *rangeFetcher) handleTick() {
 	switch {
 	case !isCopy && r.copy != nil:
 		r.stopFetcher() // The end of the copy starts the repair.
-	case r.quarantine != nil || h.environment.GetDiskState() == DiskFull:
+	case r.quarantine != nil || h.environment.GetDiskState() >= DiskFull:
 		f.endAttempt(maxPassDelay / 4)
 	case h.now < f.deadline:
 		r.scheduleTick(f.deadline)

@@ -79,7 +79,7 @@ type follower struct {
 	wallOffset id.Time
 
 	// These conditions are the follower's own statements. They are independent of state and of each other.
-	isDiskFull, isSuperseded, isDamaged bool
+	isDiskFull, acceptsDeletes, isSuperseded, isDamaged bool
 	// hasCaughtUp is true if it has been caught up at some time since the last RESET.
 	hasCaughtUp bool
 }
@@ -162,7 +162,7 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 	if len(f.inflight) > 0 {
 		f.waitStart = h.now
 	}
-	f.isDiskFull = message.DiskFull
+	f.isDiskFull, f.acceptsDeletes = message.DiskFull, message.AcceptsDeletes
 	f.isInDoubt = message.DoubtToken != 0
 	f.wallOffset = id.Time(message.WallTime) - p.host.getMonotonicTime()
 	p.advanceCommit()
@@ -302,8 +302,12 @@ func (p *Primary) isLagging(f *follower) bool {
 }
 
 // hasWritableQuorum reports whether a quorum exists without the followers that are full or unresponsive.
-func (p *Primary) hasWritableQuorum() bool {
-	return p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool { return !f.isDiskFull && !p.hasExceededStallTimeout(f.waitStart) }))
+func (p *Primary) hasWritableQuorum() bool { return p.hasQuorumWithSpace(false) }
+
+func (p *Primary) hasQuorumWithSpace(isDeleteOnly bool) bool {
+	return p.quorum.IsMetBy(p.selectMembers(func(f *follower) bool {
+		return (!f.isDiskFull || isDeleteOnly && f.acceptsDeletes) && !p.hasExceededStallTimeout(f.waitStart)
+	}))
 }
 
 func (p *Primary) describeFollowers() []*wire.FollowerStatus {

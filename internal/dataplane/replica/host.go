@@ -27,8 +27,10 @@ const (
 	DiskCongested
 	// DiskBacklogged means that too many bytes wait for a sync.
 	DiskBacklogged
-	// DiskFull means that only the reserve for reconfigurations is left.
+	// DiskFull means that only the reserve for flushes, merges and deletes is left.
 	DiskFull
+	// DiskExhausted means that only the ballast for reconfigurations is left.
+	DiskExhausted
 )
 
 // CopyDirection tells whether a node is the receiver or the source of a chunk.

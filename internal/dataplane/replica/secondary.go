@@ -80,7 +80,8 @@ func (r *replica) sendAcknowledgement() {
 	}
 	message.Damaged = r.damage.isReported
 	message.Copying = r.copy != nil
-	message.DiskFull = h.environment.GetDiskState() == DiskFull
+	diskState := h.environment.GetDiskState()
+	message.DiskFull, message.AcceptsDeletes = diskState >= DiskFull, diskState == DiskFull
 	if r.doubt != nil {
 		message.DoubtToken = h.doubtToken
 	}

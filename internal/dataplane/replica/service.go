@@ -85,13 +85,21 @@ func (p *Primary) GetClusterVersion() id.ClusterVersion {
 }
 
 // CheckCapacity implements partition.Primary.
-func (p *Primary) CheckCapacity() (wire.Code, string) {
+func (p *Primary) CheckCapacity() (wire.Code, string) { return p.checkWriteCapacity(false) }
+
+// CheckDeleteCapacity implements partition.Primary.
+func (p *Primary) CheckDeleteCapacity() (wire.Code, string) { return p.checkWriteCapacity(true) }
+
+func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 	h := p.host
 	diskState := h.environment.GetDiskState()
+	if isDeleteOnly && diskState == DiskFull {
+		diskState = DiskReady
+	}
 	switch {
-	case diskState == DiskFull:
+	case diskState >= DiskFull:
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disk of the partition's primary is full"
-	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isDiskFull }) && !p.hasWritableQuorum():
+	case slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isDiskFull }) && !p.hasQuorumWithSpace(isDeleteOnly):
 		return wire.Code_CODE_RESOURCE_EXHAUSTED, "the disks of too many of the partition's replicas are full"
 	case p.areWritesStalled():
 		return wire.Code_CODE_UNAVAILABLE, "the partition's primary cannot write to a quorum"

@@ -13,6 +13,7 @@ const (
 	// DiskStallTimeout is the duration of one sync, or the time without an end of any read, after which the disk counts as stalled.
 	DiskStallTimeout   = time.Second
 	spaceCheckInterval = time.Second
+	minSpaceCheckBytes = 256 << 10
 	// maxBacklogDelay bounds the expected duration of the syncs that wait behind the running one.
 	maxBacklogDelay = 200 * time.Millisecond
 )
@@ -23,9 +24,13 @@ type spaceState struct {
 	mutex sync.Mutex
 	// nextCheckPosition is the WAL position at which the free space is measured again, so that fast writes cannot use
 	// up the reserve between two periodic checks.
-	nextCheckPosition atomic.Uint64
-	isFull            atomic.Bool
-	usedBytes         atomic.Uint64
+	nextCheckPosition      atomic.Uint64
+	isFull, acceptsDeletes atomic.Bool
+	usedBytes              atomic.Uint64
+	// busyPosition is the end of the WAL at the last maintenance that found the node busy, quietCount ago. Both belong to
+	// QueueCleanup.
+	busyPosition id.Position
+	quietCount   int
 }
 
 // setAdmissionEnd bounds the WAL's backlog in time. end is the position through which the next sync is asked to write.
@@ -48,6 +53,8 @@ func (s *Shard) getDiskState() replica.DiskState {
 	switch {
 	case s.IsBacklogAbove(n.config.Limits.BacklogBytes):
 		return replica.DiskBacklogged
+	case n.IsDiskFull() && (!n.space.acceptsDeletes.Load() || s.store.IsOverloaded()):
+		return replica.DiskExhausted
 	case n.IsDiskFull():
 		return replica.DiskFull
 	case s.store.IsOverloaded():
@@ -77,7 +84,8 @@ func (n *Node) checkSpace() error {
 	if err != nil {
 		return err
 	}
-	n.space.nextCheckPosition.Store(n.commit.durable.Load() + space.ReserveBytes/8)
+	n.space.nextCheckPosition.Store(n.commit.durable.Load() + min(space.ReserveBytes/8, max(space.AvailableBytes/4, minSpaceCheckBytes)))
+	n.space.acceptsDeletes.Store(space.AcceptsDeletes)
 	wasFull := n.space.isFull.Swap(space.Full)
 	if wasFull != space.Full {
 		n.logger.Warn("disk space changed", "full", space.Full, "available_bytes", space.AvailableBytes)

@@ -113,6 +113,7 @@ type Log interface {
 	Append(record wal.Record) (start, end id.Position)
 	Read(start id.Position) ([]byte, error)
 	Release(before id.Position) error
+	RemoveSpares() error
 	GetFirst() id.Position
 	GetDurable() id.Position
 	GetEnd() id.Position
@@ -139,4 +140,5 @@ type ShardStore interface {
 	IsOverloaded() bool
 	BeginWriteBack()
 	ContinueWriteBack() (wait func())
+	ContinueCleanup() (hasMore bool)
 }

@@ -3,11 +3,14 @@ package nodecore
 import (
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 )
 
 const (
 	maintenanceInterval = 10 * time.Second
+	// A node is quiet if its WAL has grown by less than this part of a checkpoint's in quietIntervalCount intervals.
+	quietGrowthDivisor, quietIntervalCount = 64, 3
 	// scrubPeriod is the time in which the primaries of a node compare all their data once.
 	scrubPeriod = 14 * 24 * time.Hour
 	// minScrubInterval limits the rate of scrub entries on a very large store.
@@ -18,18 +21,41 @@ const (
 
 func (n *Node) startMaintenance() {
 	n.driver.ScheduleTask(QueueMaintenance, maintenanceInterval, n.measureStore)
+	n.driver.ScheduleTask(QueueCleanup, maintenanceInterval, n.freeSpace)
 	n.scheduleScrub(0, min(maintenanceInterval, n.getScrubInterval()))
 }
 
-// measureStore also frees what it can of the WAL on a full disk, where no write would cause a checkpoint.
 func (n *Node) measureStore() error {
 	n.driver.ScheduleTask(QueueMaintenance, maintenanceInterval, n.measureStore)
 	n.copyPacer.learnBaseline()
 	n.space.usedBytes.Store(n.database.RebalanceMemory() + n.GetLogBytes())
-	if n.IsDiskFull() && n.GetLogBytes() > uint64(n.config.Limits.CheckpointBytes) {
+	n.requestCheckpointReview()
+	return nil
+}
+
+// freeSpace is a task of QueueCleanup, because a checkpoint blocks QueueMaintenance while the disk is full.
+func (n *Node) freeSpace() error {
+	n.driver.ScheduleTask(QueueCleanup, maintenanceInterval, n.freeSpace)
+	for _, s := range n.shards {
+		for hasMore := true; hasMore; {
+			s.runAction(func() { hasMore = s.store.ContinueCleanup() })
+		}
+	}
+	return n.freeLog()
+}
+
+// freeLog frees what it can of the WAL on a full or quiet node, where no write would cause a checkpoint.
+func (n *Node) freeLog() error {
+	checkpointBytes, end := n.config.Limits.CheckpointBytes, n.log.GetEnd()
+	if n.space.quietCount++; end-n.space.busyPosition > checkpointBytes/quietGrowthDivisor {
+		n.space.busyPosition, n.space.quietCount = end, 0
+	}
+	isQuiet := n.space.quietCount >= quietIntervalCount
+	if isQuiet && end > id.Position(n.checkpoints.position.Load())+checkpointBytes/4 || n.IsDiskFull() && n.GetLogBytes() > uint64(checkpointBytes) {
 		n.requestCheckpoint()
-	} else {
-		n.requestCheckpointReview()
+	}
+	if isQuiet || n.IsDiskFull() {
+		return n.log.RemoveSpares()
 	}
 	return nil
 }

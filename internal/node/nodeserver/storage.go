@@ -20,6 +20,8 @@ type nodeDirectory struct {
 	node           *node
 	space          *datadir.SpaceMonitor
 	retentionBytes uint64
+	// maxFileBytes lets the merge of a file fit in the reserve of a full disk.
+	maxFileBytes int64
 }
 
 // newNodeDirectory limits the WAL's retention to a quarter of the disk.
@@ -31,6 +33,7 @@ func (n *node) newNodeDirectory() (*nodeDirectory, error) {
 	}
 	return &nodeDirectory{
 		Directory: n.directory, node: n, space: monitor, retentionBytes: min(uint64(n.config.LogRetentionBytes), space.TotalBytes/4),
+		maxFileBytes: int64(space.ReserveBytes / 4),
 	}, nil
 }
 
@@ -44,7 +47,7 @@ func (d *nodeDirectory) OpenDatabase() (_ nodecore.Database, err error) {
 	}, conversion.Options{
 		IsRunsEnabled: d.GetIdentity().FormatVersion >= id.ClusterVersion3,
 		FindRange:     n.core.FindReplicaRange, HasSpace: d.space.HasSpace,
-		Runs: runengine.Options{Tuning: runengine.Tuning{JitterSeed: uint64(n.id)}},
+		Runs: runengine.Options{Tuning: runengine.Tuning{JitterSeed: uint64(n.id), MaxFileBytes: d.maxFileBytes}},
 	})
 	return nodeDatabase{n.database}, err
 }

@@ -15,10 +15,10 @@ const (
 	ballastFileSize  = 2 << 20
 	ballastFileCount = 4
 	ballastSize      = ballastFileCount * ballastFileSize
-	// The reserve is a fraction of the file system, within limits. It is for flushes, compactions and replication.
-	reserveDivisor  = 50
-	minReserveBytes = 16 << 20
-	maxReserveBytes = 1 << 30
+	// The reserve holds a flush of everything since the last checkpoint, a merge, deletes and replication. It is a
+	// sixteenth of a small file system, up to usualReserveBytes, and a smaller part of a large one.
+	smallReserveDivisor, largeReserveDivisor            = 16, 256
+	minReserveBytes, usualReserveBytes, maxReserveBytes = 16 << 20, 1 << 30, 8 << 30
 )
 
 // Space is the state of the file system that holds a data directory.
@@ -26,8 +26,8 @@ type Space struct {
 	AvailableBytes, TotalBytes uint64
 	// ReserveBytes is the available space below which the disk counts as full.
 	ReserveBytes uint64
-	// Full means that the node must refuse new client writes.
-	Full bool
+	// Full means that the node must refuse new client writes, except for deletes if AcceptsDeletes is set.
+	Full, AcceptsDeletes bool
 }
 
 // SpaceMonitor decides whether a disk is full. It keeps ballast files while there is space, and removes some when
@@ -65,11 +65,16 @@ func (m *SpaceMonitor) Check() (Space, error) {
 		m.hasBallast = m.createBallast() == nil
 	}
 	m.hasChecked = true
-	return Space{AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, ReserveBytes: reserve, Full: m.full}, err
+	return Space{
+		AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes, ReserveBytes: reserve, Full: m.full,
+		// Half of a ballast file stays for failovers.
+		AcceptsDeletes: usage.AvailBytes >= ballastFileSize/2,
+	}, err
 }
 
 func computeReserve(usage vfs.DiskUsage) uint64 {
-	return min(max(usage.TotalBytes/reserveDivisor, minReserveBytes), maxReserveBytes)
+	total := usage.TotalBytes
+	return max(minReserveBytes, min(total/smallReserveDivisor, usualReserveBytes), min(total/largeReserveDivisor, maxReserveBytes))
 }
 
 // HasSpace reports whether the disk stays one reserve away from full after byteCount more bytes. Unlike Check, it is safe

@@ -13,6 +13,8 @@ const maxRetainingEvictions = 8
 type Cache struct {
 	records recordCache
 	budget  int64
+	// lastEpoch is the latest of any partition, so that a partition that is made again finds no earlier record.
+	lastEpoch uint32
 	// recentMisses is a direct-mapped table of the hashes of ranges that were not admitted.
 	recentMisses []uint32
 
@@ -46,8 +48,11 @@ type Partition struct {
 	hasRows, hasRanges bool
 }
 
-// MakePartition must be called once for each partition.
-func (c *Cache) MakePartition() Partition { return Partition{cache: c} }
+// MakePartition returns an empty Partition. No two that are in use may have a key in common.
+func (c *Cache) MakePartition() Partition {
+	c.lastEpoch++
+	return Partition{cache: c, epoch: c.lastEpoch}
+}
 
 // findRecord returns the valid row or range record of key, or nil.
 func (p *Partition) findRecord(key []byte, isRange bool) (address, cacheRecord) {
@@ -115,7 +120,4 @@ func (p *Partition) UpdateRow(key, value []byte, isAbsent bool) {
 }
 
 // Clear removes the partition's records.
-func (p *Partition) Clear() {
-	p.epoch++
-	p.hasRows, p.hasRanges = false, false
-}
+func (p *Partition) Clear() { *p = p.cache.MakePartition() }

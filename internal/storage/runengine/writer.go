@@ -11,9 +11,11 @@ import (
 
 const (
 	writeBufferBytes = 256 << 10
-	// These are left for the WAL, besides the space for one manifest record. A small output may take more, because the
-	// deletes and merges that free a full disk have one.
-	minAvailableBytes, minAvailableBytesForSmall = 6 << 20, 1 << 20
+	// minAvailableBytes is left for the WAL, besides the space for a manifest record. It is less than a ballast file, so
+	// that deletes can free a disk that another program has filled.
+	minAvailableBytes = 1 << 20
+	// With more than this, the small outputs of a batch need no further measurement.
+	ampleSpareBytes = 8 << 20
 	// A false positive in a small run costs a disk read for a key that exists, and a partition has several small runs.
 	smallRunFilterBits = 16
 )
@@ -61,10 +63,9 @@ type outputState struct {
 func (w *extentWriter) beginOutput(plan outputPlan) error {
 	e := w.engine
 	tuning := &e.options.Tuning
-	isLarge := plan.expectedBytes >= tuning.MinOwnFileBytes
-	if isLarge || len(w.heldFiles) == 0 || w.spareBytes < minAvailableBytes {
+	if plan.expectedBytes >= tuning.MinOwnFileBytes || len(w.heldFiles) == 0 || w.spareBytes < ampleSpareBytes {
 		w.spareBytes = e.options.GetAvailableBytes() - int64(len(manifestNames))*e.manifest.snapshotBytes.Load() - plan.expectedBytes
-		if w.spareBytes < minAvailableBytesForSmall || isLarge && w.spareBytes < minAvailableBytes {
+		if w.spareBytes < minAvailableBytes {
 			return fmt.Errorf("%w: a run of %d bytes would leave %d bytes", engine.ErrDiskFull, plan.expectedBytes, w.spareBytes)
 		}
 	}

@@ -43,11 +43,6 @@ type commitQueue struct {
 }
 
 func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, dataBytes int64) {
-	for len(s.jobs) > 0 && s.jobs[0].layer.Load() == nil {
-		owner := s.jobs[0].partition
-		owner.jobs = fifo.DropPrefix(owner.jobs, 1)
-		s.jobs = fifo.DropPrefix(s.jobs, 1)
-	}
 	job := &commitJob{partition: p, sizeBytes: sizeBytes, change: engine.Change{
 		Partition: p.id, ByteCount: int(dataBytes), Progress: append([]byte{}, p.progress...),
 		IsDropped: p.isDropped, IsChunk: submitted.table == nil, IsCopying: p.isCopying,
@@ -56,6 +51,8 @@ func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, data
 	p.jobs = append(p.jobs, job)
 	s.jobs = append(s.jobs, job)
 	job.getBacklog().Add(sizeBytes)
+	// The new job keeps its partition, which the caller may still use.
+	s.removeCommittedJobs()
 	s.db.pushJob(job)
 }
 

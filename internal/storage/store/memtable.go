@@ -65,7 +65,8 @@ type memtable struct {
 	rowCount int
 	// sizeBytes is the memory in use, and dataBytes the size of the keys and values.
 	sizeBytes, dataBytes int64
-	deleteCount          int
+	// deletesOlderRows is true if the first write of some key was a delete.
+	deletesOlderRows bool
 
 	// tree and unordered together hold the rows that are no session records.
 	tree      *btree.BTreeG[orderedRow]
@@ -109,6 +110,7 @@ func (m *memtable) writeRow(key, value []byte, state rowState) {
 	capacity := len(value)
 	if *slot == 0 {
 		m.rowCount++
+		m.deletesOlderRows = m.deletesOlderRows || state == rowDeleted
 	} else if record = m.getRecord(rowAddress(*slot)); record.getState() == rowRemoved || len(record)-record.getKeyEnd() < len(value) {
 		record.setState(rowRemoved)
 		record = nil
@@ -123,9 +125,6 @@ func (m *memtable) writeRow(key, value []byte, state rowState) {
 		if !isSessionKey(key) {
 			m.unordered = append(m.unordered, at)
 		}
-	}
-	if state == rowDeleted {
-		m.deleteCount++
 	}
 	record.setState(state)
 	binary.LittleEndian.PutUint32(record[8:], uint32(len(value)))

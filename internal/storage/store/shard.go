@@ -27,6 +27,8 @@ type Shard struct {
 	activeBytes int64
 	activeCount int
 	dirtyQueue  []dirtyEntry
+	// deletionQueue holds the memtables that delete older rows, in the order of their first such delete.
+	deletionQueue []deletionEntry
 	// writeBackQueue holds those that the running write-back has yet to freeze.
 	writeBackQueue []dirtyEntry
 	// uncommittedBytes is the size of the frozen memtables that the engine does not have yet.
@@ -53,7 +55,9 @@ func (s *Shard) getPartition(partitionID id.Partition) *partitionStore {
 
 // GetCache implements partition.Store.
 func (s *Shard) GetCache(partitionID id.Partition) partition.Cache {
-	return s.getPartition(partitionID)
+	p := s.getPartition(partitionID)
+	p.isShared = true
+	return p
 }
 
 // Apply implements partition.Store.
@@ -64,7 +68,7 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 	}
 	table := p.active
 	previousBytes := table.sizeBytes
-	needsFreeze := false
+	needsFreeze, hadDeletes := false, table.deletesOlderRows
 	for mutation := range batch.IterateMutations() {
 		switch {
 		case mutation.Operation != partition.OperationDeleteRange:
@@ -81,6 +85,9 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 	}
 	s.activeBytes += table.sizeBytes - previousBytes
 	p.setProgress(progress)
+	if table.deletesOlderRows && !hadDeletes {
+		s.deletionQueue = append(s.deletionQueue, deletionEntry{dirtyEntry{p, p.memtableNumber}, s.db.options.GetTime()})
+	}
 	budget := s.db.shardBudget.Load()
 	if needsFreeze || table.sizeBytes > min(maxMemtableBytes, budget*maxMemtablePercent/100) {
 		s.freezePartition(p)
@@ -135,6 +142,7 @@ func (s *Shard) submitChunk(partitionID id.Partition, chunk *layer, progress *wi
 
 // Drop implements partition.Store.
 func (s *Shard) Drop(partitionID id.Partition, keyRange keys.Range) {
+	s.getPartition(partitionID).isShared = false
 	s.ReplaceRange(partitionID, keyRange, nil, nil)
 }
 

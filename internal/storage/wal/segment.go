@@ -161,6 +161,18 @@ func (s *segmentSet) addSpare(name string) {
 	s.spares = append(s.spares, name)
 }
 
+func (s *segmentSet) removeSpares() (err error) {
+	s.mutex.Lock()
+	keptCount := min(len(s.spares), 1)
+	removed := slices.Clone(s.spares[keptCount:])
+	s.spares = s.spares[:keptCount]
+	s.mutex.Unlock()
+	for _, name := range removed {
+		err = errors.Join(err, s.fs.Remove(s.getPath(name)))
+	}
+	return err
+}
+
 func (s *segmentSet) releaseSegments(before id.Position) error {
 	s.releaseMutex.Lock()
 	defer s.releaseMutex.Unlock()

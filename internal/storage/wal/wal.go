@@ -223,6 +223,9 @@ func (l *Log) CountWrittenBytes() uint64 { return l.segments.writtenBytes.Load()
 // neither Append nor Sync.
 func (l *Log) Release(before id.Position) error { return l.segments.releaseSegments(before) }
 
+// RemoveSpares frees the released segments that wait for their reuse, except for one.
+func (l *Log) RemoveSpares() error { return l.segments.removeSpares() }
+
 // Close closes the files and discards buffered records.
 func (l *Log) Close() error {
 	l.syncMutex.Lock()

@@ -131,6 +131,9 @@ func (p *Primary) GetPresentTime() id.Time { return p.Time + p.UnacceptedGap }
 // CheckCapacity implements partition.Primary.
 func (p *Primary) CheckCapacity() (wire.Code, string) { return p.Capacity, "" }
 
+// CheckDeleteCapacity implements partition.Primary.
+func (p *Primary) CheckDeleteCapacity() (wire.Code, string) { return p.Capacity, "" }
+
 // GetClusterVersion implements partition.Primary.
 func (p *Primary) GetClusterVersion() id.ClusterVersion {
 	return cmp.Or(p.ClusterVersion, id.NewestClusterVersion)

@@ -30,6 +30,8 @@ var nodeCoreMutants = []mutant{
 	}}},
 	{name: "ignore-full-disk", test: "TestFullDiskRefusesWrites", edits: []edit{{
 		"node/nodecore/backpressure.go", "case n.IsDiskFull():", "case false:",
+	}, {
+		"node/nodecore/backpressure.go", "case n.IsDiskFull() &&", "case false &&",
 	}}},
 	{name: "unbounded-backlog", test: "TestBacklogIsBoundedWhileDiskIsStalled", edits: []edit{{
 		"node/nodecore/backpressure.go", "case s.IsBacklogAbove(n.config.Limits.BacklogBytes):", "case false:",

@@ -1,0 +1,99 @@
+package fault_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
+)
+
+// spaceTimeout is the time in which the space of deleted data must return.
+const spaceTimeout = time.Minute
+
+func measureFiles(paths []string) (sizeBytes int64) {
+	for _, path := range paths {
+		// The node may have deleted the file.
+		if info, err := os.Stat(path); err == nil {
+			sizeBytes += info.Size()
+		}
+	}
+	return sizeBytes
+}
+
+// waitForSpace waits until the files of each node that match pattern have at most maxBytes.
+func waitForSpace(cluster *harness.Cluster, maxBytesByPattern map[string]int64) {
+	cluster.WaitUntil(spaceTimeout, "the space has returned", func() error {
+		for _, node := range cluster.ListNodes() {
+			for pattern, maxBytes := range maxBytesByPattern {
+				if sizeBytes := measureFiles(node.ListDataFiles(pattern)); sizeBytes > maxBytes {
+					return fmt.Errorf("the files %s of %s have %d bytes, expected at most %d", pattern, node, sizeBytes, maxBytes)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (d dataset) deleteItems(t *testing.T, store *client.Client) {
+	t.Helper()
+	d.visitItems(t, func(ctx context.Context, key string, _ []byte) error { return store.Delete(ctx, key, "") })
+}
+
+// While a node is down, the others keep their logs, which become spare segments afterwards.
+func TestSpaceOfDeletedItemsAndOfTheLogReturnsOnQuietCluster(t *testing.T) {
+	const segmentBytes, ballastBytes = 8 << 20, 8 << 20
+	cluster := startCluster(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 4}, NodeFlags: []string{"--log-retention", "64MiB"}})
+	store, data, node := cluster.NewClient(), dataset{"deleted", 48 << 20}, cluster.ListNodes()[0]
+	cluster.Kill(node)
+	data.writeItems(t, store)
+	cluster.StartProcesses(node)
+	cluster.WaitUntilHealthy()
+	dataset{"later", 8 << 20}.writeItems(t, store)
+	data.deleteItems(t, store)
+	dataset{"later", 8 << 20}.deleteItems(t, store)
+	waitForSpace(cluster, map[string]int64{"*.run": 1 << 20, "*": ballastBytes + 3*segmentBytes + 2<<20})
+}
+
+func TestSpaceOfDroppedTableReturns(t *testing.T) {
+	cluster := startCluster(t, harness.Options{Shape: singlePartition, NodeFlags: []string{"--log-retention", "8MiB"}})
+	store := cluster.NewClient()
+	_, err := store.GetAdmin().CreateTable(t.Context(), &keelsonv1.CreateTableRequest{Name: "dropped", PartitionCount: 4})
+	testutil.RequireNoError(t, err)
+	dataset{"dropped", 16 << 20}.writeItems(t, store.SelectTable("dropped"))
+	cluster.WaitUntil(harness.RecoveryTimeout, "the table is dropped", func() error {
+		_, err := store.GetAdmin().DropTable(t.Context(), &keelsonv1.DropTableRequest{Table: "dropped"})
+		return err
+	})
+	waitForSpace(cluster, map[string]int64{"*.run": 64 << 10})
+}
+
+func TestDeletesSucceedAndFreeSpaceOnFullDisks(t *testing.T) {
+	cluster := startCluster(t, harness.Options{Shape: singlePartition, DiskFaults: true, NodeFlags: []string{"--log-retention", "8MiB"}})
+	store, data := cluster.NewClient(), dataset{"full", 16 << 20}
+	data.writeItems(t, store)
+	for _, node := range cluster.ListNodes() {
+		node.Disk.SetFull(true)
+	}
+	cluster.WaitUntil(harness.RecoveryTimeout, "every node reports its full disk", func() error {
+		for _, node := range cluster.ListNodes() {
+			if readMetric(cluster, node, "keelson_disk_full") != 1 {
+				return fmt.Errorf("%s does not", node)
+			}
+		}
+		return nil
+	})
+	_, err := store.Write(newContext(t, refusalTimeout), client.Write{PartitionKey: "mixed", Mutations: []client.Mutation{client.Delete("a"), client.Put("b", nil)}})
+	if !errors.Is(err, client.ErrResourceExhausted) {
+		t.Fatalf("a write with a put returned %v, expected %v", err, client.ErrResourceExhausted)
+	}
+	data.deleteItems(t, store)
+	waitForSpace(cluster, map[string]int64{"*.run": 1 << 20})
+}
