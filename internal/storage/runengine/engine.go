@@ -11,7 +11,7 @@
 //  4. A damaged range is in the DamageLog before the version that lacks it is installed, and Sync records both together.
 //     Older rows that the removal exposes are therefore never taken for intact.
 //
-// The package starts no goroutine, and takes its file system and its clock from Options.
+// The package takes its file system and its clock from Options. It starts no goroutine, except for Options.OpenConcurrency.
 package runengine
 
 import (

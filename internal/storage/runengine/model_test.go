@@ -232,6 +232,9 @@ func TestConcurrentUse(t *testing.T) {
 		for _, check := range checks {
 			check()
 		}
+		f.options.OpenConcurrency = 4
+		f.syncEngine()
+		f.restartEngine(true)
 		f.checkAllRows()
 		f.checkNoLeak()
 	})

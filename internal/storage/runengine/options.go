@@ -15,7 +15,7 @@ import (
 // workingMemoryBytes is about what the buffers of a commit, two merges and the running reads take.
 const workingMemoryBytes = 8 << 20
 
-const maxFileBytes = 1 << 30
+const maxFileBytes, defaultOpenConcurrency = 1 << 30, 32
 
 // Options holds the engine's environment. The zero value selects the operating system.
 type Options struct {
@@ -27,7 +27,9 @@ type Options struct {
 	Sleep   func(time.Duration)
 	// MaxOpenFiles defaults to a quarter of the process's descriptor limit.
 	MaxOpenFiles int
-	Tuning       Tuning
+	// OpenConcurrency is the number of indexes that Open reads at once. It is 1 by default if FS is set.
+	OpenConcurrency int
+	Tuning          Tuning
 }
 
 // Tuning holds the sizes that tests and the simulator reduce. None changes the result of a read. A field that is 0 gets
@@ -67,6 +69,7 @@ func (o *Options) setDefaults(directory string) {
 	}
 	if o.FS == nil {
 		o.FS = wal.DirectFS{}
+		o.OpenConcurrency = cmp.Or(o.OpenConcurrency, defaultOpenConcurrency)
 	}
 	if o.GetTime == nil {
 		origin := time.Now()

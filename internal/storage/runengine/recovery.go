@@ -1,12 +1,10 @@
 package runengine
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -15,7 +13,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
-	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -29,9 +26,8 @@ type recovery struct {
 	// names is sorted.
 	names       []string
 	listedFiles map[uint64]*dataFile
-	// extents maps a damaged extent to nil.
+	// A damaged extent has no index.
 	extents map[extentPosition]*extent
-	buffer  *alignedBuffer
 }
 
 type extentPosition struct{ fileNumber, offset uint64 }
@@ -189,12 +185,14 @@ func (r *recovery) loadPartitions(records []*wire.ManifestRecord) error {
 		}
 		r.damage.damagedFiles = last.DamagedFiles
 	}
+	partitions := slices.SortedFunc(maps.Values(latest), func(a, b *wire.ManifestPartition) int { return cmp.Compare(a.Partition, b.Partition) })
+	if err := r.loadExtents(partitions); err != nil {
+		return err
+	}
 	var lost keys.RangeSet
-	for _, partitionID := range slices.Sorted(maps.Keys(latest)) {
-		if stored := latest[partitionID]; stored.Progress != nil || len(stored.Segments) > 0 {
-			if err := r.loadPartition(stored, &lost); err != nil {
-				return err
-			}
+	for _, stored := range partitions {
+		if stored.Progress != nil || len(stored.Segments) > 0 {
+			r.loadPartition(stored, &lost)
 		}
 	}
 	if len(lost) > 0 {
@@ -209,17 +207,14 @@ func (r *recovery) loadPartitions(records []*wire.ManifestRecord) error {
 	return nil
 }
 
-func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.RangeSet) error {
+func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.RangeSet) {
 	p := r.getPartitionLocked(id.Partition(stored.Partition))
 	var runs []sortedRun
 	isIntact := true
 	for _, listed := range stored.Segments {
 		keyRange := keys.Range{Start: listed.StartKey, End: listed.EndKey}
-		source, err := r.loadExtent(listed)
-		if err != nil {
-			return err
-		}
-		if source == nil {
+		source := r.extents[extentPosition{listed.FileNumber, listed.Offset}]
+		if source.index == nil {
 			isIntact = false
 			*lost = lost.Add(keyRange)
 			continue
@@ -244,74 +239,6 @@ func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.Rang
 	p.durable = p.current
 	p.durable.referenceCount.Add(1)
 	p.isUnsynced = !isIntact
-	return nil
-}
-
-// loadExtent returns nil if the extent's index is damaged.
-func (r *recovery) loadExtent(listed *wire.ManifestSegment) (*extent, error) {
-	position := extentPosition{listed.FileNumber, listed.Offset}
-	if loaded, isKnown := r.extents[position]; isKnown {
-		return loaded, nil
-	}
-	r.extents[position] = nil
-	file, err := r.openListedFile(listed.FileNumber)
-	if err != nil || file.sizeBytes == 0 {
-		return nil, err
-	}
-	loaded := &extent{
-		Descriptor: run.Descriptor{BlockBytes: listed.BlockBytes, IndexBytes: listed.IndexBytes, IndexChecksum: listed.IndexChecksum},
-		file:       file, offset: int64(listed.Offset),
-	}
-	if loaded.offset+loaded.GetSize() > file.sizeBytes {
-		r.markDamaged(file, fmt.Errorf("the file ends at offset %d", file.sizeBytes))
-		return nil, nil
-	}
-	indexOffset := loaded.offset + int64(loaded.BlockBytes)
-	start := int(indexOffset % wal.PageSize)
-	end := start + int(loaded.IndexBytes)
-	r.buffer = r.buffer.resize(wal.AlignUp(max(end, 1)))
-	cause, err := r.confirmDamage(file, func() (err error) {
-		if err := r.readPages(file, r.buffer.data, indexOffset-int64(start), end); err != nil {
-			return err
-		}
-		loaded.index, err = run.DecodeIndex(bytes.Clone(r.buffer.data[start:end]), loaded.Descriptor)
-		return err
-	})
-	if cause != nil {
-		r.markDamaged(file, cause)
-	}
-	if cause != nil || err != nil {
-		return nil, err
-	}
-	r.extents[position] = loaded
-	return loaded, nil
-}
-
-// openListedFile returns a damaged file without a size if the file is missing.
-func (r *recovery) openListedFile(number uint64) (*dataFile, error) {
-	if file := r.listedFiles[number]; file != nil {
-		return file, nil
-	}
-	file := &dataFile{number: number}
-	file.isDamaged.Store(slices.Contains(r.damage.damagedFiles, number))
-	r.listedFiles[number] = file
-	r.lastFileNumber = max(r.lastFileNumber, number)
-	cause, err := fs.ErrNotExist, error(nil)
-	if r.hasFile(formatFileName(number)) {
-		cause, err = r.confirmDamage(file, func() error {
-			handle, size, err := r.options.FS.OpenFile(r.files.getPath(number))
-			if err == nil {
-				r.files.addHandle(file, handle)
-				r.files.releaseHandle(file)
-				file.sizeBytes, file.usedBytes = size, size
-			}
-			return err
-		})
-	}
-	if err == nil && file.sizeBytes == 0 {
-		r.markDamaged(file, cmp.Or(cause, io.ErrUnexpectedEOF))
-	}
-	return file, err
 }
 
 // removeUnlistedFiles deletes what a crash has left. After damage such a file may hold lost rows, so it is quarantined.
