@@ -1,5 +1,7 @@
 # Batch cycles on a busy node
 
+event-loop.md replaces this design. The measurements remain valid for the code of that time.
+
 ## Problem
 
 `tracking` held 2,620 ops/s a core, and an operation cost 130 µs of server CPU at 100,000 ops/s. A system-wide `perf` profile

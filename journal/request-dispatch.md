@@ -1,5 +1,7 @@
 # How a node schedules requests
 
+event-loop.md replaces the executors and the inline handlers. The queues, the shedding and the time slices remain.
+
 ## Problem
 
 The protocol's own work is a few microseconds an operation. On the virtual machines measured here, waking a thread on an

@@ -45,3 +45,5 @@ A quiet machine then ran `compare -s overload`, which also has one-core nodes an
   process. It also does better in overload. Loads with few clients, and the peak, show the gain of four, which is the larger one.
 - What remains is in `internal/node/tuning`. The `epoll` calls stay in `transport`, because they share a connection's reader.
   The two adjustments of the garbage collector were moved there too, and not measured again.
+- The event loop (event-loop.md) later removed the pipe, and replaced the minimum of 4 processors and the two spare ones by three
+  more than the cores.
