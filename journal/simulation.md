@@ -177,8 +177,11 @@ evidence, and with only whole servers cut off, 8,000 seeds passed. Partial cuts 
 | `7cddd10` | all faults | 12,000,000 | 500,000 | 6 |
 | `f0af9a2` | outages | 2,000,000 | 100,000 | 2 |
 | `f0af9a2` | all faults | 13,000,000 | 500,000 | 2 |
+| `766dc67` | outages | 3,000,000 | 4,500 | 0 |
+| `766dc67` | all faults | 14,000,000 | 3,500 | 0 |
 
-These samples ran on the imitated storage engine. The clean sample of outages was followed by one with two violations of a cause
+Only the last two samples have every fix below, and they are too small to confirm a cause that needs 50,000 seeds. The others ran on
+the imitated storage engine. The clean sample of outages was followed by one with two violations of a cause
 that both commits had, so one clean sample proves little.
 
 **Product bugs.** Each has a test, and all but the checker's have a mutant in `mutate/sample.go`.
