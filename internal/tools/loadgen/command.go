@@ -172,7 +172,13 @@ func (p *Plan) ExecutePhases(ctx context.Context, system System, progress io.Wri
 	}
 	if slices.Contains(p.Phases, PhaseVerify) {
 		start := time.Now()
-		err = Verify(ctx, workload, targets, pass)
+		if _, isTracking := workload.(*trackingWorkload); isTracking {
+			var keyCount int64
+			keyCount, err = VerifyWrites(ctx, workload, targets, pass.Concurrency)
+			fmt.Fprintf(progress, "read %d written shipments back\n", keyCount)
+		} else {
+			err = Verify(ctx, workload, targets, pass)
+		}
 		report.VerifySeconds = time.Since(start).Seconds()
 	}
 	return report, err
