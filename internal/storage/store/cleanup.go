@@ -38,7 +38,8 @@ func (s *Shard) ContinueCleanup() (hasMore bool) {
 	return s.removeCommittedJobs()
 }
 
-// removeCommittedJobs also removes each partition whose drop the engine has.
+// removeCommittedJobs also removes each partition whose drop the engine has. Rows leave the cache with their jobs, so it
+// must not run within an event that reads.
 func (s *Shard) removeCommittedJobs() (hasMore bool) {
 	for count := 0; len(s.jobs) > 0 && s.jobs[0].layer.Load() == nil; count++ {
 		if count == maxCleanupCount {

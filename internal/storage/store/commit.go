@@ -9,6 +9,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
@@ -23,7 +24,11 @@ type commitJob struct {
 	// change lacks its rows and deletions, which are in layer.
 	change engine.Change
 	// layer is nil once the engine has it.
-	layer     atomic.Pointer[layer]
+	layer atomic.Pointer[layer]
+	// table is the layer's memtable, and replaced the ranges of its chunk. They outlast the commit, which another goroutine
+	// can finish between two calls of Get in one event.
+	table     *memtable
+	replaced  keys.RangeSet
 	partition *partitionStore
 	sizeBytes int64
 	snapshot  *snapshotRead
@@ -43,7 +48,7 @@ type commitQueue struct {
 }
 
 func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, dataBytes int64) {
-	job := &commitJob{partition: p, sizeBytes: sizeBytes, change: engine.Change{
+	job := &commitJob{table: submitted.table, replaced: submitted.deleted, partition: p, sizeBytes: sizeBytes, change: engine.Change{
 		Partition: p.id, ByteCount: int(dataBytes), Progress: append([]byte{}, p.progress...),
 		IsDropped: p.isDropped, IsChunk: submitted.table == nil, IsCopying: p.isCopying,
 	}}
@@ -52,7 +57,6 @@ func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, data
 	s.jobs = append(s.jobs, job)
 	job.getBacklog().Add(sizeBytes)
 	// The new job keeps its partition, which the caller may still use.
-	s.removeCommittedJobs()
 	s.db.pushJob(job)
 }
 

@@ -38,12 +38,10 @@ func (p *partitionStore) Get(key []byte) (value []byte, found, isCached bool) {
 		row, isCached = p.active.getRow(key)
 	}
 	for index := len(p.jobs) - 1; index >= 0 && !isCached; index-- {
-		pending := p.jobs[index].layer.Load()
-		if pending == nil || pending.table == nil && pending.deleted.Contains(key) {
+		if job := p.jobs[index]; job.table != nil {
+			row, isCached = job.table.getRow(key)
+		} else if job.replaced.Contains(key) {
 			break
-		}
-		if pending.table != nil {
-			row, isCached = pending.table.getRow(key)
 		}
 	}
 	return row.Value, row.Operation == partition.OperationPut, isCached
@@ -51,6 +49,7 @@ func (p *partitionStore) Get(key []byte) (value []byte, found, isCached bool) {
 
 // AddRow implements partition.Cache.
 func (p *partitionStore) AddRow(key, value []byte, found bool) {
+	p.shard.removeCommittedJobs()
 	if !isSessionKey(key) {
 		p.shard.updateCacheBudget()
 		p.Partition.AddRow(key, value, found)

@@ -62,6 +62,7 @@ func (s *Shard) GetCache(partitionID id.Partition) partition.Cache {
 
 // Apply implements partition.Store.
 func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress *wire.Progress) {
+	s.removeCommittedJobs()
 	p := s.getPartition(partitionID)
 	if p.active == nil {
 		s.activatePartition(p)
@@ -132,6 +133,7 @@ func (s *Shard) InstallExtent(partitionID id.Partition, keyRange keys.Range, ext
 }
 
 func (s *Shard) submitChunk(partitionID id.Partition, chunk *layer, progress *wire.Progress) {
+	s.removeCommittedJobs()
 	p := s.getPartition(partitionID)
 	s.freezePartition(p)
 	p.Clear()

@@ -210,10 +210,10 @@ func runRandomOperation(t *testing.T, shard *Shard, models []*partitionModel, ra
 // TestRepeatedReadsMatchModel writes rarely, so that most reads find a row or a range record that has survived writes
 // and evictions.
 func TestRepeatedReadsMatchModel(t *testing.T) {
-	runOnEngines(t, []int64{128 << 10, 512 << 10, 64 << 20}, func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand) {
+	runOnEngines(t, []int64{128 << 10, 512 << 10, 2 << 20, 64 << 20}, func(t *testing.T, disk testDisk, memoryBytes int64, random *rand.Rand) {
 		db := disk.openStore(t, memoryBytes)
 		shard, models := db.NewShard(), []*partitionModel{newPartitionModel(0), newPartitionModel(2)}
-		for range 4000 {
+		for range 6000 {
 			runRandomOperation(t, shard, models, random)
 			model := models[random.IntN(len(models))]
 			prefix := model.prefixes[2+random.IntN(2)]
@@ -295,5 +295,27 @@ func TestChunkBacklogPausesCopiesAndNoWrites(t *testing.T) {
 	db.RunBackgroundStep()
 	if shard.HasChunkBacklog() {
 		t.Fatal("the backlog has outlasted its commit")
+	}
+}
+
+// An event names its rows with Get and then reads them with Get, while another goroutine commits layers.
+func TestRowStaysCachedAcrossCommitOfItsLayer(t *testing.T) {
+	db := (&runDisk{Disk: memdisk.New()}).openStore(t, 16<<20)
+	defer func() { testutil.RequireNoError(t, db.Close()) }()
+	shard, model := db.NewShard(), newPartitionModel(0)
+	// A session record never enters the row cache.
+	key := append(bytes.Clone(model.prefixes[0]), 1)
+	var batch partition.Batch
+	batch.Put(key, []byte("value"))
+	shard.Apply(model.id, batch, &wire.Progress{})
+	cache := shard.GetCache(model.id)
+	cache.BeginSnapshot(&partition.Query{Range: model.keyRange})
+	testutil.RequireNoError(t, db.Flush())
+	if value, _, isCached := cache.Get(key); !isCached || string(value) != "value" {
+		t.Fatalf("Get returned %q and isCached %v after the commit, expected the row", value, isCached)
+	}
+	shard.Apply(model.id, nil, &wire.Progress{})
+	if _, _, isCached := cache.Get(key); isCached {
+		t.Fatal("the committed memtable has outlasted the next write")
 	}
 }

@@ -103,6 +103,7 @@ func (s *Shard) BeginWriteBack() { s.writeBackQueue = slices.Clone(s.dirtyQueue)
 // ContinueWriteBack freezes a bounded amount of data. It returns a function, to be called without the shard's lock, that
 // commits the data and leaves time to requests.
 func (s *Shard) ContinueWriteBack() (wait func()) {
+	s.removeCommittedJobs()
 	previousBytes := s.activeBytes
 	for ; len(s.writeBackQueue) > 0 && previousBytes-s.activeBytes < groupBytes; s.writeBackQueue = s.writeBackQueue[1:] {
 		if entry := s.writeBackQueue[0]; entry.isCurrent() {
