@@ -41,6 +41,29 @@ func TestManagerRebuildCompletesInterruptedReconfiguration(t *testing.T) {
 	})
 }
 
+// The pause outlasts the time after which a member counts as unreachable, and one attempt of the command.
+func TestManagerRebuildWaitsForPausedMember(t *testing.T) {
+	const pauseDuration = 4 * time.Second
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 1}})
+	eraseManagers(cluster)
+	cluster.StartProcesses(cluster.ListManagers()...)
+	cluster.WaitForStatus(harness.RecoveryTimeout, "the status asks for a rebuild", (*keelsonv1.GetStatusResponse).GetRebuildRequired)
+	paused, result := cluster.ListManagers()[0], make(chan error, 1)
+	cluster.Pause(paused)
+	time.Sleep(pauseDuration / 2)
+	go func() {
+		_, err := cluster.RunCommand(t.Context(), "manager", "rebuild", "--yes", "--timeout", harness.RecoveryTimeout.String())
+		result <- err
+	}()
+	time.Sleep(pauseDuration)
+	cluster.Resume(paused)
+	if err := <-result; err != nil {
+		t.Fatal(err)
+	}
+	cluster.WaitUntilHealthy()
+}
+
 func TestManagerRebuildRecoversEveryTable(t *testing.T) {
 	t.Parallel()
 	breakpoints := newBreakpoints(t)

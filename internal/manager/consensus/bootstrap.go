@@ -116,7 +116,7 @@ func (m *Member) Rebuild(clusterID uint64) error {
 	}
 	peers, err := m.listConfiguredPeers()
 	if err != nil {
-		return fmt.Errorf("%w; a rebuild needs every member in the --managers list", err)
+		return fmt.Errorf("a rebuild %w: %w", ErrMembersMissing, err)
 	}
 	clusterID = cmp.Or(clusterID, m.group.GetClusterId(), m.creation.lostGroup.GetClusterId())
 	highest, err := m.checkRebuild(clusterID, peers)

@@ -15,8 +15,8 @@ import (
 var ErrClusterExists = errors.New("a node belongs to an existing cluster, so no new one is created; " +
 	"restore the manager members' data directories, or run 'keelson manager rebuild'")
 
-// ErrMembersMissing means that the caller may repeat CreateCluster once every member runs.
-var ErrMembersMissing = errors.New("a new cluster needs every member in the --managers list")
+// ErrMembersMissing means that the caller may repeat CreateCluster or Rebuild once every member runs.
+var ErrMembersMissing = errors.New("needs every member in the --managers list")
 
 // CreateCluster creates the group of a new cluster. It is the only way to a new cluster ID: empty members and empty
 // nodes look the same whether they are new or have lost their disks, and only the operator knows which.
@@ -36,7 +36,7 @@ func (m *Member) CreateCluster(callerClusterID uint64) error {
 	}
 	peers, err := m.listConfiguredPeers()
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrMembersMissing, err)
+		return fmt.Errorf("a new cluster %w: %w", ErrMembersMissing, err)
 	}
 	if m.isCoordinator() {
 		generation := id.Generation(0).MakeNext(m.config.Random.Uint64())
