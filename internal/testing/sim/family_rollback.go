@@ -31,16 +31,31 @@ func rollBackNodeWithStaleMarks(i *injector) bool {
 		_, isToManager := to.program.(*managerMachine)
 		return isManagerCut && isToManager && from.index >= len(w.managers) || lagging != target && to == lagging.machine
 	})
+	requiresRestartWait := w.drawChance(0.25) && w.stopManagers(duration, target)
 	w.runAfter(duration, func() {
 		store := w.oracle.getStore(image.storeID)
 		if !i.canSuspendFaults() || target.storeID != image.storeID || store.isDamaged || !w.oracle.canLoseStore(image.storeID) {
 			return
 		}
 		w.restoreImageUnseen(target, image)
+		if requiresRestartWait && !slices.ContainsFunc(w.managers, func(m *managerMachine) bool { return m.process != nil }) {
+			w.counters["path: rollback while the manager is down"]++
+			store.restartWaitEnd = w.now + minRestartWait
+		}
 		target.restartAfter(w.drawDelay(100*time.Millisecond), true)
 		i.hideHolders(slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == target || n == lagging }))
 	})
 	return true
+}
+
+// stopManagers stops all manager members for at least duration, so that they cannot observe a crash of target. It reports
+// whether that crash must start the longer wait.
+func (w *world) stopManagers(duration time.Duration, target *node) (requiresRestartWait bool) {
+	requiresRestartWait = getState[forkOracle](w).requiresRestartWait(target)
+	for _, stopped := range w.managers {
+		stopped.restartAfter(duration+time.Millisecond+w.drawDelay(time.Second), false)
+	}
+	return requiresRestartWait
 }
 
 // restoreImageUnseen stops a node and rolls its disk back, without the oracle's expectation that a peer detects that.
@@ -50,6 +65,7 @@ func (w *world) restoreImageUnseen(target *node, image *nodeImage) {
 	getState[forkOracle](w).startSampling()
 	target.restoreImage(image)
 	store := w.oracle.getStore(image.storeID)
+	store.restartWaitEnd = 0
 	store.rolledBackIndexes = map[id.Partition]id.Index{}
 	for partitionID, written := range store.replicas {
 		for index := range written.entries {

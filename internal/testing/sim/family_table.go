@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -62,10 +63,11 @@ func setUpTables(w *world) {
 
 // needsForcedDrop reports whether faults may have cost a partition outside the default table its quorum.
 func (w *world) needsForcedDrop() bool {
+	hasLostStore := slices.ContainsFunc(slices.Collect(maps.Values(w.oracle.stores)), func(s *storeRecord) bool { return s.isDamaged })
 	for _, t := range getState[tableState](w).tables {
 		for index := range uint32(extraPartitionCount) {
 			// The manager sends no command for a partition that has never had a reachable quorum.
-			if t.endTime == 0 && w.oracle.records[id.MakePartition(t.id, index)] == nil {
+			if hasLostStore && t.endTime == 0 && w.oracle.records[id.MakePartition(t.id, index)] == nil {
 				return true
 			}
 		}

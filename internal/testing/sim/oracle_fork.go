@@ -16,7 +16,9 @@ var _ = registerFamily(family{name: "fork", setUp: setUpForkChecks})
 
 const (
 	// minHolderWait is the manager's wait for a holder, less a tolerance for the rate of its clock.
-	minHolderWait      = 2900 * time.Millisecond
+	minHolderWait = 2900 * time.Millisecond
+	// minRestartWait is the same for a restart that the manager has not observed.
+	minRestartWait     = 19300 * time.Millisecond
 	forkSampleInterval = 50 * time.Millisecond
 	// deposalTimeout after the final heal allows for one heartbeat and one inventory. The final reads can end sooner.
 	deposalTimeout = 2 * time.Second
@@ -79,6 +81,8 @@ type forkOracle struct {
 	isSampling bool
 	// heartbeatTimes holds the latest time at which each leader has handled a heartbeat of each admitted store.
 	heartbeatTimes map[heartbeatPath]time.Duration
+	// lastHeartbeatTimes holds the same for any leader. It omits the times with two leaders, of which one is deposed.
+	lastHeartbeatTimes map[id.Store]time.Duration
 	// firstSeals holds each partition's first SEAL since its latest finalization.
 	firstSeals map[id.Partition]firstSeal
 	// sender is the member whose command the oracle observes.
@@ -98,7 +102,7 @@ type firstSeal struct {
 func setUpForkChecks(w *world) {
 	o := getState[forkOracle](w)
 	*o = forkOracle{world: w, protected: map[copyKey]protectedCopy{}, heartbeatTimes: map[heartbeatPath]time.Duration{},
-		firstSeals: map[id.Partition]firstSeal{}}
+		lastHeartbeatTimes: map[id.Store]time.Duration{}, firstSeals: map[id.Partition]firstSeal{}}
 	w.hooks.onRecord.subscribe(o.observeRecord)
 	w.hooks.onDeletion.subscribe(func(deleted deletion) { o.checkChange(deleted, "deletes") })
 	var healTime time.Duration
@@ -230,7 +234,23 @@ func (o *forkOracle) observeHeartbeat(receiver *managerMachine, heartbeat *wire.
 	if heartbeat != nil && receiver.member.IsLeader() &&
 		receiver.member.GetState().GetIncarnation(id.Node(heartbeat.NodeId)) == heartbeat.Incarnation {
 		o.heartbeatTimes[heartbeatPath{receiver, id.Store(heartbeat.StoreId)}] = o.world.now
+		if !slices.ContainsFunc(o.world.managers, func(m *managerMachine) bool { return m != receiver && m.member != nil && m.member.IsLeader() }) {
+			o.lastHeartbeatTimes[id.Store(heartbeat.StoreId)] = o.world.now
+		}
 	}
+}
+
+// requiresRestartWait reports whether a restart of n would start a wait of its own if all manager members stopped now.
+// It would not after a verdict about n's process, or while that process is in the wait of an earlier restart.
+func (o *forkOracle) requiresRestartWait(n *node) bool {
+	const maxHeartbeatAge = 300 * time.Millisecond
+	leader := o.world.findLeader()
+	if leader == nil || o.world.now > o.heartbeatTimes[heartbeatPath{leader, n.storeID}]+maxHeartbeatAge {
+		return false
+	}
+	record := leader.member.GetState().GetNodeRecord(n.id)
+	wait := record.GetRestartWait()
+	return record != nil && !record.Down && (wait.GetHasServed() || wait.GetContactDuration() >= wait.GetRequiredDuration())
 }
 
 // observeCommand precedes oracle.observeCommand.
@@ -246,17 +266,24 @@ func (o *forkOracle) observeCommand(sender *managerMachine, command *wire.Replic
 }
 
 // areHoldersSilent reports whether the manager has waited for every voter with the last committed entry, from that voter's
-// last heartbeat or from the first SEAL, whichever was earlier.
+// last heartbeat or from the first SEAL, whichever was earlier, and until the end of a rolled-back voter's restart wait.
 func (o *forkOracle) areHoldersSilent(record *partitionRecord) bool {
 	w := o.world
 	lastEntry := entryID{record.entries[record.lastIndex].number, record.lastIndex}
+	hasRestartWaitEnded := slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
+		store := w.oracle.getStore(id.Store(member.StoreId))
+		return store.rolledBackIndexes != nil && w.now >= store.restartWaitEnd
+	})
 	return !slices.ContainsFunc(record.current.GetNewVoters(), func(member *wire.Member) bool {
-		return o.holdsEntry(w.nodesByID[id.Node(member.NodeId)], member, record, lastEntry) && !o.hasWaitedFor(record, member)
+		isHolder := o.holdsEntry(w.nodesByID[id.Node(member.NodeId)], member, record, lastEntry)
+		return isHolder && (!hasRestartWaitEnded || !o.hasWaitedFor(record, member))
 	})
 }
 
 func (o *forkOracle) hasWaitedFor(record *partitionRecord, member *wire.Member) bool {
-	waitStart := min(o.heartbeatTimes[heartbeatPath{o.sender, id.Store(member.StoreId)}], o.firstSeals[record.id].time)
+	store := id.Store(member.StoreId)
+	heartbeatTime := max(o.heartbeatTimes[heartbeatPath{o.sender, store}], o.lastHeartbeatTimes[store])
+	waitStart := min(heartbeatTime, o.firstSeals[record.id].time)
 	return o.world.now >= waitStart+minHolderWait
 }
 

@@ -25,9 +25,9 @@ func (s *script) rollBackWrites(writeCount int) (holder, rolledBack, lagging *no
 	for range writeCount {
 		s.commitWrite()
 	}
-	// The crash loses the applied index too, which would prove the commit.
 	s.stopNodes(holder)
 	s.restoreImageUnseen(rolledBack, image)
+	s.oracle.getStore(image.storeID).restartWaitEnd = s.now + minRestartWait
 	return holder, rolledBack, lagging
 }
 
