@@ -2,6 +2,7 @@ package promises
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -65,6 +66,31 @@ func (v violations) checkRisingNumbers(recorded *roundRecord) {
 			}
 		}
 	}
+}
+
+// checkSavedSuffixes requires that each change that was acknowledged before the rollback's interval is in the final items
+// or in a suffix. It returns a copy of recorded whose interval includes the time of those losses.
+func (v violations) checkSavedSuffixes(recorded *roundRecord) *roundRecord {
+	for _, key := range recorded.Keys {
+		isApplied := map[string]bool{}
+		for _, stored := range listByVersion(key, writePrefix) {
+			isApplied[strings.TrimPrefix(stored.SortKey, writePrefix)] = true
+		}
+		for _, stored := range listByVersion(key, stepPrefix) {
+			isApplied[decodeJSON[stepEntry](stored.Value).Command.ID] = true
+		}
+		for _, current := range key.Operations {
+			definite, _, _ := current.summarizeAttempts()
+			isChange := current.Method == methodWrite || current.Request.Method == applyMethod
+			if isChange && definite != nil && definite.Result.Code == codeOK && definite.End < recorded.Rollback.Start &&
+				!isApplied[current.ID] && !recorded.Rollback.Suffixes.OperationIDs[current.ID] {
+				v.addViolation(promiseDurability, key, "acknowledged operation %s is neither applied nor in a suffix: %+v", current.ID, *definite)
+			}
+		}
+	}
+	extended, undone := *recorded, *recorded.Rollback
+	undone.Start, extended.Rollback = undone.Suffixes.LossStart, &undone
+	return &extended
 }
 
 func (r *rollback) overlapsInterval(start, end time.Duration) bool {

@@ -56,6 +56,9 @@ func checkRecord(recorded *roundRecord) (found violations, maxRecoveryTime time.
 	found.checkTables(recorded.Tables)
 	if recorded.Rollback != nil {
 		found.checkRisingNumbers(recorded)
+		if recorded.Rollback.Suffixes != nil {
+			recorded = found.checkSavedSuffixes(recorded)
+		}
 		recorded = omitUndoneResults(recorded)
 	}
 	for _, key := range recorded.Keys {

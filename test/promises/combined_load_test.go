@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -17,19 +18,18 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-const (
-	// The values of the cold keys are incompressible and fill the WAL, so that the nodes flush and compact tables.
-	coldKeyCount, coldValueBytes = 200, 12 << 10
-	// exitNotFound is the documented exit code for a table that does not exist.
-	exitNotFound = 3
-)
+// exitNotFound is the documented exit code for a table that does not exist.
+const exitNotFound = 3
 
 type adminClient = keelsonv1connect.AdminServiceClient
 
 func (f *fixture) startCombinedLoad(started *load) {
 	started.usesBusinessKeys = f.GetStatus().ClusterVersion >= 2
 	if f.combined.damagedNodeCount > 0 {
-		started.startColdClients(f.Random.Uint64())
+		started.startColdClients(f.Random.Uint64(), &damageLoad)
+	}
+	if f.combined.exceedsMemory {
+		started.startColdClients(f.Random.Uint64(), &storageLoad)
 	}
 	if f.combined.dropsTables {
 		random := rand.New(rand.NewPCG(f.Random.Uint64(), 0))
@@ -37,27 +37,68 @@ func (f *fixture) startCombinedLoad(started *load) {
 	}
 }
 
-func (l *load) startColdClients(seed uint64) {
-	const goroutineCount, pause = 4, 10 * time.Millisecond
+// coldLoad writes incompressible values, so that the nodes flush and merge runs.
+type coldLoad struct {
+	keyCount, goroutineCount int
+	pause                    time.Duration
+	// isPreloaded makes a put for each register of each key before the faults start.
+	isPreloaded    bool
+	drawValueBytes func(*rand.Rand) int
+}
+
+var (
+	damageLoad = coldLoad{keyCount: 200, goroutineCount: 4, pause: 10 * time.Millisecond, drawValueBytes: func(*rand.Rand) int { return 12 << 10 }}
+	// One round of storageLoad stores about 200 MB, in values of 128 bytes to 256 KiB.
+	storageLoad = coldLoad{
+		keyCount: 900, goroutineCount: 8, pause: 10 * time.Millisecond, isPreloaded: true,
+		drawValueBytes: func(random *rand.Rand) int { return 128 << random.IntN(12) },
+	}
+)
+
+func (c *coldLoad) drawValue(random *rand.Rand, operationID string) []byte {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], random.Uint64())
+	padding := make([]byte, c.drawValueBytes(random))
+	_, _ = rand.NewChaCha8(seed).Read(padding) // It never fails.
+	return base64.StdEncoding.AppendEncode([]byte(operationID), padding)
+}
+
+func (l *load) startColdClients(seed uint64, cold *coldLoad) {
 	var coldKeys []*keyHistory
-	for index := range coldKeyCount {
+	for index := range cold.keyCount {
 		coldKeys = append(coldKeys, &keyHistory{Table: "default", Key: fmt.Sprint(l.prefix, "cold-", index), IsBulk: true})
 	}
 	l.record.Keys = append(l.record.Keys, coldKeys...)
-	for index := range goroutineCount {
+	var preloads sync.WaitGroup
+	defer preloads.Wait()
+	for index := range cold.goroutineCount {
 		random := rand.New(rand.NewPCG(seed, uint64(index)))
+		preloads.Add(1)
 		l.goroutines.Go(func() {
-			padding := make([]byte, coldValueBytes)
-			for ; !l.isStopping.Load(); time.Sleep(pause) {
+			for keyIndex := index; cold.isPreloaded && keyIndex < len(coldKeys); keyIndex += cold.goroutineCount {
+				l.preloadKey(random, cold, coldKeys[keyIndex])
+			}
+			preloads.Done()
+			for ; !l.isStopping.Load(); time.Sleep(cold.pause) {
 				key := coldKeys[random.IntN(len(coldKeys))]
 				created := l.makeOperation(random, key)
 				if mutations := created.Request.Mutations; len(mutations) > 0 && mutations[1].Put != nil {
-					_, _ = rand.NewChaCha8([32]byte{byte(random.Uint32()), byte(random.Uint32())}).Read(padding) // It never fails.
-					mutations[1].Put.Value = base64.StdEncoding.AppendEncode([]byte(created.ID), padding)
+					mutations[1].Put.Value = cold.drawValue(random, created.ID)
 				}
 				l.runOperation(random, key, created, l.transports)
 			}
 		})
+	}
+}
+
+func (l *load) preloadKey(random *rand.Rand, cold *coldLoad, key *keyHistory) {
+	const timeout = 5 * time.Second
+	for _, register := range registerKeys {
+		created := l.newOperation(key, methodWrite)
+		created.Request.PartitionKey = key.Key
+		created.Request.Mutations = makeMutations(created.ID, mutation{Put: &operand{SortKey: register, Value: cold.drawValue(random, created.ID)}})
+		l.addOperation(key, created)
+		l.runAttempt(key, created, l.transports[0], timeout)
 	}
 }
 

@@ -1,10 +1,10 @@
 package promises
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -18,6 +18,8 @@ import (
 
 var scenarioPattern = flag.String("promises.scenario", "", "regular expression that selects the scenarios of TestPromisesHoldUnderCombinedFaults")
 
+const logRetentionBytes = 16 << 20
+
 // combinedRun is one cluster of TestPromisesHoldUnderCombinedFaults.
 type combinedRun struct {
 	name              string
@@ -27,11 +29,16 @@ type combinedRun struct {
 	// Only the first damagedNodeCount nodes get damaged files, and every key range keeps an intact replica.
 	damagedNodeCount int
 	dropsTables      bool
+	// exceedsMemory gives each node several times as much data as memory. storageCounters then has the storageMetrics.
+	exceedsMemory   bool
+	storageCounters map[string]counterByProcess
 	// replacedNodes holds the names of the nodes that have lost a store.
 	replacedNodes map[string]bool
 }
 
 var combinedRuns = []combinedRun{
+	{name: "StorageOn3Nodes", nodeCount: 3, scenarios: storageScenarios, scenariosPerRound: 4, exceedsMemory: true},
+	{name: "StorageOn5Nodes", nodeCount: 5, scenarios: storageScenarios, scenariosPerRound: 4, exceedsMemory: true},
 	{name: "CopiesOn3Nodes", nodeCount: 3, scenarios: copyScenarios, scenariosPerRound: 3, dropsTables: true},
 	{name: "CopiesOn5Nodes", nodeCount: 5, scenarios: copyScenarios, scenariosPerRound: 3, dropsTables: true},
 	{name: "VolumesOn3Nodes", nodeCount: 3, scenarios: volumeScenarios, scenariosPerRound: 3, dropsTables: true},
@@ -59,6 +66,9 @@ func TestPromisesHoldUnderCombinedFaults(t *testing.T) {
 				scenarios = append(scenarios, scenario{current.name, func(f *fixture) {
 					f.waitUnderLoad()
 					current.run(f)
+					if run.exceedsMemory {
+						f.requireNoDamage()
+					}
 					f.finishRepairs()
 					f.requireEveryClient()
 				}})
@@ -69,22 +79,33 @@ func TestPromisesHoldUnderCombinedFaults(t *testing.T) {
 		}
 		t.Run(run.name, func(t *testing.T) {
 			t.Parallel()
-			runSeed := cmp.Or(*seed, rand.Uint64())
-			t.Logf("seed %d", runSeed)
-			f := startFixture(t, harness.Options{
-				Shape: devcluster.Shape{NodeCount: run.nodeCount, PartitionCount: partitionCount}, NetworkFaults: true, DiskFaults: true,
-				Seed: runSeed, NodeFlags: []string{"--log-retention", "16MiB", "--memory", "96MiB"},
-			}, 2)
-			run.replacedNodes = map[string]bool{}
-			f.combined = &run
-			f.Random.Shuffle(len(scenarios), func(a, b int) { scenarios[a], scenarios[b] = scenarios[b], scenarios[a] })
-			f.runRounds(scenarios, scenarios, *duration)
-			damagedFileCount := 0
-			for _, node := range f.ListNodes() {
-				damagedFileCount += bytes.Count(node.ReadLog(), []byte("found a damaged file"))
-			}
-			t.Logf("the nodes have found %d damaged files", damagedFileCount)
+			run.checkScenarios(t, scenarios)
 		})
+	}
+}
+
+func (run *combinedRun) checkScenarios(t *testing.T, scenarios []scenario) {
+	runSeed := cmp.Or(*seed, rand.Uint64())
+	t.Logf("seed %d", runSeed)
+	nodeFlags := []string{"--memory", "96MiB"}
+	run.replacedNodes = map[string]bool{}
+	if run.exceedsMemory {
+		nodeFlags = []string{"--memory", "64MiB", "--scrub-rate", "1MiB"}
+		run.storageCounters = map[string]counterByProcess{}
+		for _, name := range storageMetrics {
+			run.storageCounters[name] = counterByProcess{}
+		}
+	}
+	f := startFixture(t, harness.Options{
+		Shape: devcluster.Shape{NodeCount: run.nodeCount, PartitionCount: partitionCount}, NetworkFaults: true, DiskFaults: true,
+		Seed: runSeed, NodeFlags: append(nodeFlags, "--log-retention", fmt.Sprint(logRetentionBytes)),
+	}, 2)
+	f.combined = run
+	f.Random.Shuffle(len(scenarios), func(a, b int) { scenarios[a], scenarios[b] = scenarios[b], scenarios[a] })
+	f.runRounds(scenarios, scenarios, *duration)
+	t.Logf("the nodes have found %d damaged files", f.countDamagedFiles())
+	if run.exceedsMemory {
+		f.requireStorageWork()
 	}
 }
 

@@ -82,7 +82,8 @@ func (f *fixture) forceRecovery(isUndone bool) {
 }
 
 // returnHolderAfterWait hides a rollback from every high-water mark, and keeps the only holder of the lost writes down
-// beyond the wait. After the operator's recovery from its quarantined replicas, none of them may be missing.
+// beyond the wait. After the operator's recovery from its quarantined replicas, none of them may be missing. A
+// replica that has no evidence of their commit is not quarantined, and they must be in its suffix instead.
 func (f *fixture) returnHolderAfterWait() {
 	const outageDuration, quarantineDelay = 25 * time.Second, 5 * time.Second
 	voters := f.chooseProcesses(f.chooseVoters(), 3)
@@ -91,6 +92,7 @@ func (f *fixture) returnHolderAfterWait() {
 	f.requireProgress()
 	f.Kill(f.ListManagers()...)
 	var snapshot string
+	lossStart := readMonotonicClock()
 	f.WaitUntil(recoveryLimit, "the directory is copied", func() (err error) {
 		f.Pause(rolledBack)
 		defer f.Resume(rolledBack)
@@ -115,6 +117,9 @@ func (f *fixture) returnHolderAfterWait() {
 	f.finishRebuild()
 	f.requireProgress()
 	time.Sleep(quarantineDelay)
+	if operationIDs := f.readSuffixes(holder); len(operationIDs) > 0 {
+		undone.Suffixes = &savedSuffixes{LossStart: lossStart, OperationIDs: operationIDs}
+	}
 	for _, entry := range f.listQuarantine() {
 		if entry.Node == holder.Name {
 			f.recoverFromQuarantine(partitionName{entry.Table, int(entry.Partition)}, voters[:1], 1)

@@ -110,7 +110,7 @@ func (l *load) makeOperation(random *rand.Rand, key *keyHistory) *operation {
 			padding := strings.Repeat("x", []int{0, 0, 0, 200, 4000}[random.IntN(5)])
 			change = mutation{Put: &operand{SortKey: register, Value: []byte(created.ID + padding)}}
 		}
-		body.Mutations = []mutation{{Increment: &operand{SortKey: countKey, Delta: 1}}, change, {Put: &operand{SortKey: writePrefix + created.ID}}}
+		body.Mutations = makeMutations(created.ID, change)
 		if random.IntN(3) == 0 {
 			l.mutex.Lock()
 			body.Conditions = []condition{{register, l.versions[[2]string{key.Key, register}]}}
@@ -121,6 +121,10 @@ func (l *load) makeOperation(random *rand.Rand, key *keyHistory) *operation {
 		}
 	}
 	return created
+}
+
+func makeMutations(operationID string, change mutation) []mutation {
+	return []mutation{{Increment: &operand{SortKey: countKey, Delta: 1}}, change, {Put: &operand{SortKey: writePrefix + operationID}}}
 }
 
 func (l *load) makeWorkflowOperation(random *rand.Rand, key *keyHistory) *operation {

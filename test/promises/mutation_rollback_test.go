@@ -31,7 +31,14 @@ func (e *example) addRollback() {
 	}
 }
 
+// saveSuffix moves the start of the rollback behind the undone write, and records a suffix with operationID.
+func (e *example) saveSuffix(operationID string) {
+	e.Rollback.Suffixes = &savedSuffixes{LossStart: e.Rollback.Start, OperationIDs: map[string]bool{operationID: true}}
+	e.Rollback.Start += 600 * time.Millisecond
+}
+
 var rollbackMutations = []recordMutation{
+	{"lost write is in no suffix", promiseDurability, func(e *example) { e.saveSuffix("other") }},
 	{"loss before the rollback", promiseDurability, func(e *example) { e.Rollback.Start += 600 * time.Millisecond }},
 	{"loss after the rollback", promiseDurability, func(e *example) { e.register.FinalItems = e.register.FinalItems[3:] }},
 	{"reused version", promiseRisingNumbers, func(e *example) { e.getResult("undone").Version = 40 }},
@@ -54,6 +61,12 @@ func TestChecksDetectMutatedRecordsWithRollback(t *testing.T) {
 	valid.addRollback()
 	if found := valid.checkRecord(); len(found) > 0 {
 		t.Fatalf("the valid record has the violations %v", found)
+	}
+	valid = newExample()
+	valid.addRollback()
+	valid.saveSuffix("undone")
+	if found := valid.checkRecord(); len(found) > 0 {
+		t.Fatalf("the valid record with a suffix has the violations %v", found)
 	}
 	for _, current := range rollbackMutations {
 		mutated := newExample()

@@ -3,6 +3,7 @@ package promises
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,6 +82,42 @@ func (f *fixture) listQuarantine() (entries []*keelsonv1.QuarantineInfo) {
 		return err
 	})
 	return entries
+}
+
+// commandIDPattern matches the ID of a command in a stored message or a stepEntry.
+var commandIDPattern = regexp.MustCompile(`"ID":"([^"]+)"`)
+
+// readSuffixes returns the IDs of the operations in the suffix files of node.
+func (f *fixture) readSuffixes(node *harness.Process) map[string]bool {
+	operationIDs := map[string]bool{}
+	for request := (&keelsonv1.ListSuffixesRequest{}); ; {
+		page := harness.CallAdmin(f.Cluster, adminClient.ListSuffixes, request)
+		for _, suffix := range page.Suffixes {
+			if suffix.Node == node.Name {
+				f.readSuffix(suffix.Id, operationIDs)
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			f.Logf("the suffixes of %s hold %d operations", node, len(operationIDs))
+			return operationIDs
+		}
+	}
+}
+
+func (f *fixture) readSuffix(suffixID string, operationIDs map[string]bool) {
+	for request := (&keelsonv1.GetSuffixRequest{Id: suffixID}); ; {
+		page := harness.CallAdmin(f.Cluster, adminClient.GetSuffix, request)
+		for _, change := range page.Changes {
+			if operationID, isWrite := strings.CutPrefix(change.SortKey, writePrefix); isWrite {
+				operationIDs[operationID] = true
+			} else if match := commandIDPattern.FindSubmatch(change.Value); match != nil {
+				operationIDs[string(match[1])] = true
+			}
+		}
+		if request.StartIndex = page.NextIndex; request.StartIndex == 0 {
+			return
+		}
+	}
 }
 
 // finishRepairs requires that every repair ends. It deletes the quarantined data that only an operator may delete:

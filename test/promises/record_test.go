@@ -167,6 +167,15 @@ type rollback struct {
 	Start, End time.Duration
 	// KeepsVersions is set for a forced recovery, after which no version or activation number is reused.
 	KeepsVersions bool
+	// Suffixes is set if a holder without evidence has saved entries, which may have been committed since its LossStart.
+	Suffixes *savedSuffixes `json:",omitempty"`
+}
+
+// savedSuffixes describes the suffix files of the only holder of the entries that a rollback has cost.
+type savedSuffixes struct {
+	LossStart time.Duration
+	// OperationIDs holds the writes, calls and messages that the files contain.
+	OperationIDs map[string]bool
 }
 
 // tableHistory is one table from the return of its creation until the creation of the next with its name.
