@@ -1,5 +1,5 @@
 // Package fault_test checks the guarantees on real processes, under a recorded load, while nodes, disks, links and
-// clocks fail. docs/guarantees.md maps each guarantee to its tests.
+// clocks fail. docs/internals/fault-tests.md maps each guarantee to its tests.
 package fault_test
 
 import (

@@ -17,7 +17,7 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
-// The defaults suit a small machine. docs/guarantees.md has the command for a large run.
+// The defaults suit a small machine. docs/internals/fault-tests.md has the command for a large run.
 var (
 	rebuildMiB       = flag.Int64("rebuild.mib", 32, "size of the replica in MiB")
 	rebuildCopyMiB   = flag.Int64("rebuild.copy-mib", 12, "copy rate in MiB/s, or 0 for unlimited")

@@ -56,7 +56,6 @@ func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, data
 	p.jobs = append(p.jobs, job)
 	s.jobs = append(s.jobs, job)
 	job.getBacklog().Add(sizeBytes)
-	// The new job keeps its partition, which the caller may still use.
 	s.db.pushJob(job)
 }
 
