@@ -30,6 +30,7 @@ const (
 type Options struct {
 	Scenarios, Systems, KeelsonBuilds        []string
 	RoundCount, CoresPerNode, GeneratorCount int
+	IdlePartitionCount                       int
 	Concurrencies                            []int
 	Duration, Warmup, SustainedDuration      time.Duration
 	SustainedRate, DataScale                 float64
@@ -54,6 +55,7 @@ func (o *Options) bindFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.SustainedDuration, "sustained-duration", 20*time.Minute, "length of the sustained run")
 	flags.Float64Var(&o.SustainedRate, "sustained-rate", 0, "ops/s of the sustained run (default: 70% of the highest tracking rate)")
 	flags.Float64Var(&o.DataScale, "data-scale", 1, "factor on all key counts; figures with a value other than 1 are not comparable with the goals")
+	flags.IntVar(&o.IdlePartitionCount, "idle-partitions", 2000, "partitions of the idle scenario, each with a replica on every node")
 	flags.Int64Var(&o.ColdMemoryMiB, "cold-memory-mib", 3072, "memory limit of all servers in tracking-cold; the data is 10 times larger")
 	flags.IntVar(&o.GeneratorCount, "generators", 10, "load generator processes of tracking, each on one core, and of overload")
 	flags.BoolVar(&o.ShareTrackingCores, "share-tracking-cores", false, "let each of the 15 tracking nodes run on all server cores, not on one")

@@ -39,6 +39,44 @@ func (s *clusterSession) measureMatrix(ctx context.Context) error {
 	return s.measureCommandLine(ctx)
 }
 
+// measureGRPCShare runs both protocols at one concurrency.
+func (s *clusterSession) measureGRPCShare(ctx context.Context) error {
+	l := newLoad("kv", "--key-prefix", "protocols", "--keys", 10_000, "--concurrency", 128)
+	native, err := s.measureThroughput(ctx, "kv, 128 callers, native", l)
+	if err != nil {
+		return err
+	}
+	overGRPC, err := s.measureThroughput(ctx, "kv, 128 callers, gRPC", l, "--protocol", loadgen.ProtocolGRPC)
+	if err == nil {
+		s.recordFigure(Figure{Name: "kv, gRPC against native", Unit: "%", HigherIsBetter: true}, 100*overGRPC/native)
+	}
+	return err
+}
+
+func (s *clusterSession) measureLargeValues(ctx context.Context) error {
+	_, err := s.measureThroughput(ctx, "large-value", newLoad("large-value"))
+	return err
+}
+
+// measureQueues waits after the measurement until the workflows have applied every message.
+func (s *clusterSession) measureQueues(ctx context.Context) error {
+	_, err := s.measureThroughput(ctx, "queue", newLoad("send"), "--phases", loadgen.PhaseRun+","+loadgen.PhaseVerify)
+	return err
+}
+
+// measureThroughput preloads l, runs it with runFlags, and records its throughput and costs under name.
+func (s *clusterSession) measureThroughput(ctx context.Context, name string, l load, runFlags ...any) (float64, error) {
+	if err := s.preloadOnce(ctx, l); err != nil {
+		return 0, err
+	}
+	m, err := s.measureLoad(ctx, l.addFlags(runFlags...))
+	if err != nil {
+		return 0, err
+	}
+	s.recordFigure(Figure{Name: name, Unit: "ops/s", HigherIsBetter: true}, m.Throughput)
+	return m.Throughput, s.recordCosts(name, m)
+}
+
 func (s *clusterSession) measureMatrixCell(ctx context.Context, c matrixCase, size int, protocol loadgen.Protocol) error {
 	l := newLoad(c.workload, c.sizeFlag, size, "--key-prefix", fmt.Sprintf("%s-%d", c.workload, size)).addFlags(c.flags...)
 	definition, err := loadgen.GetDefinition(c.workload)

@@ -55,7 +55,7 @@ func buildLayout(name rigName, cores rig.Cores, options *Options) (*layout, erro
 	nodeCount, serverCoreCount, workerCoreCount := 3, 3*coresPerNode, 0
 	switch name {
 	case rigIdle:
-		l.partitionCount = 2000
+		l.partitionCount = options.IdlePartitionCount
 	case rigWorkflow, rigMatrix:
 		workerCoreCount = 2 * coresPerNode
 	case rigTracking, rigCold:
