@@ -56,7 +56,10 @@ func ReadUsage(pid int, directory string) (usage Usage, err error) {
 		PeakResidentBytes: float64(peakBytes), MemoryBytes: min(float64(*memory.MemTotal)*bytesPerKiB, readMemoryLimit(process)),
 	}
 	logDirectories, err := filepath.Glob(filepath.Join(directory, "*", "wal"))
-	for _, logDirectory := range logDirectories {
+	// MongoDB's WAL is its journal. Its oplog counts as data.
+	journalDirectories, journalErr := filepath.Glob(filepath.Join(directory, "journal"))
+	err = errors.Join(err, journalErr)
+	for _, logDirectory := range append(logDirectories, journalDirectories...) {
 		logBytes, logErr := MeasureDirectory(logDirectory, "*")
 		usage.LogBytes, err = usage.LogBytes+float64(logBytes), errors.Join(err, logErr)
 	}

@@ -40,6 +40,7 @@ var trackingDescriptions = map[string]string{
 // or on a running one.
 type trackingBenchmark struct {
 	name, binary, directory, profilePath, faultRack string
+	mongodBinary                                    string
 	endpoints, nodeFlags                            []string
 
 	nodeCount, nodeCoreCount, firstCore, partitionCount, basePort int
@@ -77,11 +78,14 @@ func newTrackingCommand(name string) *cobra.Command {
 			return b.runBenchmark(command.Context())
 		},
 	}
-	flags := command.Flags()
+	flags, sources := command.Flags(), []string{"keelson", "endpoints"}
 	if b.hasFault() {
 		b.nodeCoreCount, b.shipmentCount, b.cgroupMiB, b.generatorCount = 1, 500_000, 0, 2
 		b.rates, b.duration = []int{2000}, time.Minute
 		flags.StringVar(&b.faultRack, "fault-rack", "rack-0", "rack that goes silent after --duration; with --endpoints, by other means")
+	} else {
+		flags.StringVar(&b.mongodBinary, "mongod", "", "mongod executable of a replica set to measure instead; --memory-mib is its cache")
+		sources = append(sources, "mongod")
 	}
 	flags.StringVar(&b.binary, "keelson", "", "keelson executable of a cluster to start on this machine")
 	flags.StringSliceVarP(&b.endpoints, "endpoints", "e", nil, "native addresses of the nodes of a running cluster, with `scale observe` beside each server")
@@ -110,8 +114,8 @@ func newTrackingCommand(name string) *cobra.Command {
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write CPU profiles of the last node and of a generator to PREFIX-RATE-{node,generator}.prof")
 	flags.BoolVar(&b.isIsolated, "isolated", false, "")
 	flags.Lookup("isolated").Hidden = true
-	command.MarkFlagsOneRequired("keelson", "endpoints")
-	command.MarkFlagsMutuallyExclusive("keelson", "endpoints")
+	command.MarkFlagsOneRequired(sources...)
+	command.MarkFlagsMutuallyExclusive(sources...)
 	return command
 }
 
@@ -119,7 +123,7 @@ func (b *trackingBenchmark) hasFault() bool {
 	return b.name == benchmarkRepair || b.name == benchmarkRackLoss
 }
 
-func (b *trackingBenchmark) isLocal() bool { return b.binary != "" }
+func (b *trackingBenchmark) isLocal() bool { return b.binary != "" || b.isMongoDB() }
 
 func (b *trackingBenchmark) validateFlags() error {
 	switch {
@@ -133,6 +137,8 @@ func (b *trackingBenchmark) validateFlags() error {
 		return fmt.Errorf("--shipments %d is below --generators %d", b.shipmentCount, b.generatorCount)
 	case len(b.rates) == 0 || slices.Min(b.rates) < 1 || b.hasFault() && len(b.rates) > 1:
 		return fmt.Errorf("--rates %v must be positive, and a benchmark with a fault takes one rate", b.rates)
+	case b.isMongoDB() && (b.nodeCount != trackingReplicaCount || b.isConditional || b.profilePath != "" || b.shareCount > 1):
+		return errors.New("--mongod requires --nodes 3, and excludes --conditional, --cpu-profile and --preload-shares")
 	case b.duration < time.Second || b.duration%time.Second != 0:
 		return fmt.Errorf("--duration %v is not a positive number of whole seconds", b.duration)
 	}
@@ -196,8 +202,10 @@ func (b *trackingBenchmark) measureCluster(ctx context.Context) error {
 	if b.isPreloadOnly {
 		return nil
 	}
-	if err := waitUntilStable(ctx, b.admin.GetAdmin()); err != nil {
-		return err
+	if !b.isMongoDB() {
+		if err := waitUntilStable(ctx, b.admin.GetAdmin()); err != nil {
+			return err
+		}
 	}
 	b.epoch = time.Now()
 	if b.hasFault() {

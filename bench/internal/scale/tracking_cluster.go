@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
@@ -18,7 +17,7 @@ import (
 // server is a node or a manager member.
 type server struct {
 	name, address string
-	// rack and httpAddress are empty for a manager member.
+	// rack and httpAddress are empty for a manager member, and httpAddress also for MongoDB.
 	rack, httpAddress string
 }
 
@@ -38,6 +37,12 @@ func (b *trackingBenchmark) useLocalCluster(ctx context.Context, limitBytes int6
 		}
 		prefixes[index] = group.FormatPrefix()
 	}
+	for index, cores := range b.nodeCores {
+		prefixes[index] = append(prefixes[index], cores.FormatPrefix()...)
+	}
+	if b.isMongoDB() {
+		return b.useReplicaSet(ctx, prefixes, step)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	cluster, err := devcluster.Start(devcluster.Options{
@@ -46,7 +51,7 @@ func (b *trackingBenchmark) useLocalCluster(ctx context.Context, limitBytes int6
 		Configure: func(spec *devcluster.Spec) {
 			spec.Prefix = b.managerCores.FormatPrefix()
 			if spec.Role == devcluster.RoleNode {
-				spec.Prefix = slices.Concat(prefixes[spec.Index], b.nodeCores[spec.Index].FormatPrefix())
+				spec.Prefix = prefixes[spec.Index]
 				spec.Flags = append([]string{"--memory", fmt.Sprint(b.memoryMiB, "MiB")}, b.nodeFlags...)
 			}
 		},
@@ -140,6 +145,9 @@ func (b *trackingBenchmark) listServers(ctx context.Context) error {
 // preloadData writes this invocation's share of the shipments, unless a marker item shows that an earlier one has.
 func (b *trackingBenchmark) preloadData(ctx context.Context) error {
 	const markerKey = "preloaded/tracking"
+	if b.isMongoDB() {
+		return b.preloadDocuments(ctx)
+	}
 	expected := fmt.Sprintf("--shipments %d --preload-shares %d", b.shipmentCount, b.shareCount)
 	table, share := b.admin.SelectTable(trackingTable), fmt.Sprint(b.shareIndex)
 	isComplete := map[string]bool{}
@@ -158,16 +166,24 @@ func (b *trackingBenchmark) preloadData(ctx context.Context) error {
 	if isComplete[share] {
 		return nil
 	}
+	if err := b.runPreload(ctx, b.eventsPerWrite, b.preloadConcurrency); err != nil {
+		return err
+	}
+	_, err := table.Put(ctx, markerKey, share, []byte(expected))
+	return err
+}
+
+func (b *trackingBenchmark) runPreload(ctx context.Context, eventsPerWrite, concurrency int) error {
 	plan := b.newGeneratorPlan()
-	plan.EventsPerWrite, plan.Concurrency, plan.ClientCount = b.eventsPerWrite, b.preloadConcurrency, len(b.clientCores)
+	plan.EventsPerWrite, plan.Concurrency = eventsPerWrite, concurrency
+	if !b.isMongoDB() {
+		plan.ClientCount = len(b.clientCores)
+	}
 	plan.ShareIndex, plan.ShareCount = b.shareIndex, b.shareCount
 	generators, err := b.startGenerators(ctx, plan)
 	if err != nil {
 		return err
 	}
-	if _, err := generators.waitForOutput(); err != nil {
-		return err
-	}
-	_, err = table.Put(ctx, markerKey, share, []byte(expected))
+	_, err = generators.waitForOutput()
 	return err
 }

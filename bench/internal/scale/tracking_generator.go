@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dilworth-freight/keelson/bench/internal/peer/mongodb"
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
@@ -36,6 +37,7 @@ type generatorPlan struct {
 	Warmup, Duration, Timeout time.Duration
 	Victims                   []string
 	ProfilePath               string
+	IsMongoDB                 bool
 }
 
 // generatorOutput is the standard output of a generator process, or the merge of several.
@@ -58,6 +60,7 @@ func (b *trackingBenchmark) newGeneratorPlan() generatorPlan {
 			Epoch: b.epoch, Conditional: b.isConditional, OwnerCount: uint64(len(b.clientCores)),
 		},
 		Endpoints: b.endpoints, ClientCount: b.clientCount, Concurrency: loadgen.DefaultMaxInFlight, Warmup: b.warmup, Timeout: b.timeout,
+		IsMongoDB: b.isMongoDB(),
 	}
 	if b.name == benchmarkCold {
 		plan.Name = benchmarkCold
@@ -168,7 +171,7 @@ func (p *generatorPlan) executePlan(ctx context.Context, input *json.Decoder) (*
 		return nil, err
 	}
 	cluster := loadgen.Cluster{Protocol: loadgen.ProtocolNative, Endpoints: p.Endpoints}
-	targets, err := loadgen.OpenTargets(p.ClientCount, func(index int) (loadgen.Target, error) { return cluster.OpenTarget(ctx, index) })
+	targets, err := p.openTargets(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -191,6 +194,15 @@ func (p *generatorPlan) executePlan(ctx context.Context, input *json.Decoder) (*
 		return p.runLoad(ctx, workload, targets, nil)
 	}
 	return p.runFaultLoad(ctx, workload, cluster, targets, input)
+}
+
+func (p *generatorPlan) openTargets(ctx context.Context, cluster loadgen.Cluster) ([]loadgen.Target, error) {
+	if p.IsMongoDB {
+		// The clients share one pool, because each driver instance would add six monitoring connections.
+		target, err := mongodb.OpenTarget(p.Endpoints, p.ClientCount)
+		return []loadgen.Target{target}, err
+	}
+	return loadgen.OpenTargets(p.ClientCount, func(index int) (loadgen.Target, error) { return cluster.OpenTarget(ctx, index) })
 }
 
 // logProgress prints a line if this is the first generator.

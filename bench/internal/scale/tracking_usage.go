@@ -83,7 +83,7 @@ func (b *trackingBenchmark) sampleUsage(ctx context.Context, sampleTime time.Tim
 		group.Go(func() (err error) {
 			usage := &sample.servers[index]
 			usage.server = member
-			if usage.Usage, err = b.readUsage(ctx, member); err == nil && member.isNode() {
+			if usage.Usage, err = b.readUsage(ctx, member); err == nil && member.httpAddress != "" {
 				usage.counters, err = rig.FetchCounters(ctx, member.httpAddress)
 			}
 			if err != nil {
