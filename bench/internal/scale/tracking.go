@@ -189,7 +189,12 @@ func (b *trackingBenchmark) runBenchmark(ctx context.Context) (err error) {
 		defer func() { err = errors.Join(err, os.RemoveAll(b.directory)) }()
 	}
 	// Every measurement starts from a restart with an empty page cache, whether or not it follows the preload.
-	if err := b.useLocalCluster(ctx, 0, b.preloadData); err != nil || b.isPreloadOnly {
+	if b.isMongoDB() {
+		err = b.preloadDocuments(ctx)
+	} else {
+		err = b.useLocalCluster(ctx, 0, b.preloadData)
+	}
+	if err != nil || b.isPreloadOnly {
 		return err
 	}
 	if err := rig.EvictDirectory(b.directory); err != nil {

@@ -145,9 +145,6 @@ func (b *trackingBenchmark) listServers(ctx context.Context) error {
 // preloadData writes this invocation's share of the shipments, unless a marker item shows that an earlier one has.
 func (b *trackingBenchmark) preloadData(ctx context.Context) error {
 	const markerKey = "preloaded/tracking"
-	if b.isMongoDB() {
-		return b.preloadDocuments(ctx)
-	}
 	expected := fmt.Sprintf("--shipments %d --preload-shares %d", b.shipmentCount, b.shareCount)
 	table, share := b.admin.SelectTable(trackingTable), fmt.Sprint(b.shareIndex)
 	isComplete := map[string]bool{}

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/dilworth-freight/keelson/bench/internal/peer/mongodb"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 )
@@ -24,12 +26,14 @@ func (b *trackingBenchmark) useReplicaSet(ctx context.Context, prefixes [][]stri
 		// After a kill, the next start would replay the journal and leave that data in the cache.
 		stopped, cancel := context.WithTimeout(context.WithoutCancel(ctx), readyTimeout)
 		defer cancel()
+		var group errgroup.Group
 		for _, process := range b.processes {
 			if !process.IsRunning() {
 				err = errors.Join(err, fmt.Errorf("%s has exited; end of its log:\n%.600s", process.Name, process.ReadLogTail(2)))
 			}
-			err = errors.Join(err, process.Stop(stopped))
+			group.Go(func() error { return process.Stop(stopped) })
 		}
+		err = errors.Join(err, group.Wait())
 	}()
 	for index, prefix := range prefixes {
 		name, address := fmt.Sprint("mongod-", index), fmt.Sprint("127.0.0.1:", b.basePort+index)
@@ -59,7 +63,8 @@ func (b *trackingBenchmark) preloadDocuments(ctx context.Context) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := b.runPreload(ctx, 2*trackingEventCount, b.clientCount); err != nil {
+	err := b.useLocalCluster(ctx, 0, func(ctx context.Context) error { return b.runPreload(ctx, 2*trackingEventCount, b.clientCount) })
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(markerPath, []byte(expected), 0o644)

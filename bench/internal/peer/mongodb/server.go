@@ -26,6 +26,7 @@ func FormatArguments(address, directory string, cacheMiB int64) []string {
 		"--wiredTigerCacheSizeGB", strconv.FormatFloat(float64(cacheMiB)/1024, 'f', -1, 64), "--oplogSize", oplogMiB,
 		// Under overload, the log of slow operations would add to it.
 		"--slowOpSampleRate", "0",
+		"--setParameter", "shutdownTimeoutMillisForSignaledShutdown=0",
 	}
 }
 
@@ -48,7 +49,13 @@ func PrepareReplicaSet(ctx context.Context, endpoints []string) error {
 	if err != nil {
 		return fmt.Errorf("initiate the replica set of %v: %w", endpoints, err)
 	}
+	memberIndex := 0
+	retry.AttemptTimeout = 3 * time.Second
 	return retry.RetryAttempts(ctx, func(ctx context.Context) error {
+		// This saves the election timeout. It fails on a member that lags, and the insert then fails too.
+		memberIndex = (memberIndex + 1) % len(endpoints)
+		member := options.Client().SetHosts(endpoints[memberIndex:][:1]).SetDirect(true)
+		_ = runCommand(ctx, member, "admin", bson.D{{Key: "replSetStepUp", Value: 1}})
 		return runCommand(ctx, options.Client().SetHosts(endpoints).SetReplicaSet(replicaSetName), databaseName, bson.D{
 			{Key: "insert", Value: "starts"}, {Key: "documents", Value: bson.A{bson.M{}}}, {Key: "writeConcern", Value: bson.M{"w": len(endpoints)}},
 		})
