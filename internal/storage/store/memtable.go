@@ -54,15 +54,21 @@ func (r rowRecord) getMutation() partition.Mutation {
 }
 
 // memtable holds the net effect of a partition's latest writes: range deletions, and then one put or delete for each key.
-// A write overwrites the key's record. Only a scan puts the rows in order, so a secondary does not pay for that.
+// A write overwrites the key's record, unless that is a session record. Only a scan puts the rows in order, so a
+// secondary does not pay for that.
 type memtable struct {
 	deleted keys.RangeSet
 	chunks  [][]byte
 	// openChunk is the index of the chunk that takes small records.
-	openChunk int
+	openChunk   int
+	recordCount int
 	// A slot is 0, or holds 32 bits of a key's hash, the highest of them set, above a rowAddress.
-	slots    []uint64
-	rowCount int
+	slots         []uint64
+	usedSlotCount int
+	// sessions holds the session records in the order of their writes, of which the last for each key counts. Only a retry
+	// reads one, so they get slots only then: the first indexedSessionCount have them.
+	sessions            []rowAddress
+	indexedSessionCount int
 	// sizeBytes is the memory in use, and dataBytes the size of the keys and values.
 	sizeBytes, dataBytes int64
 	// deletesOlderRows is true if the first write of some key was a delete.
@@ -93,7 +99,10 @@ func (m *memtable) findSlot(key []byte) (slot *uint64, tag uint64) {
 
 // getRow returns false if the memtable says nothing about key.
 func (m *memtable) getRow(key []byte) (row partition.Mutation, isKnown bool) {
-	if m.rowCount > 0 {
+	if m.indexedSessionCount < len(m.sessions) && isSessionKey(key) {
+		m.indexSessions()
+	}
+	if m.usedSlotCount > 0 {
 		if slot, _ := m.findSlot(key); *slot != 0 {
 			return m.getRecord(rowAddress(*slot)).getMutation(), true
 		}
@@ -102,33 +111,58 @@ func (m *memtable) getRow(key []byte) (row partition.Mutation, isKnown bool) {
 }
 
 func (m *memtable) writeRow(key, value []byte, state rowState) {
-	if m.rowCount >= len(m.slots)/4*3 {
-		m.growSlots()
-	}
-	slot, tag := m.findSlot(key)
 	var record rowRecord
-	capacity := len(value)
-	if *slot == 0 {
-		m.rowCount++
-		m.deletesOlderRows = m.deletesOlderRows || state == rowDeleted
-	} else if record = m.getRecord(rowAddress(*slot)); record.getState() == rowRemoved || len(record)-record.getKeyEnd() < len(value) {
-		record.setState(rowRemoved)
-		record = nil
-		// A value that keeps growing is moved a logarithmic number of times.
-		capacity += capacity / 4
-	}
-	if record == nil {
+	isFirstWrite := true
+	if isSessionKey(key) {
 		var at rowAddress
-		at, record = m.appendRecord(key, capacity)
-		*slot = tag<<32 | uint64(at)
-		m.dataBytes += int64(len(key) + len(value))
-		if !isSessionKey(key) {
-			m.unordered = append(m.unordered, at)
-		}
+		at, record = m.appendRecord(key, len(value), 0)
+		m.sessions = append(m.sessions, at)
+	} else {
+		record, isFirstWrite = m.prepareRecord(key, len(value))
 	}
+	m.deletesOlderRows = m.deletesOlderRows || isFirstWrite && state == rowDeleted
 	record.setState(state)
 	binary.LittleEndian.PutUint32(record[8:], uint32(len(value)))
 	copy(record[record.getKeyEnd():], value)
+}
+
+// prepareRecord returns the record of a key that is no session key, with room for a value of valueLength.
+func (m *memtable) prepareRecord(key []byte, valueLength int) (_ rowRecord, isFirstWrite bool) {
+	slot, tag := m.reserveSlot(key)
+	spareBytes := 0
+	if isFirstWrite = *slot == 0; !isFirstWrite {
+		record := m.getRecord(rowAddress(*slot))
+		if record.getState() != rowRemoved && len(record)-record.getKeyEnd() >= valueLength {
+			return record, false
+		}
+		record.setState(rowRemoved)
+		// A value that keeps growing is moved a logarithmic number of times.
+		spareBytes = valueLength / 4
+	}
+	at, record := m.appendRecord(key, valueLength, spareBytes)
+	*slot = tag<<32 | uint64(at)
+	m.unordered = append(m.unordered, at)
+	return record, isFirstWrite
+}
+
+// indexSessions changes nothing that sortRows reads, so it may run on a frozen memtable.
+func (m *memtable) indexSessions() {
+	for _, at := range m.sessions[m.indexedSessionCount:] {
+		slot, tag := m.reserveSlot(m.getRecord(at).getKey())
+		*slot = tag<<32 | uint64(at)
+	}
+	m.indexedSessionCount = len(m.sessions)
+}
+
+// reserveSlot is findSlot for a caller that fills an empty slot.
+func (m *memtable) reserveSlot(key []byte) (slot *uint64, tag uint64) {
+	if m.usedSlotCount >= len(m.slots)/4*3 {
+		m.growSlots()
+	}
+	if slot, tag = m.findSlot(key); *slot == 0 {
+		m.usedSlotCount++
+	}
+	return slot, tag
 }
 
 func (m *memtable) growSlots() {
@@ -146,8 +180,8 @@ func (m *memtable) growSlots() {
 	}
 }
 
-func (m *memtable) appendRecord(key []byte, valueCapacity int) (rowAddress, rowRecord) {
-	size := (rowHeaderBytes + len(key) + valueCapacity + 3) &^ 3
+func (m *memtable) appendRecord(key []byte, valueLength, spareBytes int) (rowAddress, rowRecord) {
+	size := (rowHeaderBytes + len(key) + valueLength + spareBytes + 3) &^ 3
 	index := m.openChunk
 	if index >= len(m.chunks) || len(m.chunks[index])+size > cap(m.chunks[index]) {
 		chunkBytes := max(size, int(min(max(m.sizeBytes/2, minChunkBytes), maxChunkBytes)))
@@ -167,6 +201,8 @@ func (m *memtable) appendRecord(key []byte, valueCapacity int) (rowAddress, rowR
 	binary.LittleEndian.PutUint32(record[4:], uint32(len(key))<<8)
 	copy(record[rowHeaderBytes:], key)
 	m.sizeBytes += rowOverheadBytes
+	m.dataBytes += int64(len(key) + valueLength)
+	m.recordCount++
 	return rowAddress(index<<chunkOffsetBits | offset>>2), record
 }
 

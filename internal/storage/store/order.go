@@ -79,14 +79,42 @@ func (m *memtable) visitRange(keyRange keys.Range, reverse bool, visit func(part
 
 // sortRows returns the puts and deletes of a memtable that no longer changes, in key order.
 func (m *memtable) sortRows() []partition.Mutation {
-	ordered := make([]orderedRow, 0, m.rowCount)
+	others := make([]orderedRow, 0, m.recordCount-len(m.sessions))
 	for at, record := range m.iterateRecords {
-		ordered = append(ordered, makeOrderedRow(record.getKey(), at))
+		if key := record.getKey(); !isSessionKey(key) {
+			others = append(others, makeOrderedRow(key, at))
+		}
 	}
-	slices.SortFunc(ordered, m.compareRows)
-	rows := make([]partition.Mutation, len(ordered))
-	for index := range ordered {
-		rows[index] = m.getRecord(ordered[index].at).getMutation()
+	slices.SortFunc(others, m.compareRows)
+	rows := make([]partition.Mutation, 0, len(others)+len(m.sessions))
+	for _, session := range m.sortSessions() {
+		record := m.getRecord(session.at)
+		for ; len(others) > 0 && bytes.Compare(m.getOrderedKey(others[0].at), record.getKey()) < 0; others = others[1:] {
+			rows = append(rows, m.getRecord(others[0].at).getMutation())
+		}
+		if record.getState() != rowRemoved {
+			rows = append(rows, record.getMutation())
+		}
+	}
+	for _, row := range others {
+		rows = append(rows, m.getRecord(row.at).getMutation())
 	}
 	return rows
+}
+
+// sortSessions returns the last record of each session key, in key order. The keys begin with a time, so the order of
+// the writes is nearly that, and a stable sort has little to do.
+func (m *memtable) sortSessions() []orderedRow {
+	ordered := make([]orderedRow, len(m.sessions))
+	for index, at := range m.sessions {
+		ordered[index] = makeOrderedRow(m.getRecord(at).getKey(), at)
+	}
+	slices.SortStableFunc(ordered, m.compareRows)
+	latest := ordered[:0]
+	for index, row := range ordered {
+		if index+1 == len(ordered) || m.compareRows(row, ordered[index+1]) != 0 {
+			latest = append(latest, row)
+		}
+	}
+	return latest
 }
