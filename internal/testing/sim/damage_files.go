@@ -139,7 +139,8 @@ func damageManifest(i *injector) bool {
 		if !slices.Contains(target.data.files.ListPaths(), path) || len(target.data.files.GetContent(path)) == 0 {
 			return false
 		}
-		offsets[path] = w.chooseOffset(target.data.files.GetContent(path)) | 1
+		content := target.data.files.GetContent(path)
+		offsets[path] = min(w.chooseOffset(content)|1, len(content)-1)
 	}
 	if !slices.ContainsFunc(target.data.files.ListPaths(), isRunFile) {
 		return false

@@ -48,16 +48,23 @@ func (o shardOutput) StartLoad(load partition.Load) {
 		w.counters["fault: slow load"]++
 		delay = slowDelay
 	}
-	o.device.runAfterIO(delay, func() { o.advanceLoad(load, delay) })
+	o.process.runAfter(w.drawDelay(delay), func() { o.advanceLoad(load, delay) })
 }
 
-// advanceLoad performs a load in steps, as a server's loop does, or by the blocking call.
+// advanceLoad performs a load in steps, as a server's loop does, or by the blocking call. A stalled disk does not
+// delay a load that the filters answer.
 func (o shardOutput) advanceLoad(load partition.Load, delay time.Duration) {
 	w := o.world
 	step := partition.StepBlocked
 	var pending []partition.DiskRead
 	if stepped, isStepped := load.(partition.SteppedLoad); isStepped && w.drawChance(0.8) {
 		step = stepped.Advance(&pending)
+	}
+	finishLoad := func() {
+		o.process.runAfter(w.drawDelay(delay), func() {
+			o.setTime(o.shard)
+			load.Finish()
+		})
 	}
 	switch step {
 	case partition.StepPending:
@@ -67,13 +74,12 @@ func (o shardOutput) advanceLoad(load partition.Load, delay time.Duration) {
 			}
 			o.advanceLoad(load, delay)
 		})
-		return
 	case partition.StepBlocked:
-		load.Read()
+		o.device.runAfterIO(delay/4, func() {
+			load.Read()
+			finishLoad()
+		})
 	case partition.StepDone:
+		finishLoad()
 	}
-	o.process.runAfter(w.drawDelay(delay), func() {
-		o.setTime(o.shard)
-		load.Finish()
-	})
 }
