@@ -55,8 +55,12 @@ func (m *memtable) compareRows(a, b orderedRow) int {
 
 // visitRange visits the puts and deletes of a range without session records, until visit returns false.
 func (m *memtable) visitRange(keyRange keys.Range, reverse bool, visit func(partition.Mutation) bool) {
+	if m.recordCount == len(m.sessions) {
+		return
+	}
 	if m.tree == nil {
-		m.tree = btree.NewG(treeDegree, func(a, b orderedRow) bool { return m.compareRows(a, b) < 0 })
+		// The tree never frees a node.
+		m.tree = btree.NewWithFreeListG(treeDegree, func(a, b orderedRow) bool { return m.compareRows(a, b) < 0 }, btree.NewFreeListG[orderedRow](0))
 	}
 	for _, at := range m.unordered {
 		m.tree.ReplaceOrInsert(makeOrderedRow(m.getRecord(at).getKey(), at))
