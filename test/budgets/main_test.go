@@ -2,7 +2,9 @@
 package budgets
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"strconv"
 	"strings"
@@ -15,6 +17,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/test/harness"
+	"github.com/dilworth-freight/keelson/workflow"
 )
 
 const (
@@ -76,6 +79,28 @@ func (f *fixture) writeItems(keyCount, itemCount, valueBytes int) {
 		}
 		return nil
 	})
+}
+
+// startWorker runs a worker in the test's process.
+func (f *fixture) startWorker(register func(*workflow.Worker)) {
+	worker := workflow.NewWorker(workflow.Config{
+		Endpoints: f.ListEndpoints(), DrainTimeout: time.Millisecond, Logger: slog.New(slog.DiscardHandler),
+	})
+	register(worker)
+	ctx, cancel := context.WithCancel(f.t.Context())
+	result := make(chan error)
+	go func() { result <- worker.Run(ctx) }()
+	f.t.Cleanup(func() {
+		cancel()
+		f.t.Logf("the worker has ended: %v", <-result)
+	})
+}
+
+func (f *fixture) readMetric(name string) float64 {
+	f.t.Helper()
+	value, err := f.node.ReadMetric(name)
+	testutil.RequireNoError(f.t, err)
+	return value
 }
 
 func (f *fixture) requireMemoryWithinBudget() {

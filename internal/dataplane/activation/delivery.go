@@ -23,26 +23,22 @@ func (s *Service) deliverOutbox(source *outbox) {
 	}
 	primary := source.primary
 	key := source.key
-	chosen := source.pool.chooseMember(key.sender.workflowID, "")
-	if source.pool.lacksWorker() {
-		source.pool.waiters.pushEntry(&source.waitLink, source)
-		s.reportWaiting(source.pool)
+	if !s.reserveDelivery(source) {
 		return
 	}
-	if chosen != nil && !chosen.worker.hasCapacity() {
-		chosen.worker.waiters.pushEntry(&source.waitLink, source)
-		return
-	}
+	chosen := source.reservation.budget.member
 	effects, size, isLoaded := s.readCommittedEffects(source)
 	if !isLoaded {
 		s.suspendOutbox(source, func() { s.deliverOutbox(source) })
 		return
 	}
 	if len(effects) == 0 {
+		s.releaseReservation(&source.reservation)
 		s.skipDiscardedEffect(source)
 		return
 	}
 	source.delivery = &task{outbox: source, timeout: TransferTimeout}
+	s.chargeTask(source.delivery, &source.reservation, size)
 	source.sentCount = uint32(len(effects))
 	if chosen == nil {
 		s.startTask(source.delivery)
@@ -54,7 +50,6 @@ func (s *Service) deliverOutbox(source *outbox) {
 	}
 	source.member = chosen
 	source.delivery.worker = chosen.worker
-	source.delivery.size = size
 	source.delivery.timeout = sinkTimeout
 	chosen.addLoad(1)
 	s.startTask(source.delivery)
@@ -69,10 +64,27 @@ func (s *Service) deliverOutbox(source *outbox) {
 	s.sendToWorker(chosen.worker, &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{delivery}})
 }
 
+// reserveDelivery chooses a worker for a sink, and is reserveBudget.
+func (s *Service) reserveDelivery(source *outbox) bool {
+	target := source.reservation.budget
+	switch {
+	case source.pool.lacksWorker():
+		s.releaseReservation(&source.reservation)
+		source.pool.waiters.pushEntry(&source.waitLink, source)
+		s.reportWaiting(source.pool)
+		return false
+	case source.pool.key.kind == poolOfTransfers:
+		target = &source.pool.transfers
+	case target == nil || target.member.removed:
+		target = &source.pool.chooseMember(source.key.sender.workflowID, "").messages
+	}
+	return s.reserveBudget(&source.reservation, target, &source.waitLink, source)
+}
+
 // suspendOutbox starts no delivery until the primary's misses are loaded, and then runs retry.
 func (s *Service) suspendOutbox(source *outbox, retry func()) {
 	source.isLoading = true
-	s.loadAndRetry(source.primary, func() {
+	s.loadWithReservation(source.primary, &source.reservation, func() {
 		source.isLoading = false
 		retry()
 	})

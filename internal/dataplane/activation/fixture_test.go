@@ -46,8 +46,11 @@ type fixture struct {
 	sequence uint64
 	// delaysLoads leaves the loads of an event pending.
 	delaysLoads bool
+	// sentBytes is the size of all batches for workers.
+	sentBytes int
 
 	tasks          []sentTask
+	readResults    []*keelsonv1.ItemReadResult
 	deliveries     []sentDelivery
 	transfers      []sentTransfer
 	outcomes       []*keelsonv1.StepOutcome
@@ -66,6 +69,8 @@ func newFixture(t *testing.T) *fixture {
 
 func (f *fixture) SendToWorker(worker WorkerID, batch *keelsonv1.NodeBatch) {
 	batch = proto.CloneOf(batch)
+	f.sentBytes += batch.SizeVT()
+	f.readResults = append(f.readResults, batch.ReadResults...)
 	for _, sent := range batch.Tasks {
 		f.tasks = append(f.tasks, sentTask{sent, worker})
 	}

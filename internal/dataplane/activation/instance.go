@@ -30,6 +30,8 @@ type instance struct {
 	// isSuspended is true while the instance waits for a load, or for a quorum: for its activation, or for room for a step.
 	isSuspended bool
 	step, run   *task
+	// reservation belongs to a budget of member.
+	reservation reservation
 
 	calls list[*call]
 	// removedMessageCount counts the messages that have left the inbox since the instance was loaded.
@@ -121,6 +123,7 @@ func (s *Service) fenceActivation(workflow *instance, reason Reason) {
 		s.stats.Deactivations[reason]++
 	}
 	workflow.member.addLoad(-1)
+	s.releaseReservation(&workflow.reservation)
 	workflow.number = 0
 	workflow.member = nil
 	if workflow.step != nil {
@@ -141,21 +144,26 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 	}
 	workflow.idleLink.unlinkEntry()
 	workflow.waitLink.unlinkEntry()
+	// A message is loaded only when it can be sent.
+	if workflow.hasMessageFirst() && (!s.prepareActivation(workflow, "", false) || !s.reserveStep(workflow, true)) {
+		return
+	}
 	for {
 		next, isLoaded := s.selectWork(workflow)
 		if !isLoaded {
 			s.suspendForLoad(workflow)
 			return
 		}
-		needsRun := workflow.control.resident && workflow.run == nil && !workflow.isBlocked()
+		needsRun := workflow.needsRun()
 		if next.message == nil && !needsRun {
 			s.releaseSlot(workflow.pool, &workflow.slot)
 			if next.call == nil {
+				s.releaseReservation(&workflow.reservation)
 				s.retainInstance(workflow)
 				return
 			}
 		}
-		if !s.prepareActivation(workflow, next.getMethod()) {
+		if !s.prepareActivation(workflow, next.getMethod(), workflow.run == nil) || !s.reserveStep(workflow, next.message != nil && !needsRun) {
 			return
 		}
 		if !s.requireState(workflow) {
@@ -170,12 +178,32 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 	}
 }
 
+func (w *instance) needsRun() bool { return w.control.resident && w.run == nil && !w.isBlocked() }
+
+// hasMessageFirst reports, without a read, whether the next step is probably that of a message or a timer.
+func (w *instance) hasMessageFirst() bool {
+	if w.control.inboxTail == 0 && len(w.dueTimers) == 0 || w.isBlocked() || w.needsRun() {
+		return false
+	}
+	first, hasCall := w.calls.getFirst()
+	return !hasCall || w.removedMessageCount < first.inboxPosition
+}
+
+// reserveStep is reserveBudget for the next task of an active workflow.
+func (s *Service) reserveStep(workflow *instance, isMessage bool) bool {
+	target := &workflow.member.calls
+	if isMessage {
+		target = &workflow.member.messages
+	}
+	return s.reserveBudget(&workflow.reservation, target, &workflow.waitLink, workflow)
+}
+
 // prepareActivation reports whether the workflow has a confirmed activation that can run method now. If not, it has
 // arranged another advance.
-func (s *Service) prepareActivation(workflow *instance, method string) bool {
+func (s *Service) prepareActivation(workflow *instance, method string, balance bool) bool {
 	current := workflow.member
 	workflowID := workflow.key.workflowID
-	if current != nil && (current.removed || workflow.pool.hasBetterMember(current, workflowID, method, workflow.run == nil)) {
+	if current != nil && (current.removed || workflow.pool.hasBetterMember(current, workflowID, method, balance)) {
 		s.fenceActivation(workflow, ReasonMoved)
 	}
 	if workflow.member == nil {
@@ -188,11 +216,8 @@ func (s *Service) prepareActivation(workflow *instance, method string) bool {
 		return false
 	}
 	if workflow.primary.uncommittedBytes > maxUncommittedBytes {
+		s.releaseReservation(&workflow.reservation)
 		workflow.primary.AddBarrier(s.suspendInstance(workflow))
-		return false
-	}
-	if owner := workflow.member.worker; !owner.hasCapacity() {
-		owner.waiters.pushEntry(&workflow.waitLink, workflow)
 		return false
 	}
 	return true
@@ -246,6 +271,9 @@ func (s *Service) suspendInstance(workflow *instance) partition.Completion {
 func (s *Service) suspendForLoad(workflow *instance) {
 	workflow.isSuspended = true
 	workflow.primary.LoadMisses(func(err *partition.LoadError) {
+		if err != nil {
+			s.releaseReservation(&workflow.reservation)
+		}
 		for err != nil && workflow.calls.length > 0 {
 			s.popCall(workflow).respond(kv.MakeError(err.Code, err.Message))
 		}
@@ -304,7 +332,7 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	started.worker = workflow.member.worker
 	started.number = workflow.number
 	started.stepCount = state.stepCount
-	started.size = len(state.data) + len(input) + len(workflow.key.workflowID)
+	s.chargeTask(started, &workflow.reservation, len(state.data)+len(input)+len(workflow.key.workflowID))
 	s.startTask(started)
 	message.Id = started.id
 	message.Kind = kind

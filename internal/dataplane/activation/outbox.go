@@ -39,6 +39,7 @@ type outbox struct {
 	primaryLink link[*outbox]
 	waitLink    link[waiter]
 	slot        link[*primaryState]
+	reservation reservation
 	// delivery carries the first sentCount effects, to member unless it is a transfer.
 	delivery  *task
 	member    *poolMember
@@ -191,6 +192,7 @@ func (s *Service) unloadOutbox(target *outbox) {
 		s.cancelTask(target.delivery)
 		target.endDelivery()
 	}
+	s.releaseReservation(&target.reservation)
 	target.waitLink.unlinkEntry()
 	target.primaryLink.unlinkEntry()
 	delete(target.primary.outboxes, target.key)

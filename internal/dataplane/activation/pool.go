@@ -43,7 +43,7 @@ type poolID struct {
 	key   poolKey
 }
 
-// waiter is an instance or an outbox that needs a worker.
+// waiter is an instance, an outbox or an item read that needs a worker or a budget.
 type waiter interface{ resumeWork(s *Service) }
 
 // pool holds the workers for one workflow type or sink, and the work that waits for them.
@@ -59,6 +59,8 @@ type pool struct {
 	dueQueues list[*queue]
 	// slots are held by the instances and outboxes that the schedule has started.
 	slots list[*primaryState]
+	// transfers is the budget of a pool of transfers.
+	transfers budget
 	// balanceTime is the time from which resident workflows move to a worker that has joined, or 0.
 	balanceTime time.Duration
 
@@ -75,6 +77,8 @@ type poolMember struct {
 	// load counts the live activations, or the deliveries in progress.
 	load    int
 	removed bool
+	// A sink uses messages only.
+	calls, messages, reads budget
 }
 
 func (m *poolMember) addLoad(delta int) {
@@ -180,8 +184,8 @@ func (s *Service) resumeQueue(target *pool) {
 }
 
 // resumeWaiters resumes the waiters that are in the list now. Each one leaves the list or returns to its end.
-func (s *Service) resumeWaiters(waiters *list[waiter], canContinue func() bool) {
-	for count := waiters.length; count > 0 && waiters.first != nil && canContinue(); count-- {
+func (s *Service) resumeWaiters(waiters *list[waiter]) {
+	for count := waiters.length; count > 0 && waiters.first != nil; count-- {
 		entry := waiters.first
 		entry.unlinkEntry()
 		entry.value.resumeWork(s)

@@ -11,21 +11,40 @@ import (
 // maxReadsPerStep bounds the gets and scans of one step.
 const maxReadsPerStep = 1000
 
+// itemRead is a handler's get or scan, until its answer.
+type itemRead struct {
+	sender      *worker
+	request     *keelsonv1.ItemRead
+	reservation reservation
+	waitLink    link[waiter]
+}
+
+func (r *itemRead) resumeWork(s *Service) { s.handleRead(r) }
+
 // handleRead needs no quorum confirmation: nothing that depends on it takes effect before the step's own round. The
 // step's read set makes it serializable with all writes of the partition key.
-func (s *Service) handleRead(sender *worker, request *keelsonv1.ItemRead) {
-	result := &keelsonv1.ItemReadResult{Id: request.Id}
-	step := s.tasks[request.TaskId]
-	if step == nil || step.worker != sender || step.instance == nil || step.instance.step != step {
+func (s *Service) handleRead(read *itemRead) {
+	result := &keelsonv1.ItemReadResult{Id: read.request.Id}
+	step := s.tasks[read.request.TaskId]
+	if step == nil || step.worker != read.sender || step.instance == nil || step.instance.step != step {
 		result.Error = fencedMessage
-	} else if err := s.executeRead(step, request, result); errors.Is(err, errNotLoaded) {
+	} else if !s.reserveBudget(&read.reservation, &step.instance.member.reads, &read.waitLink, read) {
+		return
+	} else if err := s.executeRead(step, read.request, result); errors.Is(err, errNotLoaded) {
 		// A failed load is retried. An error would count as a failure of the handler.
-		s.loadAndRetry(step.instance.primary, func() { s.handleRead(sender, request) })
+		s.loadWithReservation(step.instance.primary, &read.reservation, func() { s.handleRead(read) })
 		return
 	} else if err != nil {
 		result.Error = truncateError(err.Error())
 	}
-	s.sendToWorker(sender, &keelsonv1.NodeBatch{ReadResults: []*keelsonv1.ItemReadResult{result}})
+	size := result.SizeVT() + taskOverheadBytes
+	if read.reservation.budget != nil {
+		read.reservation.budget.recordSize(size)
+	}
+	s.releaseReservation(&read.reservation)
+	read.sender.unmeasuredBytes += size
+	s.sendToWorker(read.sender, &keelsonv1.NodeBatch{ReadResults: []*keelsonv1.ItemReadResult{result}})
+	s.config.Items.ReleasePage()
 }
 
 func (s *Service) executeRead(step *task, request *keelsonv1.ItemRead, result *keelsonv1.ItemReadResult) (err error) {
@@ -49,7 +68,7 @@ func (s *Service) executeRead(step *task, request *keelsonv1.ItemRead, result *k
 		if err := kv.ValidateScan(request.Scan); err != nil {
 			return err
 		}
-		result.Scan, isLoaded, err = kv.ScanItems(primary, step.reads, request.Scan)
+		result.Scan, isLoaded, err = s.config.Items.ScanItems(primary, step.reads, request.Scan)
 	default:
 		return errors.New("item read has neither get nor scan")
 	}

@@ -34,6 +34,16 @@ func (s *Service) loadAndRetry(primary *primaryState, retry func()) {
 	primary.LoadMisses(func(err *partition.LoadError) { s.retryAfterLoad(primary, err, retry) })
 }
 
+// loadWithReservation is loadAndRetry for work that must not keep held after a failed load.
+func (s *Service) loadWithReservation(primary *primaryState, held *reservation, retry func()) {
+	primary.LoadMisses(func(err *partition.LoadError) {
+		if err != nil {
+			s.releaseReservation(held)
+		}
+		s.retryAfterLoad(primary, err, retry)
+	})
+}
+
 func (s *Service) retryAfterLoad(primary *primaryState, err *partition.LoadError, retry func()) {
 	if err == nil {
 		retry()

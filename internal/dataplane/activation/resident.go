@@ -52,12 +52,8 @@ func commitBatch(primary *primaryState, batch *partition.Batch, done partition.C
 func (s *Service) startRun(workflow *instance) {
 	workflow.run = &task{method: runMethod}
 	s.sendTask(workflow, workflow.run, keelsonv1.TaskKind_TASK_KIND_RUN, nil)
-	// A Run task lasts indefinitely, so it uses the worker's capacity only until the next sweep.
-	run := workflow.run
-	run.worker.taskBytes -= run.size
-	run.worker.runBytes += run.size
-	run.size = 0
-	s.requestSweep()
+	// A Run task lasts indefinitely, so it must not hold its budget.
+	s.refundTask(workflow.run)
 }
 
 // balanceResidents moves Run functions away from overloaded workers, and returns their number. Other activations move

@@ -75,6 +75,8 @@ type Config struct {
 	Now func() time.Duration
 	// Entropy supplies the random causes. It must not repeat its output after a restart, or after a restore of the disk.
 	Entropy io.Reader
+	// MeasureWorkerQueue returns the bytes that wait for a worker's connection. It is nil if sending never waits.
+	MeasureWorkerQueue func(worker WorkerID) int
 	// IdleTimeout is the time after which an idle workflow is deactivated. 0 means 30 s.
 	IdleTimeout time.Duration
 	// MaxIdleActivations bounds the idle workflows in memory. 0 means 32,768.
@@ -105,6 +107,9 @@ type Service struct {
 	// deferred runs at deferredDeadline.
 	deferred         []deferredWork
 	deferredDeadline time.Duration
+	// blockedBudgets are examined at resumeDeadline.
+	blockedBudgets list[*budget]
+	resumeDeadline time.Duration
 
 	queuedCallCount, queuedCallBytes int
 	stats                            Stats
@@ -164,6 +169,7 @@ func NewService(config Config) *Service {
 		nextSweep:  NoDeadline,
 
 		deferredDeadline: NoDeadline,
+		resumeDeadline:   NoDeadline,
 	}
 	s.taskBatch.Tasks = []*keelsonv1.Task{&s.taskMessage}
 	return s
@@ -224,7 +230,7 @@ func (s *Service) HandleRequest(primary partition.Primary, request *wire.Request
 
 // GetDeadline returns the monotonic time at which Tick must run next, or NoDeadline.
 func (s *Service) GetDeadline() time.Duration {
-	deadline := min(s.nextSweep, s.deferredDeadline)
+	deadline := min(s.nextSweep, s.deferredDeadline, s.resumeDeadline)
 	if len(s.timedQueues) > 0 {
 		deadline = min(deadline, s.timedQueues[0].deadline)
 	}
@@ -256,6 +262,9 @@ func (s *Service) Tick() {
 		for candidate := range s.poolList.iterateValues() {
 			s.sweepPool(candidate, now)
 		}
+	}
+	if now >= s.resumeDeadline {
+		s.resumeBudgets()
 	}
 }
 

@@ -48,10 +48,7 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 		// The handler has returned, so its timeout ends. A fence during the load still rejects the result.
 		finished.stateLink.unlinkEntry()
 		retained := proto.CloneOf(result)
-		s.loadAndRetry(workflow.primary, func() {
-			s.handleResult(sender, retained)
-			s.resumeWaiters(&sender.waiters, sender.hasCapacity)
-		})
+		s.loadAndRetry(workflow.primary, func() { s.handleResult(sender, retained) })
 		return
 	}
 	s.forgetTask(finished)

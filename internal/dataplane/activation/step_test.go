@@ -179,9 +179,9 @@ func TestMemoryIsBounded(t *testing.T) {
 		f.submitRequest(makeCall(fmt.Sprint(index), strings.Repeat("x", 1<<20)))
 	}
 	f.advanceTime(0)
-	testutil.RequireValue(f, "the count of large tasks", len(f.tasks), MaxWorkerBytes>>20)
+	testutil.RequireValue(f, "the count of large tasks", len(f.tasks), MaxBudgetBytes>>20)
 	f.finishTask(f.tasks[0], makeState("1"))
-	testutil.RequireValue(f, "the count of large tasks after a result", len(f.tasks), MaxWorkerBytes>>20+1)
+	testutil.RequireValue(f, "the count of large tasks after a result", len(f.tasks), MaxBudgetBytes>>20+1)
 }
 
 func TestInvalidInputChangesNothing(t *testing.T) {

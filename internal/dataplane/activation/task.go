@@ -11,7 +11,7 @@ import (
 
 const (
 	defaultHandlerTimeout = 30 * time.Second
-	// taskOverheadBytes is added to the payload size of each task, so that MaxWorkerBytes also bounds their number.
+	// taskOverheadBytes is added to the payload size of each task, so that MaxBudgetBytes also bounds their number.
 	taskOverheadBytes = 256
 	// maxFencedTasks bounds the unanswered fenced tasks that are remembered for ListStuckHandlers.
 	maxFencedTasks = 1024
@@ -27,7 +27,9 @@ type task struct {
 	stateLink link[*task]
 	// since is the start time, or the time of the fence.
 	since, timeout time.Duration
-	size           int
+	// size is charged to budget, unless that is nil.
+	size   int
+	budget *budget
 
 	// Exactly one of instance and outbox is set.
 	instance *instance
@@ -56,8 +58,7 @@ func (s *Service) startTask(started *task) {
 	started.id = s.lastTaskID
 	s.tasks[started.id] = started
 	if owner := started.worker; owner != nil {
-		started.size += taskOverheadBytes
-		owner.taskBytes += started.size
+		owner.unmeasuredBytes += started.size
 		owner.tasks.pushEntry(&started.workerLink, started)
 	}
 	if started.timeout > 0 {
@@ -68,12 +69,12 @@ func (s *Service) startTask(started *task) {
 
 func (s *Service) releaseTask(released *task) {
 	released.stateLink.unlinkEntry()
+	s.refundTask(released)
 	if released.reads != nil {
 		s.config.Items.CloseReadSet(released.reads)
 	}
 	if released.workerLink.owner != nil {
 		released.workerLink.unlinkEntry()
-		released.worker.taskBytes -= released.size
 		s.checkDrained(released.worker)
 	}
 }
@@ -83,7 +84,7 @@ func (s *Service) forgetTask(finished *task) {
 	delete(s.tasks, finished.id)
 }
 
-// cancelTask tells the worker that the task is fenced. The next sweep passes the freed capacity on.
+// cancelTask tells the worker that the task is fenced.
 func (s *Service) cancelTask(cancelled *task) {
 	if cancelled.worker == nil || cancelled.worker.removed {
 		s.forgetTask(cancelled)
@@ -91,7 +92,6 @@ func (s *Service) cancelTask(cancelled *task) {
 	}
 	s.sendToWorker(cancelled.worker, &keelsonv1.NodeBatch{CancelledIds: []uint64{cancelled.id}})
 	s.releaseTask(cancelled)
-	s.requestSweep()
 	cancelled.since = s.config.Now()
 	cancelled.call = nil
 	cancelled.reads = nil
@@ -101,7 +101,7 @@ func (s *Service) cancelTask(cancelled *task) {
 	}
 }
 
-// sweepTasks aborts the tasks that exceeded their timeout, and resumes the work that waits for a busy worker.
+// sweepTasks aborts the tasks that exceeded their timeout.
 func (s *Service) sweepTasks(now time.Duration) {
 	var expired []*task
 	for running := range s.timedTasks.iterateValues() {
@@ -115,10 +115,6 @@ func (s *Service) sweepTasks(now time.Duration) {
 			message = fmt.Sprintf("handler %q on worker %q was fenced: %s", running.method, running.worker.name, message)
 		}
 		s.abortTask(running, ReasonTimeout, message)
-	}
-	for candidate := range s.workerList.iterateValues() {
-		candidate.runBytes = 0
-		s.resumeWaiters(&candidate.waiters, candidate.hasCapacity)
 	}
 	if s.timedTasks.length > 0 {
 		s.requestSweep()

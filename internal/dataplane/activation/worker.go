@@ -7,9 +7,6 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-// MaxWorkerBytes is the size of the unanswered tasks above which a shard sends a worker no more.
-const MaxWorkerBytes = 4 << 20
-
 // worker is one connection of a worker process.
 type worker struct {
 	id           WorkerID
@@ -18,17 +15,12 @@ type worker struct {
 	// link is in Service.workerList until the worker drains or is removed.
 	link    link[*worker]
 	members []*poolMember
-	// tasks are unanswered and not fenced. taskBytes is the sum of their sizes.
-	tasks     list[*task]
-	taskBytes int
-	// runBytes is the size of the Run tasks that were sent since the last sweep.
-	runBytes int
-	// waiters wait until the worker has capacity.
-	waiters           list[waiter]
-	draining, removed bool
+	// tasks are unanswered and not fenced.
+	tasks list[*task]
+	// queuedBytes is the last result of Config.MeasureWorkerQueue, and unmeasuredBytes the size of the work sent since.
+	queuedBytes, unmeasuredBytes int
+	draining, removed            bool
 }
-
-func (w *worker) hasCapacity() bool { return w.taskBytes+w.runBytes < MaxWorkerBytes }
 
 // joinPool makes the worker a member of the pool if it has registered the pool's table, and its type or sink.
 func (w *worker) joinPool(target *pool) {
@@ -42,6 +34,7 @@ func (w *worker) joinPool(target *pool) {
 		}
 	}
 	if joined.definition != nil || target.key.kind == poolOfSink && slices.Contains(w.registration.Sinks, target.key.name) {
+		joined.calls.member, joined.messages.member, joined.reads.member = joined, joined, joined
 		target.members = append(target.members, joined)
 		w.members = append(w.members, joined)
 	}
@@ -56,7 +49,7 @@ func (s *Service) AddWorker(workerID WorkerID, registration *keelsonv1.Registrat
 		added.joinPool(candidate)
 	}
 	for _, joined := range added.members {
-		s.resumeWaiters(&joined.pool.waiters, func() bool { return true })
+		s.resumeWaiters(&joined.pool.waiters)
 		s.resumeQueue(joined.pool)
 		if joined.definition.GetResident() && len(joined.pool.members) > 1 {
 			joined.pool.balanceTime = s.config.Now() + residentBalanceDelay
@@ -76,9 +69,13 @@ func (s *Service) leavePools(leaving *worker, reason Reason) {
 		left.addLoad(-left.load)
 		left.removed = true
 	}
+	members := leaving.members
 	leaving.members = nil
 	leaving.link.unlinkEntry()
-	s.resumeWaiters(&leaving.waiters, func() bool { return true })
+	for _, left := range members {
+		s.resumeWaiters(&left.calls.waiters)
+		s.resumeWaiters(&left.messages.waiters)
+	}
 }
 
 // RemoveWorker fences every activation of a worker whose connection has ended, and moves its work to other workers.
@@ -139,7 +136,7 @@ func (s *Service) HandleWorkerBatch(workerID WorkerID, batch *keelsonv1.WorkerBa
 	}
 	for _, read := range batch.Reads {
 		if isLocal(read.TaskId) {
-			s.handleRead(sender, read)
+			s.handleRead(&itemRead{sender: sender, request: read})
 		}
 	}
 	for _, request := range batch.StepRequests {
@@ -152,7 +149,7 @@ func (s *Service) HandleWorkerBatch(workerID WorkerID, batch *keelsonv1.WorkerBa
 			s.finishDelivery(sender, result.Id, result.DeliveredCount, result.Error)
 		}
 	}
-	s.resumeWaiters(&sender.waiters, sender.hasCapacity)
+	s.resumeBudgets()
 }
 
 func (s *Service) sendToWorker(receiver *worker, batch *keelsonv1.NodeBatch) {

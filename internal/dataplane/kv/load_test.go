@@ -83,7 +83,7 @@ func TestReadSetIsStaleOnlyAfterWriteToWhatItCovered(t *testing.T) {
 			p.sendWrite(p.makeRequest(makePut("b", ""), makePut("d", ""), makePut("f", "")), false)
 			reads := p.service.OpenReadSet(1, "shipment")
 			test.scan.PartitionKey = "shipment"
-			_, _, err := ScanItems(p, reads, test.scan)
+			_, _, err := p.service.ScanItems(p, reads, test.scan)
 			testutil.RequireNoError(t, err)
 			p.service.ReadItem(p, reads, "z")
 			p.sendWrite(p.makeRequest(makePut(sortKey, "changed")), false)

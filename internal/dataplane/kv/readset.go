@@ -59,10 +59,13 @@ func (s *Service) ReadItem(reader partition.Reader, set *ReadSet, sortKey string
 }
 
 // ScanItems returns one page for a validated request, and adds the read to set. An error is a malformed page token.
-func ScanItems(reader partition.Reader, set *ReadSet, request *keelsonv1.ScanRequest) (response *keelsonv1.ScanResponse, isLoaded bool, err error) {
-	page := &pageBuffer{}
+// The page is valid until ReleasePage.
+func (s *Service) ScanItems(reader partition.Reader, set *ReadSet, request *keelsonv1.ScanRequest) (response *keelsonv1.ScanResponse, isLoaded bool, err error) {
+	page := &pageBuffer{spare: &s.spareValues}
 	isLoaded, err = page.readPage(reader, set.owner.table, request)
+	s.lentValues = page.values
 	if err != nil || !isLoaded {
+		s.ReleasePage()
 		return nil, isLoaded, err
 	}
 	covered := page.bounds
@@ -71,6 +74,12 @@ func ScanItems(reader partition.Reader, set *ReadSet, request *keelsonv1.ScanReq
 	}
 	set.ranges = append(set.ranges, covered)
 	return &page.response, true, nil
+}
+
+// ReleasePage lets a later scan reuse the memory of the last result of ScanItems.
+func (s *Service) ReleasePage() {
+	s.spareValues.KeepBuffer(s.lentValues)
+	s.lentValues = nil
 }
 
 func (s *Service) markStaleReads(table id.Table, partitionKey string, mutations []*keelsonv1.Mutation) {

@@ -23,6 +23,8 @@ type Service struct {
 	freeReplies         []*reply
 	freeGets, freeScans readPool
 	spareValues         partition.SpareBuffer
+	// lentValues belongs to the last result of ScanItems.
+	lentValues []byte
 	// Scratch space that is reused between requests.
 	keyBuffer, valueBuffer []byte
 	batchBuffer            partition.Batch

@@ -149,7 +149,7 @@ func TestScanPagesCoverRangeOnce(t *testing.T) {
 		request.PartitionKey = "shipment"
 		var sortKeys []string
 		for hasPage := true; hasPage; hasPage = request.PageToken != "" {
-			page, _, err := ScanItems(p, p.service.OpenReadSet(1, "shipment"), request)
+			page, _, err := p.service.ScanItems(p, p.service.OpenReadSet(1, "shipment"), request)
 			testutil.RequireEqual(t, err, nil)
 			for _, item := range page.Items {
 				sortKeys = append(sortKeys, item.SortKey)

@@ -49,6 +49,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activatio
 	return activation.Config{
 		ShardIndex:         uint8(runner.index),
 		Output:             n.hub.NewOutput(func(target workerhub.Flusher) { runner.output.addFlusher(target) }),
+		MeasureWorkerQueue: n.hub.MeasureWorkerQueue,
 		Entropy:            rand.Reader,
 		MaxIdleActivations: int(n.config.MemoryBytes/bytesPerIdleActivation) / shardCount,
 	}

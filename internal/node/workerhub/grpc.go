@@ -14,28 +14,24 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
-const (
-	// maxGRPCQueueBytes bounds the output that waits for one gRPC stream.
-	maxGRPCQueueBytes = 32 << 20
-	// maxMergedBytes is the size up to which queued batches are merged into one message.
-	maxMergedBytes = 256 << 10
-)
+// maxMergedBytes is the size up to which queued batches are merged into one message.
+const maxMergedBytes = 256 << 10
 
 // grpcStream queues batches for the handler goroutine, whose Send may block.
 type grpcStream struct {
 	cancel context.CancelCauseFunc
 	wake   wait.Signal
 
-	mutex                  sync.Mutex
-	queue                  []*keelsonv1.NodeBatch
-	queuedBytes, lastBytes int
+	mutex                              sync.Mutex
+	queue                              []*keelsonv1.NodeBatch
+	queuedBytes, takenBytes, lastBytes int
 }
 
 func (s *grpcStream) Enqueue(batch *keelsonv1.NodeBatch) bool {
 	size := batch.SizeVT()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.queuedBytes >= maxGRPCQueueBytes {
+	if s.queuedBytes >= maxQueuedBytes {
 		return false
 	}
 	// A merge would concatenate two assignments.
@@ -55,12 +51,20 @@ func (s *grpcStream) Flush() {
 
 func (s *grpcStream) Close(reason error) { s.cancel(reason) }
 
+func (s *grpcStream) GetQueuedBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queuedBytes
+}
+
+// takeQueue returns batches that stay in queuedBytes until the next call.
 func (s *grpcStream) takeQueue() []*keelsonv1.NodeBatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	queue := s.queue
 	s.queue = nil
-	s.queuedBytes = 0
+	s.queuedBytes -= s.takenBytes
+	s.takenBytes = s.queuedBytes
 	return queue
 }
 
@@ -101,9 +105,11 @@ func (h *Hub) Attach(ctx context.Context, remote *connect.BidiStream[keelsonv1.W
 			return connect.NewError(connect.CodeUnavailable, errors.New("the node is stopping"))
 		case <-output.wake:
 		}
-		for _, batch := range output.takeQueue() {
-			if err := remote.Send(batch); err != nil {
-				return err
+		for queue := output.takeQueue(); len(queue) > 0 && ctx.Err() == nil; queue = output.takeQueue() {
+			for _, batch := range queue {
+				if err := remote.Send(batch); err != nil {
+					return err
+				}
 			}
 		}
 	}

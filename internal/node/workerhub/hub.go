@@ -178,6 +178,14 @@ type output struct {
 // arrange a Flush soon after the unlock.
 func (h *Hub) NewOutput(addFlusher func(Flusher)) activation.Output { return &output{h, addFlusher} }
 
+// MeasureWorkerQueue is for activation.Config.
+func (h *Hub) MeasureWorkerQueue(worker activation.WorkerID) int {
+	if value, found := h.sessions.Load(worker); found {
+		return value.(*workerSession).stream.GetQueuedBytes()
+	}
+	return 0
+}
+
 func (o *output) SendToWorker(worker activation.WorkerID, batch *keelsonv1.NodeBatch) {
 	if value, found := o.hub.sessions.Load(worker); found {
 		receiver := value.(*workerSession)

@@ -28,8 +28,9 @@ func (s *fakeStream) Enqueue(batch *keelsonv1.NodeBatch) bool {
 	proto.Merge(s.received, batch)
 	return true
 }
-func (s *fakeStream) Flush()             {}
-func (s *fakeStream) Close(reason error) { s.reason = reason }
+func (s *fakeStream) GetQueuedBytes() int { return 0 }
+func (s *fakeStream) Flush()              {}
+func (s *fakeStream) Close(reason error)  { s.reason = reason }
 
 // fakeCluster is a set of hubs without shards, and workers that follow assignments and connect requests.
 type fakeCluster struct {

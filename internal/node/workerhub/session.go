@@ -23,10 +23,15 @@ const (
 // closeDelay gives a final batch time to leave before the node closes the stream.
 const closeDelay = 3 * time.Second
 
+// maxQueuedBytes is the output at which a stream closes. The shards stop sending work far below it, but each of them can
+// add one large message at the same time.
+const maxQueuedBytes = 96 << 20
+
 // stream is the sending side of a worker's connection. No method blocks.
 type stream interface {
 	// Enqueue does not retain batch. It returns false if the stream is closed or its queue is full.
 	Enqueue(batch *keelsonv1.NodeBatch) bool
+	GetQueuedBytes() int
 	Flush()
 	Close(reason error)
 }

@@ -107,10 +107,18 @@ func (c *Conn) closeSocket() {
 // Enqueue serializes message into the send queue, without a system call. It returns false if the connection is closed,
 // the queue is full or the message exceeds the frame size limit.
 func (c *Conn) Enqueue(frameType wire.FrameType, message Message) bool {
-	return c.enqueueBelow(frameType, message, c.limits.SendQueueBytes)
+	return c.EnqueueBelow(frameType, message, c.limits.SendQueueBytes)
 }
 
-func (c *Conn) enqueueBelow(frameType wire.FrameType, message Message, limitBytes int) bool {
+// GetQueuedBytes returns the size of the frames that the kernel has not accepted.
+func (c *Conn) GetQueuedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queue.queuedBytes
+}
+
+// EnqueueBelow is Enqueue with limitBytes in place of Limits.SendQueueBytes.
+func (c *Conn) EnqueueBelow(frameType wire.FrameType, message Message, limitBytes int) bool {
 	payloadBytes := message.SizeVT()
 	if payloadBytes > int(c.outputPolicy.maxPayloadBytes) {
 		return false
@@ -128,7 +136,7 @@ func (c *Conn) Respond(response *wire.Response) {
 		return
 	}
 	substitute := &wire.Response{Id: response.Id, Code: wire.Code_CODE_INTERRUPTED, Message: "send queue is full"}
-	if !c.enqueueBelow(wire.FrameType_FRAME_TYPE_RESPONSE, substitute, c.limits.SendQueueBytes+MaxClientFrameBytes+responseReserveBytes) {
+	if !c.EnqueueBelow(wire.FrameType_FRAME_TYPE_RESPONSE, substitute, c.limits.SendQueueBytes+MaxClientFrameBytes+responseReserveBytes) {
 		c.CloseInBackground(errors.New("send queue is full: the remote does not read its responses"))
 	}
 }

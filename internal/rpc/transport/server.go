@@ -200,7 +200,10 @@ func (s *server) admitConnection(sock *socket, local, remote *wire.Hello, tlsSta
 	conn.inputBudget = s.peerInput
 	if !isPeer {
 		conn.inputBudget = s.clientInput
-		conn.queue.budget = s.clientOutput
+		// A node limits its output to a worker itself, so clients that do not read cannot end a worker's connection.
+		if remote.Role != wire.Role_ROLE_WORKER {
+			conn.queue.budget = s.clientOutput
+		}
 		conn.idleTimeout = s.config.Limits.IdleTimeout
 	}
 	return conn, nil

@@ -77,6 +77,9 @@ func makeCommand(commandType wire.CommandType, number id.ConfigurationNumber) *w
 // SetCold selects whether every read misses the cache. It also applies to later primaries.
 func (p *Primary) SetCold(isCold bool) { p.disk.Store.IsCold = isCold }
 
+// GetReadBytes returns the size of the rows that all loads have read.
+func (p *Primary) GetReadBytes() int { return p.disk.Store.ReadBytes }
+
 // Commit completes the pending loads, confirmations and batches, and those that their completions start.
 func (p *Primary) Commit() { p.host.RunUntilIdle() }
 

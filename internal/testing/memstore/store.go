@@ -15,6 +15,8 @@ type Store struct {
 	Rows Rows
 	// IsCold makes every read miss the cache.
 	IsCold bool
+	// ReadBytes is the size of the rows of all reads.
+	ReadBytes int
 	// progress holds encoded messages, so that no caller shares memory with the Store.
 	progress map[id.Partition][]byte
 }
@@ -116,5 +118,7 @@ func (c rowCache) AddRange(keys.Range, []partition.Mutation)       {}
 func (c rowCache) BeginRead(query *partition.Query) partition.Read { return c.BeginSnapshot(query) }
 
 func (c rowCache) BeginSnapshot(query *partition.Query) partition.Read {
-	return c.store.Rows.ReadQuery(query)
+	read := c.store.Rows.ReadQuery(query)
+	c.store.ReadBytes += read.rows.ByteCount
+	return read
 }

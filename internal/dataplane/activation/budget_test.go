@@ -1,0 +1,109 @@
+package activation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const otherType = "other"
+
+func addOtherType(registration *keelsonv1.Registration) {
+	registration.Types = append(registration.Types, &keelsonv1.WorkflowType{Name: otherType, Methods: []string{"method"}})
+	registration.Sinks = append(registration.Sinks, "other-sink")
+}
+
+func makeOtherCall(workflowID string) *wire.Request {
+	request := makeCall(workflowID, "")
+	request.Call.Type = otherType
+	return request
+}
+
+// storeMessages sends one message to each of count workflows, and commits.
+func (f *fixture) storeMessages(count, inputBytes int) {
+	for index := range count {
+		f.expectCode(f.submitRequest(makeSend(fmt.Sprint(index), strings.Repeat("x", inputBytes))), wire.Code_CODE_OK)
+	}
+}
+
+// takeTasks commits, and returns the tasks that have been sent.
+func (f *fixture) takeTasks() []sentTask {
+	f.advanceTime(0)
+	tasks := f.tasks
+	f.tasks = nil
+	return tasks
+}
+
+func TestItemReadsWaitForTheWorkerConnection(t *testing.T) {
+	const workflowCount, valueBytes = 60, 1 << 20
+	f := newFixture(t)
+	transmittedBytes := 0
+	f.service.config.MeasureWorkerQueue = func(WorkerID) int { return f.sentBytes - transmittedBytes }
+	f.addWorker(1)
+	put := &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: &keelsonv1.Put{SortKey: "item", Value: make([]byte, valueBytes)}}}
+	for index := range workflowCount {
+		f.runCall(fmt.Sprint(index), &keelsonv1.TaskResult{Mutations: []*keelsonv1.Mutation{put}})
+	}
+	f.storeMessages(workflowCount, 0)
+	batch := &keelsonv1.WorkerBatch{}
+	for _, sent := range f.takeTasks() {
+		batch.Reads = append(batch.Reads, &keelsonv1.ItemRead{Id: sent.Id, TaskId: sent.Id, Get: &keelsonv1.GetRequest{SortKey: "item"}})
+	}
+	f.service.HandleWorkerBatch(1, batch)
+	for range workflowCount {
+		f.advanceTime(10 * time.Millisecond)
+		if queuedBytes := f.sentBytes - transmittedBytes; queuedBytes > maxQueuedBytesToSend+2*valueBytes {
+			t.Fatalf("%d bytes wait for the connection; the limit is %d bytes and one item", queuedBytes, maxQueuedBytesToSend)
+		}
+		transmittedBytes = min(transmittedBytes+2*valueBytes, f.sentBytes)
+	}
+	testutil.RequireValue(t, "the count of answered reads", len(f.readResults), workflowCount)
+	for _, result := range f.readResults {
+		testutil.RequireValue(t, "the size of an item", len(result.GetGet().GetItem().GetValue()), valueBytes)
+	}
+}
+
+func TestWaitingMessagesAreReadAboutOnce(t *testing.T) {
+	const messageCount, inputBytes = 400, 150_000
+	f := newFixture(t)
+	f.storeMessages(messageCount, inputBytes)
+	f.failOver(true)
+	startBytes := f.primary.GetReadBytes()
+	f.addWorker(1)
+	for tasks := f.takeTasks(); len(tasks) > 0; tasks = append(tasks[1:], f.takeTasks()...) {
+		f.finishTask(tasks[0], makeState("1"))
+	}
+	testutil.RequireValue(t, "the step count", f.service.GetStats().Steps, messageCount)
+	if readBytes := f.primary.GetReadBytes() - startBytes; readBytes > messageCount*inputBytes*5/4 {
+		t.Fatalf("the loads have read %d bytes for messages of %d bytes", readBytes, messageCount*inputBytes)
+	}
+}
+
+func TestHangingWorkDelaysOnlyItsOwnKind(t *testing.T) {
+	const count, payloadBytes = 8, 1 << 20
+	largeInput := strings.Repeat("x", payloadBytes)
+	f := newFixture(t)
+	f.addWorker(1, addOtherType)
+	for index := range count {
+		effects := []*keelsonv1.Effect{{Sink: "sink", Payload: []byte(largeInput)}}
+		f.expectCode(f.runCall(fmt.Sprint("emitter", index), &keelsonv1.TaskResult{Effects: effects}), wire.Code_CODE_OK)
+	}
+	testutil.RequireValue(t, "the count of hanging deliveries", len(f.deliveries), MaxBudgetBytes/payloadBytes)
+	f.storeMessages(count, payloadBytes)
+	testutil.RequireValue(t, "the count of hanging messages", len(f.takeTasks()), MaxBudgetBytes/payloadBytes)
+	for index := range count {
+		f.submitRequest(makeCall(fmt.Sprint("callee", index), largeInput))
+	}
+	testutil.RequireValue(t, "the count of hanging calls", len(f.takeTasks()), MaxBudgetBytes/payloadBytes)
+
+	f.deliveries = nil
+	response := f.submitRequest(makeOtherCall("victim"))
+	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{Sink: "other-sink"}}})
+	f.expectCode(response, wire.Code_CODE_OK)
+	testutil.RequireValue(t, "the count of deliveries to the other sink", len(f.deliveries), 1)
+}
