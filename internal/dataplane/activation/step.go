@@ -47,6 +47,7 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 	if finished.number == workflow.number && !s.requireResult(finished, result) {
 		// The handler has returned, so its timeout ends. A fence during the load still rejects the result.
 		finished.stateLink.unlinkEntry()
+		finished.hasResult = true
 		retained := proto.CloneOf(result)
 		s.loadAndRetry(workflow.primary, func() { s.handleResult(sender, retained) })
 		return

@@ -259,3 +259,16 @@ func TestCallOutlastsSessionRetention(t *testing.T) {
 	f.expectCode(f.submitRequest(&wire.Request{Call: request.Call, Session: request.Session, Retry: true}), wire.Code_CODE_OUTCOME_UNKNOWN)
 	testutil.RequireValue(f, "step count", f.describeWorkflow("slow").StepCount, 1)
 }
+
+func TestReturnedHandlerIsNotStuckAfterAFailover(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	f.submitRequest(makeCall("a", ""))
+	sent := f.takeTask()
+	f.delaysLoads = true
+	f.finishTask(sent, &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{Sink: "sink"}}})
+	testutil.RequireValue(f, "the count of loads for the result", f.primary.CountLoads(), 1)
+	f.failOver(false)
+	f.advanceTime(time.Minute)
+	testutil.RequireValue(f, "the count of stuck handlers", len(f.service.ListStuckHandlers(time.Second)), 0)
+}

@@ -35,6 +35,9 @@ type task struct {
 	instance *instance
 	outbox   *outbox
 
+	// hasResult is true while the result waits for a load.
+	hasResult bool
+
 	number uint64
 	// stepCount is the version of the state that the task received.
 	stepCount uint64
@@ -86,7 +89,7 @@ func (s *Service) forgetTask(finished *task) {
 
 // cancelTask tells the worker that the task is fenced.
 func (s *Service) cancelTask(cancelled *task) {
-	if cancelled.worker == nil || cancelled.worker.removed {
+	if cancelled.worker == nil || cancelled.worker.removed || cancelled.hasResult {
 		s.forgetTask(cancelled)
 		return
 	}
