@@ -124,6 +124,10 @@ func (w *Worker) executeTask(current *execution) error {
 	return definition.executeTask(current)
 }
 
+// deliveryReportInterval is the time after which a delivery starts no further effect. The node stores the progress and
+// sends the rest again.
+const deliveryReportInterval = time.Second
+
 func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error {
 	ctx := current.getContext()
 	delivery := current.delivery
@@ -131,9 +135,13 @@ func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error 
 	if sink == nil {
 		return fmt.Errorf("worker %q has no sink %q", w.config.Name, delivery.Sink)
 	}
+	start := time.Now()
 	for _, effect := range delivery.Effects {
 		if ctx.Err() != nil {
 			return ErrFenced
+		}
+		if *deliveredCount > 0 && time.Since(start) >= deliveryReportInterval {
+			break
 		}
 		err := sink(ctx, Effect{
 			IdempotencyKey: effect.IdempotencyKey, Table: delivery.Table, Type: delivery.Type, WorkflowID: delivery.WorkflowId, Payload: effect.Payload,

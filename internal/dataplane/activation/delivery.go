@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"strings"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -95,8 +96,14 @@ func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMe
 		return nil, 0, false
 	}
 	stored := s.readOutbox(source.primary, source.key)
+	if source.effectLimit == 0 {
+		source.effectLimit = maxDeliveryEffects
+		if strings.HasPrefix(stored.LastError, timeoutMessage) {
+			source.effectLimit = 1 // The size of the delivery may have caused the timeout.
+		}
+	}
 	isLoaded = true
-	for sequence := stored.Head; sequence < min(stored.Tail, stored.Head+maxDeliveryEffects) && size < maxDeliveryBytes; sequence++ {
+	for sequence := stored.Head; sequence < min(stored.Tail, stored.Head+source.effectLimit) && size < maxDeliveryBytes; sequence++ {
 		effect, hasEffect := readMessage(source.primary, s.makeEffectKey(source.primary, source.key, sequence), nil)
 		if !hasEffect {
 			isLoaded = false
@@ -149,8 +156,9 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		stored.FailureCount = 0
 		stored.LastError = ""
 		source.pool.failureCount = 0
+		source.effectLimit = min(2*source.effectLimit, maxDeliveryEffects)
 	}
-	failed := deliveredCount < source.sentCount
+	failed := deliveredCount < source.sentCount && (deliveredCount == 0 || failure != "")
 	switch {
 	case stored.Head == stored.Tail:
 		batch.Delete(s.makeOutboxKey(primary, key, kindOutbox))

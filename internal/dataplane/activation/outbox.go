@@ -16,7 +16,8 @@ const (
 	// Bounds on one delivery or transfer.
 	maxDeliveryEffects = 64
 	maxDeliveryBytes   = 1 << 20
-	sinkTimeout        = 30 * time.Second
+	// A worker answers after about a second with the effects so far, so sinkTimeout is in effect that of one effect.
+	sinkTimeout = 30 * time.Second
 	// TransferTimeout is the time after which a transfer without a result is retried.
 	TransferTimeout  = 5 * time.Second
 	maxEffectBackoff = 10 * time.Second
@@ -44,6 +45,8 @@ type outbox struct {
 	delivery  *task
 	member    *poolMember
 	sentCount uint32
+	// effectLimit bounds the effects of a delivery. It is 0 before the first one.
+	effectLimit uint64
 	// isLoading is true while the start or the end of a delivery waits for a load.
 	isLoading bool
 }

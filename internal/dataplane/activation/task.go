@@ -15,6 +15,7 @@ const (
 	taskOverheadBytes = 256
 	// maxFencedTasks bounds the unanswered fenced tasks that are remembered for ListStuckHandlers.
 	maxFencedTasks = 1024
+	timeoutMessage = "no result within the timeout"
 )
 
 // task is a step, a Run function, a delivery or a transfer in progress.
@@ -113,7 +114,7 @@ func (s *Service) sweepTasks(now time.Duration) {
 		}
 	}
 	for _, running := range expired {
-		message := fmt.Sprintf("no result within the timeout of %v", running.timeout)
+		message := fmt.Sprintf("%s of %v", timeoutMessage, running.timeout)
 		if running.instance != nil {
 			message = fmt.Sprintf("handler %q on worker %q was fenced: %s", running.method, running.worker.name, message)
 		}

@@ -1328,7 +1328,7 @@ func (x *StepOutcome) GetFenced() bool {
 }
 
 // Delivery carries committed effects of one workflow. The worker passes them to the sink in order, and stops at the
-// first failure.
+// first failure. After about a second it also stops without an error, so that the node stores the progress.
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`

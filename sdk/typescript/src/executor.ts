@@ -17,6 +17,8 @@ import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
 
 /** The node checks the exact limits of a step. A result above this size would instead close the whole stream. */
 const MAX_RESULT_BYTES = 6 << 20;
+/** After this time a delivery starts no further effect. The node stores the progress and sends the rest again. */
+const DELIVERY_REPORT_INTERVAL_MS = 1000;
 
 /** The activation has ended. A step that was in progress may or may not have committed. */
 export class FencedError extends Error {
@@ -151,8 +153,10 @@ export class Executor {
     try {
       const sink = this.registry.sinks.get(delivery.sink);
       if (!sink) throw new Error(`sink "${delivery.sink}" is not registered`);
+      const start = performance.now();
       for (const { idempotencyKey, payload } of delivery.effects) {
         signal.throwIfAborted();
+        if (result.deliveredCount > 0 && performance.now() - start >= DELIVERY_REPORT_INTERVAL_MS) break;
         await sink(
           {
             idempotencyKey,

@@ -1,0 +1,62 @@
+package workflow
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// scriptedStream lets a test play the node.
+type scriptedStream struct {
+	toWorker   chan *keelsonv1.NodeBatch
+	fromWorker chan *keelsonv1.WorkerBatch
+}
+
+func (s scriptedStream) Send(batch *keelsonv1.WorkerBatch) {
+	s.fromWorker <- &keelsonv1.WorkerBatch{
+		Results: slices.Clone(batch.Results), StepRequests: batch.StepRequests, DeliveryResults: batch.DeliveryResults,
+	}
+}
+
+func (s scriptedStream) Receive(handle func(*keelsonv1.NodeBatch)) error {
+	for batch := range s.toWorker {
+		handle(batch)
+	}
+	return errDrained
+}
+
+func (s scriptedStream) Close(error) {}
+
+// startStream serves a stream until the test ends, and discards its registration.
+func startStream(t *testing.T, worker *Worker) scriptedStream {
+	stream := scriptedStream{make(chan *keelsonv1.NodeBatch), make(chan *keelsonv1.WorkerBatch, 16)}
+	result := make(chan error)
+	go func() { result <- worker.Serve(context.WithoutCancel(t.Context()), stream) }()
+	t.Cleanup(func() {
+		close(stream.toWorker)
+		testutil.RequireNoError(t, <-result)
+	})
+	<-stream.fromWorker
+	return stream
+}
+
+func TestSlowSinkReportsItsProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		worker := NewWorker(Config{})
+		worker.RegisterSink("sink", func(context.Context, Effect) error {
+			time.Sleep(500 * time.Millisecond)
+			return nil
+		})
+		stream := startStream(t, worker)
+		effects := slices.Repeat([]*keelsonv1.SinkEffect{{}}, 64)
+		stream.toWorker <- &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{{Id: 1, Sink: "sink", Effects: effects}}}
+		result := (<-stream.fromWorker).DeliveryResults[0]
+		testutil.RequireValue(t, "the delivered count", result.DeliveredCount, 2)
+		testutil.RequireValue(t, "the error", result.Error, "")
+	})
+}
