@@ -60,3 +60,32 @@ func TestSlowSinkReportsItsProgress(t *testing.T) {
 		testutil.RequireValue(t, "the error", result.Error, "")
 	})
 }
+
+func TestIsolatedTasksStartOneAtATimeOnAllStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startCount, released := 0, make(chan struct{})
+		defer close(released)
+		definition := NewType[int]("type")
+		Handle(definition, NewMethod[struct{}, int]("type", "hang"), func(*Step[int], struct{}) (int, error) {
+			startCount++
+			<-released
+			return 0, nil
+		})
+		worker := NewWorker(Config{})
+		worker.Register(definition)
+		first, second := startStream(t, worker), startStream(t, worker)
+		tasks := []*keelsonv1.Task{{Id: 7, Type: "type", Method: "hang", Input: []byte("{}"), ConcurrencyLimit: 1}}
+		first.toWorker <- &keelsonv1.NodeBatch{Tasks: tasks}
+		request := (<-first.fromWorker).StepRequests[0]
+		second.toWorker <- &keelsonv1.NodeBatch{Tasks: tasks}
+		synctest.Wait()
+		testutil.RequireValue(t, "the start count before the node's answer", startCount, 0)
+		first.toWorker <- &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: request.Id}}}
+		synctest.Wait()
+		testutil.RequireValue(t, "the start count", startCount, 1)
+		testutil.RequireValue(t, "the batch count of the second stream", len(second.fromWorker), 0)
+		first.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{7}}
+		testutil.RequireValue(t, "the task that starts after the cancellation", (<-second.fromWorker).StepRequests[0].RunTaskId, 7)
+		second.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{7}}
+	})
+}

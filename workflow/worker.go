@@ -61,6 +61,7 @@ type Worker struct {
 	types   map[string]Definition
 	sinks   map[string]Sink
 	runners runnerPool
+	limiter concurrencyLimiter
 }
 
 // NewWorker returns a worker without types or sinks.
@@ -94,7 +95,9 @@ func (w *Worker) RegisterSink(name string, sink Sink) {
 }
 
 func (w *Worker) makeRegistration() *keelsonv1.Registration {
-	registration := &keelsonv1.Registration{WorkerName: w.config.Name, Tables: w.config.Tables, Sinks: slices.Sorted(maps.Keys(w.sinks))}
+	registration := &keelsonv1.Registration{
+		WorkerName: w.config.Name, Tables: w.config.Tables, Sinks: slices.Sorted(maps.Keys(w.sinks)), SupportsConcurrencyLimits: true,
+	}
 	for _, name := range slices.Sorted(maps.Keys(w.types)) {
 		description := w.types[name].describeType()
 		if len(w.config.Tables) > 0 {
@@ -120,6 +123,11 @@ func (w *Worker) executeTask(current *execution) error {
 	definition := w.types[current.task.Type]
 	if definition == nil {
 		return fmt.Errorf("worker %q has no workflow type %q", w.config.Name, current.task.Type)
+	}
+	if current.task.ConcurrencyLimit != 0 {
+		if err := w.limiter.waitForStart(current); err != nil {
+			return err
+		}
 	}
 	return definition.executeTask(current)
 }

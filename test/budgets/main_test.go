@@ -26,7 +26,13 @@ const (
 	waitTimeout = 2 * time.Minute
 )
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	if len(os.Args) == 3 && os.Args[1] == crashingWorkerArgument {
+		fmt.Fprintln(os.Stderr, runCrashingWorker(os.Args[2]))
+		return
+	}
+	harness.Main(m)
+}
 
 // fixture is a cluster of one node, which therefore receives all the load.
 type fixture struct {

@@ -39,6 +39,8 @@ type call struct {
 	isSelected bool
 	// isReadOnly means that the caller cannot deduplicate its own repetitions, so the step must change nothing.
 	isReadOnly bool
+	// lossCount counts the workers that were lost during the call.
+	lossCount uint8
 }
 
 func (s *Service) handleCall(primary *primaryState, request *wire.Request, respond partition.Responder) error {

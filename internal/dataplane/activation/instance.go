@@ -29,7 +29,9 @@ type instance struct {
 	member *poolMember
 	// isSuspended is true while the instance waits for a load, or for a quorum: for its activation, or for room for a step.
 	isSuspended bool
-	step, run   *task
+	// lossCount counts the workers that were lost during the next message, since its last failure.
+	lossCount uint8
+	step, run *task
 	// reservation belongs to a budget of member.
 	reservation reservation
 
@@ -345,6 +347,7 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	message.StepCount = state.stepCount
 	message.FailureCount = workflow.control.failureCount
 	message.StepRequestId = 0
+	message.ConcurrencyLimit = started.concurrencyLimit
 	if started.call != nil {
 		message.FailureCount = 0
 		message.StepRequestId = started.call.stepRequestID
@@ -360,6 +363,8 @@ func (s *Service) startStep(workflow *instance, next work) {
 		method: next.getMethod(), call: next.call, timer: next.timer, timeout: defaultHandlerTimeout,
 		cause: next.message.GetCause(), messageTime: id.Time(next.message.GetTime()),
 	}
+	workflow.step.concurrencyLimit = workflow.getConcurrencyLimit(next.call)
+	workflow.step.isWaitingToStart = workflow.step.concurrencyLimit != 0
 	if timeout := workflow.member.definition.HandlerTimeoutMs; timeout != 0 {
 		workflow.step.timeout = time.Duration(timeout) * time.Millisecond
 	}

@@ -69,7 +69,9 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 
 func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 	workflow := step.instance
-	if step.call != nil && s.answerDuplicate(workflow, step.call) {
+	if step.call == nil {
+		workflow.lossCount = 0
+	} else if s.answerDuplicate(workflow, step.call) {
 		return
 	}
 	var failure *wire.Response
@@ -262,6 +264,7 @@ func (s *Service) recordFailure(workflow *instance, message string, maxAttempts 
 	if restartCount || runFailed != next.runFailed {
 		next.failureCount = 0
 	}
+	workflow.lossCount = 0
 	s.stats.FailedSteps++
 	next.failureCount++
 	next.lastError = truncateError(message)

@@ -38,6 +38,9 @@ type task struct {
 
 	// hasResult is true while the result waits for a load.
 	hasResult bool
+	// A task with a concurrencyLimit has no timeout while isWaitingToStart.
+	isWaitingToStart bool
+	concurrencyLimit uint32
 
 	number uint64
 	// stepCount is the version of the state that the task received.
@@ -58,13 +61,19 @@ type task struct {
 // startTask registers a task that has its worker, size and timeout set. A timeout of 0 means none.
 func (s *Service) startTask(started *task) {
 	s.lastTaskID += 1 << 8
-	started.since = s.config.Now()
 	started.id = s.lastTaskID
 	s.tasks[started.id] = started
 	if owner := started.worker; owner != nil {
 		owner.unmeasuredBytes += started.size
 		owner.tasks.pushEntry(&started.workerLink, started)
 	}
+	if !started.isWaitingToStart {
+		s.startTimeout(started)
+	}
+}
+
+func (s *Service) startTimeout(started *task) {
+	started.since = s.config.Now()
 	if started.timeout > 0 {
 		s.timedTasks.pushEntry(&started.stateLink, started)
 		s.requestSweep()
@@ -125,8 +134,7 @@ func (s *Service) sweepTasks(now time.Duration) {
 	}
 }
 
-// abortTask ends a task that will get no usable result. A call that lost its worker runs again on another one. A
-// message counts a failure even then, because it may be the cause.
+// abortTask ends a task that will get no usable result.
 func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 	if aborted.outbox != nil {
 		s.cancelTask(aborted)
@@ -136,14 +144,20 @@ func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 	workflow := aborted.instance
 	step := workflow.step
 	maxAttempts := getMaxAttempts(workflow.member)
-	if step != nil && step.call == nil {
-		s.fenceActivation(workflow, reason)
-		s.recordFailure(workflow, message, maxAttempts, false, false)
-	} else {
-		if step != nil && reason == ReasonTimeout {
-			s.failCall(workflow, makeHandlerError(message))
+	hasFailed := step != nil && (reason != ReasonWorkerLost || !acquitLostStep(workflow, step))
+	if hasFailed && reason == ReasonWorkerLost && step.concurrencyLimit == isolatedLimit {
+		message = isolatedLossMessage + message
+		if workflow.control.hasIsolatedLoss() {
+			maxAttempts = min(maxAttempts, maxIsolatedAttempts)
 		}
-		s.fenceActivation(workflow, reason)
+	}
+	isMessage := step != nil && step.call == nil
+	if hasFailed && !isMessage {
+		s.failCall(workflow, makeHandlerError(message))
+	}
+	s.fenceActivation(workflow, reason)
+	if hasFailed && isMessage {
+		s.recordFailure(workflow, message, maxAttempts, false, false)
 	}
 	s.advanceWorkflow(workflow)
 }

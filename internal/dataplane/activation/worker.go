@@ -140,7 +140,7 @@ func (s *Service) HandleWorkerBatch(workerID WorkerID, batch *keelsonv1.WorkerBa
 		}
 	}
 	for _, request := range batch.StepRequests {
-		if isLocal(request.RunTaskId) {
+		if isLocal(request.RunTaskId) && !s.startLimitedTask(sender, request) {
 			s.handleStepRequest(sender, request)
 		}
 	}

@@ -349,9 +349,11 @@ type Registration struct {
 	// The number of tasks that the worker cancelled when its previous stream to this node ended.
 	RetiredTaskCount uint32 `protobuf:"varint,5,opt,name=retired_task_count,json=retiredTaskCount,proto3" json:"retired_task_count,omitempty"`
 	// The tables that the worker serves. Empty means all that its credential allows.
-	Tables        []string `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tables []string `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
+	// The worker applies Task.concurrency_limit. Otherwise the loss of its stream is a failure of every running message.
+	SupportsConcurrencyLimits bool `protobuf:"varint,7,opt,name=supports_concurrency_limits,json=supportsConcurrencyLimits,proto3" json:"supports_concurrency_limits,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -424,6 +426,13 @@ func (x *Registration) GetTables() []string {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *Registration) GetSupportsConcurrencyLimits() bool {
+	if x != nil {
+		return x.SupportsConcurrencyLimits
+	}
+	return false
 }
 
 type WorkflowType struct {
@@ -645,8 +654,12 @@ type Task struct {
 	Table         string `protobuf:"bytes,13,opt,name=table,proto3" json:"table,omitempty"`
 	// The node applies Effect.business_key. Otherwise the worker must fail a step that sets one.
 	AcceptsBusinessKeys bool `protobuf:"varint,14,opt,name=accepts_business_keys,json=acceptsBusinessKeys,proto3" json:"accepts_business_keys,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If not 0, earlier attempts have lost their workers, and the node looks for the cause. Of the uncancelled tasks with one
+	// limit, on all its streams, the worker runs at most that many at once. Before it runs the task, it sends a StepRequest
+	// with the task's ID and waits for the StepOutcome. The handler's timeout begins then.
+	ConcurrencyLimit uint32 `protobuf:"varint,15,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -775,6 +788,13 @@ func (x *Task) GetAcceptsBusinessKeys() bool {
 		return x.AcceptsBusinessKeys
 	}
 	return false
+}
+
+func (x *Task) GetConcurrencyLimit() uint32 {
+	if x != nil {
+		return x.ConcurrencyLimit
+	}
+	return 0
 }
 
 // TaskResult is committed as one log entry, or not at all.
@@ -1211,7 +1231,7 @@ func (x *ItemReadResult) GetScan() *ScanResponse {
 	return nil
 }
 
-// StepRequest asks for a TASK_KIND_RESIDENT_STEP task. One StepOutcome answers it.
+// StepRequest asks for a TASK_KIND_RESIDENT_STEP task, or to start a task with a concurrency limit. One StepOutcome answers it.
 type StepRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the worker, and not 0.
@@ -1555,7 +1575,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x04ping\x18\b \x01(\bR\x04ping\x12\x18\n" +
 	"\adrained\x18\t \x01(\bR\adrained\x12\x14\n" +
 	"\x05error\x18\n" +
-	" \x01(\tR\x05error\"\xd7\x01\n" +
+	" \x01(\tR\x05error\"\x97\x02\n" +
 	"\fRegistration\x12\x1f\n" +
 	"\vworker_name\x18\x01 \x01(\tR\n" +
 	"workerName\x12\x1a\n" +
@@ -1563,7 +1583,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05types\x18\x03 \x03(\v2\x18.keelson.v1.WorkflowTypeR\x05types\x12\x14\n" +
 	"\x05sinks\x18\x04 \x03(\tR\x05sinks\x12,\n" +
 	"\x12retired_task_count\x18\x05 \x01(\rR\x10retiredTaskCount\x12\x16\n" +
-	"\x06tables\x18\x06 \x03(\tR\x06tables\"\xf3\x01\n" +
+	"\x06tables\x18\x06 \x03(\tR\x06tables\x12>\n" +
+	"\x1bsupports_concurrency_limits\x18\a \x01(\bR\x19supportsConcurrencyLimits\"\xf3\x01\n" +
 	"\fWorkflowType\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amethods\x18\x02 \x03(\tR\amethods\x12,\n" +
@@ -1577,7 +1598,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelson.v1.NodeAddressR\x05nodes\"J\n" +
 	"\vNodeAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xb0\x03\n" +
+	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xdd\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.keelson.v1.TaskKindR\x04kind\x12\x12\n" +
@@ -1595,7 +1616,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\rfailure_count\x18\v \x01(\rR\ffailureCount\x12&\n" +
 	"\x0fstep_request_id\x18\f \x01(\x04R\rstepRequestId\x12\x14\n" +
 	"\x05table\x18\r \x01(\tR\x05table\x122\n" +
-	"\x15accepts_business_keys\x18\x0e \x01(\bR\x13acceptsBusinessKeys\"\xf4\x02\n" +
+	"\x15accepts_business_keys\x18\x0e \x01(\bR\x13acceptsBusinessKeys\x12+\n" +
+	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimit\"\xf4\x02\n" +
 	"\n" +
 	"TaskResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

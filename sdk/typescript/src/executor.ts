@@ -11,6 +11,7 @@ import {
   TaskResultSchema,
 } from "./gen/keelson/v1/worker_pb.js";
 import { decodeInput, decodeJson } from "./json.js";
+import type { ConcurrencyLimiter } from "./limiter.js";
 import { type ItemReader, Step } from "./step.js";
 import type { Stream } from "./stream.js";
 import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
@@ -28,6 +29,7 @@ export class FencedError extends Error {
 export interface Registry {
   workflows: Map<string, AnyWorkflow>;
   sinks: Map<string, Sink>;
+  limiter: ConcurrencyLimiter;
 }
 
 /** Runs the tasks and deliveries of one stream. */
@@ -38,7 +40,7 @@ export class Executor {
   #lastRequestId = 0n;
 
   constructor(
-    private readonly stream: Stream,
+    private readonly stream: Pick<Stream, "send">,
     private readonly registry: Registry,
   ) {}
 
@@ -86,6 +88,10 @@ export class Executor {
       // A run function that returns because it was cancelled has not completed its workflow.
       signal.throwIfAborted();
       return create(TaskResultSchema, { id: task.id });
+    }
+    if (task.concurrencyLimit > 0) {
+      await this.registry.limiter.acquire(task.concurrencyLimit, signal);
+      await this.#sendRequest(signal, (id) => this.stream.send({ stepRequests: [{ id, runTaskId: task.id }] }));
     }
     const readItems: ItemReader = (read) =>
       this.#sendRequest(signal, (id) => this.stream.send({ reads: [{ ...read, id, taskId: task.id }] }));

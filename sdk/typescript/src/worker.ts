@@ -7,6 +7,7 @@ import { type ConnectionOptions, getEndpoints } from "./connection.js";
 import { checkInteger, checkString, formatError } from "./encoding.js";
 import { Executor, type Registry } from "./executor.js";
 import { type NodeBatch, type Registration, RegistrationSchema } from "./gen/keelson/v1/worker_pb.js";
+import { ConcurrencyLimiter } from "./limiter.js";
 import { getDefaults } from "./state.js";
 import { RegistrationError, Stream } from "./stream.js";
 import type { AnyWorkflow, Sink } from "./workflow.js";
@@ -66,6 +67,7 @@ class Worker {
     this.#registry = {
       workflows: new Map(workflows.map((workflow) => [workflow.name, workflow])),
       sinks: new Map(Object.entries(sinks)),
+      limiter: new ConcurrencyLimiter(),
     };
     if (this.#registry.workflows.size < workflows.length) throw new TypeError("two workflows have the same name");
     for (const workflow of workflows) checkWorkflow(workflow);
@@ -73,6 +75,7 @@ class Worker {
       workerName: options.name ?? `${hostname()}-${randomUUID().slice(0, 8)}`,
       tables: options.tables,
       sinks: Object.keys(sinks),
+      supportsConcurrencyLimits: true,
       types: workflows.map(({ name, methods, handlerTimeoutMs, maxAttempts, run, residentIds }) => ({
         name,
         methods: Object.keys(methods),

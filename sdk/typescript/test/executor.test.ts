@@ -1,0 +1,49 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate, setTimeout } from "node:timers/promises";
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
+import { Executor, type Registry } from "../src/executor.js";
+import { NodeBatchSchema, type WorkerBatch, WorkerBatchSchema } from "../src/gen/keelson/v1/worker_pb.js";
+import { ConcurrencyLimiter } from "../src/limiter.js";
+import type { AnyWorkflow } from "../src/workflow.js";
+
+/** Returns an executor whose node the test plays. */
+function startExecutor(registry: Registry) {
+  const sent: WorkerBatch[] = [];
+  const send = (content: MessageInitShape<typeof WorkerBatchSchema>) => {
+    sent.push(create(WorkerBatchSchema, content));
+  };
+  const executor = new Executor({ send }, registry);
+  const deliverBatch = (content: MessageInitShape<typeof NodeBatchSchema>) => {
+    executor.handleBatch(create(NodeBatchSchema, content));
+    return setImmediate();
+  };
+  return { sent, deliverBatch };
+}
+
+test("a slow sink reports its progress before the end of the delivery", async () => {
+  const sinks = new Map([["sink", () => setTimeout(400)]]);
+  const { sent, deliverBatch } = startExecutor({ workflows: new Map(), sinks, limiter: new ConcurrencyLimiter() });
+  const effects = Array(10).fill({ payload: new TextEncoder().encode("1") });
+  await deliverBatch({ deliveries: [{ id: 1n, sink: "sink", effects }] });
+  while (sent.length === 0) await setTimeout(10);
+  const result = sent[0]?.deliveryResults[0];
+  assert.equal(result?.error, "");
+  assert.ok(result.deliveredCount > 0 && result.deliveredCount < effects.length, `${result.deliveredCount} effects`);
+});
+
+test("tasks with a concurrency limit of 1 start one at a time, on all streams", async () => {
+  let startCount = 0;
+  const hang = () => new Promise(() => startCount++);
+  const workflow: AnyWorkflow = { name: "type", createState: () => ({}), methods: { hang } };
+  const registry = { workflows: new Map([["type", workflow]]), sinks: new Map(), limiter: new ConcurrencyLimiter() };
+  const [first, second] = [startExecutor(registry), startExecutor(registry)];
+  const tasks = [{ id: 7n, type: "type", method: "hang", concurrencyLimit: 1 }];
+  await first.deliverBatch({ tasks });
+  await second.deliverBatch({ tasks });
+  assert.deepEqual([first.sent.length, second.sent.length, startCount], [1, 0, 0]);
+  await first.deliverBatch({ stepOutcomes: [{ id: first.sent[0]?.stepRequests[0]?.id }] });
+  assert.deepEqual([second.sent.length, startCount], [0, 1]);
+  await first.deliverBatch({ cancelledIds: [7n] });
+  assert.equal(second.sent[0]?.stepRequests[0]?.runTaskId, 7n);
+});
