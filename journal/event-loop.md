@@ -66,10 +66,10 @@ rate. So the pacer measures. It runs the opposite mode for 25 ms now and then, a
 | Change | Gain | Method |
 |---|---|---|
 | The loop | Switches an operation: 13 to 6.6 for one caller, 12 to 5.7 at 2,000 ops/s, 4.6 to 2.5 at 12,000, 1.2 to 0.8 at 40,000. CPU at 40,000: 67 to 49 µs | One pair of runs |
-| Pacing by the cores' utilization, from 30% | At 4,000 ops/s with 4 clients: 237 and 239 µs against 368 and 401; 2.8 and 3.3 packets against 4.6 and 4.8; median read 4.6 and 3.1 ms against 1.6 and 1.0 | Two clusters; includes the loop |
+| Pacing by the cores' utilization, from 30% | At 4,000 ops/s with 4 clients: 237 and 239 µs against 368 and 401; 2.8 and 3.3 packets against 4.6 and 4.8; median read 4.6 and 3.1 ms against 1.6 and 1.0 | Two clusters; includes the loop, and the interval was still linear |
 | One path for gets and scans, whose round and load overlap | 3 fewer allocations an operation. A cold read needs one cycle less by construction; its latency was not measured apart | Counts |
 | Yielding every 6 ms only in parked goroutines | 12% fewer switches, and 0 to 6% less CPU time | Two clusters |
-| Reusing the memory of loaded ranges | 4.1 to 4.6 KB allocated for each cold operation before, 2.5 to 2.8 KB after | Counts |
+| Reusing the memory of loaded ranges | They were 38% of the allocated bytes. An operation beyond memory went from 4.1 to 4.6 KB to 2.5 to 2.8 KB, with changes of the engine in between | Allocation profile; counts |
 | No bare ACK for a peer's input | 13% fewer packets for one caller, 3 to 8% at 2,000 ops/s; CPU time unchanged | Two clusters |
 | Polling again before a paced cycle executes | Read p50 7% and p99 12 to 16% lower, at the same CPU time | Switching |
 
@@ -77,6 +77,35 @@ rate. So the pacer measures. It runs the opposite mode for 25 ms now and then, a
 when that empties a socket which has received two small segments, a moment before the cycle's own packet. Reading with `MSG_PEEK`, and
 discarding at the next read, left 0.02. The same would save 0.2 packets on client connections, but the input that remains needs a
 periodic sweep against a closed window, and that is cheap only for peers.
+
+## Against 0.2.0
+
+The builds also differ in their storage engine, so the profile's samples are split by stack. `tracking` in memory on 3 nodes of 2 cores, with 256
+clients and 42,000 ops/s offered, in three alternating runs. The host was at its slowest: the generator needed 43 to 61 µs an operation instead of 26, and
+was saturated, so the runs have no useful latency.
+
+| µs an operation | Event loop | 0.2.0 |
+|---|---|---|
+| Everything but storage | 80, 69, 64 | 95, 65, 66 |
+| Sending | 22, 18, 19 | 21, 17, 17 |
+| Receiving | 8, 7, 6 | 11, 8, 7 |
+| Protocol, encoding and services | 31, 26, 26 | 35, 25, 24 |
+| WAL syncs | 7, 7, 7 | 10, 8, 8 |
+| Scheduler and sleeping | 8, 5, 7 | 14, 6, 7 |
+| Collector and page faults | 3, 7, 0 | 4, 2, 3 |
+| Storage | 22, 21, 16 | 34, 32, 33 |
+
+So where the old batch loop ran, the new one is no measurable gain. The gain is at every load below that, and with few connections. What is left is one
+receive and one send for each client request, and cache misses: no function of the third row has more than 1.3% of the profile.
+
+| Other loads | Event loop | 0.2.0 |
+|---|---|---|
+| One caller on tmpfs, two clusters: read p50, ms | 0.38, 0.40, 0.31, 0.32 | 0.39, 0.39, 0.33, 0.34 |
+| The same: write p50, ms | 0.53, 0.58, 0.44, 0.46 | 0.54, 0.58, 0.49, 0.50 |
+| `kv` on 3 one-core nodes, 2,048 in flight: thousand ops/s | 166, 154 | 139, 127 |
+| The same with 250,000 ops/s offered: goodput | 145, 156 | 153, 162 |
+| `workflow` with 512 in flight, two clusters: thousand steps/s | 34.7, 29.9 | 35.2, 28.8 |
+| Context switches of an idle node, each second | 40 | 43 |
 
 ## No gain
 
@@ -95,5 +124,5 @@ periodic sweep against a closed window, and that is cheap only for peers.
   A write would then wait for one given follower instead of the faster of two, and would need hedging.
 - **WAL writes through AIO.** It would save two or three switches a sync, but `io_submit` can wait for the file system's journal, and a stalled disk
   would then stop liveness.
-- **The client.** Its profile is a third system calls, and otherwise flat. Its one avoidable call, a read that finds nothing, is about 3% of it.
+- **The client.** Its profile is a third system calls, and otherwise flat. Its one avoidable call, a read that finds nothing, is an estimated 3% of it.
 - **gRPC.** gateway.md still holds: only another HTTP/2 server would change its cost.
