@@ -19,7 +19,7 @@ type garbageLimiter struct {
 func (l *garbageLimiter) adjustPercent() {
 	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	runtimemetrics.Read(samples)
-	const step = 20 // A change stops the world, so small ones are skipped.
+	const step = 10 // A change stops the world, so small ones are skipped.
 	percent := 100 * l.limitBytes / max(samples[0].Value.Uint64(), 1) / step * step
 	percent = min(max(percent, minGarbagePercent), maxGarbagePercent)
 	if percent != l.percent {

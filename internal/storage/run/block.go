@@ -50,10 +50,17 @@ type BlockDecoder struct {
 	rows               []partition.Mutation
 }
 
-// MeasureMemory returns the approximate size of the decoder's buffers.
-func (d *BlockDecoder) MeasureMemory() int {
-	const rowBytes = 56
-	return cap(d.payload) + cap(d.keys) + cap(d.rows)*rowBytes
+// Reset prepares d for a pool. It keeps only buffers of a usual size, and no pointer that the collector would follow.
+func (d *BlockDecoder) Reset() {
+	const maxKeptRowCount, maxKeptBytes = 128, 32 << 10
+	clear(d.rows)
+	d.rows = d.rows[:0]
+	if cap(d.rows) > maxKeptRowCount || cap(d.keys) > maxKeptBytes {
+		d.rows, d.keys = nil, nil
+	}
+	if cap(d.payload) > maxKeptBytes {
+		d.payload = nil
+	}
 }
 
 // DecodeBlock verifies a block of index and returns its rows within bounds, in key order. They refer to block and to d.
@@ -84,6 +91,7 @@ func hashBlock(salt uint64, blockNumber int, block []byte) uint64 {
 }
 
 func (d *BlockDecoder) decodeRows(payload []byte, bounds Bounds) (isValid bool) {
+	clear(d.rows)
 	d.rows = d.rows[:0]
 	d.keys = d.keys[:0]
 	d.key = d.key[:0]

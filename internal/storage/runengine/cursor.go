@@ -20,8 +20,6 @@ const (
 	minWindowBytes, maxWindowBytes = 16 << 10, 128 << 10
 	// maxTransferBytes bounds the bytes that a driver's loop decodes for one read.
 	maxTransferBytes = 64 << 10
-	// maxPooledDecoderBytes keeps the memory of large values out of the pool.
-	maxPooledDecoderBytes = 96 << 10
 )
 
 // readPurpose tells whose read a cursor serves.
@@ -136,9 +134,8 @@ func (c *runCursor) Close() {
 	}
 	c.buffer.release()
 	c.cursorPosition = cursorPosition{}
-	if c.decoder.MeasureMemory() <= maxPooledDecoderBytes {
-		cursorPool.Put(c)
-	}
+	c.decoder.Reset()
+	cursorPool.Put(c)
 }
 
 // ReadRows implements engine.Cursor.

@@ -19,8 +19,6 @@ const (
 	largeMergeBytes = 16 << 20
 	// mergeRetryDelay follows a lack of space.
 	mergeRetryDelay = time.Second
-	// maxChargedTime limits what one interval of a merge is charged, because a long one has waited for the disk.
-	maxChargedTime = 5 * time.Millisecond
 )
 
 // mergeScheduler is the state of all merges. Engine.mutex guards it.
@@ -32,8 +30,7 @@ type mergeScheduler struct {
 	// postponed holds the partitions whose merge has lacked space. They are reviewed again at retryTime.
 	postponed []*partitionState
 	retryTime time.Duration
-	// resumeTime is the end of the time that the paced work of all merges has reserved.
-	resumeTime time.Duration
+	pacer     mergePacer
 }
 
 // mergeJob is a running merge.
@@ -84,7 +81,7 @@ func (e *Engine) runMerges() (hasWorked bool, err error) {
 		return false, nil
 	}
 	start := e.options.GetTime()
-	writer.onWrite = func() { start = e.paceMerge(start) }
+	writer.onWrite = func(byteCount int) { start = e.paceMerge(start, byteCount) }
 	for _, job := range jobs {
 		if err = e.writeMerge(job, writer); err != nil {
 			break
@@ -243,24 +240,4 @@ func (e *Engine) finishMerge(job *mergeJob, err error) {
 	addOwnerLocked(p, output)
 	runs := removeRanges(p.current.runs, job.remaining, func(sequence uint64, _ *segment) bool { return job.includesRun(sequence) })
 	e.installLocked(p, insertSegments(runs, job.getOutputSequence(), output), p.current.progress)
-}
-
-// paceMerge leaves the processors to requests for long enough that merges keep to their share. The merge has worked
-// since start. It returns the time at which the merge resumes.
-func (e *Engine) paceMerge(start time.Duration) time.Duration {
-	now := e.options.GetTime()
-	cores := e.common.GetBackgroundCores()
-	if cores == 0 || e.behindCount.Load() > 0 {
-		return now
-	}
-	busyTime := min(now-start, maxChargedTime)
-	e.mutex.Lock()
-	e.merges.resumeTime = max(e.merges.resumeTime, now-busyTime) + time.Duration(float64(busyTime)/cores)
-	delay := e.merges.resumeTime - now
-	e.mutex.Unlock()
-	if delay <= 0 {
-		return now
-	}
-	e.options.Sleep(delay)
-	return e.options.GetTime()
 }

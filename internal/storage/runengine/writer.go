@@ -28,7 +28,7 @@ type extentWriter struct {
 	// sharedFile takes this writer's small outputs.
 	sharedFile *dataFile
 	// onWrite, which may be nil, runs after each write to the disk.
-	onWrite func()
+	onWrite func(byteCount int)
 
 	// buffer holds the bytes that follow the first fileBytes of file.
 	file      *dataFile
@@ -225,7 +225,7 @@ func (w *extentWriter) flushBatch() error {
 	e.mutex.Unlock()
 	w.buffer = w.buffer[:0]
 	if w.onWrite != nil {
-		w.onWrite()
+		w.onWrite(len(pages))
 	}
 	return nil
 }
