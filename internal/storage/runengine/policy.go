@@ -14,8 +14,10 @@ type mergeRule struct {
 }
 
 // journal/storage-engine.md compares the rules. A partition that is read, which only a primary is, follows eagerRule.
+// That saves more disk reads than CPU time, so a node that is short of the latter uses busyRule instead.
 var (
 	eagerRule = mergeRule{width: 2, ratio: 0.1}
+	busyRule  = mergeRule{width: 3, ratio: 0.25}
 	lazyRule  = mergeRule{width: 8, ratio: 0.5}
 )
 
@@ -29,7 +31,7 @@ const (
 	// maxMergeWidth bounds the read buffers of a merge.
 	maxMergeWidth = 32
 	// From behindRunCount runs in any partition on, merges are not paced. From congestedRunCount on, writes are refused.
-	behindRunCount, congestedRunCount = 28, 96
+	behindRunCount, congestedRunCount = 40, 96
 )
 
 // policyState is what the merge policy knows about a partition besides its version.
@@ -73,16 +75,24 @@ func (m *mergePlan) getOutputSequence() uint64 {
 	return m.highSequence
 }
 
+func (e *Engine) selectRule(p *partitionState) mergeRule {
+	switch {
+	case p.policy.eagerCommitsLeft == 0 || e.behindCount.Load() > 0:
+		return lazyRule
+	case e.common.GetBackgroundCores() != 0:
+		return busyRule
+	default:
+		return eagerRule
+	}
+}
+
 // planMerge returns false if the partition needs no merge that can start now.
 func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePlan, isNeeded bool) {
 	runs := p.current.runs
 	if len(runs) == 0 {
 		return plan, false
 	}
-	rule := lazyRule
-	if p.policy.eagerCommitsLeft > 0 {
-		rule = eagerRule
-	}
+	rule := e.selectRule(p)
 	if len(p.merges) == 0 && !p.policy.isCopying {
 		if plan, isNeeded = e.planRewrite(p, rule); isNeeded && plan.inputBytes <= maxInputBytes {
 			return plan, true
