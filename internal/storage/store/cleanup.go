@@ -45,6 +45,9 @@ func (s *Shard) removeCommittedJobs() (hasMore bool) {
 		if count == maxCleanupCount {
 			return true
 		}
+		if job := s.jobs[0]; job.table != nil && !job.isRead {
+			job.table.releaseChunks()
+		}
 		p := s.jobs[0].partition
 		p.jobs = fifo.DropPrefix(p.jobs, 1)
 		s.jobs = fifo.DropPrefix(s.jobs, 1)

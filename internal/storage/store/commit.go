@@ -27,8 +27,10 @@ type commitJob struct {
 	layer atomic.Pointer[layer]
 	// table is the layer's memtable, and replaced the ranges of its chunk. They outlast the commit, which another goroutine
 	// can finish between two calls of Get in one event.
-	table     *memtable
-	replaced  keys.RangeSet
+	table    *memtable
+	replaced keys.RangeSet
+	// isRead is true if a read outside the shard has taken the layer, which may then be in use at any later time.
+	isRead    bool
 	partition *partitionStore
 	sizeBytes int64
 	snapshot  *snapshotRead

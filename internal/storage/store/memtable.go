@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
 
 	"github.com/google/btree"
 	"github.com/zeebo/xxh3"
@@ -191,7 +192,7 @@ func (m *memtable) appendRecord(key []byte, valueLength, spareBytes int) (rowAdd
 		} else {
 			m.openChunk = index
 		}
-		m.chunks = append(m.chunks, make([]byte, 0, chunkBytes))
+		m.chunks = append(m.chunks, allocateChunk(chunkBytes))
 		m.sizeBytes += int64(chunkBytes)
 	}
 	offset := len(m.chunks[index])
@@ -204,6 +205,26 @@ func (m *memtable) appendRecord(key []byte, valueLength, spareBytes int) (rowAdd
 	m.dataBytes += int64(len(key) + valueLength)
 	m.recordCount++
 	return rowAddress(index<<chunkOffsetBits | offset>>2), record
+}
+
+// chunkPool holds chunks of maxChunkBytes, which would otherwise be a fifth of a busy node's garbage.
+var chunkPool = sync.Pool{New: func() any { return new([maxChunkBytes]byte) }}
+
+func allocateChunk(size int) []byte {
+	if size == maxChunkBytes {
+		return chunkPool.Get().(*[maxChunkBytes]byte)[:0]
+	}
+	return make([]byte, 0, size)
+}
+
+// releaseChunks ends the use of the memtable and of all keys and values that it has returned.
+func (m *memtable) releaseChunks() {
+	for _, chunk := range m.chunks {
+		if cap(chunk) == maxChunkBytes {
+			chunkPool.Put((*[maxChunkBytes]byte)(chunk[:maxChunkBytes]))
+		}
+	}
+	m.chunks = nil
 }
 
 // iterateRecords yields the records that are not removed, in the order of their creation.

@@ -70,6 +70,7 @@ func (p *partitionStore) appendLayers(layers []*layer) []*layer {
 		if pending == nil {
 			break
 		}
+		p.jobs[index].isRead = true
 		layers = append(layers, pending)
 	}
 	return layers
