@@ -2,6 +2,7 @@ package activation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -106,4 +107,88 @@ func TestHangingWorkDelaysOnlyItsOwnKind(t *testing.T) {
 	f.finishTask(f.takeTask(), &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{Sink: "other-sink"}}})
 	f.expectCode(response, wire.Code_CODE_OK)
 	testutil.RequireValue(t, "the count of deliveries to the other sink", len(f.deliveries), 1)
+}
+
+func TestWaitingCallsLeaveRoomForOtherTypes(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, addOtherType)
+	largeInput := strings.Repeat("x", 1<<20)
+	var last *reply
+	for index := range defaultMaxCallBytes>>20 + 1 {
+		last = f.submitRequest(makeCall(fmt.Sprint(index), largeInput))
+	}
+	f.expectCode(last, wire.Code_CODE_OVERLOADED)
+	f.takeTasks()
+	response := f.submitRequest(makeOtherCall("victim"))
+	f.finishTask(f.takeTask(), makeState("1"))
+	f.expectCode(response, wire.Code_CODE_OK)
+}
+
+// sendFromWorkflow commits a step of senderID that sends a message to receiverID.
+func (f *fixture) sendFromWorkflow(senderID, receiverID string) {
+	effect := &keelsonv1.Effect{WorkflowType: testType, WorkflowId: receiverID, Method: "method"}
+	f.expectCode(f.runCall(senderID, &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{effect}}), wire.Code_CODE_OK)
+}
+
+// answerTransfers answers the transfers that have been sent, and returns their number.
+func (f *fixture) answerTransfers(response *wire.TransferResponse) int {
+	transfers := f.transfers
+	f.transfers = nil
+	for _, sent := range transfers {
+		f.service.FinishTransfer(sent.id, response)
+	}
+	return len(transfers)
+}
+
+func TestBusyReceiverDelaysNoOtherReceiver(t *testing.T) {
+	const senderCount = maxPoolSlots + 100
+	f := newFixture(t)
+	f.addWorker(1)
+	for index := range senderCount {
+		f.sendFromWorkflow(fmt.Sprint(index), "busy")
+	}
+	expectImmediateTransfer := func() {
+		t.Helper()
+		pending := f.transfers
+		f.transfers = nil
+		f.sendFromWorkflow("victim", "idle")
+		testutil.RequireValue(t, "the count of transfers to another receiver", f.answerTransfers(&wire.TransferResponse{AcceptedCount: 1}), 1)
+		f.transfers = pending
+	}
+	expectImmediateTransfer()
+
+	const refusalSeconds = 10
+	attemptCount := 0
+	for range refusalSeconds * 10 {
+		attemptCount += f.answerTransfers(&wire.TransferResponse{Error: "the inbox is full"})
+		f.advanceTime(100 * time.Millisecond)
+	}
+	if limit := (refusalSeconds + 1) * maxReceiverOutboxes; attemptCount > limit {
+		t.Errorf("a receiver that refuses got %d transfers in %d s; the limit is %d", attemptCount, refusalSeconds, limit)
+	}
+	expectImmediateTransfer()
+
+	acceptedCount := 0
+	for range senderCount {
+		acceptedCount += f.answerTransfers(&wire.TransferResponse{AcceptedCount: 1})
+		f.advanceTime(10 * time.Millisecond)
+	}
+	testutil.RequireValue(t, "the count of accepted transfers", acceptedCount, senderCount)
+	f.advanceTime(time.Minute)
+	f.expectIdle()
+}
+
+func TestSendersThatNeverFinishTakeTurnsWithOthers(t *testing.T) {
+	const senderCount = maxReceiverOutboxes + 1
+	f := newFixture(t)
+	f.addWorker(1)
+	for range 2 {
+		for index := range senderCount {
+			f.sendFromWorkflow(fmt.Sprint(index), "busy")
+		}
+	}
+	f.answerTransfers(&wire.TransferResponse{AcceptedCount: 1})
+	f.advanceTime(time.Millisecond)
+	isLast := func(sent sentTransfer) bool { return sent.request.SenderId == fmt.Sprint(senderCount-1) }
+	testutil.RequireValue(t, "the last sender has its turn", slices.ContainsFunc(f.transfers, isLast), true)
 }

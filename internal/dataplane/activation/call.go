@@ -13,14 +13,33 @@ import (
 
 // Bounds on the calls that wait for a step.
 const (
-	maxCallsPerWorkflow  = 1 << 12
-	maxCallsPerShard     = 1 << 16
-	maxCallBytesPerShard = 64 << 20
+	maxCallsPerWorkflow = 1 << 12
+	defaultMaxCallBytes = 64 << 20
+	// callOverheadBytes is added to the size of each call's input, so that Config.MaxCallBytes also bounds their number.
+	callOverheadBytes = 256
 )
+
+// tableUsage is shared by the pools of one table.
+type tableUsage struct{ poolCount, callBytes int }
+
+// hasRoomForCall lets a table take no more than it leaves free, and a type no more than its table could still add. One
+// type can therefore take a third of the limit, and there is room for the next, however many hang.
+func (s *Service) hasRoomForCall(target *pool) bool {
+	return target.callBytes < s.config.MaxCallBytes-s.queuedCallBytes-target.usage.callBytes
+}
+
+func (s *Service) countCall(counted *call, sign int) {
+	byteCount := sign * (len(counted.input) + callOverheadBytes)
+	s.queuedCallCount += sign
+	s.queuedCallBytes += byteCount
+	counted.pool.callBytes += byteCount
+	counted.pool.usage.callBytes += byteCount
+}
 
 // call is a client's Call, or a step that a Run function requested. It is in memory only.
 type call struct {
 	link    link[*call]
+	pool    *pool
 	respond partition.Responder
 	method  string
 	input   []byte
@@ -64,11 +83,14 @@ func (s *Service) handleCall(primary *primaryState, request *wire.Request, respo
 	if !s.config.Items.AdmitOperation(primary.Primary, &added.operation, respond) {
 		return nil
 	}
-	if s.queuedCallCount >= maxCallsPerShard || s.queuedCallBytes >= maxCallBytesPerShard {
-		respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("%d calls wait for workers", s.queuedCallCount)))
+	workflow := s.loadInstance(primary, instanceKey{body.Type, body.Id})
+	if !s.hasRoomForCall(workflow.pool) {
+		respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("calls of %d bytes wait for workers of this type, and %d bytes in its table",
+			workflow.pool.callBytes, workflow.pool.usage.callBytes)))
+		s.retainInstance(workflow)
 		return nil
 	}
-	s.pushCall(s.loadInstance(primary, instanceKey{body.Type, body.Id}), added)
+	s.pushCall(workflow, added)
 	return nil
 }
 
@@ -81,8 +103,8 @@ func (s *Service) pushCall(workflow *instance, added *call) {
 	added.arrival = s.config.Now()
 	added.inboxPosition = workflow.removedMessageCount + workflow.control.countMessages()
 	workflow.calls.pushEntry(&added.link, added)
-	s.queuedCallCount++
-	s.queuedCallBytes += len(added.input)
+	added.pool = workflow.pool
+	s.countCall(added, 1)
 	if workflow.waitLink.owner == nil {
 		s.advanceWorkflow(workflow)
 	}
@@ -90,8 +112,7 @@ func (s *Service) pushCall(workflow *instance, added *call) {
 
 func (s *Service) removeCall(removed *call) *call {
 	removed.link.unlinkEntry()
-	s.queuedCallCount--
-	s.queuedCallBytes -= len(removed.input)
+	s.countCall(removed, -1)
 	return removed
 }
 

@@ -156,9 +156,14 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		stored.FailureCount = 0
 		stored.LastError = ""
 		source.pool.failureCount = 0
+		if source.receiver != nil {
+			source.receiver.clearFailures()
+		}
 		source.effectLimit = min(2*source.effectLimit, maxDeliveryEffects)
 	}
 	failed := deliveredCount < source.sentCount && (deliveredCount == 0 || failure != "")
+	// A sender that never runs out of messages must not keep the others from the receiver.
+	mustYield := source.receiver != nil && source.receiver.queue != nil
 	switch {
 	case stored.Head == stored.Tail:
 		batch.Delete(s.makeOutboxKey(primary, key, kindOutbox))
@@ -168,15 +173,14 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		stored.FailureCount++
 		stored.LastError = truncateError(failure)
 		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, computeBackoff(stored.FailureCount, maxEffectBackoff))
-		source.pool.failureCount++
-		if source.pool.failureCount >= maxPoolFailures {
-			source.pool.pausedUntil = s.config.Now() + poolPause
-		}
+		s.countFailure(source)
+	case mustYield:
+		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, 0)
 	default:
 		batch.Put(s.makeOutboxKey(primary, key, kindOutbox), s.encodeRecord(stored))
 	}
 	proposeBatch(primary, batch, nil)
-	if failed || stored.Head == stored.Tail {
+	if failed || mustYield || stored.Head == stored.Tail {
 		s.unloadOutbox(source)
 	} else {
 		s.deliverOutbox(source)

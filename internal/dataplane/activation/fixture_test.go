@@ -246,7 +246,7 @@ func (f *fixture) expectIdle() {
 	f.Helper()
 	s := f.service
 	state := s.primaries[f.primary.GetID()]
-	if len(state.instances)+len(state.outboxes)+len(state.queues)+len(s.pools)+s.timedTasks.length+s.queuedCallCount+s.queuedCallBytes != 0 {
+	if len(state.instances)+len(state.outboxes)+state.queueList.length+len(state.queues)+len(s.pools)+len(s.tables)+s.timedTasks.length+s.queuedCallCount+s.queuedCallBytes != 0 {
 		f.Fatalf("the service holds %d instances, %d outboxes, %d queues, %d pools, %d tasks and %d calls, expected none",
 			len(state.instances), len(state.outboxes), len(state.queues), len(s.pools), s.timedTasks.length, s.queuedCallCount)
 	}

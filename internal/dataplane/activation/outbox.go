@@ -41,6 +41,8 @@ type outbox struct {
 	waitLink    link[waiter]
 	slot        link[*primaryState]
 	reservation reservation
+	// receiver is nil for a sink.
+	receiver *receiver
 	// delivery carries the first sentCount effects, to member unless it is a transfer.
 	delivery  *task
 	member    *poolMember
@@ -167,7 +169,7 @@ func (s *Service) releaseEffects(primary *primaryState, outboxes []storedOutbox)
 			s.deliverOutbox(loaded)
 		case !changed.created:
 			// The outbox is in the schedule.
-		case s.loadPool(primary, changed.key.destination).acceptsNewWork(s.config.Now()):
+		case s.loadPool(primary, changed.key.destination).acceptsNewWork(s.config.Now()) && s.findFullReceiver(primary, changed.key) == nil:
 			s.startOutbox(primary, changed.key)
 		default:
 			s.scheduleEntry(primary, changed.key.destination, makeOutboxEntry(primary, changed.key, changed.control.WakeTime))
@@ -181,6 +183,9 @@ func (s *Service) startOutbox(primary *primaryState, key outboxKey) {
 	}
 	started := &outbox{primary: primary, key: key, pool: s.loadPool(primary, key.destination)}
 	started.pool.referenceCount++
+	if key.destination.kind == poolOfTransfers {
+		started.receiver = s.acquireReceiver(primary, key.getReceiverKey())
+	}
 	started.pool.slots.pushEntry(&started.slot, primary)
 	if primary.outboxes == nil {
 		primary.outboxes = map[outboxKey]*outbox{}
@@ -201,4 +206,7 @@ func (s *Service) unloadOutbox(target *outbox) {
 	delete(target.primary.outboxes, target.key)
 	s.releaseSlot(target.pool, &target.slot)
 	s.releasePool(target.pool)
+	if target.receiver != nil {
+		s.releaseReceiver(target.primary, target.receiver)
+	}
 }

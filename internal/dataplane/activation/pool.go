@@ -59,6 +59,9 @@ type pool struct {
 	dueQueues list[*queue]
 	// slots are held by the instances and outboxes that the schedule has started.
 	slots list[*primaryState]
+	// callBytes is the size of the calls that wait for a step or its result.
+	callBytes int
+	usage     *tableUsage
 	// transfers is the budget of a pool of transfers.
 	transfers budget
 	// balanceTime is the time from which resident workflows move to a worker that has joined, or 0.
@@ -97,7 +100,11 @@ func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
 	identifier := poolID{primary.GetTable().GetName(), key}
 	result := s.pools[identifier]
 	if result == nil {
-		result = &pool{poolID: identifier}
+		if s.tables[identifier.table] == nil {
+			s.tables[identifier.table] = &tableUsage{}
+		}
+		result = &pool{poolID: identifier, usage: s.tables[identifier.table]}
+		result.usage.poolCount++
 		s.pools[identifier] = result
 		s.poolList.pushEntry(&result.link, result)
 		for candidate := range s.workerList.iterateValues() {
@@ -212,6 +219,9 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 		}
 		delete(s.pools, target.poolID)
 		target.link.unlinkEntry()
+		if target.usage.poolCount--; target.usage.poolCount == 0 {
+			delete(s.tables, target.table)
+		}
 		return
 	}
 	if target.dueQueues.length > 0 {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"container/heap"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -43,19 +42,46 @@ const (
 
 // queue is the position of a primary in one queue. It exists only while the queue has entries to visit.
 type queue struct {
-	primary *primaryState
-	pool    *pool
+	primary     *primaryState
+	pool        *pool
+	primaryLink link[*queue]
+	// receiver is nil unless the queue visits only the due entries of one receiver (see receiver.go).
+	receiver *receiver
 	// isForTimers selects the timers and the cluster's time. Otherwise the queue visits the other entries, by the age.
 	isForTimers bool
 	// cursor is at most the key of every entry that no instance or outbox in memory is responsible for.
 	cursor       []byte
 	prefixLength int
-	// A queue is either in Service.timedQueues until deadline, or in pool.dueQueues.
+	// A queue is either in Service.timedQueues until deadline, or in pool.dueQueues, or waits for its receiver.
 	deadline  time.Duration
 	heapIndex int
 	dueLink   link[*queue]
 	// isLoading is true while a run waits for a load. Meanwhile the queue need be in neither.
 	isLoading bool
+}
+
+// queuePair holds the queues of one pool. Either may be nil.
+type queuePair struct{ forTimers, forOthers *queue }
+
+func (p *queuePair) selectQueue(isForTimers bool) **queue {
+	if isForTimers {
+		return &p.forTimers
+	}
+	return &p.forOthers
+}
+
+// ownsEntry reports whether the queue visits entry, or passes over it.
+func (l *queue) ownsEntry(entry []byte) bool {
+	if l.receiver != nil {
+		return l.decodeOutboxKey(entry).destinationID == l.receiver.key.workflowID
+	}
+	return isTimerEntry(l.pool.key, entry) == l.isForTimers
+}
+
+func (l *queue) decodeOutboxKey(entry []byte) outboxKey {
+	workflowID, rest := splitID(entry[l.prefixLength+dueTimeBytes:])
+	workflowType, destinationID := splitName(rest)
+	return outboxKey{instanceKey{workflowType, workflowID}, l.pool.key, string(destinationID)}
 }
 
 func (l *queue) getDueTime(key []byte) id.Time {
@@ -83,6 +109,9 @@ func isTimerEntry(key poolKey, entry []byte) bool {
 func (l *queue) isExhausted() bool {
 	if l.cursor == nil {
 		return true
+	}
+	if l.receiver != nil {
+		return l.getDueTime(l.cursor) > l.getTime() // The pool's queue has not passed those entries.
 	}
 	// No wake entry is due later than the longest backoff.
 	return !l.isForTimers && l.pool.key.kind == poolOfType && l.getDueTime(l.cursor) > l.getTime()+convertDuration(maxMessageBackoff)
@@ -147,17 +176,32 @@ func (s *Service) scheduleEntry(primary *primaryState, key poolKey, entry []byte
 
 // rewindQueue lowers the cursor of a queue to entry, and creates the queue if necessary. It retains entry.
 func (s *Service) rewindQueue(primary *primaryState, key poolKey, isForTimers bool, entry []byte) {
-	index := slices.IndexFunc(primary.queues, func(candidate *queue) bool { return candidate.pool.key == key && candidate.isForTimers == isForTimers })
-	if index < 0 {
-		created := &queue{primary: primary, pool: s.loadPool(primary, key), isForTimers: isForTimers, cursor: entry, heapIndex: -1}
-		created.prefixLength = len(makeQueuePrefix(primary, key, 0))
-		created.pool.referenceCount++
-		primary.queues = append(primary.queues, created)
-		s.delayQueue(created, 0)
-	} else if existing := primary.queues[index]; bytes.Compare(entry, existing.cursor) < 0 {
-		existing.cursor = entry
-		if existing.dueLink.owner == nil {
-			s.delayQueue(existing, 0)
+	pair := primary.queues[key]
+	if existing := *pair.selectQueue(isForTimers); existing != nil {
+		s.lowerCursor(existing, entry)
+		return
+	}
+	*pair.selectQueue(isForTimers) = s.createQueue(primary, key, isForTimers, entry)
+	if primary.queues == nil {
+		primary.queues = map[poolKey]queuePair{}
+	}
+	primary.queues[key] = pair
+}
+
+func (s *Service) createQueue(primary *primaryState, key poolKey, isForTimers bool, cursor []byte) *queue {
+	created := &queue{primary: primary, pool: s.loadPool(primary, key), isForTimers: isForTimers, cursor: cursor, heapIndex: -1}
+	created.prefixLength = len(makeQueuePrefix(primary, key, 0))
+	created.pool.referenceCount++
+	primary.queueList.pushEntry(&created.primaryLink, created)
+	s.delayQueue(created, 0)
+	return created
+}
+
+func (s *Service) lowerCursor(target *queue, entry []byte) {
+	if bytes.Compare(entry, target.cursor) < 0 {
+		target.cursor = entry
+		if target.dueLink.owner == nil {
+			s.delayQueue(target, 0)
 		}
 	}
 }
@@ -183,7 +227,18 @@ func (s *Service) removeQueue(target *queue) {
 	if target.heapIndex >= 0 {
 		heap.Remove(&s.timedQueues, target.heapIndex)
 	}
-	target.primary.queues = slices.DeleteFunc(target.primary.queues, func(candidate *queue) bool { return candidate == target })
+	target.primaryLink.unlinkEntry()
+	primary, key := target.primary, target.pool.key
+	if target.receiver != nil {
+		target.receiver.queue = nil
+		primary.removeUnusedReceiver(target.receiver)
+	} else {
+		pair := primary.queues[key]
+		*pair.selectQueue(target.isForTimers) = nil
+		if primary.queues[key] = pair; pair == (queuePair{}) {
+			delete(primary.queues, key)
+		}
+	}
 	s.releasePool(target.pool)
 }
 
@@ -203,6 +258,12 @@ func (s *Service) runQueue(target *queue) {
 	}
 	if target.getDueTime(target.cursor) > now {
 		s.delayQueue(target, time.Millisecond)
+		return
+	}
+	if target.receiver != nil && target.receiver.countRoom(s.config.Now()) == 0 {
+		if pause := target.receiver.getPause(s.config.Now()); pause > 0 {
+			s.delayQueue(target, pause)
+		}
 		return
 	}
 	if !target.pool.hasCapacity(s.config.Now()) {
@@ -227,15 +288,11 @@ func (s *Service) runQueue(target *queue) {
 		s.delayQueue(target, 0)
 	}
 	for _, entry := range entries {
-		if isTimerEntry(key, entry) != target.isForTimers {
-			continue
-		}
-		workflowID, rest := splitID(entry[target.prefixLength+dueTimeBytes:])
 		if key.kind == poolOfType {
+			workflowID, rest := splitID(entry[target.prefixLength+dueTimeBytes:])
 			s.wakeInstance(primary, instanceKey{key.name, workflowID}, dueTimer{target.getDueTime(entry), string(rest)})
 		} else {
-			workflowType, destinationID := splitName(rest)
-			s.startOutbox(primary, outboxKey{instanceKey{workflowType, workflowID}, key, string(destinationID)})
+			s.visitOutboxEntry(target, entry)
 		}
 	}
 }
@@ -244,19 +301,22 @@ func (s *Service) runQueue(target *queue) {
 func (s *Service) readDueEntries(target *queue, now id.Time) (entries [][]byte, cursor []byte, isLoaded bool) {
 	query := partition.Query{RowLimit: expectedDueEntries}
 	query.Range = keys.Range{Start: target.cursor, End: keys.MakePrefixEnd(target.cursor[:target.prefixLength])}
+	scannedCount, entryLimit := 0, queueBatchSize
+	if target.receiver != nil {
+		entryLimit = target.receiver.countRoom(s.config.Now())
+	}
 	isLoaded = target.primary.TryScan(query, func(key, _ []byte) bool {
-		if len(entries) == queueBatchSize || target.getDueTime(key) > now {
+		if scannedCount == queueBatchSize || len(entries) == entryLimit || target.getDueTime(key) > now {
 			cursor = bytes.Clone(key)
 			return false
 		}
-		entries = append(entries, bytes.Clone(key))
+		if scannedCount++; target.ownsEntry(key) {
+			entries = append(entries, bytes.Clone(key))
+		}
 		return true
 	})
 	if key := target.pool.key; key.kind == poolOfType {
 		for _, entry := range entries {
-			if isTimerEntry(key, entry) != target.isForTimers {
-				continue
-			}
 			workflowID, _ := splitID(entry[target.prefixLength+dueTimeBytes:])
 			isLoaded = s.requireInstanceRows(target.primary, instanceKey{key.name, workflowID}) && isLoaded
 		}

@@ -81,6 +81,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	// MaxIdleActivations bounds the idle workflows in memory. 0 means 32,768.
 	MaxIdleActivations int
+	// MaxCallBytes bounds the calls that wait for a step or its result. 0 means 64 MiB.
+	MaxCallBytes int
 }
 
 // GetShardIndex returns the Config.ShardIndex of the service that issued a task, delivery or transfer ID.
@@ -93,6 +95,7 @@ type Service struct {
 	primaries  map[id.Partition]*primaryState
 	workers    map[WorkerID]*worker
 	pools      map[poolID]*pool
+	tables     map[string]*tableUsage
 	poolList   list[*pool]
 	workerList list[*worker]
 
@@ -137,7 +140,12 @@ type primaryState struct {
 	instanceList list[*instance]
 	outboxes     map[outboxKey]*outbox
 	outboxList   list[*outbox]
-	queues       []*queue
+	// queues holds the queues of the pools, and queueList also those of the receivers.
+	queues    map[poolKey]queuePair
+	queueList list[*queue]
+	receivers map[instanceKey]*receiver
+	// failedReceivers is ordered by the time of the last failure.
+	failedReceivers list[*receiver]
 	// numbers, sweep and effectCount are valid once hasCounters is set.
 	hasCounters bool
 	numbers     numberBlock
@@ -159,11 +167,15 @@ func NewService(config Config) *Service {
 	if config.MaxIdleActivations == 0 {
 		config.MaxIdleActivations = defaultMaxIdleActivations
 	}
+	if config.MaxCallBytes == 0 {
+		config.MaxCallBytes = defaultMaxCallBytes
+	}
 	s := &Service{
 		config:     config,
 		primaries:  map[id.Partition]*primaryState{},
 		workers:    map[WorkerID]*worker{},
 		pools:      map[poolID]*pool{},
+		tables:     map[string]*tableUsage{},
 		tasks:      map[uint64]*task{},
 		lastTaskID: uint64(config.ShardIndex),
 		nextSweep:  NoDeadline,
@@ -189,8 +201,8 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 		return
 	}
 	delete(s.primaries, primary.GetID())
-	for len(state.queues) > 0 {
-		s.removeQueue(state.queues[len(state.queues)-1])
+	for stopped := range state.queueList.iterateValues() {
+		s.removeQueue(stopped)
 	}
 	for workflow := range state.instanceList.iterateValues() {
 		s.fenceActivation(workflow, ReasonPrimaryStopped)

@@ -51,6 +51,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activatio
 		Output:             n.hub.NewOutput(func(target workerhub.Flusher) { runner.output.addFlusher(target) }),
 		MeasureWorkerQueue: n.hub.MeasureWorkerQueue,
 		Entropy:            rand.Reader,
+		MaxCallBytes:       int(n.config.MemoryBytes/4) / shardCount,
 		MaxIdleActivations: int(n.config.MemoryBytes/bytesPerIdleActivation) / shardCount,
 	}
 }
