@@ -192,3 +192,33 @@ func TestSendersThatNeverFinishTakeTurnsWithOthers(t *testing.T) {
 	isLast := func(sent sentTransfer) bool { return sent.request.SenderId == fmt.Sprint(senderCount-1) }
 	testutil.RequireValue(t, "the last sender has its turn", slices.ContainsFunc(f.transfers, isLast), true)
 }
+
+func makeSendToType(index int) *wire.Request {
+	request := makeSend("a", "")
+	request.Send.Type = fmt.Sprint("type", index)
+	return request
+}
+
+func TestSendsToUnregisteredTypesAreLimited(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1)
+	for index := range MaxPendingTypes {
+		f.expectCode(f.submitRequest(makeSendToType(index)), wire.Code_CODE_OK)
+	}
+	f.failOver(true)
+	f.advanceTime(time.Second)
+	f.expectCode(f.submitRequest(makeSendToType(MaxPendingTypes)), wire.Code_CODE_RESOURCE_EXHAUSTED)
+	f.expectCode(f.submitRequest(makeSendToType(0)), wire.Code_CODE_OK)
+	f.expectCode(f.submitRequest(makeSend("registered", "")), wire.Code_CODE_OK)
+	f.finishTask(f.takeTask(), makeState("1"))
+
+	f.requestedNames = nil
+	f.advanceTime(sweepInterval)
+	if count := len(f.requestedNames); count > 2*maxDormantPoolsPerSweep {
+		t.Errorf("one sweep has requested workers for %d types; the limit is %d", count, 2*maxDormantPoolsPerSweep)
+	}
+	f.advanceTime(MaxPendingTypes / maxDormantPoolsPerSweep * sweepInterval)
+	testutil.RequireValue(t, "the count of types with a request for a worker", len(f.requestedNames) >= MaxPendingTypes, true)
+	f.addWorker(2, func(registration *keelsonv1.Registration) { registration.Types[0].Name = "type7" })
+	testutil.RequireValue(t, "the type of the task", f.takeTask().Type, "type7")
+}

@@ -45,7 +45,7 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	message := &wire.StoredMessage{Method: body.Method, Payload: body.Input, Cause: s.drawCause(primary)}
 	if next.hasEnded() {
 		s.config.Items.RejectOperation(primary.Primary, &operation, kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, makeEndedError(workflow).Error()), respond)
-	} else if err := s.storeMessage(workflow, batch, &next, message, delay, 0); err != nil {
+	} else if err := s.storeSentMessage(workflow, batch, &next, message, delay); err != nil {
 		// Like a full disk, a full inbox is not logged, so the same request ID can be used again.
 		primary.AddBarrier(kv.RespondAfter(kv.MakeError(wire.Code_CODE_RESOURCE_EXHAUSTED, err.Error()), respond))
 	} else {
@@ -56,6 +56,17 @@ func (s *Service) handleSend(primary *primaryState, request *wire.Request, respo
 	}
 	s.retainInstance(workflow)
 	return nil
+}
+
+// storeSentMessage is storeMessage for a client, which can name any type.
+func (s *Service) storeSentMessage(workflow *instance, batch *partition.Batch, next *control, message *wire.StoredMessage, delay time.Duration) error {
+	queues := workflow.primary.queues
+	if len(queues) >= MaxPendingTypes && workflow.pool.lacksWorker() && queues[workflow.pool.key] == (queuePair{}) {
+		s.reportWaiting(workflow.pool)
+		return fmt.Errorf("no worker has registered the workflow type %q, and its partition has pending work of %d other types and sinks; the limit is %d",
+			workflow.key.workflowType, len(queues), MaxPendingTypes)
+	}
+	return s.storeMessage(workflow, batch, next, message, delay, 0)
 }
 
 // storeMessage appends a message to the inbox, or stores it as a timer. index is unique in batch.

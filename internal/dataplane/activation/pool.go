@@ -30,6 +30,8 @@ const (
 	// After maxPoolFailures consecutive failed deliveries, a pool starts none for poolPause.
 	maxPoolFailures = 64
 	poolPause       = time.Second
+	// maxDormantPoolsPerSweep keeps the cost of a sweep independent of the number of types that clients have named.
+	maxDormantPoolsPerSweep = 64
 )
 
 type poolKey struct {
@@ -49,7 +51,7 @@ type waiter interface{ resumeWork(s *Service) }
 // pool holds the workers for one workflow type or sink, and the work that waits for them.
 type pool struct {
 	poolID
-	link link[*pool]
+	link, sweepLink link[*pool]
 	// referenceCount counts the queues, instances and outboxes.
 	referenceCount int
 	members        []*poolMember
@@ -107,6 +109,7 @@ func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
 		result.usage.poolCount++
 		s.pools[identifier] = result
 		s.poolList.pushEntry(&result.link, result)
+		s.includeInSweeps(result)
 		for candidate := range s.workerList.iterateValues() {
 			candidate.joinPool(result)
 		}
@@ -118,7 +121,14 @@ func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
 func (s *Service) releasePool(target *pool) {
 	target.referenceCount--
 	if target.referenceCount == 0 {
+		s.includeInSweeps(target)
 		s.requestSweep()
+	}
+}
+
+func (s *Service) includeInSweeps(target *pool) {
+	if target.sweepLink.owner != &s.sweptPools {
+		s.sweptPools.pushEntry(&target.sweepLink, target)
 	}
 }
 
@@ -201,6 +211,11 @@ func (s *Service) resumeWaiters(waiters *list[waiter]) {
 
 // reportWaiting is called when work starts to wait in a pool, and by each sweep while it waits.
 func (s *Service) reportWaiting(target *pool) {
+	s.includeInSweeps(target)
+	s.requestWorker(target)
+}
+
+func (s *Service) requestWorker(target *pool) {
 	s.requestSweep()
 	if !target.lacksWorker() {
 		return
@@ -212,6 +227,23 @@ func (s *Service) reportWaiting(target *pool) {
 	}
 }
 
+func (s *Service) sweepPools(now time.Duration) {
+	for range min(s.dormantPools.length, maxDormantPoolsPerSweep) {
+		dormant := s.dormantPools.first.value
+		dormant.sweepLink.unlinkEntry()
+		if dormant.dueQueues.length > 0 {
+			s.dormantPools.pushEntry(&dormant.sweepLink, dormant)
+			s.requestWorker(dormant)
+		}
+	}
+	for candidate := range s.sweptPools.iterateValues() {
+		s.sweepPool(candidate, now)
+	}
+	if s.dormantPools.length > 0 {
+		s.requestSweep()
+	}
+}
+
 func (s *Service) sweepPool(target *pool, now time.Duration) {
 	if target.referenceCount == 0 {
 		for _, left := range target.members {
@@ -219,6 +251,7 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 		}
 		delete(s.pools, target.poolID)
 		target.link.unlinkEntry()
+		target.sweepLink.unlinkEntry()
 		if target.usage.poolCount--; target.usage.poolCount == 0 {
 			delete(s.tables, target.table)
 		}
@@ -241,6 +274,9 @@ func (s *Service) sweepPool(target *pool, now time.Duration) {
 	}
 	if target.waiters.length > 0 || target.dueQueues.length > 0 {
 		s.reportWaiting(target)
+	}
+	if target.lacksWorker() && target.waiters.length == 0 && target.referenceCount > 0 {
+		s.dormantPools.pushEntry(&target.sweepLink, target)
 	}
 }
 

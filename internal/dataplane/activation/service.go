@@ -98,6 +98,9 @@ type Service struct {
 	tables     map[string]*tableUsage
 	poolList   list[*pool]
 	workerList list[*worker]
+	// Each sweep visits all sweptPools and a few dormantPools, which have due entries and no worker. A pool without a worker
+	// and without due work is in neither.
+	sweptPools, dormantPools list[*pool]
 
 	tasks      map[uint64]*task
 	lastTaskID uint64
@@ -271,9 +274,7 @@ func (s *Service) Tick() {
 	if now >= s.nextSweep {
 		s.nextSweep = NoDeadline
 		s.sweepTasks(now)
-		for candidate := range s.poolList.iterateValues() {
-			s.sweepPool(candidate, now)
-		}
+		s.sweepPools(now)
 	}
 	if now >= s.resumeDeadline {
 		s.resumeBudgets()

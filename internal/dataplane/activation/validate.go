@@ -19,6 +19,9 @@ const (
 	// MaxNameBytes applies to types, methods, sinks, timers and workers.
 	MaxNameBytes     = 128
 	MaxInboxMessages = 10_000
+	// MaxPendingTypes is the number of types and sinks with pending work in a partition, at which Send refuses a further
+	// type that has no worker.
+	MaxPendingTypes = 1024
 	// MaxTimers includes delayed messages.
 	MaxTimers = 1000
 	MaxDelay  = 100 * 365 * 24 * time.Hour

@@ -12,6 +12,8 @@ type worker struct {
 	id           WorkerID
 	name         string
 	registration *keelsonv1.Registration
+	// definitions has the registered types, and nil for each sink.
+	definitions map[poolKey]*keelsonv1.WorkflowType
 	// link is in Service.workerList until the worker drains or is removed.
 	link    link[*worker]
 	members []*poolMember
@@ -27,13 +29,8 @@ func (w *worker) joinPool(target *pool) {
 	if tables := w.registration.Tables; len(tables) > 0 && !slices.Contains(tables, target.table) {
 		return
 	}
-	joined := &poolMember{worker: w, pool: target}
-	for _, definition := range w.registration.Types {
-		if target.key == (poolKey{poolOfType, definition.Name}) {
-			joined.definition = definition
-		}
-	}
-	if joined.definition != nil || target.key.kind == poolOfSink && slices.Contains(w.registration.Sinks, target.key.name) {
+	if definition, isRegistered := w.definitions[target.key]; isRegistered {
+		joined := &poolMember{worker: w, pool: target, definition: definition}
 		joined.calls.member, joined.messages.member, joined.reads.member = joined, joined, joined
 		target.members = append(target.members, joined)
 		w.members = append(w.members, joined)
@@ -43,12 +40,20 @@ func (w *worker) joinPool(target *pool) {
 // AddWorker makes a worker eligible for tasks. It retains registration, which must have passed ValidateRegistration.
 func (s *Service) AddWorker(workerID WorkerID, registration *keelsonv1.Registration) {
 	added := &worker{id: workerID, name: registration.WorkerName, registration: registration}
+	added.definitions = map[poolKey]*keelsonv1.WorkflowType{}
+	for _, definition := range registration.Types {
+		added.definitions[poolKey{poolOfType, definition.Name}] = definition
+	}
+	for _, sink := range registration.Sinks {
+		added.definitions[poolKey{poolOfSink, sink}] = nil
+	}
 	s.workers[workerID] = added
 	s.workerList.pushEntry(&added.link, added)
 	for candidate := range s.poolList.iterateValues() {
 		added.joinPool(candidate)
 	}
 	for _, joined := range added.members {
+		s.includeInSweeps(joined.pool)
 		s.resumeWaiters(&joined.pool.waiters)
 		s.resumeQueue(joined.pool)
 		if joined.definition.GetResident() && len(joined.pool.members) > 1 {
