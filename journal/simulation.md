@@ -10,7 +10,7 @@ it shares no code with the servers. Real-process tests run about one schedule a 
 - **Everything pure runs as it is,** including etcd's Raft and the WAL's recovery. Only the event loops are rewritten. The
   node's checkpoint loop existed twice at first; node-core.md has the price of that and its removal.
 - **Pebble is replaced** by an ordered map with an undo log. Pebble's goroutines would end exact replay. The store has its own
-  model test against the same contract.
+  model test against the same contract. The run engine later took the map's place (simulated-engine.md).
 - **An oracle checks invariants at the event that breaks them.** With only client histories, a missing quorum shows
   up only if the right disks also fail afterwards. With the oracle, the quorum mutants die within the first 20 seeds.
 - **Each seed draws its own rates and its own subset of faults,** and some faults are aimed at the milliseconds of a
