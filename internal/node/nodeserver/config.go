@@ -75,6 +75,8 @@ type Config struct {
 	// Security is nil for plaintext.
 	Security *security.Config
 	Logger   *slog.Logger
+	// FlushLog writes the lines that Logger has queued, before the process replaces itself.
+	FlushLog func()
 }
 
 func (c *Config) validateFields() error {

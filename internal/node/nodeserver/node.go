@@ -111,6 +111,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := n.core.HandleStop(cause); err != nil {
 		return err
 	}
+	config.FlushLog()
 	return errors.Join(cause, reexecuteProcess())
 }
 

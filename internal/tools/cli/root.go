@@ -59,6 +59,10 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		return err
 	}
 	command, err := root.ExecuteContextC(ctx)
+	if log, isServer := root.ErrOrStderr().(*logQueue); isServer {
+		stderr = log
+		defer log.flushLines()
+	}
 	if err == nil {
 		return exitSuccess
 	}

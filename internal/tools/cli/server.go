@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,6 +22,8 @@ import (
 type processFlags struct {
 	name     string
 	logLevel string
+	// log is set by startLogging.
+	log *logQueue
 }
 
 func (f *processFlags) registerFlags(command *cobra.Command, nameUsage string) {
@@ -28,17 +32,22 @@ func (f *processFlags) registerFlags(command *cobra.Command, nameUsage string) {
 	registerChoices(command, "log-level", "debug", "info", "warn", "error")
 }
 
-// startLogging returns a logger on standard error, which writes JSON except on a terminal.
+// startLogging returns a logger on standard error, which writes JSON except on a terminal. From then on, neither a
+// full nor a closed standard error affects the process.
 func (f *processFlags) startLogging(command *cobra.Command, json bool) (*slog.Logger, error) {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
 		return nil, newUsageError("--log-level %q is not debug, info, warn or error", f.logLevel)
 	}
 	options := &slog.HandlerOptions{Level: level}
-	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
+	signal.Ignore(syscall.SIGPIPE)
+	f.log = &logQueue{output: command.ErrOrStderr()}
+	logger := slog.New(slog.NewTextHandler(f.log, options))
 	if json || !isTerminal(command.ErrOrStderr()) {
-		logger = slog.New(slog.NewJSONHandler(jsonEscaper{command.ErrOrStderr()}, options))
+		logger = slog.New(slog.NewJSONHandler(jsonEscaper{f.log}, options))
 	}
+	f.log.onDrop = func(lineCount int) { logger.Error("dropped log lines that were not read in time", "count", lineCount) }
+	command.Root().SetErr(f.log)
 	slog.SetDefault(logger)
 	logger.Info("starting", "command", command.Name(), "name", f.name, "version", version.Get(), "pid", os.Getpid())
 	return logger, nil
@@ -150,6 +159,7 @@ func newNodeServerCommand(connection *connectionFlags) *cobra.Command {
 		config.Address = flags.advertiseAddress
 		config.HTTPAddress = cmp.Or(config.HTTPAddress, flags.getHTTPAdvertiseAddress())
 		config.QuorumWait = flags.quorumWait
+		config.FlushLog = flags.log.flushLines
 		return nodeserver.Run(command.Context(), config)
 	}
 	return command
