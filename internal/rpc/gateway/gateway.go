@@ -18,16 +18,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/descriptors"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 )
 
 const (
-	maxConnections          = 4096
 	maxStreamsPerConnection = 1024
 	maxHeaderBytes          = 16 << 10
 	maxHTTP2FrameBytes      = 64 << 10
@@ -86,8 +85,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			Name: "keelson_gateway_calls_total", Help: "Calls on the HTTP port, by result code.",
 		}, []string{"code"}),
 	}
+	limiter := newConnectionLimiter(descriptors.GetBudget().HTTPConnections)
 	server := &http.Server{
-		Handler:           coalesceHTTP2(g.guardOrigin(g.makeRouter())),
+		Handler:           limiter.reserveForProbes(coalesceHTTP2(g.guardOrigin(g.makeRouter()))),
+		ConnState:         limiter.recordState,
 		ConnContext:       storeConnection,
 		Protocols:         &http.Protocols{},
 		ReadHeaderTimeout: headerTimeout,
@@ -105,7 +106,6 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(config.Security == nil)
-	listener = netutil.LimitListener(listener, maxConnections)
 	if config.Security != nil {
 		listener = tls.NewListener(coalescingListener{listener}, config.Security.MakeServerTLS("h2", "http/1.1"))
 	} else {

@@ -13,6 +13,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/descriptors"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -69,10 +70,10 @@ func (discardedMetrics) CountRefusal()                 {}
 
 // Limits bounds the resources of connections. A zero field selects its default.
 type Limits struct {
-	// MaxClientConnections bounds the accepted connections of clients and workers. Default 16,384.
+	// MaxClientConnections bounds the accepted connections of clients and workers. Default: descriptors.Budget.
 	MaxClientConnections int
 	// MaxHandshakes bounds the accepted connections that have not completed the handshake. At the limit, accepting
-	// pauses, and the oldest is closed after 500 ms. Default 1,024.
+	// pauses, and the oldest is closed after 500 ms. Default: descriptors.Budget.
 	MaxHandshakes int
 	// ClientMemoryBytes bounds the partial frames of all accepted clients and workers, and separately the clients'
 	// queued output, beyond a small allowance per connection. Default 64 MiB each.
@@ -105,9 +106,10 @@ func (c Config) applyDefaults() *Config {
 	if c.DialContext == nil {
 		c.DialContext = (&net.Dialer{KeepAlive: -1}).DialContext
 	}
+	budget := descriptors.GetBudget()
 	c.Limits = Limits{
-		MaxClientConnections: cmp.Or(c.Limits.MaxClientConnections, 16384),
-		MaxHandshakes:        cmp.Or(c.Limits.MaxHandshakes, 1024),
+		MaxClientConnections: cmp.Or(c.Limits.MaxClientConnections, budget.ClientConnections),
+		MaxHandshakes:        cmp.Or(c.Limits.MaxHandshakes, budget.Handshakes),
 		ClientMemoryBytes:    cmp.Or(c.Limits.ClientMemoryBytes, 64<<20),
 		SendQueueBytes:       cmp.Or(c.Limits.SendQueueBytes, 32<<20),
 		HandshakeTimeout:     cmp.Or(c.Limits.HandshakeTimeout, 5*time.Second),

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/dilworth-freight/keelson/internal/base/descriptors"
 )
 
 const (
@@ -24,7 +26,6 @@ const (
 	bloomBitsPerKey    = 10
 	minTableSize       = 8 << 20
 	maxTableSize       = 64 << 20
-	maxOpenFiles       = 16384
 	diskFullRetryDelay = 500 * time.Millisecond
 	// minMetadataSpace is the available space at which a write of Pebble's metadata is retried.
 	minMetadataSpace = 256 << 10
@@ -46,7 +47,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       math.MaxInt32, // See waitForCompactions.
 		LBaseMaxBytes:               max(8*memTableSize, 64<<20),
-		MaxOpenFiles:                maxOpenFiles,
+		MaxOpenFiles:                descriptors.GetBudget().PebbleFiles,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(2, runtime.GOMAXPROCS(0)/2) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: e.handleBackgroundError,

@@ -3,11 +3,11 @@ package runengine
 import (
 	"cmp"
 	"math"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/dilworth-freight/keelson/internal/base/descriptors"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
@@ -79,9 +79,7 @@ func (o *Options) setDefaults(directory string) {
 		o.Sleep = time.Sleep
 	}
 	if o.MaxOpenFiles == 0 {
-		limit := syscall.Rlimit{Cur: 1024}
-		_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-		o.MaxOpenFiles = int(min(limit.Cur, 1<<20) / 4)
+		o.MaxOpenFiles = descriptors.GetBudget().RunFiles
 	}
 	t := &o.Tuning
 	t.BlockBytes = cmp.Or(t.BlockBytes, run.DefaultBlockBytes)

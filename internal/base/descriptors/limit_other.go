@@ -1,0 +1,5 @@
+//go:build !unix
+
+package descriptors
+
+func getLimit() int { return maxLimit }
