@@ -11,8 +11,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
-	"github.com/dilworth-freight/keelson/test/harness"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+	"github.com/dilworth-freight/keelson/test/harness"
 )
 
 const (

@@ -86,7 +86,7 @@ func (l *connectionLimiter) freeSlot() bool {
 	}
 	l.mutex.Unlock()
 	if evicted != nil {
-		go evicted.Close() // Close may wait for queued output.
+		go func() { _ = evicted.Close() }() // Close may wait for queued output.
 	}
 	return hasSlot || evicted != nil
 }
