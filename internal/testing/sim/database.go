@@ -15,6 +15,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	"github.com/dilworth-freight/keelson/internal/storage/store"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -78,7 +79,7 @@ func (d nodeDirectory) OpenDatabase() (nodecore.Database, error) {
 	database.workerCount = maxStoreWorkerCount
 	options := store.Options{GetTime: d.process.getTime, Sleep: d.suspendThread, Options: engine.Options{
 		MemoryBytes: w.storeMemoryBytes, Logger: d.newLogger(), OnWork: database.requestStep, OnDamage: database.handleDamage,
-		OnFailure: database.handleFailure, GetBackgroundCores: database.suspendMerge,
+		OnFailure: database.handleFailure,
 	}}
 	runOptions := runengine.Options{
 		FS: observedFiles{d.data.files, database}, GetAvailableBytes: database.getAvailableBytes,
@@ -139,15 +140,6 @@ func (d *nodeDatabase) finishStep(hasWorked, isPending bool) {
 			d.requestStep()
 		})
 	}
-}
-
-// suspendMerge runs after each write of a merge and each step of a write-back, when no lock is held. Commits, syncs, reads,
-// damage and crashes then fall between the start of a merge and its end.
-func (d *nodeDatabase) suspendMerge() (backgroundCores float64) {
-	if n := d.node; n.runningThread != nil && d.workerCount > 0 {
-		n.suspendThread(n.world.drawTailDelay(n.world.mergeDelay + time.Millisecond))
-	}
-	return 0
 }
 
 func (d *nodeDatabase) handleFailure(err error) {
@@ -243,7 +235,7 @@ func (d *nodeDatabase) NewShardStore() nodecore.ShardStore {
 	return added
 }
 
-// observedEngine and observedFiles show the oracle when the quarantined files are given up.
+// observedEngine and observedFiles show the oracle when the quarantined files are given up, and find the writes of merges.
 type observedEngine struct {
 	*runengine.Engine
 	database *nodeDatabase
@@ -258,9 +250,40 @@ func (e observedEngine) ReleaseDamage(sequence uint64, isRepaired bool) {
 	e.Engine.ReleaseDamage(sequence, isRepaired)
 }
 
+func (e observedEngine) RunMaintenance() (hasWorked, isPending bool, err error) {
+	if running := e.database.node.runningThread; running != nil {
+		running.isInMaintenance = true
+		defer func() { running.isInMaintenance = false }()
+	}
+	return e.Engine.RunMaintenance()
+}
+
 type observedFiles struct {
 	*memdisk.Disk
 	database *nodeDatabase
+}
+
+func (f observedFiles) OpenFile(path string) (wal.File, int64, error) {
+	file, size, err := f.Disk.OpenFile(path)
+	if err == nil && isRunFile(path) {
+		file = runFile{file, f.database.node}
+	}
+	return file, size, err
+}
+
+// runFile suspends a merge after each write, during which the engine holds no lock. Commits, syncs, reads, damage and
+// crashes then fall between the start of a merge and its end.
+type runFile struct {
+	wal.File
+	node *node
+}
+
+func (f runFile) WriteAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.WriteAt(data, offset)
+	if n := f.node; err == nil && n.runningThread != nil && n.runningThread.isInMaintenance {
+		n.suspendThread(n.world.drawTailDelay(n.world.mergeDelay + time.Millisecond))
+	}
+	return count, err
 }
 
 func (f observedFiles) Remove(path string) error {

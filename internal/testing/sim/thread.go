@@ -14,6 +14,8 @@ type thread struct {
 	suspend func(delay time.Duration) (isResumed bool)
 	stop    func()
 	onEnd   func()
+	// isInMaintenance is true while the thread runs the engine's maintenance, so that its writes to runs are a merge's.
+	isInMaintenance bool
 }
 
 // threadSet holds the threads of a process that have not ended.
