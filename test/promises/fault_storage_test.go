@@ -72,6 +72,11 @@ func (f *fixture) cutPowerAtNewFiles() {
 		if f.Random.IntN(2) == 0 {
 			targets = append(targets, harness.Exclude(f.ListNodes(), node)...)
 		}
+		if f.Random.IntN(2) == 0 {
+			// The next processes read what their predecessors have not synced, and must not rely on it.
+			f.Restart(targets...)
+			f.waitUnderLoad()
+		}
 		f.faults.CutPowerWithRandomLoss(targets...)
 		node.Disk.SetSyncDelay(faultfs.DefaultSyncDelay)
 		f.StartProcesses(targets...)
