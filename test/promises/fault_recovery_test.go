@@ -7,13 +7,15 @@ import (
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	"github.com/dilworth-freight/keelson/test/harness"
+	"github.com/dilworth-freight/keelson/test/harness/faultfs"
 )
 
 // recoveryScenarios undo commits on an operator's command. Each records the round's rollback.
 var recoveryScenarios = []scenario{
 	{"forced recovery", func(f *fixture) { f.forceRecovery(false) }},
 	{"undone forced recovery", func(f *fixture) { f.forceRecovery(true) }},
-	{"holder returns after the wait", (*fixture).returnHolderAfterWait},
+	{"holder returns after the wait", func(f *fixture) { f.returnHolderAfterWait(true) }},
+	{"holder without evidence returns after the wait", func(f *fixture) { f.returnHolderAfterWait(false) }},
 	{"restore of all servers", func(f *fixture) { f.restoreCluster(f.listServers(), func() {}) }},
 	{"restore of the nodes without a manager", func(f *fixture) { f.restoreCluster(f.ListNodes(), f.eraseManager) }},
 	{"restore of staggered snapshots", (*fixture).restoreStaggeredSnapshots},
@@ -84,7 +86,7 @@ func (f *fixture) forceRecovery(isUndone bool) {
 // returnHolderAfterWait hides a rollback from every high-water mark, and keeps the only holder of the lost writes down
 // beyond the wait. After the operator's recovery from its quarantined replicas, none of them may be missing. A
 // replica that has no evidence of their commit is not quarantined, and they must be in its suffix instead.
-func (f *fixture) returnHolderAfterWait() {
+func (f *fixture) returnHolderAfterWait(hasEvidence bool) {
 	const outageDuration, quarantineDelay = 25 * time.Second, 5 * time.Second
 	voters := f.chooseProcesses(f.chooseVoters(), 3)
 	holder, rolledBack, lagging := voters[0], voters[1], voters[2]
@@ -95,7 +97,6 @@ func (f *fixture) returnHolderAfterWait() {
 	lossStart := readMonotonicClock()
 	f.WaitUntil(recoveryLimit, "the directory is copied", func() (err error) {
 		f.Pause(rolledBack)
-		defer f.Resume(rolledBack)
 		// The signal takes effect after a delay.
 		time.Sleep(200 * time.Millisecond)
 		if snapshot, err = os.MkdirTemp(f.Directory, "snapshot-"); err != nil {
@@ -103,9 +104,14 @@ func (f *fixture) returnHolderAfterWait() {
 		}
 		return os.CopyFS(snapshot, os.DirFS(rolledBack.BackingDirectory))
 	})
+	// The writes that have waited during the pause commit now. A stalled disk keeps the holder from recording that.
+	holder.Disk.SetStalled(!hasEvidence)
+	f.Resume(rolledBack)
 	time.Sleep(markInterval)
 	undone := rollback{Start: readMonotonicClock()}
-	f.Kill(f.ListNodes()...)
+	f.CutPower(faultfs.LossTruncate, holder)
+	holder.Disk.SetStalled(false)
+	f.Kill(harness.Exclude(f.ListNodes(), holder)...)
 	f.swapDirectory(rolledBack, snapshot)
 	f.combined.replacedNodes[rolledBack.Name] = true
 	f.StartProcesses(harness.Exclude(f.listServers(), holder)...)

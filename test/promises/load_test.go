@@ -234,6 +234,19 @@ func (l *load) recordQuorum() error {
 	return nil
 }
 
+func (l *load) countAcknowledged(operationIDs map[string]bool) (count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, key := range l.record.Keys {
+		for _, current := range key.Operations {
+			if definite, _, _ := current.summarizeAttempts(); operationIDs[current.ID] && definite != nil {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func (l *load) getProgressTime(key *keyHistory) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

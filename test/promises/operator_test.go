@@ -98,7 +98,7 @@ func (f *fixture) readSuffixes(node *harness.Process) map[string]bool {
 			}
 		}
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
-			f.Logf("the suffixes of %s hold %d operations", node, len(operationIDs))
+			f.Logf("the suffixes of %s hold %d operations, of which %d were acknowledged", node, len(operationIDs), f.load.countAcknowledged(operationIDs))
 			return operationIDs
 		}
 	}
