@@ -50,6 +50,7 @@ type trackingBenchmark struct {
 	shipmentCount                      uint64
 	eventsPerWrite, preloadConcurrency int
 	shareIndex, shareCount             int
+	loadShareIndex, loadShareCount     int
 	rates                              []int
 	warmup, duration, timeout          time.Duration
 	isConditional, isPreloadOnly       bool
@@ -105,6 +106,8 @@ func newTrackingCommand(name string) *cobra.Command {
 	flags.IntVar(&b.preloadConcurrency, "preload-concurrency", 4096, "writes in flight during the preload")
 	flags.IntVar(&b.shareCount, "preload-shares", 1, "machines that divide the preload, each with --preload-only")
 	flags.IntVar(&b.shareIndex, "preload-share", 0, "index of this machine among them")
+	flags.IntVar(&b.loadShareCount, "load-shares", 1, "machines that run this command at once, each with its own shipments, --rates and --clients")
+	flags.IntVar(&b.loadShareIndex, "load-share", 0, "index of this machine among them")
 	flags.BoolVar(&b.isPreloadOnly, "preload-only", false, "exit after the preload")
 	flags.IntSliceVar(&b.rates, "rates", b.rates, "offered operations/s of consecutive runs")
 	flags.DurationVar(&b.warmup, "warmup", 30*time.Second, "load before each measurement")
@@ -133,6 +136,10 @@ func (b *trackingBenchmark) validateFlags() error {
 		return errors.New("--node-cores, --cgroup-mib and --warmup must not be negative")
 	case b.shareIndex < 0 || b.shareIndex >= b.shareCount:
 		return fmt.Errorf("--preload-share %d is not an index below --preload-shares %d", b.shareIndex, b.shareCount)
+	case b.loadShareIndex < 0 || b.loadShareIndex >= b.loadShareCount:
+		return fmt.Errorf("--load-share %d is not an index below --load-shares %d", b.loadShareIndex, b.loadShareCount)
+	case b.loadShareCount > 1 && (b.isLocal() || b.isPreloadOnly):
+		return errors.New("--load-shares requires --endpoints, and excludes --preload-only")
 	case b.shipmentCount < uint64(b.generatorCount):
 		return fmt.Errorf("--shipments %d is below --generators %d", b.shipmentCount, b.generatorCount)
 	case len(b.rates) == 0 || slices.Min(b.rates) < 1 || b.hasFault() && len(b.rates) > 1:
@@ -255,6 +262,7 @@ func (b *trackingBenchmark) measureRate(ctx context.Context, rate int) (*trackin
 func (b *trackingBenchmark) startRun(ctx context.Context, rate int, loadDuration time.Duration) (*generatorGroup, *trackingRun, error) {
 	plan := b.newGeneratorPlan()
 	plan.Rate, plan.Duration = float64(rate), loadDuration
+	plan.OwnerIndex, plan.OwnerCount = uint64(b.loadShareIndex)*plan.OwnerCount, uint64(b.loadShareCount)*plan.OwnerCount
 	plan.Start = time.Now().Add(startDelay + b.warmup).Round(0)
 	if b.profilePath != "" {
 		plan.ProfilePath = fmt.Sprintf("%s-%d-generator.prof", b.profilePath, rate)

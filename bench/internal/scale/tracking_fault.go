@@ -97,7 +97,7 @@ func (b *trackingBenchmark) waitForFault(ctx context.Context) (time.Time, error)
 func (b *trackingBenchmark) replaceVictims(ctx context.Context) error {
 	const pollsPerReport = 100
 	for _, member := range b.servers {
-		if b.isVictim(member) {
+		if b.isVictim(member) && b.loadShareIndex == 0 {
 			if _, err := b.admin.GetAdmin().RemoveNode(ctx, &keelsonv1.RemoveNodeRequest{Node: member.name}); err != nil {
 				return fmt.Errorf("remove %s: %w", member.name, err)
 			}

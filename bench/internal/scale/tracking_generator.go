@@ -93,7 +93,7 @@ func (b *trackingBenchmark) startGenerators(ctx context.Context, plan generatorP
 	g.group, g.running = errgroup.WithContext(ctx)
 	for index, core := range b.clientCores {
 		share := plan
-		share.OwnerIndex, share.Rate = uint64(index), plan.Rate/float64(count)
+		share.OwnerIndex, share.Rate = plan.OwnerIndex+uint64(index), plan.Rate/float64(count)
 		share.ClientCount, share.Concurrency = (plan.ClientCount+index)/count, max(plan.Concurrency/count, 1)
 		argv := append(rig.Cores{core}.FormatPrefix(), executable, "generate")
 		command := exec.CommandContext(g.running, argv[0], argv[1:]...)

@@ -37,8 +37,10 @@ func formatLatency(result *loadgen.Result, class loadgen.Class, begin, end, wind
 }
 
 // countOperations returns the number of operations of classes that succeeded between the two samples of run.
+// It assumes that every load share had the throughput of this one.
 func (b *trackingBenchmark) countOperations(run *trackingRun, classes ...loadgen.Class) float64 {
-	return run.Result.SummarizeRange(0, b.duration, classes...).Throughput * usageInterval{run.begin, run.end}.getSeconds()
+	throughput := run.Result.SummarizeRange(0, b.duration, classes...).Throughput * float64(b.loadShareCount)
+	return throughput * usageInterval{run.begin, run.end}.getSeconds()
 }
 
 // writeCounters prints the nodes' Prometheus counters that have increased.
@@ -61,7 +63,10 @@ func (b *trackingBenchmark) writeRun(run *trackingRun) {
 		title += ", conditional"
 	}
 	if !b.isLocal() {
-		share = fmt.Sprintf("%.0f a node", summary.Throughput/float64(b.nodeCount))
+		share = fmt.Sprintf("%.0f a node", summary.Throughput*float64(b.loadShareCount)/float64(b.nodeCount))
+	}
+	if b.loadShareCount > 1 {
+		title += fmt.Sprintf(", load share %d of %d", b.loadShareIndex, b.loadShareCount)
 	}
 	b.writeLine("== %s, %d shipments, %d ops/s offered for %v", title, b.shipmentCount, run.rate, b.duration)
 	b.writeLine("%.0f ops/s, %s; %d errors, %d wrong answers", summary.Throughput, share, summary.ErrorCount, run.Result.WrongAnswerCount)
@@ -73,7 +78,7 @@ func (b *trackingBenchmark) writeRun(run *trackingRun) {
 	b.writeLine("server CPU %.1f µs/op (user %.1f, system %.1f), %.1f cores; generators %.1f of %d cores",
 		1e6*(user+system)/count, 1e6*user/count, 1e6*system/count, (user+system)/all.getSeconds(), run.UsedCores, len(b.clientCores))
 	packetCount := all.sumMachineIncrease(func(m rig.MachineUsage) float64 { return m.SentPacketCount }) +
-		run.end.clientPacketCount - run.begin.clientPacketCount
+		float64(b.loadShareCount)*(run.end.clientPacketCount-run.begin.clientPacketCount)
 	b.writeLine("packets %.2f/op, the clients' included", packetCount/count)
 	b.writeStorage(run, all.selectServers(server.isNode))
 	if len(run.Result.Errors) > 0 {
