@@ -314,3 +314,74 @@ The test's limits are unchanged. The wait is for a store that the manager itself
 At `dd47e4a`, on idle cores, the busy test failed in the same way with TLS, and passed without it and with disk faults. One combined scenario failed too:
 random flips hit the same block on both up-to-date replicas while the third was behind their logs. The product reported that range as lost, which is
 right; the scenario does not expect it. The other records, with 1.57 million operations, had no violation.
+
+## Release 0.3.0: the run engine
+
+Another model that wrote none of the product read the changed tests and repeated the check. All local runs had 6 cores of a 32-core
+machine whose load average was 50 to 160.
+
+### The changed tests
+
+It compared every existing test, oracle and mutant with commit `2f99de7`. These were weaker than the new rules require:
+
+| Change | What it let through | Now |
+|---|---|---|
+| The fork oracle's 15 s of silence became 3 s for every restart | A build without the 20 s wait passed the oracle, in the scripts too. No fault stopped the manager for a rollback | A quarter of those rollbacks happen while the manager is down, and the oracle then requires 20 s. That build fails after 129 seeds of `-families rollback` |
+| The 3 s counted from the last heartbeat that the promoting member had handled | A new leader had handled none, so it needed no wait | They count from the last heartbeat to any leader |
+| A partition without a command justified a forced drop | A plain drop went untested whenever a creation was late | Only after the loss of a store |
+| `TestRepeatedReadsMatchModel` lost a third of its operations and one budget | | Both are back |
+
+The others follow the new rules. The deleted tests of the returning holder described an extension that no longer exists, and
+`TestHolderInCrashLoopExtendsNoWait` requires the opposite. The three adapted manager tests now bound each wait from both sides. The four
+loss scripts run with and without evidence. `TestStepForwardDuringStepKeepsDelay` sets the flag that both SDKs send for a delay. The codec tests
+replace matched objects by an error. The tests that had been loosened for quarantine after crashes are restored or bounded. Pebble's damaged `OPTIONS`
+and missing tables are now tested only in its package. The two adapted oracles of `946addf` and `7cddd10` correct a premise, and relax no check.
+
+### New scenarios
+
+The earlier runs held 13 hot keys and a few megabytes, so they hardly merged. `Combined/Storage...` preloads about 200 MB a round into nodes with 64 MiB,
+and interrupts flushes, merges, copies and cold reads. One run on 3 nodes flushed 2.2 GB, merged 10 GB, copied 0.7 GB and made 876 checkpoints.
+Since no disk is damaged, any damaged file, quarantine or difference in a scrub fails it.
+
+"Holder returns after the wait" assumed a quarantine. A holder without evidence saves a suffix instead, so every acknowledged change must now be
+applied or in such a file. Under load that case never occurred: the next entry always records the commit. A loss of 20 to 120 ms did not
+reach it reliably either. Stalling the holder's disk for the last writes and then cutting its power does: 10 to 14 acknowledged operations a run on 3 nodes.
+
+### Findings
+
+1. **A node panicked with "read of a row that is not loaded"**, in 2 of the first 13 cluster runs. An event names its rows with `Get` and then reads
+   them with `Get`. A row in a frozen memtable counted as cached, and the commit goroutine released that memtable between the two calls. The simulator
+   runs no commit within an event, and the race detector sees only an atomic pointer. The shard now keeps the memtable until its next write or load
+   (`TestRowStaysCachedAcrossCommitOfItsLayer`). No answer was wrong.
+2. **`manager rebuild` failed if a member was silent for 1 s**, with `failed_precondition`, which no client repeats. That was the flake of
+   `TestManagerRebuildCompletesInterruptedReconfiguration`. It is now `unavailable`, as for `cluster init` (`TestManagerRebuildWaitsForPausedMember`).
+3. **A recovery from quarantine lost a workflow's message to itself.** The message was pending in the recovered log. A transfer of the abandoned history,
+   with a higher configuration number, arrived first, and the receiver took the older one for a repeat. Between two partitions that cannot be avoided,
+   and the check has always allowed it there. It now allows it for one workflow too, but only after such a transfer. The product is unchanged, and the manual states the loss.
+4. **The verify phase of `keelson bench` checked nothing for the tracking workloads.** It now reads every written shipment back.
+5. **A node that is only cut off from the manager counts as seen to die**, although it can go on acknowledging writes. A rollback of it then gets the
+   3 s wait with a mark of any age. This comes from reading `restart_wait.go`; it is stated as a limit.
+
+With a `-race` build of the servers the detector reported nothing, in the busy test and in 5 storage scenarios. That storage run then **failed**: no call on one
+workflow succeeded within 30 s. Every partition had a primary, and the workflow ran 1 to 5 steps a second, as in the overloads described above.
+A build that overwrites the recycled chunks of memtables passed the store's tests and the busy test.
+
+### Power losses on real machines
+
+Six 2-core AMD EPYC VMs ran 6 nodes with `--memory 64MiB` and 3 manager members, at commit `944c971`, before the first fix. Each node ended with about 320 MB of
+runs. A seventh ran `keelson verify --rate 1500 --keys 64 --workflows 16` and `keelson bench -w tracking-cold --keys 120000 --rate 6000` for 300 s.
+
+| Fault | Count |
+|---|---|
+| Power loss of all six servers: three within 7 s, one during a copy, one with two disks limited to 200 operations/s, one in a network split, one with a server left down for 32 s | 11 |
+| Power loss of one server; after one its data was erased, and the next interrupted its copy | 3 |
+| A paused server | 1 |
+
+| | Operations | Result |
+|---|---|---|
+| `verify` | 381,107, of which 614 had an unknown outcome; 37,255 deliveries | no violation |
+| Tracking | 1,704,399, and 92,474 failed calls; 132,350 written shipments read back | no wrong answer |
+
+No node found a damaged file or quarantined anything, and no operator acted. The tracking calls failed only on the limited disks, in the split, and for
+about 21 s beside the missing server; the other outages ended within their timeout of 5 s. These machines keep direct writes through a power loss, and any
+sync saves all creations and renames, so the harness's FUSE disk remains the stricter test of a missing sync.
