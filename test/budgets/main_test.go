@@ -109,15 +109,22 @@ func (f *fixture) readMetric(name string) float64 {
 	return value
 }
 
-func (f *fixture) requireMemoryWithinBudget() {
+// readMemory returns a size of the node in bytes.
+func (f *fixture) readMemory(field string) int {
 	f.t.Helper()
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", f.node.GetPID()))
 	harness.RequireFeature(f.t, "/proc/PID/status", err)
-	_, rest, _ := strings.Cut(string(content), "VmHWM:")
-	peakKiB, err := strconv.Atoi(strings.Fields(rest)[0])
+	_, rest, _ := strings.Cut(string(content), field+":")
+	sizeKiB, err := strconv.Atoi(strings.Fields(rest)[0])
 	testutil.RequireNoError(f.t, err)
-	f.t.Logf("the node's peak resident size is %d MiB", peakKiB>>10)
-	if peakKiB<<10 > memoryBytes {
+	return sizeKiB << 10
+}
+
+func (f *fixture) requireMemoryWithinBudget() {
+	f.t.Helper()
+	peakBytes := f.readMemory("VmHWM")
+	f.t.Logf("the node's peak resident size is %d MiB", peakBytes>>20)
+	if peakBytes > memoryBytes {
 		f.t.Errorf("the node has exceeded its budget of %d MiB", memoryBytes>>20)
 	}
 }

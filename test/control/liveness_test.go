@@ -1,10 +1,17 @@
 package control_test
 
 import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/verify"
 	"github.com/dilworth-freight/keelson/test/harness"
@@ -88,4 +95,30 @@ func TestFlappingDiesDown(t *testing.T) {
 			t.Errorf("%s was declared dead %d times", node, count)
 		}
 	}
+}
+
+// The loaders offer far more than the disks take, so every node stays congested with flushes and merges.
+func TestBulkLoadCausesNoFailover(t *testing.T) {
+	const loaderCount, valueBytes, totalBytes = 32, 256 << 10, 128 << 20
+	cluster := startCluster(t, harness.Options{
+		Shape: devcluster.Shape{NodeCount: 3, PartitionCount: 12}, DiskFaults: true, Exclusive: true,
+		NodeFlags: []string{"--memory", "64MiB", "--log-retention", "32MiB"},
+	})
+	store, previousCount := cluster.NewClient(client.WithDefaultTimeout(time.Minute)), cluster.GetStatus().ReconfigurationsTotal
+	value := make([]byte, valueBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
+	group, ctx := errgroup.WithContext(t.Context())
+	group.SetLimit(loaderCount)
+	for index := range totalBytes / valueBytes {
+		group.Go(func() error {
+			for {
+				if _, err := store.Put(ctx, fmt.Sprint(index), "", value); !errors.Is(err, client.ErrResourceExhausted) {
+					return err
+				}
+			}
+		})
+	}
+	testutil.RequireNoError(t, group.Wait())
+	requireNoDeaths(t, cluster)
+	testutil.RequireValue(t, "the number of reconfigurations", cluster.GetStatus().ReconfigurationsTotal, previousCount)
 }

@@ -1,6 +1,7 @@
 package tuning
 
 import (
+	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 )
@@ -10,8 +11,9 @@ const (
 	idleAllocationBytes = 256 << 10
 	// minReleaseBytes of allocations separate two releases.
 	minReleaseBytes = 8 << 20
-	// maxReleasedHeapBytes keeps a pause in the load from causing the collection of a large heap.
-	maxReleasedHeapBytes = 96 << 20
+	// maxReleasedHeapBytes keeps a pause in the load from causing the collection of a large heap. That waits for
+	// longIdleCheckCount idle checks.
+	maxReleasedHeapBytes, longIdleCheckCount = 96 << 20, 15
 )
 
 // idleMemoryReleaser returns the garbage of a burst to the operating system. The runtime would keep up to twice the live
@@ -19,6 +21,7 @@ const (
 type idleMemoryReleaser struct {
 	// These are totals of allocated bytes.
 	lastCheck, lastRelease uint64
+	idleCheckCount         int
 }
 
 // releaseIfIdle is called about once a second.
@@ -27,8 +30,14 @@ func (r *idleMemoryReleaser) releaseIfIdle() {
 	runtimemetrics.Read(samples)
 	allocated := samples[0].Value.Uint64()
 	heapBytes := samples[1].Value.Uint64()
-	if allocated-r.lastCheck < idleAllocationBytes && allocated-r.lastRelease >= minReleaseBytes && heapBytes <= maxReleasedHeapBytes {
+	if r.idleCheckCount++; allocated-r.lastCheck >= idleAllocationBytes {
+		r.idleCheckCount = 0
+	}
+	isDue := r.idleCheckCount > 0 && heapBytes <= maxReleasedHeapBytes || r.idleCheckCount >= longIdleCheckCount
+	if isDue && allocated-r.lastRelease >= minReleaseBytes {
 		r.lastRelease = allocated
+		// The content of a sync.Pool survives one collection.
+		runtime.GC()
 		debug.FreeOSMemory()
 	}
 	r.lastCheck = allocated

@@ -104,6 +104,10 @@ func (e *Engine) installChange(change *engine.Change, written writtenChange) {
 	if change.IsCopying {
 		p.chunkFile = written.chunkFile
 	}
+	if change.IsDropped {
+		// Only a sync frees the partition's memory.
+		e.requestSyncLocked(reclaimDelay)
+	}
 	p.policy.recordCommit(change)
 	for _, running := range p.merges {
 		running.recordDeletion(deleted)

@@ -258,3 +258,12 @@ func TestDropDuringMergeLeavesNoPartition(t *testing.T) {
 	f.finishMaintenance()
 	testutil.RequireValue(t, "the number of partitions", len(f.engine.partitions), 0)
 }
+
+func TestDropOfPartitionWithoutRowsLeavesNoPartition(t *testing.T) {
+	f := newFixture(t, 0, 1)
+	f.openEngine()
+	f.commitChanges(modelChange{model: f.models[0]})
+	f.commitChanges(makeDrop(f.models[0]))
+	f.finishMaintenance()
+	testutil.RequireValue(t, "the number of partitions", len(f.engine.partitions), 0)
+}
