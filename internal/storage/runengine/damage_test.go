@@ -278,7 +278,7 @@ func TestTransientErrorChangesNothing(t *testing.T) {
 	t.Parallel()
 	original := makeLayeredStore(t, 0)
 	for _, cause := range []error{syscall.EIO, syscall.EMFILE, syscall.EACCES} {
-		for number, count := 0, 1; number < count; number++ {
+		for number, count := 0, 0; number <= count; number++ {
 			f := original.cloneFixture(0)
 			count = 0
 			f.disk.intercept = func(diskOperation) error {

@@ -56,7 +56,9 @@ func (f *fixture) runShortWorkload() {
 // forEachOperation runs test with increasing operation numbers, until the workload has fewer selected operations.
 // fault is called for that operation and for each later one.
 func forEachOperation(t *testing.T, seed uint64, kinds []operationKind, fault func(f *fixture, laterCount int) error, test func(*fixture)) {
-	for number, count := 0, 1; number < count; number++ {
+	const minOperationCount = 10
+	number := 0
+	for count := 0; number <= count; number++ {
 		f := newFixture(t, seed, 4)
 		f.options.Tuning.MinManifestRewriteBytes = 1
 		count = 0
@@ -71,6 +73,10 @@ func forEachOperation(t *testing.T, seed uint64, kinds []operationKind, fault fu
 		}
 		test(f)
 	}
+	if number < minOperationCount {
+		t.Fatalf("the workload has %d operations, expected at least %d", number, minOperationCount)
+	}
+	t.Logf("%d operations", number)
 }
 
 var errStopped = errors.New("the process has stopped")

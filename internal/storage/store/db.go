@@ -154,7 +154,13 @@ func (db *DB) RebalanceMemory() (diskBytes uint64) {
 	usage := db.engine.MeasureUsage()
 	db.mutex.Lock()
 	defer db.mutex.Unlock()
-	db.totalBudget = max(db.options.MemoryBytes-usage.MemoryBytes, db.options.MemoryBytes*minShardPercent/100)
+	minBudget := db.options.MemoryBytes * minShardPercent / 100
+	budget := max(db.options.MemoryBytes-usage.MemoryBytes, minBudget)
+	if budget == minBudget && db.totalBudget != minBudget {
+		db.options.Logger.Warn("the indexes leave too little memory for the caches; raise --memory",
+			"engine_bytes", usage.MemoryBytes, "store_bytes", db.options.MemoryBytes)
+	}
+	db.totalBudget = budget
 	db.shardBudget.Store(db.totalBudget / int64(max(len(db.shards), 1)))
 	return usage.DiskBytes
 }
