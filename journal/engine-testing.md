@@ -36,8 +36,10 @@ Random bytes never pass a checksum, so the fuzz targets compute a valid one over
 | 14 | The store kept every dropped partition. Removing it would have revived its cached rows, because epochs restarted at 0 | known; reading |
 | 15 | The engine kept a dropped partition without rows until some later sync: 15 MB for 49,152 | a heap profile |
 | 16 | An idle node never returned a heap above 96 MiB, and one collection does not empty a `sync.Pool` | reading |
+| 17 | A release in a pause of the burst freed nothing, and none followed | the test of 16 failed in 2 of 13 runs |
+| 18 | Extents of a batch that were not installed yet counted as dead, so a shared file was rewritten for nothing, and sometimes each next one too, without end | the model's bound on maintenance steps, in 2 of 285 seeds |
 
-The wrong guess was where to look. The sweeps of power losses and full disks, and the interleaved model, found **nothing**: no lost write and no
+The wrong guess was where to look. The sweeps of power losses and full disks, and the interleaved model, found no lost write and no
 exposed older value, also at 15 times the usual seeds. The bugs were in what happens *after* a fault has been handled, and the two that could
 cost data (4 and 5) were found by real processes. 25 s of each fuzzer (60,000 to 280,000 inputs) added nothing to the seeds.
 

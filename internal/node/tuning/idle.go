@@ -20,8 +20,8 @@ const (
 // heap, which is half of an idle node's private memory (journal/idle-cost.md).
 type idleMemoryReleaser struct {
 	// These are totals of allocated bytes.
-	lastCheck, lastRelease uint64
-	idleCheckCount         int
+	lastCheck, lastRelease, lastLongIdle uint64
+	idleCheckCount                       int
 }
 
 // releaseIfIdle is called about once a second.
@@ -33,8 +33,12 @@ func (r *idleMemoryReleaser) releaseIfIdle() {
 	if r.idleCheckCount++; allocated-r.lastCheck >= idleAllocationBytes {
 		r.idleCheckCount = 0
 	}
-	isDue := r.idleCheckCount > 0 && heapBytes <= maxReleasedHeapBytes || r.idleCheckCount >= longIdleCheckCount
-	if isDue && allocated-r.lastRelease >= minReleaseBytes {
+	isDue := r.idleCheckCount > 0 && heapBytes <= maxReleasedHeapBytes && allocated-r.lastRelease >= minReleaseBytes
+	// An earlier release may have fallen into a pause of the burst, when its memory was still in use.
+	if r.idleCheckCount == longIdleCheckCount && allocated-r.lastLongIdle >= minReleaseBytes {
+		isDue, r.lastLongIdle = true, allocated
+	}
+	if isDue {
 		r.lastRelease = allocated
 		// The content of a sync.Pool survives one collection.
 		runtime.GC()

@@ -40,6 +40,8 @@ type dataFile struct {
 	sizeBytes, usedBytes, liveBytes int64
 	// isSparse files get no further extent, and their segments are rewritten.
 	isSparse bool
+	// isHeld is true during a writer's batch, whose extents count as used before they are live.
+	isHeld bool
 	// owners has every partition with a segment in the file.
 	owners []*partitionState
 
@@ -192,7 +194,7 @@ func (e *Engine) reviewFileLocked(file *dataFile) {
 		e.requestSyncLocked(reclaimDelay)
 	}
 	// The rewrite of a damaged file verifies the rest of it. Otherwise a lost index would cost its extent at the next start.
-	isHalfDead := file.usedBytes-file.liveBytes >= max(file.liveBytes, e.options.Tuning.MinDeadBytes)
+	isHalfDead := !file.isHeld && file.usedBytes-file.liveBytes >= max(file.liveBytes, e.options.Tuning.MinDeadBytes)
 	if file.isSparse || !isHalfDead && !file.isDamaged.Load() {
 		return
 	}

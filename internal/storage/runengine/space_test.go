@@ -109,3 +109,20 @@ func TestScanOfDeletedQueueHeadBecomesOneRead(t *testing.T) {
 	}
 	testutil.RequireValue(t, "the number of reads of the second scan", countReads(), 1)
 }
+
+// The extents of a batch are installed one at a time. A file that counted the later ones as dead was rewritten, and so
+// was the next one, without end.
+func TestBatchDoesNotMakeItsSharedFileSparse(t *testing.T) {
+	f := newFixture(t, 0, 4)
+	f.options.Tuning = Tuning{}
+	f.openEngine()
+	first := f.models[0]
+	f.commitChanges(modelChange{model: first, puts: rowMap{string(first.prefixes[0]): f.drawIncompressibleValue(1000)}})
+	changes := []modelChange{{model: first}}
+	for _, model := range f.models[1:] {
+		changes = append(changes, modelChange{model: model, puts: rowMap{string(model.prefixes[0]): f.drawIncompressibleValue(100_000)}})
+	}
+	f.commitChanges(changes...)
+	f.finishMaintenance()
+	testutil.RequireValue(t, "the number of merged bytes", f.engine.GetStatistics().MergedBytes, 0)
+}

@@ -121,7 +121,7 @@ func (w *extentWriter) beginExtent() error {
 		} else {
 			target.referenceCount++
 		}
-		w.file, w.fileBytes = target, target.sizeBytes
+		w.file, w.fileBytes, target.isHeld = target, target.sizeBytes, true
 		e.mutex.Unlock()
 		w.heldFiles = append(w.heldFiles, target)
 		*output.appendTo = target
@@ -233,6 +233,8 @@ func (w *extentWriter) flushBatch() error {
 // releaseBatchLocked follows the installation of the batch's segments. It returns the number of bytes written.
 func (w *extentWriter) releaseBatchLocked() (writtenBytes int64) {
 	for _, file := range w.heldFiles {
+		file.isHeld = false
+		w.engine.reviewFileLocked(file)
 		w.engine.releaseFileLocked(file)
 	}
 	clear(w.heldFiles)
