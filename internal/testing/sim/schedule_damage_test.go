@@ -242,7 +242,8 @@ func (s *script) writeUnrecordedItem() keys.Range {
 
 func (s *script) tryDiscard() (isDiscarded bool) {
 	for range 5 {
-		s.operator.callAdmin("DiscardLostRanges", &keelsonv1.DiscardLostRangesRequest{Confirm: true}, func(body []byte) {
+		request := &keelsonv1.DiscardLostRangesRequest{Confirm: true}
+		s.operator.callAdminThrough(s.findLatestPrimary(), "DiscardLostRanges", request, func(body []byte) {
 			response := &keelsonv1.DiscardLostRangesResponse{}
 			mustSucceed(response.UnmarshalVT(body))
 			isDiscarded = isDiscarded || response.Discarded
