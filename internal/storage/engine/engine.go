@@ -31,7 +31,7 @@ type Engine interface {
 	// which loses a suffix of each partition's changes since the last Sync. Calls do not overlap. After ErrDiskFull some
 	// of the changes may have taken effect, and the caller repeats each or drops its partition.
 	Commit(changes []Change) error
-	// Sync makes all earlier commits durable. It can fail with ErrDiskFull.
+	// Sync makes all earlier commits durable. It can fail with ErrDiskFull. After any other error the process must stop.
 	Sync() error
 	// LoadProgress returns nil if the partition has no progress record.
 	LoadProgress(partitionID id.Partition) ([]byte, error)

@@ -46,10 +46,12 @@ type Engine struct {
 	behindCount, congestedCount atomic.Int32
 	statistics                  counters
 
-	// syncMutex serializes Sync, and guards manifest and unfinishedSync.
+	// syncMutex serializes Sync, and guards manifest, unfinishedSync and syncFailure.
 	syncMutex      sync.Mutex
 	manifest       manifest
 	unfinishedSync *syncJob
+	// syncFailure ends every later Sync, because the kernel reports a failed write only once and may have dropped its pages.
+	syncFailure error
 
 	// mutex is never held during I/O. It guards the following fields, the partitions, and the accounting of the files.
 	mutex      sync.Mutex
@@ -164,9 +166,12 @@ func (e *Engine) RunMaintenance() (hasWorked, isPending bool, err error) {
 	if isSyncDue {
 		syncErr = e.Sync()
 	}
+	if syncErr != nil && !errors.Is(syncErr, engine.ErrDiskFull) {
+		return false, false, syncErr
+	}
 	hasMerged, mergeErr := e.runMerges()
 	hasDeleted, deleteErr := e.deleteFiles()
-	for _, stepErr := range [...]error{syncErr, mergeErr, deleteErr} {
+	for _, stepErr := range [...]error{mergeErr, deleteErr} {
 		if !errors.Is(stepErr, engine.ErrDiskFull) {
 			err = cmp.Or(err, stepErr)
 		}

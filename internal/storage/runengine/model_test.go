@@ -273,3 +273,29 @@ func TestDropOfPartitionWithoutRowsLeavesNoPartition(t *testing.T) {
 	f.finishMaintenance()
 	testutil.RequireValue(t, "the number of partitions", len(f.engine.partitions), 0)
 }
+
+// The caller of a failed Sync stops the process, but another goroutine can call Sync before that.
+func TestSyncFailsAgainAfterFailedSync(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []operationKind{operationSync, operationSyncDirectory} {
+		f := newFixture(t, 0, 100)
+		f.openEngine()
+		for len(f.disk.listDataPaths()) == 0 {
+			f.commitRandomChanges()
+		}
+		f.disk.intercept = func(operation diskOperation) error {
+			if operation.kind != kind {
+				return nil
+			}
+			f.disk.intercept = nil
+			return syscall.EIO
+		}
+		for attempt := 1; attempt <= 2; attempt++ {
+			if err := f.engine.Sync(); !errors.Is(err, syscall.EIO) {
+				t.Fatalf("Sync %d after a failed %s returned %v, expected EIO", attempt, kind, err)
+			}
+		}
+		f.restartEngine(true)
+		f.checkAllRows()
+	}
+}

@@ -28,12 +28,17 @@ type partitionVersion struct {
 func (e *Engine) Sync() error {
 	e.syncMutex.Lock()
 	defer e.syncMutex.Unlock()
-	err := e.runSync()
-	if errors.Is(err, engine.ErrDiskFull) {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		e.syncTime = e.options.GetTime() + reclaimDelay/4
+	if e.syncFailure != nil {
+		return e.syncFailure
 	}
+	err := e.runSync()
+	if !errors.Is(err, engine.ErrDiskFull) {
+		e.syncFailure = err
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.syncTime = e.options.GetTime() + reclaimDelay/4
 	return err
 }
 

@@ -22,6 +22,9 @@ var _ = registerMutants([]mutant{
 	{name: "manifest-rename-not-synced", edits: []edit{{
 		enginePath + "manifest.go", "syncDirectory(m.fileSystem, m.directory)", "error(nil)",
 	}}},
+	{name: "sync-after-failed-sync", test: "TestSyncFailsAgainAfterFailedSync", testPackage: "storage/runengine", edits: []edit{{
+		enginePath + "sync.go", "e.syncFailure = err", "",
+	}}},
 	{name: "torn-manifest-copy-believed", focus: "damage", edits: []edit{{
 		enginePath + "recovery.go", "case !loaded[best].isComplete:", "case len(loaded[best].records) == 0:",
 	}}},
