@@ -74,6 +74,10 @@ One node, `--memory 256MiB`, one run: 10 million items of 200 B under one key, t
 | 10 s later | 0 | 585 MiB | 0.7 ms | 0.3 to 0.4 ms |
 | 60 s later | 0 | 137 MiB | 0.6 ms | 0.5 to 0.7 ms |
 
+After 400 scans of 4 MiB a node has 80 to 135 MiB of private memory, and less than 44 after 1 to 3 s, or after 21 s if bug 17's case occurs. One of 62 runs
+with that cure still had 81 MiB after a minute, and 52 runs with diagnostics did not repeat it. The unproven suspect is transparent huge pages: one touched
+page brings back 2 MiB that the runtime counts as released.
+
 For 8 TB, `BenchmarkLargeStore` ran twice. 6.6 GB with real sizes gave the bytes: indexes are 0.6% of the files, and 1.6% with one small row in each key.
 1.7 GB in tiny extents (`-scale.keys 750000 -scale.extent 2000 -scale.file 300000 -scale.partitions 256`) gave the counts: 375,000 extents, where 8 TB has 240,000.
 
