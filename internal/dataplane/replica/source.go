@@ -114,7 +114,11 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 			response.IndexNumber = uint64(number)
 			response.Chunk = chunk
 		}
-		if !h.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response) {
+		trafficClass := wire.TrafficClass_TRAFFIC_CLASS_BULK
+		if len(response.Chunk.GetExtent()) > h.config.ChunkBytes/2 {
+			trafficClass = wire.TrafficClass_TRAFFIC_CLASS_COPY
+		}
+		if !h.environment.Send(to.Node, trafficClass, response) {
 			r.sendMessage(to, r.makeChunkRefusal(to, requestID))
 		}
 	})

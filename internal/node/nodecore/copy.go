@@ -12,7 +12,8 @@ import (
 const (
 	// The rate of each direction, in bytes a second, stays above minCopyRate so that a busy node is repaired too.
 	minCopyRate, initialCopyRate = 8 << 20, 32 << 20
-	// After each copyRatePeriod the rate falls if requests were slow, and otherwise rises if it has delayed a chunk.
+	// After each copyRatePeriod the rate falls if requests were slow, and otherwise rises if it has delayed a chunk or
+	// half of it was used. It also paces the packets of a chunk, so it slows a copy before it delays one.
 	copyRatePeriod                     = 250 * time.Millisecond
 	copyRateDecrease, copyRateIncrease = 0.8, 1.1
 	// A request is slow if it is more than slowBucketCount buckets above the usual p99, which is about 1.5 times that.
@@ -78,14 +79,14 @@ func (p *copyPacer) adjustRate(now time.Duration) {
 		isSlow = isSlow || slowCount >= minSlowCount && 100*slowCount > totals.countSince(&state.periodTotals, 0)
 		state.periodTotals = totals
 	}
+	usedRate := float64(max(p.periodBytes[0], p.periodBytes[1])) / max(now-p.periodStart, 1).Seconds()
 	switch {
 	case p.rate == 0 || now >= p.periodStart+maintenanceInterval:
 		p.rate = initialCopyRate
 	case isSlow:
 		// A rate that was not reached would take many periods to have an effect.
-		usedRate := float64(max(p.periodBytes[0], p.periodBytes[1])) / (now - p.periodStart).Seconds()
 		p.rate = max(min(p.rate, max(usedRate, p.rate*copyRateDecrease))*copyRateDecrease, minCopyRate)
-	case p.hasDelayed:
+	case p.hasDelayed || usedRate > p.rate/2:
 		p.rate *= copyRateIncrease
 	}
 	p.periodStart, p.periodBytes, p.hasDelayed = now, [2]int{}, false

@@ -98,6 +98,9 @@ func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *
 		link = r.node.mesh.GetLink(peer)
 		r.links[peer] = link
 	}
+	if trafficClass == wire.TrafficClass_TRAFFIC_CLASS_COPY {
+		r.output.copyLinks = append(r.output.copyLinks, link)
+	}
 	r.output.peers.links = appendUnique(r.output.peers.links, link)
 	return link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, message)
 }

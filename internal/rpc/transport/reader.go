@@ -21,7 +21,7 @@ func (c *Conn) ReadFrames(handle func(frames []Frame)) error {
 	r := reader{conn: c, handle: handle, small: make([]byte, 0, smallBufferBytes)}
 	r.data = r.small
 	// A bulk connection would leave the Poller for nearly every frame.
-	isPolled := c.poller != nil && c.remote.TrafficClass != wire.TrafficClass_TRAFFIC_CLASS_BULK
+	isPolled := c.poller != nil && c.remote.TrafficClass == wire.TrafficClass_TRAFFIC_CLASS_DEFAULT
 	err := r.extendIdleDeadline()
 	for err == nil {
 		if r.largeFrameLength != 0 {

@@ -148,13 +148,15 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_keelson_wire_v1_frame_proto_rawDescGZIP(), []int{1}
 }
 
-// TrafficClass selects one of the two connections between a pair of nodes.
+// TrafficClass selects one of the connections between a pair of nodes.
 type TrafficClass int32
 
 const (
 	TrafficClass_TRAFFIC_CLASS_DEFAULT TrafficClass = 0
-	// Copies, log catch-up and large entries.
+	// Log catch-up, large entries, requests for chunks, and chunks of rows.
 	TrafficClass_TRAFFIC_CLASS_BULK TrafficClass = 1
+	// Chunks that are extents, from cluster version 3 on. The sender paces this connection.
+	TrafficClass_TRAFFIC_CLASS_COPY TrafficClass = 2
 )
 
 // Enum value maps for TrafficClass.
@@ -162,10 +164,12 @@ var (
 	TrafficClass_name = map[int32]string{
 		0: "TRAFFIC_CLASS_DEFAULT",
 		1: "TRAFFIC_CLASS_BULK",
+		2: "TRAFFIC_CLASS_COPY",
 	}
 	TrafficClass_value = map[string]int32{
 		"TRAFFIC_CLASS_DEFAULT": 0,
 		"TRAFFIC_CLASS_BULK":    1,
+		"TRAFFIC_CLASS_COPY":    2,
 	}
 )
 
@@ -381,10 +385,11 @@ const file_keelson_wire_v1_frame_proto_rawDesc = "" +
 	"\vROLE_CLIENT\x10\x01\x12\x0f\n" +
 	"\vROLE_WORKER\x10\x02\x12\r\n" +
 	"\tROLE_NODE\x10\x03\x12\x10\n" +
-	"\fROLE_MANAGER\x10\x04*A\n" +
+	"\fROLE_MANAGER\x10\x04*Y\n" +
 	"\fTrafficClass\x12\x19\n" +
 	"\x15TRAFFIC_CLASS_DEFAULT\x10\x00\x12\x16\n" +
-	"\x12TRAFFIC_CLASS_BULK\x10\x01B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x12TRAFFIC_CLASS_BULK\x10\x01\x12\x16\n" +
+	"\x12TRAFFIC_CLASS_COPY\x10\x02B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_frame_proto_rawDescOnce sync.Once
