@@ -12,13 +12,14 @@ const (
 	minBurstCredit = 32
 	// A copy costs one credit, and primaryMovesPerCredit moves of a primary do.
 	primaryMovesPerCredit = 4
-	// A planned reconfiguration is slow if it takes slowFactor times as long as the fastest, plus slowMargin.
+	// A planned reconfiguration is slow if it takes slowFactor times as long as the mean of the fastest period, plus
+	// slowMargin.
 	slowFactor = 3
 	slowMargin = 30 * time.Millisecond
 	// The rate changes after each ratePeriod with minSampleCount reconfigurations: it falls if one in slowDivisor was
 	// slow, and otherwise rises if the credit was exhausted.
 	ratePeriod     = 250 * time.Millisecond
-	minSampleCount = 8
+	minSampleCount = 16
 	slowDivisor    = 8
 	rateDecrease   = 0.75
 	rateIncrease   = 1.08
@@ -33,10 +34,12 @@ type changeRateController struct {
 	// rate is in credits a second.
 	rate, credit          float64
 	refillTime, spendTime time.Duration
-	fastestDuration       time.Duration
+	// usualDuration is the lowest mean of a period, or 0 during the first.
+	usualDuration time.Duration
 
 	periodEnd              time.Duration
 	sampleCount, slowCount int
+	totalDuration          time.Duration
 	wasExhausted           bool
 }
 
@@ -52,7 +55,11 @@ func (c *changeRateController) refillCredit(now time.Duration, nodeCount int) {
 		} else if c.wasExhausted {
 			c.rate *= rateIncrease
 		}
+		if mean := c.totalDuration / time.Duration(c.sampleCount); c.usualDuration == 0 || mean < c.usualDuration {
+			c.usualDuration = mean
+		}
 		c.periodEnd = now + ratePeriod
+		c.totalDuration = 0
 		c.sampleCount = 0
 		c.slowCount = 0
 		c.wasExhausted = false
@@ -75,11 +82,9 @@ func (c *changeRateController) spendCredit(now time.Duration, credit float64) {
 
 // recordDuration records the duration of a planned reconfiguration.
 func (c *changeRateController) recordDuration(duration time.Duration) {
-	if c.fastestDuration == 0 || duration < c.fastestDuration {
-		c.fastestDuration = duration
-	}
+	c.totalDuration += duration
 	c.sampleCount++
-	if duration > slowFactor*c.fastestDuration+slowMargin {
+	if c.usualDuration != 0 && duration > slowFactor*c.usualDuration+slowMargin {
 		c.slowCount++
 	}
 }

@@ -115,20 +115,24 @@ func (l *Leader) scheduleRepairs() {
 	q.passTime = l.now
 }
 
+// scheduleList stops at the end of the credit, so that a pass does not visit all of a long list.
 func (l *Leader) scheduleList(t *table, priority, copyLimit int) {
+	list := t.repairs.lists[priority]
 	var missed []*partitionState
-	waiting := slices.DeleteFunc(t.repairs.lists[priority], func(p *partitionState) bool {
-		if int(p.repairPriority) != priority || t.isDropped {
-			return true
-		}
-		if len(missed) >= maxRepairMissCount || !l.rateController.hasCredit() || !l.canStartCopy(p, copyLimit) {
-			return false
-		}
-		if !l.startRepair(p, copyLimit) {
+	visitedCount, waitingCount := 0, 0
+	for ; visitedCount < len(list) && len(missed) < maxRepairMissCount && l.rateController.hasCredit(); visitedCount++ {
+		switch p := list[visitedCount]; {
+		case int(p.repairPriority) != priority || t.isDropped:
+		case !l.canStartCopy(p, copyLimit):
+			list[waitingCount] = p
+			waitingCount++
+		case !l.startRepair(p, copyLimit):
 			missed = append(missed, p)
 		}
-		return true
-	})
+	}
+	start := visitedCount - waitingCount
+	copy(list[start:], list[:waitingCount])
+	clear(list[:start])
 	// The misses go last, so that every partition gets its turn.
-	t.repairs.lists[priority] = append(waiting, missed...)
+	t.repairs.lists[priority] = append(list[start:], missed...)
 }
