@@ -91,6 +91,9 @@ type Config struct {
 	ChunkBytes, MaxChunkBytes int
 	// EncoderPool, which may be nil, keeps the memory of sent chunks.
 	EncoderPool Pool
+	// SendLarge, which may be nil, is Environment.Send for a message that takes too long to copy in the shard. It retains
+	// message until it calls done, on any goroutine.
+	SendLarge func(to id.Node, message *wire.PeerMessage, done func())
 	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
 	// so that it does not lose its log to sustained overload. 0 means unlimited.
 	MaxLagBytes id.Position

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -100,13 +101,12 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 	r.chunkLoadCount++
 	h.chunkLoadCount++
 	r.loadSnapshot(query, completeChunk, func(_ *partition.Rows, isIntact bool) {
-		defer h.config.EncoderPool.Put(encoder)
 		r.chunkLoadCount--
 		h.chunkLoadCount--
 		if !r.canAnswerAs(replicaID) {
 			return
 		}
-		response := r.makeChunkRefusal(to, requestID)
+		response := proto.CloneOf(r.makeChunkRefusal(to, requestID))
 		if isIntact {
 			chunk.DelayMicros = uint64(h.environment.ReserveCopyBandwidth(CopySent, measureChunk(chunk)).Microseconds())
 			response.Type = wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK
@@ -114,14 +114,22 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 			response.IndexNumber = uint64(number)
 			response.Chunk = chunk
 		}
-		trafficClass := wire.TrafficClass_TRAFFIC_CLASS_BULK
-		if len(response.Chunk.GetExtent()) > h.config.ChunkBytes/2 {
-			trafficClass = wire.TrafficClass_TRAFFIC_CLASS_COPY
-		}
-		if !h.environment.Send(to.Node, trafficClass, response) {
-			r.sendMessage(to, r.makeChunkRefusal(to, requestID))
-		}
+		r.sendChunk(to, response, encoder)
 	})
+}
+
+// sendChunk takes ownership of response, and of encoder, to whose memory that may refer.
+func (r *replica) sendChunk(to address, response *wire.PeerMessage, encoder *run.PortableEncoder) {
+	h := r.host
+	pool := h.config.EncoderPool
+	if h.config.SendLarge != nil && len(response.Chunk.GetExtent()) > h.config.ChunkBytes/2 {
+		h.config.SendLarge(to.Node, response, func() { pool.Put(encoder) })
+		return
+	}
+	if !h.environment.Send(to.Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, response) {
+		r.sendMessage(to, r.makeChunkRefusal(to, response.Round))
+	}
+	pool.Put(encoder)
 }
 
 func measureChunk(chunk *wire.Chunk) int { return len(chunk.Data) + len(chunk.Extent) }

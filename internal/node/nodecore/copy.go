@@ -13,7 +13,7 @@ const (
 	// The rate of each direction, in bytes a second, stays above minCopyRate so that a busy node is repaired too.
 	minCopyRate, initialCopyRate = 8 << 20, 32 << 20
 	// After each copyRatePeriod the rate falls if requests were slow, and otherwise rises if it has delayed a chunk or
-	// half of it was used. It also paces the packets of a chunk, so it slows a copy before it delays one.
+	// half of it was used.
 	copyRatePeriod                     = 250 * time.Millisecond
 	copyRateDecrease, copyRateIncrease = 0.8, 1.1
 	// A request is slow if it is more than slowBucketCount buckets above the usual p99, which is about 1.5 times that.

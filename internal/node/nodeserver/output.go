@@ -9,8 +9,6 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-const copyPacingFactor = 2
-
 // flusher is a connection of a client or a worker with queued frames.
 type flusher interface{ Flush() }
 
@@ -20,7 +18,6 @@ type output struct {
 	node             *node
 	flushers         []flusher
 	peers            peerOutput
-	copyLinks        []*transport.Link
 	replicaResponses []*wire.ReplicaResponse
 	loads            []shardLoad
 	startedPrimaries []startedPrimary
@@ -63,11 +60,6 @@ func (o *output) flushMessages() {
 	}
 	if o.responseCount > 0 {
 		n.loop.unansweredCount.Add(-o.responseCount)
-	}
-	for _, link := range o.copyLinks {
-		if conn := link.GetConn(); conn != nil {
-			conn.SetPacingRate(copyPacingFactor * n.core.GetCopyRate())
-		}
 	}
 	if o.peers.isPending() {
 		n.loop.deferOutput(&o.peers)
