@@ -51,9 +51,27 @@ second. Now only the copy's partition is written back, the engine syncs, and cop
 and was stopped (13 a second). With the shared memory of silent sources, this flush and [more brief copies](repair-pacing.md) it took 92 s (196 a second).
 The three changes were not measured alone.
 
+## A rebuild of 20 GB
+
+Four machines of 4 cores, one partition of random 64 KiB values, 3,000 writes/s, `--memory 2GiB`, one run. One voter was removed. After 70 s
+the source was killed and restarted, which left no quorum for some seconds and failed 840 writes. The copy went on from the primary without a second start.
+The machines' time ended when 16.3 GB had arrived.
+
+| | |
+|---|---|
+| Rate | **38 MB/s**, although the pacer mostly allowed about 100. An [earlier run](real-machine-faults.md) with rows reached 100 MB/s unthrottled, and `dd` 234 |
+| The learner's flushes and merges, for a byte received | 1.07, with the load's |
+| Write p99 in windows of 15 s | 9.5 ms before; median 16 ms and worst 38 ms during the copy |
+| Peak memory of a node | 386 MiB |
+
+It also showed a mistake. The source copied each chunk into the send queue inside its shard, and faulting in 8 MiB held that for up to 42 ms.
+A large extent is now sent by a goroutine, on a connection that no shard writes to. In a copy of 650 MB on one machine, the source's holds above 2 ms fell
+from 63 to 0, and the copy took as long. That fix came after all runs on real machines.
+
 ## Left undone
 
-- One copy has one chunk in flight, so its reading, its transfer and its verification alternate. A node's four copies overlap.
+- One copy has one chunk in flight, so its reading, its transfer and its verification alternate. That is the probable limit of
+  the rebuild above. A node's four copies overlap. A source could answer one request with several consecutive chunks, since the receiver holds its applied index anyway.
 - A range repair uses chunks of 256 KiB, each of which becomes an extent until the next merge of the base run.
 - Checksums do not run end to end: the source verifies its blocks and computes new checksums. Wrong memory
   between the two is left to the scrub.
