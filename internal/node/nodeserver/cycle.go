@@ -83,18 +83,19 @@ func (t *loopThread) readSources(start time.Duration) (hadWork bool) {
 func (t *loopThread) runShards() (hadWork bool) {
 	start := t.node.getMonotonicTime()
 	for _, runner := range t.node.shards {
-		if deadline := runner.getDeadline(); deadline != 0 && deadline <= start {
+		deadline, resumeTime := runner.getDeadline(), runner.queue.resumeTime
+		if deadline != 0 && deadline <= start || resumeTime != 0 && resumeTime <= start {
 			t.scheduleShard(runner)
 		}
 	}
 	for now := start; len(t.shards) > 0 && now-start <= maxPhaseDuration; now = t.node.getMonotonicTime() {
 		runner := t.takeShard()
-		t.slice.requests = t.takeRequests(runner, t.slice.requests[:0])
+		t.takeRequests(runner, &t.slice, now)
 		hadWork = true
 		t.unlockForWork(now)
 		runner.enterShard(&t.output, t.executeSlice)
 		t.mutex.Lock()
-		t.finishSlice(runner, &t.slice)
+		t.finishSlice(runner, &t.slice, now)
 	}
 	return hadWork
 }

@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
-	// maxQueueDelay is the age of a shard's oldest request above which new ones are shed.
+	// maxQueueDelay is the age of a table's oldest request for a shard above which new ones are shed.
 	maxQueueDelay = 50 * time.Millisecond
 	// maxRequestsPerSlice bounds the requests that a shard executes before the next shard's time slice.
 	maxRequestsPerSlice = 64
@@ -17,24 +18,6 @@ const (
 	maxSliceDuration = time.Millisecond
 )
 
-// requestQueue is the part of a shardRunner that the event loop's mutex guards.
-type requestQueue struct {
-	requests []*clientRequest
-	// isScheduled is true while the shard is in eventLoop.shards or has its time slice.
-	isScheduled bool
-	// sliceLimit is the number of requests that fit into maxSliceDuration, or 0 before the first time slice.
-	sliceLimit int
-}
-
-// recordSlice sets sliceLimit from the last time slice, so that a time slice need not read the clock between its requests.
-func (q *requestQueue) recordSlice(requestCount int, duration time.Duration) {
-	if duration > maxSliceDuration {
-		q.sliceLimit = max(int(time.Duration(requestCount)*maxSliceDuration/duration), 1)
-	} else if duration <= maxSliceDuration/2 {
-		q.sliceLimit = min(max(q.sliceLimit, 2*requestCount), maxRequestsPerSlice)
-	}
-}
-
 // submitRequests queues requests, and returns those that it sheds in the same slice. Reading only decodes, so the queue
 // shows the real backlog, and overload is shed before any work is spent on it (journal/request-dispatch.md).
 func (l *eventLoop) submitRequests(requests []*clientRequest) (shed []*clientRequest) {
@@ -42,12 +25,16 @@ func (l *eventLoop) submitRequests(requests []*clientRequest) (shed []*clientReq
 	shed = requests[:0]
 	l.mutex.Lock()
 	for _, queued := range requests {
-		queue := &queued.runner.queue
-		if len(queue.requests) > 0 && (now-queue.requests[0].arrivalTime > maxQueueDelay || l.queuedBytes > l.node.config.MemoryBytes/16) {
+		queue, index := &queued.runner.queue, findQueueIndex(queued.request)
+		l.recordTable(queued.request, now)
+		queued.table = &queue.tables[index]
+		waiting, maxBytes := queued.table.requests, l.node.config.MemoryBytes/16
+		if len(waiting) > 0 && (now-waiting[0].arrivalTime > maxQueueDelay || l.queuedBytes > maxBytes) ||
+			queue.occupied != 0 && l.queuedBytes > 2*maxBytes {
 			shed = append(shed, queued)
 			continue
 		}
-		queue.requests = append(queue.requests, queued)
+		queue.addRequest(index, queued)
 		l.queuedBytes += queued.byteCount
 		l.scheduleShard(queued.runner)
 	}
@@ -72,6 +59,16 @@ func (l *eventLoop) scheduleShards(shards shardSet) {
 
 // The callers of the remaining methods of eventLoop in this file hold its mutex.
 
+// recordTable detects that tables share the node. Any node answers a locate request, at nearly no cost.
+func (l *eventLoop) recordTable(request *wire.Request, now time.Duration) {
+	if table := id.Partition(request.Partition).GetTable(); table != l.latestTable && !request.Locate {
+		if l.latestTable != 0 {
+			l.contentionEnd = now + contentionDuration
+		}
+		l.latestTable = table
+	}
+}
+
 func (l *eventLoop) scheduleShard(runner *shardRunner) {
 	if !runner.queue.isScheduled {
 		runner.queue.isScheduled = true
@@ -87,23 +84,26 @@ func (l *eventLoop) takeShard() *shardRunner {
 	return runner
 }
 
-func (l *eventLoop) takeRequests(runner *shardRunner, buffer []*clientRequest) []*clientRequest {
-	queue := &runner.queue
-	count := min(len(queue.requests), max(queue.sliceLimit, 1))
-	buffer = append(buffer, queue.requests[:count]...)
-	queue.requests = fifo.DropPrefix(queue.requests, count)
-	for _, queued := range buffer {
+// takeRequests fills slice.
+func (l *eventLoop) takeRequests(runner *shardRunner, slice *timeSlice, now time.Duration) {
+	runner.queue.takeSlice(slice, now)
+	for _, queued := range slice.requests {
 		l.queuedBytes -= queued.byteCount
 	}
-	return buffer
 }
 
-func (l *eventLoop) finishSlice(runner *shardRunner, slice *timeSlice) {
+// finishSlice follows the time slice that began at start.
+func (l *eventLoop) finishSlice(runner *shardRunner, slice *timeSlice, start time.Duration) {
 	if len(slice.requests) > 0 {
-		runner.queue.recordSlice(len(slice.requests), slice.duration)
+		var pauseFactor int
+		if start < l.contentionEnd {
+			// With all shards that share its core, a table gets half of that core.
+			pauseFactor = 2 * max(len(l.node.shards)/l.node.coreCount, 1)
+		}
+		slice.table.chargeSlice(slice, start, pauseFactor)
 	}
 	runner.queue.isScheduled = false
-	if len(runner.queue.requests) > 0 || runner.lock.inbox.hasEvents.Load() {
+	if runner.queue.selectTable(start) >= 0 || runner.lock.inbox.hasEvents.Load() {
 		l.scheduleShard(runner)
 	}
 }
@@ -111,7 +111,16 @@ func (l *eventLoop) finishSlice(runner *shardRunner, slice *timeSlice) {
 // timeSlice is the requests that a thread runs in one hold of a shard's lock.
 type timeSlice struct {
 	requests []*clientRequest
+	table    *tableQueue
 	duration time.Duration
+	// estimatedBytes is the expected size of the requests with their responses.
+	estimatedBytes int64
+}
+
+func (s *timeSlice) estimateBytes() {
+	if len(s.requests) > 0 {
+		s.estimatedBytes = int64(len(s.requests)) * s.table.averageBytes
+	}
 }
 
 func (s *timeSlice) executeRequests(runner *shardRunner) {
@@ -119,6 +128,7 @@ func (s *timeSlice) executeRequests(runner *shardRunner) {
 	for _, queued := range s.requests {
 		queued.executeOnShard()
 	}
+	s.estimateBytes()
 	clear(s.requests)
 	s.duration = runner.node.getMonotonicTime() - start
 }

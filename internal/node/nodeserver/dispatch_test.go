@@ -8,8 +8,8 @@ import (
 )
 
 func TestTurnLimitFollowsRequestDuration(t *testing.T) {
-	var d eventLoop
-	runner := &shardRunner{}
+	var queue requestQueue
+	var slice timeSlice
 	for _, phase := range []struct {
 		requestDuration time.Duration
 		sliceCount      int
@@ -22,11 +22,13 @@ func TestTurnLimitFollowsRequestDuration(t *testing.T) {
 	} {
 		var requestCount int
 		for range phase.sliceCount {
-			for len(runner.queue.requests) < 2*maxRequestsPerSlice {
-				runner.queue.requests = append(runner.queue.requests, &clientRequest{})
+			for len(queue.tables[0].requests) < 2*maxRequestsPerSlice {
+				queue.addRequest(0, &clientRequest{})
 			}
-			requestCount = len(d.takeRequests(runner, nil))
-			runner.queue.recordSlice(requestCount, time.Duration(requestCount)*phase.requestDuration)
+			queue.takeSlice(&slice, 0)
+			requestCount = len(slice.requests)
+			slice.duration = time.Duration(requestCount) * phase.requestDuration
+			slice.table.chargeSlice(&slice, 0, 0)
 		}
 		testutil.RequireValue(t, "the size of a time slice with requests of "+phase.requestDuration.String(), requestCount, phase.expectedCount)
 	}

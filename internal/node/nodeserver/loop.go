@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
@@ -57,6 +58,9 @@ type eventLoop struct {
 	urgentSources, clientSources fifo.Queue[*transport.Source]
 	shards                       []*shardRunner
 	queuedBytes                  int64
+	// latestTable is that of the latest request. Until contentionEnd, several tables use the node.
+	latestTable   id.Table
+	contentionEnd time.Duration
 	// deferred is the output that waits for the end of a paced cycle's execution, since deferTime.
 	deferred  peerOutput
 	deferTime time.Duration
@@ -170,6 +174,9 @@ func (l *eventLoop) findDeadline() time.Duration {
 	for _, runner := range l.node.shards {
 		if deadline := runner.getDeadline(); deadline != 0 {
 			earliest = min(earliest, deadline)
+		}
+		if resumeTime := runner.queue.resumeTime; resumeTime != 0 {
+			earliest = min(earliest, resumeTime)
 		}
 	}
 	return earliest

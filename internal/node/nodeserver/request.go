@@ -43,6 +43,7 @@ type clientRequest struct {
 	conn    *transport.Conn
 	runner  *shardRunner
 	request *wire.Request
+	table   *tableQueue
 	// latency is set if the request is a sample.
 	latency prometheus.Observer
 	id      uint64
@@ -201,6 +202,7 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 		r.latency.Observe((n.getMonotonicTime() - r.arrivalTime).Seconds())
 	}
 	r.recordLatency()
+	r.table.recordResponse(r.byteCount, response)
 	response.Id = r.id
 	r.conn.Respond(response)
 	out := r.runner.output
