@@ -93,6 +93,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 		n.stoppingSince = l.now
 	}
 	n.isStalled = heartbeat.DiskStalled
+	n.syncDuration = time.Duration(heartbeat.SyncDuration)
 	n.isFull = heartbeat.DiskFull
 	n.usedBytes = heartbeat.UsedBytes
 	n.warnings = heartbeat.Warnings

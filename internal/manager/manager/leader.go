@@ -223,6 +223,7 @@ func (l *Leader) Flush(now time.Duration) (deadline time.Duration) {
 func (l *Leader) handleTick() {
 	l.nextTick = l.now + tickInterval
 	for _, n := range l.nodes {
+		l.updateSlowVerdict(n)
 		l.refreshNode(n)
 	}
 	l.commitHighWaterMarks()

@@ -116,11 +116,14 @@ func (l *Leader) pollPrimary(p *partitionState, interval time.Duration) {
 	}
 }
 
-// mustMovePrimary reports whether the primary's node is leaving, or refuses writes that a quorum of others would take.
+// mustMovePrimary reports whether the primary's node is leaving, or refuses or delays writes that a quorum of
+// others would take.
 func (l *Leader) mustMovePrimary(p *partitionState) bool {
 	c := &l.getNode(p.primary).condition
 	isWritable := func(m replicaMember) bool { return l.isReachable(m) && !l.getNode(m.node).isFull }
-	return (c.isLeaving || c.isFull && p.hasQuorum(isWritable)) && l.canMovePrimary(p, p.primary)
+	isFast := func(m replicaMember) bool { return isWritable(m) && !l.getNode(m.node).isSlow }
+	return (c.isLeaving || c.isFull && p.hasQuorum(isWritable) || c.isSlow && p.hasQuorum(isFast)) &&
+		l.canMovePrimary(p, p.primary)
 }
 
 // canMovePrimary reports whether p has a quorum, and a possible primary on another node than from.
@@ -184,7 +187,7 @@ func (l *Leader) chooseSuccessor(voters []replicaMember, primary id.Node, isCaug
 		if m.node == primary || !isCaughtUp(m) || !n.canLead() || n.isFull && !l.getNode(primary).condition.isLeaving {
 			continue
 		}
-		if best == nil || cmp.Or(orderTrueFirst(!n.isFull, !best.isFull),
+		if best == nil || cmp.Or(orderTrueFirst(!n.isFull, !best.isFull), orderTrueFirst(!n.isSlow, !best.isSlow),
 			orderTrueFirst(!n.isUnreliable(l.now), !best.isUnreliable(l.now)), n.PrimaryCount-best.PrimaryCount) < 0 {
 			best = n
 		}

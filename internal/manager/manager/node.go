@@ -45,6 +45,9 @@ type node struct {
 	softwareVersion                         string
 	maxClusterVersion                       id.ClusterVersion
 	heartbeatTime, stoppingSince            time.Duration
+	// syncDuration is as in the heartbeat. isSlow is the verdict of updateSlowVerdict, whose cause began at slowSince.
+	syncDuration, slowSince time.Duration
+	isSlow                  bool
 	// claims are the processes that contradict the record; see decideClaim.
 	claims []*claim
 	// quarantinedStores are those of the current process that an inventory has described.
@@ -89,6 +92,7 @@ type condition struct {
 	// An expired node has been unreachable for Options.ReplaceDelay.
 	isExpired bool
 	isFull    bool
+	isSlow    bool
 	isRemoved bool
 }
 
@@ -133,12 +137,14 @@ func (n *node) holdsStore(store id.Store) bool {
 
 func (n *node) canLead() bool { return n.condition.isReachable && !n.condition.isLeaving }
 
-// isInFlapBackoff reports whether the node has recently returned or failed as a primary. Balancing leaves it out.
-func (n *node) isInFlapBackoff(now time.Duration) bool { return now < max(n.flaps.end, n.stalls.end) }
+// isInFlapBackoff reports whether the node is slow, or has recently returned or failed as a primary. Balancing leaves it out.
+func (n *node) isInFlapBackoff(now time.Duration) bool {
+	return n.isSlow || now < max(n.flaps.end, n.stalls.end)
+}
 
 // isUnreliable is isInFlapBackoff, except after a single restart. Such a node gets a primary only if no other can take it.
 func (n *node) isUnreliable(now time.Duration) bool {
-	return n.flaps.exponent > 0 && now < n.flaps.end || now < n.stalls.end
+	return n.isSlow || n.flaps.exponent > 0 && now < n.flaps.end || now < n.stalls.end
 }
 
 func (n *node) getName() string {
@@ -201,7 +207,7 @@ func (l *Leader) writeNode(n *node) {
 // refreshNode recomputes the node's condition, and marks its partitions if that has changed.
 func (l *Leader) refreshNode(n *node) {
 	next := condition{
-		store: id.Store(n.record.StoreId), incarnation: n.record.Incarnation, isRemoved: n.record.Removed, isFull: n.isFull,
+		store: id.Store(n.record.StoreId), incarnation: n.record.Incarnation, isRemoved: n.record.Removed, isFull: n.isFull, isSlow: n.isSlow,
 		isReachable:  n.isRegistered() && !n.record.Down && n.isActive && !n.isStalled && !n.hasStopped(),
 		isLeaving:    n.isStopping || n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE,
 		isEvacuating: n.record.Drain == wire.DrainMode_DRAIN_MODE_REPLICAS,
@@ -239,7 +245,7 @@ func (l *Leader) refreshNode(n *node) {
 	l.repairs.isDue = true
 	if l.now > l.loadTime {
 		l.options.Logger.Info("node changed", "node", n.getName(), "state", n.describeState(), "draining", next.isLeaving,
-			"expired", next.isExpired, "partition_count", len(n.partitions))
+			"expired", next.isExpired, "slow", next.isSlow, "partition_count", len(n.partitions))
 	}
 	for _, p := range n.partitions {
 		l.markDirty(p)

@@ -118,6 +118,7 @@ func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
 	warnAboutNodes("a full disk and a quarantined store, which may take the space that their repair needs",
 		func(n *node) bool { return n.isFull && len(n.quarantinedStores) > 0 })
 	warnAboutNodes("a stalled disk", func(n *node) bool { return n.isStalled })
+	warnAboutNodes("a disk that is much slower than those of their peers", func(n *node) bool { return n.isSlow })
 	limit := len(warnings) + maxNodeWarningCount
 	for _, n := range l.nodes {
 		if n.condition.isReachable {

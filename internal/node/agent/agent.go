@@ -52,6 +52,8 @@ type Health struct {
 	DurablePosition id.Position
 	Stalled, Full   bool
 	UsedBytes       uint64
+	// SyncDuration is as in wire.Heartbeat.
+	SyncDuration time.Duration
 	// Warnings are shown in the cluster's status. They are not modified later.
 	Warnings []string
 	// Quarantined lists the files that the store has set aside.

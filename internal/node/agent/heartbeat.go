@@ -151,9 +151,16 @@ func (a *Agent) isHeartbeatUrgent() bool {
 func (a *Agent) maybeSendHeartbeat() {
 	health := a.host.GetHealth()
 	last := a.heartbeat.health
-	if a.now >= a.heartbeat.sendAt || health.Stalled != last.Stalled || health.Full != last.Full || health.HasSuffixes != last.HasSuffixes {
+	if a.now >= a.heartbeat.sendAt || health.Stalled != last.Stalled || health.Full != last.Full || health.HasSuffixes != last.HasSuffixes ||
+		hasSyncDurationChanged(last.SyncDuration, health.SyncDuration) {
 		a.sendHeartbeat()
 	}
+}
+
+// hasSyncDurationChanged reports whether the manager's comparison of disks may depend on the change.
+func hasSyncDurationChanged(last, current time.Duration) bool {
+	const minRelevantDuration = 30 * time.Millisecond
+	return max(last, current) > max(minRelevantDuration, 2*min(last, current))
 }
 
 func (a *Agent) sendHeartbeat() {
@@ -172,6 +179,7 @@ func (a *Agent) sendHeartbeat() {
 	heartbeat.Sequence = uint64(a.heartbeat.count) + 1
 	heartbeat.ActivatedIncarnations = a.identity.Incarnations
 	heartbeat.Quarantined = health.Quarantined
+	heartbeat.SyncDuration = int64(health.SyncDuration)
 	heartbeat.HasSuffixes = health.HasSuffixes
 	heartbeat.Clock = a.clock.MakeSample(a.now, a.host.GetWallTime())
 	heartbeat.Moved = a.identity.ActiveAddress != "" && a.identity.ActiveAddress != a.identity.Address

@@ -12,7 +12,12 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
 
-const diskFullRetryDelay = 100 * time.Millisecond
+const (
+	diskFullRetryDelay = 100 * time.Millisecond
+	// A disk is judged by sustainedSyncCount consecutive syncs, and an idle period of maxSyncGap discards them.
+	sustainedSyncCount = 3
+	maxSyncGap         = 3 * time.Second
+)
 
 // groupCommit is the state of the WAL's syncs. Each sync covers the records that all shards appended during the previous one.
 type groupCommit struct {
@@ -24,6 +29,10 @@ type groupCommit struct {
 	syncStart atomic.Int64
 	// syncDuration is that of the last sync that made progress.
 	syncDuration atomic.Int64
+	// sustainedDuration is the minimum of recentDurations, the latest of which ended at syncEnd.
+	sustainedDuration, syncEnd atomic.Int64
+	// recentDurations belongs to the caller of FinishSync.
+	recentDurations [sustainedSyncCount]time.Duration
 	// requestedEnd is the end of the WAL at BeginSync. It belongs to the caller of BeginSync.
 	requestedEnd id.Position
 
@@ -65,7 +74,7 @@ func (n *Node) FinishSync(durable id.Position, syncErr error) error {
 		return nil
 	}
 	commit.durable.Store(uint64(durable))
-	commit.syncDuration.Store(int64(n.driver.GetTime() - start))
+	commit.recordSync(start, n.driver.GetTime())
 	n.setAdmissionEnd(durable)
 	if n.rollbackGuard.isOutdated.Load() {
 		// This precedes the response that confirms a quarantine or its deletion.
@@ -80,6 +89,25 @@ func (n *Node) FinishSync(durable id.Position, syncErr error) error {
 		return n.checkSpace()
 	}
 	return nil
+}
+
+func (c *groupCommit) recordSync(start, end time.Duration) {
+	c.syncDuration.Store(int64(end - start))
+	recent := c.recentDurations[:]
+	if start-time.Duration(c.syncEnd.Swap(int64(end))) > maxSyncGap {
+		clear(recent)
+	}
+	copy(recent[1:], recent)
+	recent[0] = max(end-start, 1)
+	c.sustainedDuration.Store(int64(slices.Min(recent)))
+}
+
+// getSustainedSyncDuration returns the shortest duration of the latest syncs, or 0 if there were too few recently.
+func (n *Node) getSustainedSyncDuration() time.Duration {
+	if n.driver.GetTime()-time.Duration(n.commit.syncEnd.Load()) > maxSyncGap {
+		return 0
+	}
+	return time.Duration(n.commit.sustainedDuration.Load())
 }
 
 // GetSyncDuration returns the duration of the last sync that made progress.

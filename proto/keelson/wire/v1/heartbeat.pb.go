@@ -132,8 +132,10 @@ type Heartbeat struct {
 	StoreListVersion *StoreListVersion `protobuf:"bytes,30,opt,name=store_list_version,json=storeListVersion,proto3" json:"store_list_version,omitempty"`
 	// The nanoseconds for which this process has been in contact with any manager member.
 	ManagerContactDuration int64 `protobuf:"varint,70,opt,name=manager_contact_duration,json=managerContactDuration,proto3" json:"manager_contact_duration,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The nanoseconds of the shortest of the latest WAL syncs, or 0 if there were too few recently.
+	SyncDuration  int64 `protobuf:"varint,148,opt,name=sync_duration,json=syncDuration,proto3" json:"sync_duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -386,6 +388,13 @@ func (x *Heartbeat) GetStoreListVersion() *StoreListVersion {
 func (x *Heartbeat) GetManagerContactDuration() int64 {
 	if x != nil {
 		return x.ManagerContactDuration
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSyncDuration() int64 {
+	if x != nil {
+		return x.SyncDuration
 	}
 	return 0
 }
@@ -767,7 +776,8 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xe4\t\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\x8a\n" +
+	"\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
@@ -806,7 +816,8 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\vquarantined\x18; \x03(\v2 .keelson.wire.v1.QuarantinedDataR\vquarantined\x12\"\n" +
 	"\fhas_suffixes\x18\x9c\x01 \x01(\bR\vhasSuffixes\x12O\n" +
 	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\x128\n" +
-	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\"\xd6\x05\n" +
+	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\x12$\n" +
+	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\"\xd6\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

@@ -62,6 +62,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.SyncDuration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncDuration))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.LacksLeader {
 		i--
 		if m.LacksLeader {
@@ -797,6 +804,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.LacksLeader {
 		n += 3
+	}
+	if m.SyncDuration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SyncDuration))
 	}
 	if m.HasSuffixes {
 		n += 3
@@ -1732,6 +1742,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksLeader = bool(v != 0)
+		case 148:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncDuration", wireType)
+			}
+			m.SyncDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 156:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasSuffixes", wireType)
@@ -3551,6 +3580,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksLeader = bool(v != 0)
+		case 148:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncDuration", wireType)
+			}
+			m.SyncDuration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SyncDuration |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 156:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasSuffixes", wireType)
