@@ -220,7 +220,7 @@ func (o *operation) selectTarget() (*peer, error) {
 	o.cluster.mutex.Unlock()
 	if len(replicas) == 0 {
 		o.lastFailure = fmt.Errorf("partition %d of table %q has no known replica", index, cache.table.Name)
-		o.waitForRetry(nil)
+		o.waitForPartition(nil, nil)
 		return nil, nil
 	}
 	return replicas[o.fallbackCount%len(replicas)], nil
@@ -251,7 +251,14 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 		if o.partition != 0 {
 			o.cluster.applyHint(o.partition, o.response.Primary)
 		}
-		o.waitForRetry(target)
+		switch {
+		case o.response.Code == wire.Code_CODE_NOT_PRIMARY:
+			o.waitForPartition(target, nil)
+		case o.response.Code == wire.Code_CODE_UNAVAILABLE && o.isLimited():
+			o.waitForPartition(target, time.After(maxUnavailableWait))
+		default:
+			o.waitForRetry(target)
+		}
 	case retry.Throttle:
 		if !o.waitForBudget() {
 			return true, o.makeError(ErrResourceExhausted, o.lastFailure.Error())

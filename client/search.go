@@ -23,6 +23,7 @@ type search struct {
 	changed chan struct{}
 	// asked holds the replicas with a locate request or a dial in progress.
 	asked map[*peer]bool
+	gate  retryGate
 }
 
 func (s *search) notifyWatchers() {
@@ -37,6 +38,7 @@ func (c *cluster) joinSearchLocked(partition id.Partition, suspect *peer, waited
 		joined = &search{
 			partition: partition, suspect: suspect, startTime: time.Now().Add(-waited), cancel: cancel,
 			changed: make(chan struct{}), asked: map[*peer]bool{},
+			gate: retryGate{turn: make(chan struct{}, 1), opened: make(chan struct{})},
 		}
 		c.searches[partition] = joined
 		c.startGoroutineLocked(func() { c.runSearch(ctx, joined) })
@@ -45,9 +47,16 @@ func (c *cluster) joinSearchLocked(partition id.Partition, suspect *peer, waited
 	return joined
 }
 
-func (c *cluster) leaveSearch(left *search) {
+// leaveSearch removes watcher. If it has had an answer or found another primary, the others retry too.
+func (c *cluster) leaveSearch(left *search, watcher *operation) {
+	isInterrupted := watcher.isInterrupted(time.Now())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !isInterrupted {
+		left.gate.releaseWaiters()
+	} else if left.gate.probe == watcher {
+		left.gate.probe = nil
+	}
 	left.watcherCount--
 	if left.watcherCount == 0 {
 		left.cancel()

@@ -63,7 +63,7 @@ func (o *operation) stopWaiting() {
 
 func (o *operation) leaveSearch() {
 	if o.search != nil {
-		o.cluster.leaveSearch(o.search)
+		o.cluster.leaveSearch(o.search, o)
 		o.search = nil
 	}
 }
@@ -100,7 +100,7 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 		return false
 	}
 	o.lastFailure = fmt.Errorf("connection to %s closed: %w", target.address, connected.conn.Err())
-	o.waitForRetry(target)
+	o.waitForPartition(target, nil)
 	return false
 }
 
@@ -240,6 +240,6 @@ func (o *operation) handleDialResult(target *peer, err error) (finished bool, _ 
 	if errors.Is(err, transport.ErrRefused) && errors.Is(o.cluster.refreshRouting(o.getBoundedContext()), transport.ErrRefused) {
 		return true, o.makeError(ErrUnauthenticated, err.Error())
 	}
-	o.waitForRetry(target)
+	o.waitForPartition(target, nil)
 	return false, nil
 }

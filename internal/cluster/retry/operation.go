@@ -126,7 +126,12 @@ func (o *Operation) DrawBackoff(random *rand.Rand) time.Duration {
 	if o.overloaded {
 		return ComputeBackoff(o.failureCount, minOverloadBackoff, maxOverloadBackoff, random)
 	}
-	return ComputeBackoff(o.failureCount, minBackoff, maxBackoff, random)
+	return DrawRelocationBackoff(o.failureCount, random)
+}
+
+// DrawRelocationBackoff returns the delay after failureCount failures other than an overload.
+func DrawRelocationBackoff(failureCount int, random *rand.Rand) time.Duration {
+	return ComputeBackoff(failureCount, minBackoff, maxBackoff, random)
 }
 
 // ComputeBackoff returns a random delay between half of a bound and the bound. The bound is minimum for a
