@@ -19,7 +19,7 @@ var expectedFrames = map[string]string{
 	"a read for a request":  "loading.(*load).Read",
 	"a read for a chunk":    "store.(*snapshotRead).Execute",
 	"a read for a catch-up": "replica.(*entryRead).readEntries",
-	"the log of a failover": "nodeserver.(*node).logPrimaryStart",
+	"a line of the log":     "cli.(*logQueue).writeLines",
 	"a sync of the engine":  "runengine.(*Engine).Sync",
 }
 
