@@ -15,7 +15,8 @@ reading the model, so they did not change. Letting them read the store would hav
 have found damage that no node had found.
 
 **Blocking work runs in coroutines** (`iter.Pull`). With each background step as one event, no commit could fall inside a merge, and a flush
-could not wait for space. A merge now yields after each write, and `Sleep` yields. Replay stays exact, because a coroutine runs only within an event.
+could not wait for space. A merge now yields in each write to a file, and `Sleep` yields. At first it yielded in `GetBackgroundCores`, which deadlocked
+once the merge policy called that under the engine's mutex. Replay stays exact, because a coroutine runs only within an event.
 It does not yield inside a sync, which holds a mutex, so a commit during a sync is left to the engine's own concurrent test.
 
 **A fault is tried on a copy of the disk first.** The guards must know which keys a flipped bit costs before they admit it. Parsing
@@ -41,12 +42,21 @@ and the store's goroutines are the main gaps.
 
 ## Samples
 
-| Commit | All faults | Focus on damage | Outages | Violations |
+The focus was on damage in the first three, and on I/O errors, full disks and checkpoints in the last.
+
+| Commit | All faults | With `-focus` | Outages | Violations |
 |---|--:|--:|--:|--:|
 | the first version | 102,000 | 21,000 | 30,000 | 6 |
 | `d864c86` | 150,000 | 50,000 | 100,000 | 1 |
+| `166e9ef` | 150,000 | 50,000 | 100,000 | 1 |
+| `4661b81` | 100,000 | 50,000 | 100,000 | 0 |
 
-None was a defect of the engine or the store. Outage seed 3019953 had two voters with the longest logs cut off, which simulation.md
+**One was a defect of the engine** (seed 7061157). The sync of a run file failed during maintenance, which went on to a merge before it
+returned the error. Meanwhile another sync found the file marked as synced, and recorded it in the manifest. A power loss then cost its rows. The engine's
+own tests had missed it, and so had 450,000 seeds: it needs an I/O error, a second caller within one merge, and a later power loss.
+A failed sync now fails all later ones, which alone makes the seed pass, and maintenance returns the error at once.
+
+Outage seed 3019953 had two voters with the longest logs cut off, which simulation.md
 describes; it passes with that fix alone. The others, and two of the first 600 seeds, were mistakes of the simulator:
 
 | Seeds | Mistake |
@@ -61,7 +71,7 @@ describes; it passes with that fix alone. The others, and two of the first 600 s
 
 ## Mutants
 
-The engine and the store have 25. Seeds detect 23, most within the first ten; a merge that ignores a concurrent deletion needed 78 seeds,
+The engine and the store have 26. Seeds detect 23, most within the first ten; in the first run, a merge that ignores a concurrent deletion needed 78 seeds,
 a snapshot that sees later commits 196, and a flush that ignores a full disk 304. Three survived 600 seeds at first:
 
 - A file that is deleted during a read only made the read start again. "No damaged file without a fault" became a check.
@@ -70,3 +80,5 @@ a snapshot that sees later commits 196, and a flush that ignores a full disk 304
 
 The old mutant `unbounded-backlog` stopped being detected. Each new request ID now needs a load, the simulated loads all waited for the stalled
 disk, and so no write reached the WAL. A load that the filters answer now passes a stalled disk, as in a server.
+`discard-despite-silent-voter` survived at one commit because four of its script's five calls happened to go through the stopped node. They now go
+through the primary.
