@@ -80,3 +80,9 @@ and a guard against write stalls, because each excise cancels every running comp
 
 The first two slots of the cache hold the bounds of a range query, and the eviction hand started on one of them. Every
 memory budget that caused an eviction hung. The model test runs at four budgets from 8 KiB for this reason.
+
+## Since the run engine
+
+The cache no longer holds dirty rows, and a full one admits a scanned range only if its partition key has missed a short time before. On `tracking` a
+status row of 0.4 KB saves one read for 55% of the operations, and a range of 8 KB about two for 19%, so a byte of a range is worth a thirtieth.
+[storage-engine.md](storage-engine.md) has the measurement.
