@@ -90,7 +90,13 @@ func (n *testNode) AppendRecord(record *wire.LogRecord) (start, end id.Position)
 
 func (n *testNode) StartLoad(load partition.Load) { n.loads = append(n.loads, load) }
 
-func (n *testNode) ReadRecord(start id.Position) *wire.LogRecord {
+func (n *testNode) ReadRecords(starts []id.Position, visit func(*wire.LogRecord) bool) {
+	for len(starts) > 0 && visit(n.readRecord(starts[0])) {
+		starts = starts[1:]
+	}
+}
+
+func (n *testNode) readRecord(start id.Position) *wire.LogRecord {
 	if int(start) < n.releasedCount {
 		n.cluster.t.Fatalf("read of released position %d", start)
 	}

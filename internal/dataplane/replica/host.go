@@ -53,9 +53,9 @@ type Environment interface {
 	AppendRecord(record *wire.LogRecord) (start, end id.Position)
 	// StartLoad runs load, as partition.Load describes.
 	StartLoad(load partition.Load)
-	// ReadRecord returns the WAL record at start, or nil if that has been released. A failed read stops the process. It
-	// blocks, so it is called only during recovery and outside the shard.
-	ReadRecord(start id.Position) *wire.LogRecord
+	// ReadRecords visits the WAL record at each of starts, or nil if that has been released, until visit returns false. A
+	// failed read stops the process. It blocks, so it is called only during recovery and outside the shard.
+	ReadRecords(starts []id.Position, visit func(*wire.LogRecord) bool)
 	// SaveSuffix durably writes suffix to a file and reports whether it has. It blocks, so it is called only outside the shard.
 	SaveSuffix(suffix *wire.Suffix) (isSaved bool)
 	GetDiskState() DiskState

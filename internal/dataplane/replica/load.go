@@ -149,25 +149,19 @@ func (r *replica) prepareEntryRead(first id.Index, maxCount, maxBytes int) *entr
 
 // readEntries blocks, and runs outside the shard.
 func (e *entryRead) readEntries() {
-	for offset := 0; offset < len(e.positions) && e.byteCount < e.maxBytes; offset++ {
-		entry := readEntry(e.environment, e.partition, e.first+id.Index(offset), e.positions[offset])
-		if entry == nil {
-			e.hasReleasedRecord = true
-			return
+	e.environment.ReadRecords(e.positions, func(record *wire.LogRecord) bool {
+		if e.hasReleasedRecord = record == nil; e.hasReleasedRecord {
+			return false
 		}
-		e.entries = append(e.entries, entry)
-		e.byteCount += len(entry.Payload) + entryOverheadBytes
-	}
-}
-
-// readEntry returns nil if position has been released.
-func readEntry(environment Environment, partitionID id.Partition, index id.Index, position id.Position) *wire.Entry {
-	record := environment.ReadRecord(position)
-	if record != nil && (id.Partition(record.Partition) != partitionID || id.Index(record.Entry.GetIndex()) != index) {
-		panic(fmt.Sprintf("partition %v: the WAL record of entry %d holds entry %d of partition %v",
-			partitionID, index, record.Entry.GetIndex(), id.Partition(record.Partition)))
-	}
-	return record.GetEntry()
+		index := e.first + id.Index(len(e.entries))
+		if id.Partition(record.Partition) != e.partition || id.Index(record.Entry.GetIndex()) != index {
+			panic(fmt.Sprintf("partition %v: the WAL record of entry %d holds entry %d of partition %v",
+				e.partition, index, record.Entry.GetIndex(), id.Partition(record.Partition)))
+		}
+		e.entries = append(e.entries, record.Entry)
+		e.byteCount += len(record.Entry.Payload) + entryOverheadBytes
+		return e.byteCount < e.maxBytes
+	})
 }
 
 // containsEntries reports whether entries is not empty and is a part of the log after its base.

@@ -176,14 +176,23 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 // recoverEntries applies the committed entries that the store lacks, and caches the others.
 func (r *replica) recoverEntries() {
 	h := r.host
-	for index := r.getApplied() + 1; index <= r.log.getLastIndex(); index++ {
-		entry := readEntry(h.environment, r.partition, index, r.log.getPosition(index))
-		if index <= r.commit {
-			r.applyEntry(entry)
-			h.config.Store.WaitForCapacity()
-		} else {
-			r.log.cached = append(r.log.cached, entry)
-			h.cachedBytes += len(entry.Payload)
+	for next := r.getApplied() + 1; next <= r.log.getLastIndex(); {
+		read := &entryRead{environment: h.environment, partition: r.partition, first: next, maxBytes: maxAppendBytes}
+		for index := next; index <= r.log.getLastIndex() && len(read.positions) < maxLoadedEntries; index++ {
+			read.positions = append(read.positions, r.log.getPosition(index))
+		}
+		if read.readEntries(); read.hasReleasedRecord {
+			panic(fmt.Sprintf("partition %v: the WAL has released entry %d", r.partition, next+id.Index(len(read.entries))))
+		}
+		for _, entry := range read.entries {
+			if next <= r.commit {
+				r.applyEntry(entry)
+				h.config.Store.WaitForCapacity()
+			} else {
+				r.log.cached = append(r.log.cached, entry)
+				h.cachedBytes += len(entry.Payload)
+			}
+			next++
 		}
 	}
 	r.applyCommitted()

@@ -111,7 +111,7 @@ type Directory interface {
 // Log is the node's WAL. See wal.Log.
 type Log interface {
 	Append(record wal.Record) (start, end id.Position)
-	Read(start id.Position) ([]byte, error)
+	NewReader() *wal.Reader
 	Release(before id.Position) error
 	RemoveSpares() error
 	GetFirst() id.Position

@@ -9,6 +9,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -36,10 +37,17 @@ func (e replicaEnvironment) AppendRecord(record *wire.LogRecord) (start, end id.
 
 func (e replicaEnvironment) StartLoad(load partition.Load) { e.shard.output.StartLoad(load) }
 
-func (e replicaEnvironment) ReadRecord(start id.Position) *wire.LogRecord {
+func (e replicaEnvironment) ReadRecords(starts []id.Position, visit func(*wire.LogRecord) bool) {
 	n := e.shard.node
-	record := &wire.LogRecord{}
-	data, err := n.log.Read(start)
+	for reader := n.log.NewReader(); len(starts) > 0 && visit(n.readRecord(reader, starts)); {
+		starts = starts[1:]
+	}
+}
+
+// readRecord returns the record at starts[0], or nil if that has been released.
+func (n *Node) readRecord(reader *wal.Reader, starts []id.Position) *wire.LogRecord {
+	start, record := starts[0], &wire.LogRecord{}
+	data, err := reader.Read(starts)
 	if err != nil && start < n.log.GetFirst() {
 		return nil
 	}

@@ -53,7 +53,7 @@ func Start(identity replica.Peer, disk *Disk, observer partition.Observer, now t
 		Node: identity.Node, StoreID: identity.Store, Environment: environment{h}, Store: disk.Store, Observer: observer, ChunkBytes: chunkBytes,
 	})
 	for position := disk.first; position < disk.getEnd(); position++ {
-		h.Replay(position, environment{h}.ReadRecord(position))
+		h.Replay(position, environment{h}.readRecord(position))
 	}
 	h.SetTime(now, 0)
 	return h, h.Recover(disk.getEnd())
@@ -147,7 +147,13 @@ func (e environment) AppendRecord(record *wire.LogRecord) (start, end id.Positio
 	return start, start + 1
 }
 
-func (e environment) ReadRecord(start id.Position) *wire.LogRecord {
+func (e environment) ReadRecords(starts []id.Position, visit func(*wire.LogRecord) bool) {
+	for len(starts) > 0 && visit(e.readRecord(starts[0])) {
+		starts = starts[1:]
+	}
+}
+
+func (e environment) readRecord(start id.Position) *wire.LogRecord {
 	if start < e.disk.first {
 		return nil
 	}
