@@ -335,7 +335,8 @@ The others follow the new rules. The deleted tests of the returning holder descr
 `TestHolderInCrashLoopExtendsNoWait` requires the opposite. The three adapted manager tests now bound each wait from both sides. The four
 loss scripts run with and without evidence. `TestStepForwardDuringStepKeepsDelay` sets the flag that both SDKs send for a delay. The codec tests
 replace matched objects by an error. The tests that had been loosened for quarantine after crashes are restored or bounded. Pebble's damaged `OPTIONS`
-and missing tables are now tested only in its package. The two adapted oracles of `946addf` and `7cddd10` correct a premise, and relax no check.
+and missing tables are now tested only in its package. Commits `946addf` and `7cddd10` correct a premise of an oracle, and send the simulated operator's
+calls through a node that answers, as a real client does.
 
 ### New scenarios
 
@@ -361,6 +362,11 @@ reach it reliably either. Stalling the holder's disk for the last writes and the
 4. **The verify phase of `keelson bench` checked nothing for the tracking workloads.** It now reads every written shipment back.
 5. **A node that is only cut off from the manager counts as seen to die**, although it can go on acknowledging writes. A rollback of it then gets the
    3 s wait with a mark of any age. This comes from reading `restart_wait.go`; it is stated as a limit.
+6. **A lagging follower could fall behind for good.** One failover took 38 s, and one repair had not ended after 2 minutes; both waited for a follower whose log
+   hardly grew. The first guesses were a stuck bulk connection and an overloaded shard. A build that logged each catch-up showed the reads instead: one or two for each entry,
+   in sequence, at up to 48 ms an entry through a starved FUSE server, which has no read-ahead. One read now covers records that are at most 128 KiB apart, also in the
+   replay at a start. `TestFailoverCompletesWithSlowReads` went from 10.6 and 11.0 s to 3.9 and 6.2 s, in one run each. Entries that lie further apart, as with many busy
+   partitions, still take a read each, so the known gap stays. A third cluster of that run failed while two more shared its cores: even the status call timed out.
 
 With a `-race` build of the servers the detector reported nothing, in the busy test and in 5 storage scenarios. That storage run then **failed**: no call on one
 workflow succeeded within 30 s. Every partition had a primary, and the workflow ran 1 to 5 steps a second, as in the overloads described above.
@@ -373,8 +379,8 @@ runs. A seventh ran `keelson verify --rate 1500 --keys 64 --workflows 16` and `k
 
 | Fault | Count |
 |---|---|
-| Power loss of all six servers: three within 7 s, one during a copy, one with two disks limited to 200 operations/s, one in a network split, one with a server left down for 32 s | 11 |
-| Power loss of one server; after one its data was erased, and the next interrupted its copy | 3 |
+| Power loss of all six servers: three within 7 s, one 16 s after a disk was erased, one with two disks limited to 200 operations/s, one in a network split, one with a server left down for 32 s | 11 |
+| Power loss of one server; after one its data was erased, and the next followed 8 s later | 3 |
 | A paused server | 1 |
 
 | | Operations | Result |
