@@ -40,8 +40,11 @@ func runServer(directory string) int {
 // breakpointWriter is the standard error of a server.
 type breakpointWriter string
 
-func (w breakpointWriter) Write(line []byte) (int, error) {
-	count, err := os.Stderr.Write(line)
+var _ cli.LineObserver = breakpointWriter("")
+
+func (breakpointWriter) Write(line []byte) (int, error) { return os.Stderr.Write(line) }
+
+func (w breakpointWriter) ObserveLine(line []byte) {
 	armedPath, hitPath := filepath.Join(string(w), armedFileName), filepath.Join(string(w), hitFileName)
 	if text, _ := os.ReadFile(armedPath); len(text) > 0 && bytes.Contains(line, text) && os.Rename(armedPath, hitPath) == nil {
 		_ = os.WriteFile(hitPath, []byte(strconv.Itoa(os.Getpid())), 0o600)
@@ -49,7 +52,6 @@ func (w breakpointWriter) Write(line []byte) (int, error) {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	return count, err
 }
 
 // configureSpec is a harness.Options.Configure.

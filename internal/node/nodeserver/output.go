@@ -73,6 +73,7 @@ func (o *output) flushMessages() {
 		target.Flush()
 	}
 	if len(o.replicaResponses) > 0 {
+		n.logReadiness(o.replicaResponses)
 		n.core.SendResponses(o.replicaResponses)
 	}
 	if o.hasEarlierDeadline {

@@ -67,6 +67,16 @@ func (n *node) logPrimaryStart(started startedPrimary) {
 	n.logger.Debug("primary started", "partition", started.partition.String(), "number", number.String(), "voters", voters)
 }
 
+// logReadiness precedes the sending of responses. A test that has stopped one thread in logPrimaryStart thereby keeps the
+// others from repeating the primary's report.
+func (n *node) logReadiness(responses []*wire.ReplicaResponse) {
+	for _, response := range responses {
+		if response.Type == wire.ResponseType_RESPONSE_TYPE_READY {
+			n.logger.Debug("reporting readiness", "partition", id.Partition(response.Partition).String())
+		}
+	}
+}
+
 func (n *node) findShard(partitionID uint64) *shardRunner {
 	return n.shards[shard.FindIndex(id.Partition(partitionID), len(n.shards))]
 }

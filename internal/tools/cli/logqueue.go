@@ -14,6 +14,12 @@ const (
 	logFlushTimeout = time.Second
 )
 
+// LineObserver is a standard error for Run that also sees each log line of a server inside the logging call, before the
+// line is queued. Tests of real processes stop a server at a chosen step that way.
+type LineObserver interface {
+	ObserveLine(line []byte)
+}
+
 // logQueue is an io.Writer of lines that never blocks and never fails, whatever happens to its output.
 type logQueue struct {
 	output io.Writer
@@ -29,6 +35,9 @@ type logQueue struct {
 }
 
 func (q *logQueue) Write(line []byte) (int, error) {
+	if observer, isObserver := q.output.(LineObserver); isObserver {
+		observer.ObserveLine(line)
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.byteCount >= maxQueuedLogBytes {
