@@ -2,6 +2,7 @@ package tuning
 
 import (
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,6 +10,9 @@ import (
 // heapPieceBytes is the size of one allocation. The runtime clears an allocation that overlaps memory used before, which
 // only the first can. That one also keeps small pages, so that an idle node's resident size does not grow.
 const heapPieceBytes = 48 << 20
+
+// hugePagePieces holds the start addresses of ranges of heapPieceBytes.
+var hugePagePieces []uintptr
 
 // adviseHugePages makes the kernel back the heap, up to heapBytes, with transparent huge pages where the host allows it.
 // The kernel frees a killed process's memory before it closes its sockets, and with small pages that delays the
@@ -20,12 +24,21 @@ func adviseHugePages(heapBytes int64) {
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	for index := range heapBytes / heapPieceBytes {
-		advice := unix.MADV_HUGEPAGE
-		if index == 0 {
-			advice = unix.MADV_NORMAL
+		piece := uintptr(unsafe.Pointer(unsafe.SliceData(make([]byte, heapPieceBytes))))
+		if index > 0 {
+			hugePagePieces = append(hugePagePieces, piece)
 		}
-		if unix.Madvise(make([]byte, heapPieceBytes), advice) != nil {
-			return // The kernel has no transparent huge pages.
-		}
+	}
+	setHugePages(true)
+}
+
+// setHugePages changes the advice for the ranges of adviseHugePages. Existing huge pages remain.
+func setHugePages(isEnabled bool) {
+	advice := uintptr(unix.MADV_NOHUGEPAGE)
+	if isEnabled {
+		advice = unix.MADV_HUGEPAGE
+	}
+	for _, piece := range hugePagePieces {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, piece, heapPieceBytes, advice) // It fails if the kernel has no huge pages.
 	}
 }

@@ -3,3 +3,5 @@
 package tuning
 
 func adviseHugePages(int64) {}
+
+func setHugePages(bool) {}
