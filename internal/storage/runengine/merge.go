@@ -14,12 +14,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
-const (
-	// Only one merge with more than largeMergeBytes runs at a time, so that small merges never wait for long.
-	largeMergeBytes = 16 << 20
-	// mergeRetryDelay follows a lack of space.
-	mergeRetryDelay = time.Second
-)
+// mergeRetryDelay follows a lack of space.
+const mergeRetryDelay = time.Second
 
 // mergeScheduler is the state of all merges. Engine.mutex guards it.
 type mergeScheduler struct {
@@ -139,18 +135,23 @@ func (e *Engine) selectMerges() (jobs []*mergeJob, writer *extentWriter) {
 	return jobs, &extentWriter{engine: e}
 }
 
+// isLargeMerge reports whether plan needs the only slot for a large merge.
+func (e *Engine) isLargeMerge(plan *mergePlan) bool {
+	return plan.inputBytes > e.options.Tuning.LargeMergeBytes && !plan.isUrgent
+}
+
 func (e *Engine) startMergeLocked(p *partitionState) *mergeJob {
 	s := &e.merges
 	maxInputBytes := int64(math.MaxInt64)
 	if s.isLargeRunning || p.policy.lacksSpace {
-		maxInputBytes = largeMergeBytes
+		maxInputBytes = e.options.Tuning.LargeMergeBytes
 	}
 	plan, isNeeded := e.planMerge(p, maxInputBytes)
 	p.policy.lacksSpace = false
 	if !isNeeded {
 		return nil
 	}
-	if plan.inputBytes > largeMergeBytes {
+	if e.isLargeMerge(&plan) {
 		if s.isLargeRunning {
 			if !slices.Contains(s.blocked, p) {
 				s.blocked = append(s.blocked, p)
@@ -212,7 +213,7 @@ func (e *Engine) finishMerge(job *mergeJob, err error) {
 		e.markUnsyncedLocked(p)
 		e.requestSyncLocked(reclaimDelay)
 	}
-	if job.inputBytes > largeMergeBytes {
+	if e.isLargeMerge(&job.mergePlan) {
 		s.isLargeRunning = false
 		for _, blocked := range s.blocked {
 			e.requestReviewLocked(blocked)

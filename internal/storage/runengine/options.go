@@ -40,6 +40,8 @@ type Tuning struct {
 	MaxExtentBytes int64
 	// MaxFileBytes bounds a file, and the temporary space of one merge into the base run. It is at most 1 GiB.
 	MaxFileBytes int64
+	// Only one merge with more than LargeMergeBytes runs at a time, so that small merges never wait for long.
+	LargeMergeBytes int64
 	// An output below MinOwnFileBytes is appended to a file that partitions share, of up to MaxSharedFileBytes.
 	MinOwnFileBytes, MaxSharedFileBytes int64
 	// A file is rewritten when half of it, and at least MinDeadBytes, belongs to no segment.
@@ -85,6 +87,7 @@ func (o *Options) setDefaults(directory string) {
 	t.BlockBytes = cmp.Or(t.BlockBytes, run.DefaultBlockBytes)
 	t.MaxFileBytes = min(cmp.Or(t.MaxFileBytes, maxFileBytes), maxFileBytes)
 	t.MaxExtentBytes = cmp.Or(t.MaxExtentBytes, min(32<<20, t.MaxFileBytes/8))
+	t.LargeMergeBytes = cmp.Or(t.LargeMergeBytes, 16<<20)
 	t.MinOwnFileBytes = cmp.Or(t.MinOwnFileBytes, 128<<10)
 	t.MaxSharedFileBytes = cmp.Or(t.MaxSharedFileBytes, min(64<<20, t.MaxFileBytes))
 	t.MinDeadBytes = cmp.Or(t.MinDeadBytes, 64<<10)

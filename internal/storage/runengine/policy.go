@@ -61,6 +61,9 @@ type mergePlan struct {
 	lowSequence, highSequence uint64
 	keyRange                  keys.Range
 	inputBytes, outputBytes   int64
+	// isUrgent marks a merge of the newest runs of a partition that is behind. It waits for no large merge, because writes
+	// would be refused until that ends.
+	isUrgent bool
 }
 
 func (m *mergePlan) includesRun(sequence uint64) bool {
@@ -93,11 +96,6 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 		return plan, false
 	}
 	rule := e.selectRule(p)
-	if len(p.merges) == 0 && !p.policy.isCopying {
-		if plan, isNeeded = e.planRewrite(p, rule); isNeeded && plan.inputBytes <= maxInputBytes {
-			return plan, true
-		}
-	}
 	// Runs that are newer than those of the running merges are independent of them.
 	minSequence := uint64(baseSequence)
 	for _, running := range p.merges {
@@ -107,7 +105,15 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 	for count < len(runs) && runs[count].sequence > minSequence {
 		count++
 	}
-	if tier, hasTier := planTierMerge(runs[:count], rule.width); hasTier {
+	tier, hasTier := planTierMerge(runs[:count], rule.width)
+	// A merge into the base run removes no run before its last slice.
+	tier.isUrgent = hasTier && len(runs) >= behindRunCount && tier.inputBytes <= maxMergeWidth*e.options.Tuning.LargeMergeBytes
+	if len(p.merges) == 0 && !p.policy.isCopying && !tier.isUrgent {
+		if plan, isNeeded = e.planRewrite(p, rule); isNeeded && plan.inputBytes <= maxInputBytes {
+			return plan, true
+		}
+	}
+	if hasTier {
 		return tier, true
 	}
 	return plan, isNeeded
