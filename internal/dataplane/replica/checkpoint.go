@@ -39,8 +39,10 @@ func (h *Host) BeginCheckpoint() {
 // Before limitPosition it also drops the entries that a lagging member lacks, which costs that member a copy.
 func (h *Host) FinishCheckpoint(oldPosition, limitPosition id.Position) *LogRewriter {
 	rewriter := &LogRewriter{host: h, limitPosition: limitPosition, readBudget: maxRewriteReadCount}
+	h.restoreTombstonesBefore(oldPosition)
 	for _, r := range h.listReplicas() {
 		r.compactLog(oldPosition, limitPosition)
+		r.compactTombstone()
 		if len(r.log.positions) > 0 && r.log.positions[0] < oldPosition {
 			r.requestCommit()
 			rewriter.pending = append(rewriter.pending, r)

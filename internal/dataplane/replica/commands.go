@@ -11,7 +11,7 @@ import (
 func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 	partitionID := id.Partition(command.Partition)
 	replicaID := id.Replica(command.ReplicaId)
-	r := h.replicas[partitionID]
+	r := h.findReplica(partitionID)
 	if h.isStopped {
 		return
 	}
@@ -65,8 +65,8 @@ func (h *Host) HandleCommand(command *wire.ReplicaCommand) {
 // ListReplicas returns a STATUS response for every replica and an ABSENT response for every tombstone and
 // quarantined replica.
 func (h *Host) ListReplicas() []*wire.ReplicaResponse {
-	replicaResponses := make([]*wire.ReplicaResponse, 0, len(h.replicas))
-	for _, r := range h.listReplicas() {
+	replicaResponses := make([]*wire.ReplicaResponse, 0, len(h.replicas)+len(h.dropped))
+	for _, r := range append(h.listReplicas(), h.listCompactedTombstones()...) {
 		responseType := wire.ResponseType_RESPONSE_TYPE_STATUS
 		if r.isTombstone || r.quarantine != nil {
 			responseType = wire.ResponseType_RESPONSE_TYPE_ABSENT

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -67,6 +68,7 @@ func (h *Host) PollDamage() {
 	}
 	h.damage.sequence = sequence
 	h.needsCheckpoint = true
+	h.restoreTombstonesBefore(math.MaxUint64)
 	for _, r := range h.listReplicas() {
 		r.handleStoreDamage(ranges)
 	}

@@ -124,6 +124,9 @@ type Host struct {
 	config      Config
 	environment Environment
 	replicas    map[id.Partition]*replica
+	// dropped holds the compacted tombstones, which are not in replicas. droppedBases holds their shared log bases.
+	dropped      map[id.Partition]droppedPartition
+	droppedBases map[uint64]*wire.LogBase
 
 	now      time.Duration
 	wallTime id.Time
@@ -192,6 +195,8 @@ func NewHost(config Config) *Host {
 		environment:   config.Environment,
 		loadBudget:    loading.NewBudget(cmp.Or(config.LoadBytes, loading.DefaultBudgetBytes)),
 		replicas:      map[id.Partition]*replica{},
+		dropped:       map[id.Partition]droppedPartition{},
+		droppedBases:  map[uint64]*wire.LogBase{},
 		congested:     map[id.Node]bool{},
 		fetchers:      hostFetchers{silentUntil: map[id.Node]time.Duration{}},
 		absentNumbers: map[id.Partition]id.ConfigurationNumber{},
@@ -216,6 +221,7 @@ func (h *Host) Flush() {
 			r.sendAcknowledgement()
 		}
 	}
+	clear(h.dirty)
 	h.dirty = h.dirty[:0]
 }
 
@@ -235,7 +241,9 @@ func (h *Host) HandleDurable(position id.Position) {
 			h.unsynced[keptCount] = r
 			keptCount++
 		}
+		r.compactTombstone()
 	}
+	clear(h.unsynced[keptCount:])
 	h.unsynced = h.unsynced[:keptCount]
 }
 
@@ -274,7 +282,7 @@ func (h *Host) HandleDisconnect(node id.Node) {
 
 // FindRange returns the key range of the partition's replica or tombstone. It is empty if there is neither.
 func (h *Host) FindRange(partitionID id.Partition) keys.Range {
-	if r := h.replicas[partitionID]; r != nil {
+	if r := h.findReplica(partitionID); r != nil {
 		return r.keyRange
 	}
 	return keys.Range{}
@@ -321,7 +329,7 @@ func (h *Host) GetStatistics() Statistics {
 	return statistics
 }
 
-// listReplicas returns the replicas and tombstones in a deterministic order.
+// listReplicas returns the replicas and the tombstones that are not compacted, in a deterministic order.
 func (h *Host) listReplicas() []*replica {
 	replicas := make([]*replica, 0, len(h.replicas))
 	for _, partitionID := range slices.Sorted(maps.Keys(h.replicas)) {

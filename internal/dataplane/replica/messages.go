@@ -26,7 +26,7 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 		return
 	}
 	from := address{peer, id.Replica(message.FromReplica)}
-	r := h.replicas[id.Partition(message.Partition)]
+	r := h.findReplica(id.Partition(message.Partition))
 	if r == nil || r.isTombstone || r.quarantine != nil || r.id != id.Replica(message.ToReplica) {
 		h.handleMisaddressed(r, from, message)
 		return

@@ -98,7 +98,7 @@ const (
 // ImportChunk builds a quarantined replica from chunks that cover the partition in key order. An import that was
 // interrupted starts again with its first chunk. The replica is consistent after its flush.
 func (h *Host) ImportChunk(chunk *ImportedChunk) ImportResult {
-	r := h.replicas[chunk.Partition]
+	r := h.findReplica(chunk.Partition)
 	keyRange := keys.MakePartitionRange(chunk.Partition, chunk.Base.Configuration.Table.PartitionCount)
 	if bytes.Equal(chunk.Range.Start, keyRange.Start) && (r == nil || r.canRestartImport()) {
 		r = h.startImport(r, chunk)

@@ -108,6 +108,7 @@ func (h *Host) Recover(walEnd id.Position) error {
 		if err := r.recoverState(lost); err != nil {
 			return fmt.Errorf("%w: partition %v: %w", ErrInconsistent, r.partition, err)
 		}
+		r.compactTombstone()
 	}
 	return nil
 }

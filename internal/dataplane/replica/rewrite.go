@@ -109,5 +109,8 @@ func (h *Host) FindNeededPosition() id.Position {
 			needed = min(needed, r.log.positions[0])
 		}
 	}
+	for _, dropped := range h.dropped {
+		needed = min(needed, dropped.statePosition)
+	}
 	return needed
 }
