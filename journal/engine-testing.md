@@ -58,8 +58,9 @@ a secondary says whether it still accepts them. They free space whenever the nod
 more than the spare WAL segments is unflushed, the flush cannot fit, and only a table drop or the operator helps. Holding the whole reserve as ballast would cure
 that, and was not tried.
 
-**Tombstones remain.** A dropped partition still keeps a replica's tombstone, about 1.2 KB, because a rebuilt manager and delayed commands need it. One
-tombstone for each table would do, but that changes the drop protocol and its oracle.
+**Tombstones remain.** A dropped partition still keeps a tombstone, because a rebuilt manager and delayed commands need it. One
+tombstone for each table would do, but that changes the drop protocol and its oracle. Sharing the configuration alone would leave the `replica` struct, so a durable tombstone
+now moves to a map of 40-byte values, and becomes a replica again for an event. With the maps' slack it takes 172 bytes instead of 1,522 (4,096 partitions).
 
 ## Measurements
 
@@ -75,8 +76,11 @@ One node, `--memory 256MiB`, one run: 10 million items of 200 B under one key, t
 | 60 s later | 0 | 137 MiB | 0.6 ms | 0.5 to 0.7 ms |
 
 After 400 scans of 4 MiB a node has 80 to 135 MiB of private memory, and less than 44 after 1 to 3 s, or after 21 s if bug 17's case occurs. One of 62 runs
-with that cure still had 81 MiB after a minute, and 52 runs with diagnostics did not repeat it. The unproven suspect is transparent huge pages: one touched
-page brings back 2 MiB that the runtime counts as released.
+with that cure still had 81 MiB after a minute, and 52 runs with diagnostics did not repeat it. Sampling `AnonHugePages` for 30 s after the scans then
+showed a cause. In 4 of 6 idle nodes, `khugepaged` collapsed released pages into huge pages, 12 to 16 MiB in one pass (18 to 29 MiB, 35 to 46, 28 to 43).
+The runtime counts those pages as released, so no later release frees them. The ranges now get `MADV_NOHUGEPAGE` before an idle release, and
+`MADV_HUGEPAGE` again when the node is busy. With `MADV_COLLAPSE` in place of `khugepaged`, a process grew by 76 MiB before that change, and stays within the test's
+16 MiB now. The run with 81 MiB itself was never repeated, so this cause fits it but is not proven for it.
 
 For 8 TB, `BenchmarkLargeStore` ran twice. 6.6 GB with real sizes gave the bytes: indexes are 0.6% of the files, and 1.6% with one small row in each key.
 1.7 GB in tiny extents (`-scale.keys 750000 -scale.extent 2000 -scale.file 300000 -scale.partitions 256`) gave the counts: 375,000 extents, where 8 TB has 240,000.

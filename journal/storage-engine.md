@@ -94,6 +94,14 @@ and starting and finishing loads 3.8%. Storage is therefore 34%, or 25 µs.
 - **Unpaced merges from 28 runs on.** A lazy partition of 20 GB has that many in its steady state, and the end of a bulk load made a storm of 12 bytes written a byte
   for a minute. The threshold is 40 now, and a node that is behind merges only by the lazy rule.
 - **Reusing memtable chunks** removes a fifth of the allocated bytes by the allocation profile. Its effect on time was not measured by itself.
+- **One large merge at a time, without exception.** Eight flushes of a bulk load exceed 16 MiB, so their merge waited for the base run's, and the next slice of
+  that came first again. The partition stayed at 96 runs and refused all writes meanwhile, which on a loaded machine is the likely cause of a preload that failed after 30 s of retries.
+  From 40 runs on, a merge of small runs of up to 512 MiB now comes first and needs no slot. One run each, 2,000 MiB in values of 64 KiB into one partition, on one shared core:
+
+  | | Duration | Longest time without a successful write | Most runs | Merged |
+  |---|---|---|---|---|
+  | Before | 57 s | 5.95 s | 97 | 4,134 MiB |
+  | After | 34 s | 0.08 s | 80 | 2,359 MiB by the end of the load |
 
 ## What is left
 
