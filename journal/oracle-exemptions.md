@@ -48,3 +48,24 @@ Four checks were relaxed, each for one traced seed (simulation.md has the sample
 | 10107477 | An abandoned primary still serves when the final reads end, 260 ms after the heal | It must be deposed 2 s after the heal. The limit used to be whenever the run ended |
 | 12012159 | A node exits for a clone that a leader has recorded but not answered | Only while the clone runs, and has another store than the node |
 | 12495340 | The final cleanup forces the drop of a table | Only if the manager has never sent a command for one of its partitions |
+
+## Review of the changed tests, up to the run engine's simulation
+
+A model that wrote none of these changes read them. Five were weaker than their reasons, and the product passes the stricter forms:
+2,500 seeds with `-focus damage,rollback` for the second to fourth row, and 2,000 seeds of each mode for all of the simulator's.
+
+| Change | What it let through | Now |
+|---|---|---|
+| `55dc13f`, `DamageOnEveryNode` | It damaged only files of 4 MiB, and the runs there are smaller. A run injected nothing and passed | It damages values in files of any size (20 damaged files found), and a run that finds none fails. Flips near a file's end skip the padding |
+| `8fb3ac7` | A restart that forgets its quarantine has the sequence 0, which passed as repaired. That mutant survived 700 seeds | The disk is checked again in that case. Seed 1 detects `quarantine-forgotten-at-restart` |
+| `093f841`, the late commit | It needed 3 s even where the 20 s wait applies | It needs both. The samples did not reach this path |
+| `766dc67` | Any read could skip its check by reporting a large row | The size must exceed the query's limit |
+| `55dc13f`, `70326d8` | Pebble lost three faults on real processes, and the real disk its small files | They are back |
+
+`-outages` has no waiver and no operator, but two gaps remained. A node's exit for corruption or `EIO` passed and restarted the 30 s; any exit is
+now a violation. And while the manager's latest visible routes matched no known voter set, a partition counted as without a quorum, in 4 of
+800 seeds; every candidate now decides.
+
+Sound as they are: `946addf`, `7cddd10`, `9997ebf`, `cf7eb93`, `8fe2655`, the deposal's 2 s, the clone, the forced drop, and the guards of `8fb3ac7`.
+`bf28ae2` still needs a complete linearization. The frames added to `test/shardlock` are further violations, not exemptions. The second edit of
+`ignore-full-disk` removes the same rule from its new branch, and `TestFinishedCopyCausesFlush` has only a new name.

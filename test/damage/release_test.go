@@ -48,5 +48,9 @@ func TestDamagedMetadataOfPebbleIsRepaired(t *testing.T) {
 			path, size := findLargestFile(f.t, node, strings.TrimPrefix(filepath.Ext(markers[len(markers)-1]), "."))
 			testutil.RequireNoError(f.t, os.Truncate(path, size/2))
 		},
-		removeFiles("marker.*"), truncateFilesOfItem)
+		func(f *fixture, node *harness.Process) {
+			path, _ := findLargestFile(f.t, node, "OPTIONS-*")
+			testutil.RequireNoError(f.t, os.WriteFile(path, []byte("[Options]\n  comparer=damaged\n"), 0o600))
+		},
+		removeFiles("MANIFEST-*"), removeFiles("marker.*"), truncateFilesOfItem, removeFiles("*.sst"))
 }

@@ -104,6 +104,9 @@ func (run *combinedRun) checkScenarios(t *testing.T, scenarios []scenario) {
 	f.Random.Shuffle(len(scenarios), func(a, b int) { scenarios[a], scenarios[b] = scenarios[b], scenarios[a] })
 	f.runRounds(scenarios, scenarios, *duration)
 	t.Logf("the nodes have found %d damaged files", f.countDamagedFiles())
+	if run.damagedNodeCount > 0 && f.countDamagedFiles() == 0 && *scenarioPattern == "" {
+		t.Error("no node has found a damaged file, so the run has not reached a repair")
+	}
 	if run.exceedsMemory {
 		f.requireStorageWork()
 	}

@@ -1,6 +1,8 @@
 package promises
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"time"
 
@@ -46,35 +48,39 @@ func (f *fixture) listDamagedNodes() []*harness.Process {
 	return f.ListNodes()[:f.combined.damagedNodeCount]
 }
 
-// damageFile flips a bit or fails a sector, often in the metadata at the file's end. It ignores errors, because the
-// running node may delete the file.
+// damageFile damages a random offset, often in the metadata that precedes the padding at the file's end. It ignores
+// errors, because the running node may delete the file.
 func (f *fixture) damageFile(node *harness.Process, path string) {
 	const metadataBytes = 2 << 10
+	// After a failed sector this is the content before it.
+	content, _ := os.ReadFile(path)
+	size := len(bytes.TrimRight(content, "\x00"))
+	if size == 0 {
+		return
+	}
+	offset := f.Random.IntN(size)
+	if f.Random.IntN(3) == 0 {
+		offset = size - 1 - offset%metadataBytes
+	}
+	f.damageOffset(node, path, int64(offset))
+}
+
+// damageOffset flips a bit or fails a sector.
+func (f *fixture) damageOffset(node *harness.Process, path string, offset int64) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
-		return
-	}
-	offset := f.Random.Int64N(info.Size())
-	if f.combined.damagedNodeCount == len(f.ListNodes()) {
-		// The first half of a large file has only data blocks.
-		offset /= 2
-	} else if f.Random.IntN(3) == 0 {
-		offset = info.Size() - 1 - offset%metadataBytes
-	}
 	if f.Random.IntN(4) == 0 {
-		f.Logf("fail the sector at offset %d of the %d bytes of %s: %v", offset, info.Size(), path, node.Disk.FailSector(path, offset))
+		f.Logf("fail the sector at offset %d of %s: %v", offset, path, node.Disk.FailSector(path, offset))
 		return
 	}
 	content := make([]byte, 1)
 	if _, err = file.ReadAt(content, offset); err == nil {
 		_, err = file.WriteAt([]byte{content[0] ^ 1<<f.Random.IntN(8)}, offset)
 	}
-	f.Logf("flip a bit at offset %d of the %d bytes of %s: %v", offset, info.Size(), path, err)
+	f.Logf("flip a bit at offset %d of %s: %v", offset, path, err)
 }
 
 func (f *fixture) damageRuns(node *harness.Process) {
@@ -135,17 +141,51 @@ func (f *fixture) damageCopySources() {
 	}
 }
 
-// damageBlocks damages one of the hundreds of data blocks of each large file on each node. The blocks of all
-// current replicas rarely share a key; a run in which they do reports data_loss.
+// damageBlocks damages two of the hundreds of data blocks on each node. The blocks of all current replicas rarely share
+// a key; a run in which they do reports data_loss.
 func (f *fixture) damageBlocks() {
-	const minFileBytes = 4 << 20
+	const minBlockCount, damageCount = 200, 2
 	for _, node := range f.ListNodes() {
-		for _, path := range node.ListRowFiles() {
-			if info, err := os.Stat(path); err == nil && info.Size() >= minFileBytes {
-				f.damageFile(node, path)
+		if !node.IsRunning() && len(locateColdValues(node)) < minBlockCount {
+			continue // It stopped before its flushes.
+		}
+		var positions []filePosition
+		f.WaitUntil(repairTimeout, "the files of "+node.Name+" hold enough values", func() error {
+			if positions = locateColdValues(node); len(positions) < minBlockCount {
+				return fmt.Errorf("they hold %d, expected at least %d", len(positions), minBlockCount)
 			}
+			return nil
+		})
+		for range damageCount {
+			position := positions[f.Random.IntN(len(positions))]
+			f.damageOffset(node, position.path, position.offset)
 		}
 	}
+}
+
+type filePosition struct {
+	path   string
+	offset int64
+}
+
+// locateColdValues returns the middle of each value of damageLoad, which is base64 text that fills a block.
+func locateColdValues(node *harness.Process) (positions []filePosition) {
+	const minValueBytes = 12 << 10
+	for _, path := range node.ListRowFiles() {
+		// A merge may have deleted the file.
+		content, _ := os.ReadFile(path)
+		start := 0
+		for end, character := range content {
+			if character >= '+' && character <= 'z' {
+				continue
+			}
+			if end-start >= minValueBytes {
+				positions = append(positions, filePosition{path, int64(start+end) / 2})
+			}
+			start = end + 1
+		}
+	}
+	return positions
 }
 
 func (f *fixture) damageBlocksEverywhere() {

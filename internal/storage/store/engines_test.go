@@ -178,7 +178,7 @@ type systemDisk struct{ directory string }
 
 func (d systemDisk) openStore(t *testing.T, memoryBytes int64) *DB {
 	db, err := Open(makeTestOptions(memoryBytes), func(common engine.Options) (engine.Engine, error) {
-		return runengine.Open(d.directory, common, runengine.Options{Tuning: runengine.Tuning{BlockBytes: 256}})
+		return runengine.Open(d.directory, common, runengine.Options{Tuning: drawTuning(rand.New(rand.NewPCG(uint64(memoryBytes), *testSeed)))})
 	})
 	testutil.RequireNoError(t, err)
 	return db

@@ -292,6 +292,10 @@ func (f observedFiles) Remove(path string) error {
 		if d.repairedSequence != d.damage.GetSequence() {
 			d.node.world.reportViolation("needed copy deleted: %s deletes %s before its replicas have reported their repair", d.node.name, path)
 		}
+		// Without a report in this process, the equal sequences may only mean that a restart has forgotten the damage.
+		if d.repairedSequence == 0 {
+			d.node.checkQuarantineDeletion()
+		}
 	}
 	return f.Disk.Remove(path)
 }

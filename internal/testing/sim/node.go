@@ -98,6 +98,9 @@ func (n *node) stopOnError(cause error) {
 	w.writeTrace("%s exits: %v", n.name, cause)
 	n.stopCause = cause
 	switch err := n.core.HandleStop(cause); {
+	case w.selection.Outages:
+		// An exit would start the partitions' timeouts again.
+		w.reportViolation("%s stopped, although all disks are intact: %v", n.name, cause)
 	case err == nil:
 	case errors.Is(err, syscall.EIO):
 		w.counters["path: exit after an I/O error"]++

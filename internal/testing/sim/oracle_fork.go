@@ -210,7 +210,7 @@ func (o *forkOracle) recordLateLoss(record *partitionRecord, command *wire.Repli
 		}
 	}
 	// A deposed leader can still send the promotion of an earlier number.
-	if loss.lastIndex > loss.source.index && command.Number > record.current.GetNumber() {
+	if loss.lastIndex > loss.source.index && command.Number > record.current.GetNumber() && o.hasRestartWaitEnded(record) {
 		record.forks.lateLoss = loss
 	}
 }
@@ -270,13 +270,16 @@ func (o *forkOracle) observeCommand(sender *managerMachine, command *wire.Replic
 func (o *forkOracle) areHoldersSilent(record *partitionRecord) bool {
 	w := o.world
 	lastEntry := entryID{record.entries[record.lastIndex].number, record.lastIndex}
-	hasRestartWaitEnded := slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
-		store := w.oracle.getStore(id.Store(member.StoreId))
-		return store.rolledBackIndexes != nil && w.now >= store.restartWaitEnd
-	})
 	return !slices.ContainsFunc(record.current.GetNewVoters(), func(member *wire.Member) bool {
 		isHolder := o.holdsEntry(w.nodesByID[id.Node(member.NodeId)], member, record, lastEntry)
-		return isHolder && (!hasRestartWaitEnded || !o.hasWaitedFor(record, member))
+		return isHolder && (!o.hasRestartWaitEnded(record) || !o.hasWaitedFor(record, member))
+	})
+}
+
+func (o *forkOracle) hasRestartWaitEnded(record *partitionRecord) bool {
+	return slices.ContainsFunc(slices.Concat(record.listVoterSets()...), func(member *wire.Member) bool {
+		store := o.world.oracle.getStore(id.Store(member.StoreId))
+		return store.rolledBackIndexes != nil && o.world.now >= store.restartWaitEnd
 	})
 }
 

@@ -165,6 +165,9 @@ func (r *checkedRead) Advance(rows *partition.Rows, pending *[]partition.DiskRea
 }
 
 func (r *checkedRead) checkResult(result *partition.Rows) {
+	if limit := r.query.MaxRowBytes; result.OversizedBytes != 0 && (limit == 0 || result.OversizedBytes <= limit) {
+		r.cache.reportWrongRead("a read", fmt.Errorf("OversizedBytes is %d with MaxRowBytes %d", result.OversizedBytes, limit))
+	}
 	if result.OversizedBytes > 0 && result.RowCount == 0 {
 		r.cache.database.node.world.counters["path: read ended before a large row"]++
 		return // Such a result covers nothing.

@@ -152,9 +152,11 @@ func listsStore(voters []*wire.Member, store id.Store) bool {
 func (w *world) hasQuorumIn(record *partitionRecord, machines []*machine) bool {
 	sets := record.listVoterSets()
 	if current := w.findCurrentVoters(record.id); current != nil && !w.injector.hasLostManager {
-		sets = slices.DeleteFunc(sets, func(voters []*wire.Member) bool {
-			return len(voters) != len(current) || !haveSameNodes(voters, current)
-		})
+		isCurrent := func(voters []*wire.Member) bool { return len(voters) == len(current) && haveSameNodes(voters, current) }
+		// The state of a restarted member can precede every candidate.
+		if slices.ContainsFunc(sets, isCurrent) {
+			sets = slices.DeleteFunc(sets, func(voters []*wire.Member) bool { return !isCurrent(voters) })
+		}
 	}
 	for _, voters := range sets {
 		if !hasMajority(voters, func(member *wire.Member) bool {

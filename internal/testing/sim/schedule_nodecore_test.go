@@ -80,7 +80,7 @@ func TestCheckpointKeepsSegmentsOfLaggingVoter(t *testing.T) {
 	})
 }
 
-// Without writes, only the learner's own request starts the checkpoint that makes its copy durable.
+// Without writes, only the learner's own request starts the flush that makes its copy durable.
 func TestFinishedCopyCausesFlush(t *testing.T) {
 	runScript(t, 4, func(s *script) { s.replaceVoter(s.secondaries[0]) })
 }

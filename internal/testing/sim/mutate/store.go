@@ -28,6 +28,9 @@ var _ = registerMutants([]mutant{
 	{name: "torn-manifest-copy-believed", focus: "damage", edits: []edit{{
 		enginePath + "recovery.go", "case !loaded[best].isComplete:", "case len(loaded[best].records) == 0:",
 	}}},
+	{name: "quarantine-forgotten-at-restart", focus: "damage", edits: []edit{{
+		enginePath + "recovery.go", "r.common.Damage.AddRanges(nil)", "",
+	}}},
 	{name: "file-deleted-before-manifest", edits: []edit{
 		{enginePath + "sync.go", "e.releaseVersion(previous)", "_ = previous\ne.releaseVersion(synced.version)"},
 		{enginePath + "recovery.go", "p.durable.referenceCount.Add(1)", ""},
