@@ -11,7 +11,7 @@ sent its own packets to the peers. The earlier pacer delayed only the execution,
 
 All figures here are single runs on a machine that other work was using, and the same binary varied by 15% in CPU time and by a
 factor of 2 in p99. Those with 10 nodes scale the rig down (667 partitions, 667,000 shipments) to leave 13 cores to the
-generators. docs/performance.md has the alternating runs.
+generators. figures-on-pebble.md has the alternating runs.
 
 ## Options
 

@@ -70,7 +70,7 @@ The profile had no single cause for `workflow`. The instance, the call and the t
 The reuse removed a third of the time in the allocator, but reused objects miss the processor's cache too when 2,000 calls are in flight. The two parts of the second
 change were measured only together. In their profiles, `handleCall` fell from 17 to 14% and `growslice` from 8 to 5%. On the shared machine, equal runs differ by 20%.
 
-docs/performance.md has the holds with cold data and a copy. With one processor instead of four on a one-core node, the longest hold of the node that copies fell
+figures-on-pebble.md has the holds with cold data and a copy. With one processor instead of four on a one-core node, the longest hold of the node that copies fell
 from 17 to 2 ms, so the long ones are probably preemptions.
 
 ## What remains

@@ -11,7 +11,7 @@ configuration is alive, even if a membership change was interrupted.
 
 | Option | For | Against |
 |---|---|---|
-| One Raft group per partition | Well known; libraries exist | Heartbeats and election timers per group: dragonboat idles at 0.36 cores and 1.1 GiB for 2,000 groups (figure from the project's requirements; measured again in docs/performance.md). Failover waits for a randomized timeout. Joint consensus is stuck if New loses its majority. |
+| One Raft group per partition | Well known; libraries exist | Heartbeats and election timers per group: dragonboat idles at 0.36 cores and 1.1 GiB for 2,000 groups (figure from the project's requirements; measured again in figures-on-pebble.md). Failover waits for a randomized timeout. Joint consensus is stuck if New loses its majority. |
 | Primary-backup with leases | Local reads | Safety depends on clocks, and failover waits out the lease. |
 | Manager-driven, as in Vertical Paxos (chosen) | Liveness per node; failover batched per node; one procedure for everything | No failover while the manager has no quorum. |
 

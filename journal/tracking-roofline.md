@@ -21,7 +21,7 @@ that wakes nobody. 70% of this roofline is 19,500 ops/s a core.
 
 ## What was measured
 
-docs/performance.md has the present figure. Before the changes of batch-loop.md and row-cache.md it was 2,620 ops/s a core, at 130 to
+figures-on-pebble.md has the later figure. Before the changes of batch-loop.md and row-cache.md it was 2,620 ops/s a core, at 130 to
 180 µs an operation. This is a system-wide profile after them, of 10 nodes at 13,000 ops/s each over 60 s, converted to time:
 
 | Work | Measured | Roofline |

@@ -1,4 +1,4 @@
-// Command compare runs Keelson and its peers side by side. See docs/performance.md.
+// Command compare runs Keelson and its peers side by side. See bench/README.md.
 package main
 
 import (
