@@ -38,3 +38,9 @@ return to the direct link.
 Seed 924009019: a node registered while the failure detector held it dead for its flapping, and died in that time. A registration
 counts as alive, and the detector repeats no verdict, so the node stayed up for good and a rebuild waited for its inventory. The member
 now passes the detector's verdict on after every heartbeat of a node that the detector holds dead.
+
+## A leader that hears only proxied nodes
+
+`TestPausedOrIsolatedLeaderEvictsNoNode` failed once on a busy machine: the leader was cut from all nodes, and kept its leadership. By my reading
+the nodes' proxies began before the transfer had found a successor, and from then on the forwarded messages counted as contact. Only direct messages count
+for the transfer now, so it no longer races with the proxies.

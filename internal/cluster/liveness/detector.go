@@ -20,9 +20,9 @@ const (
 	probeTimeout     = 100 * time.Millisecond
 	// unconfirmedProbeTimeout applies when no watcher has reported the node.
 	unconfirmedProbeTimeout = 500 * time.Millisecond
-	// isolationTimeout without a message from any node means that the member itself is cut off. It is below the
+	// IsolationTimeout without a message from any node means that the member itself is cut off. It is below the
 	// earliest verdict of the heartbeat timeout after such a cut.
-	isolationTimeout = HeartbeatInterval + 250*time.Millisecond
+	IsolationTimeout = HeartbeatInterval + 250*time.Millisecond
 	sweepInterval    = 100 * time.Millisecond
 	// suspicionLifetime is the age up to which a new leader acts on a suspicion that it received as a follower.
 	suspicionLifetime = time.Second
@@ -109,7 +109,7 @@ type probe struct {
 
 // NewDetector returns the Detector of a follower.
 func NewDetector(output DetectorOutput) *Detector {
-	return &Detector{output: output, contactTime: -isolationTimeout}
+	return &Detector{output: output, contactTime: -IsolationTimeout}
 }
 
 // StartLeading makes the Detector give verdicts, starting from the committed ones that nodes yields.
@@ -143,7 +143,7 @@ func (d *Detector) IsAlive(node id.Node) bool {
 }
 
 // IsIsolated reports whether the member has received nothing from any node recently.
-func (d *Detector) IsIsolated(now time.Duration) bool { return now-d.contactTime >= isolationTimeout }
+func (d *Detector) IsIsolated(now time.Duration) bool { return now-d.contactTime >= IsolationTimeout }
 
 // SetReceiving precedes HandleContact for a message that shows whether node receives the leader's messages. A node that
 // only sends executes no command, so it must not count as alive.
