@@ -391,3 +391,17 @@ runs. A seventh ran `keelson verify --rate 1500 --keys 64 --workflows 16` and `k
 No node found a damaged file or quarantined anything, and no operator acted. The tracking calls failed only on the limited disks, in the split, and for
 about 21 s beside the missing server; the other outages ended within their timeout of 5 s. These machines keep direct writes through a power loss, and any
 sync saves all creations and renames, so the harness's FUSE disk remains the stricter test of a missing sync.
+
+### The last runs
+
+All had new seeds. No record had a violation.
+
+| Commit, run | Scenarios | Operations, steps | Unknown outcomes | Longest recovery | Result |
+|---|---|---|---|---|---|
+| `fcedb34`, the basic run and all 12 combined clusters, 3 at a time | 85 | 1,113,649, 344,701 | 119,452 | 22.6 s | passed |
+| `9e4cc55`, busy nodes: plaintext, TLS, disk faults | 24 | 609,516, 24,728 | 49,935 | 23.9 s | passed |
+| `9e4cc55`, combined clusters, 6 at a time, stopped after 9 minutes | 71 started | 651,349, 185,736 | 91,318 | 22.384 s | 9 of 12 passed, 1 failed, the others had not ended |
+
+**Open.** The failure was in `RecoveriesOn5Nodes`, at a load average of 180. The scenario listed a partition as without a quorum, although two of its three
+voters were running, and then repeated `force-recover` for 2 minutes. The manager rightly refused it, and the partition served. The probable cause is a voter that
+counted as down during the last poll: `listPartitionsWithoutQuorum` does not restart its 4 s when the list changes. The test is unchanged.
