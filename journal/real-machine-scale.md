@@ -146,3 +146,67 @@ in docs/scale.md uses `keelson node upgrade` itself.
 The paced repair ran on 15 machines with 10 nodes each ([repair pacing](repair-pacing.md)). The first attempt is void: a broken `awk` expression made
 the script stop and resume its racks at once. The load of the second ended before the repair did. A status about 14 s later showed 248 of 3,600
 partitions left, and the machines were returned before it finished.
+
+## Data beyond memory on 15 machines
+
+The goal was 4,000 ops/s on a machine of 2 cores, at a p99 of 20 ms for reads and writes. **It is missed: 1,000 holds.** The target's
+1,133 lies between that and 1,300, which does not hold; 1,200 held in one run of 15 s.
+
+Three clusters ran at once, each with 15 nodes of 2 cores in 5 racks, 3 managers and 4 load machines of 6 cores (`--load-shares 4`).
+`tracking-large` had 1,000 partitions × 3, preloaded with 4 events a write, and began after a restart with an empty page cache. The network is a
+tunnel on the machines' own cores, with a round trip of at least 2 ms, and processors differ by up to a factor of 2. A p99 is that of the
+worst load machine, so it overstates the p99 of all calls. Every answer was checked, and none was wrong.
+
+Commit `b3d5e24`, 4.6 million shipments: 4.1 GB a node, 9.8 to 10.2 times its cgroup of 400 MiB, with `--memory 300MiB`. No call failed.
+
+| ops/s a machine | Clients | Runs | Read p99, ms | Write p99, ms | Server CPU, µs/op | Packets/op | Idle CPU |
+|--:|--:|---|---|---|--:|--:|--:|
+| 1,000 | 256 | 3 × 60 s | 15.9, 15.7, 17.5 | 16.5, 16.3, 18.4 | 298 to 314 | 5.3 | 52% |
+| 1,200 | 256 | 15 s | 18.1 | 18.9 | 276 | 5.1 | 47% |
+| 1,300 | 256 | 3 × 60 s | 21.1, 25.5, 21.9 | 21.9, 26.1, 22.5 | 256 | 5.1 | 46% |
+| 1,500 | 256 | 15 s | 20.2 | 21.5 | 240 | 4.9 | 42% |
+| 2,000 | 256 | 15 s | 27.7 | 28.5 | 204 | 4.5 | 36% |
+| 4,000 | 256 | 15 s | 88 | 91 | 131 | 3.6 | 23% |
+| 1,500 | 32 | 15 s | 20.7 | 21.5 | 243 | 4.4 | 44% |
+| 2,000 | 32 | 15 s | 25.0 | 25.7 | 197 | 4.1 | 39% |
+
+At 1,300 the other three load machines had 16 to 20.5 ms; the slow one also ran 5 s behind them.
+
+The other two clusters compare releases on 1.9 million shipments: 1.8 GB a node, 10.3 to 11 times a cgroup of 160 MiB, with
+`--memory 120MiB` and 256 clients. They had different machines, so the runs did not alternate.
+
+| ops/s a machine | `b3d5e24`: higher p99, ms | µs/op | Packets/op | `2f99de7`: higher p99, ms | µs/op | Packets/op |
+|--:|---|--:|--:|---|--:|--:|
+| 300 | | | | 29, 32, 31 | 1,230 to 1,290 | 6.6 |
+| 600 | 18, with the preload's merges | 589 | | 37 | 907 | 6.3 |
+| 900 | 15 | 361 | 5.3 | 75 | 786 | 6.0 |
+| 1,000 | 17, 23, 23 (60 s each) | 342 to 352 | 5.2 | | | |
+| 1,200 | 28, 24, 21 | 302 to 333 | 5.0 | 5,341 calls fail | 650 | 7.5 |
+| 4,000 | 84, with 32 clients | 146 | 2.8 | | | |
+
+So `2f99de7` holds no measured rate at 20 ms and fails calls at 1,200, where the new engine serves 4,000 without an error. On the smaller
+cluster even 1,000 held in only one run of three; its stolen CPU time rose from 2 to 4% in the other two.
+
+The p99 passes 20 ms while the machines are almost half idle, and the p50 is 6 ms at every low rate. In one sample at 1,200 ops/s, the node
+used half a core, and the tunnel and the virtual machine's agent together as much; neither is in the CPU column. That suggests queueing in
+the tunnels, but it was not traced, and no ordinary network was available. With 32 clients, packets fell by a tenth and the p99 hardly changed.
+
+A network partition then cut off one rack, without the manager leader. Each row is one run, and every written shipment was read back.
+
+| Build; cgroup | ops/s a machine | Affected calls | Succeeded within 2 s | Slowest | Failed calls in all |
+|---|--:|--:|--:|--:|--:|
+| `b3d5e24`; 400 MiB | 1,300 | 3,941 | all | 0.53 s | 0 |
+| `b3d5e24`; 400 MiB | 4,000 | 12,013 | **99.86%** | 3.6 s | 0 |
+| `b3d5e24`; 160 MiB | 1,000 | 3,150 | all | 0.57 s | 0 |
+| `b3d5e24`; 160 MiB | 4,000 | 12,129 | **99.77%** | 11 failed | 15,173 |
+| `2f99de7`; 160 MiB | 600 | 1,784 | all | 0.61 s | 0 |
+
+At 4,000 the 12 survivors get 5,000 ops/s each, and the goal of 99.9% is missed. On the smaller cluster, the first error of every load machine
+was the overload of the same node. The manager declared no healthy node dead in either run at 4,000.
+
+Mistakes of the method:
+
+- The benchmark's `packets` line counts all TCP segments of a machine, the tunnel's own included, and printed 10 to 27 an operation.
+  The tables use the sent packets of the cluster's interface on all 22 machines instead, sampled each second.
+- The first minute after the preload merged 7 to 16 KB an operation, against 1.4 later. Only the runs at 600 and the first at 1,200 on the smaller cluster are of that minute.
+- No run was longer than 60 s, so none shows a steady state of merges.

@@ -210,3 +210,18 @@ Overlapping the backoff in every case left 96 instead of at most 64 partitions w
 | 11214032 | A replica whose first record never reached the disk counted as present again once the WAL had grown |
 | 11117252 | The operator sent each rebuild call through a random node, and missed the manager for 8 s in a row |
 | 13045756 | A deposed leader's late promotion counted as a possible loss |
+
+## The largest samples on the real engine
+
+| Commit | Mode | First seed | Seeds | Simulated hours | Violations |
+|---|---|--:|--:|--:|--:|
+| `b3d5e24` | outages | 5,000,000 | 100,000 | 631 | 0 |
+| `b3d5e24` | all faults | 20,000,000 | 500,000 | 2,647 | 0 |
+| `29559ba` | outages | 44 ranges from 6,220,000 | 28,500 | | 0 |
+| `29559ba` | all faults | 44 ranges from 21,220,000 | 102,600 | | 0 |
+
+The first two ran with `-paths` on 25 machines of 8 cores, in under 9 minutes. The 349,827 outages quarantined no replica, and each of the
+1,283,610 required writes succeeded within 25 s, 85% within 1 s. With all faults, 34,437 liveness checks were waived. All 242 mutants were detected at
+`b3d5e24`, each by one run. The smaller samples cover the later changes to merges and tombstones.
+
+This is the first sample of 500,000 without a violation. It bounds the rate at about 6 in a million seeds, with 95% confidence, and only for the faults that the simulator draws.
