@@ -84,6 +84,18 @@ came once and is unexplained. The last rows are why a busy node uses width 3 and
 At 46,000 ops/s, socket writes were 33% of a node's CPU time, merges 9.4%, cold reads 7.4% and their submission 7.0%, applying 3.9%, flushes 2.9%,
 and starting and finishing loads 3.8%. Storage is therefore 34%, or 25 µs.
 
+### The closing measurement
+
+docs/performance.md has the figures of commit `b3d5e24`. What it leaves out:
+
+- The second of the three runs had 1,770 s of stolen CPU time. It served 31,400 of 75,000 ops/s on `tracking-large`, 38,600 of 60,000 on `tracking-cold`, and
+  19,100 of 60,000 with conditions. Its nodes of one core had a p99 of 50 to 101 ms at 40,000, 45,000 and 50,000 ops/s, so the sustained run took the lowest.
+  It used 62% of the profiled node's core, so a higher rate may hold.
+- The comparison with 0.2.0 failed. Its preload of 2 million shipments did not end in 420 s, so it ran on 400,000 without a cgroup, mostly from the page cache. There its
+  p99 was 3 to 40 ms at 10,000 to 15,000 ops/s, and it wrote 9 to 14 bytes a byte with the WAL, against 4.0 in the sustained run.
+- With a request ID and a condition an operation needs 1.1 to 1.4 disk reads instead of 0.5 to 0.7. The condition names an absent item, so it reads every run that has the
+  partition key. At 60,000 ops/s that is more than the disk gives. Whole item keys in the filters of small runs, and the highest sort key of each block, are untried.
+
 ## What failed, and wrong guesses
 
 - **Measuring on the development machine.** Beside other builds the same binary cost 130 to 150 µs with a p99 of 0.2 to 2 s, and a CPU cgroup with high
