@@ -43,6 +43,11 @@ func (a Admin) SetReplicas(ctx context.Context, request *keelsonv1.SetReplicasRe
 	return invokeMethod[keelsonv1.SetReplicasResponse](ctx, a.client, destination{}, "SetReplicas", request)
 }
 
+// UpdateTable calls AdminService.UpdateTable.
+func (a Admin) UpdateTable(ctx context.Context, request *keelsonv1.UpdateTableRequest) (*keelsonv1.UpdateTableResponse, error) {
+	return invokeMethod[keelsonv1.UpdateTableResponse](ctx, a.client, destination{}, "UpdateTable", request)
+}
+
 // DropTable calls AdminService.DropTable.
 func (a Admin) DropTable(ctx context.Context, request *keelsonv1.DropTableRequest) (*keelsonv1.DropTableResponse, error) {
 	return invokeMethod[keelsonv1.DropTableResponse](ctx, a.client, destination{}, "DropTable", request)

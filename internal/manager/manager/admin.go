@@ -72,6 +72,8 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 		l.handleListTables(call)
 	case "SetReplicas":
 		invokeHandler(call, body, l.handleSetReplicas)
+	case "UpdateTable":
+		invokeHandler(call, body, l.handleUpdateTable)
 	case "DropTable":
 		invokeHandler(call, body, l.handleDropTable)
 	case "ListNodes":

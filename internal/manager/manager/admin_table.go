@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -69,8 +71,8 @@ func (l *Leader) handleCreateTable(call *adminCall, request *keelsonv1.CreateTab
 		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "the cluster would have %d partitions; the limit is %d", totalPartitionCount, maxPartitionCount)
 	case totalReplicaCount > nodeCount*maxNodeReplicaCount:
 		call.respondWithError(wire.Code_CODE_RESOURCE_EXHAUSTED, "each node would have %d replicas; the limit is %d", totalReplicaCount/nodeCount, maxNodeReplicaCount)
-	default:
-		t := l.createTable(request.Name, uint32(partitionCount), uint32(replicaCount))
+	case call.acceptSettings(request.Settings, l.state.GetClusterVersion()):
+		t := l.createTable(request.Name, uint32(partitionCount), uint32(replicaCount), request.Settings)
 		l.recordCall(call, &wire.AdminCallRecord{TableId: t.info.Id})
 		l.awaitListedTable(call, id.Table(t.info.Id))
 	}
@@ -123,7 +125,10 @@ func (l *Leader) handleSetReplicas(call *adminCall, request *keelsonv1.SetReplic
 		return
 	}
 	if request.ReplicaCount != t.info.ReplicaCount {
-		l.setReplicaCount(t, request.ReplicaCount, l.makeRevision())
+		info := proto.CloneOf(t.info)
+		info.ReplicaCount = request.ReplicaCount
+		info.Revision = l.makeRevision()
+		l.replaceTableInfo(t, info)
 	}
 	call.respondWithResult(&keelsonv1.SetReplicasResponse{Table: t.describeTable()})
 }

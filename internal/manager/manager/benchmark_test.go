@@ -106,7 +106,7 @@ func startBenchmarkCluster(b *testing.B, partitionCount int) *benchmarkCluster {
 	}
 	c.runUntilIdle()
 	c.managerTime, c.longestCall = 0, 0
-	c.measureWork(func() { c.leader.createTable("default", uint32(partitionCount), 3) })
+	c.measureWork(func() { c.leader.createTable("default", uint32(partitionCount), 3, nil) })
 	c.runUntilIdle()
 	return c
 }

@@ -34,7 +34,7 @@ func (l *Leader) maintainPartition(p *partitionState) {
 	l.repairs.setPriority(p, needsCopy && !p.hasLearner(), l.countComplete(p))
 	isLeaving := l.mustMovePrimary(p)
 	isResizing := p.hasLearner() || len(p.voters) > int(p.table.info.ReplicaCount)
-	if p.task == nil && !isLeaving && !isResizing {
+	if p.task == nil && !isLeaving && !isResizing && !p.hasOutdatedSettings() {
 		return
 	}
 	t := l.getTask(p)
@@ -57,7 +57,7 @@ func (l *Leader) maintainPartition(p *partitionState) {
 	}
 	t.copyingVoters = slices.DeleteFunc(t.copyingVoters, func(m replicaMember) bool { return !slices.Contains(p.voters, m) })
 	t.missingVoters = slices.DeleteFunc(t.missingVoters, func(m replicaMember) bool { return !slices.Contains(p.voters, m) })
-	isChanging := isResizing || t.needsStatus || len(t.copyingVoters) > 0
+	isChanging := isResizing || t.needsStatus || len(t.copyingVoters) > 0 || p.hasOutdatedSettings()
 	switch {
 	case isLeaving || t.moveTarget != 0:
 		l.pollPrimary(p, movePollInterval)
@@ -173,8 +173,13 @@ func (l *Leader) startPlannedChange(p *partitionState, status *wire.ReplicaRespo
 		// The repair of a large range takes minutes, during which this primary refuses the calls for it.
 		target = l.chooseSuccessor(p.voters, p.primary, func(m replicaMember) bool { return isCaughtUp(m) && l.isComplete(p, m) })
 	}
+	why := reasonMove
+	// New settings leave a part of the window free, so that a failover never queues behind a large table.
+	if target == 0 && p.hasOutdatedSettings() && len(l.window.waiting) == 0 && l.countFreeSlots() > placementBatchSize {
+		target, why = p.primary, reasonSettings
+	}
 	if target != 0 {
-		l.proposeRecord(p, p.partitionRecord, &attempt{reason: reasonMove, preferred: target})
+		l.proposeRecord(p, p.partitionRecord, &attempt{reason: why, preferred: target})
 	}
 	return target != 0
 }

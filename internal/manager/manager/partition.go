@@ -86,6 +86,7 @@ type health struct {
 	state             keelsonv1.PartitionHealth
 	isUnderReplicated bool
 	isResizing        bool
+	isUpdating        bool
 }
 
 func (h health) isUnavailable() bool {
@@ -276,6 +277,7 @@ func (l *Leader) updateHealth(p *partitionState) {
 	liveCount := l.countComplete(p)
 	replicaCount := int(p.table.info.ReplicaCount)
 	next := health{isUnderReplicated: liveCount < replicaCount, isResizing: len(p.voters) != replicaCount}
+	next.isUpdating = p.hasOutdatedSettings()
 	intended := id.Node(0)
 	isServing := l.hasPrimary(p)
 	if isServing {
@@ -320,6 +322,7 @@ func (p *partitionState) setHealth(next health) {
 	adjust(&p.table.unavailableCount, p.health.isUnavailable(), next.isUnavailable())
 	adjust(&p.table.underReplicatedCount, p.health.isUnderReplicated, next.isUnderReplicated)
 	adjust(&p.table.resizingCount, p.health.isResizing, next.isResizing)
+	adjust(&p.table.updatingCount, p.health.isUpdating, next.isUpdating)
 	p.health = next
 }
 

@@ -56,14 +56,16 @@ func (l *Leader) discoverTable(info *wire.Table) {
 	if t := l.tablesByID[id.Table(info.Id)]; t == nil {
 		l.addDiscoveredTable(info)
 	} else {
-		l.adoptReplicaCount(t, info)
+		l.adoptTableRevision(t, info)
 	}
 }
 
-// adoptReplicaCount takes the replica count of a reported table if it is the later one.
-func (l *Leader) adoptReplicaCount(t *table, reported *wire.Table) {
+// adoptTableRevision takes the replica count and the settings of a reported table if it is the later revision.
+func (l *Leader) adoptTableRevision(t *table, reported *wire.Table) {
 	if reported.GetRevision() > t.info.Revision {
-		l.setReplicaCount(t, reported.ReplicaCount, reported.Revision)
+		info := proto.CloneOf(reported)
+		info.Name = t.info.Name
+		l.replaceTableInfo(t, info)
 	}
 }
 
@@ -146,7 +148,7 @@ func (l *Leader) discoverConfiguration(p *partitionState, a *attempt) {
 	}
 	configuration := best.response.Configuration
 	next := p.partitionRecord
-	l.adoptReplicaCount(p.table, configuration.Table)
+	l.adoptTableRevision(p.table, configuration.Table)
 	c := next.editChange()
 	next.voters, c.pendingVoters = getRequiredVoters(configuration)
 	next.number = id.ConfigurationNumber(configuration.Number)

@@ -42,10 +42,11 @@ const (
 	reasonRecover  reason = "forced recovery"
 	reasonMove     reason = "move primary"
 	reasonMembers  reason = "change voters"
+	reasonSettings reason = "change settings"
 )
 
 // isPlanned reports whether the partition had a working primary when the attempt began.
-func (r reason) isPlanned() bool { return r == reasonMove || r == reasonMembers }
+func (r reason) isPlanned() bool { return r == reasonMove || r == reasonMembers || r == reasonSettings }
 
 // attempt is one run of the reconfiguration procedure, for the record's pending number. Only the Leader that proposed
 // a number has its attempt, so no other promotes for it. An attempt promotes at most one replica; whatever goes wrong
@@ -68,6 +69,7 @@ type attempt struct {
 	primary     replicaMember
 	incarnation uint64
 	source      slot
+	table       *wire.Table
 	promoteTime time.Duration
 	// readyTimeout is the time for the promoted replica to become ready.
 	readyTimeout time.Duration
@@ -226,6 +228,7 @@ func (l *Leader) promotePair(p *partitionState, a *attempt, choice pairChoice) {
 			"silent_nodes", l.listNames(l.listPossibleHolders(a, source, p.voters)))
 	}
 	a.source = *source
+	a.table = p.table.info
 	a.primary = primary.replicaMember
 	a.promoteTime = l.now
 	// The failures of other pairs say little about this one, and no timeout may outlast the wait that permits another source.
@@ -266,7 +269,7 @@ func (l *Leader) makePromotion(p *partitionState, a *attempt) *wire.ReplicaComma
 		Source: a.source.encodeMember(), LastNumber: a.source.response.LastNumber, LastIndex: a.source.response.LastIndex,
 		Configuration: &wire.Configuration{
 			Number: uint64(p.pendingNumber), OldVoters: encodeMembers(p.voters), NewVoters: encodeMembers(p.getNewVoters()),
-			PrimaryNodeId: uint64(a.primary.node), Table: p.table.info, RecoveryCount: a.getRecoveryCount(p),
+			PrimaryNodeId: uint64(a.primary.node), Table: a.table, RecoveryCount: a.getRecoveryCount(p),
 		},
 	}
 }
@@ -289,6 +292,7 @@ func (l *Leader) finalizeConfiguration(p *partitionState, a *attempt) {
 	next.recoveryCount = a.getRecoveryCount(p)
 	next.primary = a.primary.node
 	next.incarnation = a.incarnation
+	next.settingsRevision = a.table.SettingsRevision
 	c := next.editChange()
 	c.pendingNumber = 0
 	c.pendingVoters = nil

@@ -60,12 +60,13 @@ func containsNode(members []replicaMember, node id.Node) bool {
 // partitionRecord is the replicated state of one partition; wire.PartitionRecord describes its fields. Copies of a record
 // share its voters and its change, so neither is modified in place.
 type partitionRecord struct {
-	counter       uint32
-	recoveryCount uint32
-	number        id.ConfigurationNumber
-	primary       id.Node
-	incarnation   uint64
-	voters        []replicaMember
+	counter          uint32
+	recoveryCount    uint32
+	number           id.ConfigurationNumber
+	primary          id.Node
+	incarnation      uint64
+	voters           []replicaMember
+	settingsRevision uint64
 	*change
 }
 
@@ -132,7 +133,7 @@ func decodeRecord(encoded *wire.PartitionRecord) partitionRecord {
 	r := partitionRecord{
 		counter: encoded.Counter, recoveryCount: encoded.RecoveryCount, number: id.ConfigurationNumber(encoded.Number),
 		primary: id.Node(encoded.PrimaryNodeId), incarnation: encoded.PrimaryIncarnation,
-		voters: decodeMembers(encoded.Voters),
+		voters: decodeMembers(encoded.Voters), settingsRevision: encoded.SettingsRevision,
 		change: &change{
 			pendingNumber: id.ConfigurationNumber(encoded.PendingNumber), pendingVoters: decodeMembers(encoded.PendingVoters),
 			isJoint: encoded.Joint, isBalancing: encoded.Balancing,
@@ -149,7 +150,7 @@ func (r *partitionRecord) encodeRecord(partition id.Partition, encoded *wire.Par
 		Partition: uint64(partition), Counter: r.counter, RecoveryCount: r.recoveryCount, Number: uint64(r.number),
 		PrimaryNodeId: uint64(r.primary), PrimaryIncarnation: r.incarnation, Voters: reuseMembers(encoded.Voters, r.voters),
 		PendingNumber: uint64(r.pendingNumber), PendingVoters: encodeMembers(r.pendingVoters), Joint: r.isJoint,
-		ReplacedReplica: uint64(r.replaced), Balancing: r.isBalancing,
+		ReplacedReplica: uint64(r.replaced), Balancing: r.isBalancing, SettingsRevision: r.settingsRevision,
 	}
 	if r.hasLearner() {
 		encoded.Learner = r.learner.encodeMember()

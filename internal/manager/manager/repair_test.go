@@ -122,7 +122,7 @@ func TestSetReplicasGrowsAndShrinks(t *testing.T) {
 func TestPartlyPlacedTableIsCompletedByNextLeader(t *testing.T) {
 	const partitionCount = placementBatchSize + 100
 	c := startCluster(t, 5, 5, 1, Options{})
-	large := c.leader.createTable("large", partitionCount, 3)
+	large := c.leader.createTable("large", partitionCount, 3, nil)
 	for c.leader.Flush(c.now); !c.leader.isTableListed(large); c.leader.Flush(c.now) {
 		c.runStep()
 	}

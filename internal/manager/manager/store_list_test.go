@@ -266,12 +266,12 @@ func TestContinuousChangesDoNotPreventConfirmation(t *testing.T) {
 	}
 	c.addNodes(60, 10)
 	c.runFor(20 * time.Second)
-	first := c.leader.createTable("first", 1, 3)
+	first := c.leader.createTable("first", 1, 3, nil)
 	for index := 0; !c.leader.isTableListed(first); index++ {
 		if index == 50 {
 			t.Fatal("the first table is not listed after 50 later ones")
 		}
-		c.leader.createTable(fmt.Sprint("later-", index), 1, 3)
+		c.leader.createTable(fmt.Sprint("later-", index), 1, 3, nil)
 		c.runFor(storeListInterval / 2)
 	}
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	"github.com/dilworth-freight/keelson/internal/manager/placement"
@@ -30,6 +28,7 @@ type table struct {
 	unavailableCount     int
 	underReplicatedCount int
 	resizingCount        int
+	updatingCount        int
 	// loadedCount is the number of records that a new Leader has copied from State.
 	loadedCount int
 	// All partitions before placementIndex are placed.
@@ -98,13 +97,13 @@ func (l *Leader) bootstrapCluster() {
 	case o.BootstrapPartitionCount == 0 || l.countEligibleNodes() < max(o.BootstrapNodeCount, o.BootstrapReplicaCount):
 		return
 	case l.findTable(routing.DefaultTableName) == nil && l.findDrop(routing.DefaultTableName) == nil:
-		l.createTable(routing.DefaultTableName, uint32(o.BootstrapPartitionCount), uint32(o.BootstrapReplicaCount))
+		l.createTable(routing.DefaultTableName, uint32(o.BootstrapPartitionCount), uint32(o.BootstrapReplicaCount), nil)
 	}
 	l.isBootstrapped = true
 	l.commands.getOpen().message.Bootstrapped = true
 }
 
-func (l *Leader) createTable(name string, partitionCount, replicaCount uint32) *table {
+func (l *Leader) createTable(name string, partitionCount, replicaCount uint32, settings *keelsonv1.TableSettings) *table {
 	// The highest ID is left out, because the end of a table's key range is the next ID.
 	tableID := id.Table(0)
 	for tableID == 0 || l.tablesByID[tableID] != nil || l.droppedTables[tableID] {
@@ -112,6 +111,7 @@ func (l *Leader) createTable(name string, partitionCount, replicaCount uint32) *
 	}
 	t := l.addTable(&wire.TableRecord{Table: &wire.Table{
 		Id: uint64(tableID), Name: name, PartitionCount: partitionCount, ReplicaCount: replicaCount, Revision: l.makeRevision(),
+		Settings: settings,
 	}})
 	l.options.Logger.Info("table created", "table", name, "partition_count", partitionCount, "replica_count", replicaCount)
 	l.writeTable(t)
@@ -152,10 +152,9 @@ func (l *Leader) createPartition(p *partitionState, nodes []*placement.Node) {
 	l.proposeRecord(p, r, &attempt{reason: reasonCreate, preferred: r.primary})
 }
 
-func (l *Leader) setReplicaCount(t *table, replicaCount uint32, revision uint64) {
-	t.info = proto.CloneOf(t.info)
-	t.info.ReplicaCount = replicaCount
-	t.info.Revision = revision
+// replaceTableInfo commits a later revision of a table.
+func (l *Leader) replaceTableInfo(t *table, info *wire.Table) {
+	t.info = info
 	l.writeTable(t)
 	sequence := l.commands.getOpen().sequence
 	for index := range t.partitions {
@@ -204,5 +203,6 @@ func (t *table) describeTable() *keelsonv1.TableInfo {
 		Name: t.info.Name, Id: fmt.Sprintf("%010x", t.info.Id), PartitionCount: t.info.PartitionCount, ReplicaCount: t.info.ReplicaCount,
 		PartitionsWithoutPrimary: uint32(t.unavailableCount), PartitionsUnderReplicated: uint32(t.underReplicatedCount),
 		PartitionsResizing: uint32(t.resizingCount), Dropping: t.isDropped,
+		Settings: getSettings(t.info), PartitionsUpdating: uint32(t.updatingCount),
 	}
 }

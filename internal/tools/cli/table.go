@@ -12,7 +12,8 @@ import (
 
 func newTableCommand(connection *connectionFlags) *cobra.Command {
 	return newParentCommand("table", "Create, list, change and drop tables", newTableCreateCommand(connection),
-		newTableListCommand(connection), newTableSetReplicasCommand(connection), newTableDropCommand(connection))
+		newTableListCommand(connection), newTableSetReplicasCommand(connection), newTableSetCommand(connection),
+		newTableDropCommand(connection))
 }
 
 func newTableCreateCommand(connection *connectionFlags) *cobra.Command {
@@ -25,6 +26,7 @@ func newTableCreateCommand(connection *connectionFlags) *cobra.Command {
 	request := &keelsonv1.CreateTableRequest{}
 	command.Flags().Uint32Var(&request.PartitionCount, "partitions", 64, "partition count, which cannot change later")
 	command.Flags().Uint32Var(&request.ReplicaCount, "replicas", 3, "replica count: 3 to 5, or 1 for development")
+	request.Settings, _ = addSettingFlags(command.Flags())
 	wait := addWaitFlag(command)
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		request.Name = arguments[0]

@@ -815,9 +815,12 @@ type TableInfo struct {
 	// Partitions whose number of voters differs from replica_count.
 	PartitionsResizing uint32 `protobuf:"varint,7,opt,name=partitions_resizing,json=partitionsResizing,proto3" json:"partitions_resizing,omitempty"`
 	// A drop has begun and is not complete.
-	Dropping      bool `protobuf:"varint,8,opt,name=dropping,proto3" json:"dropping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dropping bool           `protobuf:"varint,8,opt,name=dropping,proto3" json:"dropping,omitempty"`
+	Settings *TableSettings `protobuf:"bytes,9,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Partitions whose primary does not have settings yet.
+	PartitionsUpdating uint32 `protobuf:"varint,10,opt,name=partitions_updating,json=partitionsUpdating,proto3" json:"partitions_updating,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TableInfo) Reset() {
@@ -906,12 +909,27 @@ func (x *TableInfo) GetDropping() bool {
 	return false
 }
 
+func (x *TableInfo) GetSettings() *TableSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *TableInfo) GetPartitionsUpdating() uint32 {
+	if x != nil {
+		return x.PartitionsUpdating
+	}
+	return 0
+}
+
 type CreateTableRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PartitionCount uint32                 `protobuf:"varint,2,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	// 3 to 5, or 1 for development. 0 means 3.
-	ReplicaCount  uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount  uint32         `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	Settings      *TableSettings `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +983,13 @@ func (x *CreateTableRequest) GetReplicaCount() uint32 {
 		return x.ReplicaCount
 	}
 	return 0
+}
+
+func (x *CreateTableRequest) GetSettings() *TableSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 type CreateTableResponse struct {
@@ -1187,6 +1212,111 @@ func (x *SetReplicasResponse) GetTable() *TableInfo {
 	return nil
 }
 
+type UpdateTableRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Table    string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Settings *TableSettings         `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The fields of settings to change, such as "workflows_paused". The others keep their values.
+	Fields        []string `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateTableRequest) Reset() {
+	*x = UpdateTableRequest{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateTableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateTableRequest) ProtoMessage() {}
+
+func (x *UpdateTableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateTableRequest.ProtoReflect.Descriptor instead.
+func (*UpdateTableRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UpdateTableRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *UpdateTableRequest) GetSettings() *TableSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *UpdateTableRequest) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+type UpdateTableResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         *TableInfo             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateTableResponse) Reset() {
+	*x = UpdateTableResponse{}
+	mi := &file_keelson_v1_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateTableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateTableResponse) ProtoMessage() {}
+
+func (x *UpdateTableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateTableResponse.ProtoReflect.Descriptor instead.
+func (*UpdateTableResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *UpdateTableResponse) GetTable() *TableInfo {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
 type DropTableRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
@@ -1201,7 +1331,7 @@ type DropTableRequest struct {
 
 func (x *DropTableRequest) Reset() {
 	*x = DropTableRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[15]
+	mi := &file_keelson_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1343,7 @@ func (x *DropTableRequest) String() string {
 func (*DropTableRequest) ProtoMessage() {}
 
 func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[15]
+	mi := &file_keelson_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1356,7 @@ func (x *DropTableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableRequest.ProtoReflect.Descriptor instead.
 func (*DropTableRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DropTableRequest) GetTable() string {
@@ -1258,7 +1388,7 @@ type DropTableResponse struct {
 
 func (x *DropTableResponse) Reset() {
 	*x = DropTableResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[16]
+	mi := &file_keelson_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1400,7 @@ func (x *DropTableResponse) String() string {
 func (*DropTableResponse) ProtoMessage() {}
 
 func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[16]
+	mi := &file_keelson_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1413,7 @@ func (x *DropTableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropTableResponse.ProtoReflect.Descriptor instead.
 func (*DropTableResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type NodeInfo struct {
@@ -1313,7 +1443,7 @@ type NodeInfo struct {
 
 func (x *NodeInfo) Reset() {
 	*x = NodeInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[17]
+	mi := &file_keelson_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1455,7 @@ func (x *NodeInfo) String() string {
 func (*NodeInfo) ProtoMessage() {}
 
 func (x *NodeInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[17]
+	mi := &file_keelson_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1468,7 @@ func (x *NodeInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInfo.ProtoReflect.Descriptor instead.
 func (*NodeInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeInfo) GetName() string {
@@ -1454,7 +1584,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[18]
+	mi := &file_keelson_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1596,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[18]
+	mi := &file_keelson_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1609,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 type ListNodesResponse struct {
@@ -1492,7 +1622,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[19]
+	mi := &file_keelson_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1634,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[19]
+	mi := &file_keelson_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1647,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeInfo {
@@ -1539,7 +1669,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[20]
+	mi := &file_keelson_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1681,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[20]
+	mi := &file_keelson_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1694,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -1594,7 +1724,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[21]
+	mi := &file_keelson_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1736,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[21]
+	mi := &file_keelson_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1749,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DrainNodeResponse) GetComplete() bool {
@@ -1659,7 +1789,7 @@ type UndrainNodeRequest struct {
 
 func (x *UndrainNodeRequest) Reset() {
 	*x = UndrainNodeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[22]
+	mi := &file_keelson_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1801,7 @@ func (x *UndrainNodeRequest) String() string {
 func (*UndrainNodeRequest) ProtoMessage() {}
 
 func (x *UndrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[22]
+	mi := &file_keelson_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1814,7 @@ func (x *UndrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*UndrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UndrainNodeRequest) GetNode() string {
@@ -1702,7 +1832,7 @@ type UndrainNodeResponse struct {
 
 func (x *UndrainNodeResponse) Reset() {
 	*x = UndrainNodeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[23]
+	mi := &file_keelson_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1844,7 @@ func (x *UndrainNodeResponse) String() string {
 func (*UndrainNodeResponse) ProtoMessage() {}
 
 func (x *UndrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[23]
+	mi := &file_keelson_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1857,7 @@ func (x *UndrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*UndrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type RemoveNodeRequest struct {
@@ -1741,7 +1871,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[24]
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1883,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[24]
+	mi := &file_keelson_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1896,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveNodeRequest) GetNode() string {
@@ -1791,7 +1921,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[25]
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1933,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[25]
+	mi := &file_keelson_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1946,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type AcceptTimeRequest struct {
@@ -1827,7 +1957,7 @@ type AcceptTimeRequest struct {
 
 func (x *AcceptTimeRequest) Reset() {
 	*x = AcceptTimeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1969,7 @@ func (x *AcceptTimeRequest) String() string {
 func (*AcceptTimeRequest) ProtoMessage() {}
 
 func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[26]
+	mi := &file_keelson_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1982,7 @@ func (x *AcceptTimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTimeRequest.ProtoReflect.Descriptor instead.
 func (*AcceptTimeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type AcceptTimeResponse struct {
@@ -1865,7 +1995,7 @@ type AcceptTimeResponse struct {
 
 func (x *AcceptTimeResponse) Reset() {
 	*x = AcceptTimeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2007,7 @@ func (x *AcceptTimeResponse) String() string {
 func (*AcceptTimeResponse) ProtoMessage() {}
 
 func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[27]
+	mi := &file_keelson_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2020,7 @@ func (x *AcceptTimeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptTimeResponse.ProtoReflect.Descriptor instead.
 func (*AcceptTimeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AcceptTimeResponse) GetStepSeconds() float64 {
@@ -1908,7 +2038,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2050,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[28]
+	mi := &file_keelson_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2063,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -1945,7 +2075,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2087,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[29]
+	mi := &file_keelson_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2100,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -1992,7 +2122,7 @@ type PlanUpgradeRequest struct {
 
 func (x *PlanUpgradeRequest) Reset() {
 	*x = PlanUpgradeRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2134,7 @@ func (x *PlanUpgradeRequest) String() string {
 func (*PlanUpgradeRequest) ProtoMessage() {}
 
 func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[30]
+	mi := &file_keelson_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2147,7 @@ func (x *PlanUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PlanUpgradeRequest) GetBatchPercent() uint32 {
@@ -2043,7 +2173,7 @@ type UpgradeBatch struct {
 
 func (x *UpgradeBatch) Reset() {
 	*x = UpgradeBatch{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2185,7 @@ func (x *UpgradeBatch) String() string {
 func (*UpgradeBatch) ProtoMessage() {}
 
 func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[31]
+	mi := &file_keelson_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2198,7 @@ func (x *UpgradeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeBatch.ProtoReflect.Descriptor instead.
 func (*UpgradeBatch) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpgradeBatch) GetNodes() []string {
@@ -2090,7 +2220,7 @@ type PlanUpgradeResponse struct {
 
 func (x *PlanUpgradeResponse) Reset() {
 	*x = PlanUpgradeResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2232,7 @@ func (x *PlanUpgradeResponse) String() string {
 func (*PlanUpgradeResponse) ProtoMessage() {}
 
 func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[32]
+	mi := &file_keelson_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2245,7 @@ func (x *PlanUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*PlanUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PlanUpgradeResponse) GetBatches() []*UpgradeBatch {
@@ -2144,7 +2274,7 @@ type DescribePartitionRequest struct {
 
 func (x *DescribePartitionRequest) Reset() {
 	*x = DescribePartitionRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2286,7 @@ func (x *DescribePartitionRequest) String() string {
 func (*DescribePartitionRequest) ProtoMessage() {}
 
 func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[33]
+	mi := &file_keelson_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2299,7 @@ func (x *DescribePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionRequest.ProtoReflect.Descriptor instead.
 func (*DescribePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DescribePartitionRequest) GetTable() string {
@@ -2218,7 +2348,7 @@ type ReplicaInfo struct {
 
 func (x *ReplicaInfo) Reset() {
 	*x = ReplicaInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2360,7 @@ func (x *ReplicaInfo) String() string {
 func (*ReplicaInfo) ProtoMessage() {}
 
 func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[34]
+	mi := &file_keelson_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2373,7 @@ func (x *ReplicaInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInfo.ProtoReflect.Descriptor instead.
 func (*ReplicaInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplicaInfo) GetNode() string {
@@ -2352,7 +2482,7 @@ type DescribePartitionResponse struct {
 
 func (x *DescribePartitionResponse) Reset() {
 	*x = DescribePartitionResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2494,7 @@ func (x *DescribePartitionResponse) String() string {
 func (*DescribePartitionResponse) ProtoMessage() {}
 
 func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[35]
+	mi := &file_keelson_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2507,7 @@ func (x *DescribePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribePartitionResponse.ProtoReflect.Descriptor instead.
 func (*DescribePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DescribePartitionResponse) GetTable() string {
@@ -2469,7 +2599,7 @@ type MovePrimaryRequest struct {
 
 func (x *MovePrimaryRequest) Reset() {
 	*x = MovePrimaryRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2611,7 @@ func (x *MovePrimaryRequest) String() string {
 func (*MovePrimaryRequest) ProtoMessage() {}
 
 func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[36]
+	mi := &file_keelson_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2624,7 @@ func (x *MovePrimaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryRequest.ProtoReflect.Descriptor instead.
 func (*MovePrimaryRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MovePrimaryRequest) GetTable() string {
@@ -2527,7 +2657,7 @@ type MovePrimaryResponse struct {
 
 func (x *MovePrimaryResponse) Reset() {
 	*x = MovePrimaryResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2669,7 @@ func (x *MovePrimaryResponse) String() string {
 func (*MovePrimaryResponse) ProtoMessage() {}
 
 func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[37]
+	mi := &file_keelson_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2682,7 @@ func (x *MovePrimaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovePrimaryResponse.ProtoReflect.Descriptor instead.
 func (*MovePrimaryResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MovePrimaryResponse) GetNumber() string {
@@ -2576,7 +2706,7 @@ type DiscardLostRangesRequest struct {
 
 func (x *DiscardLostRangesRequest) Reset() {
 	*x = DiscardLostRangesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2718,7 @@ func (x *DiscardLostRangesRequest) String() string {
 func (*DiscardLostRangesRequest) ProtoMessage() {}
 
 func (x *DiscardLostRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[38]
+	mi := &file_keelson_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2731,7 @@ func (x *DiscardLostRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardLostRangesRequest.ProtoReflect.Descriptor instead.
 func (*DiscardLostRangesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DiscardLostRangesRequest) GetTable() string {
@@ -2644,7 +2774,7 @@ type DiscardLostRangesResponse struct {
 
 func (x *DiscardLostRangesResponse) Reset() {
 	*x = DiscardLostRangesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2786,7 @@ func (x *DiscardLostRangesResponse) String() string {
 func (*DiscardLostRangesResponse) ProtoMessage() {}
 
 func (x *DiscardLostRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[39]
+	mi := &file_keelson_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2799,7 @@ func (x *DiscardLostRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardLostRangesResponse.ProtoReflect.Descriptor instead.
 func (*DiscardLostRangesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DiscardLostRangesResponse) GetRanges() []string {
@@ -2710,7 +2840,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2852,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[40]
+	mi := &file_keelson_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2865,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ForceRecoverRequest) GetTable() string {
@@ -2790,7 +2920,7 @@ type ForceRecoverResponse struct {
 
 func (x *ForceRecoverResponse) Reset() {
 	*x = ForceRecoverResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2932,7 @@ func (x *ForceRecoverResponse) String() string {
 func (*ForceRecoverResponse) ProtoMessage() {}
 
 func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[41]
+	mi := &file_keelson_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2945,7 @@ func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ForceRecoverResponse) GetSurvivingNodes() []string {
@@ -2868,7 +2998,7 @@ type InitClusterRequest struct {
 
 func (x *InitClusterRequest) Reset() {
 	*x = InitClusterRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3010,7 @@ func (x *InitClusterRequest) String() string {
 func (*InitClusterRequest) ProtoMessage() {}
 
 func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[42]
+	mi := &file_keelson_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3023,7 @@ func (x *InitClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterRequest.ProtoReflect.Descriptor instead.
 func (*InitClusterRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type InitClusterResponse struct {
@@ -2906,7 +3036,7 @@ type InitClusterResponse struct {
 
 func (x *InitClusterResponse) Reset() {
 	*x = InitClusterResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3048,7 @@ func (x *InitClusterResponse) String() string {
 func (*InitClusterResponse) ProtoMessage() {}
 
 func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[43]
+	mi := &file_keelson_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3061,7 @@ func (x *InitClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitClusterResponse.ProtoReflect.Descriptor instead.
 func (*InitClusterResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InitClusterResponse) GetClusterId() string {
@@ -2967,7 +3097,7 @@ type QuarantineInfo struct {
 
 func (x *QuarantineInfo) Reset() {
 	*x = QuarantineInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3109,7 @@ func (x *QuarantineInfo) String() string {
 func (*QuarantineInfo) ProtoMessage() {}
 
 func (x *QuarantineInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[44]
+	mi := &file_keelson_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3122,7 @@ func (x *QuarantineInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineInfo.ProtoReflect.Descriptor instead.
 func (*QuarantineInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *QuarantineInfo) GetId() string {
@@ -3080,7 +3210,7 @@ type ListQuarantineRequest struct {
 
 func (x *ListQuarantineRequest) Reset() {
 	*x = ListQuarantineRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3222,7 @@ func (x *ListQuarantineRequest) String() string {
 func (*ListQuarantineRequest) ProtoMessage() {}
 
 func (x *ListQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[45]
+	mi := &file_keelson_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3235,7 @@ func (x *ListQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*ListQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 type ListQuarantineResponse struct {
@@ -3120,7 +3250,7 @@ type ListQuarantineResponse struct {
 
 func (x *ListQuarantineResponse) Reset() {
 	*x = ListQuarantineResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3262,7 @@ func (x *ListQuarantineResponse) String() string {
 func (*ListQuarantineResponse) ProtoMessage() {}
 
 func (x *ListQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[46]
+	mi := &file_keelson_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3275,7 @@ func (x *ListQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*ListQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListQuarantineResponse) GetEntries() []*QuarantineInfo {
@@ -3172,7 +3302,7 @@ type DeleteQuarantineRequest struct {
 
 func (x *DeleteQuarantineRequest) Reset() {
 	*x = DeleteQuarantineRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3314,7 @@ func (x *DeleteQuarantineRequest) String() string {
 func (*DeleteQuarantineRequest) ProtoMessage() {}
 
 func (x *DeleteQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[47]
+	mi := &file_keelson_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3327,7 @@ func (x *DeleteQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*DeleteQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DeleteQuarantineRequest) GetId() string {
@@ -3215,7 +3345,7 @@ type DeleteQuarantineResponse struct {
 
 func (x *DeleteQuarantineResponse) Reset() {
 	*x = DeleteQuarantineResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3357,7 @@ func (x *DeleteQuarantineResponse) String() string {
 func (*DeleteQuarantineResponse) ProtoMessage() {}
 
 func (x *DeleteQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[48]
+	mi := &file_keelson_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3370,7 @@ func (x *DeleteQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*DeleteQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 // SuffixInfo describes the file in which a node has saved the discarded end of a replica's log.
@@ -3263,7 +3393,7 @@ type SuffixInfo struct {
 
 func (x *SuffixInfo) Reset() {
 	*x = SuffixInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3405,7 @@ func (x *SuffixInfo) String() string {
 func (*SuffixInfo) ProtoMessage() {}
 
 func (x *SuffixInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[49]
+	mi := &file_keelson_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3418,7 @@ func (x *SuffixInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuffixInfo.ProtoReflect.Descriptor instead.
 func (*SuffixInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SuffixInfo) GetId() string {
@@ -3357,7 +3487,7 @@ type ListSuffixesRequest struct {
 
 func (x *ListSuffixesRequest) Reset() {
 	*x = ListSuffixesRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3369,7 +3499,7 @@ func (x *ListSuffixesRequest) String() string {
 func (*ListSuffixesRequest) ProtoMessage() {}
 
 func (x *ListSuffixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[50]
+	mi := &file_keelson_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3382,7 +3512,7 @@ func (x *ListSuffixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuffixesRequest.ProtoReflect.Descriptor instead.
 func (*ListSuffixesRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListSuffixesRequest) GetPageToken() string {
@@ -3406,7 +3536,7 @@ type ListSuffixesResponse struct {
 
 func (x *ListSuffixesResponse) Reset() {
 	*x = ListSuffixesResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3418,7 +3548,7 @@ func (x *ListSuffixesResponse) String() string {
 func (*ListSuffixesResponse) ProtoMessage() {}
 
 func (x *ListSuffixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[51]
+	mi := &file_keelson_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3431,7 +3561,7 @@ func (x *ListSuffixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSuffixesResponse.ProtoReflect.Descriptor instead.
 func (*ListSuffixesResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListSuffixesResponse) GetSuffixes() []*SuffixInfo {
@@ -3467,7 +3597,7 @@ type GetSuffixRequest struct {
 
 func (x *GetSuffixRequest) Reset() {
 	*x = GetSuffixRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3609,7 @@ func (x *GetSuffixRequest) String() string {
 func (*GetSuffixRequest) ProtoMessage() {}
 
 func (x *GetSuffixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[52]
+	mi := &file_keelson_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3622,7 @@ func (x *GetSuffixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSuffixRequest.ProtoReflect.Descriptor instead.
 func (*GetSuffixRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{52}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetSuffixRequest) GetId() string {
@@ -3528,7 +3658,7 @@ type SuffixChange struct {
 
 func (x *SuffixChange) Reset() {
 	*x = SuffixChange{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3670,7 @@ func (x *SuffixChange) String() string {
 func (*SuffixChange) ProtoMessage() {}
 
 func (x *SuffixChange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[53]
+	mi := &file_keelson_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3683,7 @@ func (x *SuffixChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuffixChange.ProtoReflect.Descriptor instead.
 func (*SuffixChange) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{53}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SuffixChange) GetIndex() uint64 {
@@ -3609,7 +3739,7 @@ type GetSuffixResponse struct {
 
 func (x *GetSuffixResponse) Reset() {
 	*x = GetSuffixResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3751,7 @@ func (x *GetSuffixResponse) String() string {
 func (*GetSuffixResponse) ProtoMessage() {}
 
 func (x *GetSuffixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[54]
+	mi := &file_keelson_v1_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3764,7 @@ func (x *GetSuffixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSuffixResponse.ProtoReflect.Descriptor instead.
 func (*GetSuffixResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{54}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetSuffixResponse) GetChanges() []*SuffixChange {
@@ -3661,7 +3791,7 @@ type DeleteSuffixRequest struct {
 
 func (x *DeleteSuffixRequest) Reset() {
 	*x = DeleteSuffixRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +3803,7 @@ func (x *DeleteSuffixRequest) String() string {
 func (*DeleteSuffixRequest) ProtoMessage() {}
 
 func (x *DeleteSuffixRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[55]
+	mi := &file_keelson_v1_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +3816,7 @@ func (x *DeleteSuffixRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSuffixRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSuffixRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{55}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DeleteSuffixRequest) GetId() string {
@@ -3704,7 +3834,7 @@ type DeleteSuffixResponse struct {
 
 func (x *DeleteSuffixResponse) Reset() {
 	*x = DeleteSuffixResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3846,7 @@ func (x *DeleteSuffixResponse) String() string {
 func (*DeleteSuffixResponse) ProtoMessage() {}
 
 func (x *DeleteSuffixResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[56]
+	mi := &file_keelson_v1_admin_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3859,7 @@ func (x *DeleteSuffixResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSuffixResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSuffixResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{56}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{58}
 }
 
 type ManagerInfo struct {
@@ -3745,7 +3875,7 @@ type ManagerInfo struct {
 
 func (x *ManagerInfo) Reset() {
 	*x = ManagerInfo{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[57]
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3887,7 @@ func (x *ManagerInfo) String() string {
 func (*ManagerInfo) ProtoMessage() {}
 
 func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[57]
+	mi := &file_keelson_v1_admin_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3900,7 @@ func (x *ManagerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerInfo.ProtoReflect.Descriptor instead.
 func (*ManagerInfo) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{57}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ManagerInfo) GetAddress() string {
@@ -3816,7 +3946,7 @@ type ListManagersRequest struct {
 
 func (x *ListManagersRequest) Reset() {
 	*x = ListManagersRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	mi := &file_keelson_v1_admin_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3958,7 @@ func (x *ListManagersRequest) String() string {
 func (*ListManagersRequest) ProtoMessage() {}
 
 func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[58]
+	mi := &file_keelson_v1_admin_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3971,7 @@ func (x *ListManagersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersRequest.ProtoReflect.Descriptor instead.
 func (*ListManagersRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{58}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{60}
 }
 
 type ListManagersResponse struct {
@@ -3853,7 +3983,7 @@ type ListManagersResponse struct {
 
 func (x *ListManagersResponse) Reset() {
 	*x = ListManagersResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	mi := &file_keelson_v1_admin_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3995,7 @@ func (x *ListManagersResponse) String() string {
 func (*ListManagersResponse) ProtoMessage() {}
 
 func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[59]
+	mi := &file_keelson_v1_admin_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +4008,7 @@ func (x *ListManagersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListManagersResponse.ProtoReflect.Descriptor instead.
 func (*ListManagersResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{59}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListManagersResponse) GetManagers() []*ManagerInfo {
@@ -3897,7 +4027,7 @@ type AddManagerRequest struct {
 
 func (x *AddManagerRequest) Reset() {
 	*x = AddManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[60]
+	mi := &file_keelson_v1_admin_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +4039,7 @@ func (x *AddManagerRequest) String() string {
 func (*AddManagerRequest) ProtoMessage() {}
 
 func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[60]
+	mi := &file_keelson_v1_admin_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4052,7 @@ func (x *AddManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerRequest.ProtoReflect.Descriptor instead.
 func (*AddManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{60}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AddManagerRequest) GetAddress() string {
@@ -3940,7 +4070,7 @@ type AddManagerResponse struct {
 
 func (x *AddManagerResponse) Reset() {
 	*x = AddManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[61]
+	mi := &file_keelson_v1_admin_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3952,7 +4082,7 @@ func (x *AddManagerResponse) String() string {
 func (*AddManagerResponse) ProtoMessage() {}
 
 func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[61]
+	mi := &file_keelson_v1_admin_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3965,7 +4095,7 @@ func (x *AddManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddManagerResponse.ProtoReflect.Descriptor instead.
 func (*AddManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{61}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{63}
 }
 
 type RemoveManagerRequest struct {
@@ -3977,7 +4107,7 @@ type RemoveManagerRequest struct {
 
 func (x *RemoveManagerRequest) Reset() {
 	*x = RemoveManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[62]
+	mi := &file_keelson_v1_admin_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4119,7 @@ func (x *RemoveManagerRequest) String() string {
 func (*RemoveManagerRequest) ProtoMessage() {}
 
 func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[62]
+	mi := &file_keelson_v1_admin_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4132,7 @@ func (x *RemoveManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{62}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RemoveManagerRequest) GetAddress() string {
@@ -4020,7 +4150,7 @@ type RemoveManagerResponse struct {
 
 func (x *RemoveManagerResponse) Reset() {
 	*x = RemoveManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[63]
+	mi := &file_keelson_v1_admin_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4162,7 @@ func (x *RemoveManagerResponse) String() string {
 func (*RemoveManagerResponse) ProtoMessage() {}
 
 func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[63]
+	mi := &file_keelson_v1_admin_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4175,7 @@ func (x *RemoveManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveManagerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{63}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{65}
 }
 
 type RebuildManagerRequest struct {
@@ -4056,7 +4186,7 @@ type RebuildManagerRequest struct {
 
 func (x *RebuildManagerRequest) Reset() {
 	*x = RebuildManagerRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[64]
+	mi := &file_keelson_v1_admin_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4068,7 +4198,7 @@ func (x *RebuildManagerRequest) String() string {
 func (*RebuildManagerRequest) ProtoMessage() {}
 
 func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[64]
+	mi := &file_keelson_v1_admin_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4081,7 +4211,7 @@ func (x *RebuildManagerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerRequest.ProtoReflect.Descriptor instead.
 func (*RebuildManagerRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{64}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{66}
 }
 
 type RebuildManagerResponse struct {
@@ -4095,7 +4225,7 @@ type RebuildManagerResponse struct {
 
 func (x *RebuildManagerResponse) Reset() {
 	*x = RebuildManagerResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[65]
+	mi := &file_keelson_v1_admin_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4237,7 @@ func (x *RebuildManagerResponse) String() string {
 func (*RebuildManagerResponse) ProtoMessage() {}
 
 func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[65]
+	mi := &file_keelson_v1_admin_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4250,7 @@ func (x *RebuildManagerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildManagerResponse.ProtoReflect.Descriptor instead.
 func (*RebuildManagerResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{65}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RebuildManagerResponse) GetGeneration() string {
@@ -4154,7 +4284,7 @@ type ContinueRebuildRequest struct {
 
 func (x *ContinueRebuildRequest) Reset() {
 	*x = ContinueRebuildRequest{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[66]
+	mi := &file_keelson_v1_admin_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4296,7 @@ func (x *ContinueRebuildRequest) String() string {
 func (*ContinueRebuildRequest) ProtoMessage() {}
 
 func (x *ContinueRebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[66]
+	mi := &file_keelson_v1_admin_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4309,7 @@ func (x *ContinueRebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContinueRebuildRequest.ProtoReflect.Descriptor instead.
 func (*ContinueRebuildRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{66}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ContinueRebuildRequest) GetGeneration() string {
@@ -4220,7 +4350,7 @@ type ContinueRebuildResponse struct {
 
 func (x *ContinueRebuildResponse) Reset() {
 	*x = ContinueRebuildResponse{}
-	mi := &file_keelson_v1_admin_proto_msgTypes[67]
+	mi := &file_keelson_v1_admin_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4232,7 +4362,7 @@ func (x *ContinueRebuildResponse) String() string {
 func (*ContinueRebuildResponse) ProtoMessage() {}
 
 func (x *ContinueRebuildResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_admin_proto_msgTypes[67]
+	mi := &file_keelson_v1_admin_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4245,7 +4375,7 @@ func (x *ContinueRebuildResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContinueRebuildResponse.ProtoReflect.Descriptor instead.
 func (*ContinueRebuildResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{67}
+	return file_keelson_v1_admin_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ContinueRebuildResponse) GetBlockers() []string {
@@ -4260,7 +4390,7 @@ var File_keelson_v1_admin_proto protoreflect.FileDescriptor
 const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
-	"keelson.v1\"\x12\n" +
+	"keelson.v1\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\xef\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -4329,7 +4459,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\a \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
 	"\x0felapsed_seconds\x18\b \x01(\x01R\x0eelapsedSeconds\x12!\n" +
-	"\fseconds_left\x18\t \x01(\x01R\vsecondsLeft\"\xc8\x02\n" +
+	"\fseconds_left\x18\t \x01(\x01R\vsecondsLeft\"\xb0\x03\n" +
 	"\tTableInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
@@ -4338,11 +4468,15 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x1apartitions_without_primary\x18\x05 \x01(\rR\x18partitionsWithoutPrimary\x12>\n" +
 	"\x1bpartitions_under_replicated\x18\x06 \x01(\rR\x19partitionsUnderReplicated\x12/\n" +
 	"\x13partitions_resizing\x18\a \x01(\rR\x12partitionsResizing\x12\x1a\n" +
-	"\bdropping\x18\b \x01(\bR\bdropping\"v\n" +
+	"\bdropping\x18\b \x01(\bR\bdropping\x125\n" +
+	"\bsettings\x18\t \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12/\n" +
+	"\x13partitions_updating\x18\n" +
+	" \x01(\rR\x12partitionsUpdating\"\xad\x01\n" +
 	"\x12CreateTableRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12#\n" +
-	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\"B\n" +
+	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x125\n" +
+	"\bsettings\x18\x04 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\"B\n" +
 	"\x13CreateTableResponse\x12+\n" +
 	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"\x13\n" +
 	"\x11ListTablesRequest\"C\n" +
@@ -4352,6 +4486,12 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"B\n" +
 	"\x13SetReplicasResponse\x12+\n" +
+	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"y\n" +
+	"\x12UpdateTableRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x125\n" +
+	"\bsettings\x18\x02 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12\x16\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\"B\n" +
+	"\x13UpdateTableResponse\x12+\n" +
 	"\x05table\x18\x01 \x01(\v2\x15.keelson.v1.TableInfoR\x05table\"Y\n" +
 	"\x10DropTableRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
@@ -4581,7 +4721,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xf8\x12\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xc8\x13\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
@@ -4589,7 +4729,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\vCreateTable\x12\x1e.keelson.v1.CreateTableRequest\x1a\x1f.keelson.v1.CreateTableResponse\x12K\n" +
 	"\n" +
 	"ListTables\x12\x1d.keelson.v1.ListTablesRequest\x1a\x1e.keelson.v1.ListTablesResponse\x12N\n" +
-	"\vSetReplicas\x12\x1e.keelson.v1.SetReplicasRequest\x1a\x1f.keelson.v1.SetReplicasResponse\x12H\n" +
+	"\vSetReplicas\x12\x1e.keelson.v1.SetReplicasRequest\x1a\x1f.keelson.v1.SetReplicasResponse\x12N\n" +
+	"\vUpdateTable\x12\x1e.keelson.v1.UpdateTableRequest\x1a\x1f.keelson.v1.UpdateTableResponse\x12H\n" +
 	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x12H\n" +
 	"\tListNodes\x12\x1c.keelson.v1.ListNodesRequest\x1a\x1d.keelson.v1.ListNodesResponse\x12H\n" +
 	"\tDrainNode\x12\x1c.keelson.v1.DrainNodeRequest\x1a\x1d.keelson.v1.DrainNodeResponse\x12N\n" +
@@ -4630,7 +4771,7 @@ func file_keelson_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_keelson_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_keelson_v1_admin_proto_goTypes = []any{
 	(PartitionHealth)(0),              // 0: keelson.v1.PartitionHealth
 	(*GetStatusRequest)(nil),          // 1: keelson.v1.GetStatusRequest
@@ -4648,139 +4789,148 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*ListTablesResponse)(nil),        // 13: keelson.v1.ListTablesResponse
 	(*SetReplicasRequest)(nil),        // 14: keelson.v1.SetReplicasRequest
 	(*SetReplicasResponse)(nil),       // 15: keelson.v1.SetReplicasResponse
-	(*DropTableRequest)(nil),          // 16: keelson.v1.DropTableRequest
-	(*DropTableResponse)(nil),         // 17: keelson.v1.DropTableResponse
-	(*NodeInfo)(nil),                  // 18: keelson.v1.NodeInfo
-	(*ListNodesRequest)(nil),          // 19: keelson.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),         // 20: keelson.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),          // 21: keelson.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 22: keelson.v1.DrainNodeResponse
-	(*UndrainNodeRequest)(nil),        // 23: keelson.v1.UndrainNodeRequest
-	(*UndrainNodeResponse)(nil),       // 24: keelson.v1.UndrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 25: keelson.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 26: keelson.v1.RemoveNodeResponse
-	(*AcceptTimeRequest)(nil),         // 27: keelson.v1.AcceptTimeRequest
-	(*AcceptTimeResponse)(nil),        // 28: keelson.v1.AcceptTimeResponse
-	(*FinalizeUpgradeRequest)(nil),    // 29: keelson.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 30: keelson.v1.FinalizeUpgradeResponse
-	(*PlanUpgradeRequest)(nil),        // 31: keelson.v1.PlanUpgradeRequest
-	(*UpgradeBatch)(nil),              // 32: keelson.v1.UpgradeBatch
-	(*PlanUpgradeResponse)(nil),       // 33: keelson.v1.PlanUpgradeResponse
-	(*DescribePartitionRequest)(nil),  // 34: keelson.v1.DescribePartitionRequest
-	(*ReplicaInfo)(nil),               // 35: keelson.v1.ReplicaInfo
-	(*DescribePartitionResponse)(nil), // 36: keelson.v1.DescribePartitionResponse
-	(*MovePrimaryRequest)(nil),        // 37: keelson.v1.MovePrimaryRequest
-	(*MovePrimaryResponse)(nil),       // 38: keelson.v1.MovePrimaryResponse
-	(*DiscardLostRangesRequest)(nil),  // 39: keelson.v1.DiscardLostRangesRequest
-	(*DiscardLostRangesResponse)(nil), // 40: keelson.v1.DiscardLostRangesResponse
-	(*ForceRecoverRequest)(nil),       // 41: keelson.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),      // 42: keelson.v1.ForceRecoverResponse
-	(*InitClusterRequest)(nil),        // 43: keelson.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),       // 44: keelson.v1.InitClusterResponse
-	(*QuarantineInfo)(nil),            // 45: keelson.v1.QuarantineInfo
-	(*ListQuarantineRequest)(nil),     // 46: keelson.v1.ListQuarantineRequest
-	(*ListQuarantineResponse)(nil),    // 47: keelson.v1.ListQuarantineResponse
-	(*DeleteQuarantineRequest)(nil),   // 48: keelson.v1.DeleteQuarantineRequest
-	(*DeleteQuarantineResponse)(nil),  // 49: keelson.v1.DeleteQuarantineResponse
-	(*SuffixInfo)(nil),                // 50: keelson.v1.SuffixInfo
-	(*ListSuffixesRequest)(nil),       // 51: keelson.v1.ListSuffixesRequest
-	(*ListSuffixesResponse)(nil),      // 52: keelson.v1.ListSuffixesResponse
-	(*GetSuffixRequest)(nil),          // 53: keelson.v1.GetSuffixRequest
-	(*SuffixChange)(nil),              // 54: keelson.v1.SuffixChange
-	(*GetSuffixResponse)(nil),         // 55: keelson.v1.GetSuffixResponse
-	(*DeleteSuffixRequest)(nil),       // 56: keelson.v1.DeleteSuffixRequest
-	(*DeleteSuffixResponse)(nil),      // 57: keelson.v1.DeleteSuffixResponse
-	(*ManagerInfo)(nil),               // 58: keelson.v1.ManagerInfo
-	(*ListManagersRequest)(nil),       // 59: keelson.v1.ListManagersRequest
-	(*ListManagersResponse)(nil),      // 60: keelson.v1.ListManagersResponse
-	(*AddManagerRequest)(nil),         // 61: keelson.v1.AddManagerRequest
-	(*AddManagerResponse)(nil),        // 62: keelson.v1.AddManagerResponse
-	(*RemoveManagerRequest)(nil),      // 63: keelson.v1.RemoveManagerRequest
-	(*RemoveManagerResponse)(nil),     // 64: keelson.v1.RemoveManagerResponse
-	(*RebuildManagerRequest)(nil),     // 65: keelson.v1.RebuildManagerRequest
-	(*RebuildManagerResponse)(nil),    // 66: keelson.v1.RebuildManagerResponse
-	(*ContinueRebuildRequest)(nil),    // 67: keelson.v1.ContinueRebuildRequest
-	(*ContinueRebuildResponse)(nil),   // 68: keelson.v1.ContinueRebuildResponse
+	(*UpdateTableRequest)(nil),        // 16: keelson.v1.UpdateTableRequest
+	(*UpdateTableResponse)(nil),       // 17: keelson.v1.UpdateTableResponse
+	(*DropTableRequest)(nil),          // 18: keelson.v1.DropTableRequest
+	(*DropTableResponse)(nil),         // 19: keelson.v1.DropTableResponse
+	(*NodeInfo)(nil),                  // 20: keelson.v1.NodeInfo
+	(*ListNodesRequest)(nil),          // 21: keelson.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 22: keelson.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),          // 23: keelson.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 24: keelson.v1.DrainNodeResponse
+	(*UndrainNodeRequest)(nil),        // 25: keelson.v1.UndrainNodeRequest
+	(*UndrainNodeResponse)(nil),       // 26: keelson.v1.UndrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 27: keelson.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 28: keelson.v1.RemoveNodeResponse
+	(*AcceptTimeRequest)(nil),         // 29: keelson.v1.AcceptTimeRequest
+	(*AcceptTimeResponse)(nil),        // 30: keelson.v1.AcceptTimeResponse
+	(*FinalizeUpgradeRequest)(nil),    // 31: keelson.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 32: keelson.v1.FinalizeUpgradeResponse
+	(*PlanUpgradeRequest)(nil),        // 33: keelson.v1.PlanUpgradeRequest
+	(*UpgradeBatch)(nil),              // 34: keelson.v1.UpgradeBatch
+	(*PlanUpgradeResponse)(nil),       // 35: keelson.v1.PlanUpgradeResponse
+	(*DescribePartitionRequest)(nil),  // 36: keelson.v1.DescribePartitionRequest
+	(*ReplicaInfo)(nil),               // 37: keelson.v1.ReplicaInfo
+	(*DescribePartitionResponse)(nil), // 38: keelson.v1.DescribePartitionResponse
+	(*MovePrimaryRequest)(nil),        // 39: keelson.v1.MovePrimaryRequest
+	(*MovePrimaryResponse)(nil),       // 40: keelson.v1.MovePrimaryResponse
+	(*DiscardLostRangesRequest)(nil),  // 41: keelson.v1.DiscardLostRangesRequest
+	(*DiscardLostRangesResponse)(nil), // 42: keelson.v1.DiscardLostRangesResponse
+	(*ForceRecoverRequest)(nil),       // 43: keelson.v1.ForceRecoverRequest
+	(*ForceRecoverResponse)(nil),      // 44: keelson.v1.ForceRecoverResponse
+	(*InitClusterRequest)(nil),        // 45: keelson.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),       // 46: keelson.v1.InitClusterResponse
+	(*QuarantineInfo)(nil),            // 47: keelson.v1.QuarantineInfo
+	(*ListQuarantineRequest)(nil),     // 48: keelson.v1.ListQuarantineRequest
+	(*ListQuarantineResponse)(nil),    // 49: keelson.v1.ListQuarantineResponse
+	(*DeleteQuarantineRequest)(nil),   // 50: keelson.v1.DeleteQuarantineRequest
+	(*DeleteQuarantineResponse)(nil),  // 51: keelson.v1.DeleteQuarantineResponse
+	(*SuffixInfo)(nil),                // 52: keelson.v1.SuffixInfo
+	(*ListSuffixesRequest)(nil),       // 53: keelson.v1.ListSuffixesRequest
+	(*ListSuffixesResponse)(nil),      // 54: keelson.v1.ListSuffixesResponse
+	(*GetSuffixRequest)(nil),          // 55: keelson.v1.GetSuffixRequest
+	(*SuffixChange)(nil),              // 56: keelson.v1.SuffixChange
+	(*GetSuffixResponse)(nil),         // 57: keelson.v1.GetSuffixResponse
+	(*DeleteSuffixRequest)(nil),       // 58: keelson.v1.DeleteSuffixRequest
+	(*DeleteSuffixResponse)(nil),      // 59: keelson.v1.DeleteSuffixResponse
+	(*ManagerInfo)(nil),               // 60: keelson.v1.ManagerInfo
+	(*ListManagersRequest)(nil),       // 61: keelson.v1.ListManagersRequest
+	(*ListManagersResponse)(nil),      // 62: keelson.v1.ListManagersResponse
+	(*AddManagerRequest)(nil),         // 63: keelson.v1.AddManagerRequest
+	(*AddManagerResponse)(nil),        // 64: keelson.v1.AddManagerResponse
+	(*RemoveManagerRequest)(nil),      // 65: keelson.v1.RemoveManagerRequest
+	(*RemoveManagerResponse)(nil),     // 66: keelson.v1.RemoveManagerResponse
+	(*RebuildManagerRequest)(nil),     // 67: keelson.v1.RebuildManagerRequest
+	(*RebuildManagerResponse)(nil),    // 68: keelson.v1.RebuildManagerResponse
+	(*ContinueRebuildRequest)(nil),    // 69: keelson.v1.ContinueRebuildRequest
+	(*ContinueRebuildResponse)(nil),   // 70: keelson.v1.ContinueRebuildResponse
+	(*TableSettings)(nil),             // 71: keelson.v1.TableSettings
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
 	8,  // 1: keelson.v1.ListOperationsResponse.copies:type_name -> keelson.v1.Copy
-	9,  // 2: keelson.v1.CreateTableResponse.table:type_name -> keelson.v1.TableInfo
-	9,  // 3: keelson.v1.ListTablesResponse.tables:type_name -> keelson.v1.TableInfo
-	9,  // 4: keelson.v1.SetReplicasResponse.table:type_name -> keelson.v1.TableInfo
-	18, // 5: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
-	32, // 6: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
-	0,  // 7: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
-	35, // 8: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
-	7,  // 9: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
-	8,  // 10: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	45, // 11: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
-	50, // 12: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
-	54, // 13: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
-	58, // 14: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
-	1,  // 15: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	3,  // 16: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
-	5,  // 17: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
-	10, // 18: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
-	12, // 19: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	14, // 20: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
-	16, // 21: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
-	19, // 22: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
-	21, // 23: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
-	23, // 24: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
-	25, // 25: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	31, // 26: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	29, // 27: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	27, // 28: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
-	34, // 29: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	37, // 30: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	41, // 31: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	39, // 32: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
-	46, // 33: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
-	48, // 34: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
-	51, // 35: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
-	53, // 36: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
-	56, // 37: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
-	43, // 38: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	59, // 39: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	61, // 40: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	63, // 41: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	65, // 42: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	67, // 43: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
-	2,  // 44: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 45: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 46: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 47: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 48: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 49: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 50: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	20, // 51: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	22, // 52: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	24, // 53: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	26, // 54: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	33, // 55: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	30, // 56: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	28, // 57: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	36, // 58: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	38, // 59: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	42, // 60: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	40, // 61: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
-	47, // 62: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	49, // 63: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	52, // 64: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
-	55, // 65: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
-	57, // 66: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
-	44, // 67: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	60, // 68: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	62, // 69: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	64, // 70: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	66, // 71: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	68, // 72: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
-	44, // [44:73] is the sub-list for method output_type
-	15, // [15:44] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	71, // 2: keelson.v1.TableInfo.settings:type_name -> keelson.v1.TableSettings
+	71, // 3: keelson.v1.CreateTableRequest.settings:type_name -> keelson.v1.TableSettings
+	9,  // 4: keelson.v1.CreateTableResponse.table:type_name -> keelson.v1.TableInfo
+	9,  // 5: keelson.v1.ListTablesResponse.tables:type_name -> keelson.v1.TableInfo
+	9,  // 6: keelson.v1.SetReplicasResponse.table:type_name -> keelson.v1.TableInfo
+	71, // 7: keelson.v1.UpdateTableRequest.settings:type_name -> keelson.v1.TableSettings
+	9,  // 8: keelson.v1.UpdateTableResponse.table:type_name -> keelson.v1.TableInfo
+	20, // 9: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
+	34, // 10: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
+	0,  // 11: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
+	37, // 12: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
+	7,  // 13: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
+	8,  // 14: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
+	47, // 15: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
+	52, // 16: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
+	56, // 17: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
+	60, // 18: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	1,  // 19: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	3,  // 20: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
+	5,  // 21: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
+	10, // 22: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
+	12, // 23: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	14, // 24: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
+	16, // 25: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
+	18, // 26: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
+	21, // 27: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
+	23, // 28: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
+	25, // 29: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
+	27, // 30: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
+	33, // 31: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	31, // 32: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	29, // 33: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	36, // 34: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	39, // 35: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	43, // 36: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	41, // 37: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
+	48, // 38: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	50, // 39: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	53, // 40: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
+	55, // 41: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
+	58, // 42: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
+	45, // 43: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	61, // 44: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	63, // 45: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	65, // 46: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	67, // 47: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	69, // 48: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
+	2,  // 49: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	4,  // 50: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 51: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 52: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 53: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 54: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 55: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
+	19, // 56: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	22, // 57: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	24, // 58: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	26, // 59: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	28, // 60: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	35, // 61: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	32, // 62: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	30, // 63: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	38, // 64: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	40, // 65: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	44, // 66: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	42, // 67: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	49, // 68: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	51, // 69: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	54, // 70: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
+	57, // 71: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
+	59, // 72: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
+	46, // 73: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	62, // 74: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	64, // 75: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	66, // 76: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	68, // 77: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	70, // 78: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
+	49, // [49:79] is the sub-list for method output_type
+	19, // [19:49] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_admin_proto_init() }
@@ -4788,13 +4938,14 @@ func file_keelson_v1_admin_proto_init() {
 	if File_keelson_v1_admin_proto != nil {
 		return
 	}
+	file_keelson_v1_table_settings_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_admin_proto_rawDesc), len(file_keelson_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   68,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

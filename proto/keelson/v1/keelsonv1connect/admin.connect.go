@@ -49,6 +49,9 @@ const (
 	// AdminServiceSetReplicasProcedure is the fully-qualified name of the AdminService's SetReplicas
 	// RPC.
 	AdminServiceSetReplicasProcedure = "/keelson.v1.AdminService/SetReplicas"
+	// AdminServiceUpdateTableProcedure is the fully-qualified name of the AdminService's UpdateTable
+	// RPC.
+	AdminServiceUpdateTableProcedure = "/keelson.v1.AdminService/UpdateTable"
 	// AdminServiceDropTableProcedure is the fully-qualified name of the AdminService's DropTable RPC.
 	AdminServiceDropTableProcedure = "/keelson.v1.AdminService/DropTable"
 	// AdminServiceListNodesProcedure is the fully-qualified name of the AdminService's ListNodes RPC.
@@ -124,6 +127,8 @@ type AdminServiceClient interface {
 	CreateTable(context.Context, *v1.CreateTableRequest) (*v1.CreateTableResponse, error)
 	ListTables(context.Context, *v1.ListTablesRequest) (*v1.ListTablesResponse, error)
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
+	// UpdateTable returns once the settings are committed. ListTables shows when every partition has them.
+	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
@@ -216,6 +221,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceSetReplicasProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("SetReplicas")),
+			connect.WithClientOptions(opts...),
+		),
+		updateTable: connect.NewClient[v1.UpdateTableRequest, v1.UpdateTableResponse](
+			httpClient,
+			baseURL+AdminServiceUpdateTableProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("UpdateTable")),
 			connect.WithClientOptions(opts...),
 		),
 		dropTable: connect.NewClient[v1.DropTableRequest, v1.DropTableResponse](
@@ -367,6 +378,7 @@ type adminServiceClient struct {
 	createTable       *connect.Client[v1.CreateTableRequest, v1.CreateTableResponse]
 	listTables        *connect.Client[v1.ListTablesRequest, v1.ListTablesResponse]
 	setReplicas       *connect.Client[v1.SetReplicasRequest, v1.SetReplicasResponse]
+	updateTable       *connect.Client[v1.UpdateTableRequest, v1.UpdateTableResponse]
 	dropTable         *connect.Client[v1.DropTableRequest, v1.DropTableResponse]
 	listNodes         *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 	drainNode         *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
@@ -440,6 +452,15 @@ func (c *adminServiceClient) ListTables(ctx context.Context, req *v1.ListTablesR
 // SetReplicas calls keelson.v1.AdminService.SetReplicas.
 func (c *adminServiceClient) SetReplicas(ctx context.Context, req *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error) {
 	response, err := c.setReplicas.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateTable calls keelson.v1.AdminService.UpdateTable.
+func (c *adminServiceClient) UpdateTable(ctx context.Context, req *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error) {
+	response, err := c.updateTable.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -664,6 +685,8 @@ type AdminServiceHandler interface {
 	CreateTable(context.Context, *v1.CreateTableRequest) (*v1.CreateTableResponse, error)
 	ListTables(context.Context, *v1.ListTablesRequest) (*v1.ListTablesResponse, error)
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
+	// UpdateTable returns once the settings are committed. ListTables shows when every partition has them.
+	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
@@ -752,6 +775,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceSetReplicasProcedure,
 		svc.SetReplicas,
 		connect.WithSchema(adminServiceMethods.ByName("SetReplicas")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceUpdateTableHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceUpdateTableProcedure,
+		svc.UpdateTable,
+		connect.WithSchema(adminServiceMethods.ByName("UpdateTable")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceDropTableHandler := connect.NewUnaryHandlerSimple(
@@ -906,6 +935,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListTablesHandler.ServeHTTP(w, r)
 		case AdminServiceSetReplicasProcedure:
 			adminServiceSetReplicasHandler.ServeHTTP(w, r)
+		case AdminServiceUpdateTableProcedure:
+			adminServiceUpdateTableHandler.ServeHTTP(w, r)
 		case AdminServiceDropTableProcedure:
 			adminServiceDropTableHandler.ServeHTTP(w, r)
 		case AdminServiceListNodesProcedure:
@@ -983,6 +1014,10 @@ func (UnimplementedAdminServiceHandler) ListTables(context.Context, *v1.ListTabl
 
 func (UnimplementedAdminServiceHandler) SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.SetReplicas is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.UpdateTable is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error) {

@@ -788,9 +788,11 @@ type PartitionRecord struct {
 	// The voter that the learner is to replace.
 	ReplacedReplica uint64 `protobuf:"varint,12,opt,name=replaced_replica,json=replacedReplica,proto3" json:"replaced_replica,omitempty"`
 	// The learner improves the balance and restores no redundancy.
-	Balancing     bool `protobuf:"varint,13,opt,name=balancing,proto3" json:"balancing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Balancing bool `protobuf:"varint,13,opt,name=balancing,proto3" json:"balancing,omitempty"`
+	// The Table.settings_revision of the current configuration.
+	SettingsRevision uint64 `protobuf:"varint,14,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PartitionRecord) Reset() {
@@ -912,6 +914,13 @@ func (x *PartitionRecord) GetBalancing() bool {
 		return x.Balancing
 	}
 	return false
+}
+
+func (x *PartitionRecord) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
+	}
+	return 0
 }
 
 // AdminCallRecord makes the attempts of one admin call take effect once.
@@ -1068,7 +1077,7 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	"\n" +
 	"discovered\x18\x02 \x01(\bR\n" +
 	"discovered\x12\x1a\n" +
-	"\bdropping\x18\x03 \x01(\bR\bdropping\"\x8b\x04\n" +
+	"\bdropping\x18\x03 \x01(\bR\bdropping\"\xb8\x04\n" +
 	"\x0fPartitionRecord\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\rR\acounter\x12\x16\n" +
@@ -1083,7 +1092,8 @@ const file_keelson_wire_v1_manager_proto_rawDesc = "" +
 	" \x01(\bR\x05joint\x121\n" +
 	"\alearner\x18\v \x01(\v2\x17.keelson.wire.v1.MemberR\alearner\x12)\n" +
 	"\x10replaced_replica\x18\f \x01(\x04R\x0freplacedReplica\x12\x1c\n" +
-	"\tbalancing\x18\r \x01(\bR\tbalancing\"\x97\x01\n" +
+	"\tbalancing\x18\r \x01(\bR\tbalancing\x12+\n" +
+	"\x11settings_revision\x18\x0e \x01(\x04R\x10settingsRevision\"\x97\x01\n" +
 	"\x0fAdminCallRecord\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x06R\tsessionId\x12\x1a\n" +

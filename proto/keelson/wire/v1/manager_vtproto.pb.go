@@ -715,6 +715,11 @@ func (m *PartitionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettingsRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsRevision))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Balancing {
 		i--
 		if m.Balancing {
@@ -1196,6 +1201,9 @@ func (m *PartitionRecord) SizeVT() (n int) {
 	}
 	if m.Balancing {
 		n += 2
+	}
+	if m.SettingsRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SettingsRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3155,6 +3163,25 @@ func (m *PartitionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Balancing = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsRevision", wireType)
+			}
+			m.SettingsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5278,6 +5305,25 @@ func (m *PartitionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Balancing = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsRevision", wireType)
+			}
+			m.SettingsRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@
 package wire
 
 import (
+	v1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -28,9 +29,12 @@ type Table struct {
 	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	ReplicaCount   uint32                 `protobuf:"varint,4,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Rises with each change of any table. A manager rebuild keeps the highest.
-	Revision      uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision uint64            `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Settings *v1.TableSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The revision at which settings last changed, or 0 if they are those of the creation.
+	SettingsRevision uint64 `protobuf:"varint,7,opt,name=settings_revision,json=settingsRevision,proto3" json:"settings_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
@@ -94,6 +98,20 @@ func (x *Table) GetReplicaCount() uint32 {
 func (x *Table) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Table) GetSettings() *v1.TableSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Table) GetSettingsRevision() uint64 {
+	if x != nil {
+		return x.SettingsRevision
 	}
 	return 0
 }
@@ -493,13 +511,15 @@ var File_keelson_wire_v1_routing_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_routing_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/routing.proto\x12\x0fkeelson.wire.v1\"\x95\x01\n" +
+	"\x1dkeelson/wire/v1/routing.proto\x12\x0fkeelson.wire.v1\x1a\x1fkeelson/v1/table_settings.proto\"\xf9\x01\n" +
 	"\x05Table\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12#\n" +
 	"\rreplica_count\x18\x04 \x01(\rR\freplicaCount\x12\x1a\n" +
-	"\brevision\x18\x05 \x01(\x04R\brevision\"J\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x125\n" +
+	"\bsettings\x18\x06 \x01(\v2\x19.keelson.v1.TableSettingsR\bsettings\x12+\n" +
+	"\x11settings_revision\x18\a \x01(\x04R\x10settingsRevision\"J\n" +
 	"\x0eRoutingRequest\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -553,23 +573,25 @@ func file_keelson_wire_v1_routing_proto_rawDescGZIP() []byte {
 
 var file_keelson_wire_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_keelson_wire_v1_routing_proto_goTypes = []any{
-	(*Table)(nil),          // 0: keelson.wire.v1.Table
-	(*RoutingRequest)(nil), // 1: keelson.wire.v1.RoutingRequest
-	(*RoutingUpdate)(nil),  // 2: keelson.wire.v1.RoutingUpdate
-	(*PackedRoutes)(nil),   // 3: keelson.wire.v1.PackedRoutes
-	(*NodeRoute)(nil),      // 4: keelson.wire.v1.NodeRoute
-	(*PartitionRoute)(nil), // 5: keelson.wire.v1.PartitionRoute
+	(*Table)(nil),            // 0: keelson.wire.v1.Table
+	(*RoutingRequest)(nil),   // 1: keelson.wire.v1.RoutingRequest
+	(*RoutingUpdate)(nil),    // 2: keelson.wire.v1.RoutingUpdate
+	(*PackedRoutes)(nil),     // 3: keelson.wire.v1.PackedRoutes
+	(*NodeRoute)(nil),        // 4: keelson.wire.v1.NodeRoute
+	(*PartitionRoute)(nil),   // 5: keelson.wire.v1.PartitionRoute
+	(*v1.TableSettings)(nil), // 6: keelson.v1.TableSettings
 }
 var file_keelson_wire_v1_routing_proto_depIdxs = []int32{
-	4, // 0: keelson.wire.v1.RoutingUpdate.nodes:type_name -> keelson.wire.v1.NodeRoute
-	0, // 1: keelson.wire.v1.RoutingUpdate.tables:type_name -> keelson.wire.v1.Table
-	5, // 2: keelson.wire.v1.RoutingUpdate.partitions:type_name -> keelson.wire.v1.PartitionRoute
-	3, // 3: keelson.wire.v1.RoutingUpdate.packed_routes:type_name -> keelson.wire.v1.PackedRoutes
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 0: keelson.wire.v1.Table.settings:type_name -> keelson.v1.TableSettings
+	4, // 1: keelson.wire.v1.RoutingUpdate.nodes:type_name -> keelson.wire.v1.NodeRoute
+	0, // 2: keelson.wire.v1.RoutingUpdate.tables:type_name -> keelson.wire.v1.Table
+	5, // 3: keelson.wire.v1.RoutingUpdate.partitions:type_name -> keelson.wire.v1.PartitionRoute
+	3, // 4: keelson.wire.v1.RoutingUpdate.packed_routes:type_name -> keelson.wire.v1.PackedRoutes
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_routing_proto_init() }

@@ -1,0 +1,71 @@
+package manager
+
+import (
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A table's settings are part of each configuration. A primary therefore has them before it serves, they are constant
+// during its term, and a manager rebuild recovers them. A change reconfigures each partition with the same primary.
+
+func (l *Leader) handleUpdateTable(call *adminCall, request *keelsonv1.UpdateTableRequest) {
+	t := call.requireTable(request.Table)
+	if t == nil {
+		return
+	}
+	settings := &keelsonv1.TableSettings{}
+	proto.Merge(settings, t.info.Settings)
+	source, target := request.Settings.ProtoReflect(), settings.ProtoReflect()
+	for _, name := range request.Fields {
+		field := target.Descriptor().Fields().ByName(protoreflect.Name(name))
+		switch {
+		case field == nil:
+			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields has %.80q, which is no field of TableSettings", name)
+			return
+		case source.Has(field):
+			target.Set(field, source.Get(field))
+		default:
+			target.Clear(field)
+		}
+	}
+	switch {
+	case len(request.Fields) == 0:
+		call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields is empty; it must name each setting to change")
+	case proto.Equal(settings, getSettings(t.info)):
+		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
+	case call.acceptSettings(settings, l.state.GetClusterVersion()):
+		info := proto.CloneOf(t.info)
+		info.Settings = settings
+		info.Revision = l.makeRevision()
+		info.SettingsRevision = info.Revision
+		l.replaceTableInfo(t, info)
+		l.options.Logger.Info("table settings changed", "table", info.Name, "settings", settings.String())
+		call.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
+	}
+}
+
+func getSettings(info *wire.Table) *keelsonv1.TableSettings {
+	if info.Settings == nil {
+		return &keelsonv1.TableSettings{}
+	}
+	return info.Settings
+}
+
+// acceptSettings reports whether a table may have settings, which may be nil. Otherwise it responds with the reason.
+func (c *adminCall) acceptSettings(settings *keelsonv1.TableSettings, version id.ClusterVersion) bool {
+	if proto.Size(settings) > 0 && version < id.ClusterVersion3 {
+		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
+			"table settings need cluster version 3, but it is %d; run `keelson cluster finalize-upgrade`", version)
+		return false
+	}
+	return true
+}
+
+// hasOutdatedSettings reports whether the current configuration of p has earlier settings than its table.
+func (p *partitionState) hasOutdatedSettings() bool {
+	return p.settingsRevision < p.table.info.SettingsRevision
+}

@@ -1,0 +1,64 @@
+package manager
+
+import (
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func makePauseRequest(isPaused bool) *keelsonv1.UpdateTableRequest {
+	return &keelsonv1.UpdateTableRequest{Settings: &keelsonv1.TableSettings{WorkflowsPaused: isPaused}, Fields: []string{"workflows_paused"}}
+}
+
+// requireSettings runs until the manager counts no partition with earlier settings, and then asks the primaries.
+func (c *fakeCluster) requireSettings(isPaused bool) {
+	c.t.Helper()
+	c.runUntil(30*time.Second, "every partition has the settings", func() bool {
+		tables := c.leader.listTables().Tables
+		return len(tables) == 1 && tables[0].PartitionsUpdating+tables[0].PartitionsWithoutPrimary == 0
+	})
+	for index := range c.leader.findTable("").partitions {
+		p := c.getPartition(index)
+		primary, _ := c.nodesByID[p.primary].host.FindPrimary(p.id)
+		testutil.RequireValue(c.t, "workflows_paused of "+p.getName(), primary.GetTable().Settings.GetWorkflowsPaused(), isPaused)
+	}
+}
+
+func TestSettingsReachEveryPrimary(t *testing.T) {
+	c := startCluster(t, 5, 5, minWindowCapacity, Options{})
+	c.state.clusterVersion = id.ClusterVersion2
+	testutil.RequireValue(t, "the code at cluster version 2", c.invokeMethod("UpdateTable", makePauseRequest(true), nil).Code,
+		wire.Code_CODE_FAILED_PRECONDITION)
+	c.state.clusterVersion = id.ClusterVersion3
+	c.runUntilIdle()
+	var primaries []id.Node
+	for index := range minWindowCapacity {
+		primaries = append(primaries, c.getPartition(index).primary)
+	}
+	c.invokeMethod("UpdateTable", makePauseRequest(true), &keelsonv1.UpdateTableResponse{})
+	c.requireSettings(true)
+	for index, expected := range primaries {
+		testutil.RequireValue(t, "the primary after the change", c.getPartition(index).primary, expected)
+	}
+
+	c.rebuildManager(1)
+	c.runUntilIdle()
+	c.requireSettings(true)
+
+	c.invokeMethod("UpdateTable", makePauseRequest(false), &keelsonv1.UpdateTableResponse{})
+	c.replaceLeader()
+	c.killNodes(c.nodes[0])
+	c.requireSettings(false)
+}
+
+func TestUpdateTableRefusesUnknownAndMissingFields(t *testing.T) {
+	c := startCluster(t, 3, 3, 1, Options{})
+	for _, fields := range [][]string{nil, {"paused"}} {
+		response := c.invokeMethod("UpdateTable", &keelsonv1.UpdateTableRequest{Fields: fields}, nil)
+		testutil.RequireValue(t, "the code", response.Code, wire.Code_CODE_INVALID_ARGUMENT)
+	}
+}

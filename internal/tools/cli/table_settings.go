@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// addSettingFlags adds a flag for each table setting. listChangedFields names the fields whose flags were given.
+func addSettingFlags(flags *pflag.FlagSet) (settings *keelsonv1.TableSettings, listChangedFields func() []string) {
+	settings = &keelsonv1.TableSettings{}
+	fieldsByFlag := map[string]string{}
+
+	fieldsByFlag["workflows-paused"] = "workflows_paused"
+	flags.BoolVar(&settings.WorkflowsPaused, "workflows-paused", false, "hold timers, messages and effects")
+
+	return settings, func() (fields []string) {
+		flags.Visit(func(flag *pflag.Flag) {
+			if field, isSetting := fieldsByFlag[flag.Name]; isSetting {
+				fields = append(fields, field)
+			}
+		})
+		return fields
+	}
+}
+
+func newTableSetCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:               "set NAME",
+		Short:             "Change a table's settings, and wait until every partition has them",
+		Example:           "  keelson table set shipments --workflows-paused",
+		Args:              requireArguments,
+		ValidArgsFunction: connection.completeNames(listTableNames),
+	}
+	settings, listChangedFields := addSettingFlags(command.Flags())
+	wait := addWaitFlag(command)
+	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
+		request := &keelsonv1.UpdateTableRequest{Table: arguments[0], Settings: settings, Fields: listChangedFields()}
+		if len(request.Fields) == 0 {
+			return newUsageError("no setting is given; see `keelson table set --help`")
+		}
+		response, err := s.updateTable(request, *wait)
+		if err != nil {
+			return err
+		}
+		return s.printResult(response, "Changed the settings of table %q", request.Table)
+	})
+	return command
+}
+
+// updateTable changes settings. With mustWait, it returns once no primary with the earlier ones can commit.
+func (s *commandSession) updateTable(request *keelsonv1.UpdateTableRequest, mustWait bool) (*keelsonv1.UpdateTableResponse, error) {
+	response, err := invokeMethod(s, s.admin.UpdateTable, request)
+	if err == nil && mustWait {
+		response.Table, err = s.waitForTable(response.Table.Name, "Partitions with the new settings",
+			(*keelsonv1.TableInfo).GetPartitionsUpdating)
+	}
+	return response, err
+}
