@@ -9,6 +9,8 @@ package keelsonv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -22,10 +24,12 @@ const (
 )
 
 type Item struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SortKey       string                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	SortKey string                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// Unset if the item never expires.
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +83,13 @@ func (x *Item) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Item) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
 }
 
 type GetRequest struct {
@@ -388,10 +399,17 @@ func (x *Condition) GetVersion() uint64 {
 	return 0
 }
 
+// Put replaces an item and its expiry time. At most one of ttl, expire_time and never_expires is set. Without any, the
+// item gets the table's default time to live.
 type Put struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SortKey       string                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	SortKey string                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	Value   []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// The time to live: positive, and at most 100 years.
+	Ttl *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// It may have passed. The item is then absent.
+	ExpireTime    *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	NeverExpires  bool                   `protobuf:"varint,5,opt,name=never_expires,json=neverExpires,proto3" json:"never_expires,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +458,27 @@ func (x *Put) GetValue() []byte {
 	return nil
 }
 
+func (x *Put) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *Put) GetExpireTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return nil
+}
+
+func (x *Put) GetNeverExpires() bool {
+	if x != nil {
+		return x.NeverExpires
+	}
+	return false
+}
+
 type Delete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SortKey       string                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
@@ -485,9 +524,11 @@ func (x *Delete) GetSortKey() string {
 }
 
 type Increment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SortKey       string                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
-	Delta         int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	SortKey string                 `protobuf:"bytes,1,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
+	Delta   int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	// Without it, a counter keeps its expiry time, and a new one gets the table's default time to live.
+	Ttl           *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +575,13 @@ func (x *Increment) GetDelta() int64 {
 		return x.Delta
 	}
 	return 0
+}
+
+func (x *Increment) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
 }
 
 type Mutation struct {
@@ -772,11 +820,13 @@ var File_keelson_v1_store_proto protoreflect.FileDescriptor
 const file_keelson_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/store.proto\x12\n" +
-	"keelson.v1\"Q\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8e\x01\n" +
 	"\x04Item\x12\x19\n" +
 	"\bsort_key\x18\x01 \x01(\tR\asortKey\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"b\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12;\n" +
+	"\vexpire_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\"b\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12#\n" +
@@ -798,15 +848,20 @@ const file_keelson_v1_store_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"@\n" +
 	"\tCondition\x12\x19\n" +
 	"\bsort_key\x18\x01 \x01(\tR\asortKey\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"6\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xc5\x01\n" +
 	"\x03Put\x12\x19\n" +
 	"\bsort_key\x18\x01 \x01(\tR\asortKey\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"#\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12+\n" +
+	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12;\n" +
+	"\vexpire_time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"expireTime\x12#\n" +
+	"\rnever_expires\x18\x05 \x01(\bR\fneverExpires\"#\n" +
 	"\x06Delete\x12\x19\n" +
-	"\bsort_key\x18\x01 \x01(\tR\asortKey\"<\n" +
+	"\bsort_key\x18\x01 \x01(\tR\asortKey\"i\n" +
 	"\tIncrement\x12\x19\n" +
 	"\bsort_key\x18\x01 \x01(\tR\asortKey\x12\x14\n" +
-	"\x05delta\x18\x02 \x01(\x03R\x05delta\"\xa1\x01\n" +
+	"\x05delta\x18\x02 \x01(\x03R\x05delta\x12+\n" +
+	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\xa1\x01\n" +
 	"\bMutation\x12#\n" +
 	"\x03put\x18\x01 \x01(\v2\x0f.keelson.v1.PutH\x00R\x03put\x12,\n" +
 	"\x06delete\x18\x02 \x01(\v2\x12.keelson.v1.DeleteH\x00R\x06delete\x125\n" +
@@ -843,38 +898,44 @@ func file_keelson_v1_store_proto_rawDescGZIP() []byte {
 
 var file_keelson_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_keelson_v1_store_proto_goTypes = []any{
-	(*Item)(nil),          // 0: keelson.v1.Item
-	(*GetRequest)(nil),    // 1: keelson.v1.GetRequest
-	(*GetResponse)(nil),   // 2: keelson.v1.GetResponse
-	(*ScanRequest)(nil),   // 3: keelson.v1.ScanRequest
-	(*ScanResponse)(nil),  // 4: keelson.v1.ScanResponse
-	(*Condition)(nil),     // 5: keelson.v1.Condition
-	(*Put)(nil),           // 6: keelson.v1.Put
-	(*Delete)(nil),        // 7: keelson.v1.Delete
-	(*Increment)(nil),     // 8: keelson.v1.Increment
-	(*Mutation)(nil),      // 9: keelson.v1.Mutation
-	(*WriteRequest)(nil),  // 10: keelson.v1.WriteRequest
-	(*WriteResponse)(nil), // 11: keelson.v1.WriteResponse
+	(*Item)(nil),                  // 0: keelson.v1.Item
+	(*GetRequest)(nil),            // 1: keelson.v1.GetRequest
+	(*GetResponse)(nil),           // 2: keelson.v1.GetResponse
+	(*ScanRequest)(nil),           // 3: keelson.v1.ScanRequest
+	(*ScanResponse)(nil),          // 4: keelson.v1.ScanResponse
+	(*Condition)(nil),             // 5: keelson.v1.Condition
+	(*Put)(nil),                   // 6: keelson.v1.Put
+	(*Delete)(nil),                // 7: keelson.v1.Delete
+	(*Increment)(nil),             // 8: keelson.v1.Increment
+	(*Mutation)(nil),              // 9: keelson.v1.Mutation
+	(*WriteRequest)(nil),          // 10: keelson.v1.WriteRequest
+	(*WriteResponse)(nil),         // 11: keelson.v1.WriteResponse
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
 }
 var file_keelson_v1_store_proto_depIdxs = []int32{
-	0,  // 0: keelson.v1.GetResponse.item:type_name -> keelson.v1.Item
-	0,  // 1: keelson.v1.ScanResponse.items:type_name -> keelson.v1.Item
-	6,  // 2: keelson.v1.Mutation.put:type_name -> keelson.v1.Put
-	7,  // 3: keelson.v1.Mutation.delete:type_name -> keelson.v1.Delete
-	8,  // 4: keelson.v1.Mutation.increment:type_name -> keelson.v1.Increment
-	5,  // 5: keelson.v1.WriteRequest.conditions:type_name -> keelson.v1.Condition
-	9,  // 6: keelson.v1.WriteRequest.mutations:type_name -> keelson.v1.Mutation
-	1,  // 7: keelson.v1.StoreService.Get:input_type -> keelson.v1.GetRequest
-	3,  // 8: keelson.v1.StoreService.Scan:input_type -> keelson.v1.ScanRequest
-	10, // 9: keelson.v1.StoreService.Write:input_type -> keelson.v1.WriteRequest
-	2,  // 10: keelson.v1.StoreService.Get:output_type -> keelson.v1.GetResponse
-	4,  // 11: keelson.v1.StoreService.Scan:output_type -> keelson.v1.ScanResponse
-	11, // 12: keelson.v1.StoreService.Write:output_type -> keelson.v1.WriteResponse
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 0: keelson.v1.Item.expire_time:type_name -> google.protobuf.Timestamp
+	0,  // 1: keelson.v1.GetResponse.item:type_name -> keelson.v1.Item
+	0,  // 2: keelson.v1.ScanResponse.items:type_name -> keelson.v1.Item
+	13, // 3: keelson.v1.Put.ttl:type_name -> google.protobuf.Duration
+	12, // 4: keelson.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
+	13, // 5: keelson.v1.Increment.ttl:type_name -> google.protobuf.Duration
+	6,  // 6: keelson.v1.Mutation.put:type_name -> keelson.v1.Put
+	7,  // 7: keelson.v1.Mutation.delete:type_name -> keelson.v1.Delete
+	8,  // 8: keelson.v1.Mutation.increment:type_name -> keelson.v1.Increment
+	5,  // 9: keelson.v1.WriteRequest.conditions:type_name -> keelson.v1.Condition
+	9,  // 10: keelson.v1.WriteRequest.mutations:type_name -> keelson.v1.Mutation
+	1,  // 11: keelson.v1.StoreService.Get:input_type -> keelson.v1.GetRequest
+	3,  // 12: keelson.v1.StoreService.Scan:input_type -> keelson.v1.ScanRequest
+	10, // 13: keelson.v1.StoreService.Write:input_type -> keelson.v1.WriteRequest
+	2,  // 14: keelson.v1.StoreService.Get:output_type -> keelson.v1.GetResponse
+	4,  // 15: keelson.v1.StoreService.Scan:output_type -> keelson.v1.ScanResponse
+	11, // 16: keelson.v1.StoreService.Write:output_type -> keelson.v1.WriteResponse
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_store_proto_init() }

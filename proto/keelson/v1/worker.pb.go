@@ -654,6 +654,8 @@ type Task struct {
 	Table         string `protobuf:"bytes,13,opt,name=table,proto3" json:"table,omitempty"`
 	// The node applies Effect.business_key. Otherwise the worker must fail a step that sets one.
 	AcceptsBusinessKeys bool `protobuf:"varint,14,opt,name=accepts_business_keys,json=acceptsBusinessKeys,proto3" json:"accepts_business_keys,omitempty"`
+	// The node stores the expiry times of items. Otherwise the SDK must refuse a mutation that has one.
+	AcceptsExpiry bool `protobuf:"varint,30,opt,name=accepts_expiry,json=acceptsExpiry,proto3" json:"accepts_expiry,omitempty"`
 	// If not 0, earlier attempts have lost their workers, and the node looks for the cause. Of the uncancelled tasks with one
 	// limit, on all its streams, the worker runs at most that many at once. Before it runs the task, it sends a StepRequest
 	// with the task's ID and waits for the StepOutcome. The handler's timeout begins then.
@@ -786,6 +788,13 @@ func (x *Task) GetTable() string {
 func (x *Task) GetAcceptsBusinessKeys() bool {
 	if x != nil {
 		return x.AcceptsBusinessKeys
+	}
+	return false
+}
+
+func (x *Task) GetAcceptsExpiry() bool {
+	if x != nil {
+		return x.AcceptsExpiry
 	}
 	return false
 }
@@ -1598,7 +1607,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelson.v1.NodeAddressR\x05nodes\"J\n" +
 	"\vNodeAddress\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\xdd\x03\n" +
+	"\fhttp_address\x18\x02 \x01(\tR\vhttpAddress\"\x84\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.keelson.v1.TaskKindR\x04kind\x12\x12\n" +
@@ -1616,7 +1625,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\rfailure_count\x18\v \x01(\rR\ffailureCount\x12&\n" +
 	"\x0fstep_request_id\x18\f \x01(\x04R\rstepRequestId\x12\x14\n" +
 	"\x05table\x18\r \x01(\tR\x05table\x122\n" +
-	"\x15accepts_business_keys\x18\x0e \x01(\bR\x13acceptsBusinessKeys\x12+\n" +
+	"\x15accepts_business_keys\x18\x0e \x01(\bR\x13acceptsBusinessKeys\x12%\n" +
+	"\x0eaccepts_expiry\x18\x1e \x01(\bR\racceptsExpiry\x12+\n" +
 	"\x11concurrency_limit\x18\x0f \x01(\rR\x10concurrencyLimit\"\xf4\x02\n" +
 	"\n" +
 	"TaskResult\x12\x0e\n" +

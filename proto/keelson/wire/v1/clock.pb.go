@@ -33,7 +33,10 @@ type ClusterTime struct {
 	// The microseconds by which some wall clocks are ahead, while the manager has neither accepted nor ruled that out.
 	SuspectedLag int64 `protobuf:"varint,4,opt,name=suspected_lag,json=suspectedLag,proto3" json:"suspected_lag,omitempty"`
 	// The median of the wall clocks while a long gap waits for its acceptance, and otherwise 0. Handlers see this time.
-	PresentTime   int64 `protobuf:"fixed64,5,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
+	PresentTime int64 `protobuf:"fixed64,5,opt,name=present_time,json=presentTime,proto3" json:"present_time,omitempty"`
+	// The sum of the steps, in microseconds, that expiry does not follow yet. The manager resets it from settle_time on.
+	UnsettledStep int64 `protobuf:"zigzag64,6,opt,name=unsettled_step,json=unsettledStep,proto3" json:"unsettled_step,omitempty"`
+	SettleTime    int64 `protobuf:"fixed64,7,opt,name=settle_time,json=settleTime,proto3" json:"settle_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +102,20 @@ func (x *ClusterTime) GetSuspectedLag() int64 {
 func (x *ClusterTime) GetPresentTime() int64 {
 	if x != nil {
 		return x.PresentTime
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetUnsettledStep() int64 {
+	if x != nil {
+		return x.UnsettledStep
+	}
+	return 0
+}
+
+func (x *ClusterTime) GetSettleTime() int64 {
+	if x != nil {
+		return x.SettleTime
 	}
 	return 0
 }
@@ -236,13 +253,16 @@ var File_keelson_wire_v1_clock_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_clock_proto_rawDesc = "" +
 	"\n" +
-	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\x9e\x01\n" +
+	"\x1bkeelson/wire/v1/clock.proto\x12\x0fkeelson.wire.v1\"\xe6\x01\n" +
 	"\vClusterTime\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
 	"\ahas_gap\x18\x03 \x01(\bR\x06hasGap\x12#\n" +
 	"\rsuspected_lag\x18\x04 \x01(\x03R\fsuspectedLag\x12!\n" +
-	"\fpresent_time\x18\x05 \x01(\x10R\vpresentTime\"\xd3\x01\n" +
+	"\fpresent_time\x18\x05 \x01(\x10R\vpresentTime\x12%\n" +
+	"\x0eunsettled_step\x18\x06 \x01(\x12R\runsettledStep\x12\x1f\n" +
+	"\vsettle_time\x18\a \x01(\x10R\n" +
+	"settleTime\"\xd3\x01\n" +
 	"\vClockSample\x12\x1b\n" +
 	"\twall_time\x18\x01 \x01(\x10R\bwallTime\x12%\n" +
 	"\x0emonotonic_time\x18\x02 \x01(\x03R\rmonotonicTime\x12?\n" +

@@ -86,6 +86,8 @@ const (
 	EntryKind_ENTRY_KIND_CONFIG_FINAL  EntryKind = 2
 	// The payload is a ScrubRange.
 	EntryKind_ENTRY_KIND_SCRUB EntryKind = 3
+	// The payload is a partition.Horizon with one bound. From cluster version 3 on.
+	EntryKind_ENTRY_KIND_EXPIRY EntryKind = 8
 )
 
 // Enum value maps for EntryKind.
@@ -95,12 +97,14 @@ var (
 		1: "ENTRY_KIND_CONFIG_CHANGE",
 		2: "ENTRY_KIND_CONFIG_FINAL",
 		3: "ENTRY_KIND_SCRUB",
+		8: "ENTRY_KIND_EXPIRY",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_WRITE":         0,
 		"ENTRY_KIND_CONFIG_CHANGE": 1,
 		"ENTRY_KIND_CONFIG_FINAL":  2,
 		"ENTRY_KIND_SCRUB":         3,
+		"ENTRY_KIND_EXPIRY":        8,
 	}
 )
 
@@ -962,8 +966,10 @@ type Progress struct {
 	// set, copy_cursor is the start of the first range, and actual_copy_cursor takes its place.
 	DamagedRanges    []*KeyRange `protobuf:"bytes,20,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
 	ActualCopyCursor []byte      `protobuf:"bytes,21,opt,name=actual_copy_cursor,json=actualCopyCursor,proto3" json:"actual_copy_cursor,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A partition.Horizon: the items that applied entries have deleted, and that the data may still hold.
+	ExpiryHorizon []byte `protobuf:"bytes,12,opt,name=expiry_horizon,json=expiryHorizon,proto3" json:"expiry_horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1048,6 +1054,13 @@ func (x *Progress) GetDamagedRanges() []*KeyRange {
 func (x *Progress) GetActualCopyCursor() []byte {
 	if x != nil {
 		return x.ActualCopyCursor
+	}
+	return nil
+}
+
+func (x *Progress) GetExpiryHorizon() []byte {
+	if x != nil {
+		return x.ExpiryHorizon
 	}
 	return nil
 }
@@ -1561,7 +1574,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\x12;\n" +
 	"\n" +
 	"quarantine\x18\a \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
-	"quarantine\"\xc4\x02\n" +
+	"quarantine\"\xeb\x02\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -1573,7 +1586,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12!\n" +
 	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\x12@\n" +
 	"\x0edamaged_ranges\x18\x14 \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12,\n" +
-	"\x12actual_copy_cursor\x18\x15 \x01(\fR\x10actualCopyCursor\"@\n" +
+	"\x12actual_copy_cursor\x18\x15 \x01(\fR\x10actualCopyCursor\x12%\n" +
+	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xc3\a\n" +
@@ -1624,12 +1638,13 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x1dQUARANTINE_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aQUARANTINE_REASON_CONFLICT\x10\x01\x12\x1f\n" +
 	"\x1bQUARANTINE_REASON_ABANDONED\x10\x02\x12\x1e\n" +
-	"\x1aQUARANTINE_REASON_IMPORTED\x10\x03*r\n" +
+	"\x1aQUARANTINE_REASON_IMPORTED\x10\x03*\x89\x01\n" +
 	"\tEntryKind\x12\x14\n" +
 	"\x10ENTRY_KIND_WRITE\x10\x00\x12\x1c\n" +
 	"\x18ENTRY_KIND_CONFIG_CHANGE\x10\x01\x12\x1b\n" +
 	"\x17ENTRY_KIND_CONFIG_FINAL\x10\x02\x12\x14\n" +
-	"\x10ENTRY_KIND_SCRUB\x10\x03*\xc5\x04\n" +
+	"\x10ENTRY_KIND_SCRUB\x10\x03\x12\x15\n" +
+	"\x11ENTRY_KIND_EXPIRY\x10\b*\xc5\x04\n" +
 	"\x0fPeerMessageType\x12!\n" +
 	"\x1dPEER_MESSAGE_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_MESSAGE_TYPE_APPEND\x10\x01\x12%\n" +

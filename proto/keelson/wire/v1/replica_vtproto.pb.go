@@ -712,6 +712,13 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if len(m.ExpiryHorizon) > 0 {
+		i -= len(m.ExpiryHorizon)
+		copy(dAtA[i:], m.ExpiryHorizon)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpiryHorizon)))
+		i--
+		dAtA[i] = 0x62
+	}
 	if len(m.ScrubCursor) > 0 {
 		i -= len(m.ScrubCursor)
 		copy(dAtA[i:], m.ScrubCursor)
@@ -1410,6 +1417,10 @@ func (m *Progress) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedBytes))
 	}
 	l = len(m.ScrubCursor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ExpiryHorizon)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3176,6 +3187,40 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 			m.ScrubCursor = append(m.ScrubCursor[:0], dAtA[iNdEx:postIndex]...)
 			if m.ScrubCursor == nil {
 				m.ScrubCursor = []byte{}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryHorizon", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiryHorizon = append(m.ExpiryHorizon[:0], dAtA[iNdEx:postIndex]...)
+			if m.ExpiryHorizon == nil {
+				m.ExpiryHorizon = []byte{}
 			}
 			iNdEx = postIndex
 		case 20:
@@ -5825,6 +5870,37 @@ func (m *Progress) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ScrubCursor = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryHorizon", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExpiryHorizon = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {

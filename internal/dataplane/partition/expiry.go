@@ -1,0 +1,105 @@
+package partition
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+)
+
+// A stored item is a header followed by the value. The header is the version (8 bytes). If that has expiryFlag set, the
+// expiry time (8 bytes) follows. Both are big-endian.
+const (
+	versionBytes = 8
+	// MaxItemHeaderBytes is the size of the header of an item that expires.
+	MaxItemHeaderBytes = 16
+	expiryFlag         = 1 << 63
+)
+
+// ItemHeader precedes the value of a stored item.
+type ItemHeader struct {
+	Version uint64
+	// ExpireTime is a positive cluster time, or 0 if the item never expires.
+	ExpireTime id.Time
+}
+
+// AppendTo appends the encoding of h.
+func (h ItemHeader) AppendTo(data []byte) []byte {
+	if h.ExpireTime == 0 {
+		return binary.BigEndian.AppendUint64(data, h.Version)
+	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, h.Version|expiryFlag), uint64(h.ExpireTime))
+}
+
+// HasExpiry reports whether a stored item has an expiry time.
+func HasExpiry(stored []byte) bool {
+	return len(stored) >= MaxItemHeaderBytes && stored[0]&(expiryFlag>>56) != 0
+}
+
+// DecodeItem splits a stored item.
+func DecodeItem(stored []byte) (header ItemHeader, value []byte) {
+	version := binary.BigEndian.Uint64(stored)
+	if version&expiryFlag == 0 {
+		return ItemHeader{Version: version}, stored[versionBytes:]
+	}
+	return ItemHeader{version &^ expiryFlag, id.Time(binary.BigEndian.Uint64(stored[versionBytes:]))}, stored[MaxItemHeaderBytes:]
+}
+
+// FindExpiringItem returns the header of a row of any kind, if that is an item with an expiry time.
+func FindExpiringItem(key, value []byte) (header ItemHeader, found bool) {
+	if !HasExpiry(value) || keys.FindItemPrefix(key) == nil {
+		return ItemHeader{}, false
+	}
+	header, _ = DecodeItem(value)
+	return header, true
+}
+
+// Horizon names the items that expiry entries of the log have deleted. Each entry has one bound, and deletes the items
+// with a lower version and an expiry time that is not later. Like any entry, it has the same result when it is applied
+// twice, or to a newer chunk of a copy. A replica only stores the bound, and removes the rows when it merges them.
+//
+// The version keeps a time that was wrong from deleting the items that are written after its correction.
+//
+// The encoding is that of one ItemHeader for each bound, with ascending versions and descending times. There are several
+// only after the cluster's time has stepped back. A Horizon is immutable, and nil deletes nothing.
+type Horizon []byte
+
+// AddBound returns a Horizon that also has bound, whose version is the highest.
+func (h Horizon) AddBound(bound ItemHeader) Horizon {
+	var result Horizon
+	for len(h) > 0 {
+		var earlier ItemHeader
+		if earlier, h = DecodeItem(h); earlier.ExpireTime > bound.ExpireTime {
+			result = earlier.AppendTo(result)
+		}
+	}
+	return bound.AppendTo(result)
+}
+
+// CoversItem reports whether an item is deleted.
+func (h Horizon) CoversItem(item ItemHeader) bool {
+	for len(h) > 0 && item.ExpireTime != 0 {
+		var bound ItemHeader
+		if bound, h = DecodeItem(h); item.Version < bound.Version && item.ExpireTime <= bound.ExpireTime {
+			return true
+		}
+	}
+	return false
+}
+
+// CoversRow is CoversItem for a row of any kind.
+func (h Horizon) CoversRow(key, value []byte) bool { return len(h) > 0 && h.coversRow(key, value) }
+
+func (h Horizon) coversRow(key, value []byte) bool {
+	item, found := FindExpiringItem(key, value)
+	return found && h.CoversItem(item)
+}
+
+// ValidateExpiryEntry returns an error unless payload is a Horizon with one bound.
+func ValidateExpiryEntry(payload []byte) error {
+	if len(payload) != MaxItemHeaderBytes || !HasExpiry(payload) {
+		return fmt.Errorf("the payload %.64x of an expiry entry is not one bound", payload)
+	}
+	return nil
+}
