@@ -169,3 +169,7 @@ func (r *fieldReader) readBytes(length uint64) []byte {
 }
 
 func (r *fieldReader) readField() []byte { return r.readBytes(r.readVarint()) }
+
+func appendField(output, field []byte) []byte {
+	return append(binary.AppendUvarint(output, uint64(len(field))), field...)
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
 
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
@@ -31,15 +32,19 @@ type Builder struct {
 	Output []byte
 	// DeletedBytes becomes that of the Index.
 	DeletedBytes int64
+	// HasItemFilter, if it is set before the first row, adds a filter of the whole keys of items.
+	HasItemFilter bool
 
 	salt                  uint64
 	blockBytes            int
 	rowCount, deleteCount int64
 	firstKey, lastKey     []byte
-	// filterKeyLength is that of lastKey.
-	filterKeyLength   int
-	isFilterKeyPrefix bool
-	filterHashes      []uint64
+	// These three fields describe lastKey.
+	filterKeyLength           int
+	isFilterKeyPrefix, isItem bool
+
+	filterHashes, itemHashes []uint64
+	sortKeys                 sortKeyCollector
 
 	// payload holds the rows of the open block. Those of the hash of lastKey may extend to hashLimit.
 	payload    []byte
@@ -56,6 +61,7 @@ func (b *Builder) Reset(salt uint64, blockBytes int) {
 		salt: salt, blockBytes: blockBytes, Output: b.Output[:0], firstKey: b.firstKey[:0], lastKey: b.lastKey[:0],
 		filterHashes: b.filterHashes[:0], payload: b.payload[:0], compressed: b.compressed,
 		blocks: b.blocks[:0], separators: b.separators[:0], suffixes: b.suffixes[:0],
+		itemHashes: b.itemHashes[:0], sortKeys: sortKeyCollector{ranges: b.sortKeys.ranges[:0]},
 	}
 }
 
@@ -65,7 +71,7 @@ func (b *Builder) IsEmpty() bool { return b.rowCount == 0 }
 // MeasureWeight returns the size of the extent so far plus that of the builder's own memory, which the caller bounds.
 func (b *Builder) MeasureWeight() int64 {
 	const weightPerFilterKey = 64
-	return b.size + int64(len(b.filterHashes))*weightPerFilterKey
+	return b.size + int64(len(b.filterHashes)+len(b.itemHashes))*weightPerFilterKey
 }
 
 // IsNewHash reports whether key belongs to another partition key than the last row.
@@ -84,12 +90,7 @@ func (b *Builder) AddRow(row *partition.Mutation) {
 	if b.rowCount == 0 {
 		b.firstKey = append(b.firstKey, key...)
 	}
-	if !hasSameFilterKey(key, b.lastKey[:b.filterKeyLength], b.isFilterKeyPrefix) {
-		var filterKey []byte
-		filterKey, b.isFilterKeyPrefix = getFilterKey(key)
-		b.filterKeyLength = len(filterKey)
-		b.filterHashes = append(b.filterHashes, xxh3.Hash(filterKey))
-	}
+	b.addToFilters(key, shared)
 	b.lastKey = append(b.lastKey[:shared], key[shared:]...)
 	if b.selectBlock(key, shared) {
 		shared = 0
@@ -106,6 +107,23 @@ func (b *Builder) AddRow(row *partition.Mutation) {
 	b.rowCount++
 	payload := binary.AppendUvarint(binary.AppendUvarint(b.payload, uint64(shared)), uint64(len(key)-shared))
 	b.payload = append(append(binary.AppendUvarint(payload, tag), key[shared:]...), value...)
+}
+
+// addToFilters takes the next key, which has shared bytes in common with lastKey.
+func (b *Builder) addToFilters(key []byte, shared int) {
+	if !b.isFilterKeyPrefix || shared < b.filterKeyLength {
+		var filterKey []byte
+		filterKey, b.isFilterKeyPrefix = getFilterKey(key)
+		b.filterKeyLength, b.isItem = len(filterKey), keys.FindItemPrefix(key) != nil
+		b.filterHashes = append(b.filterHashes, xxh3.Hash(filterKey))
+	}
+	if !b.isItem {
+		return
+	}
+	b.sortKeys.addSortKey(key[b.filterKeyLength:])
+	if b.HasItemFilter {
+		b.itemHashes = append(b.itemHashes, xxh3.Hash(key))
+	}
 }
 
 func measureCommonPrefix(first, second []byte) (length int) {
@@ -170,10 +188,14 @@ func (b *Builder) Finish(filterBitsPerKey int) (*Index, Descriptor) {
 	for _, number := range [...]uint64{b.salt, uint64(b.rowCount), uint64(b.deleteCount)} {
 		b.Output = binary.AppendUvarint(b.Output, number)
 	}
-	b.payload = appendFilter(b.payload, b.filterHashes, filterBitsPerKey)
+	b.payload = appendFilter(b.payload, b.filterHashes, filterBitsPerKey, filterProbeCount)
 	for _, field := range [...][]byte{b.firstKey, b.lastKey, b.blocks, b.separators, b.suffixes, b.payload} {
-		b.Output = append(binary.AppendUvarint(b.Output, uint64(len(field))), field...)
+		b.Output = appendField(b.Output, field)
 	}
+	b.payload = appendItemFilter(b.payload[:0], b.itemHashes, b.size)
+	b.Output = appendField(b.Output, b.payload)
+	b.payload = b.sortKeys.appendRanges(b.payload[:0], b.size)
+	b.Output = appendField(b.Output, b.payload)
 	if b.DeletedBytes > 0 {
 		b.Output = binary.AppendUvarint(b.Output, uint64(b.DeletedBytes))
 	}

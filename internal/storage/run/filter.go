@@ -12,18 +12,32 @@ import (
 // A filter is a Bloom filter whose bits for one hash share a cache line. It holds the filter key of each row: the key's
 // prefix up to its kind, so that it answers for gets and for scans. The filter key of a request record is its whole key,
 // because most request IDs are new while their partition key is not.
+//
+// An extent may have a second filter, of the whole keys of its items.
 type filter []byte
 
 const (
 	filterLineBytes  = 64
 	filterProbeCount = 7
 	filterProbeBits  = 9
+
+	// An item filter takes at most its extent's size over itemFilterDivisor. With fewer than minItemFilterBits for each
+	// key it is omitted.
+	itemFilterDivisor                    = 256
+	minItemFilterBits, maxItemFilterBits = 3, 12
+	itemFilterProbeCount                 = 4
 )
 
-// FilterHash identifies the filter key of all rows that a read can return. The zero value passes every filter.
-type FilterHash struct {
-	hash    uint64
-	isKnown bool
+// Lookup describes the rows that a read can return to Index.MatchLookup. The zero value matches every extent.
+type Lookup struct {
+	// hash is that of the filter key of all rows, if hasFilterKey.
+	hash         uint64
+	hasFilterKey bool
+	// If hasOnlyItems, the truncated sort keys are from lowSortKey to highSortKey, inclusive. A nil highSortKey is open.
+	hasOnlyItems            bool
+	lowSortKey, highSortKey []byte
+	// itemKey is nil unless the read is of one item.
+	itemKey []byte
 }
 
 // getFilterKey returns the filter key of a row's key, and whether all keys that begin with it have the same one.
@@ -35,13 +49,51 @@ func getFilterKey(key []byte) (filterKey []byte, isPrefix bool) {
 	return key[:length], true
 }
 
-// HashFilterKey returns the FilterHash of keyRange. A nil End means the single key Start.
-func HashFilterKey(keyRange keys.Range) FilterHash {
+// MakeLookup returns the Lookup of keyRange, to which it refers. A nil End means the single key Start.
+func MakeLookup(keyRange keys.Range) Lookup {
 	filterKey, isPrefix := getFilterKey(keyRange.Start)
 	if keyRange.End != nil && (!isPrefix || !keys.IsWithinPrefix(keyRange.End, filterKey)) {
-		return FilterHash{}
+		return Lookup{}
 	}
-	return FilterHash{xxh3.Hash(filterKey), true}
+	lookup := Lookup{hash: xxh3.Hash(filterKey), hasFilterKey: true, hasOnlyItems: keys.FindItemPrefix(filterKey) != nil}
+	if !lookup.hasOnlyItems {
+		return lookup
+	}
+	lookup.lowSortKey = truncateSortKey(keyRange.Start[len(filterKey):])
+	if keyRange.End == nil {
+		lookup.highSortKey, lookup.itemKey = lookup.lowSortKey, keyRange.Start
+	} else if bytes.HasPrefix(keyRange.End, filterKey) {
+		lookup.highSortKey = truncateSortKey(keyRange.End[len(filterKey):])
+	}
+	return lookup
+}
+
+// IsOneItem reports whether an item filter can answer the lookup.
+func (l *Lookup) IsOneItem() bool { return l.itemKey != nil }
+
+// Match is what an Index knows about the rows of a Lookup.
+type Match int
+
+// The extent has none of the rows, unless the Match is MatchPossible.
+const (
+	MatchNone Match = iota
+	// MatchNoItem would be MatchPossible without the item filter.
+	MatchNoItem
+	MatchPossible
+)
+
+// MatchLookup consults only memory.
+func (x *Index) MatchLookup(lookup *Lookup) Match {
+	switch {
+	case lookup.hasFilterKey && !x.filter.mayContain(lookup.hash, filterProbeCount),
+		lookup.hasOnlyItems && !x.sortKeys.overlapsBounds(lookup.lowSortKey, lookup.highSortKey):
+		return MatchNone
+	case lookup.itemKey != nil && len(x.itemFilter) > 0 &&
+		!x.itemFilter.mayContain(xxh3.Hash(lookup.itemKey), itemFilterProbeCount):
+		return MatchNoItem
+	default:
+		return MatchPossible
+	}
 }
 
 // A row with a large value is in the filter a second time, with its size class. A huge one is most of its block.
@@ -54,22 +106,29 @@ func hashLargeRow(key []byte, isHuge bool) uint64 {
 	return xxh3.HashSeed(key, largeValueBytes)
 }
 
-// hasSameFilterKey reports whether key has the filter key that getFilterKey has returned for another key.
-func hasSameFilterKey(key, filterKey []byte, isPrefix bool) bool {
-	return isPrefix && bytes.HasPrefix(key, filterKey)
-}
-
-func appendFilter(output []byte, hashes []uint64, bitsPerKey int) []byte {
+func appendFilter(output []byte, hashes []uint64, bitsPerKey, probeCount int) []byte {
 	start := len(output)
 	output = append(output, make([]byte, (len(hashes)*bitsPerKey/(8*filterLineBytes)+1)*filterLineBytes)...)
 	for _, hash := range hashes {
 		line, probes := filter(output[start:]).locateHash(hash)
-		for range filterProbeCount {
+		for range probeCount {
 			line[probes>>3%filterLineBytes] |= 1 << (probes & 7)
 			probes >>= filterProbeBits
 		}
 	}
 	return output
+}
+
+// appendItemFilter appends the item filter of an extent with blockBytes, which may be empty.
+func appendItemFilter(output []byte, hashes []uint64, blockBytes int64) []byte {
+	if len(hashes) == 0 {
+		return output
+	}
+	bitsPerKey := min(int(8*blockBytes/itemFilterDivisor)/len(hashes), maxItemFilterBits)
+	if bitsPerKey < minItemFilterBits {
+		return output
+	}
+	return appendFilter(output, hashes, bitsPerKey, itemFilterProbeCount)
 }
 
 func (f filter) locateHash(hash uint64) (line *[filterLineBytes]byte, probes uint64) {
@@ -79,9 +138,9 @@ func (f filter) locateHash(hash uint64) (line *[filterLineBytes]byte, probes uin
 	return (*[filterLineBytes]byte)(f[lineIndex*filterLineBytes:]), high ^ low
 }
 
-func (f filter) mayContain(hash uint64) bool {
+func (f filter) mayContain(hash uint64, probeCount int) bool {
 	line, probes := f.locateHash(hash)
-	for range filterProbeCount {
+	for range probeCount {
 		if line[probes>>3%filterLineBytes]&(1<<(probes&7)) == 0 {
 			return false
 		}

@@ -32,7 +32,7 @@ func (d Descriptor) GetSize() int64 { return int64(d.BlockBytes) + int64(d.Index
 // Index is the resident part of an extent. It is immutable, and refers to its encoding:
 //
 //	salt, row count, delete count (varints), then these fields, each after its length as a varint:
-//	first key, last key, blocks, separators, separator suffixes, filter
+//	first key, last key, blocks, separators, separator suffixes, filter, item filter, sort key ranges
 //	DeletedBytes (varint), unless it is 0
 //
 // A block's lower bound is the table, its first hash and, if the previous block has that hash too, a separator suffix.
@@ -47,7 +47,9 @@ type Index struct {
 	blocks []byte
 	// separators holds the number (4 bytes) of each block that has a suffix, and the end (4) of that in suffixes.
 	separators, suffixes []byte
-	filter               filter
+	// itemFilter may be empty, and then rejects no key.
+	filter, itemFilter filter
+	sortKeys           sortKeyRanges
 }
 
 // DecodeIndex verifies and retains encoded.
@@ -60,12 +62,13 @@ func DecodeIndex(encoded []byte, descriptor Descriptor) (*Index, error) {
 	firstKey, lastKey := input.readField(), input.readField()
 	x.Range = keys.Range{Start: firstKey, End: keys.MakeSuccessor(lastKey)}
 	x.blocks, x.separators, x.suffixes, x.filter = input.readField(), input.readField(), input.readField(), input.readField()
+	x.itemFilter, x.sortKeys = input.readField(), input.readField()
 	if len(input.data) > 0 {
 		x.DeletedBytes = int64(input.readVarint())
 	}
 	isValid := !input.hasFailed && len(input.data) == 0 && len(firstKey) >= MinKeyBytes && len(lastKey) >= MinKeyBytes &&
 		bytes.Equal(firstKey[:tableBytes], lastKey[:tableBytes]) && bytes.Compare(firstKey, lastKey) <= 0 &&
-		x.RowCount > 0 &&
+		x.RowCount > 0 && len(x.itemFilter)%filterLineBytes == 0 && x.sortKeys.isValid() &&
 		len(x.filter) > 0 && len(x.filter)%filterLineBytes == 0 && len(x.blocks) > 0 &&
 		areEndsAscending(x.blocks, blockEntryBytes, descriptor.BlockBytes) &&
 		areEndsAscending(x.separators, separatorEntryBytes, uint32(len(x.suffixes)))
@@ -88,16 +91,11 @@ func areEndsAscending(entries []byte, entryBytes int, lastEnd uint32) bool {
 	return len(entries) == 0 && previous == lastEnd
 }
 
-// MayContain returns false only if the extent has no row with that filter key.
-func (x *Index) MayContain(hash FilterHash) bool {
-	return !hash.isKnown || x.filter.mayContain(hash.hash)
-}
-
 // EstimateLargeRow returns the approximate stored size of the row of key if that is large, and otherwise usually 0. key
 // must be in Range.
 func (x *Index) EstimateLargeRow(key []byte) int64 {
-	isHuge := x.filter.mayContain(hashLargeRow(key, true))
-	if !isHuge && !x.filter.mayContain(hashLargeRow(key, false)) {
+	isHuge := x.filter.mayContain(hashLargeRow(key, true), filterProbeCount)
+	if !isHuge && !x.filter.mayContain(hashLargeRow(key, false), filterProbeCount) {
 		return 0
 	}
 	first, end := x.FindBlocks(keys.Range{Start: key})

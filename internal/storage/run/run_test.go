@@ -38,6 +38,7 @@ func buildExtent(seed uint64, rowCount int) (extent testExtent) {
 	extent.rows = slices.CompactFunc(extent.rows, func(a, b partition.Mutation) bool { return bytes.Equal(a.Key, b.Key) })
 	var builder Builder
 	builder.Reset(seed<<20, 16<<(seed%9))
+	builder.HasItemFilter = seed%2 == 1
 	for index := range extent.rows {
 		builder.AddRow(&extent.rows[index])
 	}
@@ -50,6 +51,11 @@ func (e *testExtent) getBlock(blockNumber int) []byte {
 	return e.data[e.index.GetBlockOffset(blockNumber):e.index.GetBlockOffset(blockNumber+1)]
 }
 
+func mayContain(index *Index, keyRange keys.Range) bool {
+	lookup := MakeLookup(keyRange)
+	return index.MatchLookup(&lookup) == MatchPossible
+}
+
 func TestEveryRowIsFoundInItsBlock(t *testing.T) {
 	var decoder BlockDecoder
 	for seed := range uint64(18) {
@@ -60,7 +66,7 @@ func TestEveryRowIsFoundInItsBlock(t *testing.T) {
 			rows, err := decoder.DecodeBlock(extent.index, first, extent.getBlock(first), Bounds{Start: expected.Key, IsOneKey: true})
 			testutil.RequireNoError(t, err)
 			if len(rows) != 1 || rows[0].Operation != expected.Operation || !bytes.Equal(rows[0].Value, expected.Value) ||
-				!extent.index.GetBlockRange(first).Contains(expected.Key) || !extent.index.MayContain(HashFilterKey(keyRange)) {
+				!extent.index.GetBlockRange(first).Contains(expected.Key) || !mayContain(extent.index, keyRange) {
 				t.Fatalf("seed %d: block %d with the range %v has %v, expected %v", seed, first, extent.index.GetBlockRange(first), rows, expected)
 			}
 		}
@@ -97,11 +103,11 @@ func TestFilterRejectsMostAbsentKeys(t *testing.T) {
 	makeKey := func(index int) []byte { return keys.AppendKeyPrefix(nil, 7, fmt.Sprint(index), keys.KindItem) }
 	var hashes []uint64
 	for index := range keyCount {
-		hashes = append(hashes, HashFilterKey(keys.Range{Start: makeKey(index)}).hash)
+		hashes = append(hashes, MakeLookup(keys.Range{Start: makeKey(index)}).hash)
 	}
-	index, passedCount := Index{filter: appendFilter(nil, hashes, 10)}, 0
+	index, passedCount := &Index{filter: appendFilter(nil, hashes, 10, filterProbeCount), sortKeys: sortKeyRanges{0, 0}}, 0
 	for absent := range keyCount {
-		if index.MayContain(HashFilterKey(keys.Range{Start: makeKey(keyCount + absent)})) {
+		if mayContain(index, keys.Range{Start: makeKey(keyCount + absent)}) {
 			passedCount++
 		}
 	}
@@ -149,7 +155,7 @@ func FuzzDecodeIndex(f *testing.F) {
 			index.GetBlockRange(blockNumber)
 		}
 		keyRange := index.Range.Intersect(keys.Range{Start: key, End: index.Range.End})
-		index.MayContain(HashFilterKey(keys.Range{Start: keyRange.Start}))
+		mayContain(index, keys.Range{Start: keyRange.Start})
 		if index.Range.IsEmpty() {
 			t.Fatalf("a valid index has the empty range %v", index.Range)
 		}

@@ -42,16 +42,17 @@ func (e *Engine) Commit(changes []engine.Change) error {
 
 func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err error) {
 	older := emptyVersion
-	isMerging := false
+	isMerging, hasItemFilter := false, false
 	e.mutex.Lock()
 	if p := e.partitions[change.Partition]; p != nil {
 		older, isMerging, written.chunkFile = p.current, len(p.merges) > 0, p.chunkFile
+		hasItemFilter = p.policy.needsItemFilter()
 	}
 	e.mutex.Unlock()
 	// Merges only move rows, so what older lacks stays absent until this change is installed.
 	written.isBase = change.IsChunk || len(older.runs) == 0 && !isMerging
 	// Most data compresses to about half.
-	plan := outputPlan{expectedBytes: int64(change.ByteCount) / 2, isBase: written.isBase}
+	plan := outputPlan{expectedBytes: int64(change.ByteCount) / 2, isBase: written.isBase, hasItemFilter: hasItemFilter}
 	if change.IsChunk && (change.IsCopying || written.chunkFile != nil) {
 		plan.appendTo = &written.chunkFile
 	}

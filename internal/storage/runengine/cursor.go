@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -45,6 +46,8 @@ type cursorPosition struct {
 	purpose   readPurpose
 	keyRange  keys.Range
 	isReverse bool
+	// absentItemCount is that of the partition if the query is of one item, and otherwise nil.
+	absentItemCount *atomic.Int64
 	// segments have not been opened.
 	segments []segment
 
@@ -99,14 +102,21 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 	}
 	e.mutex.Unlock()
 	defer e.releaseVersion(pinned)
-	hash := run.HashFilterKey(query.Range)
+	lookup := run.MakeLookup(query.Range)
 	for index := range pinned.runs {
 		segments := pinned.runs[index].findSegments(query.Range)
-		if !slices.ContainsFunc(segments, func(candidate segment) bool { return candidate.extent.index.MayContain(hash) }) {
+		match := matchSegments(segments, &lookup)
+		if match == run.MatchNoItem {
+			p.policy.absentItemCount.Add(1)
+		}
+		if match != run.MatchPossible {
 			continue
 		}
 		cursor := e.newCursor(partitionID, segments, query.Range, purpose)
 		cursor.isReverse = query.Reverse
+		if lookup.IsOneItem() {
+			cursor.absentItemCount = &p.policy.absentItemCount
+		}
 		cursor.pinned = pinned
 		pinned.referenceCount.Add(1)
 		cursors = append(cursors, cursor)
@@ -172,6 +182,9 @@ func (c *runCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error)
 		if len(rows) > 0 {
 			c.countDeletes(rows)
 			return rows, nil, nil
+		}
+		if c.absentItemCount != nil {
+			c.absentItemCount.Add(1)
 		}
 	}
 	return nil, nil, c.err

@@ -36,9 +36,10 @@ type mergeJob struct {
 	// input is pinned.
 	input *version
 	// remaining is the part of keyRange that no commit has deleted since the start. Engine.mutex guards it.
-	remaining   keys.RangeSet
-	isCancelled atomic.Bool
-	segments    []segment
+	remaining     keys.RangeSet
+	isCancelled   atomic.Bool
+	hasItemFilter bool
+	segments      []segment
 }
 
 func (j *mergeJob) recordDeletion(deleted keys.RangeSet) {
@@ -164,6 +165,7 @@ func (e *Engine) startMergeLocked(p *partitionState) *mergeJob {
 		p.policy.deletedRange = keys.Range{}
 	}
 	job := &mergeJob{mergePlan: plan, partition: p, input: p.current, remaining: keys.RangeSet{plan.keyRange}}
+	job.hasItemFilter = p.policy.needsItemFilter()
 	job.input.referenceCount.Add(1)
 	p.merges = append(p.merges, job)
 	return job
@@ -180,7 +182,9 @@ func (e *Engine) writeMerge(job *mergeJob, writer *extentWriter) error {
 			older = job.input.runs[index+1:]
 		}
 	}
-	err := writer.beginOutput(outputPlan{expectedBytes: job.outputBytes, isBase: job.lowSequence == baseSequence})
+	err := writer.beginOutput(outputPlan{
+		expectedBytes: job.outputBytes, isBase: job.lowSequence == baseSequence, hasItemFilter: job.hasItemFilter,
+	})
 	for err == nil {
 		var row *partition.Mutation
 		if row, err = merger.ExecuteRow(); row == nil {

@@ -1,6 +1,8 @@
 package runengine
 
 import (
+	"sync/atomic"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
@@ -26,6 +28,9 @@ const (
 	bytesPerQuery = 16 << 10
 	// eagerCommitCount is the number of commits for which enough queries select eagerRule.
 	eagerCommitCount = 4
+	// An item filter is worth its memory if it saves a disk read for each bytesPerAbsentItem of committed data. New extents
+	// then get one for itemFilterCommitCount commits.
+	bytesPerAbsentItem, itemFilterCommitCount = 4 << 10, 64
 	// deletedRatio is the part of the base run that deletes may hide before a merge frees it.
 	deletedRatio = 0.1
 	// maxMergeWidth bounds the read buffers of a merge.
@@ -39,6 +44,10 @@ type policyState struct {
 	// queryCount is the number of queries since the last commit.
 	queryCount       int
 	eagerCommitsLeft int
+	// absentItemCount is the number of disk reads since the last commit that item filters have saved, or could have.
+	// It needs no lock.
+	absentItemCount       atomic.Int64
+	itemFilterCommitsLeft int
 	// isCopying suspends merges into the base run, which would rewrite what the copy has just written.
 	isCopying bool
 	// lacksSpace lets a small merge precede the large one that has not fitted on the disk.
@@ -53,8 +62,14 @@ func (s *policyState) recordCommit(change *engine.Change) {
 		s.eagerCommitsLeft = eagerCommitCount
 	}
 	s.queryCount = 0
+	s.itemFilterCommitsLeft = max(s.itemFilterCommitsLeft-1, 0)
+	if s.absentItemCount.Swap(0)*bytesPerAbsentItem > int64(change.ByteCount) {
+		s.itemFilterCommitsLeft = itemFilterCommitCount
+	}
 	s.isCopying = change.IsCopying
 }
+
+func (s *policyState) needsItemFilter() bool { return s.itemFilterCommitsLeft > 0 }
 
 // mergePlan names the rows of keyRange in the runs whose sequence is in [lowSequence, highSequence].
 type mergePlan struct {

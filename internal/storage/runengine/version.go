@@ -105,6 +105,14 @@ func (r *sortedRun) findSegments(keyRange keys.Range) []segment {
 	return rest[:sort.Search(len(rest), func(index int) bool { return bytes.Compare(rest[index].Start, keyRange.End) >= 0 })]
 }
 
+// matchSegments returns the best match of any of segments.
+func matchSegments(segments []segment, lookup *run.Lookup) (best run.Match) {
+	for index := 0; index < len(segments) && best != run.MatchPossible; index++ {
+		best = max(best, segments[index].extent.index.MatchLookup(lookup))
+	}
+	return best
+}
+
 // reviewRow returns false for a delete that hides nothing in the older runs. deletedBytes estimates the large rows that
 // it hides.
 func reviewRow(row *partition.Mutation, older []sortedRun) (deletedBytes int64, isNeeded bool) {
@@ -112,9 +120,9 @@ func reviewRow(row *partition.Mutation, older []sortedRun) (deletedBytes int64, 
 		return 0, true
 	}
 	keyRange := keys.Range{Start: row.Key}
-	hash := run.HashFilterKey(keyRange)
+	lookup := run.MakeLookup(keyRange)
 	for index := range older {
-		if found := older[index].findSegments(keyRange); len(found) > 0 && found[0].extent.index.MayContain(hash) {
+		if found := older[index].findSegments(keyRange); matchSegments(found, &lookup) == run.MatchPossible {
 			deletedBytes += found[0].extent.index.EstimateLargeRow(row.Key)
 			isNeeded = true
 		}

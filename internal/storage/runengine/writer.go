@@ -45,8 +45,8 @@ type extentWriter struct {
 
 // outputPlan describes an output before its first row.
 type outputPlan struct {
-	expectedBytes int64
-	isBase        bool
+	expectedBytes         int64
+	isBase, hasItemFilter bool
 	// appendTo, if it is not nil, holds the file that the output continues, and receives the one in which it ends.
 	appendTo **dataFile
 }
@@ -128,6 +128,7 @@ func (w *extentWriter) beginExtent() error {
 	}
 	output.extentOffset = w.fileBytes + int64(len(w.buffer))
 	w.builder.Reset(e.lastSalt.Add(1<<20), e.options.Tuning.BlockBytes)
+	w.builder.HasItemFilter = output.hasItemFilter
 	return nil
 }
 

@@ -44,6 +44,15 @@ var _ = registerMutants([]mutant{
 	{name: "delete-dropped-by-commit", edits: []edit{{
 		enginePath + "commit.go", "reviewRow(&row, older.runs)", "reviewRow(&row, older.runs[:min(len(older.runs), 1)])",
 	}}},
+	{name: "sort-key-range-not-joined", test: "FuzzEveryItemMatches", testPackage: "storage/run", edits: []edit{{
+		"storage/run/sortkeys.go", "c.ranges[position-1].high = c.ranges[position].high", "",
+	}}},
+	{name: "sort-key-range-excludes-bound", edits: []edit{{
+		"storage/run/sortkeys.go", "bytes.Compare(last, low) >= 0", "bytes.Compare(last, low) > 0",
+	}}},
+	{name: "item-filter-lacks-key", edits: []edit{{
+		"storage/run/builder.go", "append(b.itemHashes, xxh3.Hash(key))", "append(b.itemHashes[:0], xxh3.Hash(key))",
+	}}},
 	{name: "merge-ignores-concurrent-deletion", edits: []edit{{
 		enginePath + "commit.go", "running.recordDeletion(deleted)", "_ = running",
 	}}},
