@@ -119,6 +119,9 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 	if connected == nil {
 		return o.connectTarget(target)
 	}
+	if connected.wouldIgnoreExpiry(o.request.Write) {
+		return true, o.makeError(ErrConditionFailed, kv.ErrExpiryUnsupported.Error())
+	}
 	if o.isLimited() && connected.limiter.isActive.Load() && !o.retry.IsUncertain() {
 		return o.sendWithSlot(target, connected, now)
 	}

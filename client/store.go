@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"slices"
+	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -16,6 +16,8 @@ type Item struct {
 	Value   []byte
 	// Version rises with each write of the item. It is 0 if the item is absent.
 	Version uint64
+	// ExpireTime is zero if the item never expires.
+	ExpireTime time.Time
 }
 
 // Exists reports whether the item is present.
@@ -32,7 +34,8 @@ func (c *Client) Get(ctx context.Context, partitionKey, sortKey string) (Item, e
 	if err := o.executeAttempts(ctx); err != nil {
 		return Item{}, err
 	}
-	return Item{SortKey: sortKey, Value: slices.Clip(o.item.Value), Version: o.item.Version}, nil
+	o.item.SortKey = sortKey
+	return ConvertItem(&o.item), nil
 }
 
 // ScanOptions selects a range of sort keys. The zero value selects all of them.
@@ -69,7 +72,7 @@ func (c *Client) Scan(ctx context.Context, partitionKey string, options ScanOpti
 	}
 	page := Page{Items: make([]Item, len(o.response.Scan.GetItems())), NextPageToken: o.response.Scan.GetNextPageToken()}
 	for index, item := range o.response.Scan.GetItems() {
-		page.Items[index] = Item{SortKey: item.SortKey, Value: slices.Clip(item.Value), Version: item.Version}
+		page.Items[index] = ConvertItem(item)
 	}
 	return page, nil
 }
@@ -116,9 +119,10 @@ type Mutation struct {
 	sortKey string
 	value   []byte
 	delta   int64
+	expiry  *mutationExpiry
 }
 
-// Put returns a mutation that stores value.
+// Put returns a mutation that stores value, with the table's default time to live.
 func Put(sortKey string, value []byte) Mutation {
 	return Mutation{kind: putMutation, sortKey: sortKey, value: value}
 }
@@ -127,6 +131,7 @@ func Put(sortKey string, value []byte) Mutation {
 func Delete(sortKey string) Mutation { return Mutation{kind: deleteMutation, sortKey: sortKey} }
 
 // Increment returns a mutation that adds delta to a counter: an item whose value is a decimal int64. An absent item is 0.
+// A counter keeps its expiry time.
 func Increment(sortKey string, delta int64) Mutation {
 	return Mutation{kind: incrementMutation, sortKey: sortKey, delta: delta}
 }
@@ -224,6 +229,9 @@ func (m *inlineMutations) encodeMutations(mutations []Mutation) []*keelsonv1.Mut
 			slot.message.Operation = &keelsonv1.Mutation_Delete{Delete: &keelsonv1.Delete{SortKey: mutation.sortKey}}
 		case incrementMutation:
 			slot.message.Operation = &keelsonv1.Mutation_Increment{Increment: &keelsonv1.Increment{SortKey: mutation.sortKey, Delta: mutation.delta}}
+		}
+		if mutation.expiry != nil {
+			mutation.expiry.addToMessage(&slot.message)
 		}
 		pointers = append(pointers, &slot.message)
 	}

@@ -129,8 +129,9 @@ func (s *StepContext) Delete() {
 // changes before the step commits, the handler runs again.
 func (s *StepContext) GetItem(sortKey string) (client.Item, error) {
 	result, err := s.execution.readItems(&keelsonv1.ItemRead{Get: &keelsonv1.GetRequest{SortKey: sortKey}})
-	item := result.GetGet().GetItem()
-	return client.Item{SortKey: sortKey, Value: item.GetValue(), Version: item.GetVersion()}, err
+	item := client.ConvertItem(result.GetGet().GetItem())
+	item.SortKey = sortKey
+	return item, err
 }
 
 // ScanItems reads one page of items, like GetItem.
@@ -143,7 +144,7 @@ func (s *StepContext) ScanItems(options client.ScanOptions) (client.Page, error)
 	}})
 	page := client.Page{NextPageToken: result.GetScan().GetNextPageToken()}
 	for _, item := range result.GetScan().GetItems() {
-		page.Items = append(page.Items, client.Item{SortKey: item.SortKey, Value: item.Value, Version: item.Version})
+		page.Items = append(page.Items, client.ConvertItem(item))
 	}
 	return page, err
 }

@@ -305,7 +305,7 @@ func (f *fixture) scanItems(key *keyHistory) (items []item, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		items = append(items, item(found))
+		items = append(items, item{found.SortKey, found.Value, found.Version})
 	}
 	return items, nil
 }

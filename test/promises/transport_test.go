@@ -39,7 +39,7 @@ func executeNative(ctx context.Context, table *client.Client, method string, bod
 	case methodGet:
 		found, err := table.Get(ctx, body.PartitionKey, body.SortKey)
 		if found.Exists() {
-			response.Item = item(found)
+			response.Item = item{found.SortKey, found.Value, found.Version}
 		}
 		return response, err
 	case methodScan:
@@ -47,7 +47,7 @@ func executeNative(ctx context.Context, table *client.Client, method string, bod
 			StartKey: body.StartKey, EndKey: body.EndKey, Reverse: body.Reverse, Limit: body.Limit, PageToken: body.PageToken,
 		})
 		for _, found := range page.Items {
-			response.Items = append(response.Items, item(found))
+			response.Items = append(response.Items, item{found.SortKey, found.Value, found.Version})
 		}
 		response.NextPageToken = page.NextPageToken
 		return response, err

@@ -31,15 +31,17 @@ type Clock struct {
 	// presentOffset is the present time minus the monotonic time, or 0. It counts only while hasGap is true.
 	presentOffset id.Time
 	// wire.ClusterTime describes the other fields.
-	revision     uint64
-	hasGap       bool
-	suspectedLag id.Time
+	revision                  uint64
+	hasGap                    bool
+	suspectedLag              id.Time
+	unsettledStep, settleTime id.Time
 }
 
 func decodeClock(now time.Duration, reading *wire.ClusterTime) *Clock {
 	clock := &Clock{
 		offset: id.Time(reading.Time) - ConvertDuration(now), revision: reading.Revision,
 		hasGap: reading.HasGap, suspectedLag: id.Time(reading.SuspectedLag),
+		unsettledStep: id.Time(reading.UnsettledStep), settleTime: id.Time(reading.SettleTime),
 	}
 	if reading.PresentTime != 0 {
 		clock.presentOffset = id.Time(reading.PresentTime) - ConvertDuration(now)
@@ -87,6 +89,7 @@ func (c *Clock) EncodeReading(now time.Duration) *wire.ClusterTime {
 	}
 	reading := &wire.ClusterTime{
 		Time: int64(c.GetTime(now)), Revision: c.revision, HasGap: c.hasGap, SuspectedLag: int64(c.suspectedLag),
+		UnsettledStep: int64(c.unsettledStep), SettleTime: int64(c.settleTime),
 	}
 	if gap := c.GetUnacceptedGap(); gap > 0 {
 		reading.PresentTime = reading.Time + int64(gap)

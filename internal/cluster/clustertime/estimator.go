@@ -135,6 +135,7 @@ func (e *Estimator) adoptClock(now time.Duration, reported *Clock) {
 	switch {
 	case e.clock == nil, e.clock.hasGap && reported.revision > e.clock.revision:
 		e.clock = &Clock{offset: reported.offset, presentOffset: reported.presentOffset, revision: reported.revision, hasGap: true}
+		e.clock.unsettledStep, e.clock.settleTime = reported.unsettledStep, reported.settleTime
 		e.resumedOffset = reported.offset
 	case reported.revision > e.clock.revision:
 		// The step that the node has seen was never committed.
@@ -193,7 +194,7 @@ func (e *Estimator) UpdateClock(now time.Duration, nodes []id.Node, hasTables bo
 	case !found:
 	case e.clock == nil:
 		if e.mayStartFromWallClocks(now, hasTables) {
-			e.clock = &Clock{offset: median.lower}
+			e.startClock(now, median)
 			e.firstMedian = &sample{median, now}
 		}
 	case e.correctsFirstMedian(now, median):
@@ -254,6 +255,7 @@ func (e *Estimator) followMedian(now, elapsed time.Duration, median interval) {
 		// The samples are too imprecise to confirm or to refute the step.
 	case median.isNear(clock.offset):
 		e.pending = nil
+		e.settleStep(now)
 		limit := ConvertDuration(min(elapsed, sampleLifetime) / slewDivisor)
 		clock.offset = clampOffset(target, clock.offset-limit, clock.offset+limit)
 	case e.pending == nil || !median.isNear(e.pending.offset):
@@ -261,7 +263,7 @@ func (e *Estimator) followMedian(now, elapsed time.Duration, median interval) {
 	default:
 		e.pending.offset = clampOffset(e.pending.offset, median.lower, median.upper)
 		if now-e.pending.startTime >= e.stepDelay {
-			e.applyStep(median)
+			e.addUnsettledStep(now, e.applyStep(median))
 		}
 	}
 }
@@ -274,6 +276,7 @@ func (e *Estimator) applyStep(median interval) id.Time {
 		target = e.pending.offset
 	}
 	e.clock = &Clock{offset: clampOffset(target, median.lower, median.upper), revision: previous.revision + 1}
+	e.clock.unsettledStep, e.clock.settleTime = previous.unsettledStep, previous.settleTime
 	e.pending = nil
 	e.isConfirmed = true
 	return e.clock.offset - previous.offset
@@ -287,9 +290,11 @@ func (e *Estimator) AcceptStep(now time.Duration, nodes []id.Node) (step id.Time
 		return 0, false
 	}
 	if e.clock == nil {
-		e.clock = &Clock{offset: median.lower}
+		e.startClock(now, median)
 	}
-	return e.applyStep(median), true
+	step = e.applyStep(median)
+	e.addUnsettledStep(now, step)
+	return step, true
 }
 
 // GetPendingStep returns the median minus the cluster's time while a step waits for the step delay, and otherwise 0.

@@ -75,7 +75,7 @@ func (s *Service) finishStep(step *task, result *keelsonv1.TaskResult) {
 		return
 	}
 	var failure *wire.Response
-	if step.reads != nil && step.reads.IsStale() {
+	if step.reads != nil && step.reads.IsStale(workflow.primary.Primary) {
 		// The work stays queued, so the step runs again.
 		s.stats.Conflicts++
 		if step.call != nil {

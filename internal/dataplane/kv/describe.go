@@ -22,7 +22,7 @@ func DescribeMutation(index uint64, mutation partition.Mutation) *keelsonv1.Suff
 	change.PartitionKey = partitionKey
 	change.SortKey = sortKey
 	if mutation.Operation == partition.OperationPut {
-		change.Value, _ = decodeItem(mutation.Value)
+		_, change.Value = partition.DecodeItem(mutation.Value)
 	}
 	return change
 }

@@ -3,7 +3,6 @@ package kv
 import (
 	"cmp"
 	"encoding/base64"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -11,13 +10,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
-
-// A stored item is its version, big-endian, followed by its value.
-const versionBytes = 8
-
-func decodeItem(stored []byte) (value []byte, version uint64) {
-	return stored[versionBytes:], binary.BigEndian.Uint64(stored)
-}
 
 // makeItemKey returns the storage key of an item. It is valid until the next call.
 func (s *Service) makeItemKey(table id.Table, partitionKey, sortKey string) []byte {
@@ -45,6 +37,9 @@ type pageBuffer struct {
 	// If maxHeldBytes is not 0, a page that exceeds it is abandoned, and isOversized is set.
 	maxHeldBytes int
 	isOversized  bool
+	// Unless expiring is nil, the page omits the items for which ExpireItem is true there, and sets hasExpiredItem.
+	expiring                           partition.Primary
+	stopsAtExpiredItem, hasExpiredItem bool
 	// spare may be nil.
 	spare *partition.SpareBuffer
 	visit func(key, stored []byte) bool
@@ -61,7 +56,7 @@ func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *
 	p.sortKeys = p.sortKeys[:0]
 	p.values = p.values[:0]
 	p.ends = p.ends[:0]
-	p.isOversized = false
+	p.isOversized, p.hasExpiredItem = false, false
 	if err := p.setBounds(request); err != nil {
 		return false, err
 	}
@@ -94,7 +89,11 @@ func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *
 
 func (p *pageBuffer) addRow(key, stored []byte) (hasRoom bool) {
 	sortKey := key[len(p.prefix):]
-	value, version := decodeItem(stored)
+	header, value := partition.DecodeItem(stored)
+	if p.expiring != nil && ExpireItem(p.expiring, header) {
+		p.hasExpiredItem = true
+		return !p.stopsAtExpiredItem
+	}
 	if len(p.items) == p.limit || len(p.sortKeys)+len(p.values)+len(sortKey)+len(value) > MaxScanBytes {
 		p.nextKey = append(p.nextKey, key...)
 		return false
@@ -105,7 +104,7 @@ func (p *pageBuffer) addRow(key, stored []byte) (hasRoom bool) {
 	}
 	p.sortKeys = append(p.sortKeys, sortKey...)
 	p.values = append(partition.GrowBuffer(p.values, len(value), MaxScanBytes, p.spare), value...)
-	p.items = append(p.items, keelsonv1.Item{Version: version})
+	p.items = append(p.items, keelsonv1.Item{Version: header.Version, ExpireTime: EncodeExpireTime(header)})
 	p.ends = append(p.ends, itemEnd{len(p.sortKeys), len(p.values)})
 	return true
 }

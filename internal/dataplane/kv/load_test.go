@@ -40,7 +40,7 @@ func TestColdConditionsAndIncrementsPinNoLargeValue(t *testing.T) {
 	p.service.HandleWrite(meter, request, func(response *wire.Response) { counters = response.GetWrite().GetCounters() })
 	p.Commit()
 	testutil.RequireEqual(t, fmt.Sprint(counters), "[42]")
-	testutil.RequireValue(t, "the size of the largest value", meter.maxValueBytes, versionBytes+len("41"))
+	testutil.RequireValue(t, "the size of the largest value", meter.maxValueBytes, len(partition.ItemHeader{}.AppendTo(nil))+len("41"))
 
 	request = p.makeRequest(makePut("other", ""))
 	request.Write.Conditions = conditions
@@ -87,8 +87,8 @@ func TestReadSetIsStaleOnlyAfterWriteToWhatItCovered(t *testing.T) {
 			testutil.RequireNoError(t, err)
 			p.service.ReadItem(p, reads, "z")
 			p.sendWrite(p.makeRequest(makePut(sortKey, "changed")), false)
-			if expected := index < len(test.stale); reads.IsStale() != expected {
-				t.Errorf("scan {%v}: stale = %v after a write to %q, expected %v", test.scan, reads.IsStale(), sortKey, expected)
+			if expected := index < len(test.stale); reads.IsStale(p) != expected {
+				t.Errorf("scan {%v}: stale = %v after a write to %q, expected %v", test.scan, reads.IsStale(p), sortKey, expected)
 			}
 			p.service.CloseReadSet(reads)
 			testutil.RequireValue(t, "the number of open read sets", len(p.service.readSets), 0)

@@ -29,7 +29,8 @@ type pendingRead struct {
 	get  *keelsonv1.GetRequest
 	scan *keelsonv1.ScanRequest
 
-	isConfirming, isLoading bool
+	// isLoading is also true during the wait for an expiry entry, of which a read has at most one.
+	isConfirming, isLoading, hasAwaitedExpiry bool
 	// hasResult is true once response is final.
 	hasResult   bool
 	response    wire.Response
@@ -132,6 +133,14 @@ func (r *pendingRead) readItem() (isLoaded bool) {
 	if !isLoaded || r.isConfirming && len(stored) > maxHeldValueBytes {
 		return isLoaded
 	}
+	var header partition.ItemHeader
+	if found {
+		header, stored = partition.DecodeItem(stored)
+	}
+	if !r.hasAwaitedExpiry && ExpireItem(r.primary, header) {
+		r.awaitExpiry()
+		return true
+	}
 	r.hasResult = true
 	r.response.Get = &r.getResponse
 	if found {
@@ -140,7 +149,7 @@ func (r *pendingRead) readItem() (isLoaded bool) {
 			stored = r.value
 		}
 		r.item.SortKey = r.get.SortKey
-		r.item.Value, r.item.Version = decodeItem(stored)
+		r.item.Value, r.item.Version, r.item.ExpireTime = stored, header.Version, EncodeExpireTime(header)
 		r.getResponse.Item = &r.item
 	}
 	return true
@@ -151,7 +160,15 @@ func (r *pendingRead) readPage() (isLoaded bool) {
 	if r.isConfirming {
 		r.page.maxHeldBytes, r.page.spare = maxHeldPageBytes, nil
 	}
+	if !r.hasAwaitedExpiry {
+		r.page.expiring, r.page.stopsAtExpiredItem = r.primary, true
+	}
 	isLoaded, err := r.page.readPage(r.primary.GetCommitted(), r.primary.GetID().GetTable(), r.scan)
+	if r.page.expiring = nil; r.page.hasExpiredItem {
+		r.dropLargePage()
+		r.awaitExpiry()
+		return true
+	}
 	if err != nil {
 		r.setError(wire.Code_CODE_INVALID_ARGUMENT, err.Error())
 		return true
@@ -161,6 +178,18 @@ func (r *pendingRead) readPage() (isLoaded bool) {
 	}
 	r.response.Scan = &r.page.response
 	return isLoaded
+}
+
+// awaitExpiry reads again once the entry of ExpireItem is applied.
+func (r *pendingRead) awaitExpiry() {
+	r.isLoading, r.hasAwaitedExpiry = true, true
+	r.primary.AddBarrier(func(succeeded bool) {
+		if succeeded {
+			r.finishLoad(nil)
+		} else {
+			r.finishLoad(partition.ErrPrimaryStopped)
+		}
+	})
 }
 
 func (r *pendingRead) dropLargePage() {

@@ -16,6 +16,8 @@ type ReadSet struct {
 	owner   readSetOwner
 	ranges  []keys.Range
 	isStale bool
+	// firstExpiring is the item with the earliest expiry time that was read.
+	firstExpiring partition.ItemHeader
 }
 
 type readSetOwner struct {
@@ -41,28 +43,45 @@ func (s *Service) CloseReadSet(set *ReadSet) {
 // CountReads returns the number of gets and scans in the set.
 func (r *ReadSet) CountReads() int { return len(r.ranges) }
 
-// IsStale reports whether a write has been evaluated for a key after a read of the set covered that key.
-func (r *ReadSet) IsStale() bool { return r.isStale }
+// IsStale reports whether a write has been evaluated for a key after a read of the set covered that key, or an item that
+// was read has expired since.
+func (r *ReadSet) IsStale(primary partition.Primary) bool {
+	return r.isStale || primary.GetHorizon().CoversItem(r.firstExpiring)
+}
+
+func (r *ReadSet) addItem(item *keelsonv1.Item) {
+	if item.ExpireTime == nil {
+		return
+	}
+	if expireTime := id.Time(item.ExpireTime.AsTime().UnixMicro()); r.firstExpiring.ExpireTime == 0 || expireTime < r.firstExpiring.ExpireTime {
+		r.firstExpiring = partition.ItemHeader{Version: item.Version, ExpireTime: expireTime}
+	}
+}
 
 // ReadItem returns a copy of an item, or nil if it is absent, and adds the read to set.
-func (s *Service) ReadItem(reader partition.Reader, set *ReadSet, sortKey string) (item *keelsonv1.Item, isLoaded bool) {
+func (s *Service) ReadItem(primary partition.Primary, set *ReadSet, sortKey string) (item *keelsonv1.Item, isLoaded bool) {
 	key := s.makeItemKey(set.owner.table, set.owner.partitionKey, sortKey)
-	stored, found, isLoaded := reader.TryGet(key, nil)
+	stored, found, isLoaded := primary.TryGet(key, nil)
 	if isLoaded {
 		set.ranges = append(set.ranges, keys.Range{Start: bytes.Clone(key), End: keys.MakeSuccessor(key)})
 	}
 	if !found {
 		return nil, isLoaded
 	}
-	value, version := decodeItem(stored)
-	return &keelsonv1.Item{SortKey: sortKey, Value: bytes.Clone(value), Version: version}, true
+	header, value := partition.DecodeItem(stored)
+	if ExpireItem(primary, header) {
+		return nil, true
+	}
+	item = &keelsonv1.Item{SortKey: sortKey, Value: bytes.Clone(value), Version: header.Version, ExpireTime: EncodeExpireTime(header)}
+	set.addItem(item)
+	return item, true
 }
 
 // ScanItems returns one page for a validated request, and adds the read to set. An error is a malformed page token.
 // The page is valid until ReleasePage.
-func (s *Service) ScanItems(reader partition.Reader, set *ReadSet, request *keelsonv1.ScanRequest) (response *keelsonv1.ScanResponse, isLoaded bool, err error) {
-	page := &pageBuffer{spare: &s.spareValues}
-	isLoaded, err = page.readPage(reader, set.owner.table, request)
+func (s *Service) ScanItems(primary partition.Primary, set *ReadSet, request *keelsonv1.ScanRequest) (response *keelsonv1.ScanResponse, isLoaded bool, err error) {
+	page := &pageBuffer{spare: &s.spareValues, expiring: primary}
+	isLoaded, err = page.readPage(primary, set.owner.table, request)
 	s.lentValues = page.values
 	if err != nil || !isLoaded {
 		s.ReleasePage()
@@ -73,6 +92,9 @@ func (s *Service) ScanItems(reader partition.Reader, set *ReadSet, request *keel
 		covered = partition.ClipAfter(covered, page.nextKey, request.Reverse)
 	}
 	set.ranges = append(set.ranges, covered)
+	for _, item := range page.response.Items {
+		set.addItem(item)
+	}
 	return &page.response, true, nil
 }
 

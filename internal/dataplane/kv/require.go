@@ -54,18 +54,25 @@ func (s *Service) RequireChanges(primary partition.Primary, partitionKey string,
 	return areLoaded
 }
 
-// summarizeItem keeps what conditions and increments need: the version, and the value only if it is a counter.
+// summarizeItem keeps what conditions and increments need: the header, and the value only if it is a counter.
 func summarizeItem(stored []byte) []byte {
-	summary := append([]byte(nil), stored[:versionBytes]...)
-	if counter, err := strconv.ParseInt(string(stored[versionBytes:]), 10, 64); err == nil {
+	header, value := partition.DecodeItem(stored)
+	summary := header.AppendTo(nil)
+	if counter, err := strconv.ParseInt(string(value), 10, 64); err == nil {
 		summary = strconv.AppendInt(summary, counter, 10)
 	}
 	return summary
 }
 
-// getItemSummary reads an item that RequireChanges has named.
-func getItemSummary(reader partition.Reader, key []byte) (stored []byte, found bool) {
-	stored, found, isLoaded := reader.TryGet(key, summarizeItem)
+// getItemSummary reads an item that RequireChanges has named. An absent or expired item has version 0.
+func getItemSummary(primary partition.Primary, key []byte) (header partition.ItemHeader, value []byte) {
+	stored, found, isLoaded := primary.TryGet(key, summarizeItem)
 	partition.AssertLoaded(isLoaded)
-	return stored, found
+	if found {
+		header, value = partition.DecodeItem(stored)
+	}
+	if ExpireItem(primary, header) {
+		return partition.ItemHeader{}, nil
+	}
+	return header, value
 }

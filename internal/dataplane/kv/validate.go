@@ -93,7 +93,7 @@ func ValidateChanges(conditions []*keelsonv1.Condition, mutations []*keelsonv1.M
 		}
 		sortKey := getSortKey(mutation)
 		value := mutation.GetPut().GetValue()
-		if err := errors.Join(ValidateKey("sort key", sortKey), ValidateValue("value", value)); err != nil {
+		if err := errors.Join(ValidateKey("sort key", sortKey), ValidateValue("value", value), validateExpiry(mutation)); err != nil {
 			return fmt.Errorf("mutation %d: %w", index, err)
 		}
 		totalBytes += len(sortKey) + len(value)

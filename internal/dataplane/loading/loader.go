@@ -30,9 +30,10 @@ type Host interface {
 
 // Loader is the partition.Reader of one primary's applied data.
 type Loader struct {
-	cache  partition.Cache
-	host   Host
-	budget *Budget
+	cache   partition.Cache
+	host    Host
+	budget  *Budget
+	horizon partition.Horizon
 
 	// misses and missError come from the reads since the last LoadMisses or DiscardMisses.
 	misses    []partition.Query
@@ -67,6 +68,14 @@ func (l *Loader) TryGet(key []byte, summarize partition.Summarizer) (value []byt
 		l.missError = err
 		return nil, false, false
 	}
+	value, found, isLoaded = l.getRow(key, summarize)
+	if found && l.horizon.CoversRow(key, value) {
+		return nil, false, isLoaded
+	}
+	return value, found, isLoaded
+}
+
+func (l *Loader) getRow(key []byte, summarize partition.Summarizer) (value []byte, found, isLoaded bool) {
 	if l.current != nil {
 		if row := l.rows[string(key)]; row != nil && row.canServe(summarize) {
 			return row.value, row.found, true
@@ -89,6 +98,9 @@ func (l *Loader) TryScan(query partition.Query, visit func(key, value []byte) bo
 	if err := l.host.CheckIntact(query.Start, query.End); err != nil {
 		l.missError = err
 		return false
+	}
+	if len(l.horizon) > 0 {
+		visit = skipCoveredRows(l.horizon, visit)
 	}
 	pinned := l.findRange(&query)
 	if pinned == nil && l.cache.Scan(query.Range, query.Reverse, visit) {

@@ -162,6 +162,8 @@ func ClipAfter(keyRange keys.Range, key []byte, reverse bool) keys.Range {
 
 // Cache is the part of a partition's applied data that a Store has in memory. No method waits for a disk. Rows leave
 // the cache only in AddRow, AddRange and the writes of the Store, which also end the validity of returned keys and values.
+//
+// Get and Scan may return items that the Horizon of the saved progress covers. A Read omits them.
 type Cache interface {
 	Get(key []byte) (value []byte, found, isCached bool)
 	// Scan visits the rows of keyRange until visit returns false. It returns false if it reaches a part that is not cached.

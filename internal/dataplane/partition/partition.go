@@ -86,6 +86,15 @@ type Primary interface {
 	GetPresentTime() id.Time
 	// GetTimeUncertainty returns by how much GetTime may turn out to be behind, or 0 if nothing suggests that it is.
 	GetTimeUncertainty() id.Time
+	// GetExpiryTime returns the time by which items expire: the earliest that may be the right one, or 0.
+	GetExpiryTime() id.Time
+	// GetLifetimeStart returns the time at which a new time to live starts: the latest that may be the right one.
+	GetLifetimeStart() id.Time
+	// GetHorizon includes uncommitted entries. A Reader omits only the items that applied entries cover.
+	GetHorizon() Horizon
+	// ProposeExpiry appends an entry that deletes the items with an expiry time up to expiryTime, which is positive. It
+	// may be called during a scan, and after a miss.
+	ProposeExpiry(expiryTime id.Time)
 	// Propose appends batch to the log and takes ownership of it. done, which may be nil, runs after the batch has
 	// committed and is applied. Completions of Propose run in log order.
 	Propose(batch Batch, done Completion)

@@ -17,6 +17,9 @@ func validateEntry(entry *wire.Entry) error {
 	if entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE {
 		return partition.Batch(entry.Payload).ValidateMutations()
 	}
+	if entry.Kind == wire.EntryKind_ENTRY_KIND_EXPIRY {
+		return partition.ValidateExpiryEntry(entry.Payload)
+	}
 	if _, isKnown := wire.EntryKind_name[int32(entry.Kind)]; !isKnown {
 		return fmt.Errorf("unknown kind %d of the entry at index %d", entry.Kind, entry.Index)
 	}

@@ -64,6 +64,8 @@ type Primary struct {
 	overlay      overlay
 	clock        primaryClock
 	scrubVote    *scrubVote
+	// proposedHorizon is nil until the term has an expiry entry.
+	proposedHorizon partition.Horizon
 	// discardIndex is the latest entry that deletes damaged ranges.
 	discardIndex     id.Index
 	isLoadingDiscard bool
@@ -88,6 +90,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 		},
 	}
 	r.primary = p
+	p.loader.SetHorizon(r.progress.ExpiryHorizon)
 	p.updateMembers()
 	p.appendEntry(wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE, mustMarshal(p.configuration))
 }

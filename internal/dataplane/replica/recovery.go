@@ -139,7 +139,7 @@ func (r *replica) recoverState(lost keys.RangeSet) error {
 	case saved != nil && saved.CopyEpoch == r.copyEpoch:
 		r.progress = wire.Progress{
 			CopyEpoch: saved.CopyEpoch, AppliedIndex: saved.AppliedIndex, CopyCursor: saved.CopyCursor, CopyIndex: saved.CopyIndex,
-			CopiedBytes: saved.CopiedBytes, ScrubCursor: saved.ScrubCursor,
+			CopiedBytes: saved.CopiedBytes, ScrubCursor: saved.ScrubCursor, ExpiryHorizon: saved.ExpiryHorizon,
 		}
 		r.restoreDamage(saved)
 	case saved.GetCopyEpoch() > r.copyEpoch:

@@ -330,6 +330,8 @@ func (r *replica) applyEntry(entry *wire.Entry) {
 		batch = entry.Payload
 	case wire.EntryKind_ENTRY_KIND_SCRUB:
 		r.scrubRange(entry)
+	case wire.EntryKind_ENTRY_KIND_EXPIRY:
+		r.applyExpiry(entry)
 	case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE:
 		r.fetcher.resetBackoff()
 	case wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -60,6 +61,10 @@ func (c *adminCall) acceptSettings(settings *keelsonv1.TableSettings, version id
 	if proto.Size(settings) > 0 && version < id.ClusterVersion3 {
 		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 			"table settings need cluster version 3, but it is %d; run `keelson cluster finalize-upgrade`", version)
+		return false
+	}
+	if err := kv.ValidateTTL("default_ttl", settings.GetDefaultTtl()); err != nil {
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return false
 	}
 	return true

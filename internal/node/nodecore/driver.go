@@ -127,6 +127,7 @@ type Database interface {
 	Flush() error
 	// RebalanceMemory adapts the caches to the data, and returns its size on disk.
 	RebalanceMemory() (diskBytes uint64)
+	ListExpiringPartitions(expiryTime id.Time) []id.Partition
 	// MeasureQuarantine and DeleteQuarantine concern the files that damage has set aside. They do not block.
 	MeasureQuarantine() (sizeBytes uint64, exists bool)
 	DeleteQuarantine()

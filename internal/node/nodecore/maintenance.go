@@ -36,6 +36,7 @@ func (n *Node) measureStore() error {
 // freeSpace is a task of QueueCleanup, because a checkpoint blocks QueueMaintenance while the disk is full.
 func (n *Node) freeSpace() error {
 	n.driver.ScheduleTask(QueueCleanup, maintenanceInterval, n.freeSpace)
+	n.expireItems()
 	for _, s := range n.shards {
 		for hasMore := true; hasMore; {
 			s.runAction(func() { hasMore = s.store.ContinueCleanup() })

@@ -69,6 +69,10 @@ func appendItem(buffer []byte, item *keelsonv1.Item) []byte {
 	if item.Version != 0 {
 		buffer = append(strconv.AppendUint(append(appendName(buffer, "version"), '"'), item.Version, 10), '"')
 	}
+	if item.ExpireTime != nil {
+		quoted, _ := protojson.Marshal(item.ExpireTime) // A stored time is valid.
+		buffer = append(appendName(buffer, "expireTime"), quoted...)
+	}
 	return append(buffer, '}')
 }
 

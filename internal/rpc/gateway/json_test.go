@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
@@ -41,6 +42,9 @@ func FuzzJSONItems(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string, value []byte, version uint64) {
 		text = strings.ToValidUTF8(text, "?")
 		item := &keelsonv1.Item{SortKey: text, Value: value, Version: version}
+		if version != 0 {
+			item.ExpireTime = &timestamppb.Timestamp{Seconds: int64(version >> 32), Nanos: int32(version%1e6) * 1000}
+		}
 		for _, message := range []proto.Message{
 			&keelsonv1.GetResponse{}, &keelsonv1.GetResponse{Item: item},
 			&keelsonv1.ScanResponse{NextPageToken: text}, &keelsonv1.ScanResponse{Items: []*keelsonv1.Item{item, item}, NextPageToken: text},
@@ -56,7 +60,7 @@ func FuzzJSONItems(f *testing.F) {
 }
 
 func TestJSONEncoderCoversAllFields(t *testing.T) {
-	for message, fieldCount := range map[proto.Message]int{&keelsonv1.Item{}: 3, &keelsonv1.GetResponse{}: 1, &keelsonv1.ScanResponse{}: 2} {
+	for message, fieldCount := range map[proto.Message]int{&keelsonv1.Item{}: 4, &keelsonv1.GetResponse{}: 1, &keelsonv1.ScanResponse{}: 2} {
 		if descriptor := message.ProtoReflect().Descriptor(); descriptor.Fields().Len() != fieldCount {
 			t.Errorf("%s has %d fields, and jsonCodec encodes %d", descriptor.Name(), descriptor.Fields().Len(), fieldCount)
 		}

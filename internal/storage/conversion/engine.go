@@ -278,6 +278,14 @@ func (e *Engine) IsCongested() (isCongested bool) {
 	return isCongested
 }
 
+// ListExpiringPartitions implements engine.Engine.
+func (e *Engine) ListExpiringPartitions(expiryTime id.Time) (partitionIDs []id.Partition) {
+	e.visitEngines(func(part engine.Engine) {
+		partitionIDs = append(partitionIDs, part.ListExpiringPartitions(expiryTime)...)
+	})
+	return partitionIDs
+}
+
 // AreReadsStalled implements engine.Engine.
 func (e *Engine) AreReadsStalled(timeout time.Duration) (isStalled bool) {
 	e.visitEngines(func(part engine.Engine) { isStalled = isStalled || part.AreReadsStalled(timeout) })

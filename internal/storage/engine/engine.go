@@ -57,6 +57,9 @@ type Engine interface {
 	// ReleaseDamage reports that the durable progress records account for the DamageLog up to sequence, so that the next
 	// process need not see that damage again. isRepaired adds that the quarantined files are no longer needed.
 	ReleaseDamage(sequence uint64, isRepaired bool)
+	// ListExpiringPartitions returns, in order, the partitions whose files hold items that have expired at expiryTime, and
+	// that the horizon of their progress does not cover yet. Cursors may yield the items that it covers as deletes.
+	ListExpiringPartitions(expiryTime id.Time) []id.Partition
 	// MeasureQuarantine returns the size of the files that damage has set aside.
 	MeasureQuarantine() (sizeBytes uint64, exists bool)
 	// DeleteQuarantine starts the deletion of those files, whether or not the damage is repaired.

@@ -159,6 +159,9 @@ func (e *Engine) RunMaintenance() (hasWorked, isPending bool, err error) { retur
 // IsCongested implements engine.Engine. A backlog reaches the caller as a Commit that blocks.
 func (e *Engine) IsCongested() bool { return false }
 
+// ListExpiringPartitions implements engine.Engine. An item with an expiry time stays here only until its conversion.
+func (e *Engine) ListExpiringPartitions(id.Time) []id.Partition { return nil }
+
 // AreReadsStalled implements engine.Engine.
 func (e *Engine) AreReadsStalled(timeout time.Duration) bool { return e.reads.IsStalled(timeout) }
 

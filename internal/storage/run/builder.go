@@ -45,6 +45,9 @@ type Builder struct {
 
 	filterHashes, itemHashes []uint64
 	sortKeys                 sortKeyCollector
+	// payloadBytes is the size of the rows of the finished blocks before compression.
+	payloadBytes int64
+	expiry       expirySampler
 
 	// payload holds the rows of the open block. Those of the hash of lastKey may extend to hashLimit.
 	payload    []byte
@@ -62,6 +65,7 @@ func (b *Builder) Reset(salt uint64, blockBytes int) {
 		filterHashes: b.filterHashes[:0], payload: b.payload[:0], compressed: b.compressed,
 		blocks: b.blocks[:0], separators: b.separators[:0], suffixes: b.suffixes[:0],
 		itemHashes: b.itemHashes[:0], sortKeys: sortKeyCollector{ranges: b.sortKeys.ranges[:0]},
+		expiry: expirySampler{samples: b.expiry.samples[:0]},
 	}
 }
 
@@ -106,7 +110,11 @@ func (b *Builder) AddRow(row *partition.Mutation) {
 	}
 	b.rowCount++
 	payload := binary.AppendUvarint(binary.AppendUvarint(b.payload, uint64(shared)), uint64(len(key)-shared))
-	b.payload = append(append(binary.AppendUvarint(payload, tag), key[shared:]...), value...)
+	payload = append(append(binary.AppendUvarint(payload, tag), key[shared:]...), value...)
+	if partition.HasExpiry(value) {
+		b.expiry.addRow(row, len(payload)-len(b.payload))
+	}
+	b.payload = payload
 }
 
 // addToFilters takes the next key, which has shared bytes in common with lastKey.
@@ -177,6 +185,7 @@ func (b *Builder) finishBlock() {
 	block := b.Output[start:]
 	binary.LittleEndian.PutUint64(block, hashBlock(b.salt, len(b.blocks)/blockEntryBytes, block))
 	b.size += int64(len(block))
+	b.payloadBytes += int64(len(b.payload))
 	b.blocks = binary.LittleEndian.AppendUint32(b.blocks, uint32(b.size))
 	b.payload = b.payload[:0]
 }
@@ -196,8 +205,12 @@ func (b *Builder) Finish(filterBitsPerKey int) (*Index, Descriptor) {
 	b.Output = appendField(b.Output, b.payload)
 	b.payload = b.sortKeys.appendRanges(b.payload[:0], b.size)
 	b.Output = appendField(b.Output, b.payload)
-	if b.DeletedBytes > 0 {
+	expiry := b.expiry.encodeSummary(b.payloadBytes)
+	if b.DeletedBytes > 0 || expiry != nil {
 		b.Output = binary.AppendUvarint(b.Output, uint64(b.DeletedBytes))
+	}
+	if expiry != nil {
+		b.Output = appendField(b.Output, expiry)
 	}
 	encoded := bytes.Clone(b.Output[start:])
 	descriptor := Descriptor{BlockBytes: uint32(b.size), IndexBytes: uint32(len(encoded)), IndexChecksum: xxh3.Hash(encoded)}

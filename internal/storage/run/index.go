@@ -33,7 +33,8 @@ func (d Descriptor) GetSize() int64 { return int64(d.BlockBytes) + int64(d.Index
 //
 //	salt, row count, delete count (varints), then these fields, each after its length as a varint:
 //	first key, last key, blocks, separators, separator suffixes, filter, item filter, sort key ranges
-//	DeletedBytes (varint), unless it is 0
+//	DeletedBytes (varint), unless it is 0 and nothing follows
+//	Expiry after its length, unless it is nil
 //
 // A block's lower bound is the table, its first hash and, if the previous block has that hash too, a separator suffix.
 type Index struct {
@@ -41,6 +42,8 @@ type Index struct {
 	RowCount, DeleteCount int64
 	// DeletedBytes is the EstimateLargeRow of older extents, summed over the deletes.
 	DeletedBytes int64
+	// Expiry is nil if no item has an expiry time.
+	Expiry *ExpirySummary
 	// Range contains all keys of the extent.
 	Range keys.Range
 	// blocks holds the first hash (8 bytes) and the end offset (4) of each block.
@@ -65,6 +68,9 @@ func DecodeIndex(encoded []byte, descriptor Descriptor) (*Index, error) {
 	x.itemFilter, x.sortKeys = input.readField(), input.readField()
 	if len(input.data) > 0 {
 		x.DeletedBytes = int64(input.readVarint())
+	}
+	if len(input.data) > 0 {
+		x.Expiry = decodeExpirySummary(input.readField())
 	}
 	isValid := !input.hasFailed && len(input.data) == 0 && len(firstKey) >= MinKeyBytes && len(lastKey) >= MinKeyBytes &&
 		bytes.Equal(firstKey[:tableBytes], lastKey[:tableBytes]) && bytes.Compare(firstKey, lastKey) <= 0 &&

@@ -66,7 +66,9 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 	if change.Rows == nil {
 		return written, nil
 	}
+	horizon := decodeHorizon(change.Progress)
 	for row := range change.Rows {
+		deleteIfExpired(&row, horizon)
 		deletedBytes, isNeeded := reviewRow(&row, older.runs)
 		if !isNeeded {
 			continue

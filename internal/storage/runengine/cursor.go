@@ -43,6 +43,7 @@ type cursorPosition struct {
 	partitionID id.Partition
 	// pinned is nil if the caller has pinned the version.
 	pinned    *version
+	horizon   partition.Horizon
 	purpose   readPurpose
 	keyRange  keys.Range
 	isReverse bool
@@ -117,6 +118,7 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 		if lookup.IsOneItem() {
 			cursor.absentItemCount = &p.policy.absentItemCount
 		}
+		cursor.horizon = pinned.horizon
 		cursor.pinned = pinned
 		pinned.referenceCount.Add(1)
 		cursors = append(cursors, cursor)
@@ -180,6 +182,7 @@ func (c *runCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error)
 			c.firstBlock++
 		}
 		if len(rows) > 0 {
+			c.deleteExpiredRows(rows)
 			c.countDeletes(rows)
 			return rows, nil, nil
 		}

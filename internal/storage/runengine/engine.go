@@ -66,6 +66,8 @@ type Engine struct {
 	diskBytes, indexBytes int64
 	merges                mergeScheduler
 	damage                damageState
+	// nextExpiryTimes has, for some partitions, the first time in an ExpirySummary that their horizon does not cover.
+	nextExpiryTimes map[id.Partition]id.Time
 }
 
 var _ engine.Engine = (*Engine)(nil)
@@ -88,6 +90,7 @@ func Open(directory string, common engine.Options, options Options) (*Engine, er
 	e := &Engine{common: common, options: options, partitions: map[id.Partition]*partitionState{}}
 	e.files = fileTable{fileSystem: options.FS, directory: directory, maxOpenCount: options.MaxOpenFiles}
 	e.manifest = manifest{fileSystem: options.FS, directory: directory, minRewriteBytes: options.Tuning.MinManifestRewriteBytes}
+	e.nextExpiryTimes = map[id.Partition]id.Time{}
 	e.commitWriter = &extentWriter{engine: e}
 	if err := e.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), e.Close())

@@ -178,7 +178,9 @@ func (e *Engine) writeMerge(job *mergeJob, writer *extentWriter) error {
 	var older []sortedRun
 	for index := range job.input.runs {
 		if input := &job.input.runs[index]; job.includesRun(input.sequence) {
-			merger.AddSource(e.newCursor(job.partition.id, input.findSegments(job.keyRange), job.keyRange, readForMerge), nil)
+			cursor := e.newCursor(job.partition.id, input.findSegments(job.keyRange), job.keyRange, readForMerge)
+			cursor.horizon = job.input.horizon
+			merger.AddSource(cursor, nil)
 			older = job.input.runs[index+1:]
 		}
 	}

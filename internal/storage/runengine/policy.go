@@ -138,7 +138,7 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 func (e *Engine) planRewrite(p *partitionState, rule mergeRule) (plan mergePlan, isNeeded bool) {
 	runs := p.current.runs
 	if p.policy.deletedRange.End != nil {
-		plan, _ = measureBaseMerge(runs, p.policy.deletedRange)
+		plan, _ = measureBaseMerge(p.current, p.policy.deletedRange)
 		return plan, true
 	}
 	// Partitions of equal size would otherwise all rewrite their base runs at the same time.
@@ -146,8 +146,9 @@ func (e *Engine) planRewrite(p *partitionState, rule mergeRule) (plan mergePlan,
 	// The slice with the most debt is first, so that every slice gets its turn under a steady load.
 	bestScore := 1.0
 	for _, keyRange := range listBaseSlices(runs, e.options.Tuning.MaxFileBytes/4) {
-		candidate, debt := measureBaseMerge(runs, keyRange)
+		candidate, debt := measureBaseMerge(p.current, keyRange)
 		score := max(float64(debt.smallBytes)/rule.ratio, float64(debt.deletedBytes)/deletedRatio) / float64(debt.baseBytes+1)
+		score = max(score, debt.expiry.computeScore(candidate.inputBytes))
 		if score >= bestScore {
 			plan, isNeeded, bestScore = candidate, true, score
 		}
@@ -184,13 +185,18 @@ func listBaseSlices(runs []sortedRun, minBytes int64) []keys.Range {
 }
 
 // mergeDebt holds the sizes in one key range. deletedBytes estimates the rows that the small runs delete.
-type mergeDebt struct{ baseBytes, smallBytes, deletedBytes int64 }
+type mergeDebt struct {
+	baseBytes, smallBytes, deletedBytes int64
+	expiry                              expiryDebt
+}
 
-func measureBaseMerge(runs []sortedRun, keyRange keys.Range) (plan mergePlan, debt mergeDebt) {
+func measureBaseMerge(input *version, keyRange keys.Range) (plan mergePlan, debt mergeDebt) {
+	runs := input.runs
 	var putCount, deleteCount, largeBytes float64
 	for index := range runs {
 		for _, member := range runs[index].findSegments(keyRange) {
 			clipped, _ := member.clipTo(keyRange)
+			debt.expiry.addSegment(clipped, input.horizon)
 			source := member.extent
 			fraction := float64(clipped.sizeBytes) / float64(source.GetSize())
 			putCount += fraction * float64(source.index.RowCount-source.index.DeleteCount)
@@ -210,7 +216,7 @@ func measureBaseMerge(runs []sortedRun, keyRange keys.Range) (plan mergePlan, de
 	debt.deletedBytes = int64(min(max(float64(inputBytes)*deleteCount/(putCount+1), largeBytes), float64(inputBytes)))
 	return mergePlan{
 		lowSequence: baseSequence, highSequence: runs[0].sequence, keyRange: keyRange,
-		inputBytes: inputBytes, outputBytes: inputBytes - debt.deletedBytes,
+		inputBytes: inputBytes, outputBytes: max(inputBytes-debt.deletedBytes-int64(debt.expiry.expiredBytes), 0),
 	}, debt
 }
 

@@ -45,6 +45,7 @@ type version struct {
 	runs []sortedRun
 	// progress is nil if the partition has no progress record.
 	progress       []byte
+	horizon        partition.Horizon
 	referenceCount atomic.Int32
 }
 
@@ -190,7 +191,7 @@ func (v *version) iterateSegments(yield func(*segment) bool) {
 // installLocked makes a new version current.
 func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []byte) {
 	previous := p.current
-	next := &version{runs: runs, progress: progress}
+	next := &version{runs: runs, progress: progress, horizon: decodeHorizon(progress)}
 	next.referenceCount.Store(1)
 	for added := range next.iterateSegments {
 		added.extent.file.referenceCount++
@@ -203,6 +204,7 @@ func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []b
 		e.reviewFileLocked(removed.extent.file)
 	}
 	p.current = next
+	e.scheduleExpiryLocked(p)
 	e.statistics.runCount.Add(int64(len(runs) - len(previous.runs)))
 	e.behindCount.Add(countCrossing(len(previous.runs), len(runs), behindRunCount))
 	e.congestedCount.Add(countCrossing(len(previous.runs), len(runs), congestedRunCount))

@@ -112,6 +112,11 @@ func (o Options) withDefaults() Options {
 // AreReadsStalled reports whether disk reads have been running for longer than timeout without any of them ending.
 func (db *DB) AreReadsStalled(timeout time.Duration) bool { return db.engine.AreReadsStalled(timeout) }
 
+// ListExpiringPartitions is the method of engine.Engine.
+func (db *DB) ListExpiringPartitions(expiryTime id.Time) []id.Partition {
+	return db.engine.ListExpiringPartitions(expiryTime)
+}
+
 // NewShard adds a shard. All shards have an equal part of the memory.
 func (db *DB) NewShard() *Shard {
 	db.mutex.Lock()

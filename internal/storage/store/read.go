@@ -26,6 +26,7 @@ type layeredRead struct {
 	db          *DB
 	partitionID id.Partition
 	query       partition.Query
+	horizon     partition.Horizon
 	// copied holds the rows of the active memtable in the order of the query, and activeDeleted its range deletions.
 	copied        partition.Batch
 	activeDeleted keys.RangeSet
@@ -46,7 +47,7 @@ var scratchPool = sync.Pool{New: func() any { return &readScratch{} }}
 
 // BeginRead implements partition.Cache.
 func (p *partitionStore) BeginRead(query *partition.Query) partition.Read {
-	read := &layeredRead{db: p.shard.db, partitionID: p.id, query: *query}
+	read := &layeredRead{db: p.shard.db, partitionID: p.id, query: *query, horizon: p.horizon}
 	if query.End != nil && p.active != nil && !read.copyRows(p.active) {
 		read.copied, read.activeDeleted = nil, nil
 		p.shard.freezePartition(p)
@@ -108,6 +109,9 @@ func (r *layeredRead) mergeRows(rows *partition.Rows, pending *[]partition.DiskR
 		row, err := r.scratch.merger.ReadRow(pending)
 		if err == nil && len(*pending) > pendingCount && r.admitReads(rows, (*pending)[pendingCount:]) {
 			return partition.StepPending, nil
+		}
+		if row != nil && r.horizon.CoversRow(row.Key, row.Value) {
+			continue
 		}
 		if row == nil || row.Operation == partition.OperationPut && !rows.AddRow(&r.query, row.Key, row.Value) {
 			*pending = (*pending)[:pendingCount]
@@ -193,7 +197,7 @@ type snapshotRead struct {
 // BeginSnapshot implements partition.Cache.
 func (p *partitionStore) BeginSnapshot(query *partition.Query) partition.Read {
 	p.shard.freezePartition(p)
-	snapshot := &snapshotRead{read: layeredRead{db: p.shard.db, partitionID: p.id, query: *query, layers: p.appendLayers(nil)}}
+	snapshot := &snapshotRead{read: layeredRead{db: p.shard.db, partitionID: p.id, query: *query, horizon: p.horizon, layers: p.appendLayers(nil)}}
 	p.shard.db.pushJob(&commitJob{snapshot: snapshot, change: engine.Change{Partition: p.id}})
 	return snapshot
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -85,6 +86,8 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 		}
 	}
 	s.activeBytes += table.sizeBytes - previousBytes
+	// A merge frees expired items only once the engine has the horizon.
+	table.deletesOlderRows = table.deletesOlderRows || !bytes.Equal(p.horizon, progress.GetExpiryHorizon())
 	p.setProgress(progress)
 	if table.deletesOlderRows && !hadDeletes {
 		s.deletionQueue = append(s.deletionQueue, deletionEntry{dirtyEntry{p, p.memtableNumber}, s.db.options.GetTime()})
@@ -117,6 +120,7 @@ func (p *partitionStore) setProgress(progress *wire.Progress) {
 	size := progress.SizeVT()
 	p.progress = slices.Grow(p.progress[:0], size)[:size]
 	p.isWritten, p.isDropped = true, progress == nil
+	p.horizon = progress.GetExpiryHorizon()
 	p.isCopying = len(progress.GetCopyCursor()) > 0 && (len(progress.DamagedRanges) == 0 || len(progress.ActualCopyCursor) > 0)
 	_, err := progress.MarshalToSizedBufferVT(p.progress)
 	p.shard.db.failOnError("encode progress", err)
@@ -164,6 +168,9 @@ func (s *Shard) LoadProgress(partitionID id.Partition) *wire.Progress {
 	progress := &wire.Progress{}
 	if err := progress.UnmarshalVT(encoded); err != nil {
 		s.db.failOnError("load progress", fmt.Errorf("%w: partition %v: %w", engine.ErrCorrupt, partitionID, err))
+	}
+	if len(progress.ExpiryHorizon) > 0 {
+		s.getPartition(partitionID).horizon = progress.ExpiryHorizon
 	}
 	return progress
 }

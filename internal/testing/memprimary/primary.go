@@ -131,6 +131,12 @@ func (p *Primary) GetTime() id.Time { return p.Time }
 // GetPresentTime implements partition.Primary.
 func (p *Primary) GetPresentTime() id.Time { return p.Time + p.UnacceptedGap }
 
+// GetExpiryTime implements partition.Primary.
+func (p *Primary) GetExpiryTime() id.Time { return p.Time }
+
+// GetLifetimeStart implements partition.Primary.
+func (p *Primary) GetLifetimeStart() id.Time { return p.Time + p.GetTimeUncertainty() }
+
 // CheckCapacity implements partition.Primary.
 func (p *Primary) CheckCapacity() (wire.Code, string) { return p.Capacity, "" }
 

@@ -126,10 +126,12 @@ func newPutCommand(connection *connectionFlags) *cobra.Command {
 		Short: "Write an item",
 		Example: `  keelson put shipment-42 status "in transit"
   keelson put shipment-42 owner ada --if-version 0
+  keelson put shipment-42 event/7 scanned --ttl 90d
   keelson put shipment-42 label --file label.pdf`,
 		Args: requireArguments,
 	}
 	readValue := addPayloadFlag(command, "VALUE", true)
+	setExpiry := addExpiryFlags(command)
 	write := addWriteFlags(command)
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		value, err := readValue(arguments[2:])
@@ -137,6 +139,9 @@ func newPutCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		put := &keelsonv1.Put{SortKey: arguments[1], Value: value}
+		if err := setExpiry(put); err != nil {
+			return err
+		}
 		return write(s, arguments[0], put.SortKey, &keelsonv1.Mutation{Operation: &keelsonv1.Mutation_Put{Put: put}})
 	})
 	return command
@@ -170,8 +175,13 @@ func newIncrementCommand(connection *connectionFlags) *cobra.Command {
 		return errors.Join(err, errors.New("a negative DELTA follows --, as in: keelson incr depot-7 parcels -- -3"))
 	})
 	write := addWriteFlags(command)
+	increment := &keelsonv1.Increment{Delta: 1}
+	command.Flags().Func("ttl", "the counter expires after this `duration`, such as 90d", func(text string) (err error) {
+		increment.Ttl, err = parseTTL(text)
+		return err
+	})
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
-		increment := &keelsonv1.Increment{SortKey: arguments[1], Delta: 1}
+		increment.SortKey = arguments[1]
 		if len(arguments) > 2 {
 			var err error
 			increment.Delta, err = strconv.ParseInt(arguments[2], 10, 64)

@@ -14,6 +14,8 @@ func addSettingFlags(flags *pflag.FlagSet) (settings *keelsonv1.TableSettings, l
 
 	fieldsByFlag["workflows-paused"] = "workflows_paused"
 	flags.BoolVar(&settings.WorkflowsPaused, "workflows-paused", false, "hold timers, messages and effects")
+	fieldsByFlag["default-ttl"] = "default_ttl"
+	addTTLFlag(flags, &settings.DefaultTtl, "default-ttl", "new items expire after this `duration`")
 
 	return settings, func() (fields []string) {
 		flags.Visit(func(flag *pflag.Flag) {

@@ -9,6 +9,7 @@ package keelsonv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -26,8 +27,10 @@ type TableSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Timers, messages and effects are held.
 	WorkflowsPaused bool `protobuf:"varint,1,opt,name=workflows_paused,json=workflowsPaused,proto3" json:"workflows_paused,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The time to live of items that are written without an expiry of their own. Stored items keep theirs.
+	DefaultTtl    *durationpb.Duration `protobuf:"bytes,2,opt,name=default_ttl,json=defaultTtl,proto3" json:"default_ttl,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TableSettings) Reset() {
@@ -67,14 +70,23 @@ func (x *TableSettings) GetWorkflowsPaused() bool {
 	return false
 }
 
+func (x *TableSettings) GetDefaultTtl() *durationpb.Duration {
+	if x != nil {
+		return x.DefaultTtl
+	}
+	return nil
+}
+
 var File_keelson_v1_table_settings_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\n" +
 	"\x1fkeelson/v1/table_settings.proto\x12\n" +
-	"keelson.v1\":\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"v\n" +
 	"\rTableSettings\x12)\n" +
-	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPausedB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
+	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPaused\x12:\n" +
+	"\vdefault_ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"defaultTtlB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
 
 var (
 	file_keelson_v1_table_settings_proto_rawDescOnce sync.Once
@@ -90,14 +102,16 @@ func file_keelson_v1_table_settings_proto_rawDescGZIP() []byte {
 
 var file_keelson_v1_table_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_keelson_v1_table_settings_proto_goTypes = []any{
-	(*TableSettings)(nil), // 0: keelson.v1.TableSettings
+	(*TableSettings)(nil),       // 0: keelson.v1.TableSettings
+	(*durationpb.Duration)(nil), // 1: google.protobuf.Duration
 }
 var file_keelson_v1_table_settings_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: keelson.v1.TableSettings.default_ttl:type_name -> google.protobuf.Duration
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_table_settings_proto_init() }

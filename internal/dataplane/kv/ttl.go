@@ -1,0 +1,133 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// MaxTTL is the limit of a time to live and of a retention.
+const MaxTTL = 100 * 365 * 24 * time.Hour
+
+// ErrExpiryUnsupported refuses an expiry time that an earlier release would ignore or misread.
+var ErrExpiryUnsupported = errors.New("an expiry time needs cluster version 3; run `keelson cluster finalize-upgrade`")
+
+// ValidateTTL checks a duration that may be nil. name appears in the error.
+func ValidateTTL(name string, ttl *durationpb.Duration) error {
+	if ttl == nil {
+		return nil
+	}
+	if duration := ttl.AsDuration(); !ttl.IsValid() || duration <= 0 || duration > MaxTTL {
+		return fmt.Errorf("%s is %v; it must be positive and at most 100 years", name, duration)
+	}
+	return nil
+}
+
+func validateExpiry(mutation *keelsonv1.Mutation) error {
+	put := mutation.GetPut()
+	switch {
+	case put == nil:
+		return ValidateTTL("ttl", mutation.GetIncrement().GetTtl())
+	case put.Ttl == nil && put.ExpireTime == nil:
+		return nil
+	case put.NeverExpires || put.Ttl != nil && put.ExpireTime != nil:
+		return errors.New("ttl, expire_time and never_expires exclude each other")
+	case put.ExpireTime != nil && (!put.ExpireTime.IsValid() || put.ExpireTime.Seconds <= 0):
+		return fmt.Errorf("expire_time is %v; it must be after 1970-01-01 and before the year 10000", put.ExpireTime.AsTime())
+	default:
+		return ValidateTTL("ttl", put.Ttl)
+	}
+}
+
+// HasExpiry reports whether any of mutations has a time to live or an expiry time.
+func HasExpiry(mutations []*keelsonv1.Mutation) bool {
+	return slices.ContainsFunc(mutations, func(mutation *keelsonv1.Mutation) bool {
+		if put := mutation.GetPut(); put != nil {
+			return put.Ttl != nil || put.ExpireTime != nil
+		}
+		return mutation.GetIncrement().GetTtl() != nil
+	})
+}
+
+// ExpireItem reports whether an item that a Reader has returned counts as absent. If its time has come, it proposes the
+// entry that deletes it, which raises GetNextVersion. So that the item never returns, a result that depends on true must
+// wait for a later Propose or Barrier. A reader of committed state must also read again then, because an uncommitted
+// write can precede that entry.
+func ExpireItem(primary partition.Primary, item partition.ItemHeader) bool {
+	return item.ExpireTime != 0 && expireItemIfDue(primary, item)
+}
+
+func expireItemIfDue(primary partition.Primary, item partition.ItemHeader) bool {
+	if primary.GetHorizon().CoversItem(item) {
+		return true
+	}
+	now := primary.GetExpiryTime()
+	if item.ExpireTime > now {
+		return false
+	}
+	// A disk without any space delays the expiry instead of the read.
+	if code, _ := primary.CheckDeleteCapacity(); code == wire.Code_CODE_RESOURCE_EXHAUSTED {
+		return false
+	}
+	primary.ProposeExpiry(now)
+	return true
+}
+
+// EncodeExpireTime returns the value of Item.ExpireTime.
+func EncodeExpireTime(item partition.ItemHeader) *timestamppb.Timestamp {
+	const microsecondsPerSecond = 1_000_000
+	if item.ExpireTime == 0 {
+		return nil
+	}
+	seconds, microseconds := item.ExpireTime/microsecondsPerSecond, item.ExpireTime%microsecondsPerSecond
+	return &timestamppb.Timestamp{Seconds: int64(seconds), Nanos: int32(microseconds) * 1000}
+}
+
+// computePutExpiry returns the expiry time of a validated put, or 0.
+func computePutExpiry(primary partition.Primary, put *keelsonv1.Put) id.Time {
+	switch {
+	case put.GetNeverExpires():
+		return 0
+	case put.GetExpireTime() != nil:
+		return id.Time(put.ExpireTime.AsTime().UnixMicro())
+	default:
+		return computeExpiry(primary, put.GetTtl())
+	}
+}
+
+// computeExpiry returns the end of ttl, or of the table's default if that is nil, or 0.
+func computeExpiry(primary partition.Primary, ttl *durationpb.Duration) id.Time {
+	if ttl == nil {
+		if ttl = primary.GetTable().GetSettings().GetDefaultTtl(); ttl == nil {
+			return 0
+		}
+	}
+	return primary.GetLifetimeStart() + id.Time((ttl.AsDuration() + time.Microsecond - 1).Microseconds())
+}
+
+// computeCounterExpiry returns the expiry time after the last of mutations, which increments the item stored, or 0.
+func computeCounterExpiry(primary partition.Primary, stored partition.ItemHeader, mutations []*keelsonv1.Mutation) id.Time {
+	sortKey := getSortKey(mutations[len(mutations)-1])
+	for _, mutation := range slices.Backward(mutations) {
+		switch ttl := mutation.GetIncrement().GetTtl(); {
+		case getSortKey(mutation) != sortKey:
+		case mutation.GetPut() != nil:
+			return computePutExpiry(primary, mutation.GetPut())
+		case mutation.GetDelete() != nil || ttl != nil:
+			return computeExpiry(primary, ttl)
+		}
+	}
+	if stored.Version == 0 {
+		return computeExpiry(primary, nil)
+	}
+	return stored.ExpireTime
+}
