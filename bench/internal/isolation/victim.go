@@ -1,0 +1,148 @@
+package isolation
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilworth-freight/keelson/bench/internal/rig"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const (
+	restartScenario = "restart"
+	// startDelay covers the start of a generator, its connections and its warmup.
+	startDelay = 1500 * time.Millisecond
+	// A bursty load has twice its rate for burstDuration, and then almost none for as long.
+	burstDuration = 100 * time.Millisecond
+	// maxRestartDelay is what a planned restart may add to a p99, in milliseconds.
+	maxRestartDelay = 10
+)
+
+// victimLoad is one of the victim's two workloads.
+type victimLoad struct {
+	name           string
+	keyCount, rate int
+}
+
+func (b *benchmark) listVictimLoads() [2]victimLoad {
+	return [2]victimLoad{{"tracking", b.shipmentCount, b.rate}, {"workflow", b.shipmentCount / 10, b.stepRate}}
+}
+
+func newProcess(ctx context.Context, cores rig.Cores, arguments ...any) *exec.Cmd {
+	argv := cores.FormatPrefix()
+	for _, argument := range arguments {
+		argv = append(argv, fmt.Sprint(argument))
+	}
+	return exec.CommandContext(ctx, argv[0], argv[1:]...)
+}
+
+func (b *benchmark) runGenerator(ctx context.Context, load victimLoad, flags ...any) (*loadgen.Result, error) {
+	generator := newProcess(ctx, b.victimCores, append([]any{
+		b.binary, "bench", "--json", "--worker=false", "--endpoints", strings.Join(b.endpoints, ","), "--clients", 32,
+		"--workload", load.name, "--keys", load.keyCount, "--epoch", b.epoch.Format(time.RFC3339Nano),
+	}, flags...)...)
+	var standardError bytes.Buffer
+	generator.Stderr = &standardError
+	output, err := generator.Output()
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w\n%s", load.name, err, standardError.Bytes())
+	}
+	var report loadgen.Report
+	err = json.Unmarshal(output, &report)
+	return report.Result, err
+}
+
+func (b *benchmark) preloadVictim(ctx context.Context) error {
+	for _, load := range b.listVictimLoads() {
+		if _, err := b.runGenerator(ctx, load, "--phases", loadgen.PhasePreload, "--concurrency", 256); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *benchmark) formatBursts(rate int) string {
+	var changes []string
+	for start := time.Duration(0); start < b.duration; start += 2 * burstDuration {
+		changes = append(changes, fmt.Sprintf("%v=%d,%v=1", start, 2*rate, start+burstDuration))
+	}
+	return strings.Join(changes, ",")
+}
+
+// measureVictim runs the victim from startDelay after its call, for b.duration.
+func (b *benchmark) measureVictim(ctx context.Context, name string, isBursty bool) (*measurement, error) {
+	before, err := b.admin.GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now().Add(startDelay)
+	var group errgroup.Group
+	var results [2]*loadgen.Result
+	for index, load := range b.listVictimLoads() {
+		flags := []any{"--phases", loadgen.PhaseRun, "--rate", load.rate, "--duration", b.duration, "--start-at", start.Format(time.RFC3339Nano)}
+		if isBursty {
+			flags = append(flags, "--rate-change", b.formatBursts(load.rate))
+		}
+		group.Go(func() (err error) {
+			results[index], err = b.runGenerator(ctx, load, flags...)
+			return err
+		})
+	}
+	if b.profilePrefix != "" && wait.Sleep(ctx, startDelay) {
+		for index, address := range b.httpEndpoints {
+			group.Go(func() error {
+				return rig.SaveCPUProfile(ctx, address, b.duration, fmt.Sprintf("%s-%s-%d.prof", b.profilePrefix, name, index))
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	after, err := b.admin.GetStatus(ctx, &keelsonv1.GetStatusRequest{})
+	return &measurement{
+		name: name, result: results[0], verdictCount: after.GetNodeFailuresTotal() - before.NodeFailuresTotal,
+		reconfigurationCount: after.GetReconfigurationsTotal() - before.ReconfigurationsTotal,
+	}, errors.Join(err, results[0].MergeResult(results[1]))
+}
+
+// measureRestarts measures a bursty victim alone, and then while each node restarts once.
+func (b *benchmark) measureRestarts(ctx context.Context) error {
+	alone, err := b.measureVictim(ctx, "bursts", true)
+	if err != nil {
+		return err
+	}
+	alone.writeRow(b.output, nil, "")
+	var group errgroup.Group
+	start, restartCount := time.Now().Add(startDelay), 0
+	group.Go(func() error {
+		for index, node := range b.cluster.ListProcesses(devcluster.RoleNode) {
+			wait.Sleep(ctx, time.Until(start.Add(b.duration*time.Duration(index)/nodeCount)))
+			if time.Since(start) > b.duration {
+				break
+			}
+			if err := errors.Join(node.Stop(ctx), node.Start(), b.waitUntilReady(ctx)); err != nil {
+				return err
+			}
+			restartCount++
+		}
+		return nil
+	})
+	measured, err := b.measureVictim(ctx, restartScenario, true)
+	if err := errors.Join(err, group.Wait()); err != nil {
+		return err
+	}
+	limits := &goal{baseline: alone.getP99s(), factor: 1, increment: maxRestartDelay, allowsReconfigurations: true}
+	measured.writeRow(b.output, limits, fmt.Sprintf("%d restarts", restartCount))
+	return nil
+}
