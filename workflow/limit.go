@@ -3,9 +3,13 @@ package workflow
 import (
 	"context"
 	"sync"
+	"time"
 
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
+
+// suspectDuration is the time for which a Run function or a delivery counts against its concurrency limit.
+const suspectDuration = 2 * time.Second
 
 // concurrencyLimiter applies Task.concurrency_limit across all streams of a worker.
 type concurrencyLimiter struct {
@@ -15,23 +19,29 @@ type concurrencyLimiter struct {
 
 // waitForStart returns when the task may run and its node knows that. The task counts against its limit until its
 // context ends, so a handler that never returns blocks no other after its timeout.
-func (l *concurrencyLimiter) waitForStart(current *execution) error {
-	limit := current.task.ConcurrencyLimit
+func (l *concurrencyLimiter) waitForStart(current *execution, limit uint32) error {
+	if limit == 0 {
+		return nil
+	}
 	stored, _ := l.semaphores.LoadOrStore(limit, make(chan struct{}, limit))
 	semaphore := stored.(chan struct{})
 	ctx := current.getContext()
+	release := sync.OnceFunc(func() { <-semaphore })
 	select {
 	case semaphore <- struct{}{}:
-		context.AfterFunc(ctx, func() { <-semaphore })
+		context.AfterFunc(ctx, release)
 	case <-ctx.Done():
 		return ErrFenced
 	}
 	pending := &pendingRequest{}
 	err := current.session.exchangeRequest(current, pending, func(requestID uint64) *keelsonv1.WorkerBatch {
-		return &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: requestID, RunTaskId: current.task.Id}}}
+		return &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: requestID, RunTaskId: current.getID()}}}
 	})
 	if err == nil && pending.outcome.GetError() != "" {
 		return ErrFenced
+	}
+	if current.task == nil || current.task.Kind == keelsonv1.TaskKind_TASK_KIND_RUN {
+		time.AfterFunc(suspectDuration, release)
 	}
 	return err
 }

@@ -179,6 +179,8 @@ func (s *streamSession) exchangeRequest(owner *execution, pending *pendingReques
 	}
 }
 
+func (e *execution) getID() uint64 { return e.task.GetId() + e.delivery.GetId() }
+
 func (e *execution) getContext() context.Context {
 	e.session.mutex.Lock()
 	defer e.session.mutex.Unlock()
@@ -250,7 +252,7 @@ func (e *execution) finishTask(reply *keelsonv1.WorkerBatch, deliveredCount int,
 	}
 	s := e.session
 	s.mutex.Lock()
-	delete(s.executions, e.task.GetId()+e.delivery.GetId())
+	delete(s.executions, e.getID())
 	e.cancelLocked()
 	s.mutex.Unlock()
 	if e.task == nil {

@@ -89,3 +89,23 @@ func TestIsolatedTasksStartOneAtATimeOnAllStreams(t *testing.T) {
 		second.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{7}}
 	})
 }
+
+func TestIsolatedDeliveryThatHangsDelaysTheNextForTheSuspectDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		worker := NewWorker(Config{})
+		worker.RegisterSink("sink", func(ctx context.Context, _ Effect) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		stream, start := startStream(t, worker), time.Now()
+		stream.toWorker <- &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{
+			{Id: 1, Sink: "sink", Effects: []*keelsonv1.SinkEffect{{}}, ConcurrencyLimit: 1},
+			{Id: 2, Sink: "sink", Effects: []*keelsonv1.SinkEffect{{}}, ConcurrencyLimit: 1},
+		}}
+		first := (<-stream.fromWorker).StepRequests[0]
+		stream.toWorker <- &keelsonv1.NodeBatch{StepOutcomes: []*keelsonv1.StepOutcome{{Id: first.Id}}}
+		testutil.RequireValue(t, "the request count of the next batch", len((<-stream.fromWorker).StepRequests), 1)
+		testutil.RequireValue(t, "its delay", time.Since(start), suspectDuration)
+		stream.toWorker <- &keelsonv1.NodeBatch{CancelledIds: []uint64{1, 2}}
+	})
+}

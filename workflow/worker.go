@@ -124,10 +124,8 @@ func (w *Worker) executeTask(current *execution) error {
 	if definition == nil {
 		return fmt.Errorf("worker %q has no workflow type %q", w.config.Name, current.task.Type)
 	}
-	if current.task.ConcurrencyLimit != 0 {
-		if err := w.limiter.waitForStart(current); err != nil {
-			return err
-		}
+	if err := w.limiter.waitForStart(current, current.task.ConcurrencyLimit); err != nil {
+		return err
 	}
 	return definition.executeTask(current)
 }
@@ -142,6 +140,9 @@ func (w *Worker) executeDelivery(current *execution, deliveredCount *int) error 
 	sink := w.sinks[delivery.Sink]
 	if sink == nil {
 		return fmt.Errorf("worker %q has no sink %q", w.config.Name, delivery.Sink)
+	}
+	if err := w.limiter.waitForStart(current, delivery.ConcurrencyLimit); err != nil {
+		return err
 	}
 	start := time.Now()
 	for _, effect := range delivery.Effects {

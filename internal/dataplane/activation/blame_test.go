@@ -1,6 +1,7 @@
 package activation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -92,4 +93,98 @@ func TestTimeoutOfALimitedTaskBeginsAtItsStart(t *testing.T) {
 	f.service.HandleWorkerBatch(sent.worker, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 1, RunTaskId: sent.Id}}})
 	f.advanceTime(6 * time.Second)
 	testutil.RequireValue(t, "the failed steps after the start", f.service.GetStats().FailedSteps, 1)
+}
+
+// suspect is a task or a delivery that a worker has received.
+type suspect interface {
+	GetId() uint64
+	GetWorkflowId() string
+	GetConcurrencyLimit() uint32
+}
+
+// runWorkersBesideSlowStep plays workers that exit one second after they have started anything of culpritID. Other
+// steps take longer than that, and win every race for a concurrency limit. It returns the number of exits.
+func (f *fixture) runWorkersBesideSlowStep(duration time.Duration) (exitCount int) {
+	f.tasks, f.deliveries = nil, nil
+	for worker, end := WorkerID(2), f.now+duration; f.now < end; worker++ {
+		f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true })
+		for f.now < end && !f.runSuspects(worker) {
+			f.advanceTime(100 * time.Millisecond)
+		}
+		if f.now < end {
+			f.advanceTime(time.Second)
+			f.service.RemoveWorker(worker)
+			f.tasks, f.deliveries = nil, nil
+			exitCount++
+			f.advanceTime(time.Second)
+		}
+	}
+	return exitCount
+}
+
+func (f *fixture) runSuspects(worker WorkerID) (hasCulpritStarted bool) {
+	startWork := func(work suspect) {
+		if work.GetConcurrencyLimit() != 0 {
+			f.service.HandleWorkerBatch(worker, &keelsonv1.WorkerBatch{StepRequests: []*keelsonv1.StepRequest{{Id: 1, RunTaskId: work.GetId()}}})
+		}
+	}
+	var culprit suspect
+	tasks := f.takeTasks()
+	if index := slices.IndexFunc(tasks, func(sent sentTask) bool { return sent.WorkflowId == culpritID }); index >= 0 {
+		culprit = tasks[index]
+		tasks = slices.Delete(tasks, index, index+1)
+	} else if len(f.deliveries) > 0 {
+		culprit = f.deliveries[0]
+	}
+	for _, sent := range tasks {
+		startWork(sent)
+		if culprit == nil || sent.ConcurrencyLimit == isolatedLimit && culprit.GetConcurrencyLimit() == isolatedLimit {
+			f.finishTask(sent, makeState("1"))
+		}
+	}
+	if culprit != nil {
+		startWork(culprit)
+	}
+	return culprit != nil
+}
+
+func TestSinkThatEndsItsWorkerBacksOffAndFailsNoStep(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, func(registration *keelsonv1.Registration) { registration.Sinks = nil })
+	f.runCall(culpritID, &keelsonv1.TaskResult{Effects: []*keelsonv1.Effect{{Sink: "sink"}}})
+	f.service.RemoveWorker(1)
+	f.storeMessages(1, 0)
+	exitCount := f.runWorkersBesideSlowStep(10 * time.Minute)
+	// The backoffs of 10, 20, 40, 80 and 160 s follow the first loss in isolation.
+	testutil.RequireValue(t, "the count of exits", exitCount, len(concurrencyLimits)+5)
+	testutil.RequireValue(t, "the step count", f.service.GetStats().Steps, 2)
+	testutil.RequireValue(t, "the count of failed steps", f.service.GetStats().FailedSteps, 0)
+
+	f.expectCode(f.invokeMethod(MethodRetry, &keelsonv1.RetryRequest{Type: testType, Id: culpritID}), wire.Code_CODE_OK)
+	f.advanceTime(0)
+	f.finishDelivery(f.deliveries[0], 0)
+	f.advanceTime(maxEffectBackoff)
+	testutil.RequireValue(t, "the concurrency limit after an ordinary failure", f.deliveries[1].ConcurrencyLimit, 0)
+}
+
+func TestRunFunctionThatEndsItsWorkerIsParked(t *testing.T) {
+	f := newFixture(t)
+	f.storeMessages(1, 0)
+	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: culpritID}), wire.Code_CODE_OK)
+	exitCount := f.runWorkersBesideSlowStep(time.Minute)
+	testutil.RequireValue(t, "the count of exits", exitCount, len(concurrencyLimits)-1+maxIsolatedAttempts)
+	testutil.RequireValue(t, "the culprit's status", f.describeWorkflow(culpritID).Status, statusParked)
+	testutil.RequireValue(t, "the step count", f.service.GetStats().Steps, 1)
+	testutil.RequireValue(t, "the count of failures", f.service.GetStats().FailedSteps, maxIsolatedAttempts)
+}
+
+func TestRunFunctionIsNoSuspectInLaterLosses(t *testing.T) {
+	f := newFixture(t)
+	f.expectCode(f.invokeMethod(MethodStartResident, &wire.StartResidentRequest{Type: testType, Id: "healthy"}), wire.Code_CODE_OK)
+	for worker := WorkerID(1); worker <= 10; worker++ {
+		f.addWorker(worker, func(registration *keelsonv1.Registration) { registration.SupportsConcurrencyLimits = true })
+		testutil.RequireValue(t, "the concurrency limit", f.takeTask().ConcurrencyLimit, 0)
+		f.advanceTime(suspectDuration)
+		f.service.RemoveWorker(worker)
+	}
 }

@@ -2,8 +2,8 @@ package activation
 
 import "time"
 
-// A worker has separate budgets for the calls, the messages and the item reads of each table and type, and for each sink.
-// Work that hangs therefore delays only work of its own kind.
+// A worker has separate budgets for each method's calls, the messages and the item reads of each table and type, and for
+// each sink. Work that hangs therefore delays only work of its own kind, and a handler can wait for any other kind.
 //
 // The size of a task is known only after its rows are loaded, and a row that waits is not kept in memory. Work
 // therefore reserves the size of its predecessors before its loads, and waits only then. It waits a second time only if

@@ -124,6 +124,23 @@ func TestWaitingCallsLeaveRoomForOtherTypes(t *testing.T) {
 	f.expectCode(response, wire.Code_CODE_OK)
 }
 
+func TestWaitingCallsLeaveRoomForOtherMethodsOfTheirType(t *testing.T) {
+	f := newFixture(t)
+	f.addWorker(1, func(registration *keelsonv1.Registration) {
+		registration.Types[0].Methods = []string{"method", "inner"}
+	})
+	largeInput := strings.Repeat("x", 1<<20)
+	for index := range defaultMaxCallBytes >> 20 {
+		f.submitRequest(makeCall(fmt.Sprint(index), largeInput))
+	}
+	f.takeTasks()
+	request := makeCall("callee", largeInput)
+	request.Call.Method = "inner"
+	response := f.submitRequest(request)
+	f.finishTask(f.takeTask(), makeState("1"))
+	f.expectCode(response, wire.Code_CODE_OK)
+}
+
 // sendFromWorkflow commits a step of senderID that sends a message to receiverID.
 func (f *fixture) sendFromWorkflow(senderID, receiverID string) {
 	effect := &keelsonv1.Effect{WorkflowType: testType, WorkflowId: receiverID, Method: "method"}

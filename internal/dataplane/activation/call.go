@@ -22,18 +22,24 @@ const (
 // tableUsage is shared by the pools of one table.
 type tableUsage struct{ poolCount, callBytes int }
 
-// hasRoomForCall lets a table take no more than it leaves free, and a type no more than its table could still add. One
-// type can therefore take a third of the limit, and there is room for the next, however many hang.
-func (s *Service) hasRoomForCall(target *pool) bool {
-	return target.callBytes < s.config.MaxCallBytes-s.queuedCallBytes-target.usage.callBytes
+// hasRoomForCall lets a table take no more than it leaves free, and a method no more than its table could still add. One
+// method can therefore take a third of the limit, and there is room for the next, however many hang.
+func (s *Service) hasRoomForCall(target *pool, method string) bool {
+	return target.callBytes[method] < s.config.MaxCallBytes-s.queuedCallBytes-target.usage.callBytes
 }
 
 func (s *Service) countCall(counted *call, sign int) {
 	byteCount := sign * (len(counted.input) + callOverheadBytes)
 	s.queuedCallCount += sign
 	s.queuedCallBytes += byteCount
-	counted.pool.callBytes += byteCount
-	counted.pool.usage.callBytes += byteCount
+	target := counted.pool
+	target.usage.callBytes += byteCount
+	if target.callBytes == nil {
+		target.callBytes = map[string]int{}
+	}
+	if target.callBytes[counted.method] += byteCount; sign < 0 && target.callBytes[counted.method] == 0 {
+		delete(target.callBytes, counted.method)
+	}
 }
 
 // call is a client's Call, or a step that a Run function requested. It is in memory only.
@@ -84,9 +90,9 @@ func (s *Service) handleCall(primary *primaryState, request *wire.Request, respo
 		return nil
 	}
 	workflow := s.loadInstance(primary, instanceKey{body.Type, body.Id})
-	if !s.hasRoomForCall(workflow.pool) {
-		respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("calls of %d bytes wait for workers of this type, and %d bytes in its table",
-			workflow.pool.callBytes, workflow.pool.usage.callBytes)))
+	if !s.hasRoomForCall(workflow.pool, body.Method) {
+		respond(kv.MakeError(wire.Code_CODE_OVERLOADED, fmt.Sprintf("calls of %d bytes wait for this method, and %d bytes in its table",
+			workflow.pool.callBytes[body.Method], workflow.pool.usage.callBytes)))
 		s.retainInstance(workflow)
 		return nil
 	}

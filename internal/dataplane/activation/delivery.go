@@ -52,11 +52,12 @@ func (s *Service) deliverOutbox(source *outbox) {
 	source.member = chosen
 	source.delivery.worker = chosen.worker
 	source.delivery.timeout = sinkTimeout
+	source.delivery.setConcurrencyLimit(chosen.worker, source.lossCount)
 	chosen.addLoad(1)
 	s.startTask(source.delivery)
 	delivery := &keelsonv1.Delivery{
 		Id: source.delivery.id, Sink: key.destination.name, Table: primary.GetTable().GetName(),
-		Type: key.sender.workflowType, WorkflowId: key.sender.workflowID,
+		Type: key.sender.workflowType, WorkflowId: key.sender.workflowID, ConcurrencyLimit: source.delivery.concurrencyLimit,
 	}
 	for _, effect := range effects {
 		idempotencyKey := formatIdempotencyKey(primary.GetID(), effect)
@@ -96,6 +97,7 @@ func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMe
 		return nil, 0, false
 	}
 	stored := s.readOutbox(source.primary, source.key)
+	source.lossCount = int(stored.LossCount)
 	if source.effectLimit == 0 {
 		source.effectLimit = maxDeliveryEffects
 		if strings.HasPrefix(stored.LastError, timeoutMessage) {
@@ -130,6 +132,7 @@ func (s *Service) finishDelivery(sender *worker, taskID uint64, deliveredCount u
 	}
 	s.forgetTask(finished)
 	if finished.outbox.delivery == finished {
+		finished.outbox.lossCount = 0
 		s.finishOutboxDelivery(finished.outbox, deliveredCount, failure)
 	}
 }
@@ -145,6 +148,7 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 	key := source.key
 	batch := s.beginBatch()
 	stored := s.readOutbox(primary, key)
+	stored.LossCount = uint32(source.lossCount)
 	deliveredCount = min(deliveredCount, source.sentCount)
 	if deliveredCount > 0 {
 		for range deliveredCount {
@@ -172,7 +176,7 @@ func (s *Service) finishOutboxDelivery(source *outbox, deliveredCount uint32, fa
 		s.stats.FailedDeliveries++
 		stored.FailureCount++
 		stored.LastError = truncateError(failure)
-		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, computeBackoff(stored.FailureCount, maxEffectBackoff))
+		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, source.computeBackoff(stored.FailureCount))
 		s.countFailure(source)
 	case mustYield:
 		s.moveOutbox(primary, batch, storedOutbox{key: key, control: stored}, 0)

@@ -29,9 +29,10 @@ type instance struct {
 	member *poolMember
 	// isSuspended is true while the instance waits for a load, or for a quorum: for its activation, or for room for a step.
 	isSuspended bool
-	// lossCount counts the workers that were lost during the next message, since its last failure.
-	lossCount uint8
-	step, run *task
+	// lossCount counts the workers that were lost during the next message, since its last failure, and
+	// runLossCount those that were lost at the start of the Run function.
+	lossCount, runLossCount uint8
+	step, run               *task
 	// reservation belongs to a budget of member.
 	reservation reservation
 
@@ -147,7 +148,7 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 	workflow.idleLink.unlinkEntry()
 	workflow.waitLink.unlinkEntry()
 	// A message is loaded only when it can be sent.
-	if workflow.hasMessageFirst() && (!s.prepareActivation(workflow, "", false) || !s.reserveStep(workflow, true)) {
+	if workflow.hasMessageFirst() && (!s.prepareActivation(workflow, "", false) || !s.reserveStep(workflow, &workflow.member.messages)) {
 		return
 	}
 	for {
@@ -165,7 +166,8 @@ func (s *Service) advanceWorkflow(workflow *instance) {
 				return
 			}
 		}
-		if !s.prepareActivation(workflow, next.getMethod(), workflow.run == nil) || !s.reserveStep(workflow, next.message != nil && !needsRun) {
+		if !s.prepareActivation(workflow, next.getMethod(), workflow.run == nil) ||
+			!s.reserveStep(workflow, workflow.member.selectBudget(next, needsRun)) {
 			return
 		}
 		if !s.requireState(workflow) {
@@ -192,11 +194,7 @@ func (w *instance) hasMessageFirst() bool {
 }
 
 // reserveStep is reserveBudget for the next task of an active workflow.
-func (s *Service) reserveStep(workflow *instance, isMessage bool) bool {
-	target := &workflow.member.calls
-	if isMessage {
-		target = &workflow.member.messages
-	}
+func (s *Service) reserveStep(workflow *instance, target *budget) bool {
 	return s.reserveBudget(&workflow.reservation, target, &workflow.waitLink, workflow)
 }
 
@@ -333,6 +331,7 @@ func (s *Service) sendTask(workflow *instance, started *task, kind keelsonv1.Tas
 	state := s.readState(workflow)
 	started.instance = workflow
 	started.worker = workflow.member.worker
+	started.setConcurrencyLimit(started.worker, workflow.getLossCount(started))
 	started.number = workflow.number
 	started.stepCount = state.stepCount
 	s.chargeTask(started, &workflow.reservation, len(state.data)+len(input)+len(workflow.key.workflowID))
@@ -364,8 +363,6 @@ func (s *Service) startStep(workflow *instance, next work) {
 		method: next.getMethod(), call: next.call, timer: next.timer, timeout: defaultHandlerTimeout,
 		cause: next.message.GetCause(), messageTime: id.Time(next.message.GetTime()),
 	}
-	workflow.step.concurrencyLimit = workflow.getConcurrencyLimit(next.call)
-	workflow.step.isWaitingToStart = workflow.step.concurrencyLimit != 0
 	if timeout := workflow.member.definition.HandlerTimeoutMs; timeout != 0 {
 		workflow.step.timeout = time.Duration(timeout) * time.Millisecond
 	}

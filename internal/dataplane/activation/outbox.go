@@ -49,6 +49,8 @@ type outbox struct {
 	sentCount uint32
 	// effectLimit bounds the effects of a delivery. It is 0 before the first one.
 	effectLimit uint64
+	// lossCount is read from the control record at the start of a delivery, and saved at its end.
+	lossCount int
 	// isLoading is true while the start or the end of a delivery waits for a load.
 	isLoading bool
 }

@@ -61,8 +61,8 @@ type pool struct {
 	dueQueues list[*queue]
 	// slots are held by the instances and outboxes that the schedule has started.
 	slots list[*primaryState]
-	// callBytes is the size of the calls that wait for a step or its result.
-	callBytes int
+	// callBytes is the size of the calls that wait for a step or its result, by their method.
+	callBytes map[string]int
 	usage     *tableUsage
 	// transfers is the budget of a pool of transfers.
 	transfers budget
@@ -83,7 +83,30 @@ type poolMember struct {
 	load    int
 	removed bool
 	// A sink uses messages only.
-	calls, messages, reads budget
+	messages, reads budget
+	// calls has a budget for Run tasks, their steps and unknown methods, and then one for each method of definition.
+	calls []budget
+}
+
+func newPoolMember(owner *worker, target *pool, definition *keelsonv1.WorkflowType) *poolMember {
+	m := &poolMember{worker: owner, pool: target, definition: definition, calls: make([]budget, 1+len(definition.GetMethods()))}
+	m.messages.member, m.reads.member = m, m
+	for index := range m.calls {
+		m.calls[index].member = m
+	}
+	return m
+}
+
+// selectBudget returns the budget of a Run task if isRun is set, and otherwise that of next.
+func (m *poolMember) selectBudget(next work, isRun bool) *budget {
+	switch {
+	case isRun:
+		return &m.calls[0]
+	case next.call != nil:
+		return &m.calls[1+slices.Index(m.definition.Methods, next.call.method)]
+	default:
+		return &m.messages
+	}
 }
 
 func (m *poolMember) addLoad(delta int) {

@@ -106,6 +106,7 @@ func (s *Service) cancelTask(cancelled *task) {
 	s.sendToWorker(cancelled.worker, &keelsonv1.NodeBatch{CancelledIds: []uint64{cancelled.id}})
 	s.releaseTask(cancelled)
 	cancelled.since = s.config.Now()
+	cancelled.isWaitingToStart = false
 	cancelled.call = nil
 	cancelled.reads = nil
 	s.fencedTasks.pushEntry(&cancelled.stateLink, cancelled)
@@ -137,6 +138,7 @@ func (s *Service) sweepTasks(now time.Duration) {
 // abortTask ends a task that will get no usable result.
 func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 	if aborted.outbox != nil {
+		s.recordDeliveryLoss(aborted, reason)
 		s.cancelTask(aborted)
 		s.finishOutboxDelivery(aborted.outbox, 0, message)
 		return
@@ -145,19 +147,17 @@ func (s *Service) abortTask(aborted *task, reason Reason, message string) {
 	step := workflow.step
 	maxAttempts := getMaxAttempts(workflow.member)
 	hasFailed := step != nil && (reason != ReasonWorkerLost || !acquitLostStep(workflow, step))
-	if hasFailed && reason == ReasonWorkerLost && step.concurrencyLimit == isolatedLimit {
-		message = isolatedLossMessage + message
-		if workflow.control.hasIsolatedLoss() {
-			maxAttempts = min(maxAttempts, maxIsolatedAttempts)
-		}
+	hasRunFailed := reason == ReasonWorkerLost && s.blameLostRun(workflow) && !hasFailed
+	if hasRunFailed || hasFailed && reason == ReasonWorkerLost && step.concurrencyLimit == isolatedLimit {
+		message, maxAttempts = workflow.describeIsolatedLoss(message, hasRunFailed)
 	}
 	isMessage := step != nil && step.call == nil
 	if hasFailed && !isMessage {
 		s.failCall(workflow, makeHandlerError(message))
 	}
 	s.fenceActivation(workflow, reason)
-	if hasFailed && isMessage {
-		s.recordFailure(workflow, message, maxAttempts, false, false)
+	if hasRunFailed || hasFailed && isMessage {
+		s.recordFailure(workflow, message, maxAttempts, hasRunFailed, false)
 	}
 	s.advanceWorkflow(workflow)
 }

@@ -30,8 +30,7 @@ func (w *worker) joinPool(target *pool) {
 		return
 	}
 	if definition, isRegistered := w.definitions[target.key]; isRegistered {
-		joined := &poolMember{worker: w, pool: target, definition: definition}
-		joined.calls.member, joined.messages.member, joined.reads.member = joined, joined, joined
+		joined := newPoolMember(w, target, definition)
 		target.members = append(target.members, joined)
 		w.members = append(w.members, joined)
 	}
@@ -78,7 +77,9 @@ func (s *Service) leavePools(leaving *worker, reason Reason) {
 	leaving.members = nil
 	leaving.link.unlinkEntry()
 	for _, left := range members {
-		s.resumeWaiters(&left.calls.waiters)
+		for index := range left.calls {
+			s.resumeWaiters(&left.calls[index].waiters)
+		}
 		s.resumeWaiters(&left.messages.waiters)
 	}
 }

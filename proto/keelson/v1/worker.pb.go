@@ -350,7 +350,7 @@ type Registration struct {
 	RetiredTaskCount uint32 `protobuf:"varint,5,opt,name=retired_task_count,json=retiredTaskCount,proto3" json:"retired_task_count,omitempty"`
 	// The tables that the worker serves. Empty means all that its credential allows.
 	Tables []string `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
-	// The worker applies Task.concurrency_limit. Otherwise the loss of its stream is a failure of every running message.
+	// The worker applies concurrency limits. Otherwise the loss of its stream is a failure of every running message.
 	SupportsConcurrencyLimits bool `protobuf:"varint,7,opt,name=supports_concurrency_limits,json=supportsConcurrencyLimits,proto3" json:"supports_concurrency_limits,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
@@ -658,7 +658,8 @@ type Task struct {
 	AcceptsExpiry bool `protobuf:"varint,30,opt,name=accepts_expiry,json=acceptsExpiry,proto3" json:"accepts_expiry,omitempty"`
 	// If not 0, earlier attempts have lost their workers, and the node looks for the cause. Of the uncancelled tasks with one
 	// limit, on all its streams, the worker runs at most that many at once. Before it runs the task, it sends a StepRequest
-	// with the task's ID and waits for the StepOutcome. The handler's timeout begins then.
+	// with the task's ID and waits for the StepOutcome. The handler's timeout begins then. A Run task counts against the
+	// limit only for its first 2 s.
 	ConcurrencyLimit uint32 `protobuf:"varint,15,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1359,15 +1360,17 @@ func (x *StepOutcome) GetFenced() bool {
 // Delivery carries committed effects of one workflow. The worker passes them to the sink in order, and stops at the
 // first failure. After about a second it also stops without an error, so that the node stores the progress.
 type Delivery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Sink          string                 `protobuf:"bytes,2,opt,name=sink,proto3" json:"sink,omitempty"`
-	Type          string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
-	WorkflowId    string                 `protobuf:"bytes,4,opt,name=workflow_id,json=workflowId,proto3" json:"workflow_id,omitempty"`
-	Effects       []*SinkEffect          `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
-	Table         string                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sink       string                 `protobuf:"bytes,2,opt,name=sink,proto3" json:"sink,omitempty"`
+	Type       string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
+	WorkflowId string                 `protobuf:"bytes,4,opt,name=workflow_id,json=workflowId,proto3" json:"workflow_id,omitempty"`
+	Effects    []*SinkEffect          `protobuf:"bytes,5,rep,name=effects,proto3" json:"effects,omitempty"`
+	Table      string                 `protobuf:"bytes,6,opt,name=table,proto3" json:"table,omitempty"`
+	// As Task.concurrency_limit of a Run task, and counted together with the tasks.
+	ConcurrencyLimit uint32 `protobuf:"varint,7,opt,name=concurrency_limit,json=concurrencyLimit,proto3" json:"concurrency_limit,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
@@ -1440,6 +1443,13 @@ func (x *Delivery) GetTable() string {
 		return x.Table
 	}
 	return ""
+}
+
+func (x *Delivery) GetConcurrencyLimit() uint32 {
+	if x != nil {
+		return x.ConcurrencyLimit
+	}
+	return 0
 }
 
 type SinkEffect struct {
@@ -1674,7 +1684,7 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\vStepOutcome\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xab\x01\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\xd8\x01\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04sink\x18\x02 \x01(\tR\x04sink\x12\x12\n" +
@@ -1682,7 +1692,8 @@ const file_keelson_v1_worker_proto_rawDesc = "" +
 	"\vworkflow_id\x18\x04 \x01(\tR\n" +
 	"workflowId\x120\n" +
 	"\aeffects\x18\x05 \x03(\v2\x16.keelson.v1.SinkEffectR\aeffects\x12\x14\n" +
-	"\x05table\x18\x06 \x01(\tR\x05table\"O\n" +
+	"\x05table\x18\x06 \x01(\tR\x05table\x12+\n" +
+	"\x11concurrency_limit\x18\a \x01(\rR\x10concurrencyLimit\"O\n" +
 	"\n" +
 	"SinkEffect\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +

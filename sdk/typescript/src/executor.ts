@@ -20,6 +20,8 @@ import type { AnyWorkflow, Resident, Sink } from "./workflow.js";
 const MAX_RESULT_BYTES = 6 << 20;
 /** After this time a delivery starts no further effect. The node stores the progress and sends the rest again. */
 const DELIVERY_REPORT_INTERVAL_MS = 1000;
+/** The time for which a run function or a delivery counts against its concurrency limit. */
+const SUSPECT_DURATION_MS = 2000;
 
 /** The activation has ended. A step that was in progress may or may not have committed. */
 export class FencedError extends Error {
@@ -82,6 +84,7 @@ export class Executor {
   async #executeTask(task: Task, signal: AbortSignal): Promise<TaskResult> {
     const workflow = this.registry.workflows.get(task.type);
     if (!workflow) throw new Error(`workflow type "${task.type}" is not registered`);
+    if (task.concurrencyLimit > 0) await this.#waitForStart(task, task.kind === TaskKind.RUN, signal);
     if (task.kind === TaskKind.RUN) {
       if (!workflow.run) throw new Error(`workflow type "${task.type}" has no run function`);
       await workflow.run(this.#createResident(task, signal));
@@ -89,13 +92,17 @@ export class Executor {
       signal.throwIfAborted();
       return create(TaskResultSchema, { id: task.id });
     }
-    if (task.concurrencyLimit > 0) {
-      await this.registry.limiter.acquire(task.concurrencyLimit, signal);
-      await this.#sendRequest(signal, (id) => this.stream.send({ stepRequests: [{ id, runTaskId: task.id }] }));
-    }
     const readItems: ItemReader = (read) =>
       this.#sendRequest(signal, (id) => this.stream.send({ reads: [{ ...read, id, taskId: task.id }] }));
     return Step.execute(task, workflow.createState, readItems, signal, this.#findHandler(workflow, task));
+  }
+
+  /** Applies the concurrency limit of a task or a delivery. If mayNeverEnd is set, it counts for SUSPECT_DURATION_MS only. */
+  async #waitForStart(work: Task | Delivery, mayNeverEnd: boolean, signal: AbortSignal): Promise<void> {
+    const expiry = new AbortController();
+    await this.registry.limiter.acquire(work.concurrencyLimit, AbortSignal.any([signal, expiry.signal]));
+    await this.#sendRequest(signal, (id) => this.stream.send({ stepRequests: [{ id, runTaskId: work.id }] }));
+    if (mayNeverEnd) setTimeout(() => expiry.abort(), SUSPECT_DURATION_MS).unref();
   }
 
   #findHandler(workflow: AnyWorkflow, task: Task): (step: Step<unknown>) => unknown {
@@ -159,6 +166,7 @@ export class Executor {
     try {
       const sink = this.registry.sinks.get(delivery.sink);
       if (!sink) throw new Error(`sink "${delivery.sink}" is not registered`);
+      if (delivery.concurrencyLimit > 0) await this.#waitForStart(delivery, true, signal);
       const start = performance.now();
       for (const { idempotencyKey, payload } of delivery.effects) {
         signal.throwIfAborted();

@@ -47,3 +47,14 @@ test("tasks with a concurrency limit of 1 start one at a time, on all streams", 
   await first.deliverBatch({ cancelledIds: [7n] });
   assert.equal(second.sent[0]?.stepRequests[0]?.runTaskId, 7n);
 });
+
+test("a delivery with a concurrency limit of 1 that hangs delays the next only briefly", async () => {
+  const sinks = new Map([["sink", () => new Promise<void>(() => {})]]);
+  const { sent, deliverBatch } = startExecutor({ workflows: new Map(), sinks, limiter: new ConcurrencyLimiter() });
+  const delivery = { sink: "sink", effects: [{ payload: new TextEncoder().encode("1") }], concurrencyLimit: 1 };
+  await deliverBatch({ deliveries: [1n, 2n].map((id) => ({ ...delivery, id })) });
+  await deliverBatch({ stepOutcomes: [{ id: sent[0]?.stepRequests[0]?.id }] });
+  assert.equal(sent.length, 1);
+  while (sent.length === 1) await setTimeout(10);
+  assert.equal(sent[1]?.stepRequests[0]?.runTaskId, 2n);
+});

@@ -310,9 +310,11 @@ type OutboxControl struct {
 	Head uint64 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
 	Tail uint64 `protobuf:"varint,2,opt,name=tail,proto3" json:"tail,omitempty"`
 	// The age at which the outbox's entry in the schedule is due.
-	WakeTime      int64  `protobuf:"varint,3,opt,name=wake_time,json=wakeTime,proto3" json:"wake_time,omitempty"`
-	FailureCount  uint32 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	LastError     string `protobuf:"bytes,5,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	WakeTime     int64  `protobuf:"varint,3,opt,name=wake_time,json=wakeTime,proto3" json:"wake_time,omitempty"`
+	FailureCount uint32 `protobuf:"varint,4,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	LastError    string `protobuf:"bytes,5,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`
+	// The number of consecutive deliveries that may have ended their workers. It is 0 below cluster version 3.
+	LossCount     uint32 `protobuf:"varint,6,opt,name=loss_count,json=lossCount,proto3" json:"loss_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *OutboxControl) GetLastError() string {
 		return x.LastError
 	}
 	return ""
+}
+
+func (x *OutboxControl) GetLossCount() uint32 {
+	if x != nil {
+		return x.LossCount
+	}
+	return 0
 }
 
 // TransferRequest moves the first messages of an outbox to the inbox of their destination.
@@ -693,14 +702,16 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"latestTime\x12\x1a\n" +
 	"\brelative\x18\v \x01(\bR\brelative\x121\n" +
-	"\x14configuration_number\x18\f \x01(\x06R\x13configurationNumber\"\x98\x01\n" +
+	"\x14configuration_number\x18\f \x01(\x06R\x13configurationNumber\"\xb7\x01\n" +
 	"\rOutboxControl\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\x04R\x04tail\x12\x1b\n" +
 	"\twake_time\x18\x03 \x01(\x03R\bwakeTime\x12#\n" +
 	"\rfailure_count\x18\x04 \x01(\rR\ffailureCount\x12\x1d\n" +
 	"\n" +
-	"last_error\x18\x05 \x01(\tR\tlastError\"\xca\x01\n" +
+	"last_error\x18\x05 \x01(\tR\tlastError\x12\x1d\n" +
+	"\n" +
+	"loss_count\x18\x06 \x01(\rR\tlossCount\"\xca\x01\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
