@@ -25,6 +25,8 @@ type destination struct {
 	key     string
 	index   uint32
 	byIndex bool
+	// position replaces key in a table scan.
+	position *keys.TablePosition
 }
 
 // operation is the state of one client operation across its attempts. It is pooled, and it embeds the messages of
@@ -202,7 +204,9 @@ func (o *operation) selectTarget() (*peer, error) {
 		return nil, o.waitForTable()
 	}
 	index := o.destination.index
-	if !o.destination.byIndex {
+	if o.destination.position != nil {
+		index = o.destination.position.FindPartitionIndex(cache.table.PartitionCount)
+	} else if !o.destination.byIndex {
 		index = keys.FindPartitionIndex(o.destination.key, cache.table.PartitionCount)
 	} else if index >= cache.table.PartitionCount {
 		return nil, o.makeError(ErrInvalidArgument,

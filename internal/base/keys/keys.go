@@ -46,8 +46,10 @@ func FindPartitionIndex(partitionKey string, partitionCount uint32) uint32 {
 
 // MakePartitionRange returns the range of all keys of a partition.
 func MakePartitionRange(partition id.Partition, partitionCount uint32) Range {
-	table := partition.GetTable()
-	index := partition.GetIndex()
+	return makeHashRange(partition.GetTable(), partition.GetIndex(), partitionCount)
+}
+
+func makeHashRange(table id.Table, index, partitionCount uint32) Range {
 	start := appendRangePrefix(nil, table, findFirstHash(index, partitionCount))
 	if index+1 == partitionCount {
 		return Range{start, appendRangePrefix(nil, table+1, 0)}

@@ -52,10 +52,17 @@ func ValidateGet(request *keelsonv1.GetRequest) error {
 	return errors.Join(ValidatePartitionKey("partition key", request.PartitionKey), ValidateKey("sort key", request.SortKey))
 }
 
+func validateScanLimit(limit uint32) error {
+	if limit > MaxScanItems {
+		return fmt.Errorf("scan limit is %d items; the limit is %d items", limit, MaxScanItems)
+	}
+	return nil
+}
+
 // ValidateScan checks request against the limits of the data model.
 func ValidateScan(request *keelsonv1.ScanRequest) error {
-	if request.Limit > MaxScanItems {
-		return fmt.Errorf("scan limit is %d items; the limit is %d items", request.Limit, MaxScanItems)
+	if err := validateScanLimit(request.Limit); err != nil {
+		return err
 	}
 	return errors.Join(ValidatePartitionKey("partition key", request.PartitionKey),
 		ValidateKey("start key", request.StartKey), ValidateKey("end key", request.EndKey))

@@ -130,6 +130,8 @@ func (s *Shard) HandleRequest(request *wire.Request, respond partition.Responder
 		s.items.HandleGet(primary, request.Get, respond)
 	case request.Scan != nil:
 		s.items.HandleScan(primary, request.Scan, respond)
+	case request.ScanTable != nil:
+		kv.HandleScanTable(primary, request.ScanTable, respond)
 	case request.Write != nil:
 		s.items.HandleWrite(primary, request, respond)
 	default:
@@ -150,6 +152,8 @@ func validateRequest(primary partition.Primary, request *wire.Request) error {
 		tableName = request.Scan.Table
 		partitionKey = request.Scan.PartitionKey
 		err = kv.ValidateScan(request.Scan)
+	case request.ScanTable != nil:
+		return nil
 	case request.Write != nil:
 		tableName = request.Write.Table
 		partitionKey = request.Write.PartitionKey

@@ -125,7 +125,7 @@ func (q *tableQueue) chargeSlice(slice *timeSlice, now time.Duration, pauseFacto
 
 // recordResponse runs under the shard's lock.
 func (q *tableQueue) recordResponse(requestBytes int64, response *wire.Response) {
-	byteCount := requestBytes + int64(len(response.Get.GetItem().GetValue()))
+	byteCount := requestBytes + int64(len(response.Get.GetItem().GetValue())+response.ScanTable.SizeVT())
 	for _, item := range response.Scan.GetItems() {
 		byteCount += int64(len(item.SortKey) + len(item.Value))
 	}

@@ -177,7 +177,7 @@ func (r *clientRequest) authorizeCaller() error {
 	return r.conn.GetIdentity().AuthorizeRequest(r.request, primary.GetTable().Name)
 }
 
-// recordLatency leaves out workflow calls, whose latency is that of their handlers.
+// recordLatency leaves out table scans, and workflow calls, whose latency is that of their handlers.
 func (r *clientRequest) recordLatency() {
 	const responsesPerClockRead = 16
 	out := r.runner.output
@@ -187,7 +187,7 @@ func (r *clientRequest) recordLatency() {
 	switch {
 	case r.request.Get != nil || r.request.Scan != nil:
 		r.runner.shard.RecordLatency(nodecore.RequestRead, out.responseTime-r.arrivalTime)
-	case r.request.Call == nil:
+	case r.request.Call == nil && r.request.ScanTable == nil:
 		r.runner.shard.RecordLatency(nodecore.RequestWrite, out.responseTime-r.arrivalTime)
 	}
 }

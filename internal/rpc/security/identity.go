@@ -170,7 +170,7 @@ func (i *Identity) AuthorizeRequest(request *wire.Request, table string) error {
 	switch {
 	case request.Write != nil, request.Call != nil, request.Send != nil:
 		return i.AuthorizeTable(RoleWriter, table)
-	case request.Get != nil, request.Scan != nil:
+	case request.Get != nil, request.Scan != nil, request.ScanTable != nil:
 		return i.AuthorizeTable(RoleReader, table)
 	}
 	return nil

@@ -33,6 +33,14 @@ func (o output) printResult(message proto.Message, format string, arguments ...a
 	return o.printLine(format, arguments...)
 }
 
+// printCount is printResult for one number, which is the JSON field name.
+func (o output) printCount(name string, count int, format string) error {
+	if o.json {
+		return o.printJSON(map[string]int{name: count})
+	}
+	return o.printLine(format, count)
+}
+
 // printValue prints a stored value and a line feed. Only a terminal gets it escaped.
 func (o output) printValue(value []byte) error {
 	text := string(value)

@@ -25,10 +25,7 @@ func newProgress(command *cobra.Command) *progress {
 func (p *progress) showProgress(description string, doneCount, totalCount int) {
 	description = escapeText(description)
 	if !isTerminal(p.writer) {
-		if time.Since(p.lastLine) >= progressLogInterval {
-			p.lastLine = time.Now()
-			fmt.Fprintf(p.writer, "%s (%d/%d)\n", description, doneCount, totalCount)
-		}
+		p.logOccasionally("%s (%d/%d)\n", description, doneCount, totalCount)
 		return
 	}
 	if p.bar == nil {
@@ -39,6 +36,26 @@ func (p *progress) showProgress(description string, doneCount, totalCount int) {
 	p.bar.Describe(description)
 	// A failed write to the terminal does not affect the work.
 	_ = p.bar.Set(min(max(doneCount, 0), totalCount))
+}
+
+// showCount is showProgress for work whose total is unknown.
+func (p *progress) showCount(description string, doneCount int) {
+	if !isTerminal(p.writer) {
+		p.logOccasionally("%s (%d)\n", description, doneCount)
+		return
+	}
+	if p.bar == nil {
+		p.bar = progressbar.NewOptions(-1, progressbar.OptionSetWriter(p.writer), progressbar.OptionShowCount(),
+			progressbar.OptionSetDescription(description), progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
+	}
+	_ = p.bar.Set(doneCount)
+}
+
+func (p *progress) logOccasionally(format string, arguments ...any) {
+	if time.Since(p.lastLine) >= progressLogInterval {
+		p.lastLine = time.Now()
+		fmt.Fprintf(p.writer, format, arguments...)
+	}
 }
 
 func (p *progress) finishDisplay() {

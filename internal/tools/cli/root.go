@@ -105,7 +105,8 @@ func newRootCommand() *cobra.Command {
 	connection := &connectionFlags{}
 	connection.registerFlags(root.PersistentFlags())
 	addGroup(root, "Items and workflows", newGetCommand(connection), newPutCommand(connection), newDeleteCommand(connection),
-		newIncrementCommand(connection), newScanCommand(connection), newWorkflowCommand(connection))
+		newIncrementCommand(connection), newScanCommand(connection), newExportCommand(connection), newImportCommand(connection),
+		newWorkflowCommand(connection))
 	addGroup(root, "Servers and membership", newDevCommand(connection), newNodeCommand(connection), newManagerCommand(connection),
 		newExampleWorkerCommand(connection))
 	addGroup(root, "Administration", newStatusCommand(connection), newTableCommand(connection), newPartitionCommand(connection),

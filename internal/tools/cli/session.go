@@ -75,7 +75,7 @@ func (c *connectionFlags) newClient() (*client.Client, error) {
 	if c.timeout <= 0 {
 		return nil, newUsageError("--timeout %s is not positive", c.timeout)
 	}
-	return client.New(c.endpoints, client.WithTable(c.table), client.WithToken(c.token),
+	return client.New(c.endpoints, client.WithTable(c.table), client.WithToken(c.token), client.WithDefaultTimeout(c.timeout),
 		client.WithCredentialFiles(c.files.CAFile, c.files.CertFile, c.files.KeyFile))
 }
 

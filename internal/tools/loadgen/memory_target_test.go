@@ -10,10 +10,12 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 )
 
 // memoryTarget is a linearizable store. Its zero value is correct, and each defect field breaks one guarantee.
 type memoryTarget struct {
+	keelsonv1connect.UnimplementedStoreServiceHandler
 	mutex    sync.Mutex
 	version  uint64
 	items    map[string]map[string]*keelsonv1.Item

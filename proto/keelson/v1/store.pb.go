@@ -346,6 +346,193 @@ func (x *ScanResponse) GetNextPageToken() string {
 	return ""
 }
 
+type ScanTableRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The table is divided into segment_count disjoint segments, which can be read in parallel. 0 means 1.
+	SegmentCount uint32 `protobuf:"varint,2,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
+	// From 0 to segment_count - 1.
+	Segment uint32 `protobuf:"varint,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	// Maximum number of items in the page. 0 means 1,000.
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// A token stays valid across failovers and restarts.
+	PageToken     string `protobuf:"bytes,5,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanTableRequest) Reset() {
+	*x = ScanTableRequest{}
+	mi := &file_keelson_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanTableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanTableRequest) ProtoMessage() {}
+
+func (x *ScanTableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanTableRequest.ProtoReflect.Descriptor instead.
+func (*ScanTableRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ScanTableRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ScanTableRequest) GetSegmentCount() uint32 {
+	if x != nil {
+		return x.SegmentCount
+	}
+	return 0
+}
+
+func (x *ScanTableRequest) GetSegment() uint32 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *ScanTableRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ScanTableRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+type ScanTableResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A page before the last one may be short or empty. The last group can continue on the next page.
+	Groups []*ItemGroup `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Empty on the last page of the segment.
+	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanTableResponse) Reset() {
+	*x = ScanTableResponse{}
+	mi := &file_keelson_v1_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanTableResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanTableResponse) ProtoMessage() {}
+
+func (x *ScanTableResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanTableResponse.ProtoReflect.Descriptor instead.
+func (*ScanTableResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ScanTableResponse) GetGroups() []*ItemGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *ScanTableResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+// ItemGroup holds items of one partition key, in sort key order.
+type ItemGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionKey  string                 `protobuf:"bytes,1,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	Items         []*Item                `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ItemGroup) Reset() {
+	*x = ItemGroup{}
+	mi := &file_keelson_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ItemGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ItemGroup) ProtoMessage() {}
+
+func (x *ItemGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ItemGroup.ProtoReflect.Descriptor instead.
+func (*ItemGroup) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ItemGroup) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return ""
+}
+
+func (x *ItemGroup) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
 // Condition requires an item to have a version. Version 0 requires it to be absent.
 type Condition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -357,7 +544,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_keelson_v1_store_proto_msgTypes[5]
+	mi := &file_keelson_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +556,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_store_proto_msgTypes[5]
+	mi := &file_keelson_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -382,7 +569,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Condition) GetSortKey() string {
@@ -416,7 +603,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_keelson_v1_store_proto_msgTypes[6]
+	mi := &file_keelson_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +615,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_store_proto_msgTypes[6]
+	mi := &file_keelson_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +628,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Put) GetSortKey() string {
@@ -488,7 +675,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_keelson_v1_store_proto_msgTypes[7]
+	mi := &file_keelson_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +687,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_store_proto_msgTypes[7]
+	mi := &file_keelson_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +700,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delete) GetSortKey() string {
@@ -535,7 +722,7 @@ type Increment struct {
 
 func (x *Increment) Reset() {
 	*x = Increment{}
-	mi := &file_keelson_v1_store_proto_msgTypes[8]
+	mi := &file_keelson_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +734,7 @@ func (x *Increment) String() string {
 func (*Increment) ProtoMessage() {}
 
 func (x *Increment) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_store_proto_msgTypes[8]
+	mi := &file_keelson_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +747,7 @@ func (x *Increment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Increment.ProtoReflect.Descriptor instead.
 func (*Increment) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Increment) GetSortKey() string {
@@ -598,7 +785,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_keelson_v1_store_proto_msgTypes[9]
+	mi := &file_keelson_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +797,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_store_proto_msgTypes[9]
+	mi := &file_keelson_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +810,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mutation) GetOperation() isMutation_Operation {
@@ -698,7 +885,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_keelson_v1_store_proto_msgTypes[10]
+	mi := &file_keelson_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +897,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_store_proto_msgTypes[10]
+	mi := &file_keelson_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +910,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteRequest) GetTable() string {
@@ -773,7 +960,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_keelson_v1_store_proto_msgTypes[11]
+	mi := &file_keelson_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +972,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_store_proto_msgTypes[11]
+	mi := &file_keelson_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +985,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteResponse) GetVersion() uint64 {
@@ -845,7 +1032,20 @@ const file_keelson_v1_store_proto_rawDesc = "" +
 	"page_token\x18\a \x01(\tR\tpageToken\"^\n" +
 	"\fScanResponse\x12&\n" +
 	"\x05items\x18\x01 \x03(\v2\x10.keelson.v1.ItemR\x05items\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"@\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x9c\x01\n" +
+	"\x10ScanTableRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12#\n" +
+	"\rsegment_count\x18\x02 \x01(\rR\fsegmentCount\x12\x18\n" +
+	"\asegment\x18\x03 \x01(\rR\asegment\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"j\n" +
+	"\x11ScanTableResponse\x12-\n" +
+	"\x06groups\x18\x01 \x03(\v2\x15.keelson.v1.ItemGroupR\x06groups\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"X\n" +
+	"\tItemGroup\x12#\n" +
+	"\rpartition_key\x18\x01 \x01(\tR\fpartitionKey\x12&\n" +
+	"\x05items\x18\x02 \x03(\v2\x10.keelson.v1.ItemR\x05items\"@\n" +
 	"\tCondition\x12\x19\n" +
 	"\bsort_key\x18\x01 \x01(\tR\asortKey\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xc5\x01\n" +
@@ -878,10 +1078,11 @@ const file_keelson_v1_store_proto_rawDesc = "" +
 	"\tmutations\x18\x05 \x03(\v2\x14.keelson.v1.MutationR\tmutations\"E\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bcounters\x18\x02 \x03(\x03R\bcounters2\xbf\x01\n" +
+	"\bcounters\x18\x02 \x03(\x03R\bcounters2\x89\x02\n" +
 	"\fStoreService\x126\n" +
 	"\x03Get\x12\x16.keelson.v1.GetRequest\x1a\x17.keelson.v1.GetResponse\x129\n" +
-	"\x04Scan\x12\x17.keelson.v1.ScanRequest\x1a\x18.keelson.v1.ScanResponse\x12<\n" +
+	"\x04Scan\x12\x17.keelson.v1.ScanRequest\x1a\x18.keelson.v1.ScanResponse\x12H\n" +
+	"\tScanTable\x12\x1c.keelson.v1.ScanTableRequest\x1a\x1d.keelson.v1.ScanTableResponse\x12<\n" +
 	"\x05Write\x12\x18.keelson.v1.WriteRequest\x1a\x19.keelson.v1.WriteResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
 
 var (
@@ -896,46 +1097,53 @@ func file_keelson_v1_store_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_store_proto_rawDescData
 }
 
-var file_keelson_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_keelson_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_keelson_v1_store_proto_goTypes = []any{
 	(*Item)(nil),                  // 0: keelson.v1.Item
 	(*GetRequest)(nil),            // 1: keelson.v1.GetRequest
 	(*GetResponse)(nil),           // 2: keelson.v1.GetResponse
 	(*ScanRequest)(nil),           // 3: keelson.v1.ScanRequest
 	(*ScanResponse)(nil),          // 4: keelson.v1.ScanResponse
-	(*Condition)(nil),             // 5: keelson.v1.Condition
-	(*Put)(nil),                   // 6: keelson.v1.Put
-	(*Delete)(nil),                // 7: keelson.v1.Delete
-	(*Increment)(nil),             // 8: keelson.v1.Increment
-	(*Mutation)(nil),              // 9: keelson.v1.Mutation
-	(*WriteRequest)(nil),          // 10: keelson.v1.WriteRequest
-	(*WriteResponse)(nil),         // 11: keelson.v1.WriteResponse
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
+	(*ScanTableRequest)(nil),      // 5: keelson.v1.ScanTableRequest
+	(*ScanTableResponse)(nil),     // 6: keelson.v1.ScanTableResponse
+	(*ItemGroup)(nil),             // 7: keelson.v1.ItemGroup
+	(*Condition)(nil),             // 8: keelson.v1.Condition
+	(*Put)(nil),                   // 9: keelson.v1.Put
+	(*Delete)(nil),                // 10: keelson.v1.Delete
+	(*Increment)(nil),             // 11: keelson.v1.Increment
+	(*Mutation)(nil),              // 12: keelson.v1.Mutation
+	(*WriteRequest)(nil),          // 13: keelson.v1.WriteRequest
+	(*WriteResponse)(nil),         // 14: keelson.v1.WriteResponse
+	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
 }
 var file_keelson_v1_store_proto_depIdxs = []int32{
-	12, // 0: keelson.v1.Item.expire_time:type_name -> google.protobuf.Timestamp
+	15, // 0: keelson.v1.Item.expire_time:type_name -> google.protobuf.Timestamp
 	0,  // 1: keelson.v1.GetResponse.item:type_name -> keelson.v1.Item
 	0,  // 2: keelson.v1.ScanResponse.items:type_name -> keelson.v1.Item
-	13, // 3: keelson.v1.Put.ttl:type_name -> google.protobuf.Duration
-	12, // 4: keelson.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
-	13, // 5: keelson.v1.Increment.ttl:type_name -> google.protobuf.Duration
-	6,  // 6: keelson.v1.Mutation.put:type_name -> keelson.v1.Put
-	7,  // 7: keelson.v1.Mutation.delete:type_name -> keelson.v1.Delete
-	8,  // 8: keelson.v1.Mutation.increment:type_name -> keelson.v1.Increment
-	5,  // 9: keelson.v1.WriteRequest.conditions:type_name -> keelson.v1.Condition
-	9,  // 10: keelson.v1.WriteRequest.mutations:type_name -> keelson.v1.Mutation
-	1,  // 11: keelson.v1.StoreService.Get:input_type -> keelson.v1.GetRequest
-	3,  // 12: keelson.v1.StoreService.Scan:input_type -> keelson.v1.ScanRequest
-	10, // 13: keelson.v1.StoreService.Write:input_type -> keelson.v1.WriteRequest
-	2,  // 14: keelson.v1.StoreService.Get:output_type -> keelson.v1.GetResponse
-	4,  // 15: keelson.v1.StoreService.Scan:output_type -> keelson.v1.ScanResponse
-	11, // 16: keelson.v1.StoreService.Write:output_type -> keelson.v1.WriteResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 3: keelson.v1.ScanTableResponse.groups:type_name -> keelson.v1.ItemGroup
+	0,  // 4: keelson.v1.ItemGroup.items:type_name -> keelson.v1.Item
+	16, // 5: keelson.v1.Put.ttl:type_name -> google.protobuf.Duration
+	15, // 6: keelson.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
+	16, // 7: keelson.v1.Increment.ttl:type_name -> google.protobuf.Duration
+	9,  // 8: keelson.v1.Mutation.put:type_name -> keelson.v1.Put
+	10, // 9: keelson.v1.Mutation.delete:type_name -> keelson.v1.Delete
+	11, // 10: keelson.v1.Mutation.increment:type_name -> keelson.v1.Increment
+	8,  // 11: keelson.v1.WriteRequest.conditions:type_name -> keelson.v1.Condition
+	12, // 12: keelson.v1.WriteRequest.mutations:type_name -> keelson.v1.Mutation
+	1,  // 13: keelson.v1.StoreService.Get:input_type -> keelson.v1.GetRequest
+	3,  // 14: keelson.v1.StoreService.Scan:input_type -> keelson.v1.ScanRequest
+	5,  // 15: keelson.v1.StoreService.ScanTable:input_type -> keelson.v1.ScanTableRequest
+	13, // 16: keelson.v1.StoreService.Write:input_type -> keelson.v1.WriteRequest
+	2,  // 17: keelson.v1.StoreService.Get:output_type -> keelson.v1.GetResponse
+	4,  // 18: keelson.v1.StoreService.Scan:output_type -> keelson.v1.ScanResponse
+	6,  // 19: keelson.v1.StoreService.ScanTable:output_type -> keelson.v1.ScanTableResponse
+	14, // 20: keelson.v1.StoreService.Write:output_type -> keelson.v1.WriteResponse
+	17, // [17:21] is the sub-list for method output_type
+	13, // [13:17] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_store_proto_init() }
@@ -943,7 +1151,7 @@ func file_keelson_v1_store_proto_init() {
 	if File_keelson_v1_store_proto != nil {
 		return
 	}
-	file_keelson_v1_store_proto_msgTypes[9].OneofWrappers = []any{
+	file_keelson_v1_store_proto_msgTypes[12].OneofWrappers = []any{
 		(*Mutation_Put)(nil),
 		(*Mutation_Delete)(nil),
 		(*Mutation_Increment)(nil),
@@ -954,7 +1162,7 @@ func file_keelson_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_store_proto_rawDesc), len(file_keelson_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -127,6 +127,27 @@ export class Client {
     );
   }
 
+  /**
+   * Yields the items of one of segmentCount disjoint segments of the table, by default of the whole table. An item that
+   * exists throughout the scan appears exactly once.
+   */
+  async *scanTable({
+    segment,
+    segmentCount,
+    ...options
+  }: { segment?: number; segmentCount?: number } & RequestOptions = {}): AsyncGenerator<
+    Item & { partitionKey: string }
+  > {
+    let pageToken = "";
+    do {
+      const page = await this.#invoke(options, ({ store }, call) =>
+        store.scanTable({ table: this.#table, segment, segmentCount, pageToken }, call),
+      );
+      for (const { partitionKey, items } of page.groups) for (const item of items) yield { ...item, partitionKey };
+      pageToken = page.nextPageToken;
+    } while (pageToken);
+  }
+
   /** Applies mutations atomically and in order if every condition holds. */
   async write(
     partitionKey: string,

@@ -59,6 +59,16 @@ test("a scan crosses pages", async () => {
     items.map((item) => item.sortKey),
     sortKeys.slice(100).reverse(),
   );
+  const segments = await Promise.all(
+    [0, 1, 2].map((segment) => collectValues(client.scanTable({ segment, segmentCount: 3 }))),
+  );
+  assert.deepEqual(
+    segments
+      .flat()
+      .filter((item) => item.partitionKey === "shipment-2")
+      .map((item) => item.sortKey),
+    sortKeys,
+  );
 });
 
 test("a workflow that is implemented in Go", async () => {

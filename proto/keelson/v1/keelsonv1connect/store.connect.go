@@ -37,6 +37,8 @@ const (
 	StoreServiceGetProcedure = "/keelson.v1.StoreService/Get"
 	// StoreServiceScanProcedure is the fully-qualified name of the StoreService's Scan RPC.
 	StoreServiceScanProcedure = "/keelson.v1.StoreService/Scan"
+	// StoreServiceScanTableProcedure is the fully-qualified name of the StoreService's ScanTable RPC.
+	StoreServiceScanTableProcedure = "/keelson.v1.StoreService/ScanTable"
 	// StoreServiceWriteProcedure is the fully-qualified name of the StoreService's Write RPC.
 	StoreServiceWriteProcedure = "/keelson.v1.StoreService/Write"
 )
@@ -45,6 +47,9 @@ const (
 type StoreServiceClient interface {
 	Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error)
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
+	// ScanTable reads the items of all partition keys. Each page is one snapshot, so an item that exists throughout a scan
+	// appears exactly once.
+	ScanTable(context.Context, *v1.ScanTableRequest) (*v1.ScanTableResponse, error)
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 }
 
@@ -71,6 +76,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Scan")),
 			connect.WithClientOptions(opts...),
 		),
+		scanTable: connect.NewClient[v1.ScanTableRequest, v1.ScanTableResponse](
+			httpClient,
+			baseURL+StoreServiceScanTableProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ScanTable")),
+			connect.WithClientOptions(opts...),
+		),
 		write: connect.NewClient[v1.WriteRequest, v1.WriteResponse](
 			httpClient,
 			baseURL+StoreServiceWriteProcedure,
@@ -82,9 +93,10 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // storeServiceClient implements StoreServiceClient.
 type storeServiceClient struct {
-	get   *connect.Client[v1.GetRequest, v1.GetResponse]
-	scan  *connect.Client[v1.ScanRequest, v1.ScanResponse]
-	write *connect.Client[v1.WriteRequest, v1.WriteResponse]
+	get       *connect.Client[v1.GetRequest, v1.GetResponse]
+	scan      *connect.Client[v1.ScanRequest, v1.ScanResponse]
+	scanTable *connect.Client[v1.ScanTableRequest, v1.ScanTableResponse]
+	write     *connect.Client[v1.WriteRequest, v1.WriteResponse]
 }
 
 // Get calls keelson.v1.StoreService.Get.
@@ -105,6 +117,15 @@ func (c *storeServiceClient) Scan(ctx context.Context, req *v1.ScanRequest) (*v1
 	return nil, err
 }
 
+// ScanTable calls keelson.v1.StoreService.ScanTable.
+func (c *storeServiceClient) ScanTable(ctx context.Context, req *v1.ScanTableRequest) (*v1.ScanTableResponse, error) {
+	response, err := c.scanTable.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Write calls keelson.v1.StoreService.Write.
 func (c *storeServiceClient) Write(ctx context.Context, req *v1.WriteRequest) (*v1.WriteResponse, error) {
 	response, err := c.write.CallUnary(ctx, connect.NewRequest(req))
@@ -118,6 +139,9 @@ func (c *storeServiceClient) Write(ctx context.Context, req *v1.WriteRequest) (*
 type StoreServiceHandler interface {
 	Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error)
 	Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error)
+	// ScanTable reads the items of all partition keys. Each page is one snapshot, so an item that exists throughout a scan
+	// appears exactly once.
+	ScanTable(context.Context, *v1.ScanTableRequest) (*v1.ScanTableResponse, error)
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 }
 
@@ -140,6 +164,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Scan")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceScanTableHandler := connect.NewUnaryHandlerSimple(
+		StoreServiceScanTableProcedure,
+		svc.ScanTable,
+		connect.WithSchema(storeServiceMethods.ByName("ScanTable")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceWriteHandler := connect.NewUnaryHandlerSimple(
 		StoreServiceWriteProcedure,
 		svc.Write,
@@ -152,6 +182,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceGetHandler.ServeHTTP(w, r)
 		case StoreServiceScanProcedure:
 			storeServiceScanHandler.ServeHTTP(w, r)
+		case StoreServiceScanTableProcedure:
+			storeServiceScanTableHandler.ServeHTTP(w, r)
 		case StoreServiceWriteProcedure:
 			storeServiceWriteHandler.ServeHTTP(w, r)
 		default:
@@ -169,6 +201,10 @@ func (UnimplementedStoreServiceHandler) Get(context.Context, *v1.GetRequest) (*v
 
 func (UnimplementedStoreServiceHandler) Scan(context.Context, *v1.ScanRequest) (*v1.ScanResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.StoreService.Scan is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ScanTable(context.Context, *v1.ScanTableRequest) (*v1.ScanTableResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.StoreService.ScanTable is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error) {

@@ -148,7 +148,8 @@ type Request struct {
 	ReadOnly bool `protobuf:"varint,31,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// Asks whether a table exists, by an answer of the manager that is newer than this request. The response has CODE_OK,
 	// CODE_NOT_FOUND or, without such an answer, another code.
-	ResolveTable  string `protobuf:"bytes,15,opt,name=resolve_table,json=resolveTable,proto3" json:"resolve_table,omitempty"`
+	ResolveTable  string               `protobuf:"bytes,15,opt,name=resolve_table,json=resolveTable,proto3" json:"resolve_table,omitempty"`
+	ScanTable     *v1.ScanTableRequest `protobuf:"bytes,16,opt,name=scan_table,json=scanTable,proto3" json:"scan_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +296,13 @@ func (x *Request) GetResolveTable() string {
 	return ""
 }
 
+func (x *Request) GetScanTable() *v1.ScanTableRequest {
+	if x != nil {
+		return x.ScanTable
+	}
+	return nil
+}
+
 // Session identifies an operation. All of its attempts carry the same values.
 type Session struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -437,7 +445,8 @@ type Response struct {
 	Call          *v1.CallResponse  `protobuf:"bytes,10,opt,name=call,proto3" json:"call,omitempty"`
 	Routing       *RoutingUpdate    `protobuf:"bytes,11,opt,name=routing,proto3" json:"routing,omitempty"`
 	// The serialized response of an Invocation.
-	Body []byte `protobuf:"bytes,12,opt,name=body,proto3" json:"body,omitempty"`
+	Body      []byte                `protobuf:"bytes,12,opt,name=body,proto3" json:"body,omitempty"`
+	ScanTable *v1.ScanTableResponse `protobuf:"bytes,13,opt,name=scan_table,json=scanTable,proto3" json:"scan_table,omitempty"`
 	// CODE_CLOCK_SKEW: the part of partition_time by which this partition's session clock is ahead of the cluster's time.
 	PartitionTimeLead int64 `protobuf:"varint,40,opt,name=partition_time_lead,json=partitionTimeLead,proto3" json:"partition_time_lead,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -558,6 +567,13 @@ func (x *Response) GetBody() []byte {
 	return nil
 }
 
+func (x *Response) GetScanTable() *v1.ScanTableResponse {
+	if x != nil {
+		return x.ScanTable
+	}
+	return nil
+}
+
 func (x *Response) GetPartitionTimeLead() int64 {
 	if x != nil {
 		return x.PartitionTimeLead
@@ -622,7 +638,7 @@ var File_keelson_wire_v1_request_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/request.proto\x12\x0fkeelson.wire.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\x82\x05\n" +
+	"\x1dkeelson/wire/v1/request.proto\x12\x0fkeelson.wire.v1\x1a\x16keelson/v1/store.proto\x1a\x19keelson/v1/workflow.proto\x1a\x1dkeelson/wire/v1/routing.proto\"\xbf\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x122\n" +
@@ -641,7 +657,9 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x05admin\x18\r \x01(\v2\x1b.keelson.wire.v1.InvocationR\x05admin\x127\n" +
 	"\bworkflow\x18\x0e \x01(\v2\x1b.keelson.wire.v1.InvocationR\bworkflow\x12\x1b\n" +
 	"\tread_only\x18\x1f \x01(\bR\breadOnly\x12#\n" +
-	"\rresolve_table\x18\x0f \x01(\tR\fresolveTable\"T\n" +
+	"\rresolve_table\x18\x0f \x01(\tR\fresolveTable\x12;\n" +
+	"\n" +
+	"scan_table\x18\x10 \x01(\v2\x1c.keelson.v1.ScanTableRequestR\tscanTable\"T\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -651,7 +669,7 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"Invocation\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x122\n" +
-	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\x8c\x04\n" +
+	"\asession\x18\x03 \x01(\v2\x18.keelson.wire.v1.SessionR\asession\"\xca\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x15.keelson.wire.v1.CodeR\x04code\x12\x18\n" +
@@ -665,7 +683,9 @@ const file_keelson_wire_v1_request_proto_rawDesc = "" +
 	"\x04call\x18\n" +
 	" \x01(\v2\x18.keelson.v1.CallResponseR\x04call\x128\n" +
 	"\arouting\x18\v \x01(\v2\x1e.keelson.wire.v1.RoutingUpdateR\arouting\x12\x12\n" +
-	"\x04body\x18\f \x01(\fR\x04body\x12.\n" +
+	"\x04body\x18\f \x01(\fR\x04body\x12<\n" +
+	"\n" +
+	"scan_table\x18\r \x01(\v2\x1d.keelson.v1.ScanTableResponseR\tscanTable\x12.\n" +
 	"\x13partition_time_lead\x18( \x01(\x03R\x11partitionTimeLead\">\n" +
 	"\vPrimaryHint\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x06R\x06number\x12\x17\n" +
@@ -703,23 +723,25 @@ func file_keelson_wire_v1_request_proto_rawDescGZIP() []byte {
 var file_keelson_wire_v1_request_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_keelson_wire_v1_request_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_keelson_wire_v1_request_proto_goTypes = []any{
-	(Code)(0),                // 0: keelson.wire.v1.Code
-	(*Request)(nil),          // 1: keelson.wire.v1.Request
-	(*Session)(nil),          // 2: keelson.wire.v1.Session
-	(*Invocation)(nil),       // 3: keelson.wire.v1.Invocation
-	(*Response)(nil),         // 4: keelson.wire.v1.Response
-	(*PrimaryHint)(nil),      // 5: keelson.wire.v1.PrimaryHint
-	(*v1.GetRequest)(nil),    // 6: keelson.v1.GetRequest
-	(*v1.ScanRequest)(nil),   // 7: keelson.v1.ScanRequest
-	(*v1.WriteRequest)(nil),  // 8: keelson.v1.WriteRequest
-	(*v1.CallRequest)(nil),   // 9: keelson.v1.CallRequest
-	(*v1.SendRequest)(nil),   // 10: keelson.v1.SendRequest
-	(*RoutingRequest)(nil),   // 11: keelson.wire.v1.RoutingRequest
-	(*v1.GetResponse)(nil),   // 12: keelson.v1.GetResponse
-	(*v1.ScanResponse)(nil),  // 13: keelson.v1.ScanResponse
-	(*v1.WriteResponse)(nil), // 14: keelson.v1.WriteResponse
-	(*v1.CallResponse)(nil),  // 15: keelson.v1.CallResponse
-	(*RoutingUpdate)(nil),    // 16: keelson.wire.v1.RoutingUpdate
+	(Code)(0),                    // 0: keelson.wire.v1.Code
+	(*Request)(nil),              // 1: keelson.wire.v1.Request
+	(*Session)(nil),              // 2: keelson.wire.v1.Session
+	(*Invocation)(nil),           // 3: keelson.wire.v1.Invocation
+	(*Response)(nil),             // 4: keelson.wire.v1.Response
+	(*PrimaryHint)(nil),          // 5: keelson.wire.v1.PrimaryHint
+	(*v1.GetRequest)(nil),        // 6: keelson.v1.GetRequest
+	(*v1.ScanRequest)(nil),       // 7: keelson.v1.ScanRequest
+	(*v1.WriteRequest)(nil),      // 8: keelson.v1.WriteRequest
+	(*v1.CallRequest)(nil),       // 9: keelson.v1.CallRequest
+	(*v1.SendRequest)(nil),       // 10: keelson.v1.SendRequest
+	(*RoutingRequest)(nil),       // 11: keelson.wire.v1.RoutingRequest
+	(*v1.ScanTableRequest)(nil),  // 12: keelson.v1.ScanTableRequest
+	(*v1.GetResponse)(nil),       // 13: keelson.v1.GetResponse
+	(*v1.ScanResponse)(nil),      // 14: keelson.v1.ScanResponse
+	(*v1.WriteResponse)(nil),     // 15: keelson.v1.WriteResponse
+	(*v1.CallResponse)(nil),      // 16: keelson.v1.CallResponse
+	(*RoutingUpdate)(nil),        // 17: keelson.wire.v1.RoutingUpdate
+	(*v1.ScanTableResponse)(nil), // 18: keelson.v1.ScanTableResponse
 }
 var file_keelson_wire_v1_request_proto_depIdxs = []int32{
 	2,  // 0: keelson.wire.v1.Request.session:type_name -> keelson.wire.v1.Session
@@ -731,19 +753,21 @@ var file_keelson_wire_v1_request_proto_depIdxs = []int32{
 	11, // 6: keelson.wire.v1.Request.routing:type_name -> keelson.wire.v1.RoutingRequest
 	3,  // 7: keelson.wire.v1.Request.admin:type_name -> keelson.wire.v1.Invocation
 	3,  // 8: keelson.wire.v1.Request.workflow:type_name -> keelson.wire.v1.Invocation
-	2,  // 9: keelson.wire.v1.Invocation.session:type_name -> keelson.wire.v1.Session
-	0,  // 10: keelson.wire.v1.Response.code:type_name -> keelson.wire.v1.Code
-	5,  // 11: keelson.wire.v1.Response.primary:type_name -> keelson.wire.v1.PrimaryHint
-	12, // 12: keelson.wire.v1.Response.get:type_name -> keelson.v1.GetResponse
-	13, // 13: keelson.wire.v1.Response.scan:type_name -> keelson.v1.ScanResponse
-	14, // 14: keelson.wire.v1.Response.write:type_name -> keelson.v1.WriteResponse
-	15, // 15: keelson.wire.v1.Response.call:type_name -> keelson.v1.CallResponse
-	16, // 16: keelson.wire.v1.Response.routing:type_name -> keelson.wire.v1.RoutingUpdate
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 9: keelson.wire.v1.Request.scan_table:type_name -> keelson.v1.ScanTableRequest
+	2,  // 10: keelson.wire.v1.Invocation.session:type_name -> keelson.wire.v1.Session
+	0,  // 11: keelson.wire.v1.Response.code:type_name -> keelson.wire.v1.Code
+	5,  // 12: keelson.wire.v1.Response.primary:type_name -> keelson.wire.v1.PrimaryHint
+	13, // 13: keelson.wire.v1.Response.get:type_name -> keelson.v1.GetResponse
+	14, // 14: keelson.wire.v1.Response.scan:type_name -> keelson.v1.ScanResponse
+	15, // 15: keelson.wire.v1.Response.write:type_name -> keelson.v1.WriteResponse
+	16, // 16: keelson.wire.v1.Response.call:type_name -> keelson.v1.CallResponse
+	17, // 17: keelson.wire.v1.Response.routing:type_name -> keelson.wire.v1.RoutingUpdate
+	18, // 18: keelson.wire.v1.Response.scan_table:type_name -> keelson.v1.ScanTableResponse
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_request_proto_init() }
