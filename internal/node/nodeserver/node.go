@@ -29,6 +29,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
+	"github.com/dilworth-freight/keelson/internal/storage/aio"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
 	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
@@ -180,6 +181,11 @@ func (n *node) servePorts(ctx context.Context) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if stopTeardownProcess, err := aio.StartTeardownProcess(); err != nil {
+		n.logger.Warn("the teardown process did not start, so peers will notice a crash later", "error", err)
+	} else {
+		defer func() { _ = stopTeardownProcess() }() // It also ends with this process.
 	}
 	if err := n.attachDiskReader(); err != nil {
 		return err
