@@ -37,9 +37,9 @@ func (o *operation) waitForTable() error {
 		exists, err := o.resolveTable(ctx)
 		switch {
 		case err != nil:
-			o.lastFailure = fmt.Errorf("table %q is not in the routing table, and the manager has not confirmed that: %w", name, err)
+			o.lastFailure = fmt.Errorf("table %.100q is not in the routing table, and the manager has not confirmed that: %w", name, err)
 		case !exists:
-			return o.makeError(ErrNotFound, fmt.Sprintf("table %q does not exist", name))
+			return o.makeError(ErrNotFound, fmt.Sprintf("table %.100q does not exist", name))
 		default:
 			o.lastFailure = fmt.Errorf("table %q exists, but its routing has not arrived", name)
 			o.cluster.mutex.Lock()

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Builds keelson-VERSION-OS-ARCH.tar.gz and its checksum: a static binary, the manual and the deployment files.
+# Builds keelson-VERSION-OS-ARCH.tar.gz and its checksum: a static binary, the manual, the .proto files and the
+# deployment files.
 #
 # Usage: deploy/build-archive.sh [VERSION [OUTPUT_DIRECTORY]]
 # VERSION defaults to "git describe", OUTPUT_DIRECTORY to dist/. GOOS and GOARCH select the platform.
@@ -22,6 +23,20 @@ CGO_ENABLED=0 go -C "$repository" build -buildvcs=false -o "$staging_directory/$
   -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=$version" ./cmd/keelson
 cp -R "$repository"/{*.md,docs} "$staging_directory/$name/"
 cp -R "$repository"/deploy/{kubernetes,prometheus,systemd} "$staging_directory/$name/deploy/"
+mkdir -p "$staging_directory/$name/proto/keelson/v1"
+cp "$repository"/proto/keelson/v1/*.proto "$staging_directory/$name/proto/keelson/v1/"
+
+# A link to a file that only the source tree has becomes plain text.
+link_pattern='\[([^][]*)\]\(([^):#[:space:]"]+)(#[^)]*)?\)'
+find "$staging_directory/$name" -name '*.md' | while IFS= read -r page; do
+  text=$(<"$page")
+  while IFS= read -r link; do
+    if [[ $link =~ $link_pattern && ! -e ${page%/*}/${BASH_REMATCH[2]} ]]; then
+      text=${text//"$link"/"${BASH_REMATCH[1]}"}
+    fi
+  done < <(sed '/^[`][`][`]/,/^[`][`][`]/d' "$page" | grep -oE "$link_pattern")
+  printf '%s\n' "$text" >"$page"
+done
 
 tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
 (cd "$output_directory" && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")

@@ -139,3 +139,22 @@ func TestResentRetrySkipsOneMessage(t *testing.T) {
 	waitForFailure()
 	testutil.RequireEqual(t, description.InboxCount, 4)
 }
+
+// The proxy does not number its attempts. The first one creates the item, and so fails the condition of the second.
+func TestRefusalOfResentWriteIsNotReportedAsNotApplied(t *testing.T) {
+	f := startFixture(t)
+	write := map[string]any{
+		"partitionKey": "depot", "conditions": json.RawMessage(`[{"sortKey": "a", "version": "0"}]`),
+		"mutations": json.RawMessage(`[{"put": {"sortKey": "a", "value": "MQ=="}}]`),
+	}
+	if response := f.postJSON("StoreService/Write", write); !strings.HasPrefix(response, "400 attempt-not-applied ") {
+		t.Errorf("the applied write returned %s, expected attempt-not-applied", response)
+	}
+	if item, err := f.client.Get(t.Context(), "depot", "a"); err != nil || string(item.Value) != "1" {
+		t.Errorf("the item is %q (error: %v), expected 1", item.Value, err)
+	}
+	write["requestId"] = "logged"
+	if response := f.postJSON("StoreService/Write", write); !strings.HasPrefix(response, "400 not-applied ") {
+		t.Errorf("the write whose attempts both failed returned %s, expected not-applied", response)
+	}
+}

@@ -60,6 +60,7 @@ func TestInstallation(t *testing.T) {
 	t.Run("archive", func(t *testing.T) {
 		runProgram(t, prefix, nil, "sha256sum", "-c", archive+".sha256").requireSuccess(t)
 		runProgram(t, prefix, nil, "tar", "-xzf", archive).requireSuccess(t)
+		checkArchiveFiles(t, strings.TrimSuffix(archive, ".tar.gz"))
 		binary := filepath.Join(strings.TrimSuffix(archive, ".tar.gz"), "keelson")
 		testutil.RequireEqual(t, runProgram(t, "", nil, binary, "--version").requireSuccess(t), "keelson version v9.8.7")
 		if runtime.GOOS == "linux" {

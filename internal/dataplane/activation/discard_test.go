@@ -67,7 +67,7 @@ func TestWorkflowContinuesAfterDiscardOfAnyRange(t *testing.T) {
 			f.expectCode(response, wire.Code_CODE_OK)
 			f.runCall("a", makeState("new state"))
 			state := f.service.primaries[f.primary.GetID()]
-			if description := f.describeWorkflow("a"); len(description.Inbox) > 0 || len(state.outboxes) > 0 || state.effectCount > 3 {
+			if description := f.describeWorkflow("a"); len(description.InboxMessages) > 0 || len(state.outboxes) > 0 || state.effectCount > 3 {
 				t.Fatalf("after the loss of rows %d to %d: {%v}, %d loaded outboxes and %d undelivered effects", first, last, description, len(state.outboxes), state.effectCount)
 			}
 		}

@@ -88,7 +88,7 @@ func (s *Service) describeWorkflow(workflow *instance) (description *keelsonv1.D
 		if message, hasMessage := readMessage(workflow.primary, s.makeInboxKey(workflow, sequence), summarizeMessage); !hasMessage {
 			isLoaded = false
 		} else if message != nil {
-			description.Inbox = append(description.Inbox, describeMessage("", message))
+			description.InboxMessages = append(description.InboxMessages, describeMessage("", message))
 		}
 	}
 	hasTimers := s.scanTimers(workflow, func(name string, timer *wire.StoredMessage) bool {

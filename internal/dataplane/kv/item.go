@@ -94,7 +94,7 @@ func (p *pageBuffer) addRow(key, stored []byte) (hasRoom bool) {
 		p.hasExpiredItem = true
 		return !p.stopsAtExpiredItem
 	}
-	if len(p.items) == p.limit || len(p.sortKeys)+len(p.values)+len(sortKey)+len(value) > MaxScanBytes {
+	if len(p.items) == p.limit || !FitsPage(len(p.items)+1, len(p.sortKeys)+len(p.values)+len(sortKey)+len(value)) {
 		p.nextKey = append(p.nextKey, key...)
 		return false
 	}

@@ -95,7 +95,7 @@ func (l *connectionLimiter) freeSlot() bool {
 func (l *connectionLimiter) reserveForProbes(next http.Handler) http.Handler {
 	maxActiveCount := int64(l.limit - l.limit/8)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if l.activeCount.Load() <= maxActiveCount || request.URL.Path == "/healthz" || request.URL.Path == "/readyz" {
+		if l.activeCount.Load() <= maxActiveCount || isProbe(request) {
 			next.ServeHTTP(writer, request)
 			return
 		}

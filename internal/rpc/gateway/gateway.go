@@ -140,9 +140,11 @@ func (g *gateway) makeRouter() http.Handler {
 			return identity.AuthorizeCluster(security.RoleAdmin)
 		}))
 	}
+	var services []string
 	if g.GetClient != nil {
-		g.mountServices(router)
+		services = g.mountServices(router)
 	}
+	g.mountHealthService(router, services)
 	if g.Dashboard != nil {
 		router.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 			if request.Method != http.MethodGet && request.Method != http.MethodHead {

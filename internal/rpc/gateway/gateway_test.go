@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -36,7 +37,7 @@ func answerRequest(_ int, request *wire.Request) *wire.Response {
 		body, _ := (&keelsonv1.GetStatusResponse{ClusterId: request.Admin.Method}).MarshalVT()
 		return &wire.Response{Body: body}
 	}
-	return &wire.Response{Code: wire.Code(wire.Code_value[request.Write.PartitionKey]), Message: "scripted"}
+	return &wire.Response{Code: wire.Code(wire.Code_value[request.Write.PartitionKey]), Message: request.Write.RequestId + " scripted"}
 }
 
 type echoWorkerService struct{}
@@ -57,6 +58,7 @@ type testGateway struct {
 	// http2 uses HTTP/2 without TLS.
 	http1, http2 *http.Client
 	stop         func()
+	isReady      *atomic.Bool
 }
 
 func startGateway(t *testing.T) *testGateway {
@@ -67,11 +69,17 @@ func startGateway(t *testing.T) *testGateway {
 		t.Fatal(err)
 	}
 	registry := prometheus.NewRegistry()
+	isReady := &atomic.Bool{}
 	config := Config{
 		Gatherer: registry, Registerer: registry, AllowedHosts: []string{"node.test:7410"}, Worker: echoWorkerService{},
-		CheckReady: func() error { return errors.New("not admitted") },
-		GetClient:  func() (*client.Client, error) { return c, nil },
-		Dashboard:  http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "dashboard") }),
+		CheckReady: func() error {
+			if isReady.Load() {
+				return nil
+			}
+			return errors.New("not admitted")
+		},
+		GetClient: func() (*client.Client, error) { return c, nil },
+		Dashboard: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "dashboard") }),
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	var server sync.WaitGroup
@@ -83,7 +91,7 @@ func startGateway(t *testing.T) *testGateway {
 	protocols := &http.Protocols{}
 	protocols.SetUnencryptedHTTP2(true)
 	g := &testGateway{
-		url:   "http://" + listener.Addr().String(),
+		url: "http://" + listener.Addr().String(), isReady: isReady,
 		http1: &http.Client{Transport: &http.Transport{}}, http2: &http.Client{Transport: &http.Transport{Protocols: protocols}},
 	}
 	g.stop = func() {
@@ -116,15 +124,18 @@ func TestHTTPRequests(t *testing.T) {
 		"charset":            {getPath, `{"partitionKey":"k"}`, headers{"Content-Type": "application/json; charset=utf-8"}, 200, `"3"`},
 		"byte order mark":    {getPath, "\uFEFF" + `{"partitionKey":"k","sortKey":"abc"}` + "\r\n", nil, 200, `"YWJj"`},
 		"admin":              {keelsonv1connect.AdminServiceGetStatusProcedure, `{}`, nil, 200, `"GetStatus"`},
-		"failed condition":   {writePath, `{"partitionKey":"CODE_FAILED_PRECONDITION"}`, nil, 400, `not-applied {"code":"failed_precondition"`},
-		"handler error":      {writePath, `{"partitionKey":"CODE_HANDLER_FAILED"}`, nil, 409, `not-applied {"code":"aborted"`},
-		"unknown outcome":    {writePath, `{"partitionKey":"CODE_OUTCOME_UNKNOWN"}`, nil, 503, `unknown {"code":"unavailable"`},
-		"deadline":           {writePath, `{"partitionKey":"CODE_INTERRUPTED"}`, headers{"Connect-Timeout-Ms": "1000"}, 504, `unknown {"code":"deadline_exceeded"`},
+		"failed condition":   {writePath, `{"partitionKey":"CODE_FAILED_PRECONDITION","requestId":"r"}`, nil, 400, `<not-applied> {"code":"failed_precondition"`},
+		"handler error":      {writePath, `{"partitionKey":"CODE_HANDLER_FAILED","requestId":"r"}`, nil, 409, `<not-applied> {"code":"aborted"`},
+		"unlogged condition": {writePath, `{"partitionKey":"CODE_FAILED_PRECONDITION"}`, nil, 400, `<attempt-not-applied> {"code":"failed_precondition"`},
+		"invalid write":      {writePath, `{"partitionKey":"CODE_INVALID_ARGUMENT"}`, nil, 400, `<not-applied> {"code":"invalid_argument"`},
+		"unknown outcome":    {writePath, `{"partitionKey":"CODE_OUTCOME_UNKNOWN"}`, nil, 503, `<unknown> {"code":"unavailable"`},
+		"deadline":           {writePath, `{"partitionKey":"CODE_INTERRUPTED"}`, headers{"Connect-Timeout-Ms": "1000"}, 504, `<unknown> {"code":"deadline_exceeded"`},
 		"misspelled field":   {writePath, `{"partitionKey":"k","condition":[]}`, nil, 400, `unknown field \"condition\"`},
 		"many objects":       {writePath, `{"mutations":[` + strings.Repeat("{},", 5000) + `{}]}`, nil, 400, "write has 5002 JSON objects"},
 		"braces in a string": {writePath, `{"partitionKey":"\"` + strings.Repeat("{", 5000) + `"}`, nil, 200, ""},
-		"malformed JSON":     {writePath, `{`, nil, 400, `not-applied {"code":"invalid_argument"`},
-		"resent by a proxy":  {writePath, `{"partitionKey":"CODE_NOT_FOUND"}`, headers{attemptCountHeader: "2"}, 404, `unknown {"code":"not_found"`},
+		"malformed JSON":     {writePath, `{`, nil, 400, `<attempt-not-applied> {"code":"invalid_argument"`},
+		"resent by a proxy":  {writePath, `{"partitionKey":"CODE_NOT_FOUND","requestId":"r"}`, nil, 404, `<attempt-not-applied> {"code":"not_found"`},
+		"proxy's attempt 1":  {writePath, `{"partitionKey":"CODE_NOT_FOUND"}`, headers{"X-Envoy-Attempt-Count": "1"}, 404, `<attempt-not-applied>`},
 		"unknown method":     {"/keelson.v1.StoreService/Put", `{}`, nil, 404, ""},
 		"form post":          {writePath, `{}`, headers{"Content-Type": "text/plain"}, 415, ""},
 		"other origin":       {writePath, `{}`, headers{"Origin": "http://page.test"}, 403, "cross-origin"},
@@ -154,7 +165,7 @@ func TestHTTPRequests(t *testing.T) {
 		}
 		body, _ := io.ReadAll(response.Body)
 		_ = response.Body.Close()
-		actual := response.Header.Get(outcomeHeader) + " " + string(body)
+		actual := "<" + response.Header.Get(outcomeHeader) + "> " + string(body)
 		if response.StatusCode != test.status || !strings.Contains(actual, test.expected) || response.Header.Get("Access-Control-Allow-Origin") != "" {
 			t.Errorf("%s: response is %d %.200s, expected %d with %s", name, response.StatusCode, actual, test.status, test.expected)
 		}

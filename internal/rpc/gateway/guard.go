@@ -25,8 +25,8 @@ var (
 // refuseRequest writes an error in the protocol of the request.
 func (g *gateway) refuseRequest(writer http.ResponseWriter, request *http.Request, code connect.Code, reason error) {
 	g.calls.WithLabelValues(code.String()).Inc()
-	writer.Header().Set(outcomeHeader, getRefusalOutcome(request))
-	_ = errorWriter.Write(writer, request, connect.NewError(code, reason)) // It fails only if the caller is gone.
+	writer.Header().Set(outcomeHeader, outcomeAttemptNotApplied)
+	_ = errorWriter.Write(writer, request, connect.NewError(code, shortenError(reason))) // It fails only if the caller is gone.
 }
 
 // guardOrigin keeps web pages of other origins from using the port through a visitor's browser. No response has CORS

@@ -91,14 +91,14 @@ func appendPage(buffer []byte, page *keelsonv1.ScanResponse) []byte {
 func (jsonCodec) Unmarshal(data []byte, message any) error {
 	data = bytes.TrimPrefix(data, []byte("\uFEFF")) // Some editors start a file with a byte order mark.
 	if write, isWrite := message.(*keelsonv1.WriteRequest); isWrite && len(data) > minExtractedBytes {
-		return unmarshalLargeWrite(data, write)
+		return shortenError(unmarshalLargeWrite(data, write))
 	}
 	if _, isWorkerBatch := message.(*keelsonv1.WorkerBatch); isWorkerBatch {
 		// Only the binary codec bounds the memory of a decoded batch.
 		return errors.New("the worker protocol requires binary protobuf, not JSON")
 	}
 	if typed, isMessage := message.(proto.Message); isMessage {
-		return protojson.Unmarshal(data, typed)
+		return shortenError(protojson.Unmarshal(data, typed))
 	}
 	return makeTypeError(message)
 }

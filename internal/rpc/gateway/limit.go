@@ -65,7 +65,7 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 		request = request.WithContext(context.WithValue(request.Context(), callStateKey{}, state))
 		request.Body = state
 		// Connect refuses a malformed request before any handler runs.
-		writer.Header().Set(outcomeHeader, getRefusalOutcome(request))
+		writer.Header().Set(outcomeHeader, outcomeAttemptNotApplied)
 		next.ServeHTTP(writer, request)
 	})
 }

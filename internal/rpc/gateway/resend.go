@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -19,20 +18,13 @@ import (
 
 const (
 	// outcomeHeader is on every error of the API. A caller that sees none cannot know who sent the error.
-	outcomeHeader     = "Keelson-Outcome"
+	outcomeHeader = "Keelson-Outcome"
+	// outcomeNotApplied holds for every delivery of the request.
 	outcomeNotApplied = "not-applied"
-	outcomeUnknown    = "unknown"
-	// attemptCountHeader is how Envoy, and so Istio, numbers the attempts of one request.
-	attemptCountHeader = "X-Envoy-Attempt-Count"
+	// outcomeAttemptNotApplied holds for this delivery only. A node cannot know whether a proxy has made another one.
+	outcomeAttemptNotApplied = "attempt-not-applied"
+	outcomeUnknown           = "unknown"
 )
-
-// getRefusalOutcome returns the outcome of a request whose present attempt has applied nothing.
-func getRefusalOutcome(request *http.Request) string {
-	if count := request.Header.Get(attemptCountHeader); count != "" && count != "1" {
-		return outcomeUnknown
-	}
-	return outcomeNotApplied
-}
 
 // describeRepeatableChange names what a resent request would apply again, or returns "". Only the primary can tell
 // whether a call changes anything; see wire.Request.ReadOnly.
@@ -49,17 +41,26 @@ func describeRepeatableChange(request *wire.Request) string {
 	return ""
 }
 
-func (g *gateway) refuseWithoutRequestID(change string) error {
+func (g *gateway) refuseWithoutRequestID(ctx context.Context, change string) error {
+	getCallState(ctx).writer.Header().Set(outcomeHeader, outcomeNotApplied)
 	return g.countError(connect.NewError(connect.CodeInvalidArgument,
 		fmt.Errorf("%s requires a requestId on the HTTP port, because a resent request would be applied twice", change)))
 }
 
 // reportOutcome updates the outcome header, which limitCall has set for a refusal, with the result of the client.
-func reportOutcome(ctx context.Context, err error) {
+func reportOutcome(ctx context.Context, request any, err error) {
 	header := getCallState(ctx).writer.Header()
 	if err == nil {
 		header.Del(outcomeHeader)
 	} else if failure, isClientError := errors.AsType[*client.Error](err); !isClientError || failure.OutcomeUnknown {
 		header.Set(outcomeHeader, outcomeUnknown)
+	} else if routed, isRouted := request.(*wire.Request); isRouted && coversEveryDelivery(routed, failure.Code) {
+		header.Set(outcomeHeader, outcomeNotApplied)
 	}
+}
+
+// coversEveryDelivery reports whether a failure with code shows that no other delivery of request was applied either.
+func coversEveryDelivery(request *wire.Request, code client.Code) bool {
+	isLoggedResult := request.GetCallerRequestID() != "" && (code == client.ErrConditionFailed || code == client.ErrHandlerFailed)
+	return !request.IsMutation() || request.ReadOnly || isLoggedResult || code == client.ErrInvalidArgument
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,7 +22,8 @@ import (
 // maxReflectionRequestBytes is far above any symbol or file name.
 const maxReflectionRequestBytes = 16 << 10
 
-func (g *gateway) mountServices(router *http.ServeMux) {
+// mountServices returns the names of the services.
+func (g *gateway) mountServices(router *http.ServeMux) []string {
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 		connect.WithReadMaxBytes(maxBodyBytes),
@@ -53,6 +53,7 @@ func (g *gateway) mountServices(router *http.ServeMux) {
 	reflector := grpcreflect.NewStaticReflector(services...)
 	mountUnary(grpcreflect.NewHandlerV1(reflector, options, connect.WithReadMaxBytes(maxReflectionRequestBytes)))
 	mountUnary(grpcreflect.NewHandlerV1Alpha(reflector, options, connect.WithReadMaxBytes(maxReflectionRequestBytes)))
+	return services
 }
 
 // makeAdminHandler forwards one method without knowing its types, so a new admin method needs no code here.
@@ -83,7 +84,7 @@ func executeCall[Request, Response any](ctx context.Context, g *gateway, denial 
 	method func(*client.Client, context.Context, Request) (*Response, error),
 ) (*Response, error) {
 	if denial != nil {
-		return nil, g.countError(connect.NewError(connect.CodePermissionDenied, denial))
+		return nil, g.countError(connect.NewError(connect.CodePermissionDenied, shortenError(denial)))
 	}
 	c, err := g.GetClient()
 	if err != nil {
@@ -95,7 +96,7 @@ func executeCall[Request, Response any](ctx context.Context, g *gateway, denial 
 		defer cancel()
 	}
 	response, err := method(c, ctx, request)
-	reportOutcome(ctx, err)
+	reportOutcome(ctx, request, err)
 	if err != nil {
 		return nil, g.countError(convertError(err))
 	}
@@ -111,14 +112,14 @@ func (g *gateway) countError(err *connect.Error) error {
 func convertError(err error) *connect.Error {
 	failure, isClientError := errors.AsType[*client.Error](err)
 	if !isClientError {
-		return connect.NewError(connect.CodeUnavailable, err)
+		return connect.NewError(connect.CodeUnavailable, shortenError(err))
 	}
 	// A closed client and a refused node certificate are conditions of this node, not of the caller.
 	code := connect.CodeUnavailable
 	if failure.Code != client.ErrCanceled && failure.Code != client.ErrUnauthenticated {
 		_ = code.UnmarshalText([]byte(failure.Code)) // Every client.Code is the name of a connect.Code.
 	}
-	return connect.NewError(code, errors.New(strings.ToValidUTF8(failure.Message, "\uFFFD")))
+	return connect.NewError(code, shortenError(errors.New(failure.Message)))
 }
 
 // forwardRequest authorizes and executes a request that has a routing key.
@@ -126,7 +127,7 @@ func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*w
 	table, _, _ := request.GetRoutingKey()
 	denial := security.GetIdentity(ctx).AuthorizeRequest(request, table)
 	if change := describeRepeatableChange(request); denial == nil && change != "" {
-		return nil, g.refuseWithoutRequestID(change)
+		return nil, g.refuseWithoutRequestID(ctx, change)
 	}
 	response, err := executeCall(ctx, g, denial, request, (*client.Client).Do)
 	if err != nil || request.IsMutation() {
@@ -184,7 +185,7 @@ func (g *gateway) List(ctx context.Context, request *keelsonv1.ListRequest) (*ke
 func (g *gateway) Retry(ctx context.Context, request *keelsonv1.RetryRequest) (*keelsonv1.RetryResponse, error) {
 	denial := authorizeWorkflowMethod(ctx, "Retry", request.Table)
 	if denial == nil && request.SkipMessage && request.RequestId == "" {
-		return nil, g.refuseWithoutRequestID("Retry with skipMessage")
+		return nil, g.refuseWithoutRequestID(ctx, "Retry with skipMessage")
 	}
 	return executeCall(ctx, g, denial, request, (*client.Client).RetryWorkflow)
 }

@@ -103,7 +103,7 @@ func newWorkflowDescribeCommand(connection *connectionFlags) *cobra.Command {
 				{"State", string(workflow.State)},
 				{"Inbox", workflow.InboxCount},
 			}
-			for _, message := range workflow.Inbox {
+			for _, message := range workflow.InboxMessages {
 				rows = append(rows, []any{"  " + message.Method, "received " + message.Time.AsTime().Format(time.RFC3339)})
 			}
 			rows = append(rows, []any{"Timers", workflow.TimerCount})

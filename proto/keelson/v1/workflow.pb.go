@@ -421,12 +421,13 @@ type DescribeResponse struct {
 	// The number of the live activation, or of the last one that committed a step.
 	ActivationNumber uint64 `protobuf:"varint,2,opt,name=activation_number,json=activationNumber,proto3" json:"activation_number,omitempty"`
 	// The worker of the live activation. Empty if the workflow is not active.
-	Worker     string            `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
-	StepCount  uint64            `protobuf:"varint,4,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
-	State      []byte            `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	Resident   bool              `protobuf:"varint,6,opt,name=resident,proto3" json:"resident,omitempty"`
-	InboxCount uint64            `protobuf:"varint,7,opt,name=inbox_count,json=inboxCount,proto3" json:"inbox_count,omitempty"`
-	Inbox      []*PendingMessage `protobuf:"bytes,8,rep,name=inbox,proto3" json:"inbox,omitempty"`
+	Worker     string `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	StepCount  uint64 `protobuf:"varint,4,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
+	State      []byte `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Resident   bool   `protobuf:"varint,6,opt,name=resident,proto3" json:"resident,omitempty"`
+	InboxCount uint64 `protobuf:"varint,7,opt,name=inbox_count,json=inboxCount,proto3" json:"inbox_count,omitempty"`
+	// A repeated field named inbox would have the Java accessor of inbox_count.
+	InboxMessages []*PendingMessage `protobuf:"bytes,8,rep,name=inbox_messages,json=inbox,proto3" json:"inbox_messages,omitempty"`
 	// Includes delayed messages.
 	TimerCount uint64            `protobuf:"varint,9,opt,name=timer_count,json=timerCount,proto3" json:"timer_count,omitempty"`
 	Timers     []*PendingMessage `protobuf:"bytes,10,rep,name=timers,proto3" json:"timers,omitempty"`
@@ -524,9 +525,9 @@ func (x *DescribeResponse) GetInboxCount() uint64 {
 	return 0
 }
 
-func (x *DescribeResponse) GetInbox() []*PendingMessage {
+func (x *DescribeResponse) GetInboxMessages() []*PendingMessage {
 	if x != nil {
-		return x.Inbox
+		return x.InboxMessages
 	}
 	return nil
 }
@@ -1377,7 +1378,7 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x03 \x01(\tR\x05table\x12/\n" +
-	"\x14after_dead_letter_id\x18\x04 \x01(\tR\x11afterDeadLetterId\"\xc7\x05\n" +
+	"\x14after_dead_letter_id\x18\x04 \x01(\tR\x11afterDeadLetterId\"\xd0\x05\n" +
 	"\x10DescribeResponse\x122\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1a.keelson.v1.WorkflowStatusR\x06status\x12+\n" +
 	"\x11activation_number\x18\x02 \x01(\x04R\x10activationNumber\x12\x16\n" +
@@ -1387,8 +1388,8 @@ const file_keelson_v1_workflow_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\fR\x05state\x12\x1a\n" +
 	"\bresident\x18\x06 \x01(\bR\bresident\x12\x1f\n" +
 	"\vinbox_count\x18\a \x01(\x04R\n" +
-	"inboxCount\x120\n" +
-	"\x05inbox\x18\b \x03(\v2\x1a.keelson.v1.PendingMessageR\x05inbox\x12\x1f\n" +
+	"inboxCount\x129\n" +
+	"\x0einbox_messages\x18\b \x03(\v2\x1a.keelson.v1.PendingMessageR\x05inbox\x12\x1f\n" +
 	"\vtimer_count\x18\t \x01(\x04R\n" +
 	"timerCount\x122\n" +
 	"\x06timers\x18\n" +
@@ -1514,7 +1515,7 @@ var file_keelson_v1_workflow_proto_goTypes = []any{
 var file_keelson_v1_workflow_proto_depIdxs = []int32{
 	19, // 0: keelson.v1.SendRequest.delay:type_name -> google.protobuf.Duration
 	0,  // 1: keelson.v1.DescribeResponse.status:type_name -> keelson.v1.WorkflowStatus
-	8,  // 2: keelson.v1.DescribeResponse.inbox:type_name -> keelson.v1.PendingMessage
+	8,  // 2: keelson.v1.DescribeResponse.inbox_messages:type_name -> keelson.v1.PendingMessage
 	8,  // 3: keelson.v1.DescribeResponse.timers:type_name -> keelson.v1.PendingMessage
 	9,  // 4: keelson.v1.DescribeResponse.outboxes:type_name -> keelson.v1.OutboxSummary
 	7,  // 5: keelson.v1.DescribeResponse.dead_letters:type_name -> keelson.v1.DeadLetter

@@ -426,9 +426,9 @@ func (m *DescribeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if len(m.Inbox) > 0 {
-		for iNdEx := len(m.Inbox) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Inbox[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.InboxMessages) > 0 {
+		for iNdEx := len(m.InboxMessages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.InboxMessages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1310,8 +1310,8 @@ func (m *DescribeResponse) SizeVT() (n int) {
 	if m.InboxCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InboxCount))
 	}
-	if len(m.Inbox) > 0 {
-		for _, e := range m.Inbox {
+	if len(m.InboxMessages) > 0 {
+		for _, e := range m.InboxMessages {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2680,7 +2680,7 @@ func (m *DescribeResponse) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Inbox", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxMessages", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2707,8 +2707,8 @@ func (m *DescribeResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Inbox = append(m.Inbox, &PendingMessage{})
-			if err := m.Inbox[len(m.Inbox)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.InboxMessages = append(m.InboxMessages, &PendingMessage{})
+			if err := m.InboxMessages[len(m.InboxMessages)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5828,7 +5828,7 @@ func (m *DescribeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Inbox", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxMessages", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5855,8 +5855,8 @@ func (m *DescribeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Inbox = append(m.Inbox, &PendingMessage{})
-			if err := m.Inbox[len(m.Inbox)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.InboxMessages = append(m.InboxMessages, &PendingMessage{})
+			if err := m.InboxMessages[len(m.InboxMessages)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

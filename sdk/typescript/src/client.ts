@@ -57,8 +57,8 @@ export class OutcomeUnknownError extends ConnectError {
   constructor(
     readonly requestId: string,
     cause: ConnectError,
+    code: Code = cause.code === Code.DeadlineExceeded ? Code.DeadlineExceeded : Code.Unavailable,
   ) {
-    const code = cause.code === Code.DeadlineExceeded ? Code.DeadlineExceeded : Code.Unavailable;
     super(`the outcome of request ${requestId} is unknown: ${cause.rawMessage}`, code, undefined, undefined, cause);
   }
 
@@ -71,6 +71,11 @@ export class OutcomeUnknownError extends ConnectError {
 /** The code of an error from a proxy or from the transport says nothing about the request. */
 function isOutcomeUnknown(error: ConnectError): boolean {
   return error.metadata.get(OUTCOME_HEADER) !== "not-applied" || TRANSIENT_CODES.includes(error.code);
+}
+
+/** A node has refused the delivery that it got, but a proxy may have made an earlier one that was applied. */
+function isRefusedDelivery(error: ConnectError): boolean {
+  return error.metadata.get(OUTCOME_HEADER) === "attempt-not-applied" && !TRANSIENT_CODES.includes(error.code);
 }
 
 function selectRequestId({ requestId }: { requestId?: string }): string {
@@ -307,6 +312,7 @@ export class Client {
       await attempt(this.#getPreferredStubs(), { signal, timeoutMs });
     } catch (thrown) {
       const error = ConnectError.from(thrown);
+      if (isRefusedDelivery(error)) throw new OutcomeUnknownError(requestId, error, error.code);
       throw isOutcomeUnknown(error) ? new OutcomeUnknownError(requestId, error) : error;
     }
   }
@@ -326,6 +332,8 @@ export class Client {
         const error = ConnectError.from(thrown);
         const isFromNode = error.metadata.has(OUTCOME_HEADER);
         const isTransient = isFromNode ? TRANSIENT_CODES.includes(error.code) : !CREDENTIAL_CODES.includes(error.code);
+        if (!anyOutcomeUnknown && isRefusedDelivery(error))
+          throw deduplication ? new OutcomeUnknownError(deduplication.requestId, error, error.code) : error;
         anyOutcomeUnknown ||= isOutcomeUnknown(error);
         if (isTransient && stubs === this.#getPreferredStubs())
           this.#preferredIndex = (this.#preferredIndex + 1) % this.#stubs.length;

@@ -8,7 +8,7 @@ import { StoreService } from "../src/gen/keelson/v1/store_pb.js";
 import { Client, Code, ConnectError, OutcomeUnknownError } from "../src/index.js";
 
 /** A bare code is the error of a node. */
-type Answer = Code | { proxyCode: Code } | "reset" | "success";
+type Answer = Code | { proxyCode: Code } | { deliveryCode: Code } | "reset" | "success";
 
 /** Starts a server that gives answers in order and repeats the last, and returns a client of it. */
 async function startScriptedServer(context: TestContext, answers: Answer[]) {
@@ -22,6 +22,8 @@ async function startScriptedServer(context: TestContext, answers: Answer[]) {
           if (answer === "reset") resetConnection();
           if (typeof answer === "number")
             throw new ConnectError("scripted", answer, { "keelson-outcome": "not-applied" });
+          if (typeof answer === "object" && "deliveryCode" in answer)
+            throw new ConnectError("scripted", answer.deliveryCode, { "keelson-outcome": "attempt-not-applied" });
           if (typeof answer === "object") throw new ConnectError("from a proxy", answer.proxyCode);
           return { version: 7n };
         }),
@@ -56,6 +58,15 @@ test("a refusal of the first attempt is returned as it is", async (context) => {
   await assert.rejects(
     client.put("key", "", "value"),
     (error: ConnectError) => error.code === Code.ResourceExhausted && !(error instanceof OutcomeUnknownError),
+  );
+  assert.equal(requestIds.length, 1);
+});
+
+test("a refusal of one delivery is an unknown outcome that keeps its code", async (context) => {
+  const { client, requestIds } = await startScriptedServer(context, [{ deliveryCode: Code.ResourceExhausted }]);
+  await assert.rejects(
+    client.put("key", "", "value"),
+    (error) => error instanceof OutcomeUnknownError && error.code === Code.ResourceExhausted,
   );
   assert.equal(requestIds.length, 1);
 });

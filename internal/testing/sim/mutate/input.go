@@ -12,7 +12,7 @@ var _ = registerMutants([]mutant{
 		{"dataplane/activation/timer.go", "dueTime > max(clocks.presentTime, workflow.primary.GetPresentTime())+convertDuration(MaxDelay)", "false"},
 	}},
 	{name: "resent-refusal-is-not-applied", testPackage: "rpc/gateway", test: "TestHTTPRequests", edits: []edit{
-		{"rpc/gateway/resend.go", `count != "" && count != "1"`, `count == "never"`},
+		{"rpc/gateway/resend.go", "isRouted && coversEveryDelivery(routed, failure.Code)", "isRouted && routed != nil"},
 	}},
 	{name: "unreadable-tokens-file-keeps-tokens", testPackage: "rpc/security", test: "TestEditedTokensFileRevokes", edits: []edit{
 		{"rpc/security/reload.go", `addWarning("All tokens are refused", err)`, `addWarning("All tokens are refused", err); next.tokens = previous.tokens`},
