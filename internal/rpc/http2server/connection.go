@@ -114,13 +114,15 @@ func (c *connection) serveFrames() {
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: c.framer.MaxHeaderListSize},
 	)
 	_ = c.framer.WriteWindowUpdate(0, receiveWindowBytes-initialWindowBytes)
-	c.idleTimer = time.AfterFunc(config.IdleTimeout, c.handleIdleTimer)
 	c.unlockAndStartFlush()
-	defer c.idleTimer.Stop()
 
 	err := c.readPreface()
 	if err == nil {
 		_ = c.socket.SetReadDeadline(time.Time{})
+		c.mutex.Lock()
+		c.idleTimer = time.AfterFunc(config.IdleTimeout, c.handleIdleTimer)
+		c.mutex.Unlock()
+		defer c.idleTimer.Stop()
 		defer context.AfterFunc(c.server.draining, func() {
 			c.mutex.Lock()
 			defer c.unlockAndStartFlush()
