@@ -237,7 +237,7 @@ func (c *connection) handleFrameLocked(frame http2.Frame, target *stream, isNewS
 		if target == nil {
 			return errProtocol
 		}
-		if !frame.StreamEnded() || len(frame.PseudoFields()) != 0 {
+		if isOpen := !target.hasEndOfBody && target.err == nil; isOpen && (!frame.StreamEnded() || len(frame.PseudoFields()) != 0) {
 			return http2.StreamError{Code: http2.ErrCodeProtocol}
 		}
 		return target.receiveDataLocked(nil, 0, true)
