@@ -49,6 +49,8 @@ type cursorPosition struct {
 	isReverse bool
 	// absentItemCount is that of the partition if the query is of one item, and otherwise nil.
 	absentItemCount *atomic.Int64
+	// isExtra is true until the first read if the query also has a cursor of a newer run.
+	isExtra bool
 	// segments have not been opened.
 	segments []segment
 
@@ -98,12 +100,14 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 	pinned := p.current
 	pinned.referenceCount.Add(1)
 	if purpose == readForQuery {
-		p.policy.queryCount++
+		if p.policy.queryCount++; p.policy.queryCount%reviewQueryCount == 0 {
+			e.requestReviewLocked(p)
+		}
 		e.statistics.selectQueryCounters(query.Range).queryCount.Add(1)
 	}
 	e.mutex.Unlock()
 	defer e.releaseVersion(pinned)
-	lookup := run.MakeLookup(query.Range)
+	lookup, firstCursor := run.MakeLookup(query.Range), len(cursors)
 	for index := range pinned.runs {
 		segments := pinned.runs[index].findSegments(query.Range)
 		match := matchSegments(segments, &lookup)
@@ -114,7 +118,7 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 			continue
 		}
 		cursor := e.newCursor(partitionID, segments, query.Range, purpose)
-		cursor.isReverse = query.Reverse
+		cursor.isReverse, cursor.isExtra = query.Reverse, len(cursors) > firstCursor
 		if lookup.IsOneItem() {
 			cursor.absentItemCount = &p.policy.absentItemCount
 		}
@@ -309,6 +313,10 @@ func (c *runCursor) FinishTransfer(byteCount int) {
 func (c *runCursor) finishRead(isComplete bool) {
 	if c.purpose == readForQuery {
 		c.engine.statistics.selectQueryCounters(c.keyRange).readCount.Add(1)
+		if c.isExtra {
+			c.isExtra = false
+			c.extent.extraReadCount.Add(1)
+		}
 	}
 	c.isWindowRead = isComplete
 	if !isComplete {

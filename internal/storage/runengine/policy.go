@@ -8,26 +8,18 @@ import (
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
-// mergeRule tells how soon runs are merged. At least width consecutive runs merge when none is much larger than the
-// newer ones together. The small runs merge into the base run when they reach ratio times its size.
-type mergeRule struct {
-	width int
-	ratio float64
-}
-
-// journal/storage-engine.md compares the rules. A partition that is read, which only a primary is, follows eagerRule.
-// That saves more disk reads than CPU time, so a node that is short of the latter uses busyRule instead.
-var (
-	eagerRule = mergeRule{width: 2, ratio: 0.1}
-	busyRule  = mergeRule{width: 3, ratio: 0.25}
-	lazyRule  = mergeRule{width: 8, ratio: 0.5}
-)
-
+// Runs merge for their size, or for the disk reads that a merge would have saved. Only a primary has reads, and a partition
+// whose keys go quiet has few to save. journal/merge-policy.md compares the options.
 const (
-	// bytesPerQuery is the amount of committed data whose eager merging costs as much as it saves one query.
-	bytesPerQuery = 16 << 10
-	// eagerCommitCount is the number of commits for which enough queries select eagerRule.
-	eagerCommitCount = 4
+	// At least tierWidth consecutive runs merge when none is much larger than the newer ones together. The small runs
+	// merge into the base run when they reach maxSmallRatio times its size, and for their reads from minSmallRatio on.
+	tierWidth                    = 8
+	minSmallRatio, maxSmallRatio = 0.02, 0.5
+	// Merging bytesPerRead takes about the time of one read, for the processor and for the disk. A merge of small runs gets
+	// twice that, because it includes the latest flush, which has had no time to cause any read.
+	bytesPerRead, smallBytesPerRead = 7 << 10, 2 * bytesPerRead
+	// A partition without commits is reviewed after every reviewQueryCount queries.
+	reviewQueryCount = 4096
 	// An item filter is worth its memory if it saves a disk read for each bytesPerAbsentItem of committed data. New extents
 	// then get one for itemFilterCommitCount commits.
 	bytesPerAbsentItem, itemFilterCommitCount = 4 << 10, 64
@@ -42,8 +34,7 @@ const (
 // policyState is what the merge policy knows about a partition besides its version.
 type policyState struct {
 	// queryCount is the number of queries since the last commit.
-	queryCount       int
-	eagerCommitsLeft int
+	queryCount int
 	// absentItemCount is the number of disk reads since the last commit that item filters have saved, or could have.
 	// It needs no lock.
 	absentItemCount       atomic.Int64
@@ -57,10 +48,6 @@ type policyState struct {
 }
 
 func (s *policyState) recordCommit(change *engine.Change) {
-	s.eagerCommitsLeft = max(s.eagerCommitsLeft-1, 0)
-	if s.queryCount*bytesPerQuery > change.ByteCount {
-		s.eagerCommitsLeft = eagerCommitCount
-	}
 	s.queryCount = 0
 	s.itemFilterCommitsLeft = max(s.itemFilterCommitsLeft-1, 0)
 	if s.absentItemCount.Swap(0)*bytesPerAbsentItem > int64(change.ByteCount) {
@@ -93,24 +80,12 @@ func (m *mergePlan) getOutputSequence() uint64 {
 	return m.highSequence
 }
 
-func (e *Engine) selectRule(p *partitionState) mergeRule {
-	switch {
-	case p.policy.eagerCommitsLeft == 0 || e.behindCount.Load() > 0:
-		return lazyRule
-	case e.common.GetBackgroundCores() != 0:
-		return busyRule
-	default:
-		return eagerRule
-	}
-}
-
 // planMerge returns false if the partition needs no merge that can start now.
 func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePlan, isNeeded bool) {
 	runs := p.current.runs
 	if len(runs) == 0 {
 		return plan, false
 	}
-	rule := e.selectRule(p)
 	// Runs that are newer than those of the running merges are independent of them.
 	minSequence := uint64(baseSequence)
 	for _, running := range p.merges {
@@ -120,13 +95,16 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 	for count < len(runs) && runs[count].sequence > minSequence {
 		count++
 	}
-	tier, hasTier := planTierMerge(runs[:count], rule.width)
+	tier, hasTier := planTierMerge(runs[:count])
 	// A merge into the base run removes no run before its last slice.
 	tier.isUrgent = hasTier && len(runs) >= behindRunCount && tier.inputBytes <= maxMergeWidth*e.options.Tuning.LargeMergeBytes
 	if len(p.merges) == 0 && !p.policy.isCopying && !tier.isUrgent {
-		if plan, isNeeded = e.planRewrite(p, rule); isNeeded && plan.inputBytes <= maxInputBytes {
+		if plan, isNeeded = e.planRewrite(p); isNeeded && plan.inputBytes <= maxInputBytes {
 			return plan, true
 		}
+	}
+	if !hasTier && e.behindCount.Load() == 0 {
+		tier, hasTier = planReadMerge(runs[:count], maxInputBytes)
 	}
 	if hasTier {
 		return tier, true
@@ -135,20 +113,23 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 }
 
 // planRewrite finds the merges that involve the base run or free a sparse file.
-func (e *Engine) planRewrite(p *partitionState, rule mergeRule) (plan mergePlan, isNeeded bool) {
+func (e *Engine) planRewrite(p *partitionState) (plan mergePlan, isNeeded bool) {
 	runs := p.current.runs
 	if p.policy.deletedRange.End != nil {
 		plan, _ = measureBaseMerge(p.current, p.policy.deletedRange)
 		return plan, true
 	}
 	// Partitions of equal size would otherwise all rewrite their base runs at the same time.
-	rule.ratio *= 0.75 + 0.5*getJitter(p.id, e.options.Tuning.JitterSeed)
+	jitter := 0.75 + 0.5*getJitter(p.id, e.options.Tuning.JitterSeed)
 	// The slice with the most debt is first, so that every slice gets its turn under a steady load.
 	bestScore := 1.0
 	for _, keyRange := range listBaseSlices(runs, e.options.Tuning.MaxFileBytes/4) {
 		candidate, debt := measureBaseMerge(p.current, keyRange)
-		score := max(float64(debt.smallBytes)/rule.ratio, float64(debt.deletedBytes)/deletedRatio) / float64(debt.baseBytes+1)
+		score := max(float64(debt.smallBytes)/maxSmallRatio/jitter, float64(debt.deletedBytes)/deletedRatio) / float64(debt.baseBytes+1)
 		score = max(score, debt.expiry.computeScore(candidate.inputBytes))
+		if float64(debt.smallBytes) > minSmallRatio*float64(debt.baseBytes) && e.behindCount.Load() == 0 {
+			score = max(score, debt.extraReadCount*bytesPerRead/jitter/float64(candidate.inputBytes))
+		}
 		if score >= bestScore {
 			plan, isNeeded, bestScore = candidate, true, score
 		}
@@ -188,6 +169,7 @@ func listBaseSlices(runs []sortedRun, minBytes int64) []keys.Range {
 type mergeDebt struct {
 	baseBytes, smallBytes, deletedBytes int64
 	expiry                              expiryDebt
+	extraReadCount                      float64
 }
 
 func measureBaseMerge(input *version, keyRange keys.Range) (plan mergePlan, debt mergeDebt) {
@@ -199,6 +181,7 @@ func measureBaseMerge(input *version, keyRange keys.Range) (plan mergePlan, debt
 			debt.expiry.addSegment(clipped, input.horizon)
 			source := member.extent
 			fraction := float64(clipped.sizeBytes) / float64(source.GetSize())
+			debt.extraReadCount += fraction * float64(source.extraReadCount.Load())
 			putCount += fraction * float64(source.index.RowCount-source.index.DeleteCount)
 			if source.index.DeleteCount > 0 {
 				fraction *= estimateBlockShare(&runs[len(runs)-1], clipped)
@@ -230,22 +213,42 @@ func estimateBlockShare(oldest *sortedRun, clipped segment) float64 {
 }
 
 // planTierMerge takes small runs, newest first.
-func planTierMerge(runs []sortedRun, width int) (plan mergePlan, isNeeded bool) {
-	for first := 0; first+width <= len(runs); first++ {
+func planTierMerge(runs []sortedRun) (plan mergePlan, isNeeded bool) {
+	for first := 0; first+tierWidth <= len(runs); first++ {
 		end, sizeBytes := first+1, runs[first].sizeBytes
 		// The second run has a wider tolerance, because the sizes of two flushes differ.
 		for limit := 2 * sizeBytes; end < len(runs) && end-first < maxMergeWidth && runs[end].sizeBytes <= limit; limit = sizeBytes {
 			sizeBytes += runs[end].sizeBytes
 			end++
 		}
-		if end-first >= width {
-			return mergePlan{
-				lowSequence: runs[end-1].sequence, highSequence: runs[first].sequence, keyRange: keys.MakeFullRange(),
-				inputBytes: sizeBytes, outputBytes: sizeBytes,
-			}, true
+		if end-first >= tierWidth {
+			return planWholeRuns(runs[first:end], sizeBytes), true
 		}
 	}
 	return plan, false
+}
+
+// planReadMerge takes small runs, newest first. It selects as many of the newest as their extra reads justify.
+func planReadMerge(runs []sortedRun, maxInputBytes int64) (plan mergePlan, isNeeded bool) {
+	var sizeBytes, extraReadCount int64
+	for index := range min(len(runs), maxMergeWidth) {
+		sizeBytes += runs[index].sizeBytes
+		for _, member := range runs[index].segments {
+			extraReadCount += member.extent.extraReadCount.Load() * member.sizeBytes / member.extent.GetSize()
+		}
+		if index > 0 && sizeBytes <= min(extraReadCount*smallBytesPerRead, maxInputBytes) {
+			plan, isNeeded = planWholeRuns(runs[:index+1], sizeBytes), true
+		}
+	}
+	return plan, isNeeded
+}
+
+// planWholeRuns takes consecutive small runs with sizeBytes in all.
+func planWholeRuns(runs []sortedRun, sizeBytes int64) mergePlan {
+	return mergePlan{
+		lowSequence: runs[len(runs)-1].sequence, highSequence: runs[0].sequence, keyRange: keys.MakeFullRange(),
+		inputBytes: sizeBytes, outputBytes: sizeBytes,
+	}
 }
 
 // planSparseRewrite moves the first consecutive segments of one run that lie in a sparse file.

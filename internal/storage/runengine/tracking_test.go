@@ -19,7 +19,7 @@ import (
 
 // trackingShape selects the traffic of a trackingReplica.
 type trackingShape struct {
-	isSecondary, isBusy, isUniform bool
+	isSecondary, isUniform bool
 	// Shipments of hasLifecycle are written only while they are among the newest 5%, and are read uniformly.
 	hasLifecycle bool
 	// isConditional looks up each event before its write. Its sort key is its time, unless hasRandomKeys.
@@ -46,13 +46,9 @@ func newTrackingReplica(t testing.TB, seed uint64, shipmentCount int, shape trac
 		fixture: newFixture(t, seed, 0), trackingShape: shape, id: id.MakePartition(testTable, 0),
 		shipmentCount: shipmentCount, noise: rand.NewChaCha8([32]byte{}),
 	}
-	var backgroundCores float64
-	if shape.isBusy {
-		backgroundCores = 1
-	}
 	var err error
 	r.engine, err = Open(filepath.Join(t.TempDir(), testDirectory), engine.Options{
-		Damage: &engine.DamageLog{}, OnWork: func() {}, GetBackgroundCores: func() float64 { return backgroundCores },
+		Damage: &engine.DamageLog{}, OnWork: func() {}, GetBackgroundCores: func() float64 { return 0 },
 	}, Options{
 		GetTime: func() time.Duration { return time.Duration(r.now.Load()) }, Sleep: func(time.Duration) {},
 		Tuning: Tuning{JitterSeed: seed},
@@ -183,7 +179,32 @@ func TestAbsentItemRarelyNeedsDiskRead(t *testing.T) {
 	}
 }
 
-// BenchmarkTracking runs partitions of the size of those of tracking-large, in TMPDIR. Use -benchtime 3x.
+func TestOnlyExtraReadsCauseEarlyMerges(t *testing.T) {
+	t.Parallel()
+	const shipmentCount, flushCount = 300, 5
+	r := newTrackingReplica(t, 0, shipmentCount, trackingShape{isSecondary: true, isUniform: true})
+	for range flushCount {
+		r.runFlushInterval(50)
+	}
+	// The newest run with a shipment has its status, but its events are in several.
+	for _, step := range []struct {
+		start, end       string
+		expectedRunCount int64
+	}{{"status", "", 1 + flushCount}, {"event/", "event0", 1}} {
+		for index := range reviewQueryCount {
+			// Queries of shipments beyond shipmentCount need no disk read.
+			query := &partition.Query{Range: keys.Range{Start: makeShipmentKey(index%1000, step.start)}}
+			if step.end != "" {
+				query.End = makeShipmentKey(index%1000, step.end)
+			}
+			r.countRows(query, 1, &r.getTime)
+		}
+		r.finishMaintenance()
+		testutil.RequireValue(t, "the number of runs after reads of "+step.start, r.engine.GetStatistics().RunCount, step.expectedRunCount)
+	}
+}
+
+// BenchmarkTracking runs partitions of the size of those of tracking-large. Use -benchtime 3x, and a TMPDIR in memory.
 func BenchmarkTracking(b *testing.B) {
 	for _, variant := range []struct {
 		name string
@@ -192,10 +213,8 @@ func BenchmarkTracking(b *testing.B) {
 		{"secondary", trackingShape{isSecondary: true}},
 		{"secondary-uniform", trackingShape{isSecondary: true, isUniform: true}},
 		{"zipf", trackingShape{}},
-		{"zipf-busy", trackingShape{isBusy: true}},
 		{"uniform", trackingShape{isUniform: true}},
-		{"uniform-busy", trackingShape{isUniform: true, isBusy: true}},
-		{"lifecycle-busy", trackingShape{hasLifecycle: true, isBusy: true}},
+		{"lifecycle", trackingShape{hasLifecycle: true}},
 		{"conditional", trackingShape{isConditional: true}},
 		{"conditional-random", trackingShape{isConditional: true, hasRandomKeys: true}},
 	} {

@@ -22,6 +22,8 @@ type extent struct {
 	offset int64
 	// segmentCount counts its segments in current versions. Engine.mutex guards it.
 	segmentCount int
+	// extraReadCount counts the queries that have read it besides a newer run.
+	extraReadCount atomic.Int64
 }
 
 // segment is the part of an extent that belongs to a run. Its range is not empty, and is inside that of the extent.
