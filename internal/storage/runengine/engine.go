@@ -77,9 +77,11 @@ type partitionState struct {
 	id                       id.Partition
 	current, durable         *version
 	isUnsynced, isUnreviewed bool
-	lastSequence             uint64
-	merges                   []*mergeJob
-	policy                   policyState
+	// needsFullList is true if the manifest lists other segments than durable has, because Open has lost some.
+	needsFullList bool
+	lastSequence  uint64
+	merges        []*mergeJob
+	policy        policyState
 	// chunkFile is the file to which the chunks of a copy are appended. It belongs to the caller of Commit.
 	chunkFile *dataFile
 }

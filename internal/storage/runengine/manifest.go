@@ -1,7 +1,6 @@
 package runengine
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"path/filepath"
@@ -58,8 +57,10 @@ func encodeFrame(record *wire.ManifestRecord) []byte {
 	return frame
 }
 
-// decodeFrames returns the leading records that are valid and consecutive, and whether they are all of data.
+// decodeFrames returns the leading records that are valid and consecutive, and whether they are all of data. Only the
+// last state of each partition has segments, and all of those are spelled out.
 func decodeFrames(data []byte) (records []*wire.ManifestRecord, isComplete bool) {
+	states := manifestStates{}
 	for len(data) >= frameHeaderBytes {
 		size := binary.LittleEndian.Uint64(data[8:])
 		if size > uint64(len(data)-frameHeaderBytes) {
@@ -70,32 +71,16 @@ func decodeFrames(data []byte) (records []*wire.ManifestRecord, isComplete bool)
 			break
 		}
 		record := &wire.ManifestRecord{}
-		if record.UnmarshalVT(data[frameHeaderBytes:frameHeaderBytes+size]) != nil || !isValidRecord(record) {
+		if record.UnmarshalVT(data[frameHeaderBytes:frameHeaderBytes+size]) != nil || record.Sequence > maxListedNumber {
 			break
 		}
-		if len(records) > 0 && record.Sequence != records[len(records)-1].Sequence+1 {
+		if len(records) > 0 && record.Sequence != records[len(records)-1].Sequence+1 || !states.applyRecord(record) {
 			break
 		}
 		records = append(records, record)
 		data = data[frameBytes:]
 	}
 	return records, len(data) == 0 && len(records) > 0
-}
-
-// isValidRecord finds what faulty memory has changed before the checksum was computed.
-func isValidRecord(record *wire.ManifestRecord) bool {
-	for _, stored := range record.Partitions {
-		previous := &wire.ManifestSegment{RunSequence: maxListedNumber}
-		for _, listed := range stored.Segments {
-			isInOrder := listed.RunSequence < previous.RunSequence ||
-				listed.RunSequence == previous.RunSequence && bytes.Compare(previous.EndKey, listed.StartKey) <= 0
-			if !isInOrder || bytes.Compare(listed.StartKey, listed.EndKey) >= 0 || max(listed.FileNumber, listed.Offset) > maxListedNumber {
-				return false
-			}
-			previous = listed
-		}
-	}
-	return record.Sequence <= maxListedNumber
 }
 
 // appendFrame makes the record with the next sequence durable. After an error it must be called with the same frame.

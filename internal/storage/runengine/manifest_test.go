@@ -3,10 +3,13 @@ package runengine
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -21,8 +24,39 @@ func (f *fixture) replaceManifests(content []byte) {
 	}
 }
 
-// FuzzOpen puts the input in both manifests: as it is, and as a record with a valid checksum. The engine must start,
-// read and merge.
+func TestRecordSizeDoesNotGrowWithPartition(t *testing.T) {
+	const extentCount = 640
+	f := newItemFixture(t, Tuning{MaxExtentBytes: 1, BlockBytes: 16}, 2*extentCount, func(int) int { return 200 })
+	for index := range 2 * tierWidth {
+		previousBytes := f.engine.manifest.copies[0].sizeBytes
+		change := modelChange{model: f.model, puts: rowMap{f.makeKey(index): "changed"}}
+		change.Deleted = change.Deleted.Add(keys.MakeKeyRange([]byte(f.makeKey(50 * index))))
+		f.commitChanges(change)
+		f.syncEngine()
+		testutil.RequireValue(t, "the size of a record", f.engine.manifest.copies[0].sizeBytes-previousBytes, wal.PageSize)
+		f.finishMaintenance()
+	}
+	if count := len(slices.Collect(f.engine.getVersion(f.model.id).iterateSegments)); count < extentCount {
+		t.Fatalf("the partition has %d segments, expected at least %d", count, extentCount)
+	}
+	f.restartEngine(true)
+	f.checkAllRows()
+}
+
+// The positions of the segments that remain after a loss are not those of the manifest.
+func TestRecordAfterLostExtentKeepsOtherSegments(t *testing.T) {
+	f := newItemFixture(t, Tuning{MaxFileBytes: 4096, MinOwnFileBytes: 1}, 20, func(int) int { return 16 << 10 })
+	f.closeEngine()
+	removeFile(f.fixture, f.disk.listDataPaths()[1], 0)
+	f.allowsDamage = true
+	f.openEngine()
+	f.syncEngine()
+	f.restartEngine(true)
+	f.checkAllRows()
+}
+
+// FuzzOpen puts the input in both manifests: as it is, and as a record with a valid checksum, alone or after another.
+// The engine must start, read and merge.
 func FuzzOpen(fuzz *testing.F) {
 	original := makeLayeredStore(fuzz, 1)
 	original.openEngine()
@@ -39,17 +73,23 @@ func FuzzOpen(fuzz *testing.F) {
 		func(stored *wire.ManifestPartition) { stored.Segments[0].IndexBytes = 1<<32 - 1 },
 		func(stored *wire.ManifestPartition) { stored.Segments[0].EndKey = nil },
 		func(stored *wire.ManifestPartition) { stored.Segments[0].FileNumber = 1<<64 - 1 },
+		func(stored *wire.ManifestPartition) { stored.Segments[0] = &wire.ManifestSegment{KeptCount: 1} },
+		func(stored *wire.ManifestPartition) { stored.Segments[0].KeptCount = 2 },
+		func(stored *wire.ManifestPartition) {
+			stored.Segments[0] = &wire.ManifestSegment{DroppedCount: 1<<32 - 1, KeptCount: 2}
+		},
 	} {
 		record := &wire.ManifestRecord{}
 		testutil.RequireNoError(fuzz, record.UnmarshalVT(encoded))
 		corrupt(record.Partitions[0])
+		record.Sequence++
 		encoded, _ := record.MarshalVT()
 		fuzz.Add(encoded)
 	}
 	fuzz.Fuzz(func(t *testing.T, input []byte) {
 		record := &wire.ManifestRecord{}
 		record.ProtoReflect().SetUnknown(input)
-		for _, content := range [][]byte{input, encodeFrame(record)} {
+		for _, content := range [][]byte{input, encodeFrame(record), slices.Concat(content, encodeFrame(record))} {
 			f := original.cloneFixture(0)
 			f.t = t
 			f.replaceManifests(content)

@@ -210,7 +210,7 @@ func (r *recovery) loadPartitions(records []*wire.ManifestRecord) error {
 func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.RangeSet) {
 	p := r.getPartitionLocked(id.Partition(stored.Partition))
 	var runs []sortedRun
-	isIntact := true
+	isIntact, loadedCount := true, 0
 	for _, listed := range stored.Segments {
 		keyRange := keys.Range{Start: listed.StartKey, End: listed.EndKey}
 		source := r.extents[extentPosition{listed.FileNumber, listed.Offset}]
@@ -226,6 +226,7 @@ func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.Rang
 		if member, exists := makeSegment(source, source.index.Range).clipTo(keyRange); exists {
 			last.segments = append(last.segments, member)
 			last.sizeBytes += member.sizeBytes
+			loadedCount++
 			addOwnerLocked(p, last.segments[len(last.segments)-1:])
 		}
 		p.lastSequence = max(p.lastSequence, listed.RunSequence)
@@ -238,7 +239,7 @@ func (r *recovery) loadPartition(stored *wire.ManifestPartition, lost *keys.Rang
 	r.installLocked(p, runs, stored.Progress)
 	p.durable = p.current
 	p.durable.referenceCount.Add(1)
-	p.isUnsynced = !isIntact
+	p.isUnsynced, p.needsFullList = !isIntact, loadedCount < len(stored.Segments)
 }
 
 // removeUnlistedFiles deletes what a crash has left. After damage such a file may hold lost rows, so it is quarantined.

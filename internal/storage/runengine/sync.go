@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -21,7 +20,8 @@ type syncJob struct {
 
 type partitionVersion struct {
 	partition *partitionState
-	version   *version
+	// listed is the version whose segments the manifest already has.
+	version, listed *version
 }
 
 // Sync implements engine.Engine.
@@ -74,7 +74,11 @@ func (e *Engine) beginSync() *syncJob {
 	for _, p := range e.unsynced {
 		p.isUnsynced = false
 		p.current.referenceCount.Add(1)
-		job.versions = append(job.versions, partitionVersion{p, p.current})
+		listed := p.durable
+		if p.needsFullList {
+			listed, p.needsFullList = emptyVersion, false
+		}
+		job.versions = append(job.versions, partitionVersion{p, p.current, listed})
 	}
 	e.unsynced = nil
 	e.syncTime = 0
@@ -158,7 +162,7 @@ func (e *Engine) rewriteManifest() error {
 	versions := make([]partitionVersion, 0, len(e.partitions))
 	for _, p := range e.partitions {
 		if !p.durable.isEmpty() {
-			versions = append(versions, partitionVersion{p, p.durable})
+			versions = append(versions, partitionVersion{p, p.durable, emptyVersion})
 		}
 	}
 	e.mutex.Unlock()
@@ -168,24 +172,12 @@ func (e *Engine) rewriteManifest() error {
 
 func encodeVersions(record *wire.ManifestRecord, versions []partitionVersion) (frame []byte) {
 	for _, encoded := range versions {
-		record.Partitions = append(record.Partitions, encodeVersion(encoded.partition.id, encoded.version))
+		record.Partitions = append(record.Partitions, &wire.ManifestPartition{
+			Partition: uint64(encoded.partition.id), Progress: encoded.version.progress,
+			Segments: encodeSegments(encoded.version, encoded.listed),
+		})
 	}
 	frame = encodeFrame(record)
 	record.Partitions = nil
 	return frame
-}
-
-func encodeVersion(partitionID id.Partition, encoded *version) *wire.ManifestPartition {
-	result := &wire.ManifestPartition{Partition: uint64(partitionID), Progress: encoded.progress}
-	for _, stored := range encoded.runs {
-		for _, member := range stored.segments {
-			source := member.extent
-			result.Segments = append(result.Segments, &wire.ManifestSegment{
-				RunSequence: stored.sequence, StartKey: member.Start, EndKey: member.End,
-				FileNumber: source.file.number, Offset: uint64(source.offset),
-				BlockBytes: source.BlockBytes, IndexBytes: source.IndexBytes, IndexChecksum: source.IndexChecksum,
-			})
-		}
-	}
-	return result
 }

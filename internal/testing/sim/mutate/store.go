@@ -25,6 +25,12 @@ var _ = registerMutants([]mutant{
 	{name: "sync-after-failed-sync", test: "TestSyncFailsAgainAfterFailedSync", testPackage: "storage/runengine", edits: []edit{{
 		enginePath + "sync.go", "e.syncFailure = err", "",
 	}}},
+	{name: "manifest-keeps-clipped-segment", edits: []edit{{
+		enginePath + "manifest_segments.go", " && bytes.Equal(s.End, other.End)", "",
+	}}},
+	{name: "manifest-positions-ignore-loss", test: "TestRecordAfterLostExtentKeepsOtherSegments", testPackage: "storage/runengine", edits: []edit{{
+		enginePath + "sync.go", "if p.needsFullList {", "if false {",
+	}}},
 	{name: "torn-manifest-copy-believed", focus: "damage", edits: []edit{{
 		enginePath + "recovery.go", "case !loaded[best].isComplete:", "case len(loaded[best].records) == 0:",
 	}}},

@@ -175,6 +175,10 @@ type ManifestSegment struct {
 	BlockBytes    uint32 `protobuf:"varint,6,opt,name=block_bytes,json=blockBytes,proto3" json:"block_bytes,omitempty"`
 	IndexBytes    uint32 `protobuf:"varint,7,opt,name=index_bytes,json=indexBytes,proto3" json:"index_bytes,omitempty"`
 	IndexChecksum uint64 `protobuf:"fixed64,8,opt,name=index_checksum,json=indexChecksum,proto3" json:"index_checksum,omitempty"`
+	// If kept_count is not 0, the message instead stands for that many segments of the partition's earlier state. They
+	// follow dropped_count others there, which follow the previously kept ones.
+	DroppedCount  uint32 `protobuf:"varint,9,opt,name=dropped_count,json=droppedCount,proto3" json:"dropped_count,omitempty"`
+	KeptCount     uint32 `protobuf:"varint,10,opt,name=kept_count,json=keptCount,proto3" json:"kept_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +269,20 @@ func (x *ManifestSegment) GetIndexChecksum() uint64 {
 	return 0
 }
 
+func (x *ManifestSegment) GetDroppedCount() uint32 {
+	if x != nil {
+		return x.DroppedCount
+	}
+	return 0
+}
+
+func (x *ManifestSegment) GetKeptCount() uint32 {
+	if x != nil {
+		return x.KeptCount
+	}
+	return 0
+}
+
 var File_keelson_wire_v1_storage_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_storage_proto_rawDesc = "" +
@@ -284,7 +302,7 @@ const file_keelson_wire_v1_storage_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x1f\n" +
 	"\bprogress\x18\x02 \x01(\fH\x00R\bprogress\x88\x01\x01\x12<\n" +
 	"\bsegments\x18\x03 \x03(\v2 .keelson.wire.v1.ManifestSegmentR\bsegmentsB\v\n" +
-	"\t_progress\"\x8c\x02\n" +
+	"\t_progress\"\xd0\x02\n" +
 	"\x0fManifestSegment\x12!\n" +
 	"\frun_sequence\x18\x01 \x01(\x04R\vrunSequence\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +
@@ -296,7 +314,11 @@ const file_keelson_wire_v1_storage_proto_rawDesc = "" +
 	"blockBytes\x12\x1f\n" +
 	"\vindex_bytes\x18\a \x01(\rR\n" +
 	"indexBytes\x12%\n" +
-	"\x0eindex_checksum\x18\b \x01(\x06R\rindexChecksumB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x0eindex_checksum\x18\b \x01(\x06R\rindexChecksum\x12#\n" +
+	"\rdropped_count\x18\t \x01(\rR\fdroppedCount\x12\x1d\n" +
+	"\n" +
+	"kept_count\x18\n" +
+	" \x01(\rR\tkeptCountB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_storage_proto_rawDescOnce sync.Once
