@@ -94,7 +94,7 @@ func (s *Service) findStepCause(step *task, result *keelsonv1.TaskResult) []byte
 
 // beginLegacyDigest starts the cause of a record that was stored at cluster version 1, without one.
 func (s *Service) beginLegacyDigest(domain string, primary *primaryState, workflow instanceKey) *digest {
-	return s.beginDigest(domain).addNumber(uint64(primary.GetID().GetTable())).addStrings(workflow.workflowType, workflow.workflowID)
+	return s.beginDigest(domain).addNumber(uint64(primary.getOriginalID().GetTable())).addStrings(workflow.workflowType, workflow.workflowID)
 }
 
 func (s *Service) deriveLegacyTimerCause(workflow *instance, timer dueTimer) []byte {

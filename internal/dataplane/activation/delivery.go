@@ -45,7 +45,7 @@ func (s *Service) deliverOutbox(source *outbox) {
 		s.startTask(source.delivery)
 		s.config.Output.SendTransfer(source.delivery.id, primary.GetTable(), &wire.TransferRequest{
 			Type: key.destination.name, Id: key.destinationID, SenderType: key.sender.workflowType, SenderId: key.sender.workflowID, Messages: effects,
-			TableId: uint64(primary.GetID().GetTable()),
+			TableId: uint64(primary.GetID().GetTable()), CutEpoch: primary.cutMark.Epoch,
 		})
 		return
 	}
@@ -60,7 +60,7 @@ func (s *Service) deliverOutbox(source *outbox) {
 		Type: key.sender.workflowType, WorkflowId: key.sender.workflowID, ConcurrencyLimit: source.delivery.concurrencyLimit,
 	}
 	for _, effect := range effects {
-		idempotencyKey := formatIdempotencyKey(primary.GetID(), effect)
+		idempotencyKey := formatIdempotencyKey(primary.getOriginalID(), effect)
 		delivery.Effects = append(delivery.Effects, &keelsonv1.SinkEffect{IdempotencyKey: idempotencyKey, Payload: effect.Payload})
 	}
 	s.sendToWorker(chosen.worker, &keelsonv1.NodeBatch{Deliveries: []*keelsonv1.Delivery{delivery}})
@@ -122,6 +122,9 @@ func (s *Service) readCommittedEffects(source *outbox) (effects []*wire.StoredMe
 
 // FinishTransfer handles the result of Output.SendTransfer. A failed transfer has only response.Error set.
 func (s *Service) FinishTransfer(transferID uint64, response *wire.TransferResponse) {
+	if transfer := s.tasks[transferID]; transfer != nil && transfer.outbox != nil && transfer.outbox.delivery == transfer {
+		enterCutEpoch(transfer.outbox.primary, response.CutEpoch)
+	}
 	s.finishDelivery(nil, transferID, response.AcceptedCount, response.Error)
 }
 

@@ -123,12 +123,13 @@ func (s *Service) handleTransfer(primary *primaryState, request *wire.TransferRe
 	if !s.requireInstance(primary, key) || !hasSender {
 		return errNotLoaded
 	}
+	enterCutEpoch(primary, request.CutEpoch)
 	recordTimeOffset(primary)
 	workflow := s.loadInstance(primary, key)
 	batch := s.beginBatch()
 	stored, _ := primary.Get(senderKey)
 	next := workflow.control
-	result := &wire.TransferResponse{}
+	result := &wire.TransferResponse{CutEpoch: primary.cutMark.Epoch}
 	last := decodeSenderSequence(stored)
 	advanced := false
 	for index, message := range request.Messages {

@@ -61,7 +61,8 @@ func (w *instance) prefetchFields() uint64 {
 
 // isBlocked reports whether messages, timers and a new Run must not start. Calls are never blocked.
 func (w *instance) isBlocked() bool {
-	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.GetAge()
+	return w.control.status != statusRunning || w.control.failureCount > 0 && w.control.wakeTime > w.primary.GetAge() ||
+		w.primary.isPaused
 }
 
 // loadInstance returns the workflow's instance, after requireInstance. The caller must pass it to advanceWorkflow or

@@ -180,7 +180,7 @@ func (s *Service) releaseEffects(primary *primaryState, outboxes []storedOutbox)
 }
 
 func (s *Service) startOutbox(primary *primaryState, key outboxKey) {
-	if primary.outboxes[key] != nil {
+	if primary.outboxes[key] != nil || primary.isPaused {
 		return
 	}
 	started := &outbox{primary: primary, key: key, pool: s.loadPool(primary, key.destination)}

@@ -46,6 +46,8 @@ const (
 	kindEffectCount keys.Kind = 'n'
 	// kindTimeOffset holds timerSweep.highestOffset. See timestep.go.
 	kindTimeOffset keys.Kind = 'z'
+	// kindCutMark holds a CutMark. See cut.go.
+	kindCutMark keys.Kind = 'b'
 )
 
 const (

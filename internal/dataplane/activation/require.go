@@ -82,12 +82,14 @@ func (s *Service) requireCounters(primary *primaryState) bool {
 	numberLimit, hasNumberLimit := readCounter(primary, kindNumberLimit)
 	effectCount, hasEffectCount := readCounter(primary, kindEffectCount)
 	timeOffset, hasTimeOffset := readCounter(primary, kindTimeOffset)
-	if !hasNumberLimit || !hasEffectCount || !hasTimeOffset {
+	cutMark, hasCutMark := readCutMark(primary)
+	if !hasNumberLimit || !hasEffectCount || !hasTimeOffset || !hasCutMark {
 		return false
 	}
 	primary.hasCounters = true
 	primary.numbers = numberBlock{next: max(numberLimit, 1), limit: max(numberLimit, 1)}
 	primary.effectCount = effectCount
+	primary.cutMark = cutMark
 	primary.sweep.highestOffset = id.Time(timeOffset)
 	s.stats.UndeliveredEffects += effectCount
 	return true

@@ -247,7 +247,7 @@ func (s *Service) runQueue(target *queue) {
 	if target.isLoading {
 		return
 	}
-	if target.isExhausted() {
+	if target.isExhausted() || target.primary.isPaused {
 		s.removeQueue(target)
 		return
 	}

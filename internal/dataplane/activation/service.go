@@ -149,11 +149,14 @@ type primaryState struct {
 	receivers map[instanceKey]*receiver
 	// failedReceivers is ordered by the time of the last failure.
 	failedReceivers list[*receiver]
-	// numbers, sweep and effectCount are valid once hasCounters is set.
+	// numbers, sweep, effectCount and cutMark are valid once hasCounters is set.
 	hasCounters bool
 	numbers     numberBlock
 	sweep       timerSweep
 	effectCount uint64
+	cutMark     CutMark
+	// isPaused holds messages, timers, Run functions and effects. They stay in the schedule for a later primary.
+	isPaused bool
 	// committedVersion is at least the version of every committed effect, and below that of every uncommitted one.
 	committedVersion uint64
 	// uncommittedBytes is the size of the uncommitted steps, except for small ones of calls, which the call limits bound.
@@ -194,6 +197,11 @@ func NewService(config Config) *Service {
 func (s *Service) StartPrimary(primary partition.Primary) {
 	state := &primaryState{Primary: primary, committedVersion: primary.GetNextVersion() - 1}
 	s.primaries[primary.GetID()] = state
+	settings := primary.GetTable().GetSettings()
+	state.isPaused = settings.GetWorkflowsPaused() || settings.GetRestoring()
+	if settings.GetRestoring() {
+		return
+	}
 	s.loadQueues(state, keys.AppendPartitionPrefix(nil, primary.GetRange(), kindSchedule))
 }
 

@@ -65,7 +65,7 @@ func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 		r.stable = r.commit
 		r.retain = r.commit
 	}
-	index := min(r.checkpoint.applied, r.getTruncationLimit(), max(min(r.retain, l.findLastIndexBefore(oldPosition)), l.findLastIndexBefore(limitPosition)))
+	index := min(r.checkpoint.applied, r.getTruncationLimit(), max(min(r.getUnheldIndex(r.retain), l.findLastIndexBefore(oldPosition)), l.findLastIndexBefore(limitPosition)))
 	isTruncated := index > l.getBaseIndex()
 	if isTruncated {
 		r.host.cachedBytes -= l.evictThrough(index)

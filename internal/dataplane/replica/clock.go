@@ -46,6 +46,9 @@ func (p *Primary) startClock() {
 		}
 		// No primary has served yet. Release 0.1.0 reads the age as a time, so it starts at one.
 		p.clock.ageOffset = max(p.GetTime(), 1) - h.getMonotonicTime()
+		if p.GetTable().GetSettings().GetRestoring() {
+			p.clock.ageOffset = 1 - h.getMonotonicTime() // See RaiseAge.
+		}
 	}
 }
 

@@ -332,6 +332,8 @@ func (r *replica) applyEntry(entry *wire.Entry) {
 		r.scrubRange(entry)
 	case wire.EntryKind_ENTRY_KIND_EXPIRY:
 		r.applyExpiry(entry)
+	case wire.EntryKind_ENTRY_KIND_HOLD:
+		r.applyLogHold(entry)
 	case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE:
 		r.fetcher.resetBackoff()
 	case wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:

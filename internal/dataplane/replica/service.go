@@ -47,7 +47,8 @@ func (p *Primary) GetCommitted() partition.Reader { return p.loader }
 
 // GetNextVersion implements partition.Primary.
 func (p *Primary) GetNextVersion() uint64 {
-	return uint64(p.configuration.RecoveryCount)<<partition.VersionIndexBits | uint64(p.replica.log.getLastIndex()+1)
+	epoch := p.configuration.RecoveryCount + p.GetTable().GetSettings().GetOrigin().GetVersionEpoch()
+	return uint64(epoch)<<partition.VersionIndexBits | uint64(p.replica.log.getLastIndex()+1)
 }
 
 // Propose implements partition.Primary.

@@ -26,6 +26,8 @@ type Config struct {
 	Workflows activation.Config
 	// OnPrimaryStart runs when a replica starts to serve.
 	OnPrimaryStart func(primary *replica.Primary)
+	// OnPrimaryStop may be nil.
+	OnPrimaryStop func(id.Partition)
 }
 
 // Shard is a replica.Host with services. The driver calls it as it would call the Host.
@@ -67,6 +69,9 @@ func (s *Shard) StartPrimary(primary partition.Primary) {
 func (s *Shard) StopPrimary(primary partition.Primary) {
 	s.Workflows.StopPrimary(primary)
 	s.items.StopPrimary(primary)
+	if s.config.OnPrimaryStop != nil {
+		s.config.OnPrimaryStop(primary.GetID())
+	}
 }
 
 func (s *Shard) prepareDiscard(primary partition.Primary, discarded keys.RangeSet, batch *partition.Batch) (done partition.Completion, isLoaded bool) {
@@ -111,6 +116,10 @@ func (s *Shard) HandleRequest(request *wire.Request, respond partition.Responder
 	}
 	if primary == nil {
 		respond(&wire.Response{Code: wire.Code_CODE_NOT_PRIMARY, Primary: hint})
+		return
+	}
+	if table := primary.GetTable(); table.GetSettings().GetRestoring() {
+		respond(kv.MakeError(wire.Code_CODE_UNAVAILABLE, fmt.Sprintf("the restore of table %q is not complete", table.Name)))
 		return
 	}
 	if err := validateRequest(primary, request); err != nil {

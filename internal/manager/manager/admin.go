@@ -74,6 +74,8 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 		invokeHandler(call, body, l.handleSetReplicas)
 	case "UpdateTable":
 		invokeHandler(call, body, l.handleUpdateTable)
+	case "FinishRestore":
+		invokeHandler(call, body, (*adminCall).finishRestore)
 	case "DropTable":
 		invokeHandler(call, body, l.handleDropTable)
 	case "ListNodes":

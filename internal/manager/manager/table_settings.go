@@ -27,6 +27,9 @@ func (l *Leader) handleUpdateTable(call *adminCall, request *keelsonv1.UpdateTab
 		case field == nil:
 			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields has %.80q, which is no field of TableSettings", name)
 			return
+		case name == "restoring" || name == "origin":
+			call.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "fields has %q, which only a restore sets", name)
+			return
 		case source.Has(field):
 			target.Set(field, source.Get(field))
 		default:

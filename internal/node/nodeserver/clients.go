@@ -1,6 +1,7 @@
 package nodeserver
 
 import (
+	"github.com/dilworth-freight/keelson/internal/backup/backupserver"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
@@ -42,7 +43,10 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 			c.conn.CloseWithError(err)
 			break
 		}
-		if r.request.Routing != nil || r.request.Admin != nil || r.request.ResolveTable != "" {
+		if backupserver.OwnsRequest(r.request) {
+			c.handleBackupRequest(r.request)
+			r.releaseToPool()
+		} else if r.request.Routing != nil || r.request.Admin != nil || r.request.ResolveTable != "" {
 			c.handleControlRequest(r.request)
 			r.releaseToPool()
 		} else {
@@ -69,13 +73,16 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	c.decoded = requests
 }
 
+// sendResponse answers a request that no shard serves.
+func (c *clientConnection) sendResponse(request *wire.Request, response *wire.Response) {
+	response.Id = request.Id
+	c.conn.Respond(response)
+	c.conn.Flush()
+}
+
 func (c *clientConnection) handleControlRequest(request *wire.Request) {
 	n := c.node
-	respond := func(response *wire.Response) {
-		response.Id = request.Id
-		c.conn.Respond(response)
-		c.conn.Flush()
-	}
+	respond := func(response *wire.Response) { c.sendResponse(request, response) }
 	if request.ResolveTable != "" {
 		n.control.ResolveTable(request.ResolveTable, respond)
 	} else if request.Admin == nil {

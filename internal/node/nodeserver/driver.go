@@ -1,6 +1,7 @@
 package nodeserver
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -67,7 +68,7 @@ func (d coreDriver) SendToManager(address string, message *wire.ControlMessage) 
 func (d coreDriver) SetNodeAddress(node id.Node, address string) { d.control.SetAddress(node, address) }
 
 func (d coreDriver) ListWarnings() []string {
-	return append(d.hub.ListStuckHandlers(), d.config.Security.ListWarnings()...)
+	return slices.Concat(d.hub.ListStuckHandlers(), d.config.Security.ListWarnings(), d.backups.ListWarnings())
 }
 
 // HandleActivation does nothing, because the server asks the core whether it is active.

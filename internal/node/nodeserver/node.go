@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/backupserver"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/monotonic"
 	"github.com/dilworth-freight/keelson/internal/base/version"
@@ -77,6 +78,7 @@ type node struct {
 	mesh      *transport.Mesh
 	control   *controlclient.Control
 	hub       *workerhub.Hub
+	backups   *backupserver.Service
 	getClient func() (*client.Client, error)
 
 	queues     [nodecore.QueueCount]taskQueue
@@ -191,6 +193,7 @@ func (n *node) servePorts(ctx context.Context) error {
 		return err
 	}
 	n.createFrontEnds()
+	n.createBackupService()
 	if err := n.recoverCore(); err != nil {
 		return err
 	}

@@ -40,7 +40,9 @@ func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *s
 	config.Host.SendLarge = n.sendLarge
 	config.OnPrimaryStart = func(primary *replica.Primary) {
 		runner.output.startedPrimaries = append(runner.output.startedPrimaries, startedPrimary{primary.GetID(), primary.GetConfiguration()})
+		n.backups.StartPrimary(primary)
 	}
+	config.OnPrimaryStop = n.backups.StopPrimary
 	return runner
 }
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/descriptorpb"
 
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -45,6 +46,11 @@ func formatAdminRequest(invocation *wire.Invocation) string {
 	request := requestType.New().Interface()
 	if proto.Unmarshal(invocation.Body, request) != nil {
 		return undecoded
+	}
+	for field := range request.ProtoReflect().Range {
+		if options, _ := field.Options().(*descriptorpb.FieldOptions); options.GetDebugRedact() {
+			request.ProtoReflect().Clear(field)
+		}
 	}
 	return protojson.MarshalOptions{}.Format(request)
 }

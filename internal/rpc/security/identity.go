@@ -181,9 +181,10 @@ var workflowMethodRoles = map[string]Role{
 	"Describe": RoleReader, "List": RoleReader, "Retry": RoleWriter, "Cancel": RoleWriter, "DeleteDeadLetters": RoleWriter,
 }
 
-// AuthorizeAdmin checks a method of AdminService. Read-only methods require RoleReader on all tables.
+// AuthorizeAdmin checks a method of AdminService. Read-only methods require RoleReader on all tables, unless they
+// open a URL with the node's credentials.
 func (i *Identity) AuthorizeAdmin(method string) error {
-	if wire.IsReadOnlyMethod(method) {
+	if wire.IsReadOnlyMethod(method) && method != "ListBackups" && method != "VerifyBackup" {
 		return i.AuthorizeCluster(RoleReader)
 	}
 	return i.AuthorizeCluster(RoleAdmin)

@@ -13,7 +13,8 @@ import (
 func newTableCommand(connection *connectionFlags) *cobra.Command {
 	return newParentCommand("table", "Create, list, change and drop tables", newTableCreateCommand(connection),
 		newTableListCommand(connection), newTableSetReplicasCommand(connection), newTableSetCommand(connection),
-		newTableDropCommand(connection))
+		newTableDropCommand(connection),
+		newPauseWorkflowsCommand(connection, true), newPauseWorkflowsCommand(connection, false))
 }
 
 func newTableCreateCommand(connection *connectionFlags) *cobra.Command {

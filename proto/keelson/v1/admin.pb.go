@@ -4390,7 +4390,7 @@ var File_keelson_v1_admin_proto protoreflect.FileDescriptor
 const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
-	"keelson.v1\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
+	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\xef\t\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
@@ -4721,7 +4721,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xc8\x13\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xa5\x18\n" +
 	"\fAdminService\x12H\n" +
 	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
@@ -4731,7 +4731,14 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"ListTables\x12\x1d.keelson.v1.ListTablesRequest\x1a\x1e.keelson.v1.ListTablesResponse\x12N\n" +
 	"\vSetReplicas\x12\x1e.keelson.v1.SetReplicasRequest\x1a\x1f.keelson.v1.SetReplicasResponse\x12N\n" +
 	"\vUpdateTable\x12\x1e.keelson.v1.UpdateTableRequest\x1a\x1f.keelson.v1.UpdateTableResponse\x12H\n" +
-	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x12H\n" +
+	"\tDropTable\x12\x1c.keelson.v1.DropTableRequest\x1a\x1d.keelson.v1.DropTableResponse\x12Q\n" +
+	"\fCreateBackup\x12\x1f.keelson.v1.CreateBackupRequest\x1a .keelson.v1.CreateBackupResponse\x12`\n" +
+	"\x11SetBackupSchedule\x12$.keelson.v1.SetBackupScheduleRequest\x1a%.keelson.v1.SetBackupScheduleResponse\x12Z\n" +
+	"\x0fGetBackupStatus\x12\".keelson.v1.GetBackupStatusRequest\x1a#.keelson.v1.GetBackupStatusResponse\x12Q\n" +
+	"\fCancelBackup\x12\x1f.keelson.v1.CancelBackupRequest\x1a .keelson.v1.CancelBackupResponse\x12N\n" +
+	"\vListBackups\x12\x1e.keelson.v1.ListBackupsRequest\x1a\x1f.keelson.v1.ListBackupsResponse\x12Q\n" +
+	"\fVerifyBackup\x12\x1f.keelson.v1.VerifyBackupRequest\x1a .keelson.v1.VerifyBackupResponse\x12T\n" +
+	"\rRestoreBackup\x12 .keelson.v1.RestoreBackupRequest\x1a!.keelson.v1.RestoreBackupResponse\x12H\n" +
 	"\tListNodes\x12\x1c.keelson.v1.ListNodesRequest\x1a\x1d.keelson.v1.ListNodesResponse\x12H\n" +
 	"\tDrainNode\x12\x1c.keelson.v1.DrainNodeRequest\x1a\x1d.keelson.v1.DrainNodeResponse\x12N\n" +
 	"\vUndrainNode\x12\x1e.keelson.v1.UndrainNodeRequest\x1a\x1f.keelson.v1.UndrainNodeResponse\x12K\n" +
@@ -4845,6 +4852,20 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*ContinueRebuildRequest)(nil),    // 69: keelson.v1.ContinueRebuildRequest
 	(*ContinueRebuildResponse)(nil),   // 70: keelson.v1.ContinueRebuildResponse
 	(*TableSettings)(nil),             // 71: keelson.v1.TableSettings
+	(*CreateBackupRequest)(nil),       // 72: keelson.v1.CreateBackupRequest
+	(*SetBackupScheduleRequest)(nil),  // 73: keelson.v1.SetBackupScheduleRequest
+	(*GetBackupStatusRequest)(nil),    // 74: keelson.v1.GetBackupStatusRequest
+	(*CancelBackupRequest)(nil),       // 75: keelson.v1.CancelBackupRequest
+	(*ListBackupsRequest)(nil),        // 76: keelson.v1.ListBackupsRequest
+	(*VerifyBackupRequest)(nil),       // 77: keelson.v1.VerifyBackupRequest
+	(*RestoreBackupRequest)(nil),      // 78: keelson.v1.RestoreBackupRequest
+	(*CreateBackupResponse)(nil),      // 79: keelson.v1.CreateBackupResponse
+	(*SetBackupScheduleResponse)(nil), // 80: keelson.v1.SetBackupScheduleResponse
+	(*GetBackupStatusResponse)(nil),   // 81: keelson.v1.GetBackupStatusResponse
+	(*CancelBackupResponse)(nil),      // 82: keelson.v1.CancelBackupResponse
+	(*ListBackupsResponse)(nil),       // 83: keelson.v1.ListBackupsResponse
+	(*VerifyBackupResponse)(nil),      // 84: keelson.v1.VerifyBackupResponse
+	(*RestoreBackupResponse)(nil),     // 85: keelson.v1.RestoreBackupResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
 	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
@@ -4874,60 +4895,74 @@ var file_keelson_v1_admin_proto_depIdxs = []int32{
 	14, // 24: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
 	16, // 25: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
 	18, // 26: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
-	21, // 27: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
-	23, // 28: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
-	25, // 29: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
-	27, // 30: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	33, // 31: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	31, // 32: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	29, // 33: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
-	36, // 34: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	39, // 35: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	43, // 36: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	41, // 37: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
-	48, // 38: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
-	50, // 39: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
-	53, // 40: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
-	55, // 41: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
-	58, // 42: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
-	45, // 43: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	61, // 44: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	63, // 45: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	65, // 46: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	67, // 47: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	69, // 48: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
-	2,  // 49: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 50: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 51: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 52: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 53: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 54: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 55: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
-	19, // 56: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	22, // 57: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	24, // 58: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	26, // 59: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	28, // 60: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	35, // 61: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	32, // 62: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	30, // 63: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	38, // 64: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	40, // 65: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	44, // 66: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	42, // 67: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
-	49, // 68: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	51, // 69: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	54, // 70: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
-	57, // 71: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
-	59, // 72: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
-	46, // 73: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	62, // 74: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	64, // 75: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	66, // 76: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	68, // 77: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	70, // 78: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
-	49, // [49:79] is the sub-list for method output_type
-	19, // [19:49] is the sub-list for method input_type
+	72, // 27: keelson.v1.AdminService.CreateBackup:input_type -> keelson.v1.CreateBackupRequest
+	73, // 28: keelson.v1.AdminService.SetBackupSchedule:input_type -> keelson.v1.SetBackupScheduleRequest
+	74, // 29: keelson.v1.AdminService.GetBackupStatus:input_type -> keelson.v1.GetBackupStatusRequest
+	75, // 30: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
+	76, // 31: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	77, // 32: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
+	78, // 33: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
+	21, // 34: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
+	23, // 35: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
+	25, // 36: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
+	27, // 37: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
+	33, // 38: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	31, // 39: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	29, // 40: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	36, // 41: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	39, // 42: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	43, // 43: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	41, // 44: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
+	48, // 45: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	50, // 46: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	53, // 47: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
+	55, // 48: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
+	58, // 49: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
+	45, // 50: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	61, // 51: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	63, // 52: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	65, // 53: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	67, // 54: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	69, // 55: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
+	2,  // 56: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	4,  // 57: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 58: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 59: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 60: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 61: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 62: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
+	19, // 63: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	79, // 64: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
+	80, // 65: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
+	81, // 66: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
+	82, // 67: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
+	83, // 68: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	84, // 69: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
+	85, // 70: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
+	22, // 71: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	24, // 72: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	26, // 73: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	28, // 74: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	35, // 75: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	32, // 76: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	30, // 77: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	38, // 78: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	40, // 79: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	44, // 80: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	42, // 81: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	49, // 82: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	51, // 83: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	54, // 84: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
+	57, // 85: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
+	59, // 86: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
+	46, // 87: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	62, // 88: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	64, // 89: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	66, // 90: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	68, // 91: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	70, // 92: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
+	56, // [56:93] is the sub-list for method output_type
+	19, // [19:56] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -4938,6 +4973,7 @@ func file_keelson_v1_admin_proto_init() {
 	if File_keelson_v1_admin_proto != nil {
 		return
 	}
+	file_keelson_v1_backup_proto_init()
 	file_keelson_v1_table_settings_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

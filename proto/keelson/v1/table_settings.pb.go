@@ -28,7 +28,10 @@ type TableSettings struct {
 	// Timers, messages and effects are held.
 	WorkflowsPaused bool `protobuf:"varint,1,opt,name=workflows_paused,json=workflowsPaused,proto3" json:"workflows_paused,omitempty"`
 	// The time to live of items that are written without an expiry of their own. Stored items keep theirs.
-	DefaultTtl    *durationpb.Duration `protobuf:"bytes,2,opt,name=default_ttl,json=defaultTtl,proto3" json:"default_ttl,omitempty"`
+	DefaultTtl *durationpb.Duration `protobuf:"bytes,2,opt,name=default_ttl,json=defaultTtl,proto3" json:"default_ttl,omitempty"`
+	// The table serves nothing, because its restore is not complete. UpdateTable cannot change this field or the next.
+	Restoring     bool         `protobuf:"varint,20,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Origin        *TableOrigin `protobuf:"bytes,21,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,16 +80,99 @@ func (x *TableSettings) GetDefaultTtl() *durationpb.Duration {
 	return nil
 }
 
+func (x *TableSettings) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
+}
+
+func (x *TableSettings) GetOrigin() *TableOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// TableOrigin describes the backup from which a table was restored.
+type TableOrigin struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// The ID that the table had before its first restore.
+	OriginalTableId uint64 `protobuf:"varint,2,opt,name=original_table_id,json=originalTableId,proto3" json:"original_table_id,omitempty"`
+	// Added to the high 16 bits of each new version and activation number.
+	VersionEpoch  uint32 `protobuf:"varint,3,opt,name=version_epoch,json=versionEpoch,proto3" json:"version_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableOrigin) Reset() {
+	*x = TableOrigin{}
+	mi := &file_keelson_v1_table_settings_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableOrigin) ProtoMessage() {}
+
+func (x *TableOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_table_settings_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableOrigin.ProtoReflect.Descriptor instead.
+func (*TableOrigin) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_table_settings_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TableOrigin) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *TableOrigin) GetOriginalTableId() uint64 {
+	if x != nil {
+		return x.OriginalTableId
+	}
+	return 0
+}
+
+func (x *TableOrigin) GetVersionEpoch() uint32 {
+	if x != nil {
+		return x.VersionEpoch
+	}
+	return 0
+}
+
 var File_keelson_v1_table_settings_proto protoreflect.FileDescriptor
 
 const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\n" +
 	"\x1fkeelson/v1/table_settings.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"v\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xc5\x01\n" +
 	"\rTableSettings\x12)\n" +
 	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPaused\x12:\n" +
 	"\vdefault_ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"defaultTtlB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
+	"defaultTtl\x12\x1c\n" +
+	"\trestoring\x18\x14 \x01(\bR\trestoring\x12/\n" +
+	"\x06origin\x18\x15 \x01(\v2\x17.keelson.v1.TableOriginR\x06origin\"{\n" +
+	"\vTableOrigin\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12*\n" +
+	"\x11original_table_id\x18\x02 \x01(\x04R\x0foriginalTableId\x12#\n" +
+	"\rversion_epoch\x18\x03 \x01(\rR\fversionEpochB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
 
 var (
 	file_keelson_v1_table_settings_proto_rawDescOnce sync.Once
@@ -100,18 +186,20 @@ func file_keelson_v1_table_settings_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_table_settings_proto_rawDescData
 }
 
-var file_keelson_v1_table_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_keelson_v1_table_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_keelson_v1_table_settings_proto_goTypes = []any{
 	(*TableSettings)(nil),       // 0: keelson.v1.TableSettings
-	(*durationpb.Duration)(nil), // 1: google.protobuf.Duration
+	(*TableOrigin)(nil),         // 1: keelson.v1.TableOrigin
+	(*durationpb.Duration)(nil), // 2: google.protobuf.Duration
 }
 var file_keelson_v1_table_settings_proto_depIdxs = []int32{
-	1, // 0: keelson.v1.TableSettings.default_ttl:type_name -> google.protobuf.Duration
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: keelson.v1.TableSettings.default_ttl:type_name -> google.protobuf.Duration
+	1, // 1: keelson.v1.TableSettings.origin:type_name -> keelson.v1.TableOrigin
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_table_settings_proto_init() }
@@ -125,7 +213,7 @@ func file_keelson_v1_table_settings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_table_settings_proto_rawDesc), len(file_keelson_v1_table_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,27 @@ const (
 	AdminServiceUpdateTableProcedure = "/keelson.v1.AdminService/UpdateTable"
 	// AdminServiceDropTableProcedure is the fully-qualified name of the AdminService's DropTable RPC.
 	AdminServiceDropTableProcedure = "/keelson.v1.AdminService/DropTable"
+	// AdminServiceCreateBackupProcedure is the fully-qualified name of the AdminService's CreateBackup
+	// RPC.
+	AdminServiceCreateBackupProcedure = "/keelson.v1.AdminService/CreateBackup"
+	// AdminServiceSetBackupScheduleProcedure is the fully-qualified name of the AdminService's
+	// SetBackupSchedule RPC.
+	AdminServiceSetBackupScheduleProcedure = "/keelson.v1.AdminService/SetBackupSchedule"
+	// AdminServiceGetBackupStatusProcedure is the fully-qualified name of the AdminService's
+	// GetBackupStatus RPC.
+	AdminServiceGetBackupStatusProcedure = "/keelson.v1.AdminService/GetBackupStatus"
+	// AdminServiceCancelBackupProcedure is the fully-qualified name of the AdminService's CancelBackup
+	// RPC.
+	AdminServiceCancelBackupProcedure = "/keelson.v1.AdminService/CancelBackup"
+	// AdminServiceListBackupsProcedure is the fully-qualified name of the AdminService's ListBackups
+	// RPC.
+	AdminServiceListBackupsProcedure = "/keelson.v1.AdminService/ListBackups"
+	// AdminServiceVerifyBackupProcedure is the fully-qualified name of the AdminService's VerifyBackup
+	// RPC.
+	AdminServiceVerifyBackupProcedure = "/keelson.v1.AdminService/VerifyBackup"
+	// AdminServiceRestoreBackupProcedure is the fully-qualified name of the AdminService's
+	// RestoreBackup RPC.
+	AdminServiceRestoreBackupProcedure = "/keelson.v1.AdminService/RestoreBackup"
 	// AdminServiceListNodesProcedure is the fully-qualified name of the AdminService's ListNodes RPC.
 	AdminServiceListNodesProcedure = "/keelson.v1.AdminService/ListNodes"
 	// AdminServiceDrainNodeProcedure is the fully-qualified name of the AdminService's DrainNode RPC.
@@ -131,6 +152,17 @@ type AdminServiceClient interface {
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
+	// CreateBackup starts a job, or joins the one that is running for the same repository. GetBackupStatus shows its end.
+	CreateBackup(context.Context, *v1.CreateBackupRequest) (*v1.CreateBackupResponse, error)
+	SetBackupSchedule(context.Context, *v1.SetBackupScheduleRequest) (*v1.SetBackupScheduleResponse, error)
+	GetBackupStatus(context.Context, *v1.GetBackupStatusRequest) (*v1.GetBackupStatusResponse, error)
+	// CancelBackup stops the table's running backup or restore.
+	CancelBackup(context.Context, *v1.CancelBackupRequest) (*v1.CancelBackupResponse, error)
+	ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error)
+	// VerifyBackup reads one page of the objects that a restore needs.
+	VerifyBackup(context.Context, *v1.VerifyBackupRequest) (*v1.VerifyBackupResponse, error)
+	// RestoreBackup creates a table and starts the job that fills it, or resumes that job.
+	RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// DrainNode starts a drain and returns its progress. Repeat the call until the drain is complete.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
@@ -233,6 +265,48 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceDropTableProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("DropTable")),
+			connect.WithClientOptions(opts...),
+		),
+		createBackup: connect.NewClient[v1.CreateBackupRequest, v1.CreateBackupResponse](
+			httpClient,
+			baseURL+AdminServiceCreateBackupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("CreateBackup")),
+			connect.WithClientOptions(opts...),
+		),
+		setBackupSchedule: connect.NewClient[v1.SetBackupScheduleRequest, v1.SetBackupScheduleResponse](
+			httpClient,
+			baseURL+AdminServiceSetBackupScheduleProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("SetBackupSchedule")),
+			connect.WithClientOptions(opts...),
+		),
+		getBackupStatus: connect.NewClient[v1.GetBackupStatusRequest, v1.GetBackupStatusResponse](
+			httpClient,
+			baseURL+AdminServiceGetBackupStatusProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetBackupStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelBackup: connect.NewClient[v1.CancelBackupRequest, v1.CancelBackupResponse](
+			httpClient,
+			baseURL+AdminServiceCancelBackupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("CancelBackup")),
+			connect.WithClientOptions(opts...),
+		),
+		listBackups: connect.NewClient[v1.ListBackupsRequest, v1.ListBackupsResponse](
+			httpClient,
+			baseURL+AdminServiceListBackupsProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ListBackups")),
+			connect.WithClientOptions(opts...),
+		),
+		verifyBackup: connect.NewClient[v1.VerifyBackupRequest, v1.VerifyBackupResponse](
+			httpClient,
+			baseURL+AdminServiceVerifyBackupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("VerifyBackup")),
+			connect.WithClientOptions(opts...),
+		),
+		restoreBackup: connect.NewClient[v1.RestoreBackupRequest, v1.RestoreBackupResponse](
+			httpClient,
+			baseURL+AdminServiceRestoreBackupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RestoreBackup")),
 			connect.WithClientOptions(opts...),
 		),
 		listNodes: connect.NewClient[v1.ListNodesRequest, v1.ListNodesResponse](
@@ -380,6 +454,13 @@ type adminServiceClient struct {
 	setReplicas       *connect.Client[v1.SetReplicasRequest, v1.SetReplicasResponse]
 	updateTable       *connect.Client[v1.UpdateTableRequest, v1.UpdateTableResponse]
 	dropTable         *connect.Client[v1.DropTableRequest, v1.DropTableResponse]
+	createBackup      *connect.Client[v1.CreateBackupRequest, v1.CreateBackupResponse]
+	setBackupSchedule *connect.Client[v1.SetBackupScheduleRequest, v1.SetBackupScheduleResponse]
+	getBackupStatus   *connect.Client[v1.GetBackupStatusRequest, v1.GetBackupStatusResponse]
+	cancelBackup      *connect.Client[v1.CancelBackupRequest, v1.CancelBackupResponse]
+	listBackups       *connect.Client[v1.ListBackupsRequest, v1.ListBackupsResponse]
+	verifyBackup      *connect.Client[v1.VerifyBackupRequest, v1.VerifyBackupResponse]
+	restoreBackup     *connect.Client[v1.RestoreBackupRequest, v1.RestoreBackupResponse]
 	listNodes         *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 	drainNode         *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
 	undrainNode       *connect.Client[v1.UndrainNodeRequest, v1.UndrainNodeResponse]
@@ -470,6 +551,69 @@ func (c *adminServiceClient) UpdateTable(ctx context.Context, req *v1.UpdateTabl
 // DropTable calls keelson.v1.AdminService.DropTable.
 func (c *adminServiceClient) DropTable(ctx context.Context, req *v1.DropTableRequest) (*v1.DropTableResponse, error) {
 	response, err := c.dropTable.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CreateBackup calls keelson.v1.AdminService.CreateBackup.
+func (c *adminServiceClient) CreateBackup(ctx context.Context, req *v1.CreateBackupRequest) (*v1.CreateBackupResponse, error) {
+	response, err := c.createBackup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetBackupSchedule calls keelson.v1.AdminService.SetBackupSchedule.
+func (c *adminServiceClient) SetBackupSchedule(ctx context.Context, req *v1.SetBackupScheduleRequest) (*v1.SetBackupScheduleResponse, error) {
+	response, err := c.setBackupSchedule.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBackupStatus calls keelson.v1.AdminService.GetBackupStatus.
+func (c *adminServiceClient) GetBackupStatus(ctx context.Context, req *v1.GetBackupStatusRequest) (*v1.GetBackupStatusResponse, error) {
+	response, err := c.getBackupStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelBackup calls keelson.v1.AdminService.CancelBackup.
+func (c *adminServiceClient) CancelBackup(ctx context.Context, req *v1.CancelBackupRequest) (*v1.CancelBackupResponse, error) {
+	response, err := c.cancelBackup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListBackups calls keelson.v1.AdminService.ListBackups.
+func (c *adminServiceClient) ListBackups(ctx context.Context, req *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error) {
+	response, err := c.listBackups.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// VerifyBackup calls keelson.v1.AdminService.VerifyBackup.
+func (c *adminServiceClient) VerifyBackup(ctx context.Context, req *v1.VerifyBackupRequest) (*v1.VerifyBackupResponse, error) {
+	response, err := c.verifyBackup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RestoreBackup calls keelson.v1.AdminService.RestoreBackup.
+func (c *adminServiceClient) RestoreBackup(ctx context.Context, req *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error) {
+	response, err := c.restoreBackup.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -689,6 +833,17 @@ type AdminServiceHandler interface {
 	UpdateTable(context.Context, *v1.UpdateTableRequest) (*v1.UpdateTableResponse, error)
 	// DropTable returns once no partition of the table can answer a request.
 	DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error)
+	// CreateBackup starts a job, or joins the one that is running for the same repository. GetBackupStatus shows its end.
+	CreateBackup(context.Context, *v1.CreateBackupRequest) (*v1.CreateBackupResponse, error)
+	SetBackupSchedule(context.Context, *v1.SetBackupScheduleRequest) (*v1.SetBackupScheduleResponse, error)
+	GetBackupStatus(context.Context, *v1.GetBackupStatusRequest) (*v1.GetBackupStatusResponse, error)
+	// CancelBackup stops the table's running backup or restore.
+	CancelBackup(context.Context, *v1.CancelBackupRequest) (*v1.CancelBackupResponse, error)
+	ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error)
+	// VerifyBackup reads one page of the objects that a restore needs.
+	VerifyBackup(context.Context, *v1.VerifyBackupRequest) (*v1.VerifyBackupResponse, error)
+	// RestoreBackup creates a table and starts the job that fills it, or resumes that job.
+	RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error)
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// DrainNode starts a drain and returns its progress. Repeat the call until the drain is complete.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
@@ -787,6 +942,48 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceDropTableProcedure,
 		svc.DropTable,
 		connect.WithSchema(adminServiceMethods.ByName("DropTable")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceCreateBackupHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceCreateBackupProcedure,
+		svc.CreateBackup,
+		connect.WithSchema(adminServiceMethods.ByName("CreateBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceSetBackupScheduleHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceSetBackupScheduleProcedure,
+		svc.SetBackupSchedule,
+		connect.WithSchema(adminServiceMethods.ByName("SetBackupSchedule")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetBackupStatusHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetBackupStatusProcedure,
+		svc.GetBackupStatus,
+		connect.WithSchema(adminServiceMethods.ByName("GetBackupStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceCancelBackupHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceCancelBackupProcedure,
+		svc.CancelBackup,
+		connect.WithSchema(adminServiceMethods.ByName("CancelBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceListBackupsHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceListBackupsProcedure,
+		svc.ListBackups,
+		connect.WithSchema(adminServiceMethods.ByName("ListBackups")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceVerifyBackupHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceVerifyBackupProcedure,
+		svc.VerifyBackup,
+		connect.WithSchema(adminServiceMethods.ByName("VerifyBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRestoreBackupHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceRestoreBackupProcedure,
+		svc.RestoreBackup,
+		connect.WithSchema(adminServiceMethods.ByName("RestoreBackup")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceListNodesHandler := connect.NewUnaryHandlerSimple(
@@ -939,6 +1136,20 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceUpdateTableHandler.ServeHTTP(w, r)
 		case AdminServiceDropTableProcedure:
 			adminServiceDropTableHandler.ServeHTTP(w, r)
+		case AdminServiceCreateBackupProcedure:
+			adminServiceCreateBackupHandler.ServeHTTP(w, r)
+		case AdminServiceSetBackupScheduleProcedure:
+			adminServiceSetBackupScheduleHandler.ServeHTTP(w, r)
+		case AdminServiceGetBackupStatusProcedure:
+			adminServiceGetBackupStatusHandler.ServeHTTP(w, r)
+		case AdminServiceCancelBackupProcedure:
+			adminServiceCancelBackupHandler.ServeHTTP(w, r)
+		case AdminServiceListBackupsProcedure:
+			adminServiceListBackupsHandler.ServeHTTP(w, r)
+		case AdminServiceVerifyBackupProcedure:
+			adminServiceVerifyBackupHandler.ServeHTTP(w, r)
+		case AdminServiceRestoreBackupProcedure:
+			adminServiceRestoreBackupHandler.ServeHTTP(w, r)
 		case AdminServiceListNodesProcedure:
 			adminServiceListNodesHandler.ServeHTTP(w, r)
 		case AdminServiceDrainNodeProcedure:
@@ -1022,6 +1233,34 @@ func (UnimplementedAdminServiceHandler) UpdateTable(context.Context, *v1.UpdateT
 
 func (UnimplementedAdminServiceHandler) DropTable(context.Context, *v1.DropTableRequest) (*v1.DropTableResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.DropTable is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) CreateBackup(context.Context, *v1.CreateBackupRequest) (*v1.CreateBackupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.CreateBackup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) SetBackupSchedule(context.Context, *v1.SetBackupScheduleRequest) (*v1.SetBackupScheduleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.SetBackupSchedule is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetBackupStatus(context.Context, *v1.GetBackupStatusRequest) (*v1.GetBackupStatusResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.GetBackupStatus is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) CancelBackup(context.Context, *v1.CancelBackupRequest) (*v1.CancelBackupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.CancelBackup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ListBackups(context.Context, *v1.ListBackupsRequest) (*v1.ListBackupsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.ListBackups is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) VerifyBackup(context.Context, *v1.VerifyBackupRequest) (*v1.VerifyBackupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.VerifyBackup is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RestoreBackup(context.Context, *v1.RestoreBackupRequest) (*v1.RestoreBackupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.RestoreBackup is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {

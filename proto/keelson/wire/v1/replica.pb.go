@@ -86,6 +86,8 @@ const (
 	EntryKind_ENTRY_KIND_CONFIG_FINAL  EntryKind = 2
 	// The payload is a ScrubRange.
 	EntryKind_ENTRY_KIND_SCRUB EntryKind = 3
+	// The payload is a LogHold. From cluster version 3 on.
+	EntryKind_ENTRY_KIND_HOLD EntryKind = 4
 	// The payload is a partition.Horizon with one bound. From cluster version 3 on.
 	EntryKind_ENTRY_KIND_EXPIRY EntryKind = 8
 )
@@ -97,6 +99,7 @@ var (
 		1: "ENTRY_KIND_CONFIG_CHANGE",
 		2: "ENTRY_KIND_CONFIG_FINAL",
 		3: "ENTRY_KIND_SCRUB",
+		4: "ENTRY_KIND_HOLD",
 		8: "ENTRY_KIND_EXPIRY",
 	}
 	EntryKind_value = map[string]int32{
@@ -104,6 +107,7 @@ var (
 		"ENTRY_KIND_CONFIG_CHANGE": 1,
 		"ENTRY_KIND_CONFIG_FINAL":  2,
 		"ENTRY_KIND_SCRUB":         3,
+		"ENTRY_KIND_HOLD":          4,
 		"ENTRY_KIND_EXPIRY":        8,
 	}
 )
@@ -644,6 +648,67 @@ func (x *Entry) GetPayload() []byte {
 	return nil
 }
 
+// LogHold keeps entries in the WAL for the next backup to one repository.
+type LogHold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HolderId      uint64                 `protobuf:"fixed64,1,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	EndAge        int64                  `protobuf:"varint,3,opt,name=end_age,json=endAge,proto3" json:"end_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogHold) Reset() {
+	*x = LogHold{}
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogHold) ProtoMessage() {}
+
+func (x *LogHold) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogHold.ProtoReflect.Descriptor instead.
+func (*LogHold) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LogHold) GetHolderId() uint64 {
+	if x != nil {
+		return x.HolderId
+	}
+	return 0
+}
+
+func (x *LogHold) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *LogHold) GetEndAge() int64 {
+	if x != nil {
+		return x.EndAge
+	}
+	return 0
+}
+
 type ScrubRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StartKey      []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
@@ -653,7 +718,7 @@ type ScrubRange struct {
 
 func (x *ScrubRange) Reset() {
 	*x = ScrubRange{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +730,7 @@ func (x *ScrubRange) String() string {
 func (*ScrubRange) ProtoMessage() {}
 
 func (x *ScrubRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[6]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +743,7 @@ func (x *ScrubRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRange.ProtoReflect.Descriptor instead.
 func (*ScrubRange) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{6}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ScrubRange) GetStartKey() []byte {
@@ -702,7 +767,7 @@ type LogBase struct {
 
 func (x *LogBase) Reset() {
 	*x = LogBase{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +779,7 @@ func (x *LogBase) String() string {
 func (*LogBase) ProtoMessage() {}
 
 func (x *LogBase) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[7]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +792,7 @@ func (x *LogBase) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogBase.ProtoReflect.Descriptor instead.
 func (*LogBase) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{7}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogBase) GetIndex() uint64 {
@@ -778,7 +843,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +855,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[8]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +868,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{8}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogRecord) GetPartition() uint64 {
@@ -873,7 +938,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +950,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[9]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +963,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{9}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaState) GetReplicaId() uint64 {
@@ -961,7 +1026,8 @@ type Progress struct {
 	CopyIndex   uint64 `protobuf:"varint,4,opt,name=copy_index,json=copyIndex,proto3" json:"copy_index,omitempty"`
 	CopiedBytes uint64 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
 	// The first key of the next scrub entry. Empty means the start of the partition.
-	ScrubCursor []byte `protobuf:"bytes,6,opt,name=scrub_cursor,json=scrubCursor,proto3" json:"scrub_cursor,omitempty"`
+	ScrubCursor []byte     `protobuf:"bytes,6,opt,name=scrub_cursor,json=scrubCursor,proto3" json:"scrub_cursor,omitempty"`
+	LogHolds    []*LogHold `protobuf:"bytes,30,rep,name=log_holds,json=logHolds,proto3" json:"log_holds,omitempty"`
 	// The ranges whose rows are arbitrary until they are fetched again. Release 0.1.0 ignores this field, so while it is
 	// set, copy_cursor is the start of the first range, and actual_copy_cursor takes its place.
 	DamagedRanges    []*KeyRange `protobuf:"bytes,20,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
@@ -974,7 +1040,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1052,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[10]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1065,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetCopyEpoch() uint64 {
@@ -1044,6 +1110,13 @@ func (x *Progress) GetScrubCursor() []byte {
 	return nil
 }
 
+func (x *Progress) GetLogHolds() []*LogHold {
+	if x != nil {
+		return x.LogHolds
+	}
+	return nil
+}
+
 func (x *Progress) GetDamagedRanges() []*KeyRange {
 	if x != nil {
 		return x.DamagedRanges
@@ -1076,7 +1149,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1161,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[11]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1174,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyRange) GetStartKey() []byte {
@@ -1176,7 +1249,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1261,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[12]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1274,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerMessage) GetType() PeerMessageType {
@@ -1423,7 +1496,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1508,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_replica_proto_msgTypes[13]
+	mi := &file_keelson_wire_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1521,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_keelson_wire_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Chunk) GetStartKey() []byte {
@@ -1546,7 +1619,12 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x10R\x04time\x12.\n" +
 	"\x04kind\x18\x04 \x01(\x0e2\x1a.keelson.wire.v1.EntryKindR\x04kind\x12\x18\n" +
-	"\apayload\x18\x05 \x01(\fR\apayload\")\n" +
+	"\apayload\x18\x05 \x01(\fR\apayload\"`\n" +
+	"\aLogHold\x12\x1b\n" +
+	"\tholder_id\x18\x01 \x01(\x06R\bholderId\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x17\n" +
+	"\aend_age\x18\x03 \x01(\x03R\x06endAge\")\n" +
 	"\n" +
 	"ScrubRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\"\x91\x01\n" +
@@ -1574,7 +1652,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\x12;\n" +
 	"\n" +
 	"quarantine\x18\a \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
-	"quarantine\"\xeb\x02\n" +
+	"quarantine\"\xa2\x03\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -1584,7 +1662,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"copy_index\x18\x04 \x01(\x04R\tcopyIndex\x12!\n" +
 	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12!\n" +
-	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\x12@\n" +
+	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\x125\n" +
+	"\tlog_holds\x18\x1e \x03(\v2\x18.keelson.wire.v1.LogHoldR\blogHolds\x12@\n" +
 	"\x0edamaged_ranges\x18\x14 \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12,\n" +
 	"\x12actual_copy_cursor\x18\x15 \x01(\fR\x10actualCopyCursor\x12%\n" +
 	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\"@\n" +
@@ -1638,12 +1717,13 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x1dQUARANTINE_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aQUARANTINE_REASON_CONFLICT\x10\x01\x12\x1f\n" +
 	"\x1bQUARANTINE_REASON_ABANDONED\x10\x02\x12\x1e\n" +
-	"\x1aQUARANTINE_REASON_IMPORTED\x10\x03*\x89\x01\n" +
+	"\x1aQUARANTINE_REASON_IMPORTED\x10\x03*\x9e\x01\n" +
 	"\tEntryKind\x12\x14\n" +
 	"\x10ENTRY_KIND_WRITE\x10\x00\x12\x1c\n" +
 	"\x18ENTRY_KIND_CONFIG_CHANGE\x10\x01\x12\x1b\n" +
 	"\x17ENTRY_KIND_CONFIG_FINAL\x10\x02\x12\x14\n" +
-	"\x10ENTRY_KIND_SCRUB\x10\x03\x12\x15\n" +
+	"\x10ENTRY_KIND_SCRUB\x10\x03\x12\x13\n" +
+	"\x0fENTRY_KIND_HOLD\x10\x04\x12\x15\n" +
 	"\x11ENTRY_KIND_EXPIRY\x10\b*\xc5\x04\n" +
 	"\x0fPeerMessageType\x12!\n" +
 	"\x1dPEER_MESSAGE_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
@@ -1678,7 +1758,7 @@ func file_keelson_wire_v1_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_keelson_wire_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_keelson_wire_v1_replica_proto_goTypes = []any{
 	(QuarantineReason)(0), // 0: keelson.wire.v1.QuarantineReason
 	(EntryKind)(0),        // 1: keelson.wire.v1.EntryKind
@@ -1689,42 +1769,44 @@ var file_keelson_wire_v1_replica_proto_goTypes = []any{
 	(*Lineage)(nil),       // 6: keelson.wire.v1.Lineage
 	(*Quarantine)(nil),    // 7: keelson.wire.v1.Quarantine
 	(*Entry)(nil),         // 8: keelson.wire.v1.Entry
-	(*ScrubRange)(nil),    // 9: keelson.wire.v1.ScrubRange
-	(*LogBase)(nil),       // 10: keelson.wire.v1.LogBase
-	(*LogRecord)(nil),     // 11: keelson.wire.v1.LogRecord
-	(*ReplicaState)(nil),  // 12: keelson.wire.v1.ReplicaState
-	(*Progress)(nil),      // 13: keelson.wire.v1.Progress
-	(*KeyRange)(nil),      // 14: keelson.wire.v1.KeyRange
-	(*PeerMessage)(nil),   // 15: keelson.wire.v1.PeerMessage
-	(*Chunk)(nil),         // 16: keelson.wire.v1.Chunk
-	(*Table)(nil),         // 17: keelson.wire.v1.Table
-	(*ClusterTime)(nil),   // 18: keelson.wire.v1.ClusterTime
+	(*LogHold)(nil),       // 9: keelson.wire.v1.LogHold
+	(*ScrubRange)(nil),    // 10: keelson.wire.v1.ScrubRange
+	(*LogBase)(nil),       // 11: keelson.wire.v1.LogBase
+	(*LogRecord)(nil),     // 12: keelson.wire.v1.LogRecord
+	(*ReplicaState)(nil),  // 13: keelson.wire.v1.ReplicaState
+	(*Progress)(nil),      // 14: keelson.wire.v1.Progress
+	(*KeyRange)(nil),      // 15: keelson.wire.v1.KeyRange
+	(*PeerMessage)(nil),   // 16: keelson.wire.v1.PeerMessage
+	(*Chunk)(nil),         // 17: keelson.wire.v1.Chunk
+	(*Table)(nil),         // 18: keelson.wire.v1.Table
+	(*ClusterTime)(nil),   // 19: keelson.wire.v1.ClusterTime
 }
 var file_keelson_wire_v1_replica_proto_depIdxs = []int32{
 	3,  // 0: keelson.wire.v1.Configuration.old_voters:type_name -> keelson.wire.v1.Member
 	3,  // 1: keelson.wire.v1.Configuration.new_voters:type_name -> keelson.wire.v1.Member
-	17, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
+	18, // 2: keelson.wire.v1.Configuration.table:type_name -> keelson.wire.v1.Table
 	5,  // 3: keelson.wire.v1.Configuration.forks:type_name -> keelson.wire.v1.Fork
 	5,  // 4: keelson.wire.v1.Lineage.forks:type_name -> keelson.wire.v1.Fork
 	0,  // 5: keelson.wire.v1.Quarantine.reason:type_name -> keelson.wire.v1.QuarantineReason
 	1,  // 6: keelson.wire.v1.Entry.kind:type_name -> keelson.wire.v1.EntryKind
 	4,  // 7: keelson.wire.v1.LogBase.configuration:type_name -> keelson.wire.v1.Configuration
 	8,  // 8: keelson.wire.v1.LogRecord.entry:type_name -> keelson.wire.v1.Entry
-	12, // 9: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
-	18, // 10: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	10, // 11: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
+	13, // 9: keelson.wire.v1.LogRecord.state:type_name -> keelson.wire.v1.ReplicaState
+	19, // 10: keelson.wire.v1.LogRecord.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	11, // 11: keelson.wire.v1.ReplicaState.base:type_name -> keelson.wire.v1.LogBase
 	7,  // 12: keelson.wire.v1.ReplicaState.quarantine:type_name -> keelson.wire.v1.Quarantine
-	14, // 13: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
-	2,  // 14: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
-	8,  // 15: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
-	10, // 16: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
-	16, // 17: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
-	6,  // 18: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 13: keelson.wire.v1.Progress.log_holds:type_name -> keelson.wire.v1.LogHold
+	15, // 14: keelson.wire.v1.Progress.damaged_ranges:type_name -> keelson.wire.v1.KeyRange
+	2,  // 15: keelson.wire.v1.PeerMessage.type:type_name -> keelson.wire.v1.PeerMessageType
+	8,  // 16: keelson.wire.v1.PeerMessage.entries:type_name -> keelson.wire.v1.Entry
+	11, // 17: keelson.wire.v1.PeerMessage.base:type_name -> keelson.wire.v1.LogBase
+	17, // 18: keelson.wire.v1.PeerMessage.chunk:type_name -> keelson.wire.v1.Chunk
+	6,  // 19: keelson.wire.v1.PeerMessage.lineage:type_name -> keelson.wire.v1.Lineage
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_replica_proto_init() }
@@ -1740,7 +1822,7 @@ func file_keelson_wire_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_replica_proto_rawDesc), len(file_keelson_wire_v1_replica_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,9 +4,10 @@ package wire
 import "strings"
 
 // IsReadOnlyMethod reports whether the method of an Invocation changes no state. By convention those are the methods
-// whose names start with Get, List or Describe.
+// whose names start with Get, List, Describe or Verify.
 func IsReadOnlyMethod(method string) bool {
-	return strings.HasPrefix(method, "Get") || strings.HasPrefix(method, "List") || strings.HasPrefix(method, "Describe")
+	return strings.HasPrefix(method, "Get") || strings.HasPrefix(method, "List") || strings.HasPrefix(method, "Describe") ||
+		strings.HasPrefix(method, "Verify")
 }
 
 // IsMutation reports whether the request may change state.

@@ -400,7 +400,9 @@ type TransferRequest struct {
 	SenderId   string                 `protobuf:"bytes,4,opt,name=sender_id,json=senderId,proto3" json:"sender_id,omitempty"`
 	Messages   []*StoredMessage       `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
 	// The sender's table. The transfer is routed by table name, which a later table can reuse.
-	TableId       uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	TableId uint64 `protobuf:"varint,6,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// The latest cut of a backup that the sender's partition has marked.
+	CutEpoch      uint64 `protobuf:"varint,7,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,12 +479,21 @@ func (x *TransferRequest) GetTableId() uint64 {
 	return 0
 }
 
+func (x *TransferRequest) GetCutEpoch() uint64 {
+	if x != nil {
+		return x.CutEpoch
+	}
+	return 0
+}
+
 type TransferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of leading messages that the destination has stored, now or earlier.
 	AcceptedCount uint32 `protobuf:"varint,1,opt,name=accepted_count,json=acceptedCount,proto3" json:"accepted_count,omitempty"`
 	// Why the next message was refused.
-	Error         string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// That of the destination's partition.
+	CutEpoch      uint64 `protobuf:"varint,3,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +540,13 @@ func (x *TransferResponse) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *TransferResponse) GetCutEpoch() uint64 {
+	if x != nil {
+		return x.CutEpoch
+	}
+	return 0
 }
 
 // StartResidentRequest creates a resident workflow unless it exists.
@@ -711,7 +729,7 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"\n" +
 	"last_error\x18\x05 \x01(\tR\tlastError\x12\x1d\n" +
 	"\n" +
-	"loss_count\x18\x06 \x01(\rR\tlossCount\"\xca\x01\n" +
+	"loss_count\x18\x06 \x01(\rR\tlossCount\"\xe7\x01\n" +
 	"\x0fTransferRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1f\n" +
@@ -719,10 +737,12 @@ const file_keelson_wire_v1_workflow_record_proto_rawDesc = "" +
 	"senderType\x12\x1b\n" +
 	"\tsender_id\x18\x04 \x01(\tR\bsenderId\x12:\n" +
 	"\bmessages\x18\x05 \x03(\v2\x1e.keelson.wire.v1.StoredMessageR\bmessages\x12\x19\n" +
-	"\btable_id\x18\x06 \x01(\x04R\atableId\"O\n" +
+	"\btable_id\x18\x06 \x01(\x04R\atableId\x12\x1b\n" +
+	"\tcut_epoch\x18\a \x01(\x04R\bcutEpoch\"l\n" +
 	"\x10TransferResponse\x12%\n" +
 	"\x0eaccepted_count\x18\x01 \x01(\rR\racceptedCount\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\":\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1b\n" +
+	"\tcut_epoch\x18\x03 \x01(\x04R\bcutEpoch\":\n" +
 	"\x14StartResidentRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"\x85\x01\n" +

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// InvokePartition is InvokeWorkflow for the primary of the partition with index. It is for nodes.
+func (c *Client) InvokePartition(ctx context.Context, table string, index uint32, method string, body []byte) ([]byte, error) {
+	target := c.locateWorkflow(table, "")
+	target.index, target.byIndex = index, true
+	return c.invokeSerialized(ctx, target, &wire.Invocation{Method: method, Body: body})
+}
+
+// CreateBackup calls AdminService.CreateBackup.
+func (a Admin) CreateBackup(ctx context.Context, request *keelsonv1.CreateBackupRequest) (*keelsonv1.CreateBackupResponse, error) {
+	return invokeMethod[keelsonv1.CreateBackupResponse](ctx, a.client, destination{}, "CreateBackup", request)
+}
+
+// SetBackupSchedule calls AdminService.SetBackupSchedule.
+func (a Admin) SetBackupSchedule(ctx context.Context, request *keelsonv1.SetBackupScheduleRequest) (*keelsonv1.SetBackupScheduleResponse, error) {
+	return invokeMethod[keelsonv1.SetBackupScheduleResponse](ctx, a.client, destination{}, "SetBackupSchedule", request)
+}
+
+// GetBackupStatus calls AdminService.GetBackupStatus.
+func (a Admin) GetBackupStatus(ctx context.Context, request *keelsonv1.GetBackupStatusRequest) (*keelsonv1.GetBackupStatusResponse, error) {
+	return invokeMethod[keelsonv1.GetBackupStatusResponse](ctx, a.client, destination{}, "GetBackupStatus", request)
+}
+
+// CancelBackup calls AdminService.CancelBackup.
+func (a Admin) CancelBackup(ctx context.Context, request *keelsonv1.CancelBackupRequest) (*keelsonv1.CancelBackupResponse, error) {
+	return invokeMethod[keelsonv1.CancelBackupResponse](ctx, a.client, destination{}, "CancelBackup", request)
+}
+
+// ListBackups calls AdminService.ListBackups.
+func (a Admin) ListBackups(ctx context.Context, request *keelsonv1.ListBackupsRequest) (*keelsonv1.ListBackupsResponse, error) {
+	return invokeMethod[keelsonv1.ListBackupsResponse](ctx, a.client, destination{}, "ListBackups", request)
+}
+
+// VerifyBackup calls AdminService.VerifyBackup.
+func (a Admin) VerifyBackup(ctx context.Context, request *keelsonv1.VerifyBackupRequest) (*keelsonv1.VerifyBackupResponse, error) {
+	return invokeMethod[keelsonv1.VerifyBackupResponse](ctx, a.client, destination{}, "VerifyBackup", request)
+}
+
+// RestoreBackup calls AdminService.RestoreBackup.
+func (a Admin) RestoreBackup(ctx context.Context, request *keelsonv1.RestoreBackupRequest) (*keelsonv1.RestoreBackupResponse, error) {
+	return invokeMethod[keelsonv1.RestoreBackupResponse](ctx, a.client, destination{}, "RestoreBackup", request)
+}

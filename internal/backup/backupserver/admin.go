@@ -1,0 +1,167 @@
+package backupserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// With defaultInterval, a backup that takes up to a minute loses at most 5 minutes.
+	defaultInterval = 4 * time.Minute
+	defaultKeep     = 7 * 24 * time.Hour
+	maxSeconds      = 100 * 365 * 24 * 60 * 60
+	backupsPerPage  = 500
+)
+
+var wireCodes = map[client.Code]wire.Code{
+	client.ErrConditionFailed: wire.Code_CODE_FAILED_PRECONDITION, client.ErrInvalidArgument: wire.Code_CODE_INVALID_ARGUMENT,
+	client.ErrNotFound: wire.Code_CODE_NOT_FOUND, client.ErrAlreadyExists: wire.Code_CODE_ALREADY_EXISTS,
+	client.ErrResourceExhausted: wire.Code_CODE_RESOURCE_EXHAUSTED, client.ErrDataLoss: wire.Code_CODE_DATA_LOSS,
+}
+
+func (s *Service) serveAdminCall(ctx context.Context, invocation *wire.Invocation) *wire.Response {
+	body, err := s.dispatchAdminCall(ctx, invocation)
+	if err == nil {
+		return &wire.Response{Body: body}
+	}
+	failure := classifyError(err)
+	if client.IsOutcomeUnknown(err) {
+		return kv.MakeError(wire.Code_CODE_INTERRUPTED, failure.Message)
+	}
+	return kv.MakeError(cmp.Or(wireCodes[failure.Code], wire.Code_CODE_UNAVAILABLE), failure.Message)
+}
+
+// tableRequest is a request that the coordinator of its table serves.
+type tableRequest interface {
+	repository.Message
+	GetTable() string
+}
+
+func (s *Service) dispatchAdminCall(ctx context.Context, invocation *wire.Invocation) ([]byte, error) {
+	var request tableRequest
+	switch invocation.Method {
+	case "ListBackups":
+		return invokeHandler(invocation.Body, bindContext(ctx, s.listBackups))
+	case "VerifyBackup":
+		return invokeHandler(invocation.Body, bindContext(ctx, s.verifyPage))
+	case "RestoreBackup":
+		return invokeHandler(invocation.Body, bindContext(ctx, s.requestRestore))
+	case "CreateBackup":
+		request = &keelsonv1.CreateBackupRequest{}
+	case "SetBackupSchedule":
+		request = &keelsonv1.SetBackupScheduleRequest{}
+	case "GetBackupStatus":
+		request = &keelsonv1.GetBackupStatusRequest{}
+	case "CancelBackup":
+		request = &keelsonv1.CancelBackupRequest{}
+	default:
+		return nil, makeUnknownMethodError(invocation.Method)
+	}
+	if err := decodeRequest(invocation.Body, request); err != nil {
+		return nil, err
+	}
+	repositoryID, err := s.prepareTableRequest(ctx, request)
+	if err != nil {
+		return nil, markFinal(err)
+	}
+	result, err := s.sendTask(ctx, request.GetTable(), 0, &wire.BackupTask{
+		Type: wire.BackupTask_TYPE_CONTROL, RepositoryId: repositoryID, AdminMethod: invocation.Method, AdminBody: mustMarshal(request),
+	})
+	return result.GetAdminBody(), err
+}
+
+// prepareTableRequest validates request, sets its defaults, and creates the repository that it names.
+func (s *Service) prepareTableRequest(ctx context.Context, request tableRequest) (repositoryID uint64, err error) {
+	var location *keelsonv1.BackupLocation
+	var longestSeconds uint64
+	switch request := request.(type) {
+	case *keelsonv1.CreateBackupRequest:
+		location, longestSeconds = request.Location, request.KeepSeconds
+	case *keelsonv1.SetBackupScheduleRequest:
+		if request.Location == nil {
+			return 0, nil
+		}
+		request.IntervalSeconds = cmp.Or(request.IntervalSeconds, uint64(defaultInterval/time.Second))
+		request.KeepSeconds = cmp.Or(request.KeepSeconds, uint64(defaultKeep/time.Second))
+		location, longestSeconds = request.Location, max(request.KeepSeconds, request.IntervalSeconds)
+	default:
+		return 0, nil
+	}
+	if longestSeconds > maxSeconds {
+		return 0, repository.NewError(client.ErrInvalidArgument, "keep_seconds or interval_seconds is %d; the limit is %d", longestSeconds, uint64(maxSeconds))
+	}
+	_, repositoryID, err = s.connectRepository(ctx, location, true)
+	return repositoryID, err
+}
+
+// markFinal keeps a client from repeating a call whose repository is inaccessible, so that its caller sees the cause.
+func markFinal(err error) error {
+	if failure := classifyError(err); failure.Code == client.ErrUnavailable {
+		return &client.Error{Code: client.ErrConditionFailed, Message: failure.Message}
+	}
+	return err
+}
+
+func makeUnknownMethodError(method string) error {
+	return repository.NewError(client.ErrInvalidArgument, "unknown admin method %.64q", method)
+}
+
+func decodeRequest(body []byte, request repository.Message) error {
+	if err := request.UnmarshalVT(body); err != nil {
+		return repository.NewError(client.ErrInvalidArgument, "malformed admin request: %v", err)
+	}
+	return nil
+}
+
+func bindContext[Request, Response any](ctx context.Context, handle func(context.Context, Request) (Response, error)) func(Request) (Response, error) {
+	return func(request Request) (Response, error) { return handle(ctx, request) }
+}
+
+// invokeHandler returns the encoded response of handle.
+func invokeHandler[Request any, Pointer interface {
+	*Request
+	repository.Message
+}, Response repository.Message](body []byte, handle func(Pointer) (Response, error)) ([]byte, error) {
+	request := Pointer(new(Request))
+	if err := decodeRequest(body, request); err != nil {
+		return nil, err
+	}
+	response, err := handle(request)
+	if err != nil {
+		return nil, err
+	}
+	return response.MarshalVT()
+}
+
+func (s *Service) listBackups(ctx context.Context, request *keelsonv1.ListBackupsRequest) (*keelsonv1.ListBackupsResponse, error) {
+	source, err := s.openRepository(ctx, request.Location, false)
+	if err == nil {
+		_, err = source.ReadHeader(ctx)
+	}
+	if err != nil {
+		return nil, markFinal(err)
+	}
+	backups, err := source.ListBackups(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response := &keelsonv1.ListBackupsResponse{}
+	backups = slices.DeleteFunc(backups, func(backupID repository.BackupID) bool { return backupID.String() < request.PageToken })
+	if len(backups) > backupsPerPage {
+		backups, response.NextPageToken = backups[:backupsPerPage], backups[backupsPerPage].String()
+	}
+	summaries, problems, err := source.ReadSummaries(ctx, backups)
+	for _, summary := range summaries {
+		response.Backups = append(response.Backups, summary.Backup)
+	}
+	response.Problems = problems
+	return response, err
+}

@@ -1,0 +1,184 @@
+package backupserver
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// This file holds the changes of a table's wire.BackupControl.
+
+const maxJobCount = 8
+
+// updateControl atomically changes the control record of partition 0, and returns the result. change runs in the shard.
+func (t *term) updateControl(change func(control *wire.BackupControl) error) (*wire.BackupControl, error) {
+	control := &wire.BackupControl{}
+	return control, t.updateRecord(keys.KindBackupControl, func(stored []byte) ([]byte, error) {
+		if err := control.UnmarshalVT(stored); err != nil {
+			return nil, err
+		}
+		if err := change(control); err != nil {
+			return nil, err
+		}
+		return control.MarshalVT()
+	})
+}
+
+// findRunningJob returns nil if there is none.
+func findRunningJob(control *wire.BackupControl) *wire.BackupJobRecord {
+	if count := len(control.Jobs); count > 0 && control.Jobs[count-1].Job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING {
+		return control.Jobs[count-1]
+	}
+	return nil
+}
+
+// addJob starts a job. It takes over the checkpoint of the previous job in its repository, if that has failed.
+func addJob(control *wire.BackupControl, location *keelsonv1.BackupLocation, repositoryID uint64) *wire.BackupJobRecord {
+	added := &wire.BackupJobRecord{
+		Location: location, RepositoryId: repositoryID,
+		Job: &keelsonv1.BackupJob{Number: 1, Url: location.GetUrl(), State: keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING},
+	}
+	for _, earlier := range control.Jobs {
+		added.Job.Number = earlier.Job.Number + 1
+		if earlier.RepositoryId == repositoryID {
+			added.Checkpoint, added.ParentSequence = earlier.Checkpoint, earlier.ParentSequence
+		}
+	}
+	control.Jobs = append(control.Jobs[max(len(control.Jobs)+1-maxJobCount, 0):], added)
+	return added
+}
+
+// endJob takes an empty failure for a success.
+func endJob(record *wire.BackupJobRecord, failure string) {
+	if record.Summary != nil {
+		// The backup may exist, and its retention may delete the checkpoint's objects.
+		record.Checkpoint = nil
+	}
+	record.Location, record.Summary = nil, nil
+	record.Job.State, record.Job.Error = keelsonv1.BackupJobState_BACKUP_JOB_STATE_FAILED, failure
+	if failure == "" {
+		record.Job.State, record.Job.Progress = keelsonv1.BackupJobState_BACKUP_JOB_STATE_SUCCEEDED, 1
+	}
+}
+
+func convertSeconds(seconds uint64) time.Duration { return time.Duration(seconds) * time.Second }
+
+// startScheduledJob returns the time until the schedule is due again.
+func startScheduledJob(control *wire.BackupControl, age int64) time.Duration {
+	if schedule := control.Schedule; schedule != nil && age >= control.DueAge && findRunningJob(control) == nil {
+		addJob(control, schedule.Location, control.ScheduleRepositoryId).KeepSeconds = schedule.KeepSeconds
+		control.DueAge = age + convertSeconds(schedule.IntervalSeconds).Microseconds()
+	}
+	return time.Duration(control.DueAge-age) * time.Microsecond
+}
+
+// controlCall is an admin call that has reached partition 0. Its methods run in the shard.
+type controlCall struct {
+	*coordinator
+	control      *wire.BackupControl
+	repositoryID uint64
+}
+
+func (t *term) serveControlCall(request *wire.BackupTask) (body []byte, _ error) {
+	stored, found := t.service.coordinators.Load(t.partitionID.GetTable())
+	if !found {
+		return nil, partition.ErrPrimaryStopped
+	}
+	c := stored.(*coordinator) // The map holds no other type.
+	control, err := c.updateControl(func(control *wire.BackupControl) (err error) {
+		call := controlCall{c, control, request.RepositoryId}
+		switch method := request.AdminMethod; {
+		case method == "GetBackupStatus":
+			body, err = invokeHandler(request.AdminBody, call.getStatus)
+		case method == "CancelBackup":
+			body, err = invokeHandler(request.AdminBody, call.cancelJob)
+		case method == "RestoreBackup":
+			body, err = invokeHandler(request.AdminBody, call.startRestore)
+		case c.table.Settings.GetRestoring():
+			err = repository.NewError(client.ErrConditionFailed, "the restore of table %q is not complete", c.table.Name)
+		case method == "CreateBackup":
+			body, err = invokeHandler(request.AdminBody, call.startBackup)
+		case method == "SetBackupSchedule":
+			body, err = invokeHandler(request.AdminBody, call.setSchedule)
+		default:
+			err = makeUnknownMethodError(method)
+		}
+		return err
+	})
+	if err == nil && request.AdminMethod != "GetBackupStatus" {
+		c.handleControlChange(control)
+	}
+	return body, err
+}
+
+func (c controlCall) startBackup(request *keelsonv1.CreateBackupRequest) (*keelsonv1.CreateBackupResponse, error) {
+	record := findRunningJob(c.control)
+	switch {
+	case record == nil:
+		record = addJob(c.control, request.Location, c.repositoryID)
+		record.Full = request.Full
+	case record.Summary != nil || record.Job.Restore:
+		return nil, fmt.Errorf("job %d of table %q is ending", record.Job.Number, c.table.Name)
+	case record.RepositoryId != c.repositoryID || request.Full && !record.Full:
+		return nil, fmt.Errorf("another backup of table %q is running, to %s", c.table.Name, record.Job.Url)
+	}
+	record.NeedsCut, record.KeepSeconds = true, max(record.KeepSeconds, request.KeepSeconds)
+	return &keelsonv1.CreateBackupResponse{Job: record.Job}, nil
+}
+
+// startRestore joins or resumes an earlier job. The table's origin names the backup.
+func (c controlCall) startRestore(request *keelsonv1.RestoreBackupRequest) (*keelsonv1.RestoreBackupResponse, error) {
+	record := findRunningJob(c.control)
+	if record == nil {
+		record = addJob(c.control, request.Location, c.repositoryID)
+		record.Job.Restore, record.Job.BackupId = true, c.table.Settings.GetOrigin().GetBackupId()
+	}
+	return &keelsonv1.RestoreBackupResponse{Table: c.table.Name, Job: record.Job}, nil
+}
+
+func (c controlCall) setSchedule(request *keelsonv1.SetBackupScheduleRequest) (*keelsonv1.SetBackupScheduleResponse, error) {
+	age := int64(c.primary.GetAge())
+	c.control.Schedule, c.control.ScheduleRepositoryId, c.control.DueAge, c.control.ProtectedAge = request, c.repositoryID, age, age
+	if request.Location == nil {
+		c.control.Schedule = nil
+	}
+	return &keelsonv1.SetBackupScheduleResponse{Schedule: describeSchedule(c.control.Schedule)}, nil
+}
+
+func describeSchedule(schedule *keelsonv1.SetBackupScheduleRequest) *keelsonv1.BackupSchedule {
+	if schedule == nil {
+		return nil
+	}
+	return &keelsonv1.BackupSchedule{
+		Url: schedule.Location.Url, IntervalSeconds: schedule.IntervalSeconds, KeepSeconds: schedule.KeepSeconds,
+		Encrypted: len(schedule.Location.EncryptionKey) > 0,
+	}
+}
+
+func (c controlCall) getStatus(*keelsonv1.GetBackupStatusRequest) (*keelsonv1.GetBackupStatusResponse, error) {
+	response := &keelsonv1.GetBackupStatusResponse{Schedule: describeSchedule(c.control.Schedule)}
+	for _, record := range c.control.Jobs {
+		described := proto.CloneOf(record.Job)
+		if running := c.runningJob.Load(); running != nil && running.number == described.Number && record == findRunningJob(c.control) {
+			running.describeProgress(described)
+		}
+		response.Jobs = append(response.Jobs, described)
+	}
+	return response, nil
+}
+
+func (c controlCall) cancelJob(*keelsonv1.CancelBackupRequest) (*keelsonv1.CancelBackupResponse, error) {
+	record := findRunningJob(c.control)
+	if record != nil {
+		endJob(record, "it was cancelled")
+	}
+	return &keelsonv1.CancelBackupResponse{Job: record.GetJob()}, nil
+}

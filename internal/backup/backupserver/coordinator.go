@@ -1,0 +1,283 @@
+package backupserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// tasksPerNode exceeds a node's transfer slots, so that none is idle between two tasks.
+	tasksPerNode = 12
+	retryDelay   = time.Second
+	// A job fails when the tasks of one partition have failed for retryTimeout.
+	retryTimeout = 2 * time.Minute
+	// overdueDelay is the time beyond a schedule's interval after which the status warns.
+	overdueDelay = time.Minute
+)
+
+// coordinator runs the jobs of one table, during one term of its partition 0.
+type coordinator struct {
+	*term
+	stop       context.CancelFunc
+	signal     wait.Signal
+	runningJob atomic.Pointer[job]
+	warning    atomic.Pointer[overdueWarning]
+}
+
+type overdueWarning struct {
+	text      string
+	startTime time.Time
+}
+
+// StartPrimary runs in the shard of a primary that has started to serve.
+func (s *Service) StartPrimary(primary *replica.Primary) {
+	if primary.GetID().GetIndex() == 0 {
+		ctx, stop := context.WithCancel(context.Background())
+		c := &coordinator{term: s.newTerm(primary), stop: stop, signal: wait.NewSignal()}
+		s.coordinators.Store(primary.GetID().GetTable(), c)
+		go c.runJobs(ctx)
+	}
+}
+
+// StopPrimary runs in the shard of a primary that has stopped.
+func (s *Service) StopPrimary(partitionID id.Partition) {
+	if partitionID.GetIndex() == 0 {
+		stored, _ := s.coordinators.LoadAndDelete(partitionID.GetTable())
+		stored.(*coordinator).stop() // StartPrimary has stored it.
+	}
+}
+
+// ListWarnings names the schedules that are overdue. It does not block.
+func (s *Service) ListWarnings() (warnings []string) {
+	for _, stored := range s.coordinators.Range {
+		if warning := stored.(*coordinator).warning.Load(); warning != nil && time.Now().After(warning.startTime) {
+			warnings = append(warnings, warning.text)
+		}
+	}
+	slices.Sort(warnings)
+	return warnings
+}
+
+func (c *coordinator) runJobs(ctx context.Context) {
+	for ctx.Err() == nil {
+		var delay time.Duration
+		control, err := c.updateControl(func(control *wire.BackupControl) error {
+			delay = startScheduledJob(control, int64(c.primary.GetAge()))
+			c.updateWarning(control)
+			return nil
+		})
+		var due <-chan time.Time
+		switch record := findRunningJob(control); {
+		case err != nil:
+			due = time.After(retryDelay)
+		case record != nil:
+			c.runJob(ctx, record)
+			continue
+		case control.Schedule != nil:
+			due = time.After(delay)
+		}
+		select {
+		case <-due:
+		case <-c.signal:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// updateWarning runs in the shard.
+func (c *coordinator) updateWarning(control *wire.BackupControl) {
+	if control.Schedule == nil {
+		c.warning.Store(nil)
+		return
+	}
+	limit := convertSeconds(control.Schedule.IntervalSeconds) + overdueDelay
+	c.warning.Store(&overdueWarning{
+		text:      fmt.Sprintf("table %q has no backup from the last %v; see `keelson backup status --table %[1]s`", c.table.Name, limit),
+		startTime: time.Now().Add(limit - time.Duration(int64(c.primary.GetAge())-control.ProtectedAge)*time.Microsecond),
+	})
+}
+
+// handleControlChange takes the control record after an admin call.
+func (c *coordinator) handleControlChange(control *wire.BackupControl) {
+	running := c.runningJob.Load()
+	for _, record := range control.Jobs {
+		if running != nil && record.Job.Number == running.number && record != findRunningJob(control) {
+			running.cancel()
+		}
+	}
+	c.signal.Notify()
+}
+
+// job is the run of a wire.BackupJobRecord by one coordinator.
+type job struct {
+	*coordinator
+	number uint64
+	cancel context.CancelFunc
+	// record is the latest committed state. It does not change while tasks run.
+	record     *wire.BackupJobRecord
+	repository *repository.Repository
+	// cleanupErr is an error after which the backup is still complete.
+	cleanupErr error
+
+	// progressSum is the sum of partitionProgress. Both are in units of 1/progressScale.
+	partitionProgress []int64
+	progressSum       atomic.Int64
+	transferredBytes  atomic.Uint64
+	retriedError      atomic.Pointer[string]
+}
+
+const progressScale = 1 << 20
+
+func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	j := &job{coordinator: c, number: record.Job.Number, cancel: cancel, record: record, partitionProgress: make([]int64, c.table.PartitionCount)}
+	j.transferredBytes.Store(record.Job.TransferredBytes)
+	c.runningJob.Store(j)
+	defer c.runningJob.Store(nil)
+	logger := c.service.config.Logger.With("table", c.table.Name, "job", j.number, "restore", record.Job.Restore, "url", record.Job.Url)
+	logger.Info("backup job running")
+	jobErr := j.executeRecord(ctx)
+	err := j.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
+		if jobErr != nil {
+			endJob(record, classifyError(jobErr).Message)
+			return
+		}
+		if record.Summary != nil && record.RepositoryId == control.ScheduleRepositoryId {
+			control.ProtectedAge = record.Summary.Age
+		}
+		if endJob(record, ""); j.cleanupErr != nil {
+			record.Job.Error = "the backup is complete, but its cleanup has failed: " + classifyError(j.cleanupErr).Message
+		}
+	})
+	if err == nil && j.record.Job.Error != "" {
+		logger.Warn("backup job failed", "error", j.record.Job.Error)
+	} else if err == nil {
+		logger.Info("backup job succeeded", "backup", j.record.Job.BackupId, "transferred_bytes", j.record.Job.TransferredBytes)
+	}
+}
+
+func (j *job) executeRecord(ctx context.Context) error {
+	err := j.retryOperation(ctx, func(ctx context.Context) (err error) {
+		j.repository, err = j.service.reconnectRepository(ctx, j.record.Location, j.record.RepositoryId)
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case j.record.Job.Restore:
+		return j.restoreTable(ctx)
+	default:
+		return j.createBackup(ctx)
+	}
+}
+
+var errJobEnded = errors.New("the job has ended")
+
+// updateJob commits a change of the job's record, with its progress, unless the job has ended.
+func (j *job) updateJob(change func(control *wire.BackupControl, record *wire.BackupJobRecord)) error {
+	control, err := j.updateControl(func(control *wire.BackupControl) error {
+		record := findRunningJob(control)
+		if record.GetJob().GetNumber() != j.number {
+			return errJobEnded
+		}
+		j.describeProgress(record.Job)
+		change(control, record)
+		return nil
+	})
+	if err == nil {
+		j.record = control.Jobs[len(control.Jobs)-1]
+	}
+	return err
+}
+
+func (j *job) describeProgress(described *keelsonv1.BackupJob) {
+	described.Progress = max(described.Progress, float64(j.progressSum.Load())/progressScale/float64(j.table.PartitionCount))
+	described.TransferredBytes = j.transferredBytes.Load()
+	described.Error = *cmp.Or(j.retriedError.Load(), new(string))
+}
+
+// retryOperation repeats operation while it fails for a reason that may pass.
+func (j *job) retryOperation(ctx context.Context, operation func(context.Context) error) error {
+	var deadline time.Time
+	var message *string
+	defer func() { j.retriedError.CompareAndSwap(message, nil) }()
+	for {
+		attempt, cancel := context.WithTimeout(ctx, taskTimeout)
+		err := operation(attempt)
+		if cancel(); err == nil {
+			return nil
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(retryTimeout)
+		}
+		failure := classifyError(err)
+		if failure.Code != client.ErrUnavailable || time.Now().After(deadline) || ctx.Err() != nil {
+			return err
+		}
+		message = &failure.Message
+		j.retriedError.Store(message)
+		wait.Sleep(ctx, retryDelay)
+	}
+}
+
+// runTask completes request, and runs it on the partition with index.
+func (j *job) runTask(ctx context.Context, index uint32, request *wire.BackupTask) (result *wire.BackupTaskResult, _ error) {
+	request.TableId, request.BackupId = j.table.Id, j.record.Job.BackupId
+	request.Location, request.RepositoryId = j.record.Location, j.record.RepositoryId
+	err := j.retryOperation(ctx, func(ctx context.Context) (err error) {
+		if result, err = j.service.sendTask(ctx, j.table.Name, index, request); err != nil {
+			failure := classifyError(err)
+			return repository.NewError(failure.Code, "partition %d: %s", index, failure.Message)
+		}
+		return nil
+	})
+	j.transferredBytes.Add(result.GetTransferredBytes())
+	return result, err
+}
+
+func (j *job) setProgress(index uint32, fraction float64) {
+	progress := int64(fraction * progressScale)
+	j.progressSum.Add(progress - j.partitionProgress[index])
+	j.partitionProgress[index] = progress
+}
+
+// visitPartitions runs visit for every partition, a few at a time for the primaries of each node, until one fails.
+func (j *job) visitPartitions(ctx context.Context, visit func(ctx context.Context, index uint32) error) error {
+	indexesByNode := map[id.Node][]uint32{}
+	j.service.config.ReadRouting(func(table *routing.Table) {
+		for index := range j.table.PartitionCount {
+			route, _ := table.GetRoute(id.MakePartition(id.Table(j.table.Id), index))
+			indexesByNode[route.Primary] = append(indexesByNode[route.Primary], index)
+		}
+	})
+	group, ctx := errgroup.WithContext(ctx)
+	for _, indexes := range indexesByNode {
+		var takenCount atomic.Int64
+		for range min(len(indexes), tasksPerNode) {
+			group.Go(func() (err error) {
+				for next := takenCount.Add(1); err == nil && next <= int64(len(indexes)); next = takenCount.Add(1) {
+					err = visit(ctx, indexes[next-1])
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}

@@ -1,0 +1,200 @@
+package backupserver
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// While some partitions still upload their bases, the others upload their logs at an interval of this much for each
+// partition of the table: every 200 s with 40,000.
+const logIntervalPerPartition, maxLogInterval = 5 * time.Millisecond, 10 * time.Minute
+
+// backupJob is a job that creates a backup.
+type backupJob struct {
+	*job
+	backupID  repository.BackupID
+	manifests repository.Directory
+	manifest  *wire.BackupManifest
+}
+
+func (j *job) createBackup(ctx context.Context) error {
+	b := &backupJob{job: j, manifests: j.repository.GetManifestDirectory(id.Table(j.table.Id))}
+	err := j.retryOperation(ctx, b.loadManifest)
+	for err == nil && j.record.Summary == nil {
+		if err = b.uploadBases(ctx); err == nil {
+			err = b.takeCut(ctx)
+		}
+	}
+	if err == nil {
+		err = j.retryOperation(ctx, func(ctx context.Context) error { return j.repository.WriteSummary(ctx, j.record.Summary) })
+	}
+	if err == nil {
+		j.cleanupErr = b.releasePartitions(ctx)
+	}
+	return err
+}
+
+// assignSequence names the backup, and chooses its parent.
+func (b *backupJob) assignSequence(ctx context.Context) error {
+	backups, err := b.listTableBackups(ctx)
+	if err != nil {
+		return err
+	}
+	var newestSequence uint64
+	if len(backups) > 0 {
+		newestSequence = backups[len(backups)-1].Sequence
+	}
+	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
+		control.LastSequence = max(control.LastSequence, newestSequence) + 1
+		record.Job.BackupId = repository.BackupID{Table: id.Table(b.table.Id), Sequence: control.LastSequence}.String()
+		parentSequence := newestSequence
+		if record.Full {
+			parentSequence = 0
+		}
+		if record.ParentSequence != parentSequence {
+			record.ParentSequence, record.Checkpoint = parentSequence, nil
+		}
+	})
+}
+
+func (b *backupJob) listTableBackups(ctx context.Context) ([]repository.BackupID, error) {
+	backups, err := b.repository.ListBackups(ctx)
+	return slices.DeleteFunc(backups, func(other repository.BackupID) bool { return uint64(other.Table) != b.table.Id }), err
+}
+
+// loadManifest reads the state from which the job continues. If that is damaged, it uploads everything.
+func (b *backupJob) loadManifest(ctx context.Context) (err error) {
+	if b.record.Job.BackupId == "" {
+		if err := b.assignSequence(ctx); err != nil {
+			return err
+		}
+	}
+	record := b.record
+	b.manifest = &wire.BackupManifest{}
+	switch b.backupID, err = repository.ParseBackupID(record.Job.BackupId); {
+	case err != nil:
+	case record.Summary != nil:
+		return b.manifests.ReadMessage(ctx, record.Summary.Manifest, b.manifest)
+	case record.Checkpoint != nil:
+		err = b.manifests.ReadMessage(ctx, record.Checkpoint, b.manifest)
+	case record.ParentSequence != 0:
+		_, b.manifest, err = b.repository.ReadBackup(ctx, repository.BackupID{Table: b.backupID.Table, Sequence: record.ParentSequence})
+	}
+	if errors.Is(err, client.ErrDataLoss) {
+		b.manifest, err = nil, nil
+	}
+	b.manifest = &wire.BackupManifest{BackupId: record.Job.BackupId, Settings: b.table.Settings, Partitions: b.manifest.GetPartitions()}
+	for len(b.manifest.Partitions) < int(b.table.PartitionCount) {
+		b.manifest.Partitions = append(b.manifest.Partitions, &wire.PartitionBackup{})
+	}
+	return err
+}
+
+func (b *backupJob) writeManifest(ctx context.Context) (reference *wire.ObjectReference, _ error) {
+	err := b.retryOperation(ctx, func(ctx context.Context) (err error) {
+		reference, err = b.manifests.WriteMessage(ctx, b.backupID.Sequence, b.manifest)
+		return err
+	})
+	b.transferredBytes.Add(reference.GetSizeBytes())
+	return reference, err
+}
+
+// uploadBases runs rounds of tasks until every partition has a complete base. It saves a checkpoint after each round.
+func (b *backupJob) uploadBases(ctx context.Context) error {
+	const baseShare = 0.95
+	isComplete := make([]bool, b.table.PartitionCount)
+	logInterval := min(time.Duration(b.table.PartitionCount)*logIntervalPerPartition, maxLogInterval)
+	for round, logTime := 0, time.Now(); slices.Contains(isComplete, false); round++ {
+		isLogDue := time.Since(logTime) >= logInterval
+		if isLogDue {
+			logTime = time.Now()
+		}
+		var hasChanged atomic.Bool
+		err := b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
+			if isComplete[index] && !isLogDue {
+				return nil
+			}
+			previous := b.manifest.Partitions[index]
+			result, err := b.runTask(ctx, index, &wire.BackupTask{Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0})
+			if err == nil {
+				b.manifest.Partitions[index], isComplete[index] = result.Partition, result.Progress == 1
+				b.setProgress(index, baseShare*result.Progress)
+				hasChanged.CompareAndSwap(false, round > 0 || result.TransferredBytes > 0)
+			}
+			return err
+		})
+		if err == nil && hasChanged.Load() {
+			err = b.saveCheckpoint(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *backupJob) saveCheckpoint(ctx context.Context) error {
+	checkpoint, err := b.writeManifest(ctx)
+	if err != nil {
+		return err
+	}
+	return b.updateJob(func(_ *wire.BackupControl, record *wire.BackupJobRecord) { record.Checkpoint = checkpoint })
+}
+
+// takeCut commits the job's summary, unless a partition has lost its log or a further request has joined meanwhile.
+func (b *backupJob) takeCut(ctx context.Context) error {
+	var epoch uint64
+	summary := &wire.BackupSummary{ParentSequence: b.record.ParentSequence, Backup: &keelsonv1.Backup{
+		Id: b.backupID.String(), Table: b.table.Name, PartitionCount: b.table.PartitionCount, ReplicaCount: b.table.ReplicaCount,
+		Encrypted: len(b.record.Location.EncryptionKey) > 0,
+	}}
+	err := b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
+		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
+		control.CutEpoch += 1 + uint64(rand.Uint32())
+		epoch, record.NeedsCut = control.CutEpoch, false
+		summary.Age, summary.Backup.Time = int64(b.primary.GetAge()), timestamppb.New(time.UnixMicro(int64(b.primary.GetPresentTime())))
+	})
+	if err != nil {
+		return err
+	}
+	var needsCut atomic.Bool
+	epochs := make([]uint64, b.table.PartitionCount)
+	err = b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
+		result, err := b.runTask(ctx, index, &wire.BackupTask{Type: wire.BackupTask_TYPE_CUT, Partition: b.manifest.Partitions[index], CutEpoch: epoch})
+		if err == nil {
+			b.manifest.Partitions[index], epochs[index] = result.Partition, result.CutEpoch
+			b.setProgress(index, result.Progress)
+			needsCut.CompareAndSwap(false, result.Progress != 1)
+		}
+		return err
+	})
+	if err == nil {
+		summary.Manifest, err = b.writeManifest(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for _, uploaded := range b.manifest.Partitions {
+		summary.Backup.TotalBytes += uploaded.TotalBytes
+	}
+	summary.Backup.UploadedBytes = b.transferredBytes.Load()
+	highestEpoch := max(epoch, slices.Max(epochs))
+	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
+		control.CutEpoch, record.Checkpoint = highestEpoch, summary.Manifest
+		if !record.NeedsCut && !needsCut.Load() {
+			record.Summary = summary
+		}
+	})
+}

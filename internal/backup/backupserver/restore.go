@@ -1,0 +1,158 @@
+package backupserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// requestRestore creates the table unless an earlier request has, and starts or resumes its job.
+func (s *Service) requestRestore(ctx context.Context, request *keelsonv1.RestoreBackupRequest) (*keelsonv1.RestoreBackupResponse, error) {
+	source, repositoryID, err := s.connectRepository(ctx, request.Location, false)
+	if err != nil {
+		return nil, markFinal(err)
+	}
+	backupID, err := source.SelectBackup(ctx, request.BackupId, request.Table)
+	if err != nil {
+		return nil, err
+	}
+	summary, manifest, err := source.ReadBackup(ctx, backupID)
+	if err != nil {
+		return nil, err
+	}
+	creation := &keelsonv1.CreateTableRequest{
+		Name: cmp.Or(request.Table, summary.Backup.Table), PartitionCount: summary.Backup.PartitionCount,
+		ReplicaCount: cmp.Or(request.ReplicaCount, summary.Backup.ReplicaCount), Settings: makeRestoredSettings(backupID, manifest.Settings),
+	}
+	table, err := s.ensureRestoredTable(ctx, creation, func() (uint32, error) {
+		var generation id.Generation
+		s.config.ReadRouting(func(table *routing.Table) { generation = id.Generation(table.GetGeneration()) })
+		return source.ClaimVersionEpoch(ctx, manifest, generation)
+	})
+	if err != nil {
+		return nil, err
+	}
+	tableID, err := strconv.ParseUint(table.Id, 16, id.TableBits)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.sendTask(ctx, table.Name, 0, &wire.BackupTask{
+		Type: wire.BackupTask_TYPE_CONTROL, TableId: tableID, RepositoryId: repositoryID, AdminMethod: "RestoreBackup", AdminBody: mustMarshal(request),
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &keelsonv1.RestoreBackupResponse{Backup: summary.Backup}
+	return response, response.UnmarshalVT(result.AdminBody)
+}
+
+func makeRestoredSettings(backupID repository.BackupID, backedUp *keelsonv1.TableSettings) *keelsonv1.TableSettings {
+	settings := &keelsonv1.TableSettings{}
+	proto.Merge(settings, backedUp)
+	settings.WorkflowsPaused, settings.Restoring = true, true
+	settings.Origin = &keelsonv1.TableOrigin{
+		BackupId: backupID.String(), OriginalTableId: cmp.Or(backedUp.GetOrigin().GetOriginalTableId(), uint64(backupID.Table)),
+	}
+	return settings
+}
+
+func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.CreateTableRequest, claimEpoch func() (uint32, error)) (*keelsonv1.TableInfo, error) {
+	connected, err := s.config.GetClient()
+	if err != nil {
+		return nil, err
+	}
+	origin := creation.Settings.Origin
+	existing, err := findTable(ctx, connected, creation.Name)
+	switch {
+	case err != nil:
+		return nil, err
+	case existing == nil:
+	case !existing.Settings.GetRestoring() || existing.Dropping:
+		return nil, repository.NewError(client.ErrAlreadyExists, "table %q already exists; restore under another name, or drop it", existing.Name)
+	case existing.Settings.Origin.GetBackupId() != origin.BackupId:
+		return nil, repository.NewError(client.ErrAlreadyExists, "table %q is being restored from backup %s; name that backup to resume, or drop the table",
+			existing.Name, existing.Settings.Origin.GetBackupId())
+	default:
+		return existing, nil
+	}
+	if origin.VersionEpoch, err = claimEpoch(); err != nil {
+		return nil, markFinal(err)
+	}
+	created, err := connected.GetAdmin().CreateTable(ctx, creation)
+	return created.GetTable(), err
+}
+
+// findTable returns nil if the manager has no table with name.
+func findTable(ctx context.Context, connected *client.Client, name string) (*keelsonv1.TableInfo, error) {
+	listed, err := connected.GetAdmin().ListTables(ctx, &keelsonv1.ListTablesRequest{})
+	for _, table := range listed.GetTables() {
+		if table.Name == name {
+			return table, nil
+		}
+	}
+	return nil, err
+}
+
+// restoreTable fills every partition, and then lets the table serve. That ends the coordinator's term.
+func (j *job) restoreTable(ctx context.Context) error {
+	if !j.table.Settings.GetRestoring() {
+		return nil
+	}
+	backupID, parseErr := repository.ParseBackupID(j.record.Job.BackupId)
+	connected, err := j.service.config.GetClient()
+	if err = cmp.Or(parseErr, err); err != nil {
+		return err
+	}
+	var manifest *wire.BackupManifest
+	err = j.retryOperation(ctx, func(ctx context.Context) (err error) {
+		_, manifest, err = j.repository.ReadBackup(ctx, backupID)
+		return err
+	})
+	// Each round groups the partitions by their present primaries.
+	for isComplete := make([]bool, j.table.PartitionCount); err == nil && slices.Contains(isComplete, false); {
+		j.waitForPlacement(ctx)
+		err = j.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
+			if isComplete[index] {
+				return nil
+			}
+			result, err := j.runTask(ctx, index, &wire.BackupTask{Type: wire.BackupTask_TYPE_RESTORE, Partition: manifest.Partitions[index]})
+			if err == nil {
+				isComplete[index] = result.Progress == 1
+				j.setProgress(index, result.Progress)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return j.retryOperation(ctx, func(ctx context.Context) error {
+		return connected.InvokeAdmin(ctx, "FinishRestore", j.table, &keelsonv1.UpdateTableResponse{})
+	})
+}
+
+// waitForPlacement waits until the routing has the last partition, which the manager places after all others.
+func (j *job) waitForPlacement(ctx context.Context) {
+	const pollInterval = 20 * time.Millisecond
+	for isPlaced := false; !isPlaced && ctx.Err() == nil; {
+		j.service.config.ReadRouting(func(table *routing.Table) {
+			route, _ := table.GetRoute(id.MakePartition(id.Table(j.table.Id), j.table.PartitionCount-1))
+			isPlaced = len(route.ListVoters()) > 0
+		})
+		if !isPlaced {
+			wait.Sleep(ctx, pollInterval)
+		}
+	}
+}

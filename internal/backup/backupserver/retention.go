@@ -1,0 +1,93 @@
+package backupserver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A backup refers only to objects of its parent, and to objects with a sequence above its parent's. So if no later backup
+// has a parent below the oldest kept one, an object up to that one's sequence is needed only if that one refers to it.
+// That stays true whatever runs later, so the deletion needs no lock, and a superseded coordinator may finish it.
+
+// releasePartitions follows a complete backup. It frees the logs that the backup covers, and deletes expired backups.
+func (b *backupJob) releasePartitions(ctx context.Context) error {
+	oldestSequence, oldest, expiryErr := b.deleteExpiredSummaries(ctx)
+	err := b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
+		request := &wire.BackupTask{Type: wire.BackupTask_TYPE_RELEASE, Partition: b.manifest.Partitions[index]}
+		if oldest != nil {
+			request.Oldest, request.OldestSequence = oldest.Partitions[index], oldestSequence
+		}
+		_, err := b.runTask(ctx, index, request)
+		return err
+	})
+	return cmp.Or(expiryErr, err)
+}
+
+// deleteExpiredSummaries returns the oldest kept backup, or nil if none has expired.
+func (b *backupJob) deleteExpiredSummaries(ctx context.Context) (oldestSequence uint64, oldest *wire.BackupManifest, _ error) {
+	if b.record.KeepSeconds == 0 {
+		return 0, nil, nil
+	}
+	backups, err := b.listTableBackups(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
+	summaries, _, err := b.repository.ReadSummaries(ctx, backups)
+	if err != nil {
+		return 0, nil, err
+	}
+	expiredCount := countExpired(backups, summaries, b.record.Summary.Age-convertSeconds(b.record.KeepSeconds).Microseconds())
+	if expiredCount == 0 {
+		return 0, nil, nil
+	}
+	for _, expired := range backups[:expiredCount] {
+		if err := b.repository.DeleteSummary(ctx, expired); err != nil {
+			return 0, nil, err
+		}
+	}
+	kept := backups[expiredCount]
+	summary, oldest, err := b.repository.ReadBackup(ctx, kept)
+	if err != nil {
+		return 0, nil, err
+	}
+	return kept.Sequence, oldest, b.manifests.DeleteUnreferenced(ctx, kept.Sequence, []*wire.ObjectReference{summary.Manifest})
+}
+
+// countExpired returns the number of leading backups that may be deleted: they are from before minAge, and every later
+// backup descends from the next one or from none. summaries lacks those that are damaged.
+func countExpired(backups []repository.BackupID, summaries []*wire.BackupSummary, minAge int64) (count int) {
+	summariesByID := map[string]*wire.BackupSummary{}
+	for _, summary := range summaries {
+		summariesByID[summary.Backup.Id] = summary
+	}
+	for index, backupID := range backups[:max(len(backups)-1, 0)] {
+		if summary := summariesByID[backupID.String()]; summary != nil && summary.Age >= minAge {
+			break
+		} else if summary != nil {
+			count = index + 1
+		}
+	}
+	for index := len(backups) - 1; index > count; index-- {
+		parentSequence := summariesByID[backups[index].String()].GetParentSequence()
+		for parentSequence != 0 && count > 0 && parentSequence < backups[count].Sequence {
+			count--
+		}
+	}
+	return count
+}
+
+func (t *task) releasePartition(ctx context.Context) error {
+	if _, err := t.holdLog(t.request.RepositoryId, t.request.Partition.GetLastEntry().GetIndex()); err != nil || t.request.Oldest == nil {
+		return err
+	}
+	list, err := readObjectList(ctx, t.directory, t.request.Oldest.Objects)
+	if err != nil {
+		return err
+	}
+	kept := slices.Concat(listRestoredObjects(list), list.NextBase.GetChunks(), list.NextBase.GetPatches())
+	return t.directory.DeleteUnreferenced(ctx, t.request.OldestSequence, append(kept, t.request.Oldest.Objects))
+}

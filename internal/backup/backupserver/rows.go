@@ -1,0 +1,118 @@
+package backupserver
+
+import (
+	"bytes"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// splitKind returns the kind of a record, or 0 for a key that has none, and the rest of the key.
+func splitKind(key []byte) (kind keys.Kind, suffix []byte) {
+	length := keys.MeasurePrefix(key)
+	if length == 0 {
+		return 0, nil
+	}
+	return keys.Kind(key[length-1]), key[length:]
+}
+
+// isBackedUp leaves out the records of backups, and those of sessions, whose retries never reach another table.
+func isBackedUp(key []byte) bool {
+	switch kind, _ := splitKind(key); kind {
+	case keys.KindSession, keys.KindSessionBounds, keys.KindBackupControl, keys.KindRestoreProgress:
+		return false
+	default:
+		return !activation.IsCutMark(kind)
+	}
+}
+
+// isMutationBackedUp keeps every range deletion that reaches beyond one kind of record.
+func isMutationBackedUp(mutation partition.Mutation) bool {
+	return isBackedUp(mutation.Key) || mutation.Operation == partition.OperationDeleteRange &&
+		!keys.IsWithinPrefix(mutation.Value, mutation.Key[:keys.MeasurePrefix(mutation.Key)])
+}
+
+// appendSelected appends the mutations of source for which isSelected is true. output may be source[:0].
+func appendSelected(output, source partition.Batch, isSelected func(partition.Mutation) bool) partition.Batch {
+	for len(source) > 0 {
+		mutation, rest := source.SplitFirst()
+		if isSelected(mutation) {
+			output = append(output, source[:len(source)-len(rest)]...)
+		}
+		source = rest
+	}
+	return output
+}
+
+// removeOverwritten keeps only the last put or delete of each key. It reuses the memory of batch.
+func removeOverwritten(batch partition.Batch) partition.Batch {
+	remainingCounts := map[string]int{}
+	for mutation := range batch.IterateMutations() {
+		if mutation.Operation != partition.OperationDeleteRange {
+			remainingCounts[string(mutation.Key)]++
+		}
+	}
+	return appendSelected(batch[:0], batch, func(mutation partition.Mutation) bool {
+		if mutation.Operation == partition.OperationDeleteRange || remainingCounts[string(mutation.Key)] == 1 {
+			return true
+		}
+		remainingCounts[string(mutation.Key)]--
+		return false
+	})
+}
+
+// patchBuilder collects the mutations that turn the rows of a stored chunk into the present ones.
+type patchBuilder struct {
+	// stored holds the rows that are not passed yet, in key order.
+	stored, patch partition.Batch
+}
+
+// passStoredRows passes the stored rows below end, and deletes them if isAbsent is true.
+func (b *patchBuilder) passStoredRows(end []byte, isAbsent bool) {
+	for len(b.stored) > 0 {
+		row, rest := b.stored.SplitFirst()
+		if bytes.Compare(row.Key, end) >= 0 {
+			return
+		}
+		if b.stored = rest; isAbsent {
+			b.patch.Delete(row.Key)
+		}
+	}
+}
+
+// addRow takes the next present row.
+func (b *patchBuilder) addRow(key, value []byte) {
+	if !isBackedUp(key) {
+		return
+	}
+	if b.passStoredRows(key, true); len(b.stored) > 0 {
+		if row, rest := b.stored.SplitFirst(); bytes.Equal(row.Key, key) {
+			if b.stored = rest; bytes.Equal(row.Value, value) {
+				return
+			}
+		}
+	}
+	b.patch.Put(key, value)
+}
+
+// moveToTable rewrites the mutations of the table source for the table target, in place.
+func moveToTable(batch partition.Batch, source, target id.Table) {
+	const ageBytes = 8
+	for mutation := range batch.IterateMutations() {
+		moveKey := func(key []byte) {
+			keys.ReplaceTable(key, source, target)
+			if kind, suffix := splitKind(key); kind == keys.KindRequestExpiry && len(suffix) > ageBytes {
+				keys.ReplaceTable(suffix[ageBytes:], source, target)
+			}
+		}
+		moveKey(mutation.Key)
+		if mutation.Operation == partition.OperationDeleteRange {
+			moveKey(mutation.Value)
+		} else {
+			kind, suffix := splitKind(mutation.Key)
+			activation.RewriteRestoredRecord(kind, suffix, mutation.Value, source, target)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package backupserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// task is one wire.BackupTask on the primary of its partition.
+type task struct {
+	*term
+	request   *wire.BackupTask
+	result    *wire.BackupTaskResult
+	backupID  repository.BackupID
+	directory repository.Directory
+}
+
+// sendTask runs request on the primary of a partition.
+func (s *Service) sendTask(ctx context.Context, tableName string, index uint32, request *wire.BackupTask) (*wire.BackupTaskResult, error) {
+	sender, err := s.config.GetClient()
+	if err != nil {
+		return nil, err
+	}
+	body, err := sender.InvokePartition(ctx, routing.ResolveTableName(tableName), index, taskMethod, mustMarshal(request))
+	if err != nil {
+		return nil, err
+	}
+	result := &wire.BackupTaskResult{}
+	if err := result.UnmarshalVT(body); err != nil {
+		return nil, err
+	}
+	if result.ErrorCode != "" {
+		return nil, &client.Error{Code: client.Code(result.ErrorCode), Message: result.Error}
+	}
+	return result, nil
+}
+
+func (s *Service) serveTask(ctx context.Context, partitionID id.Partition, body []byte) *wire.Response {
+	current, hint := s.findTerm(partitionID)
+	if current == nil {
+		return &wire.Response{Code: wire.Code_CODE_NOT_PRIMARY, Primary: hint}
+	}
+	t := &task{term: current, request: &wire.BackupTask{}, result: &wire.BackupTaskResult{}}
+	err := t.request.UnmarshalVT(body)
+	if err == nil {
+		err = t.executeRequest(ctx)
+	}
+	if errors.Is(err, partition.ErrPrimaryStopped) {
+		return &wire.Response{Code: wire.Code_CODE_NOT_PRIMARY}
+	}
+	if err != nil {
+		failure := classifyError(err)
+		t.result = &wire.BackupTaskResult{ErrorCode: string(failure.Code), Error: failure.Message}
+	}
+	return &wire.Response{Body: mustMarshal(t.result)}
+}
+
+func (t *task) executeRequest(ctx context.Context) (err error) {
+	request := t.request
+	if request.TableId != 0 && request.TableId != t.table.Id {
+		return fmt.Errorf("table %q has the ID %010x, expected %010x", t.table.Name, t.table.Id, request.TableId)
+	}
+	if request.Type == wire.BackupTask_TYPE_CONTROL {
+		t.result.AdminBody, err = t.serveControlCall(request)
+		return err
+	}
+	if t.backupID, err = repository.ParseBackupID(request.BackupId); err != nil {
+		return err
+	}
+	opened, err := t.service.reconnectRepository(ctx, request.Location, request.RepositoryId)
+	if err != nil {
+		return err
+	}
+	t.directory = opened.GetPartitionDirectory(t.backupID.Table, t.partitionID.GetIndex())
+	switch request.Type {
+	case wire.BackupTask_TYPE_PREPARE, wire.BackupTask_TYPE_CUT:
+		return t.uploadPartition(ctx)
+	case wire.BackupTask_TYPE_RELEASE:
+		return t.releasePartition(ctx)
+	case wire.BackupTask_TYPE_RESTORE:
+		return t.restorePartition(ctx)
+	default:
+		return repository.NewError(client.ErrInvalidArgument, "backup task type %d is unknown", request.Type)
+	}
+}
+
+// readObjectList returns an empty list for a nil reference.
+func readObjectList(ctx context.Context, directory repository.Directory, reference *wire.ObjectReference) (*wire.ObjectList, error) {
+	list := &wire.ObjectList{}
+	if reference == nil {
+		return list, nil
+	}
+	return list, directory.ReadMessage(ctx, reference, list)
+}
+
+// listRestoredObjects returns the objects that a restore applies, in order.
+func listRestoredObjects(list *wire.ObjectList) []*wire.ObjectReference {
+	return slices.Concat(list.Base.GetChunks(), list.Base.GetPatches(), list.Log)
+}
+
+func sumObjectBytes(objects []*wire.ObjectReference) (byteCount uint64) {
+	for _, object := range objects {
+		byteCount += object.SizeBytes
+	}
+	return byteCount
+}
+
+func validateBatch(content []byte) error { return partition.Batch(content).ValidateMutations() }

@@ -1,0 +1,240 @@
+package backupserver
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	// A base is replaced once its changes have half its size or maxLogObjectCount objects, or are any after maxBaseAge.
+	// That bounds the time of a restore, and the time for which deleted rows stay in new backups.
+	maxLogObjectCount = 4096
+	maxBaseAge        = 30 * 24 * time.Hour
+	// replacementDuration is the time over which backups spread that upload, so that none of them is late.
+	replacementDuration = 24 * time.Hour
+	// maxIncompleteProgress is below 1, which means that the work is complete.
+	maxIncompleteProgress = 0.999
+)
+
+// upload is a task that adds to the objects of its partition.
+type upload struct {
+	*task
+	buffers  *transferBuffers
+	deadline time.Time
+	list     *wire.ObjectList
+	// lastEntry is the last entry that list covers.
+	lastEntry *wire.EntryIdentity
+}
+
+func (t *task) uploadPartition(ctx context.Context) error {
+	previous := t.request.Partition
+	list, err := readObjectList(ctx, t.directory, previous.GetObjects())
+	if errors.Is(err, client.ErrDataLoss) {
+		previous, list, err = nil, &wire.ObjectList{}, nil
+	}
+	if err != nil {
+		return err
+	}
+	previousList := mustMarshal(list)
+	u := &upload{task: t, list: list, lastEntry: previous.GetLastEntry()}
+	next := &wire.PartitionBackup{Objects: previous.GetObjects()}
+	t.result.Partition = next
+	err = t.service.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) error {
+		u.buffers, u.deadline = buffers, deadline
+		isContinuous, err := t.containsEntry(ctx, u.lastEntry)
+		switch {
+		case err == nil && t.request.Type == wire.BackupTask_TYPE_PREPARE:
+			return u.prepareBase(ctx, isContinuous)
+		case isContinuous:
+			return u.uploadCut(ctx)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	next.LastEntry, next.TotalBytes = u.lastEntry, sumObjectBytes(listRestoredObjects(u.list))
+	if !bytes.Equal(mustMarshal(u.list), previousList) {
+		next.Objects, err = t.directory.WriteMessage(ctx, t.backupID.Sequence, u.list)
+		t.result.TransferredBytes += next.Objects.GetSizeBytes()
+	}
+	return err
+}
+
+// prepareBase continues the upload of a base. isContinuous tells whether the log still has lastEntry.
+func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error) {
+	switch {
+	case !isContinuous:
+		err = u.restartList()
+	case u.request.UploadsLog:
+		// The coordinator has saved lastEntry, but may lose the result of this task.
+		var hold *wire.EntryIdentity
+		if hold, err = u.holdLog(u.request.RepositoryId, u.lastEntry.Index); err == nil {
+			err = u.uploadLog(ctx, hold.Index)
+		}
+	case u.list.Base != nil:
+		err = u.continueReplacement(ctx)
+	}
+	for isDue := true; err == nil && u.list.Base == nil && isDue; isDue = time.Now().Before(u.deadline) {
+		err = u.uploadChunk(ctx)
+	}
+	u.result.Progress = 1
+	if err == nil && u.list.Base == nil {
+		u.result.Progress = min(keys.MeasurePartitionFraction(u.list.NextBase.Cursor, u.table.PartitionCount), maxIncompleteProgress)
+	}
+	return err
+}
+
+func (u *upload) isBaseOutdated() bool {
+	base := u.list.Base
+	changedBytes := sumObjectBytes(base.Patches) + sumObjectBytes(u.list.Log)
+	return 2*changedBytes > sumObjectBytes(base.Chunks) || len(u.list.Log) >= maxLogObjectCount ||
+		changedBytes > 0 && u.lastEntry.Age-base.StartAge > maxBaseAge.Microseconds()
+}
+
+// restartList begins a base at the end of the log. It inherits the uploaded chunks, so that only changes are uploaded.
+func (u *upload) restartList() (err error) {
+	if u.lastEntry, err = u.holdLog(u.request.RepositoryId, 0); err != nil {
+		return err
+	}
+	source := u.list.NextBase
+	if u.list.Base != nil && !u.isBaseOutdated() {
+		source = u.list.Base
+	}
+	next := u.makeEmptyBase()
+	next.Chunks, next.InheritedCount = source.GetChunks(), uint32(len(source.GetChunks()))
+	next.StartAge = cmp.Or(source.GetStartAge(), next.StartAge)
+	u.list = &wire.ObjectList{NextBase: next}
+	return nil
+}
+
+func (u *upload) makeEmptyBase() *wire.BackupBase {
+	return &wire.BackupBase{StartIndex: u.lastEntry.Index, StartAge: u.lastEntry.Age, Cursor: u.keyRange.Start}
+}
+
+// continueReplacement uploads this backup's share of the next base, if one is needed.
+func (u *upload) continueReplacement(ctx context.Context) error {
+	if u.list.NextBase == nil {
+		if !u.isBaseOutdated() {
+			return nil
+		}
+		u.list.NextBase = u.makeEmptyBase()
+	}
+	next := u.list.NextBase
+	elapsedFraction := float64(u.lastEntry.Age-next.StartAge) / float64(replacementDuration.Microseconds())
+	dueBytes := 2*sumObjectBytes(u.listLogAfter(next.StartIndex)) + uint64(elapsedFraction*float64(sumObjectBytes(u.list.Base.Chunks)))
+	for {
+		if err := u.uploadChunk(ctx); err != nil || u.list.NextBase == nil || sumObjectBytes(next.Chunks) >= dueBytes {
+			return err
+		}
+	}
+}
+
+func (u *upload) listLogAfter(index uint64) []*wire.ObjectReference {
+	return slices.DeleteFunc(slices.Clone(u.list.Log), func(object *wire.ObjectReference) bool { return object.LastIndex <= index })
+}
+
+// uploadChunk advances the cursor of the next base by one snapshot, and makes that the base when it is complete.
+func (u *upload) uploadChunk(ctx context.Context) error {
+	next := u.list.NextBase
+	keyRange := keys.Range{Start: next.Cursor, End: u.keyRange.End}
+	builder, objects := &patchBuilder{patch: u.buffers.output[:0]}, &next.Chunks
+	isPatch := next.ComparedCount < next.InheritedCount
+	if isPatch {
+		err := u.directory.ReadObject(ctx, next.Chunks[next.ComparedCount], &u.buffers.Buffers, validateBatch)
+		if errors.Is(err, client.ErrDataLoss) {
+			u.list.NextBase = u.makeEmptyBase()
+			return nil
+		} else if err != nil {
+			return err
+		}
+		builder.stored, objects = u.buffers.Content, &next.Patches
+		for row := range builder.stored.IterateMutations() {
+			keyRange.End = row.Key
+		}
+		keyRange.End = keys.MakeSuccessor(keyRange.End)
+		builder.passStoredRows(next.Cursor, false)
+	}
+	readBytes := 0
+	end, appliedIndex, err := u.readSnapshot(keyRange, u.service.chunkBytes, func(key, value []byte) {
+		readBytes += len(key) + len(value)
+		builder.addRow(key, value)
+	})
+	if err != nil {
+		return err
+	}
+	builder.passStoredRows(end, true)
+	if err := u.appendObject(ctx, objects, builder.patch, 0); err != nil {
+		return err
+	}
+	u.service.paceTransfer(ctx, readBytes)
+	next.Cursor, next.EndIndex = end, max(next.EndIndex, appliedIndex)
+	if isPatch && bytes.Equal(end, keyRange.End) {
+		next.ComparedCount++
+	}
+	if bytes.Equal(end, u.keyRange.End) {
+		u.list = &wire.ObjectList{Base: next, Log: u.listLogAfter(next.StartIndex)}
+	}
+	return nil
+}
+
+// appendObject uploads batch unless it is empty, and keeps its memory for the next one.
+func (u *upload) appendObject(ctx context.Context, objects *[]*wire.ObjectReference, batch partition.Batch, lastIndex uint64) error {
+	if u.buffers.output = batch; len(batch) == 0 {
+		return nil
+	}
+	object, err := u.directory.WriteObject(ctx, u.backupID.Sequence, batch, &u.buffers.Buffers)
+	if err != nil {
+		return err
+	}
+	object.LastIndex = lastIndex
+	*objects = append(*objects, object)
+	u.result.TransferredBytes += object.SizeBytes
+	return nil
+}
+
+// uploadLog covers the applied entries up to lastIndex.
+func (u *upload) uploadLog(ctx context.Context, lastIndex uint64) error {
+	for u.lastEntry.Index < lastIndex {
+		batch := u.buffers.output[:0]
+		for u.lastEntry.Index < lastIndex && len(batch) < u.service.chunkBytes {
+			entries, err := u.readLog(ctx, u.lastEntry.Index+1, lastIndex)
+			if err != nil {
+				return err
+			}
+			for _, entry := range entries {
+				if entry.Kind == wire.EntryKind_ENTRY_KIND_WRITE {
+					batch = appendSelected(batch, entry.Payload, isMutationBackedUp)
+				}
+			}
+			u.lastEntry = identifyEntry(entries[len(entries)-1])
+		}
+		batch = removeOverwritten(batch)
+		if err := u.appendObject(ctx, &u.list.Log, batch, u.lastEntry.Index); err != nil {
+			return err
+		}
+		u.service.paceTransfer(ctx, len(batch))
+	}
+	return nil
+}
+
+// uploadCut leaves the progress at 0 if the objects cannot end at the cut.
+func (u *upload) uploadCut(ctx context.Context) error {
+	mark, err := u.markCut(u.request.CutEpoch)
+	u.result.CutEpoch = mark.Epoch
+	cutIndex := mark.Version % (1 << partition.VersionIndexBits)
+	if err != nil || mark.Epoch != u.request.CutEpoch || u.list.Base == nil || cutIndex < max(u.list.Base.EndIndex, u.lastEntry.Index) {
+		return err
+	}
+	u.result.Progress, u.result.Partition.CutVersion = 1, mark.Version
+	return u.uploadLog(ctx, cutIndex)
+}

@@ -1,0 +1,173 @@
+package repository
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	summaryDirectory = "backups/"
+	// endOfNames is above every name in a directory.
+	endOfNames = "~"
+	// maxSummaryReads bounds the concurrent reads of ReadSummaries.
+	maxSummaryReads = 32
+)
+
+// BackupID names a backup in its repository. The sequences of one table rise.
+type BackupID struct {
+	Table    id.Table
+	Sequence uint64
+}
+
+func (b BackupID) String() string {
+	return fmt.Sprintf("%010x-%s", uint64(b.Table), formatSequence(b.Sequence))
+}
+
+// ParseBackupID reverses BackupID.String.
+func ParseBackupID(text string) (BackupID, error) {
+	tableText, sequenceText, _ := strings.Cut(text, "-")
+	table, tableErr := strconv.ParseUint(tableText, 16, id.TableBits)
+	sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 32)
+	if tableErr != nil || sequenceErr != nil {
+		return BackupID{}, NewError(client.ErrInvalidArgument, "backup ID %.64q is malformed; expected one that `keelson backup list` shows", text)
+	}
+	return BackupID{id.Table(table), sequence}, nil
+}
+
+// ListBackups returns the complete backups, ordered by table ID and sequence.
+func (r *Repository) ListBackups(ctx context.Context) ([]BackupID, error) {
+	names, err := r.listNames(ctx, summaryDirectory, endOfNames)
+	var backups []BackupID
+	for _, name := range names {
+		// A directory also has the temporary files of unfinished writes.
+		if backupID, err := ParseBackupID(name); err == nil && backupID.String() == name {
+			backups = append(backups, backupID)
+		}
+	}
+	return backups, err
+}
+
+// ReadSummary fails with an *ObjectError if the backup does not exist.
+func (r *Repository) ReadSummary(ctx context.Context, backupID BackupID) (*wire.BackupSummary, error) {
+	summary, name := &wire.BackupSummary{}, summaryDirectory+backupID.String()
+	if err := r.readPlainMessage(ctx, name, summary); err != nil {
+		return nil, err
+	}
+	if summary.Backup.GetId() != backupID.String() {
+		return nil, newDamageError(name, fmt.Errorf("it describes backup %.64q", summary.Backup.GetId()))
+	}
+	return summary, nil
+}
+
+// ReadSummaries returns the intact summaries, in the order of backups, and a problem for each other one.
+func (r *Repository) ReadSummaries(ctx context.Context, backups []BackupID) (summaries []*wire.BackupSummary, problems []string, _ error) {
+	results, errs := make([]*wire.BackupSummary, len(backups)), make([]error, len(backups))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxSummaryReads)
+	for index, backupID := range backups {
+		group.Go(func() error {
+			if results[index], errs[index] = r.ReadSummary(ctx, backupID); errors.Is(errs[index], client.ErrDataLoss) {
+				return nil
+			}
+			return errs[index]
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	for index, summary := range results {
+		if summary != nil {
+			summaries = append(summaries, summary)
+		} else {
+			problems = append(problems, errs[index].Error())
+		}
+	}
+	return summaries, problems, nil
+}
+
+// WriteSummary completes a backup. It may be repeated, and replaces no other summary.
+func (r *Repository) WriteSummary(ctx context.Context, summary *wire.BackupSummary) error {
+	name := summaryDirectory + summary.Backup.Id
+	err := r.createPlainMessage(ctx, name, summary)
+	if !errors.Is(err, errExists) {
+		return err
+	}
+	existing := &wire.BackupSummary{}
+	if err := r.readPlainMessage(ctx, name, existing); err != nil || proto.Equal(existing, summary) {
+		return err
+	}
+	return NewError(client.ErrAlreadyExists, "%s has another backup %s; a copy of this cluster writes to it", r.url, summary.Backup.Id)
+}
+
+// DeleteSummary makes a backup cease to exist. It must precede the deletion of the backup's objects.
+func (r *Repository) DeleteSummary(ctx context.Context, backupID BackupID) error {
+	return r.deleteObject(ctx, summaryDirectory+backupID.String())
+}
+
+// ReadBackup returns the summary and the manifest of a backup.
+func (r *Repository) ReadBackup(ctx context.Context, backupID BackupID) (*wire.BackupSummary, *wire.BackupManifest, error) {
+	summary, err := r.ReadSummary(ctx, backupID)
+	if err != nil {
+		return nil, nil, err
+	}
+	manifest := &wire.BackupManifest{}
+	if err := r.GetManifestDirectory(backupID.Table).ReadMessage(ctx, summary.Manifest, manifest); err != nil {
+		return summary, nil, err
+	}
+	if manifest.BackupId != summary.Backup.Id || len(manifest.Partitions) != int(summary.Backup.PartitionCount) {
+		return summary, nil, newDamageError(summaryDirectory+summary.Backup.Id, errors.New("it does not match its manifest"))
+	}
+	return summary, manifest, nil
+}
+
+// SelectBackup returns the backup with backupID, or else the newest one. If the repository has backups of several table
+// names, that is the newest one of tableName. A damaged summary that could be the newest is an error.
+func (r *Repository) SelectBackup(ctx context.Context, backupID, tableName string) (BackupID, error) {
+	backups, err := r.ListBackups(ctx)
+	if err != nil {
+		return BackupID{}, err
+	}
+	if backupID != "" {
+		selected, err := ParseBackupID(backupID)
+		if err == nil && !slices.Contains(backups, selected) {
+			err = NewError(client.ErrNotFound, "%s has no backup %s: object %s%s is missing", r.url, selected, summaryDirectory, selected)
+		}
+		return selected, err
+	}
+	newestByName := map[string]*keelsonv1.Backup{}
+	for index, candidate := range backups {
+		if index+1 < len(backups) && backups[index+1].Table == candidate.Table {
+			continue
+		}
+		summary, err := r.ReadSummary(ctx, candidate)
+		if err != nil {
+			return BackupID{}, err
+		}
+		if backup := summary.Backup; !backup.Time.AsTime().Before(newestByName[backup.Table].GetTime().AsTime()) {
+			newestByName[backup.Table] = backup
+		}
+	}
+	names := slices.Sorted(maps.Keys(newestByName))
+	switch {
+	case len(names) == 0:
+		return BackupID{}, NewError(client.ErrNotFound, "%s has no complete backup: %s has no object", r.url, summaryDirectory)
+	case len(names) == 1:
+		tableName = names[0]
+	case newestByName[tableName] == nil:
+		return BackupID{}, NewError(client.ErrInvalidArgument, "%s has backups of the tables %q; name one of them, or a backup ID", r.url, names)
+	}
+	return ParseBackupID(newestByName[tableName].Id)
+}

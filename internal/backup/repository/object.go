@@ -1,0 +1,195 @@
+package repository
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+const (
+	checksumBytes = 16
+	// An encrypted object is a salt and the result of AES-256-GCM. Its key is derived from the salt and used once, so the
+	// nonce is constant, and the number of objects has no limit.
+	saltBytes, nonceBytes, tagBytes = 32, 12, 16
+	// maxObjectBytes is above the manifest of the largest table, and above a chunk with the largest log entry.
+	maxObjectBytes = 256 << 20
+	// maxPlainBytes bounds a header or a summary.
+	maxPlainBytes = 64 << 10
+)
+
+var errChecksum = errors.New("its checksum does not match")
+
+// Message is a protobuf message.
+type Message interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// Buffers is memory that consecutive transfers reuse.
+type Buffers struct {
+	// Content is the result of ReadObject. WriteObject does not use it, so its caller may.
+	Content []byte
+	stored  []byte
+}
+
+// Directory holds the immutable objects of one partition, or the manifests of one table.
+type Directory struct {
+	repository *Repository
+	prefix     string
+}
+
+// GetPartitionDirectory returns the directory of a partition's chunks, log and object lists.
+func (r *Repository) GetPartitionDirectory(table id.Table, partitionIndex uint32) Directory {
+	return Directory{r, fmt.Sprintf("tables/%010x/%d/", uint64(table), partitionIndex)}
+}
+
+// GetManifestDirectory returns the directory of a table's manifests.
+func (r *Repository) GetManifestDirectory(table id.Table) Directory {
+	return Directory{r, fmt.Sprintf("tables/%010x/manifests/", uint64(table))}
+}
+
+func formatSequence(sequence uint64) string { return fmt.Sprintf("%010d", sequence) }
+
+func formatName(reference *wire.ObjectReference) string {
+	return fmt.Sprintf("%s-%x", formatSequence(reference.GetSequence()), reference.GetChecksum())
+}
+
+func computeChecksum(data []byte) []byte {
+	sum := sha256.Sum256(data)
+	return sum[:checksumBytes]
+}
+
+// requireValue takes the result of a function that fails only for a key of the wrong size.
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (r *Repository) computeKeyCheck() []byte {
+	if len(r.key) == 0 {
+		return nil
+	}
+	return requireValue(hkdf.Key(sha256.New, r.key, nil, "key check", checksumBytes))
+}
+
+// makeCipher binds an object to its directory.
+func (d Directory) makeCipher(salt []byte) cipher.AEAD {
+	key := requireValue(hkdf.Key(sha256.New, d.repository.key, salt, d.prefix, KeyBytes))
+	return requireValue(cipher.NewGCM(requireValue(aes.NewCipher(key))))
+}
+
+// WriteObject stores content as a part of the backup with sequence.
+func (d Directory) WriteObject(ctx context.Context, sequence uint64, content []byte, buffers *Buffers) (*wire.ObjectReference, error) {
+	maxSize := saltBytes + s2.MaxEncodedLen(len(content)) + tagBytes
+	buffers.stored = slices.Grow(buffers.stored[:0], maxSize)[:maxSize]
+	stored := s2.Encode(buffers.stored[saltBytes:], content)
+	if len(d.repository.key) != 0 {
+		salt := buffers.stored[:saltBytes]
+		_, _ = rand.Read(salt) // It never fails.
+		stored = d.makeCipher(salt).Seal(salt, make([]byte, nonceBytes), stored, nil)
+	}
+	reference := &wire.ObjectReference{Sequence: sequence, Checksum: computeChecksum(stored), SizeBytes: uint64(len(stored))}
+	return reference, d.repository.writeBytes(ctx, d.prefix+formatName(reference), stored, false)
+}
+
+// ReadObject verifies an object, and puts its content into buffers.Content. An error of validate counts as damage.
+func (d Directory) ReadObject(ctx context.Context, reference *wire.ObjectReference, buffers *Buffers, validate func([]byte) error) error {
+	name := d.prefix + formatName(reference)
+	stored, err := d.repository.readBytes(ctx, name, buffers.stored, int64(min(reference.GetSizeBytes(), maxObjectBytes)))
+	if err != nil {
+		return err
+	}
+	buffers.stored = stored
+	if !bytes.Equal(computeChecksum(stored), reference.GetChecksum()) {
+		return newDamageError(name, errChecksum)
+	}
+	if buffers.Content, err = d.decodeObject(stored, buffers.Content); err == nil {
+		err = validate(buffers.Content)
+	}
+	if err != nil {
+		return newDamageError(name, err)
+	}
+	return nil
+}
+
+// decodeObject overwrites stored.
+func (d Directory) decodeObject(stored, buffer []byte) (content []byte, err error) {
+	if len(d.repository.key) != 0 {
+		salt := stored[:min(saltBytes, len(stored))]
+		encrypted := stored[len(salt):]
+		if stored, err = d.makeCipher(salt).Open(encrypted[:0], make([]byte, nonceBytes), encrypted, nil); err != nil {
+			return nil, err
+		}
+	}
+	if size, _ := s2.DecodedLen(stored); size > maxObjectBytes {
+		return nil, fmt.Errorf("its content has %d bytes; the limit is %d", size, maxObjectBytes)
+	}
+	return s2.Decode(buffer, stored)
+}
+
+// WriteMessage is WriteObject for a message.
+func (d Directory) WriteMessage(ctx context.Context, sequence uint64, message Message) (*wire.ObjectReference, error) {
+	content, err := message.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return d.WriteObject(ctx, sequence, content, &Buffers{})
+}
+
+// ReadMessage is ReadObject for a message.
+func (d Directory) ReadMessage(ctx context.Context, reference *wire.ObjectReference, message Message) error {
+	return d.ReadObject(ctx, reference, &Buffers{}, message.UnmarshalVT)
+}
+
+// DeleteUnreferenced deletes the objects of the backups up to lastSequence, except for kept.
+func (d Directory) DeleteUnreferenced(ctx context.Context, lastSequence uint64, kept []*wire.ObjectReference) error {
+	isKept := map[string]bool{}
+	for _, reference := range kept {
+		isKept[formatName(reference)] = true
+	}
+	names, err := d.repository.listNames(ctx, d.prefix, formatSequence(lastSequence+1))
+	for _, name := range names {
+		if err == nil && !isKept[name] {
+			err = d.repository.deleteObject(ctx, d.prefix+name)
+		}
+	}
+	return err
+}
+
+// createPlainMessage stores a message that is followed by its checksum, or fails with errExists.
+func (r *Repository) createPlainMessage(ctx context.Context, name string, message Message) error {
+	content, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return r.writeBytes(ctx, name, append(content, computeChecksum(content)...), true)
+}
+
+func (r *Repository) readPlainMessage(ctx context.Context, name string, message Message) error {
+	stored, err := r.readBytes(ctx, name, nil, maxPlainBytes)
+	if err != nil {
+		return err
+	}
+	content := stored[:max(len(stored)-checksumBytes, 0)]
+	if !bytes.Equal(computeChecksum(content), stored[len(content):]) {
+		return newDamageError(name, errChecksum)
+	}
+	if err := message.UnmarshalVT(content); err != nil {
+		return newDamageError(name, err)
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package activation
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+)
+
+// configurationNumberField is the number of wire.StoredMessage.ConfigurationNumber.
+const configurationNumberField protowire.Number = 12
+
+// IsCutMark reports whether the records of kind belong to the cuts of one table, and so in no backup.
+func IsCutMark(kind keys.Kind) bool { return kind == kindCutMark }
+
+// RewriteRestoredRecord changes the value of a backup's record, in place, for the table into which it is restored.
+// suffix follows the kind in the record's key.
+func RewriteRestoredRecord(kind keys.Kind, suffix, value []byte, source, target id.Table) {
+	// The configuration numbers of two tables have no order. Without one, senderSequence compares versions, which rise.
+	switch {
+	case kind == kindSender && len(value) > unnumberedSequenceBytes:
+		clear(value[unnumberedSequenceBytes:])
+	case kind == kindEffect:
+		clearConfigurationNumber(value)
+	case kind == kindSchedule && len(suffix) == 1 && poolKind(suffix[0]) == reindexPoolKind:
+		keys.ReplaceTable(value, source, target)
+	}
+}
+
+func clearConfigurationNumber(storedMessage []byte) {
+	for rest := storedMessage; len(rest) > 0; {
+		field, _, length := protowire.ConsumeField(rest)
+		if length < 0 {
+			return
+		}
+		if field == configurationNumberField {
+			clear(rest[protowire.SizeTag(field):length])
+		}
+		rest = rest[length:]
+	}
+}
+
+// getOriginalID returns the ID that the partition had before any restore. The idempotency keys of format 1 contain it.
+func (p *primaryState) getOriginalID() id.Partition {
+	if origin := p.GetTable().GetSettings().GetOrigin(); origin != nil {
+		return id.MakePartition(id.Table(origin.OriginalTableId), p.GetID().GetIndex())
+	}
+	return p.GetID()
+}

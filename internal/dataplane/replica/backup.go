@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// This file gives backups a primary's snapshots and its log. See docs/internals/backup.md.
+
+const (
+	// LogHoldDuration frees the WAL of a table that is rarely backed up. Its next backup compares rows instead.
+	LogHoldDuration = id.Time(time.Hour / time.Microsecond)
+	// maxLogHoldCount bounds the repositories in which a table's backups are incremental at the same time.
+	maxLogHoldCount = 4
+	// Bounds on one result of ReadLog.
+	maxLogReadEntries, maxLogReadBytes = 4096, 1 << 20
+)
+
+// HoldLog makes every replica keep the entries from firstIndex on, in place of those that holderID held before. A
+// firstIndex of 0 stands for the entry of the hold itself, which done receives, or nil if the primary has stopped. The
+// hold ends after LogHoldDuration, and when the WAL reaches its retention limit. It needs cluster version 3.
+func (p *Primary) HoldLog(holderID uint64, firstIndex id.Index, done func(*wire.EntryIdentity)) {
+	if firstIndex == 0 {
+		firstIndex = p.replica.log.getLastIndex() + 1
+	}
+	hold := &wire.LogHold{HolderId: holderID, FirstIndex: uint64(firstIndex), EndAge: int64(p.GetAge() + LogHoldDuration)}
+	index := p.appendEntry(wire.EntryKind_ENTRY_KIND_HOLD, mustMarshal(hold))
+	identity := &wire.EntryIdentity{Index: uint64(index), Number: p.configuration.Number, Age: int64(p.GetAge())}
+	p.completions = append(p.completions, indexedCompletion{index, func(succeeded bool) {
+		if !succeeded {
+			identity = nil
+		}
+		done(identity)
+	}})
+}
+
+func (r *replica) applyLogHold(entry *wire.Entry) {
+	hold := &wire.LogHold{}
+	if err := hold.UnmarshalVT(entry.Payload); err != nil {
+		panic(fmt.Errorf("decode hold entry %d: %w", entry.Index, err))
+	}
+	holds := slices.DeleteFunc(slices.Clone(r.progress.LogHolds), func(other *wire.LogHold) bool {
+		return other.HolderId == hold.HolderId
+	})
+	r.progress.LogHolds = append(holds[max(len(holds)+1-maxLogHoldCount, 0):], hold)
+}
+
+// getUnheldIndex returns the highest index up to limit that no backup needs. It forgets the holds that have ended.
+func (r *replica) getUnheldIndex(limit id.Index) id.Index {
+	if len(r.progress.LogHolds) == 0 || r.quarantine != nil {
+		return limit
+	}
+	age := r.makePrimaryClock().ageOffset + r.host.getMonotonicTime()
+	r.progress.LogHolds = slices.DeleteFunc(slices.Clone(r.progress.LogHolds), func(hold *wire.LogHold) bool {
+		return id.Index(hold.FirstIndex) <= r.log.getBaseIndex() || id.Time(hold.EndAge) < age
+	})
+	for _, hold := range r.progress.LogHolds {
+		limit = min(limit, id.Index(hold.FirstIndex)-1)
+	}
+	return limit
+}
+
+// GetAppliedIndex returns the index of the state that ReadSnapshot reads.
+func (p *Primary) GetAppliedIndex() id.Index { return p.replica.getApplied() }
+
+// ReadLog passes a prefix of the applied entries [first, last] to done. The prefix is empty if a checkpoint has moved
+// them meanwhile. ReadLog returns false, and never calls done, if the log lacks one of them.
+func (p *Primary) ReadLog(first, last id.Index, done func([]*wire.Entry)) (isRetained bool) {
+	r := p.replica
+	if first <= r.log.getBaseIndex() || last > r.getApplied() {
+		return false
+	}
+	positions := r.log.positions[first-r.log.getBaseIndex()-1:]
+	read := &entryRead{
+		environment: p.host.environment, partition: r.partition, first: first, maxBytes: maxLogReadBytes,
+		positions: slices.Clone(positions[:min(last+1-first, maxLogReadEntries)]),
+	}
+	p.host.environment.StartLoad(functionLoad{partition.LoadSnapshot, read.readEntries, func() { done(read.entries) }})
+	return true
+}
+
+// ReadSnapshot reads the rows of query at the applied index. They are arbitrary unless isIntact is true.
+func (p *Primary) ReadSnapshot(query *partition.Query, done func(rows *partition.Rows, isIntact bool)) {
+	p.replica.loadSnapshot(query, func(*partition.Rows) {}, done)
+}
+
+// RaiseAge makes a partition that is being restored continue the age of its backup, from its next entry on.
+func (p *Primary) RaiseAge(age id.Time) { p.clock.ageOffset += max(age-p.GetAge(), 0) }

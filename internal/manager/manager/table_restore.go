@@ -1,0 +1,27 @@
+package manager
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// finishRestore lets a table serve. The node that coordinates its restore calls it once every partition is complete.
+func (c *adminCall) finishRestore(restored *wire.Table) {
+	t := c.requireTable(restored.Name)
+	switch {
+	case t == nil:
+		return
+	case t.info.Id != restored.Id:
+		c.respondWithError(wire.Code_CODE_NOT_FOUND, "the restored table %010x has been dropped", restored.Id)
+		return
+	case t.info.Settings.GetRestoring():
+		info := proto.CloneOf(t.info)
+		info.Settings.Restoring = false
+		info.Revision = c.leader.makeRevision()
+		info.SettingsRevision = info.Revision
+		c.leader.replaceTableInfo(t, info)
+	}
+	c.respondWithResult(&keelsonv1.UpdateTableResponse{Table: t.describeTable()})
+}

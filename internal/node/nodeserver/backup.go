@@ -1,0 +1,41 @@
+package nodeserver
+
+import (
+	"time"
+
+	"github.com/dilworth-freight/keelson/internal/backup/backupserver"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/routing"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/rpc/security"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// createBackupService runs before the core and the control plane exist.
+func (n *node) createBackupService() {
+	n.backups = backupserver.New(backupserver.Config{
+		Logger: n.logger, MemoryBytes: n.config.MemoryBytes, CoreCount: n.coreCount, GetClient: n.getClient,
+		PostToShard: func(partitionID id.Partition, action func(*shard.Shard)) {
+			n.postToShards(1<<n.findShard(uint64(partitionID)).index, func(runner *shardRunner) { action(runner.shard.Shard) })
+		},
+		ReadRouting:       func(read func(*routing.Table)) { n.control.ReadRouting(read) },
+		GetClusterVersion: func() id.ClusterVersion { return n.core.GetClusterVersion() },
+		ReserveBandwidth:  func(byteCount int) time.Duration { return n.core.ReserveBackupBandwidth(byteCount) },
+	})
+}
+
+func (c *clientConnection) handleBackupRequest(request *wire.Request) {
+	respond := func(response *wire.Response) { c.sendResponse(request, response) }
+	var denial error
+	if request.Admin != nil {
+		denial = security.AuditAdmin(c.node.logger, c.conn.GetIdentity(), c.conn.GetRemoteAddress().String(), request.Admin)
+	} else {
+		denial = c.conn.GetIdentity().AuthorizeCluster(security.RoleNode)
+	}
+	if denial != nil {
+		respond(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, denial.Error()))
+	} else {
+		c.node.backups.HandleRequest(request, respond)
+	}
+}

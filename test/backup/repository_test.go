@@ -1,0 +1,159 @@
+package backup_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func TestDamageIsNamedAndRefused(t *testing.T) {
+	t.Parallel()
+	checkDamageIsNamedAndRefused(t, openDirectory(t))
+}
+
+func checkDamageIsNamedAndRefused(t *testing.T, store objectStore) {
+	c, items := startCluster(t, 1, 3), make(itemSet, 200)
+	items.changeItems(t, c.client, 1, 1024)
+	c.createBackup(store.url)
+	items.changeItems(t, c.client, 2, 256)
+	backupID := c.createBackup(store.url).BackupID
+	tableID, _, _ := strings.Cut(backupID, "-")
+	latest := store.listObjects(t, "tables/"+tableID+"/3/0000000002")
+	chunk, log, objectList := store.listObjects(t, "tables/"+tableID+"/5/0000000001")[0].Key, latest[0].Key, latest[1].Key
+	manifest := store.listObjects(t, "tables/"+tableID+"/manifests/0000000002")[0].Key
+
+	for index, name := range []string{chunk, log, objectList, manifest, "backups/" + backupID} {
+		table := fmt.Sprint("restored-", index)
+		content, err := store.bucket.ReadAll(t.Context(), name)
+		testutil.RequireNoError(t, err)
+		requireRefusal := func(expectedText string) {
+			c.requireFailure(expectedText, "backup", "verify", store.url, "--backup", backupID)
+			c.requireFailure(expectedText, "backup", "restore", store.url, "--backup", backupID, "--table", table)
+		}
+		damaged := bytes.Clone(content)
+		damaged[len(damaged)/2] ^= 1
+		testutil.RequireNoError(t, store.bucket.WriteAll(t.Context(), name, damaged, nil))
+		requireRefusal("object " + name + " is damaged")
+		testutil.RequireNoError(t, store.bucket.Delete(t.Context(), name))
+		requireRefusal("object " + name + " is missing")
+		if name == chunk {
+			requireNoService(t, c.NewClient(client.WithTable(table), client.WithDefaultTimeout(300*time.Millisecond)))
+		}
+		testutil.RequireNoError(t, store.bucket.WriteAll(t.Context(), name, content, nil))
+		c.requireSuccess("backup", "restore", store.url, "--table", table)
+		items.requireItems(t, c.newTableClient(table))
+	}
+
+	testutil.RequireNoError(t, store.bucket.Delete(t.Context(), chunk))
+	c.createBackup(store.url, "--full")
+	c.requireSuccess("backup", "verify", store.url)
+}
+
+func requireNoService(t *testing.T, table *client.Client) {
+	runConcurrently(t, 32, func(index int) error {
+		_, readErr := table.Get(t.Context(), formatItemKey(index), "")
+		if writeErr := table.Delete(t.Context(), "absent-"+formatItemKey(index), ""); readErr == nil || writeErr == nil {
+			return fmt.Errorf("a half-restored table has served key %d", index)
+		}
+		return nil
+	})
+}
+
+func TestEncryptionAndSecrets(t *testing.T) {
+	t.Parallel()
+	const plaintext, password = "name of a customer", "password-in-url"
+	store, c := openDirectory(t), startCluster(t, 1, 3)
+	key := []byte("0123456789-secret-encryption-key")
+	keyFile, otherKeyFile := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "key")
+	testutil.RequireNoError(t, os.WriteFile(keyFile, fmt.Appendf(nil, "%x\r\n", key), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(otherKeyFile, bytes.Repeat([]byte("a"), 64), 0o600))
+	_, err := c.client.Put(t.Context(), plaintext, "", []byte(plaintext))
+	testutil.RequireNoError(t, err)
+	c.requireSuccess("backup", "schedule", store.url, "--key-file", keyFile)
+	c.waitForJob("default", "succeeds", hasSucceeded)
+
+	for _, verb := range []string{"create", "verify", "restore"} {
+		c.requireFailure("no key was given", "backup", verb, store.url)
+		c.requireFailure("encrypted with another key", "backup", verb, store.url, "--key-file", otherKeyFile)
+		c.requireFailure("it has credentials", "backup", verb, strings.Replace(store.url, "//", "//user:"+password+"@", 1))
+	}
+	c.requireSuccess("backup", "verify", store.url, "--key-file", keyFile)
+	c.requireSuccess("backup", "restore", store.url, "--key-file", keyFile, "--table", "restored")
+	testutil.RequireEqual(t, c.requireSuccess("get", plaintext, "", "--table", "restored"), plaintext+"\n")
+
+	published := c.requireSuccess("backup", "status", "--json") + c.requireSuccess("backup", "list", store.url, "--json") +
+		c.requireSuccess("table", "list", "--json") + c.requireSuccess("status", "--json")
+	for _, process := range c.ListProcesses() {
+		published += string(process.ReadLog())
+	}
+	for _, object := range store.listObjects(t, "") {
+		content, err := store.bucket.ReadAll(t.Context(), object.Key)
+		testutil.RequireNoError(t, err)
+		published += string(content)
+	}
+	testutil.RequireValue(t, "the audit log has the call", strings.Contains(published, "SetBackupSchedule"), true)
+	for _, secret := range []string{plaintext, password, secretKey, string(key), hex.EncodeToString(key), base64.RawStdEncoding.EncodeToString(key)} {
+		testutil.RequireValue(t, fmt.Sprintf("a log, a status or an object has %q", secret), strings.Contains(published, secret), false)
+	}
+}
+
+func TestIncrementalBackupIsSmall(t *testing.T) {
+	t.Parallel()
+	store, c, items := openDirectory(t), startCluster(t, 1, 3, "--log-retention", "4MiB", "--memory", "64MiB"), make(itemSet, 2000)
+	items.changeItems(t, c.client, 1, 4096)
+	c.requireSuccess("table", "create", "other", "--partitions", "1")
+	full := c.createBackup(store.url)
+	for index, disturb := range []func(){
+		func() { c.Restart(c.ListNodes()...) },
+		// The writes to another table make the WAL release the changes.
+		func() { make(itemSet, 100).changeItems(t, c.newTableClient("other"), 1, 128<<10) },
+	} {
+		items.changeItems(t, c.client, 125+index, 4096)
+		items.changeItems(t, c.client, 490+index, 0)
+		disturb()
+		if incremental := c.createBackup(store.url); incremental.TransferredBytes*20 > full.TransferredBytes {
+			t.Fatalf("incremental backup %d has %d bytes, and the full one %d", index, incremental.TransferredBytes, full.TransferredBytes)
+		}
+		table := fmt.Sprint("restored-", index)
+		c.requireSuccess("backup", "restore", store.url, "--table", table)
+		items.requireItems(t, c.newTableClient(table))
+	}
+}
+
+func TestScheduleDeletesOnlyExpiredObjects(t *testing.T) {
+	t.Parallel()
+	store, c, items := openDirectory(t), startCluster(t, 1, 3, "--memory", "64MiB"), make(itemSet, 400)
+	items.changeItems(t, c.client, 1, 16<<10)
+	tableID, _, _ := strings.Cut(c.createBackup(store.url).BackupID, "-")
+	firstChunk := store.listObjects(t, "tables/"+tableID+"/0/")[0].Key
+	c.requireSuccess("backup", "schedule", store.url, "--every", "1s", "--keep", "2s")
+	c.Restart(c.FindPrimary(0))
+	c.WaitUntil(timeout, "a new base has replaced the first one", func() error {
+		items.changeItems(t, c.client, 2, 24<<10)
+		c.createBackup(store.url)
+		time.Sleep(time.Second)
+		if exists, err := store.bucket.Exists(t.Context(), firstChunk); err != nil || exists {
+			return errors.Join(err, fmt.Errorf("object %s exists", firstChunk))
+		}
+		return nil
+	})
+	c.requireSuccess("backup", "unschedule")
+	c.createBackup(store.url)
+	for _, summary := range store.listObjects(t, "backups/") {
+		if !strings.HasSuffix(summary.Key, ".tmp") {
+			c.requireSuccess("backup", "verify", store.url, "--backup", filepath.Base(summary.Key))
+		}
+	}
+	c.requireSuccess("backup", "restore", store.url, "--table", "restored")
+	items.requireItems(t, c.newTableClient("restored"))
+}
