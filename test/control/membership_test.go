@@ -107,3 +107,28 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 		t.Fatalf("the new cluster has %d nodes, expected 1", status.NodeCount)
 	}
 }
+
+func TestMistypedMemberChangesAreRefused(t *testing.T) {
+	cluster := startCluster(t, harness.Options{})
+	members := cluster.ListManagers()
+	requireRefusal := func(expected string, arguments ...string) {
+		t.Helper()
+		if _, err := cluster.RunCommand(t.Context(), append(arguments, "--timeout", "1m")...); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("%v returned %v, expected a refusal with %q", arguments, err, expected)
+		}
+	}
+	requireRefusal("no manager member answers", "manager", "add", members[0].HTTPAddress)
+	requireRefusal("has no member", "manager", "remove", members[0].HTTPAddress, "--yes")
+	waitForVoters(cluster, members)
+
+	added := cluster.AddProcesses(devcluster.RoleManager, 1)[0]
+	runCommand(t, cluster, "manager", "add", added.Address)
+	waitForVoters(cluster, cluster.ListManagers())
+	cluster.Kill(added)
+	cluster.WaitForStatus(harness.RecoveryTimeout, "the status names the dead member", func(status *keelsonv1.GetStatusResponse) bool {
+		return len(status.Warnings) == 1 && strings.Contains(status.Warnings[0], added.Address+": It is unreachable")
+	})
+	requireRefusal("reachable", "manager", "remove", members[0].Address, "--yes")
+	runCommand(t, cluster, "manager", "remove", added.Address, "--yes")
+	waitForVoters(cluster, members)
+}

@@ -196,6 +196,22 @@ func TestManifestKeepsMemberRunningWhileAnotherIsDown(t *testing.T) {
 	createTable(cluster, "after")
 }
 
+func TestManifestLetsAllServersExit(t *testing.T) {
+	cluster := startManifestCluster(t)
+	members := cluster.ListManagers()
+	sendTermination(t, members[0])()
+	createTable(cluster, "before")
+	waits := []func(){sendTermination(t, members[1])}
+	waitUntilStopIsBlocked(t, cluster, members[1])
+	for _, process := range append(cluster.ListNodes(), members[2]) {
+		waits = append(waits, sendTermination(t, process))
+		time.Sleep(200 * time.Millisecond)
+	}
+	for _, waitForExit := range waits {
+		waitForExit()
+	}
+}
+
 func TestEmptiedMemberIsReadyOnlyAsVoter(t *testing.T) {
 	cluster := startCluster(t, harness.Options{})
 	members := cluster.ListManagers()
@@ -208,4 +224,13 @@ func TestEmptiedMemberIsReadyOnlyAsVoter(t *testing.T) {
 		cluster.StartProcesses(next)
 		waitUntilReady(cluster, next)
 	}
+}
+
+func TestHangUpSignalStopsNoServer(t *testing.T) {
+	cluster := startCluster(t, harness.Options{})
+	for _, process := range cluster.ListProcesses() {
+		testutil.RequireNoError(t, process.Signal(syscall.SIGHUP))
+	}
+	createTable(cluster, "after")
+	cluster.CheckProcesses()
 }

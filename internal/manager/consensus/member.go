@@ -114,6 +114,9 @@ type Member struct {
 	creation                             creation
 	// proposedChangeTime limits the rate of membership proposals, which Raft drops while one is pending.
 	proposedChangeTime time.Duration
+	// nextProbeTime paces the status requests of AddMember.
+	nextProbeTime time.Duration
+	isStopping    bool
 	// warnings is the latest argument of SetWarnings.
 	warnings []string
 }

@@ -22,6 +22,15 @@ const (
 // ErrInProgress means that the caller repeats the call after the next event or tick.
 var ErrInProgress = errors.New("the operation is in progress")
 
+// NoAnswerError is an ErrInProgress that becomes a refusal if it lasts.
+type NoAnswerError struct{ address string }
+
+func (e NoAnswerError) Error() string {
+	return fmt.Sprintf("no manager member answers at %s; start it first, with that address in --advertise or --listen", e.address)
+}
+
+func (NoAnswerError) Unwrap() error { return ErrInProgress }
+
 // SlotStatus describes a member as the leader sees it.
 type SlotStatus struct {
 	Address                  string
@@ -45,13 +54,20 @@ func (m *Member) ListSlots() []SlotStatus {
 // ListAddresses returns the addresses of the members.
 func (m *Member) ListAddresses() []string { return listSlotAddresses(m.membership) }
 
-// AddMember permits the process at address to join. The quorum changes only after that process has caught up.
+// AddMember permits the process at address to join, once it has answered. The quorum changes only after that process has caught up.
 func (m *Member) AddMember(address string) error {
 	if findSlot(m.membership, address) != nil {
 		return nil
 	}
 	if len(m.membership.Slots) == maxSlotCount {
 		return fmt.Errorf("the manager already has the maximum of %d members", maxSlotCount)
+	}
+	if m.now >= m.ensurePeer(address).statusUntil {
+		if m.now >= m.nextProbeTime {
+			m.nextProbeTime = m.now + tickInterval
+			m.requestStatus(address)
+		}
+		return NoAnswerError{address}
 	}
 	m.proposeChange(raftpb.ConfChangeUpdateNode, 0, &wire.ManagerSlot{Address: address})
 	return ErrInProgress
@@ -65,7 +81,11 @@ func (m *Member) RemoveMember(address string) error {
 	}
 	voterCount := 0
 	reachableCount := 0
+	var unusable *wire.ManagerSlot
 	for _, other := range m.membership.Slots {
+		if !other.Voter || !m.isReachable(other) {
+			unusable = other
+		}
 		if other != slot && other.Voter {
 			voterCount++
 			if m.isReachable(other) {
@@ -75,6 +95,13 @@ func (m *Member) RemoveMember(address string) error {
 	}
 	if 2*reachableCount <= voterCount {
 		return fmt.Errorf("without member %s, only %d of %d voters are reachable, which is not a quorum", address, reachableCount, voterCount)
+	}
+	if unusable != nil && slot.Voter && m.isReachable(slot) && 2*(reachableCount-1) <= voterCount {
+		if m.now < m.ensurePeer(unusable.Address).contactUntil {
+			return fmt.Errorf("%w: member %s does not vote yet", ErrInProgress, unusable.Address)
+		}
+		return fmt.Errorf("member %s is unreachable, so without member %s the next failure would stop the manager; start or remove %[1]s first",
+			unusable.Address, address)
 	}
 	if slot.MemberId == m.id {
 		m.transferLeadership("the member is being removed", func(*peer, uint64) bool { return true })

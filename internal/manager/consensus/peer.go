@@ -263,7 +263,7 @@ func (m *Member) requestStatus(address string) {
 func (m *Member) sendStatus(request *wire.ConsensusMessage) {
 	message := m.newMessage()
 	message.Status = &wire.MemberStatus{
-		Request: request.StatusRequest, Membership: m.membership, HasLeader: m.hasLeader(),
+		Request: request.StatusRequest, Membership: m.membership, HasLeader: m.hasLeader(), Stopping: m.isStopping,
 		NodeCount: uint32(m.config.Application.CountNodes()), LostGroup: m.creation.lostGroup,
 	}
 	end := m.getLogEnd()

@@ -16,11 +16,13 @@ func (m *Member) CheckVoter() error {
 }
 
 // PollOtherVoters asks the other members for their status, and reports whether their recent answers show that the
-// group would keep its quorum without this member. A group without a leader, or with too few voters, has none to keep.
+// group would keep its quorum without this member. A group without a leader, or with too few voters, has none to keep, and
+// neither has one whose running voters are all stopping. From the first call on, this member counts as stopping.
 func (m *Member) PollOtherVoters(now time.Duration) (mayStop bool) {
 	m.now = now
+	m.isStopping = true
 	voterCount := 0
-	otherCount := 0
+	otherCount, stoppingCount := 0, 0
 	for _, slot := range m.membership.Slots {
 		if slot.Voter {
 			voterCount++
@@ -32,7 +34,11 @@ func (m *Member) PollOtherVoters(now time.Duration) (mayStop bool) {
 		other := m.ensurePeer(slot.Address)
 		if slot.Voter && other.memberID == slot.MemberId && now < other.statusUntil && other.status.HasLeader {
 			otherCount++
+			if other.status.Stopping {
+				stoppingCount++
+			}
 		}
 	}
-	return !m.hasLeader() || len(m.membership.Slots) < 3 || 2*otherCount > voterCount
+	areAllStopping := stoppingCount == otherCount && 2*(otherCount+1) > voterCount
+	return !m.hasLeader() || len(m.membership.Slots) < 3 || 2*otherCount > voterCount || areAllStopping
 }

@@ -41,7 +41,11 @@ func (l *Leader) recoverFromSurvivors(call *adminCall, p *partitionState, reques
 	// Neither do voters whose stores have all lost their data.
 	isStuck := (request.Source != "" || !hasConsistentAnswer(call.answers)) && p.health.isUnavailable() && p.task != nil && p.task.failureCount > 0
 	if p.hasQuorum(canVote) && !isStuck || len(p.voters) == 0 && !p.table.isDiscovered {
-		call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has not lost its quorum, so it recovers by itself", p.getName())
+		if request.OnlyIfNeeded {
+			call.respondWithResult(&keelsonv1.ForceRecoverResponse{Unneeded: true})
+		} else {
+			call.respondWithError(wire.Code_CODE_FAILED_PRECONDITION, "partition %s has not lost its quorum, so it recovers by itself", p.getName())
+		}
 		return
 	}
 	if request.Source == "" && l.isAwaiting(call.answers) {

@@ -25,7 +25,9 @@ type Config struct {
 	logger *slog.Logger
 	// isServer means that a reloaded certificate requires RoleNode.
 	isServer bool
-	current  atomic.Pointer[credentials]
+	// host, unless it is empty, is a name that a reloaded certificate must have.
+	host    string
+	current atomic.Pointer[credentials]
 
 	mutex       sync.Mutex
 	checkTime   time.Time
@@ -38,8 +40,9 @@ type Config struct {
 type credentials struct {
 	authorities *x509.CertPool
 	// certificates has at most one element.
-	certificates []tls.Certificate
-	tokens       tokenSet
+	certificates   []tls.Certificate
+	hasRefusedPair bool
+	tokens         tokenSet
 	// warnings describes the faults of the files, one sentence each.
 	warnings []string
 }
@@ -91,6 +94,26 @@ func LoadServer(files Files, insecure bool, logger *slog.Logger, listenAddresses
 	}
 	config.isServer = true
 	return config, nil
+}
+
+// RequireHost refuses the present certificate, and each later one, unless it names the host that other processes dial.
+// It must precede any other use of c.
+func (c *Config) RequireHost(host string) error {
+	if c == nil {
+		return nil
+	}
+	c.host = host
+	if err := c.current.Load().checkHost(host); err != nil {
+		return fmt.Errorf("certificate file %s does not name the advertised host: %w", c.files.CertFile, err)
+	}
+	return nil
+}
+
+func (c *credentials) checkHost(host string) error {
+	if host == "" {
+		return nil
+	}
+	return c.certificates[0].Leaf.VerifyHostname(host)
 }
 
 // IsLoopbackHost reports whether host is "localhost" or a loopback IP address.

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -70,6 +71,8 @@ func (c *Config) reloadFiles() {
 		} else {
 			c.logger.Info("credentials reloaded", "certificate_file", c.files.CertFile)
 		}
+	} else if current := c.current.Load(); current.hasRefusedPair {
+		c.current.Store(c.updateCredentials(current)) // Its validity may have begun.
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -83,18 +86,6 @@ func (c *Config) updateCredentials(previous *credentials) *credentials {
 	addWarning := func(consequence string, cause error) {
 		next.warnings = append(next.warnings, fmt.Sprintf("%s: %v.", consequence, cause))
 	}
-	if c.files.CertFile != "" {
-		// The pair is invalid between the replacement of the certificate and that of its key. It grants nothing to others.
-		pair, err := parseKeyPair(c.contents.certificate, c.contents.key)
-		if err == nil && c.isServer {
-			err = checkNodeRole(pair.Leaf)
-		}
-		if err != nil {
-			addWarning("The previous certificate stays in use", err)
-		} else {
-			next.certificates = []tls.Certificate{pair}
-		}
-	}
 	authorities, err := parseAuthorities(c.contents.authorities)
 	if len(authorities) == 0 {
 		// Without its own authority, the process would leave the cluster and could not even report the fault.
@@ -104,6 +95,19 @@ func (c *Config) updateCredentials(previous *credentials) *credentials {
 		addWarning("An authority is not trusted", err)
 	}
 	next.authorities = makePool(authorities)
+	if c.files.CertFile != "" {
+		// The pair is invalid between the replacement of the certificate and that of its key. It grants nothing to others.
+		pair, err := parseKeyPair(c.contents.certificate, c.contents.key)
+		renewed := &credentials{authorities: next.authorities, certificates: []tls.Certificate{pair}}
+		if err == nil && c.isServer && !pair.Leaf.Equal(previous.certificates[0].Leaf) {
+			err = cmp.Or(renewed.checkServerCertificate(), renewed.checkHost(c.host))
+		}
+		if next.hasRefusedPair = err != nil; next.hasRefusedPair {
+			addWarning("The previous certificate stays in use instead of that in "+c.files.CertFile, err)
+		} else {
+			next.certificates = renewed.certificates
+		}
+	}
 	if c.isServer {
 		// This is no error, because it must be possible to stop trusting an authority before its certificates are replaced.
 		if err := next.checkServerCertificate(); err != nil {

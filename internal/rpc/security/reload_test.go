@@ -104,6 +104,39 @@ func TestRewriteInProgressRevokesNothing(t *testing.T) {
 	})
 }
 
+func TestFaultyRenewalKeepsPreviousCertificate(t *testing.T) {
+	for expected, renew := range map[string]func(t *testing.T, directory string) Files{
+		"expired": func(_ *testing.T, directory string) Files {
+			return issueFiles(directory, "renewed", time.Second, "node")
+		},
+		// A certificate without its intermediate has the same error.
+		"unknown authority": func(t *testing.T, _ string) Files {
+			return issueFiles(createAuthority(t), "renewed", time.Hour, "node")
+		},
+		"not node.test": func(_ *testing.T, directory string) Files {
+			return requireValue(IssueCertificate(directory, CertificateRequest{
+				Name: "renewed", Grants: []Grant{{Role: RoleNode}}, Hosts: []string{"other.test"}, Validity: time.Hour,
+			}))
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			directory := createAuthority(t)
+			files, renewed := issueFiles(directory, "node", time.Hour, "node"), renew(t, directory)
+			server := requireValue(LoadServer(files, false, nil))
+			if server.RequireHost("other.test") == nil || server.RequireHost("node.test") != nil {
+				t.Fatal("RequireHost does not accept exactly the certificate's host")
+			}
+			writeText(t, files.CertFile, readText(renewed.CertFile))
+			writeText(t, files.KeyFile, readText(renewed.KeyFile))
+			time.Sleep(2 * reloadInterval)
+			_, serverName, err := connectPeers(server, requireValue(Load(issueFiles(directory, "client", time.Hour, "reader"), nil)), "")
+			if warnings := server.ListWarnings(); err != nil || serverName != "node" || len(warnings) != 1 || !strings.Contains(warnings[0], expected) {
+				t.Errorf("%s: the server is %q, the error %v and the warnings %q", expected, serverName, err, warnings)
+			}
+		})
+	}
+}
+
 func TestExpiringCertificateHasWarning(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server := requireValue(LoadServer(issueFiles(createAuthority(t), "node", 50*time.Hour, "node"), false, nil))

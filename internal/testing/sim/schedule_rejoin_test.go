@@ -39,7 +39,6 @@ func TestPrimaryWithUnacknowledgedWriteRejoinsAfterTheWait(t *testing.T) {
 
 func TestDelayedAttemptOfMemberChangeTakesNoEffect(t *testing.T) {
 	runScriptWith(t, 3, func(p *parameters) { p.managerCount = 3 }, func(s *script) {
-		// While its process is down, the added member does not vote.
 		changed := s.managers[2]
 		changed.stopProcess(false)
 		changed.eraseDisk()
@@ -65,6 +64,7 @@ func TestDelayedAttemptOfMemberChangeTakesNoEffect(t *testing.T) {
 		addition, removal := mustMarshal(&keelsonv1.AddManagerRequest{Address: address}), mustMarshal(&keelsonv1.RemoveManagerRequest{Address: address})
 		sendAttempt("AddManager", addition, 1)
 		sendAttempt("RemoveManager", removal, 2)
+		changed.restartAfter(0, false) // Only a running process can be added.
 		s.findLeader().restartAfter(time.Second, false)
 		s.runFor(2 * time.Second)
 		sendAttempt("AddManager", addition, 1)

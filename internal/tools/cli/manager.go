@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/spf13/cobra"
 
+	"github.com/dilworth-freight/keelson/client"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
@@ -63,6 +67,13 @@ func newManagerRemoveCommand(connection *connectionFlags) *cobra.Command {
 	command.RunE = connection.withSession(func(s *commandSession, arguments []string) error {
 		if err := confirm("This removes manager member " + arguments[0] + "."); err != nil {
 			return err
+		}
+		members, err := invokeMethod(s, s.admin.ListManagers, &keelsonv1.ListManagersRequest{})
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(members.Managers, func(member *keelsonv1.ManagerInfo) bool { return member.Address == arguments[0] }) {
+			return fmt.Errorf("%w: the manager has no member %q", client.ErrNotFound, arguments[0])
 		}
 		response, err := invokeMethod(s, s.admin.RemoveManager, &keelsonv1.RemoveManagerRequest{Address: arguments[0]})
 		if err != nil {

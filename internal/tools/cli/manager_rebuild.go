@@ -41,7 +41,7 @@ command and name those that are gone, or whose disk was replaced, in --missing.`
 		}
 		request.Generation = response.Generation
 		if *wait || len(request.MissingNodes) > 0 || request.AllowMinority || request.NodeCount > 0 {
-			progress := rebuildProgress{session: s, request: request, startTime: time.Now(), awaitsPartitions: *wait}
+			progress := rebuildProgress{session: s, request: request, startTime: time.Now(), waitsForNodes: *wait, awaitsPartitions: *wait}
 			if err := s.waitUntil(progress.checkRebuilt); err != nil {
 				return err
 			}
@@ -67,8 +67,8 @@ type rebuildProgress struct {
 	session   *commandSession
 	request   *keelsonv1.ContinueRebuildRequest
 	startTime time.Time
-	// awaitsPartitions is false for --wait=false, which only waits until the manager has accepted request.
-	awaitsPartitions bool
+	// These are false for --wait=false, which only waits until the manager has accepted request.
+	waitsForNodes, awaitsPartitions bool
 }
 
 func (r *rebuildProgress) checkRebuilt() (waitState, error) {
@@ -90,7 +90,7 @@ func (r *rebuildProgress) checkRebuilt() (waitState, error) {
 			return waitState{}, err
 		}
 		state.blockers = response.Blockers
-		if !r.awaitsPartitions && len(state.blockers) > 0 && time.Since(r.startTime) >= s.timeout {
+		if !r.waitsForNodes && len(state.blockers) > 0 && time.Since(r.startTime) >= s.timeout {
 			return waitState{}, fmt.Errorf("the rebuild has started, and still waits: %s", strings.Join(state.blockers, " "))
 		}
 	case status.PartitionsRebuilding > 0 && r.awaitsPartitions:

@@ -40,7 +40,8 @@ func (f *processFlags) startLogging(command *cobra.Command, json bool) (*slog.Lo
 		return nil, newUsageError("--log-level %q is not debug, info, warn or error", f.logLevel)
 	}
 	options := &slog.HandlerOptions{Level: level}
-	signal.Ignore(syscall.SIGPIPE)
+	// SIGHUP asks for a reload of the credentials, which happens every second anyway.
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	f.log = &logQueue{output: command.ErrOrStderr()}
 	logger := slog.New(slog.NewTextHandler(f.log, options))
 	if json || !isTerminal(command.ErrOrStderr()) {
@@ -102,6 +103,9 @@ func (f *serverFlags) prepareServer(command *cobra.Command, connection *connecti
 	credentials, err := security.LoadServer(files, f.insecure, logger, f.listenAddress, f.httpListenAddress)
 	if err == nil && hasWildcardHost(f.advertiseAddress) {
 		err = newUsageError("other processes cannot dial the wildcard address %s; set --advertise to this machine's HOST:PORT", f.advertiseAddress)
+	}
+	if host, _, _ := net.SplitHostPort(f.advertiseAddress); err == nil {
+		err = credentials.RequireHost(host)
 	}
 	return logger, credentials, err
 }

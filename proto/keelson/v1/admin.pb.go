@@ -2833,7 +2833,9 @@ type ForceRecoverRequest struct {
 	AllowEmpty bool `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
 	// If set, the partition restarts from this one copy: the ID of quarantined data, or the name of a surviving node.
 	// With quarantined data, the partition need not have lost its quorum.
-	Source        string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
+	Source string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
+	// A partition that recovers by itself gives a response with unneeded, instead of an error.
+	OnlyIfNeeded  bool `protobuf:"varint,6,opt,name=only_if_needed,json=onlyIfNeeded,proto3" json:"only_if_needed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2903,6 +2905,13 @@ func (x *ForceRecoverRequest) GetSource() string {
 	return ""
 }
 
+func (x *ForceRecoverRequest) GetOnlyIfNeeded() bool {
+	if x != nil {
+		return x.OnlyIfNeeded
+	}
+	return false
+}
+
 type ForceRecoverResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	SurvivingNodes []string               `protobuf:"bytes,1,rep,name=surviving_nodes,json=survivingNodes,proto3" json:"surviving_nodes,omitempty"`
@@ -2914,6 +2923,7 @@ type ForceRecoverResponse struct {
 	Started bool   `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
 	// The source is a quarantined store, whose node is still reading it. Repeat the call until started is set.
 	Importing     bool `protobuf:"varint,6,opt,name=importing,proto3" json:"importing,omitempty"`
+	Unneeded      bool `protobuf:"varint,7,opt,name=unneeded,proto3" json:"unneeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2986,6 +2996,13 @@ func (x *ForceRecoverResponse) GetStarted() bool {
 func (x *ForceRecoverResponse) GetImporting() bool {
 	if x != nil {
 		return x.Importing
+	}
+	return false
+}
+
+func (x *ForceRecoverResponse) GetUnneeded() bool {
+	if x != nil {
+		return x.Unneeded
 	}
 	return false
 }
@@ -4599,14 +4616,15 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x19DiscardLostRangesResponse\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\tR\x06ranges\x12\x1c\n" +
 	"\tdiscarded\x18\x02 \x01(\bR\tdiscarded\x12\x18\n" +
-	"\awarning\x18\x03 \x01(\tR\awarning\"\x9c\x01\n" +
+	"\awarning\x18\x03 \x01(\tR\awarning\"\xc2\x01\n" +
 	"\x13ForceRecoverRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x18\n" +
 	"\aconfirm\x18\x03 \x01(\bR\aconfirm\x12\x1f\n" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
 	"allowEmpty\x12\x16\n" +
-	"\x06source\x18\x05 \x01(\tR\x06source\"\xd9\x01\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\x12$\n" +
+	"\x0eonly_if_needed\x18\x06 \x01(\bR\fonlyIfNeeded\"\xf5\x01\n" +
 	"\x14ForceRecoverResponse\x12'\n" +
 	"\x0fsurviving_nodes\x18\x01 \x03(\tR\x0esurvivingNodes\x12'\n" +
 	"\x0fabandoned_nodes\x18\x02 \x03(\tR\x0eabandonedNodes\x12\x1d\n" +
@@ -4614,7 +4632,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\awarning\x18\x04 \x01(\tR\awarning\x12\x18\n" +
 	"\astarted\x18\x05 \x01(\bR\astarted\x12\x1c\n" +
-	"\timporting\x18\x06 \x01(\bR\timporting\"\x14\n" +
+	"\timporting\x18\x06 \x01(\bR\timporting\x12\x1a\n" +
+	"\bunneeded\x18\a \x01(\bR\bunneeded\"\x14\n" +
 	"\x12InitClusterRequest\"4\n" +
 	"\x13InitClusterResponse\x12\x1d\n" +
 	"\n" +

@@ -758,8 +758,10 @@ type MemberStatus struct {
 	// A member without a group: the cluster and the highest generation of the nodes that have contacted it.
 	LostGroup *Group `protobuf:"bytes,5,opt,name=lost_group,json=lostGroup,proto3" json:"lost_group,omitempty"`
 	// The last entry of the Raft log.
-	LastTerm      uint64 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,6,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The process waits only for its exit to cost no quorum.
+	Stopping      bool `protobuf:"varint,8,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +845,13 @@ func (x *MemberStatus) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *MemberStatus) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 var File_keelson_wire_v1_consensus_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
@@ -909,7 +918,7 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"E\n" +
 	"\rStatusRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\"\xb6\x02\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"\xd2\x02\n" +
 	"\fMemberStatus\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.keelson.wire.v1.StatusRequestR\arequest\x12;\n" +
 	"\n" +
@@ -923,7 +932,8 @@ const file_keelson_wire_v1_consensus_proto_rawDesc = "" +
 	"lost_group\x18\x05 \x01(\v2\x16.keelson.wire.v1.GroupR\tlostGroup\x12\x1b\n" +
 	"\tlast_term\x18\x06 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\a \x01(\x04R\tlastIndexB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"last_index\x18\a \x01(\x04R\tlastIndex\x12\x1a\n" +
+	"\bstopping\x18\b \x01(\bR\bstoppingB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_consensus_proto_rawDescOnce sync.Once

@@ -1,0 +1,209 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/dilworth-freight/keelson/client"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+const maxConcurrentRecoveries = 16
+
+// clusterRecovery is one run of "cluster recover". Each of its steps does nothing once it is done.
+type clusterRecovery struct {
+	*commandSession
+	lostNodes   []string
+	allowsEmpty bool
+}
+
+// partitionRecovery is the plan for one partition without a quorum.
+type partitionRecovery struct {
+	Table          string   `json:"table"`
+	Partition      uint32   `json:"partition"`
+	SurvivingNodes []string `json:"surviving_nodes"`
+	AbandonedNodes []string `json:"abandoned_nodes"`
+	LastIndex      uint64   `json:"last_index"`
+}
+
+func newClusterRecoverCommand(connection *connectionFlags) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Continue without machines that are permanently lost; this can lose acknowledged writes",
+		Long: `Continue without machines that are permanently lost. This rebuilds the manager if its state is lost, restarts each
+partition that has lost its quorum from its surviving replicas, and removes the lost nodes. It can be repeated.
+If most manager members are lost, first start the remaining ones with empty directories and only their addresses in --managers.`,
+		Example: "  keelson cluster recover --lost node-2,node-3 --dry-run\n  keelson cluster recover --lost node-2,node-3",
+		Args:    requireArguments,
+	}
+	r := &clusterRecovery{}
+	command.Flags().StringSliceVar(&r.lostNodes, "lost", nil, "names of the nodes whose disks are lost (required)")
+	command.Flags().BoolVar(&r.allowsEmpty, "allow-empty", false, "restart a partition empty if none of its replicas survives")
+	isDryRun := command.Flags().Bool("dry-run", false, "only show what the command would do")
+	cobra.CheckErr(command.MarkFlagRequired("lost"))
+	confirm := requireConfirmation(command)
+	command.RunE = connection.withSession(func(s *commandSession, _ []string) error {
+		r.commandSession = s
+		status, err := invokeMethod(s, s.admin.GetStatus, &keelsonv1.GetStatusRequest{})
+		if err != nil {
+			return fmt.Errorf("%w\nThe manager must answer; see `keelson cluster recover --help`", err)
+		}
+		needsRebuild := status.RebuildRequired || status.RebuildWaiting
+		var plan []partitionRecovery
+		if !needsRebuild {
+			if plan, err = r.planRecoveries(); err != nil {
+				return err
+			}
+		}
+		if *isDryRun {
+			return r.printPlan(r.describePlan(needsRebuild, plan), needsRebuild, plan)
+		}
+		if err := confirm(r.describePlan(needsRebuild, plan)); err != nil {
+			return err
+		}
+		if needsRebuild {
+			if plan, err = r.rebuildAndPlan(); err != nil {
+				return err
+			}
+		}
+		if err := r.executePlan(plan); err != nil {
+			return err
+		}
+		return r.printPlan(fmt.Sprintf("Recovered %d partitions. Add nodes to restore their redundancy.", len(plan)), needsRebuild, plan)
+	})
+	return command
+}
+
+func (r *clusterRecovery) describePlan(needsRebuild bool, plan []partitionRecovery) string {
+	steps := fmt.Sprintf("This restarts %d partitions from their surviving replicas", len(plan))
+	if needsRebuild {
+		steps = "This rebuilds the manager from the other nodes, which can miss a table, a drop or a forced recovery. " +
+			"It then restarts each partition without a quorum from its surviving replicas"
+	}
+	return fmt.Sprintf("%s, and removes %s. Acknowledged writes that reached no survivor are lost. The lost nodes must be stopped.",
+		steps, strings.Join(r.lostNodes, ", "))
+}
+
+func (r *clusterRecovery) printPlan(summary string, needsRebuild bool, plan []partitionRecovery) error {
+	if r.json {
+		return r.printJSON(map[string]any{"rebuilds_manager": needsRebuild, "partitions": append([]partitionRecovery{}, plan...)})
+	}
+	var rows [][]any
+	for index, p := range plan {
+		if index == 0 {
+			rows = append(rows, []any{"PARTITION", "SURVIVORS", "LAST INDEX", "ABANDONED"})
+		}
+		rows = append(rows, []any{
+			fmt.Sprintf("%s/%d", p.Table, p.Partition), strings.Join(p.SurvivingNodes, ","), p.LastIndex, strings.Join(p.AbandonedNodes, ","),
+		})
+	}
+	return errors.Join(r.printRows(rows), r.printLine("%s", summary))
+}
+
+func (r *clusterRecovery) rebuildAndPlan() ([]partitionRecovery, error) {
+	response, err := invokeMethod(r.commandSession, r.admin.RebuildManager, &keelsonv1.RebuildManagerRequest{})
+	if err != nil {
+		return nil, err
+	}
+	progress := rebuildProgress{session: r.commandSession, startTime: time.Now(), waitsForNodes: true, request: &keelsonv1.ContinueRebuildRequest{
+		Generation: response.Generation, MissingNodes: r.lostNodes, AllowMinority: true,
+	}}
+	if err := r.waitUntil(progress.checkRebuilt); err != nil {
+		return nil, err
+	}
+	return r.planRecoveries()
+}
+
+// listPartitions returns the partitions of all tables whose health is minHealth or worse.
+func (r *clusterRecovery) listPartitions(minHealth keelsonv1.PartitionHealth) (partitions []partitionRecovery, _ error) {
+	tables, err := invokeMethod(r.commandSession, r.admin.ListTables, &keelsonv1.ListTablesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	for _, table := range slices.DeleteFunc(tables.Tables, (*keelsonv1.TableInfo).GetDropping) {
+		partitionMap, err := invokeMethod(r.commandSession, r.admin.GetPartitionMap, &keelsonv1.GetPartitionMapRequest{Table: table.Name})
+		if err != nil {
+			return nil, err
+		}
+		for index, health := range partitionMap.Health {
+			if keelsonv1.PartitionHealth(health) >= minHealth {
+				partitions = append(partitions, partitionRecovery{Table: table.Name, Partition: uint32(index)})
+			}
+		}
+	}
+	return partitions, nil
+}
+
+// planRecoveries fails if any recovery would give up more than the lost nodes hold.
+func (r *clusterRecovery) planRecoveries() ([]partitionRecovery, error) {
+	plan, err := r.listPartitions(keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_QUORUM)
+	if err == nil {
+		plan, err = r.callForceRecover(plan, false)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range plan {
+		for _, name := range p.AbandonedNodes {
+			if !slices.Contains(r.lostNodes, name) {
+				return nil, fmt.Errorf("a recovery of partition %s/%d would abandon node %q, which is not in --lost; start that node or name it",
+					p.Table, p.Partition, name)
+			}
+		}
+		if len(p.SurvivingNodes) == 0 && !r.allowsEmpty {
+			return nil, fmt.Errorf("partition %s/%d has no surviving replica; restore its table from a backup, or add --allow-empty", p.Table, p.Partition)
+		}
+	}
+	return plan, nil
+}
+
+// callForceRecover fills in plan, and omits the partitions that recover by themselves.
+func (r *clusterRecovery) callForceRecover(plan []partitionRecovery, isConfirmed bool) ([]partitionRecovery, error) {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRecoveries)
+	for index := range plan {
+		group.Go(func() error {
+			p := &plan[index]
+			response, err := invokeMethod(r.commandSession, r.admin.ForceRecover, &keelsonv1.ForceRecoverRequest{
+				Table: p.Table, Partition: p.Partition, Confirm: isConfirmed, AllowEmpty: r.allowsEmpty, OnlyIfNeeded: true,
+			})
+			p.SurvivingNodes, p.AbandonedNodes, p.LastIndex = response.GetSurvivingNodes(), response.GetAbandonedNodes(), response.GetLastIndex()
+			if response.GetUnneeded() {
+				p.Table = ""
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(plan, func(p partitionRecovery) bool { return p.Table == "" }), err
+}
+
+func (r *clusterRecovery) executePlan(plan []partitionRecovery) error {
+	if _, err := r.callForceRecover(slices.Clone(plan), true); err != nil {
+		return err
+	}
+	nodes, err := invokeMethod(r.commandSession, r.admin.ListNodes, &keelsonv1.ListNodesRequest{})
+	if err != nil {
+		return err
+	}
+	for _, name := range r.lostNodes {
+		// A replacement may already run under the name.
+		if slices.ContainsFunc(nodes.Nodes, func(node *keelsonv1.NodeInfo) bool { return node.Name == name && node.State == "up" }) {
+			continue
+		}
+		_, err := invokeMethod(r.commandSession, r.admin.RemoveNode, &keelsonv1.RemoveNodeRequest{Node: name, Force: true})
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	return r.waitUntil(func() (waitState, error) {
+		pending, err := r.listPartitions(keelsonv1.PartitionHealth_PARTITION_HEALTH_NO_PRIMARY)
+		return waitState{done: len(pending) == 0, description: "Recovered partitions", doneCount: len(plan) - len(pending), totalCount: len(plan)}, err
+	})
+}
