@@ -15,14 +15,14 @@ import (
 )
 
 // A replica's missing ranges are the keys from its copy cursor on, and its damaged ranges. The fetcher gets them in
-// that order, one chunk at a time. An attempt asks each other voter in turn for the first missing key, and a source
-// answers with the rows from there on, from one snapshot and with its applied index (source.go).
+// that order, in chunks. An attempt asks each other voter in turn for the first missing key, and a source answers with
+// the rows from there on, from one snapshot and with its applied index (source.go). A copy reads ahead (readahead.go).
 //
 // The invariants:
 //  1. A range stops being missing in the store call that replaces its rows. The progress record holds the missing ranges,
 //     so a fetch resumes after any restart, from any source.
-//  2. No applied entry is lost. A chunk reflects at least the entries that were applied when its attempt began. A copy
-//     applies no further ones during the attempt (copy.go); a repair replays them on the chunk (repair.go).
+//  2. No applied entry is lost. A chunk reflects at least the entries up to its attempt's firstIndex. A copy applies no
+//     later ones while that attempt is the current one (copy.go); a repair replays them on the chunk (repair.go).
 //  3. No client sees an entry early. A repair holds a newer chunk until its index is applied. A copy installs it, and the
 //     replica is not consistent before it has applied that index.
 //  4. A chunk is installed only if its index belongs to this replica's history, and an extent only after all its
@@ -67,13 +67,19 @@ type rangeFetcher struct {
 	deadline time.Duration
 	// chunkBytes is the size of the next request.
 	chunkBytes int
-	attempt    *fetchAttempt
+	// pacedUntil is the earliest time of a copy's next request.
+	pacedUntil time.Duration
+	// attempt is the current one. readAhead holds those for the following ranges, in key order.
+	attempt   *fetchAttempt
+	readAhead []*fetchAttempt
 }
 
 // fetchAttempt is the search for one chunk.
 type fetchAttempt struct {
-	target keys.Range
-	isCopy bool
+	target              keys.Range
+	isCopy, isReadAhead bool
+	// successor is a read-ahead attempt that has not sent its request.
+	successor *fetchAttempt
 	// number is that of the configuration that listed the sources.
 	number uint64
 	// sources are yet to be asked, the current one first.
@@ -86,7 +92,7 @@ type fetchAttempt struct {
 	// requestID is 0 while no request is outstanding.
 	requestID   uint64
 	requestTime time.Duration
-	// firstIndex is the applied index at the start. mutations are those of later applied entries that touch target.
+	// firstIndex is at least the applied index at the start. mutations are those of later applied entries that touch target.
 	firstIndex id.Index
 	mutations  partition.Batch
 	// response holds a chunk until it is verified and can be installed.
@@ -129,7 +135,7 @@ func (f *rangeFetcher) endAttempt(delay time.Duration) {
 }
 
 func (f *rangeFetcher) releaseAttempt() {
-	f.attempt = nil
+	f.attempt, f.readAhead = nil, nil
 	queue := &f.replica.host.fetchers.largeQueue
 	if index := slices.Index(*queue, f); index >= 0 {
 		*queue = slices.Delete(*queue, index, index+1)
@@ -248,14 +254,25 @@ func (r *replica) listSources() (sources []address) {
 	return sources
 }
 
+// sendRequest continues the current attempt with its first source.
 func (f *rangeFetcher) sendRequest() {
-	r := f.replica
-	h := r.host
 	attempt := f.attempt
+	attempt.successor, f.readAhead = nil, nil
 	if len(attempt.sources) == 0 {
 		f.skipRange()
 		return
 	}
+	timeout := chunkTimeout
+	if !attempt.isCopy {
+		timeout = retry.DoubleDelay(minRepairTimeout, f.idlePassCount, maxRepairTimeout)
+	}
+	f.requestChunk(attempt)
+	f.delayRequest(timeout)
+}
+
+func (f *rangeFetcher) requestChunk(attempt *fetchAttempt) {
+	r := f.replica
+	h := r.host
 	h.nextRequestID++
 	attempt.requestID, attempt.requestTime = h.nextRequestID, h.now
 	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST, attempt.sources[0], 0)
@@ -263,13 +280,10 @@ func (f *rangeFetcher) sendRequest() {
 	message.Index = uint64(attempt.firstIndex)
 	// A TotalBytes of 1 spares the source an estimate.
 	message.Chunk = &wire.Chunk{StartKey: attempt.target.Start, EndKey: attempt.target.End, MaxBytes: uint32(f.chunkBytes), TotalBytes: 1}
-	timeout := retry.DoubleDelay(minRepairTimeout, f.idlePassCount, maxRepairTimeout)
 	if attempt.isCopy {
 		message.Chunk.TotalBytes, message.Chunk.AcceptsExtent = r.copy.totalBytes, h.acceptsExtents()
-		timeout = chunkTimeout
 	}
 	h.environment.Send(attempt.sources[0].Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, message)
-	f.delayRequest(timeout)
 }
 
 // handleDisconnect accepts a nil f.
@@ -288,6 +302,10 @@ func (f *rangeFetcher) skipSilentSource() {
 
 func (f *rangeFetcher) skipSource() {
 	attempt := f.attempt
+	if attempt.isReadAhead {
+		f.endAttempt(0)
+		return
+	}
 	attempt.sources = attempt.sources[1:]
 	attempt.refusalCount = 0
 	attempt.response = nil
@@ -314,18 +332,34 @@ func (f *rangeFetcher) skipRange() {
 	r.applyCommitted()
 }
 
-// isResponse reports whether message answers the outstanding request. f may be nil.
+// findAttempt returns the attempt whose outstanding request has requestID, or nil. f may be nil.
+func (f *rangeFetcher) findAttempt(requestID uint64) *fetchAttempt {
+	if requestID == 0 || f.getAttempt() == nil {
+		return nil
+	}
+	for _, attempt := range append([]*fetchAttempt{f.attempt}, f.readAhead...) {
+		if attempt.requestID == requestID {
+			return attempt
+		}
+	}
+	return nil
+}
+
+// isResponse reports whether message answers an outstanding request. f may be nil.
 func (f *rangeFetcher) isResponse(from address, message *wire.PeerMessage) bool {
-	attempt := f.getAttempt()
-	if attempt == nil || message.Round == 0 || message.Round != attempt.requestID || from != attempt.sources[0] {
+	if attempt := f.findAttempt(message.Round); attempt == nil || from != attempt.sources[0] {
 		return false
 	}
 	return message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK || message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REFUSED ||
-		message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING
+		message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_MISSING || message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED
 }
 
 func (f *rangeFetcher) handleResponse(message *wire.PeerMessage) {
-	attempt := f.attempt
+	attempt := f.findAttempt(message.Round)
+	if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED {
+		f.handleAnnouncement(attempt, message)
+		return
+	}
 	attempt.requestID = 0
 	chunk := message.Chunk
 	// Request IDs restart with the process, so a response can belong to a request of an earlier one.
@@ -333,7 +367,8 @@ func (f *rangeFetcher) handleResponse(message *wire.PeerMessage) {
 	switch {
 	case message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK && isAtTarget && id.Index(message.Index) >= attempt.firstIndex &&
 		(attempt.isCopy || len(chunk.Extent) == 0):
-		f.handleChunk(&wire.PeerMessage{Index: message.Index, IndexNumber: message.IndexNumber, Chunk: chunk})
+		f.handleChunk(attempt, &wire.PeerMessage{Index: message.Index, IndexNumber: message.IndexNumber, Chunk: chunk})
+	case f.discardReadAhead(attempt):
 	case message.Damaged && isAtTarget:
 		attempt.damagedCount++
 		if bytes.Compare(chunk.EndKey, attempt.unavailableEnd) < 0 {
@@ -351,10 +386,9 @@ func (f *rangeFetcher) handleResponse(message *wire.PeerMessage) {
 	}
 }
 
-func (f *rangeFetcher) handleChunk(response *wire.PeerMessage) {
+func (f *rangeFetcher) handleChunk(attempt *fetchAttempt, response *wire.PeerMessage) {
 	r := f.replica
 	h := r.host
-	attempt := f.attempt
 	attempt.response = response
 	attempt.isVerified = len(response.Chunk.Extent) == 0
 	delete(h.fetchers.silentUntil, attempt.sources[0].Node)
@@ -372,7 +406,7 @@ func (f *rangeFetcher) handleChunk(response *wire.PeerMessage) {
 		read:  func() { err = run.VerifyPortable(response.Chunk.Extent, keyRange) },
 		finish: func() {
 			switch {
-			case f.attempt != attempt || attempt.response != response || h.isStopped:
+			case f.attempt != attempt && !slices.Contains(f.readAhead, attempt) || attempt.response != response || h.isStopped:
 			case err != nil:
 				h.statistics.UnreadableMessages++
 				f.skipSilentSource()
@@ -408,7 +442,8 @@ func (f *rangeFetcher) maybeInstallChunk() {
 	delay := r.host.environment.ReserveCopyBandwidth(CopyReceived, measureChunk(chunk))
 	if attempt.isCopy {
 		f.resizeChunk(r.host.now - attempt.requestTime)
-		f.endAttempt(max(delay, min(time.Duration(chunk.DelayMicros)*time.Microsecond, maxSourceDelay)))
+		f.pacedUntil = r.host.now + max(delay, min(time.Duration(chunk.DelayMicros)*time.Microsecond, maxSourceDelay))
+		f.advanceAttempt(keyRange.End)
 		r.installCopy(keyRange, attempt.response)
 	} else {
 		f.cursor = keyRange.End

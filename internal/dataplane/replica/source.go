@@ -113,6 +113,7 @@ func (r *replica) loadChunk(to address, requestID uint64, chunk *wire.Chunk, key
 			response.Index = uint64(index)
 			response.IndexNumber = uint64(number)
 			response.Chunk = chunk
+			r.announceChunk(to, response)
 		}
 		r.sendChunk(to, response, encoder)
 	})

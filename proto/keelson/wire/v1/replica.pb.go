@@ -165,6 +165,8 @@ const (
 	PeerMessageType_PEER_MESSAGE_TYPE_DIGEST PeerMessageType = 15
 	// A quorum agreed on another digest than the receiver's.
 	PeerMessageType_PEER_MESSAGE_TYPE_DIVERGED PeerMessageType = 16
+	// From cluster version 3 on: the index and the end key of a CHUNK whose transfer begins.
+	PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED PeerMessageType = 30
 )
 
 // Enum value maps for PeerMessageType.
@@ -187,6 +189,7 @@ var (
 		14: "PEER_MESSAGE_TYPE_COMMIT_REQUEST",
 		15: "PEER_MESSAGE_TYPE_DIGEST",
 		16: "PEER_MESSAGE_TYPE_DIVERGED",
+		30: "PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED",
 	}
 	PeerMessageType_value = map[string]int32{
 		"PEER_MESSAGE_TYPE_UNSPECIFIED":     0,
@@ -206,6 +209,7 @@ var (
 		"PEER_MESSAGE_TYPE_COMMIT_REQUEST":  14,
 		"PEER_MESSAGE_TYPE_DIGEST":          15,
 		"PEER_MESSAGE_TYPE_DIVERGED":        16,
+		"PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED": 30,
 	}
 )
 
@@ -1724,7 +1728,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x17ENTRY_KIND_CONFIG_FINAL\x10\x02\x12\x14\n" +
 	"\x10ENTRY_KIND_SCRUB\x10\x03\x12\x13\n" +
 	"\x0fENTRY_KIND_HOLD\x10\x04\x12\x15\n" +
-	"\x11ENTRY_KIND_EXPIRY\x10\b*\xc5\x04\n" +
+	"\x11ENTRY_KIND_EXPIRY\x10\b*\xec\x04\n" +
 	"\x0fPeerMessageType\x12!\n" +
 	"\x1dPEER_MESSAGE_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_MESSAGE_TYPE_APPEND\x10\x01\x12%\n" +
@@ -1743,7 +1747,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x1fPEER_MESSAGE_TYPE_CHUNK_REFUSED\x10\r\x12$\n" +
 	" PEER_MESSAGE_TYPE_COMMIT_REQUEST\x10\x0e\x12\x1c\n" +
 	"\x18PEER_MESSAGE_TYPE_DIGEST\x10\x0f\x12\x1e\n" +
-	"\x1aPEER_MESSAGE_TYPE_DIVERGED\x10\x10B@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
+	"\x1aPEER_MESSAGE_TYPE_DIVERGED\x10\x10\x12%\n" +
+	"!PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED\x10\x1eB@Z>github.com/dilworth-freight/keelson/proto/keelson/wire/v1;wireb\x06proto3"
 
 var (
 	file_keelson_wire_v1_replica_proto_rawDescOnce sync.Once

@@ -1,0 +1,87 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// This file pipelines a copy. A source announces the end key of a chunk before the transfer, and the fetcher then requests
+// the following chunk in a read-ahead attempt. The source's read, the transfer and the verification therefore overlap.
+//
+// A read-ahead attempt becomes the current one when its predecessor has been installed up to its first key. It asks only
+// one source and decides nothing about damage: any failure discards it and its successors, and an ordinary attempt follows.
+
+// maxReadAheadCount bounds the attempts of a fetcher beyond the current one.
+const maxReadAheadCount = 2
+
+// announceChunk precedes the response that it describes.
+func (r *replica) announceChunk(to address, response *wire.PeerMessage) {
+	if chunk := response.Chunk; chunk.AcceptsExtent && !bytes.Equal(chunk.EndKey, r.keyRange.End) {
+		announcement := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_ANNOUNCED, to, 0)
+		announcement.Round, announcement.Index = response.Round, response.Index
+		announcement.Chunk = &wire.Chunk{EndKey: chunk.EndKey}
+		r.sendMessage(to, announcement)
+	}
+}
+
+// handleAnnouncement prepares the successor of attempt.
+func (f *rangeFetcher) handleAnnouncement(attempt *fetchAttempt, announcement *wire.PeerMessage) {
+	target := keys.Range{Start: announcement.Chunk.GetEndKey(), End: attempt.target.End}
+	if !attempt.isCopy || !attempt.target.Contains(target.Start) {
+		return
+	}
+	// The source has applied the announced index, so it refuses no request for that, and the replica's applied index
+	// advances with each chunk.
+	attempt.successor = &fetchAttempt{
+		target: target, isCopy: true, isReadAhead: true, sources: attempt.sources[:1],
+		firstIndex: max(attempt.firstIndex, id.Index(announcement.Index)),
+	}
+	f.maybeReadAhead()
+}
+
+// canReadAhead is false before the first chunk, which tests the source and sets the size of the next. It leaves the memory
+// to the other copies of the Host, if there are any: those overlap with this one.
+func (f *rangeFetcher) canReadAhead() bool {
+	h := f.replica.host
+	isAlone := !slices.ContainsFunc(h.fetchers.largeQueue, func(other *rangeFetcher) bool { return other != f })
+	return f.replica.copy.totalBytes != 0 && len(f.readAhead) < maxReadAheadCount && h.now >= f.pacedUntil &&
+		h.canStoreChunk() && isAlone && f.acquireMemory()
+}
+
+func (f *rangeFetcher) maybeReadAhead() {
+	last := f.attempt
+	if count := len(f.readAhead); count > 0 {
+		last = f.readAhead[count-1]
+	}
+	if last.successor != nil && f.canReadAhead() {
+		f.readAhead = append(f.readAhead, last.successor)
+		f.requestChunk(last.successor)
+		last.successor = nil
+	}
+}
+
+// discardReadAhead removes attempt and its successors. It returns false if attempt is not in f.readAhead.
+func (f *rangeFetcher) discardReadAhead(attempt *fetchAttempt) bool {
+	index := slices.Index(f.readAhead, attempt)
+	if index >= 0 {
+		f.readAhead = slices.Delete(f.readAhead, index, len(f.readAhead))
+	}
+	return index >= 0
+}
+
+// advanceAttempt ends the current attempt of a copy, whose chunk ends at endKey.
+func (f *rangeFetcher) advanceAttempt(endKey []byte) {
+	// An announcement can belong to a request of an earlier process, whose chunk had another end.
+	if len(f.readAhead) == 0 || !bytes.Equal(f.readAhead[0].target.Start, endKey) {
+		f.endAttempt(f.pacedUntil - f.replica.host.now)
+		return
+	}
+	f.attempt = f.readAhead[0]
+	f.readAhead = slices.Delete(f.readAhead, 0, 1)
+	f.delayRequest(chunkTimeout)
+	f.maybeReadAhead()
+}

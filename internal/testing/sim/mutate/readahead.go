@@ -1,0 +1,16 @@
+package main
+
+const readAheadPath = "dataplane/replica/readahead.go"
+
+var _ = registerMutants([]mutant{
+	{name: "no-read-ahead", test: "TestCopyReadsAheadUnderLoad", edits: []edit{{
+		readAheadPath, "last.successor != nil && ", "false && ",
+	}}},
+	{name: "apply-up-to-read-ahead", test: "TestCopyReadsAheadUnderLoad", edits: []edit{{
+		"dataplane/replica/replica.go", "limit = min(limit, attempt.firstIndex)",
+		"if !attempt.isReadAhead { limit = min(limit, attempt.firstIndex) }",
+	}}},
+	{name: "read-ahead-leaves-gap", test: "TestStaleAnnouncementLeavesNoGapInCopy", edits: []edit{{
+		readAheadPath, " || !bytes.Equal(f.readAhead[0].target.Start, endKey)", "",
+	}}},
+})
