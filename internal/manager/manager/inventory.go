@@ -129,6 +129,9 @@ func (l *Leader) handleInspection(p *partitionState, sender replicaMember, respo
 	if sender == p.learner && response.Type == wire.ResponseType_RESPONSE_TYPE_STATUS {
 		l.getTask(p).copy.applyResponse(l.now, response)
 	}
+	if p.repairPriority != 0 && response.Primary {
+		p.weightClass = computeWeightClass(response)
+	}
 	for _, call := range l.calls {
 		if call.inspected == p {
 			call.recordInspection(sender, response)

@@ -30,6 +30,8 @@ type partitionState struct {
 	isWaiting, isStallWaiting bool
 	// repairPriority is the partition's list in the repairQueue, or 0.
 	repairPriority uint8
+	// weightClass is that of the last inspection during which the partition was in the repairQueue.
+	weightClass uint8
 }
 
 // task is the volatile state of the work on one partition. A new Leader recovers it from the record and the

@@ -16,14 +16,17 @@ const (
 	// such copies are queued, a node takes briefCopyFactor times Options.CopiesPerNode.
 	briefCopyDuration = 500 * time.Millisecond
 	briefCopyFactor   = 8
-	repairListCount   = int(id.MaxInitialReplica) + 1
+	repairListCount   = (int(id.MaxInitialReplica) + 1) * weightClassCount
 )
 
 // repairQueue holds the partitions that wait for a learner. Those with the fewest live voters go first, and among them
 // the tables share the learners equally. A table of a few large partitions therefore never waits for one of many small ones.
+// Within a table, large and busy partitions go first (repair_weight.go).
 type repairQueue struct {
 	// tables have entries in their lists.
 	tables []*table
+	// unweighed holds the queued partitions whose primaries have not been asked for their weight.
+	unweighed []*partitionState
 	// isDue is true if a partition may have become repairable since the last pass.
 	isDue    bool
 	passTime time.Duration
@@ -33,7 +36,8 @@ type repairQueue struct {
 
 // tableRepairs is a table's part of the repairQueue.
 type tableRepairs struct {
-	// lists[i] holds the partitions with i live voters. An entry counts only if its repairPriority is i.
+	// lists is ordered by the count of live voters, and then by descending weight class. An entry of lists[i] counts only
+	// if its repairPriority is i.
 	lists        [repairListCount][]*partitionState
 	learnerCount int
 	// meanDuration is 0 until a copy has ended since the table was queued.
@@ -60,7 +64,7 @@ func (q *repairQueue) recordCompletion(now time.Duration, p *partitionState) {
 func (q *repairQueue) setPriority(p *partitionState, isQueued bool, liveCount int) {
 	priority := uint8(0)
 	if isQueued {
-		priority = uint8(min(max(liveCount, 1), repairListCount-1))
+		priority = uint8((min(max(liveCount, 1), int(id.MaxInitialReplica))+1)*weightClassCount-1) - p.weightClass
 	}
 	if repairs := &p.table.repairs; priority != p.repairPriority && isQueued {
 		if repairs.isEmpty() {
@@ -69,6 +73,9 @@ func (q *repairQueue) setPriority(p *partitionState, isQueued bool, liveCount in
 		}
 		repairs.lists[priority] = append(repairs.lists[priority], p)
 		q.isDue = true
+		if p.repairPriority == 0 {
+			q.unweighed = append(q.unweighed, p)
+		}
 	}
 	p.repairPriority = priority
 }
@@ -105,13 +112,16 @@ func (l *Leader) scheduleRepairs() {
 		copyLimit *= briefCopyFactor
 	}
 	slices.SortStableFunc(q.tables, func(a, b *table) int { return a.repairs.learnerCount - b.repairs.learnerCount })
-	for priority := range repairListCount {
+	for firstPriority := 0; firstPriority < repairListCount; firstPriority += weightClassCount {
 		for _, t := range q.tables {
-			l.scheduleList(t, priority, copyLimit)
+			for offset := range weightClassCount {
+				l.scheduleList(t, firstPriority+offset, copyLimit)
+			}
 		}
 	}
+	l.requestWeights()
 	q.tables = slices.DeleteFunc(q.tables, func(t *table) bool { return t.repairs.isEmpty() })
-	q.isDue = !l.rateController.hasCredit()
+	q.isDue = !l.rateController.hasCredit() || len(q.unweighed) > 0
 	q.passTime = l.now
 }
 
