@@ -10,7 +10,7 @@ import (
 
 // runCopyScript gives a partition so many chunks that a copy reads ahead.
 func runCopyScript(t *testing.T, steps func(s *script)) {
-	runScriptWith(t, 4, func(p *parameters) { p.chunkBytes, p.networkDelay = 16, 2*time.Millisecond }, func(s *script) {
+	runScriptWith(t, 4, func(p *parameters) { p.chunkBytes, p.networkDelay = 32, 2*time.Millisecond }, func(s *script) {
 		s.runWorkloadFor(time.Second)
 		steps(s)
 	})
@@ -36,7 +36,7 @@ func TestCopyReadsAheadUnderLoad(t *testing.T) {
 			}
 			return false
 		})
-		stopWorkload := s.startWorkload(time.Millisecond)
+		stopWorkload := s.startWorkload(3 * time.Millisecond)
 		s.replaceVoter(s.secondaries[0])
 		stopWorkload()
 		if !hasReadAhead {
