@@ -99,7 +99,10 @@ func (e *Engine) installChange(change *engine.Change, written writtenChange) {
 	for _, keyRange := range change.Deleted {
 		deleted = deleted.Add(keyRange)
 	}
-	e.statistics.committedBytes.Add(int64(change.ByteCount))
+	// A chunk joins the base run, so it must not raise the rate of merges.
+	if !change.IsChunk {
+		e.statistics.committedBytes.Add(int64(change.ByteCount))
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	p := e.getPartitionLocked(change.Partition)
