@@ -22,11 +22,13 @@ import (
 
 // A large store neither reopens files for its reads, nor needs space to start.
 func TestStoreWithManyFilesStartsOnFullDiskAndKeepsThemOpen(t *testing.T) {
-	const fileCount, hugeValueBytes = 200, 16 << 10
+	const hugeValueBytes = 16 << 10
+	fileCount := *scaleFileCount
 	f := newItemFixture(t, Tuning{MaxFileBytes: 4096, MinOwnFileBytes: 1}, fileCount, func(int) int { return hugeValueBytes })
 	if paths := f.disk.listDataPaths(); len(paths) < fileCount/2 {
 		t.Fatalf("the store has %d files, expected at least %d", len(paths), fileCount/2)
 	}
+	t.Logf("the store has %d files", len(f.disk.listDataPaths()))
 	f.options.MaxOpenFiles, f.disk.Full = 0, true
 	removeFile(f.fixture, filepath.Join(testDirectory, manifestNames[1]), 0)
 	f.allowsDamage = true
@@ -44,6 +46,7 @@ var (
 	scaleRowsPerKey     = flag.Int("scale.rows", 20, "rows of 200 bytes in each partition key")
 	scalePartitionCount = flag.Int("scale.partitions", 64, "partitions")
 	scaleExtentBytes    = flag.Int64("scale.extent", 0, "Tuning.MaxExtentBytes; a small one gives the metadata of a larger store")
+	scaleFileCount      = flag.Int("scale.files", 200, "files of TestStoreWithManyFilesStartsOnFullDiskAndKeepsThemOpen")
 	scaleFileBytes      = flag.Int64("scale.file", 0, "Tuning.MaxFileBytes")
 )
 
