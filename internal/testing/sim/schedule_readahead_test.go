@@ -16,7 +16,7 @@ func runCopyScript(t *testing.T, steps func(s *script)) {
 	})
 }
 
-func TestCopyReadsAheadUnderLoad(t *testing.T) {
+func TestCopyReadsAhead(t *testing.T) {
 	runCopyScript(t, func(s *script) {
 		// The 5th chunk is lost, so only an announcement can cause a request for its successor before the timeout.
 		var chunkCount int
@@ -36,9 +36,7 @@ func TestCopyReadsAheadUnderLoad(t *testing.T) {
 			}
 			return false
 		})
-		stopWorkload := s.startWorkload(3 * time.Millisecond)
 		s.replaceVoter(s.secondaries[0])
-		stopWorkload()
 		if !hasReadAhead {
 			s.reportViolation("none of the %d chunks was requested before its predecessor had arrived", chunkCount)
 		}

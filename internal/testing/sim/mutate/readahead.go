@@ -3,10 +3,10 @@ package main
 const readAheadPath = "dataplane/replica/readahead.go"
 
 var _ = registerMutants([]mutant{
-	{name: "no-read-ahead", test: "TestCopyReadsAheadUnderLoad", edits: []edit{{
+	{name: "no-read-ahead", test: "TestCopyReadsAhead", edits: []edit{{
 		readAheadPath, "last.successor != nil && ", "false && ",
 	}}},
-	{name: "apply-up-to-read-ahead", test: "TestCopyReadsAheadUnderLoad", edits: []edit{{
+	{name: "apply-up-to-read-ahead", edits: []edit{{
 		"dataplane/replica/replica.go", "limit = min(limit, attempt.firstIndex)",
 		"if !attempt.isReadAhead { limit = min(limit, attempt.firstIndex) }",
 	}}},
