@@ -18,7 +18,8 @@ const (
 	ErrConditionFailed Code = "failed_precondition"
 	ErrInvalidArgument Code = "invalid_argument"
 	ErrNotFound        Code = "not_found"
-	ErrAlreadyExists   Code = "already_exists"
+	// ErrAlreadyExists has one exception, with Error.OutcomeUnknown set: a request ID was applied, and Purge has erased its reply.
+	ErrAlreadyExists Code = "already_exists"
 	// ErrResourceExhausted means a full disk, a full inbox or a lasting overload.
 	ErrResourceExhausted Code = "resource_exhausted"
 	ErrPermissionDenied  Code = "permission_denied"
@@ -60,7 +61,7 @@ type Error struct {
 }
 
 func (e *Error) Error() string {
-	if e.OutcomeUnknown {
+	if e.OutcomeUnknown && e.Code != ErrAlreadyExists {
 		return string(e.Code) + " (outcome unknown): " + e.Message
 	}
 	return string(e.Code) + ": " + e.Message

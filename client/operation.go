@@ -251,7 +251,8 @@ func (o *operation) handleFailure(target *peer) (finished bool, _ error) {
 	}
 	switch action {
 	case retry.Finish:
-		return true, &Error{Code: codesByWireCode[o.response.Code], Message: o.response.Message}
+		isReplyErased := o.response.Code == wire.Code_CODE_ALREADY_EXISTS && o.request.GetCallerRequestID() != ""
+		return true, &Error{Code: codesByWireCode[o.response.Code], Message: o.response.Message, OutcomeUnknown: isReplyErased}
 	case retry.FinishUnknown:
 		return true, o.makeError(ErrUnavailable, o.lastFailure.Error())
 	case retry.Relocate:

@@ -17,7 +17,8 @@ import (
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// A dead letter is an acknowledged message that no handler will receive. Only an operator deletes one.
+// A dead letter is an acknowledged message that no handler will receive. Only an operator or the table's retention
+// deletes one.
 //
 // An inbox can hold 10 GB, which no log entry can copy. When a workflow ends, its inbox records and delayed messages
 // therefore stay under their keys, and the control record moves the start of the live keys past them. A single message

@@ -207,8 +207,6 @@ func (s *Service) removeFirstMessage(workflow *instance, batch *partition.Batch,
 	next.inboxHead++
 }
 
-// discardInbox may use a range deletion, which reads do not see until it commits, because the control record alone
-// decides which messages exist.
 func (s *Service) discardInbox(workflow *instance, batch *partition.Batch, next *control) {
 	s.stats.DiscardedMessages += next.inboxTail - next.inboxHead
 	if next.inboxTail-next.inboxHead > maxInboxPointDeletes {

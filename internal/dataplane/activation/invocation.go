@@ -45,6 +45,8 @@ func (s *Service) handleInvocation(primary *primaryState, request *wire.Request,
 				return s.deleteDeadLetters(workflow, batch, decoded.DeadLetterIds)
 			})
 		})
+	case MethodPurge:
+		return invokeHandler(body, func(decoded *keelsonv1.PurgeRequest) error { return s.handlePurge(primary, request, decoded, respond) })
 	default:
 		return fmt.Errorf("workflow method %.64q is unknown", method)
 	}

@@ -38,7 +38,7 @@ const (
 const (
 	// kindSchedule + queue + due time + subject has no value. See schedule.go.
 	kindSchedule keys.Kind = 'd'
-	// kindListing + type + ID holds the status, as one byte.
+	// kindListing + type + ID holds the status, as one byte, and may hold the time of the end. See retention.go.
 	kindListing keys.Kind = 'l'
 	// kindNumberLimit holds the first activation counter that no primary has reserved.
 	kindNumberLimit keys.Kind = 'a'
@@ -263,8 +263,8 @@ func (s *Service) saveControl(workflow *instance, batch *partition.Batch, next c
 	}
 	if !next.isStored() && previous.isStored() {
 		batch.Delete(makeListingKey(primary, workflow.key))
-	} else if next.isStored() && (!previous.isStored() || next.status != previous.status) {
-		batch.Put(makeListingKey(primary, workflow.key), []byte{byte(next.status)})
+	} else if next.isStored() && (!previous.isStored() || next.status != previous.status || next.deadLetterCount > previous.deadLetterCount) {
+		s.putListing(primary, batch, workflow.key, next)
 	}
 	next.hasState = false
 	previous.hasState = false

@@ -158,6 +158,11 @@ func (s *Service) loadQueueSlice(primary *primaryState, start []byte, queueCount
 			s.startReindex(primary)
 			return
 		}
+		if poolKind(first[len(prefix)]) == erasurePoolKind {
+			s.startErasure(primary)
+			start = keys.MakePrefixEnd(makeErasurePrefix(primary))
+			continue
+		}
 		name, _ := splitName(first[len(prefix)+1:])
 		key := poolKey{poolKind(first[len(prefix)]), name}
 		s.rewindQueue(primary, key, false, first)

@@ -163,6 +163,8 @@ type primaryState struct {
 	uncommittedBytes int
 	// isReindexing is true while the scan of reindex.go runs.
 	isReindexing bool
+	erasure      erasureState
+	retention    retentionState
 }
 
 // NewService returns a Service without primaries or workers.
@@ -203,6 +205,7 @@ func (s *Service) StartPrimary(primary partition.Primary) {
 		return
 	}
 	s.loadQueues(state, keys.AppendPartitionPrefix(nil, primary.GetRange(), kindSchedule))
+	s.startRetention(state)
 }
 
 // StopPrimary implements partition.Observer. It fences every activation of the partition.
@@ -225,6 +228,7 @@ func (s *Service) StopPrimary(primary partition.Primary) {
 	for pending := range state.outboxList.iterateValues() {
 		s.unloadOutbox(pending)
 	}
+	state.erasure.takeWaiters()(false)
 	s.stats.UndeliveredEffects -= state.effectCount
 	s.requestSweep()
 }

@@ -55,7 +55,7 @@ type Completion func(succeeded bool)
 
 // Primary is one term of service of a replica, under one configuration number.
 //
-// Its Reader sees applied state plus uncommitted puts and deletes (but not uncommitted range deletions). Nothing
+// Its Reader sees applied state plus uncommitted mutations. Nothing
 // that depends on such a read may leave the process before a later Propose or Barrier has succeeded.
 type Primary interface {
 	Reader

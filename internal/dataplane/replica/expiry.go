@@ -44,7 +44,7 @@ func (p *Primary) ProposeExpiry(expiryTime id.Time) {
 // ExpireItems deletes the items of a partition whose time has come, if the Host has its primary.
 func (h *Host) ExpireItems(partitionID id.Partition) {
 	p, _ := h.FindPrimary(partitionID)
-	if p == nil {
+	if p == nil || p.GetTable().GetSettings().GetRestoring() {
 		return
 	}
 	code, _ := p.CheckDeleteCapacity()

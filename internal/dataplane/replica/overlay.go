@@ -13,6 +13,8 @@ import (
 // reads, so that blind writes do not pay for it.
 type overlay struct {
 	rows map[string]overlayRow
+	// ranges holds the range deletions, which hide applied rows, in the order of their entries.
+	ranges []overlayRow
 	// lastIndex is the last entry that has been added.
 	lastIndex id.Index
 }
@@ -37,14 +39,33 @@ func (p *Primary) updateOverlay() {
 		for mutation := range partition.Batch(entry.Payload).IterateMutations() {
 			if mutation.Operation != partition.OperationDeleteRange {
 				o.rows[string(mutation.Key)] = overlayRow{mutation, o.lastIndex}
+			} else {
+				o.addRange(mutation)
 			}
 		}
 	}
 }
 
+func (o *overlay) addRange(deletion partition.Mutation) {
+	o.ranges = append(o.ranges, overlayRow{deletion, o.lastIndex})
+	for key, row := range o.rows {
+		if deletion.GetRange().Contains(row.Key) {
+			row.Operation, row.Value = partition.OperationDelete, nil
+			o.rows[key] = row
+		}
+	}
+}
+
+func (o *overlay) hidesAppliedRow(key []byte) bool {
+	return slices.ContainsFunc(o.ranges, func(deletion overlayRow) bool { return deletion.GetRange().Contains(key) })
+}
+
 // removeEntry forgets the rows of an entry that has been applied.
 func (o *overlay) removeEntry(entry *wire.Entry) {
 	index := id.Index(entry.Index)
+	if len(o.ranges) > 0 {
+		o.ranges = slices.DeleteFunc(o.ranges, func(deletion overlayRow) bool { return deletion.index <= index })
+	}
 	switch {
 	case index == o.lastIndex:
 		clear(o.rows)
@@ -70,7 +91,11 @@ func (p *Primary) TryGet(key []byte, summarize partition.Summarizer) (value []by
 	if row, found := p.overlay.rows[string(key)]; found {
 		return row.Value, row.Operation == partition.OperationPut, true
 	}
-	return p.loader.TryGet(key, summarize)
+	value, found, isLoaded = p.loader.TryGet(key, summarize)
+	if found && p.overlay.hidesAppliedRow(key) {
+		return nil, false, isLoaded
+	}
+	return value, found, isLoaded
 }
 
 // TryScan implements partition.Reader over applied and unapplied entries. Its cost grows with the unapplied keys.
@@ -100,7 +125,7 @@ func (p *Primary) TryScan(query partition.Query, visit func(key, value []byte) b
 		}
 		if isActive && len(rows) > 0 && bytes.Equal(rows[0].Key, key) {
 			visitNextRow()
-		} else if isActive {
+		} else if isActive && !p.overlay.hidesAppliedRow(key) {
 			isActive = visit(key, value)
 		}
 		return isActive

@@ -139,6 +139,7 @@ func (l *Leader) handleAcceptTime(call *adminCall, _ *keelsonv1.AcceptTimeReques
 func (l *Leader) describeClocks(status *keelsonv1.GetStatusResponse) {
 	reading := l.clock.EncodeReading(l.now)
 	status.ClusterTime = reading.GetTime()
+	status.UnsettledClockStepSeconds = convertTime(id.Time(reading.GetUnsettledStep())).Seconds()
 	if step := convertTime(l.clock.GetPendingStep()); step != 0 {
 		status.PendingClockStepSeconds = step.Seconds()
 		direction := "ahead of"

@@ -1,6 +1,8 @@
 package manager
 
 import (
+	"errors"
+
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -66,7 +68,9 @@ func (c *adminCall) acceptSettings(settings *keelsonv1.TableSettings, version id
 			"table settings need cluster version 3, but it is %d; run `keelson cluster finalize-upgrade`", version)
 		return false
 	}
-	if err := kv.ValidateTTL("default_ttl", settings.GetDefaultTtl()); err != nil {
+	if err := errors.Join(
+		kv.ValidateTTL("default_ttl", settings.GetDefaultTtl()), kv.ValidateTTL("workflow_retention", settings.GetWorkflowRetention()),
+	); err != nil {
 		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT, "%v", err)
 		return false
 	}

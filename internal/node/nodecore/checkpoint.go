@@ -122,6 +122,7 @@ func (c checkpoint) truncateLogs() error {
 	limits := c.node.config.Limits
 	// Recent entries stay for a learner whose new primary has not been told of it yet.
 	oldPosition := c.start - min(c.start, limits.CheckpointBytes/8)
+	oldPosition = max(oldPosition, min(id.Position(n.eraser.releasedPosition.Load()), c.start))
 	limitPosition := c.start - min(c.start, limits.RetentionBytes)
 	flushEnd := n.log.GetEnd()
 	rewriters := make([]*replica.LogRewriter, len(n.shards))

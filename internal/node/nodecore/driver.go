@@ -114,6 +114,7 @@ type Log interface {
 	NewReader() *wal.Reader
 	Release(before id.Position) error
 	RemoveSpares() error
+	RetireSegments() (id.Position, error)
 	GetFirst() id.Position
 	GetDurable() id.Position
 	GetEnd() id.Position
@@ -128,6 +129,8 @@ type Database interface {
 	// RebalanceMemory adapts the caches to the data, and returns its size on disk.
 	RebalanceMemory() (diskBytes uint64)
 	ListExpiringPartitions(expiryTime id.Time) []id.Partition
+	EraseFiles()
+	GetErasureStatus() partition.ErasureStatus
 	// MeasureQuarantine and DeleteQuarantine concern the files that damage has set aside. They do not block.
 	MeasureQuarantine() (sizeBytes uint64, exists bool)
 	DeleteQuarantine()

@@ -1,6 +1,8 @@
 package nodecore
 
 import (
+	"time"
+
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
@@ -23,6 +25,8 @@ type Limits struct {
 	CopyBytesPerSecond int64
 	// ScrubBytesPerSecond limits the rows that this node's primaries have compared. 0 selects one pass in scrubPeriod.
 	ScrubBytesPerSecond int64
+	// ErasureDelay, which is positive, is the time for which deletions gather before their bytes are erased.
+	ErasureDelay time.Duration
 }
 
 // ComputeLimits returns the limits of a server.

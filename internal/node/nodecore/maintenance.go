@@ -22,6 +22,7 @@ const (
 func (n *Node) startMaintenance() {
 	n.driver.ScheduleTask(QueueMaintenance, maintenanceInterval, n.measureStore)
 	n.driver.ScheduleTask(QueueCleanup, maintenanceInterval, n.freeSpace)
+	n.startErasure()
 	n.scheduleScrub(0, min(maintenanceInterval, n.getScrubInterval()))
 }
 

@@ -65,6 +65,7 @@ type Node struct {
 	commit        groupCommit
 	space         spaceState
 	checkpoints   checkpointer
+	eraser        eraser
 	damage        damageTracker
 	rollbackGuard rollbackGuard
 	control       controlState

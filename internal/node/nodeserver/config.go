@@ -65,6 +65,8 @@ type Config struct {
 	CopyBytesPerSecond int64
 	// ScrubBytesPerSecond limits the rows that this node's primaries have compared. 0 selects one pass in 14 days.
 	ScrubBytesPerSecond int64
+	// ErasureDelay is the time after a purge at which the node rewrites the files that hold its bytes.
+	ErasureDelay time.Duration
 	// LogRetentionBytes is the size of the WAL up to which entries are kept for replicas that are down. At most a
 	// quarter of the disk is used.
 	LogRetentionBytes int64
@@ -91,6 +93,8 @@ func (c *Config) validateFields() error {
 		return fmt.Errorf("the log retention is %d bytes; the minimum is %d bytes", c.LogRetentionBytes, minLogRetentionBytes)
 	case c.CopyBytesPerSecond < 0:
 		return fmt.Errorf("the copy rate is %d bytes per second; it must not be negative", c.CopyBytesPerSecond)
+	case c.ErasureDelay < time.Second:
+		return fmt.Errorf("the erasure delay is %v; the minimum is 1s", c.ErasureDelay)
 	case c.ScrubBytesPerSecond < 0:
 		return fmt.Errorf("the scrub rate is %d bytes per second; it must not be negative", c.ScrubBytesPerSecond)
 	default:

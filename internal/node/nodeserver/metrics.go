@@ -34,6 +34,7 @@ func newMetrics(n *node) *metrics {
 	}
 	addGauge("keelson_disk_full", "1 if the node refuses writes for lack of space.", func() float64 { return countTrue(n.core.IsDiskFull()) })
 	addGauge("keelson_disk_stalled", "1 if a disk operation has run for over a second.", func() float64 { return countTrue(n.core.IsDiskStalled()) })
+	addGauge("keelson_erasure_pending", "1 if the files may still hold bytes of a purged key.", func() float64 { return countTrue(n.core.IsErasurePending()) })
 	addGauge("keelson_wal_bytes", "Size of the retained WAL.", func() float64 { return float64(n.core.GetLogBytes()) })
 	addCounter("keelson_wal_written_bytes_total", "Bytes written to the WAL, padding included.",
 		func() float64 { return float64(n.log.CountWrittenBytes()) })

@@ -30,8 +30,8 @@ import (
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
-	"github.com/dilworth-freight/keelson/internal/storage/aio"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
+	"github.com/dilworth-freight/keelson/internal/storage/aio"
 	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
@@ -143,6 +143,7 @@ func (n *node) recoverCore() error {
 	}
 	limits := nodecore.ComputeLimits(n.id, n.getShardCount(), uint64(n.config.MemoryBytes), directory.retentionBytes, n.config.CopyBytesPerSecond)
 	limits.ScrubBytesPerSecond = n.config.ScrubBytesPerSecond
+	limits.ErasureDelay = n.config.ErasureDelay
 	n.core = nodecore.New(nodecore.Config{
 		Identity: agent.Identity{
 			Name: n.config.Name, Rack: n.config.Rack, Address: n.config.Address, HTTPAddress: n.config.HTTPAddress,

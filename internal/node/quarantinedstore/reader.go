@@ -33,6 +33,8 @@ type Reader struct {
 	deletedRanges keys.RangeSet
 	rows          map[string][]byte
 	sortedKeys    []string
+	// horizon is that of those entries.
+	horizon partition.Horizon
 }
 
 // NewReader reads the partition's log. It fails unless the store has a complete replica of the partition.
@@ -81,6 +83,13 @@ func (r *Reader) applyEntry(entry *wire.Entry) error {
 		return fmt.Errorf("unknown entry kind %d", entry.Kind)
 	}
 	advanceBase(r.base, entry)
+	if entry.Kind == wire.EntryKind_ENTRY_KIND_EXPIRY {
+		if err := partition.ValidateExpiryEntry(entry.Payload); err != nil {
+			return err
+		}
+		bound, _ := partition.DecodeItem(entry.Payload)
+		r.horizon = r.horizon.AddBound(bound)
+	}
 	if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
 		return nil
 	}
@@ -111,7 +120,7 @@ func (r *Reader) IsDone() bool { return r.unread.IsEmpty() }
 
 // ReadChunk returns the next range and its rows. The chunk ends with the row that reaches maxBytes.
 func (r *Reader) ReadChunk(maxBytes int) (keys.Range, partition.Batch, error) {
-	chunk := chunkBuilder{keyRange: r.unread, maxBytes: maxBytes}
+	chunk := chunkBuilder{keyRange: r.unread, maxBytes: maxBytes, horizon: r.horizon}
 	err := r.data.ScanRows(r.partition, r.unread, func(key, value []byte) bool {
 		_, isOverwritten := r.rows[string(key)]
 		return r.addLoggedRows(&chunk, key) && (isOverwritten || r.deletedRanges.Contains(key) || chunk.addRow(key, value))
@@ -138,6 +147,7 @@ type chunkBuilder struct {
 	keyRange keys.Range
 	batch    partition.Batch
 	maxBytes int
+	horizon  partition.Horizon
 }
 
 // addRow ends the chunk before key, and returns false, if the chunk is full.
@@ -146,6 +156,8 @@ func (c *chunkBuilder) addRow(key, value []byte) bool {
 		c.keyRange.End = bytes.Clone(key)
 		return false
 	}
-	c.batch.Put(key, value)
+	if !c.horizon.CoversRow(key, value) {
+		c.batch.Put(key, value)
+	}
 	return true
 }

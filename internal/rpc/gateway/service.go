@@ -164,6 +164,10 @@ func (g *gateway) Write(ctx context.Context, request *keelsonv1.WriteRequest) (*
 	return ensureMessage(response.GetWrite()), err
 }
 
+func (g *gateway) Purge(ctx context.Context, request *keelsonv1.PurgeRequest) (*keelsonv1.PurgeResponse, error) {
+	return executeCall(ctx, g, authorizeWorkflowMethod(ctx, "Purge", request.Table), request, (*client.Client).Purge)
+}
+
 func (g *gateway) Call(ctx context.Context, request *keelsonv1.CallRequest) (*keelsonv1.CallResponse, error) {
 	response, err := g.forwardRequest(ctx, &wire.Request{Call: request, ReadOnly: request.RequestId == ""})
 	return ensureMessage(response.GetCall()), err

@@ -179,6 +179,7 @@ func (i *Identity) AuthorizeRequest(request *wire.Request, table string) error {
 // workflowMethodRoles lists the public methods of wire.Request.Workflow. Any other method requires RoleNode.
 var workflowMethodRoles = map[string]Role{
 	"Describe": RoleReader, "List": RoleReader, "Retry": RoleWriter, "Cancel": RoleWriter, "DeleteDeadLetters": RoleWriter,
+	"Purge": RoleWriter,
 }
 
 // AuthorizeAdmin checks a method of AdminService. Read-only methods require RoleReader on all tables, unless they

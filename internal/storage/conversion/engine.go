@@ -286,6 +286,19 @@ func (e *Engine) ListExpiringPartitions(expiryTime id.Time) (partitionIDs []id.P
 	return partitionIDs
 }
 
+// EraseFiles implements engine.Engine.
+func (e *Engine) EraseFiles() { e.visitEngines(engine.Engine.EraseFiles) }
+
+// GetErasureStatus implements engine.Engine.
+func (e *Engine) GetErasureStatus() (total partition.ErasureStatus) {
+	e.visitEngines(func(part engine.Engine) {
+		status := part.GetErasureStatus()
+		total.DeletionCount += status.DeletionCount
+		total.IsPending = total.IsPending || status.IsPending
+	})
+	return total
+}
+
 // AreReadsStalled implements engine.Engine.
 func (e *Engine) AreReadsStalled(timeout time.Duration) (isStalled bool) {
 	e.visitEngines(func(part engine.Engine) { isStalled = isStalled || part.AreReadsStalled(timeout) })

@@ -47,6 +47,8 @@ type Engine interface {
 	// RunMaintenance performs one step of background work, and returns false if there was none. The caller then waits
 	// for Options.OnWork, or for a second if isPending is true. Two calls may run at once.
 	RunMaintenance() (hasWorked, isPending bool, err error)
+	// EraseFiles makes maintenance rewrite the files that may hold rows of the deletions that GetErasureStatus has counted.
+	EraseFiles()
 
 	// The following methods do not block.
 
@@ -60,6 +62,7 @@ type Engine interface {
 	// ListExpiringPartitions returns, in order, the partitions whose files hold items that have expired at expiryTime, and
 	// that the horizon of their progress does not cover yet. Cursors may yield the items that it covers as deletes.
 	ListExpiringPartitions(expiryTime id.Time) []id.Partition
+	GetErasureStatus() partition.ErasureStatus
 	// MeasureQuarantine returns the size of the files that damage has set aside.
 	MeasureQuarantine() (sizeBytes uint64, exists bool)
 	// DeleteQuarantine starts the deletion of those files, whether or not the damage is repaired.

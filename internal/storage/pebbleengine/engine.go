@@ -162,6 +162,14 @@ func (e *Engine) IsCongested() bool { return false }
 // ListExpiringPartitions implements engine.Engine. An item with an expiry time stays here only until its conversion.
 func (e *Engine) ListExpiringPartitions(id.Time) []id.Partition { return nil }
 
+// EraseFiles implements engine.Engine. The end of the conversion deletes all files.
+func (e *Engine) EraseFiles() {}
+
+// GetErasureStatus implements engine.Engine.
+func (e *Engine) GetErasureStatus() partition.ErasureStatus {
+	return partition.ErasureStatus{IsPending: true}
+}
+
 // AreReadsStalled implements engine.Engine.
 func (e *Engine) AreReadsStalled(timeout time.Duration) bool { return e.reads.IsStalled(timeout) }
 

@@ -2,6 +2,7 @@ package runengine
 
 import (
 	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
@@ -66,7 +67,10 @@ func (e *Engine) writeChange(change *engine.Change) (written writtenChange, err 
 	if change.Rows == nil {
 		return written, nil
 	}
-	horizon := decodeHorizon(change.Progress)
+	var horizon partition.Horizon
+	if !change.IsChunk { // The base run holds no delete.
+		horizon = decodeHorizon(change.Progress)
+	}
 	for row := range change.Rows {
 		deleteIfExpired(&row, horizon)
 		deletedBytes, isNeeded := reviewRow(&row, older.runs)
@@ -115,6 +119,7 @@ func (e *Engine) installChange(change *engine.Change, written writtenChange) {
 		e.requestSyncLocked(reclaimDelay)
 	}
 	p.policy.recordCommit(change)
+	e.recordErasureLocked(p, deleted)
 	for _, running := range p.merges {
 		running.recordDeletion(deleted)
 	}

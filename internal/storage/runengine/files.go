@@ -38,6 +38,8 @@ type dataFile struct {
 	referenceCount int
 	// sizeBytes includes the padding, usedBytes all extents, and liveBytes the segments of current versions.
 	sizeBytes, usedBytes, liveBytes int64
+	// liveExtentBytes is the whole size of the extents of those segments.
+	liveExtentBytes int64
 	// isSparse files get no further extent, and their segments are rewritten.
 	isSparse bool
 	// isHeld is true during a writer's batch, whose extents count as used before they are live.
@@ -198,6 +200,10 @@ func (e *Engine) reviewFileLocked(file *dataFile) {
 	if file.isSparse || !isHalfDead && !file.isDamaged.Load() {
 		return
 	}
+	e.markSparseLocked(file)
+}
+
+func (e *Engine) markSparseLocked(file *dataFile) {
 	file.isSparse = true
 	for _, owner := range file.owners {
 		e.requestReviewLocked(owner)
@@ -220,6 +226,7 @@ func (e *Engine) deleteFiles() (hasDeleted bool, err error) {
 		e.statistics.fileCount.Add(-1)
 		e.mutex.Lock()
 		e.diskBytes -= file.sizeBytes
+		delete(e.erasure.files, file.number)
 		e.mutex.Unlock()
 	}
 	return len(obsolete) > 0, errors.Join(err, e.deleteQuarantinedFiles())

@@ -67,6 +67,7 @@ type partitionModel struct {
 	states       []rowMap
 	durableIndex int
 	damaged      keys.RangeSet
+	horizon      partition.Horizon
 }
 
 func (m *partitionModel) getRows() rowMap { return m.states[len(m.states)-1] }
@@ -167,6 +168,7 @@ func (f *fixture) openEngine() {
 		progress := &wire.Progress{}
 		testutil.RequireNoError(f.t, progress.UnmarshalVT(encoded))
 		index := int(progress.AppliedIndex)
+		model.horizon = progress.ExpiryHorizon
 		model.damaged = wire.DecodeKeyRanges(progress.DamagedRanges)
 		if encoded == nil && lost.Contains(keys.MakeProgressKey(model.id)) {
 			continue
@@ -212,6 +214,15 @@ type modelChange struct {
 	// puts and deletes have no key in common.
 	puts    rowMap
 	deletes []string
+	// bound, unless it is zero, is added to the horizon.
+	bound partition.ItemHeader
+}
+
+func (c *modelChange) computeHorizon() partition.Horizon {
+	if c.bound.ExpireTime == 0 {
+		return c.model.horizon
+	}
+	return c.model.horizon.AddBound(c.bound)
 }
 
 func (c *modelChange) encodeRows() (rows []partition.Mutation) {
@@ -240,6 +251,11 @@ func (c *modelChange) computeRows() rowMap {
 		delete(rows, key)
 	}
 	maps.Copy(rows, c.puts)
+	if horizon := c.computeHorizon(); horizon != nil {
+		maps.DeleteFunc(rows, func(key, value string) bool {
+			return horizon.CoversRow([]byte(key), []byte(value[:min(len(value), partition.MaxItemHeaderBytes)]))
+		})
+	}
 	return rows
 }
 
@@ -255,6 +271,7 @@ func (f *fixture) commitChanges(modelChanges ...modelChange) bool {
 			remaining = remaining.Remove(keyRange)
 		}
 		progress := &wire.Progress{AppliedIndex: uint64(len(change.model.states)), DamagedRanges: wire.EncodeKeyRanges(remaining)}
+		progress.ExpiryHorizon = change.computeHorizon()
 		change.Partition, change.Rows = change.model.id, slices.Values(change.encodeRows())
 		change.Progress, _ = progress.MarshalVT()
 		changes, damaged = append(changes, change.Change), append(damaged, remaining)
@@ -267,6 +284,7 @@ func (f *fixture) commitChanges(modelChanges ...modelChange) bool {
 	}
 	for index, change := range modelChanges {
 		change.model.states, change.model.damaged = append(change.model.states, change.computeRows()), damaged[index]
+		change.model.horizon = change.computeHorizon()
 	}
 	return true
 }

@@ -36,6 +36,8 @@ type manifest struct {
 	sequence uint64
 	// needsRewrite is true while a copy is missing, damaged or behind. Nothing can be appended then.
 	needsRewrite bool
+	// needsErasure asks the next Sync to end with a rewrite. It may be used without Engine.syncMutex.
+	needsErasure atomic.Bool
 	// snapshotBytes is the size of the first record, which has all partitions. It may be read without Engine.syncMutex.
 	snapshotBytes atomic.Int64
 }

@@ -35,6 +35,8 @@ type mergeJob struct {
 	partition *partitionState
 	// input is pinned.
 	input *version
+	// erased holds the deleted ranges that need an erasure. Engine.mutex guards it.
+	erased keys.RangeSet
 	// remaining is the part of keyRange that no commit has deleted since the start. Engine.mutex guards it.
 	remaining     keys.RangeSet
 	isCancelled   atomic.Bool
@@ -214,6 +216,7 @@ func (e *Engine) finishMerge(job *mergeJob, err error) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	p.merges = slices.DeleteFunc(p.merges, func(running *mergeJob) bool { return running == job })
+	e.recordMergeErasureLocked(job)
 	if p.current.isEmpty() {
 		// A sync forgets a dropped partition only if it has no merge.
 		e.markUnsyncedLocked(p)

@@ -106,6 +106,11 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 	if !hasTier && e.behindCount.Load() == 0 {
 		tier, hasTier = planReadMerge(runs[:count], maxInputBytes)
 	}
+	if len(p.merges) == 0 && p.policy.isCopying && !hasTier {
+		// The erasure of a shared file must not wait for the copy.
+		plan, isNeeded = planSparseRewrite(runs)
+		return plan, isNeeded && !e.isLargeMerge(&plan)
+	}
 	if hasTier {
 		return tier, true
 	}

@@ -202,6 +202,9 @@ func (r *recovery) loadPartitions(records []*wire.ManifestRecord) error {
 	for _, number := range slices.Sorted(maps.Keys(r.listedFiles)) {
 		r.reviewFileLocked(r.listedFiles[number])
 	}
+	if len(records) > 0 {
+		r.loadErasedFiles(records[len(records)-1].ErasedFiles)
+	}
 	// Only the partitions that have lost a segment differ from the manifest.
 	r.unsynced = slices.DeleteFunc(r.unsynced, func(p *partitionState) bool { return !p.isUnsynced })
 	return nil

@@ -68,6 +68,9 @@ func (e *Engine) readIndex(loaded *extent, buffer *alignedBuffer) (*alignedBuffe
 		if err := e.readPages(loaded.file, buffer.data, indexOffset-int64(start), end); err != nil {
 			return err
 		}
+		if len(bytes.TrimLeft(buffer.data[end:], "\x00")) == 0 {
+			loaded.paddingBytes = int64(len(buffer.data) - end)
+		}
 		loaded.index, err = run.DecodeIndex(bytes.Clone(buffer.data[start:end]), loaded.Descriptor)
 		return err
 	})

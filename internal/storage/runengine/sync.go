@@ -51,12 +51,14 @@ func (e *Engine) runSync() error {
 	if err := e.finishSync(); err != nil {
 		return err
 	}
+	needsErasure := e.manifest.needsErasure.Load()
 	e.unfinishedSync = e.beginSync()
 	if err := e.finishSync(); err != nil {
 		return err
 	}
-	if e.manifest.isOversized() {
+	if e.manifest.isOversized() || needsErasure {
 		if err := e.rewriteManifest(); !errors.Is(err, engine.ErrDiskFull) {
+			e.manifest.needsErasure.CompareAndSwap(needsErasure, false)
 			return err
 		}
 	}
@@ -90,7 +92,7 @@ func (e *Engine) makeRecordLocked(sequence uint64) *wire.ManifestRecord {
 	lost, latest := e.common.Damage.GetRanges(e.damage.releasedSequence)
 	return &wire.ManifestRecord{
 		Sequence: sequence, HasDamage: latest > e.damage.releasedSequence, LostRanges: wire.EncodeKeyRanges(lost),
-		DamagedFiles: slices.Clone(e.damage.damagedFiles),
+		DamagedFiles: slices.Clone(e.damage.damagedFiles), ErasedFiles: e.erasure.listFileNumbers(),
 	}
 }
 

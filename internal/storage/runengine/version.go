@@ -20,6 +20,8 @@ type extent struct {
 	index  *run.Index
 	file   *dataFile
 	offset int64
+	// paddingBytes follow an extent that Open has loaded, and are part of its file's usedBytes.
+	paddingBytes int64
 	// segmentCount counts its segments in current versions. Engine.mutex guards it.
 	segmentCount int
 	// extraReadCount counts the queries that have read it besides a newer run.
@@ -241,7 +243,9 @@ func (e *Engine) accountLocked(counted *segment, sign int) {
 	const extentOverheadBytes = 512
 	source := counted.extent
 	source.file.liveBytes += int64(sign) * counted.sizeBytes
-	e.indexBytes += int64(countCrossing(source.segmentCount, source.segmentCount+sign, 1)) * (int64(source.IndexBytes) + extentOverheadBytes)
+	crossing := int64(countCrossing(source.segmentCount, source.segmentCount+sign, 1))
+	source.file.liveExtentBytes += crossing * (source.GetSize() + source.paddingBytes)
+	e.indexBytes += crossing * (int64(source.IndexBytes) + extentOverheadBytes)
 	source.segmentCount += sign
 }
 

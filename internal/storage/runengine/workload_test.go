@@ -91,6 +91,7 @@ func (f *fixture) drawChange(model *partitionModel) modelChange {
 			change.deletes = append(change.deletes, key)
 		}
 	}
+	f.addExpiry(&change)
 	return change
 }
 

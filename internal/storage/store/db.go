@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
 
@@ -116,6 +117,12 @@ func (db *DB) AreReadsStalled(timeout time.Duration) bool { return db.engine.Are
 func (db *DB) ListExpiringPartitions(expiryTime id.Time) []id.Partition {
 	return db.engine.ListExpiringPartitions(expiryTime)
 }
+
+// EraseFiles is the method of engine.Engine.
+func (db *DB) EraseFiles() { db.engine.EraseFiles() }
+
+// GetErasureStatus is the method of engine.Engine.
+func (db *DB) GetErasureStatus() partition.ErasureStatus { return db.engine.GetErasureStatus() }
 
 // NewShard adds a shard. All shards have an equal part of the memory.
 func (db *DB) NewShard() *Shard {

@@ -48,6 +48,8 @@ type segmentSet struct {
 	identity  identity
 	sizeLimit int64
 	first     atomic.Uint64
+	// retiredEnd is the latest result of RetireSegments.
+	retiredEnd atomic.Uint64
 	// writtenBytes counts batches, with their padding, and zero fill.
 	writtenBytes atomic.Uint64
 	// active is the newest segment, or nil. The writer owns it.
@@ -76,7 +78,8 @@ func classifyAllocationError(err error) error {
 // writeBatch writes and syncs data. It changes no record if it returns ErrDiskFull.
 func (s *segmentSet) writeBatch(start id.Position, data []byte) error {
 	size := int64(len(data))
-	if s.active == nil || start > s.active.start && int64(start-s.active.start)+size > s.sizeLimit {
+	if s.active == nil || start > s.active.start && int64(start-s.active.start)+size > s.sizeLimit ||
+		s.isRetired(s.active.start) && !s.isRetired(start) {
 		if err := s.addSegment(start); err != nil {
 			return err
 		}
@@ -161,9 +164,9 @@ func (s *segmentSet) addSpare(name string) {
 	s.spares = append(s.spares, name)
 }
 
-func (s *segmentSet) removeSpares() (err error) {
+func (s *segmentSet) removeSpares(keptCount int) (err error) {
 	s.mutex.Lock()
-	keptCount := min(len(s.spares), 1)
+	keptCount = min(len(s.spares), keptCount)
 	removed := slices.Clone(s.spares[keptCount:])
 	s.spares = s.spares[:keptCount]
 	s.mutex.Unlock()
@@ -183,7 +186,7 @@ func (s *segmentSet) releaseSegments(before id.Position) error {
 			return nil
 		}
 		oldest := s.live[0]
-		recycle := len(s.spares) < maxSpareSegments
+		recycle := len(s.spares) < maxSpareSegments && !s.isRetired(oldest.start)
 		s.mutex.Unlock()
 		if err := s.releaseOldest(oldest, recycle); err != nil {
 			return fmt.Errorf("release WAL segment %s: %w", s.getPath(oldest.name), err)

@@ -224,7 +224,7 @@ func (l *Log) CountWrittenBytes() uint64 { return l.segments.writtenBytes.Load()
 func (l *Log) Release(before id.Position) error { return l.segments.releaseSegments(before) }
 
 // RemoveSpares frees the released segments that wait for their reuse, except for one.
-func (l *Log) RemoveSpares() error { return l.segments.removeSpares() }
+func (l *Log) RemoveSpares() error { return l.segments.removeSpares(1) }
 
 // Close closes the files and discards buffered records.
 func (l *Log) Close() error {

@@ -207,5 +207,6 @@ func (n *node) garbleProgress(partitionID id.Partition, entryCount uint64) {
 	n.world.writeTrace("%s loses the progress of partition %v", n.name, partitionID)
 	progress := n.data.partitions[partitionID].progress
 	older := &wire.Progress{CopyEpoch: progress.CopyEpoch, AppliedIndex: max(progress.AppliedIndex, entryCount+1) - entryCount}
+	older.ExpiryHorizon = progress.ExpiryHorizon
 	n.overwriteRange(partitionID, keys.Range{}, nil, older, keys.MakeKeyRange(keys.MakeProgressKey(partitionID)))
 }

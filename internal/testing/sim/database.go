@@ -321,7 +321,7 @@ func (d *nodeDatabase) findShard(partitionID id.Partition) *shardStore {
 
 func (d *nodeDatabase) recordCall(partitionID id.Partition, progress *wire.Progress, batches ...partition.Batch) {
 	clear(d.readBuffer)
-	d.lastCall.next = &callLink{modelCall: d.data.writeBatches(partitionID, progress, batches...)}
+	d.lastCall.next = &callLink{modelCall: d.data.writeExpiring(partitionID, d.node.world.getStoredRange(partitionID), progress, batches)}
 	d.lastCall = d.lastCall.next
 }
 

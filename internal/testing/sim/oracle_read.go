@@ -41,6 +41,7 @@ func (c *checkedCache) reportWrongRead(source string, err error) {
 func (c *checkedCache) checkRow(source string, key, value []byte, found bool) {
 	data := c.database.data
 	expected, exists := data.rows.Get(key)
+	found = found && !c.isExpired(memstore.Row{Key: key, Value: value})
 	if (found != exists || found && !bytes.Equal(value, expected)) && !data.isGarbled(c.partition, keys.MakeKeyRange(key)) {
 		c.reportWrongRead(source, fmt.Errorf("the key %x has %.80q (found: %v), expected %.80q", key, value, found, expected))
 	}
@@ -49,7 +50,7 @@ func (c *checkedCache) checkRow(source string, key, value []byte, found bool) {
 // checkRange takes rows in key order.
 func (c *checkedCache) checkRange(source string, keyRange keys.Range, rows []memstore.Row) {
 	if data := c.database.data; !data.isGarbled(c.partition, keyRange) {
-		c.reportWrongRead(source, compareRows(rows, data.rows.List(keyRange)))
+		c.reportWrongRead(source, compareRows(slices.DeleteFunc(rows, c.isExpired), data.rows.List(keyRange)))
 	}
 }
 

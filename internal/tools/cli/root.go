@@ -105,7 +105,7 @@ func newRootCommand() *cobra.Command {
 	connection := &connectionFlags{}
 	connection.registerFlags(root.PersistentFlags())
 	addGroup(root, "Items and workflows", newGetCommand(connection), newPutCommand(connection), newDeleteCommand(connection),
-		newIncrementCommand(connection), newScanCommand(connection), newExportCommand(connection), newImportCommand(connection),
+		newIncrementCommand(connection), newScanCommand(connection), newPurgeCommand(connection), newExportCommand(connection), newImportCommand(connection),
 		newWorkflowCommand(connection))
 	addGroup(root, "Servers and membership", newDevCommand(connection), newNodeCommand(connection), newManagerCommand(connection),
 		newExampleWorkerCommand(connection))

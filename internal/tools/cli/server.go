@@ -147,6 +147,7 @@ func newNodeServerCommand(connection *connectionFlags) *cobra.Command {
 		"memory budget of the process; the default is 3/4 of the cgroup's limit, or 2GiB without one")
 	addSizeFlag(command, &config.CopyBytesPerSecond, "copy-rate", 0, "most bytes per second that all copies to this node transfer (0: as many as the clients' latency allows)")
 	addSizeFlag(command, &config.ScrubBytesPerSecond, "scrub-rate", 0, "bytes per second of its primaries' data that the node has all replicas read and compare (0: all of it in 14 days)")
+	command.Flags().DurationVar(&config.ErasureDelay, "erasure-delay", time.Hour, "time after a purge at which the files that hold its bytes are rewritten")
 	addSizeFlag(command, &config.LogRetentionBytes, "log-retention", nodeserver.DefaultLogRetentionBytes, "size up to which the WAL is kept for replicas that are down")
 	cobra.CheckErr(command.MarkFlagRequired("name"))
 	cobra.CheckErr(command.MarkFlagRequired("rack"))

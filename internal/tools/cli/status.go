@@ -88,6 +88,9 @@ func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.Lis
 	if status.PartitionsRebuilding > 0 {
 		rows = append(rows, []any{"Manager rebuild", fmt.Sprintf("%d partitions left", status.PartitionsRebuilding)})
 	}
+	if status.UnsettledClockStepSeconds >= 1 {
+		rows = append(rows, []any{"Expiry", formatSeconds(status.UnsettledClockStepSeconds) + " late, until an hour after the step of the cluster's time"})
+	}
 	return append(rows, warnings...)
 }
 

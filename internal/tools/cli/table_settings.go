@@ -16,6 +16,8 @@ func addSettingFlags(flags *pflag.FlagSet) (settings *keelsonv1.TableSettings, l
 	flags.BoolVar(&settings.WorkflowsPaused, "workflows-paused", false, "hold timers, messages and effects")
 	fieldsByFlag["default-ttl"] = "default_ttl"
 	addTTLFlag(flags, &settings.DefaultTtl, "default-ttl", "new items expire after this `duration`")
+	fieldsByFlag["workflow-retention"] = "workflow_retention"
+	addTTLFlag(flags, &settings.WorkflowRetention, "workflow-retention", "completed and cancelled workflows are deleted after this `duration`")
 
 	return settings, func() (fields []string) {
 		flags.Visit(func(flag *pflag.Flag) {

@@ -48,6 +48,7 @@ type Plan struct {
 // BindFlags declares the flags that set p. Call ResolveFlags after parsing.
 func (p *Plan) BindFlags(flags *pflag.FlagSet) {
 	timeFormats := []string{time.RFC3339Nano}
+	flags.DurationVar(&p.TTL, "ttl", 0, "time to live of the items of the workload expiring (default 1m)")
 	flags.StringVarP(&p.Name, "workload", "w", "tracking", "one of "+strings.Join(ListWorkloads(), ", "))
 	flags.StringVarP(&p.Table, "table", "t", "default", "table that holds the data")
 	flags.StringVar(&p.KeyPrefix, "key-prefix", "", `follows "keelson." in all keys and workflow IDs (default: the workload's name)`)

@@ -47,6 +47,8 @@ type Parameters struct {
 	ValueSize int `json:"value_size,omitempty"`
 	// ItemCount is the mean number of preloaded events of a shipment, or the number of items in a scan.
 	ItemCount int `json:"item_count,omitempty"`
+	// TTL is the time to live of the items of an expiring load.
+	TTL time.Duration `json:"ttl,omitempty"`
 	// Epoch is the time from which new shipments arrive. Generators with one Epoch share one hot set. The default is
 	// the time of the first operation.
 	Epoch time.Time `json:"epoch,omitzero"`
@@ -113,6 +115,12 @@ var definitions = map[string]Definition{
 		defaults: Parameters{KeyCount: 200, ValueSize: 300, ItemCount: 100},
 		create:   func(p Parameters) Workload { return newScanWorkload(p) },
 	},
+	"expiring": {
+		Description: "50% put of a new event with --ttl, 50% get of one of the last --keys events",
+		OpenLoop:    true, ClientCount: 8, Concurrency: 512,
+		defaults: Parameters{KeyCount: 500_000, ValueSize: 300, ItemCount: 8, TTL: time.Minute},
+		create:   newExpiringWorkload,
+	},
 	"hot-key": {
 		Description: "increments of one counter",
 		ClientCount: 8, Concurrency: 512,
@@ -173,6 +181,9 @@ func NewWorkload(parameters Parameters) (Workload, error) {
 	parameters.KeyCount = cmp.Or(parameters.KeyCount, definition.defaults.KeyCount)
 	parameters.ValueSize = cmp.Or(parameters.ValueSize, definition.defaults.ValueSize)
 	parameters.ItemCount = cmp.Or(parameters.ItemCount, definition.defaults.ItemCount)
+	if parameters.TTL = cmp.Or(parameters.TTL, definition.defaults.TTL); parameters.TTL < 0 {
+		return nil, fmt.Errorf("time to live %v is negative", parameters.TTL)
+	}
 	if count := max(parameters.OwnerCount, 1); parameters.OwnerIndex >= count || count > parameters.KeyCount {
 		return nil, fmt.Errorf("owner count %d must exceed the owner index %d and be at most the key count %d",
 			count, parameters.OwnerIndex, parameters.KeyCount)

@@ -56,7 +56,7 @@ func TestWorkloadsDetectDefects(t *testing.T) {
 		inject    func(*memoryTarget)
 		workloads []string
 	}{
-		{"lost write", func(m *memoryTarget) { m.discardWrites = true }, []string{"kv", "kv-write", "tracking", "tracking-cold"}},
+		{"lost write", func(m *memoryTarget) { m.discardWrites = true }, []string{"expiring", "kv", "kv-write", "tracking", "tracking-cold"}},
 		{"old value with new version", func(m *memoryTarget) { m.keepOldValues = true }, []string{"kv", "kv-write", "tracking"}},
 		{"corrupt value", func(m *memoryTarget) { m.corruptValues = true }, []string{"kv", "large-value", "tracking"}},
 		{"lost item", func(m *memoryTarget) { clear(m.items) }, []string{"kv", "scan", "tracking"}},

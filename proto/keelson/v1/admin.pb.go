@@ -166,6 +166,8 @@ type GetStatusResponse struct {
 	ClusterTime int64 `protobuf:"varint,40,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The median of the nodes' wall clocks minus the cluster's time, while that step waits to be accepted. Otherwise 0.
 	PendingClockStepSeconds float64 `protobuf:"fixed64,41,opt,name=pending_clock_step_seconds,json=pendingClockStepSeconds,proto3" json:"pending_clock_step_seconds,omitempty"`
+	// The part of the accepted steps that expiry does not follow yet. It is 0 an hour after the last step.
+	UnsettledClockStepSeconds float64 `protobuf:"fixed64,49,opt,name=unsettled_clock_step_seconds,json=unsettledClockStepSeconds,proto3" json:"unsettled_clock_step_seconds,omitempty"`
 	// Quarantined replicas, stores and files. ListQuarantine describes them.
 	QuarantinedCount uint32 `protobuf:"varint,42,opt,name=quarantined_count,json=quarantinedCount,proto3" json:"quarantined_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -394,6 +396,13 @@ func (x *GetStatusResponse) GetClusterTime() int64 {
 func (x *GetStatusResponse) GetPendingClockStepSeconds() float64 {
 	if x != nil {
 		return x.PendingClockStepSeconds
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetUnsettledClockStepSeconds() float64 {
+	if x != nil {
+		return x.UnsettledClockStepSeconds
 	}
 	return 0
 }
@@ -4408,7 +4417,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xef\t\n" +
+	"\x10GetStatusRequest\"\xb0\n" +
+	"\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -4444,7 +4454,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x0frebuild_waiting\x18\x1f \x01(\bR\x0erebuildWaiting\x122\n" +
 	"\x15rebuild_awaited_nodes\x18  \x03(\tR\x13rebuildAwaitedNodes\x12!\n" +
 	"\fcluster_time\x18( \x01(\x03R\vclusterTime\x12;\n" +
-	"\x1apending_clock_step_seconds\x18) \x01(\x01R\x17pendingClockStepSeconds\x12+\n" +
+	"\x1apending_clock_step_seconds\x18) \x01(\x01R\x17pendingClockStepSeconds\x12?\n" +
+	"\x1cunsettled_clock_step_seconds\x181 \x01(\x01R\x19unsettledClockStepSeconds\x12+\n" +
 	"\x11quarantined_count\x18* \x01(\rR\x10quarantinedCount\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +

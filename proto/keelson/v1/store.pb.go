@@ -869,6 +869,120 @@ func (*Mutation_Delete) isMutation_Operation() {}
 
 func (*Mutation_Increment) isMutation_Operation() {}
 
+type PurgeRequest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Table        string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	PartitionKey string                 `protobuf:"bytes,2,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	// Optional. For 24 hours, a repeated request_id returns the first result.
+	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeRequest) Reset() {
+	*x = PurgeRequest{}
+	mi := &file_keelson_v1_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeRequest) ProtoMessage() {}
+
+func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
+func (*PurgeRequest) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PurgeRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *PurgeRequest) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return ""
+}
+
+func (x *PurgeRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type PurgeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WorkflowCount uint32                 `protobuf:"varint,1,opt,name=workflow_count,json=workflowCount,proto3" json:"workflow_count,omitempty"`
+	// The effects and the messages for other workflows that were dropped. One that was being delivered may still arrive.
+	UndeliveredEffectCount uint64 `protobuf:"varint,2,opt,name=undelivered_effect_count,json=undeliveredEffectCount,proto3" json:"undelivered_effect_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *PurgeResponse) Reset() {
+	*x = PurgeResponse{}
+	mi := &file_keelson_v1_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeResponse) ProtoMessage() {}
+
+func (x *PurgeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_v1_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeResponse.ProtoReflect.Descriptor instead.
+func (*PurgeResponse) Descriptor() ([]byte, []int) {
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *PurgeResponse) GetWorkflowCount() uint32 {
+	if x != nil {
+		return x.WorkflowCount
+	}
+	return 0
+}
+
+func (x *PurgeResponse) GetUndeliveredEffectCount() uint64 {
+	if x != nil {
+		return x.UndeliveredEffectCount
+	}
+	return 0
+}
+
 // WriteRequest applies its mutations atomically and in order if every condition holds.
 type WriteRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -885,7 +999,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_keelson_v1_store_proto_msgTypes[13]
+	mi := &file_keelson_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1011,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_store_proto_msgTypes[13]
+	mi := &file_keelson_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1024,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteRequest) GetTable() string {
@@ -960,7 +1074,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_keelson_v1_store_proto_msgTypes[14]
+	mi := &file_keelson_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1086,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_v1_store_proto_msgTypes[14]
+	mi := &file_keelson_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1099,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_keelson_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteResponse) GetVersion() uint64 {
@@ -1066,7 +1180,15 @@ const file_keelson_v1_store_proto_rawDesc = "" +
 	"\x03put\x18\x01 \x01(\v2\x0f.keelson.v1.PutH\x00R\x03put\x12,\n" +
 	"\x06delete\x18\x02 \x01(\v2\x12.keelson.v1.DeleteH\x00R\x06delete\x125\n" +
 	"\tincrement\x18\x03 \x01(\v2\x15.keelson.v1.IncrementH\x00R\tincrementB\v\n" +
-	"\toperation\"\xd3\x01\n" +
+	"\toperation\"h\n" +
+	"\fPurgeRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12#\n" +
+	"\rpartition_key\x18\x02 \x01(\tR\fpartitionKey\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"p\n" +
+	"\rPurgeResponse\x12%\n" +
+	"\x0eworkflow_count\x18\x01 \x01(\rR\rworkflowCount\x128\n" +
+	"\x18undelivered_effect_count\x18\x02 \x01(\x04R\x16undeliveredEffectCount\"\xd3\x01\n" +
 	"\fWriteRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\tR\fpartitionKey\x12\x1d\n" +
@@ -1078,12 +1200,13 @@ const file_keelson_v1_store_proto_rawDesc = "" +
 	"\tmutations\x18\x05 \x03(\v2\x14.keelson.v1.MutationR\tmutations\"E\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
-	"\bcounters\x18\x02 \x03(\x03R\bcounters2\x89\x02\n" +
+	"\bcounters\x18\x02 \x03(\x03R\bcounters2\xc7\x02\n" +
 	"\fStoreService\x126\n" +
 	"\x03Get\x12\x16.keelson.v1.GetRequest\x1a\x17.keelson.v1.GetResponse\x129\n" +
 	"\x04Scan\x12\x17.keelson.v1.ScanRequest\x1a\x18.keelson.v1.ScanResponse\x12H\n" +
 	"\tScanTable\x12\x1c.keelson.v1.ScanTableRequest\x1a\x1d.keelson.v1.ScanTableResponse\x12<\n" +
-	"\x05Write\x12\x18.keelson.v1.WriteRequest\x1a\x19.keelson.v1.WriteResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
+	"\x05Write\x12\x18.keelson.v1.WriteRequest\x1a\x19.keelson.v1.WriteResponse\x12<\n" +
+	"\x05Purge\x12\x18.keelson.v1.PurgeRequest\x1a\x19.keelson.v1.PurgeResponseB@Z>github.com/dilworth-freight/keelson/proto/keelson/v1;keelsonv1b\x06proto3"
 
 var (
 	file_keelson_v1_store_proto_rawDescOnce sync.Once
@@ -1097,7 +1220,7 @@ func file_keelson_v1_store_proto_rawDescGZIP() []byte {
 	return file_keelson_v1_store_proto_rawDescData
 }
 
-var file_keelson_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_keelson_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_keelson_v1_store_proto_goTypes = []any{
 	(*Item)(nil),                  // 0: keelson.v1.Item
 	(*GetRequest)(nil),            // 1: keelson.v1.GetRequest
@@ -1112,20 +1235,22 @@ var file_keelson_v1_store_proto_goTypes = []any{
 	(*Delete)(nil),                // 10: keelson.v1.Delete
 	(*Increment)(nil),             // 11: keelson.v1.Increment
 	(*Mutation)(nil),              // 12: keelson.v1.Mutation
-	(*WriteRequest)(nil),          // 13: keelson.v1.WriteRequest
-	(*WriteResponse)(nil),         // 14: keelson.v1.WriteResponse
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(*PurgeRequest)(nil),          // 13: keelson.v1.PurgeRequest
+	(*PurgeResponse)(nil),         // 14: keelson.v1.PurgeResponse
+	(*WriteRequest)(nil),          // 15: keelson.v1.WriteRequest
+	(*WriteResponse)(nil),         // 16: keelson.v1.WriteResponse
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 18: google.protobuf.Duration
 }
 var file_keelson_v1_store_proto_depIdxs = []int32{
-	15, // 0: keelson.v1.Item.expire_time:type_name -> google.protobuf.Timestamp
+	17, // 0: keelson.v1.Item.expire_time:type_name -> google.protobuf.Timestamp
 	0,  // 1: keelson.v1.GetResponse.item:type_name -> keelson.v1.Item
 	0,  // 2: keelson.v1.ScanResponse.items:type_name -> keelson.v1.Item
 	7,  // 3: keelson.v1.ScanTableResponse.groups:type_name -> keelson.v1.ItemGroup
 	0,  // 4: keelson.v1.ItemGroup.items:type_name -> keelson.v1.Item
-	16, // 5: keelson.v1.Put.ttl:type_name -> google.protobuf.Duration
-	15, // 6: keelson.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
-	16, // 7: keelson.v1.Increment.ttl:type_name -> google.protobuf.Duration
+	18, // 5: keelson.v1.Put.ttl:type_name -> google.protobuf.Duration
+	17, // 6: keelson.v1.Put.expire_time:type_name -> google.protobuf.Timestamp
+	18, // 7: keelson.v1.Increment.ttl:type_name -> google.protobuf.Duration
 	9,  // 8: keelson.v1.Mutation.put:type_name -> keelson.v1.Put
 	10, // 9: keelson.v1.Mutation.delete:type_name -> keelson.v1.Delete
 	11, // 10: keelson.v1.Mutation.increment:type_name -> keelson.v1.Increment
@@ -1134,13 +1259,15 @@ var file_keelson_v1_store_proto_depIdxs = []int32{
 	1,  // 13: keelson.v1.StoreService.Get:input_type -> keelson.v1.GetRequest
 	3,  // 14: keelson.v1.StoreService.Scan:input_type -> keelson.v1.ScanRequest
 	5,  // 15: keelson.v1.StoreService.ScanTable:input_type -> keelson.v1.ScanTableRequest
-	13, // 16: keelson.v1.StoreService.Write:input_type -> keelson.v1.WriteRequest
-	2,  // 17: keelson.v1.StoreService.Get:output_type -> keelson.v1.GetResponse
-	4,  // 18: keelson.v1.StoreService.Scan:output_type -> keelson.v1.ScanResponse
-	6,  // 19: keelson.v1.StoreService.ScanTable:output_type -> keelson.v1.ScanTableResponse
-	14, // 20: keelson.v1.StoreService.Write:output_type -> keelson.v1.WriteResponse
-	17, // [17:21] is the sub-list for method output_type
-	13, // [13:17] is the sub-list for method input_type
+	15, // 16: keelson.v1.StoreService.Write:input_type -> keelson.v1.WriteRequest
+	13, // 17: keelson.v1.StoreService.Purge:input_type -> keelson.v1.PurgeRequest
+	2,  // 18: keelson.v1.StoreService.Get:output_type -> keelson.v1.GetResponse
+	4,  // 19: keelson.v1.StoreService.Scan:output_type -> keelson.v1.ScanResponse
+	6,  // 20: keelson.v1.StoreService.ScanTable:output_type -> keelson.v1.ScanTableResponse
+	16, // 21: keelson.v1.StoreService.Write:output_type -> keelson.v1.WriteResponse
+	14, // 22: keelson.v1.StoreService.Purge:output_type -> keelson.v1.PurgeResponse
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
 	13, // [13:13] is the sub-list for extension extendee
 	0,  // [0:13] is the sub-list for field type_name
@@ -1162,7 +1289,7 @@ func file_keelson_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_v1_store_proto_rawDesc), len(file_keelson_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,8 @@ type TableSettings struct {
 	WorkflowsPaused bool `protobuf:"varint,1,opt,name=workflows_paused,json=workflowsPaused,proto3" json:"workflows_paused,omitempty"`
 	// The time to live of items that are written without an expiry of their own. Stored items keep theirs.
 	DefaultTtl *durationpb.Duration `protobuf:"bytes,2,opt,name=default_ttl,json=defaultTtl,proto3" json:"default_ttl,omitempty"`
+	// A completed or cancelled workflow is deleted with its dead letters, this long after its end and its last dead letter.
+	WorkflowRetention *durationpb.Duration `protobuf:"bytes,3,opt,name=workflow_retention,json=workflowRetention,proto3" json:"workflow_retention,omitempty"`
 	// The table serves nothing, because its restore is not complete. UpdateTable cannot change this field or the next.
 	Restoring     bool         `protobuf:"varint,20,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	Origin        *TableOrigin `protobuf:"bytes,21,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -76,6 +78,13 @@ func (x *TableSettings) GetWorkflowsPaused() bool {
 func (x *TableSettings) GetDefaultTtl() *durationpb.Duration {
 	if x != nil {
 		return x.DefaultTtl
+	}
+	return nil
+}
+
+func (x *TableSettings) GetWorkflowRetention() *durationpb.Duration {
+	if x != nil {
+		return x.WorkflowRetention
 	}
 	return nil
 }
@@ -162,11 +171,12 @@ var File_keelson_v1_table_settings_proto protoreflect.FileDescriptor
 const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\n" +
 	"\x1fkeelson/v1/table_settings.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xc5\x01\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8f\x02\n" +
 	"\rTableSettings\x12)\n" +
 	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPaused\x12:\n" +
 	"\vdefault_ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"defaultTtl\x12\x1c\n" +
+	"defaultTtl\x12H\n" +
+	"\x12workflow_retention\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x11workflowRetention\x12\x1c\n" +
 	"\trestoring\x18\x14 \x01(\bR\trestoring\x12/\n" +
 	"\x06origin\x18\x15 \x01(\v2\x17.keelson.v1.TableOriginR\x06origin\"{\n" +
 	"\vTableOrigin\x12\x1b\n" +
@@ -194,12 +204,13 @@ var file_keelson_v1_table_settings_proto_goTypes = []any{
 }
 var file_keelson_v1_table_settings_proto_depIdxs = []int32{
 	2, // 0: keelson.v1.TableSettings.default_ttl:type_name -> google.protobuf.Duration
-	1, // 1: keelson.v1.TableSettings.origin:type_name -> keelson.v1.TableOrigin
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: keelson.v1.TableSettings.workflow_retention:type_name -> google.protobuf.Duration
+	1, // 2: keelson.v1.TableSettings.origin:type_name -> keelson.v1.TableOrigin
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_table_settings_proto_init() }

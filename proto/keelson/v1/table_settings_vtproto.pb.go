@@ -75,6 +75,16 @@ func (m *TableSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.WorkflowRetention != nil {
+		size, err := (*durationpb.Duration)(m.WorkflowRetention).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.DefaultTtl != nil {
 		size, err := (*durationpb.Duration)(m.DefaultTtl).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -159,6 +169,10 @@ func (m *TableSettings) SizeVT() (n int) {
 	}
 	if m.DefaultTtl != nil {
 		l = (*durationpb.Duration)(m.DefaultTtl).SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WorkflowRetention != nil {
+		l = (*durationpb.Duration)(m.WorkflowRetention).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Restoring {
@@ -274,6 +288,42 @@ func (m *TableSettings) UnmarshalVT(dAtA []byte) error {
 				m.DefaultTtl = &durationpb1.Duration{}
 			}
 			if err := (*durationpb.Duration)(m.DefaultTtl).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkflowRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WorkflowRetention == nil {
+				m.WorkflowRetention = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.WorkflowRetention).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -558,6 +608,42 @@ func (m *TableSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.DefaultTtl = &durationpb1.Duration{}
 			}
 			if err := (*durationpb.Duration)(m.DefaultTtl).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkflowRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WorkflowRetention == nil {
+				m.WorkflowRetention = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.WorkflowRetention).UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -13,6 +13,7 @@ import {
 } from "./gen/keelson/v1/workflow_pb.js";
 import {
   type Condition,
+  type ExpiryOptions,
   encodeCondition,
   encodeMutation,
   type Mutation,
@@ -174,8 +175,13 @@ export class Client {
   }
 
   /** Returns the item's new version. */
-  async put(partitionKey: string, sortKey: string, value: Value, options?: WriteOptions): Promise<bigint> {
-    return (await this.write(partitionKey, [{ put: sortKey, value }], options)).version;
+  async put(
+    partitionKey: string,
+    sortKey: string,
+    value: Value,
+    { ttlMs, expireTime, ...options }: WriteOptions & ExpiryOptions = {},
+  ): Promise<bigint> {
+    return (await this.write(partitionKey, [{ put: sortKey, value, ttlMs, expireTime }], options)).version;
   }
 
   async delete(partitionKey: string, sortKey: string, options?: WriteOptions): Promise<void> {
@@ -187,9 +193,22 @@ export class Client {
     partitionKey: string,
     sortKey: string,
     delta: bigint | number = 1,
-    options?: WriteOptions,
+    { ttlMs, ...options }: WriteOptions & { ttlMs?: number } = {},
   ): Promise<bigint> {
-    return (await this.write(partitionKey, [{ increment: sortKey, delta }], options)).counters[0] as bigint;
+    return (await this.write(partitionKey, [{ increment: sortKey, delta, ttlMs }], options)).counters[0] as bigint;
+  }
+
+  /**
+   * Erases the items, the workflows and the stored replies of a partition key. A repeated request ID still does not
+   * execute again; if its reply is erased, the error has Code.AlreadyExists.
+   */
+  async purge(
+    partitionKey: string,
+    options: Omit<WriteOptions, "conditions"> = {},
+  ): Promise<{ workflowCount: number; undeliveredEffectCount: bigint }> {
+    const requestId = selectRequestId(options);
+    const request = { table: this.#table, ...checkStrings({ partitionKey }), requestId };
+    return this.#invoke(options, ({ store }, call) => store.purge(request, call), { requestId });
   }
 
   /** Runs one step and returns its output after the step has committed. */
@@ -343,7 +362,7 @@ export class Client {
           continue;
         }
         // "Not applied" describes only the last attempt: an earlier one may have been applied.
-        const isLoggedResult = isFromNode && error.code === deduplication?.loggedCode;
+        const isLoggedResult = isFromNode && [deduplication?.loggedCode, Code.AlreadyExists].includes(error.code);
         throw deduplication && anyOutcomeUnknown && !isLoggedResult
           ? new OutcomeUnknownError(deduplication.requestId, error)
           : error;

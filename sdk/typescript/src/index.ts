@@ -5,7 +5,7 @@ export type { Value } from "./encoding.js";
 export { FencedError } from "./executor.js";
 export type { Item } from "./gen/keelson/v1/store_pb.js";
 export { type DescribeResponse, WorkflowStatus, type WorkflowSummary } from "./gen/keelson/v1/workflow_pb.js";
-export type { Condition, Mutation, ScanOptions } from "./items.js";
+export type { Condition, ExpiryOptions, Mutation, ScanOptions } from "./items.js";
 export type { Step } from "./step.js";
 export { RegistrationError } from "./stream.js";
 export { runWorker, type WorkerOptions } from "./worker.js";

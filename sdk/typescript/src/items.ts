@@ -1,16 +1,28 @@
 import { create } from "@bufbuild/protobuf";
-import { checkInteger, checkString, checkStrings, encodeValue, type Value } from "./encoding.js";
+import { type Duration, durationFromMs, timestampFromDate } from "@bufbuild/protobuf/wkt";
+import { checkInteger, checkString, checkStrings, encodeValue, MAX_DELAY_MS, type Value } from "./encoding.js";
 import {
   type Condition as ConditionMessage,
   ConditionSchema,
   type Item,
   type Mutation as MutationMessage,
   MutationSchema,
+  type Put,
   type ScanResponse,
 } from "./gen/keelson/v1/store_pb.js";
 
+/** At most one field is set. Without any, an item gets the table's default time to live. */
+export interface ExpiryOptions {
+  /** Positive. With Infinity the item never expires. */
+  ttlMs?: number;
+  expireTime?: Date;
+}
+
+/** An increment without ttlMs keeps the counter's expiry time. */
 export type Mutation =
-  { put: string; value: Value } | { delete: string } | { increment: string; delta: bigint | number };
+  | ({ put: string; value: Value } & ExpiryOptions)
+  | { delete: string }
+  | { increment: string; delta: bigint | number; ttlMs?: number };
 
 /** Requires an item to have a version. Version 0 requires it to be absent. */
 export interface Condition {
@@ -37,6 +49,21 @@ export function encodeCondition({ sortKey, version }: Condition): ConditionMessa
   });
 }
 
+function encodeTtl(ttlMs: number | undefined): Duration | undefined {
+  if (ttlMs === undefined) return undefined;
+  if (!(typeof ttlMs === "number" && ttlMs > 0 && ttlMs <= MAX_DELAY_MS))
+    throw new RangeError(`ttlMs is ${ttlMs}; it must be a positive number up to ${MAX_DELAY_MS} (100 years)`);
+  return durationFromMs(Math.ceil(ttlMs));
+}
+
+function encodeExpiry({ ttlMs, expireTime }: ExpiryOptions): Partial<Pick<Put, "ttl" | "expireTime" | "neverExpires">> {
+  if (expireTime === undefined) return ttlMs === Infinity ? { neverExpires: true } : { ttl: encodeTtl(ttlMs) };
+  if (ttlMs !== undefined) throw new TypeError("ttlMs and expireTime exclude each other");
+  if (!(expireTime instanceof Date) || Number.isNaN(expireTime.getTime()))
+    throw new TypeError(`expireTime is ${expireTime}, expected a valid Date`);
+  return { expireTime: timestampFromDate(expireTime) };
+}
+
 export function encodeMutation(mutation: Mutation): MutationMessage {
   const operations = ["put", "delete", "increment"].filter((operation) => operation in mutation);
   if (operations.length !== 1)
@@ -45,7 +72,11 @@ export function encodeMutation(mutation: Mutation): MutationMessage {
     return create(MutationSchema, {
       operation: {
         case: "put",
-        value: { sortKey: checkString("sortKey", mutation.put), value: encodeValue(mutation.value) },
+        value: {
+          sortKey: checkString("sortKey", mutation.put),
+          value: encodeValue(mutation.value),
+          ...encodeExpiry(mutation),
+        },
       },
     });
   }
@@ -60,6 +91,7 @@ export function encodeMutation(mutation: Mutation): MutationMessage {
       value: {
         sortKey: checkString("sortKey", mutation.increment),
         delta: checkInteger("delta", mutation.delta, -(2n ** 63n), 2n ** 63n - 1n),
+        ttl: encodeTtl(mutation.ttlMs),
       },
     },
   });

@@ -11,7 +11,7 @@ import {
   TaskResultSchema,
   TimerChangeSchema,
 } from "./gen/keelson/v1/worker_pb.js";
-import { encodeCondition, encodeMutation, type ScanOptions, scanPages } from "./items.js";
+import { type ExpiryOptions, encodeCondition, encodeMutation, type ScanOptions, scanPages } from "./items.js";
 import { encodeJson } from "./json.js";
 import { StoredState } from "./state.js";
 import type { InputOf, MethodName, WorkflowReference } from "./workflow.js";
@@ -103,16 +103,23 @@ export class Step<State> {
     return scanPages(options, async (scan) => (await this.#readItems({ scan })).scan);
   }
 
-  putItem(sortKey: string, value: Value): void {
-    this.#openResult.mutations.push(encodeMutation({ put: sortKey, value }));
+  putItem(sortKey: string, value: Value, { ttlMs, expireTime }: ExpiryOptions = {}): void {
+    if (ttlMs !== undefined || expireTime !== undefined) this.#checkExpirySupport();
+    this.#openResult.mutations.push(encodeMutation({ put: sortKey, value, ttlMs, expireTime }));
   }
 
   deleteItem(sortKey: string): void {
     this.#openResult.mutations.push(encodeMutation({ delete: sortKey }));
   }
 
-  incrementItem(sortKey: string, delta: bigint | number = 1): void {
-    this.#openResult.mutations.push(encodeMutation({ increment: sortKey, delta }));
+  incrementItem(sortKey: string, delta: bigint | number = 1, { ttlMs }: { ttlMs?: number } = {}): void {
+    if (ttlMs !== undefined) this.#checkExpirySupport();
+    this.#openResult.mutations.push(encodeMutation({ increment: sortKey, delta, ttlMs }));
+  }
+
+  #checkExpirySupport(): void {
+    if (!this.#task.acceptsExpiry)
+      throw new Error("an expiry time needs cluster version 3; run `keelson cluster finalize-upgrade`");
   }
 
   /** Commits the step only if the item has version. Version 0 requires it to be absent. */

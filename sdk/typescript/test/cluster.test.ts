@@ -47,6 +47,29 @@ test("items", async () => {
   await assert.rejects(client.put("shipment-1", "large", new Uint8Array(2 ** 20 + 1)), { code: Code.InvalidArgument });
 });
 
+test("expiry and purge", async () => {
+  const expireTime = new Date("2200-01-31T00:00:00Z");
+  await client.put("customer-1", "dated", "", { expireTime });
+  await client.put("customer-1", "permanent", "", { ttlMs: Infinity });
+  await client.put("customer-1", "short", "", { ttlMs: 1 });
+  await client.increment("customer-1", "counter", 1, { ttlMs: 3_600_000, requestId: "r1" });
+  for (const ttlMs of [0, -1, Number.NaN])
+    await assert.rejects(client.put("customer-1", "", "", { ttlMs }), RangeError);
+  while (await client.get("customer-1", "short"));
+  const [counter, dated, permanent] = await collectValues(client.scan("customer-1"));
+  assert.ok(counter?.expireTime);
+  assert.deepEqual(
+    [dated?.expireTime?.seconds, permanent?.expireTime],
+    [BigInt(expireTime.getTime() / 1000), undefined],
+  );
+
+  await client.purge("customer-1");
+  await assert.rejects(client.increment("customer-1", "counter", 1, { ttlMs: 3_600_000, requestId: "r1" }), {
+    code: Code.AlreadyExists,
+  });
+  assert.deepEqual(await collectValues(client.scan("customer-1")), []);
+});
+
 test("a scan crosses pages", async () => {
   const sortKeys = Array.from({ length: 1200 }, (_, index) => String(index).padStart(4, "0"));
   for (const half of [sortKeys.slice(0, 600), sortKeys.slice(600)])

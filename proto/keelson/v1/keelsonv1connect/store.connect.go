@@ -41,6 +41,8 @@ const (
 	StoreServiceScanTableProcedure = "/keelson.v1.StoreService/ScanTable"
 	// StoreServiceWriteProcedure is the fully-qualified name of the StoreService's Write RPC.
 	StoreServiceWriteProcedure = "/keelson.v1.StoreService/Write"
+	// StoreServicePurgeProcedure is the fully-qualified name of the StoreService's Purge RPC.
+	StoreServicePurgeProcedure = "/keelson.v1.StoreService/Purge"
 )
 
 // StoreServiceClient is a client for the keelson.v1.StoreService service.
@@ -51,6 +53,9 @@ type StoreServiceClient interface {
 	// appears exactly once.
 	ScanTable(context.Context, *v1.ScanTableRequest) (*v1.ScanTableResponse, error)
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
+	// Purge erases the items, the workflows and the stored replies of a partition key. A repeated request ID still does not
+	// execute again. If its reply had a counter or a handler's output, it fails with already_exists.
+	Purge(context.Context, *v1.PurgeRequest) (*v1.PurgeResponse, error)
 }
 
 // NewStoreServiceClient constructs a client for the keelson.v1.StoreService service. By default, it
@@ -88,6 +93,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Write")),
 			connect.WithClientOptions(opts...),
 		),
+		purge: connect.NewClient[v1.PurgeRequest, v1.PurgeResponse](
+			httpClient,
+			baseURL+StoreServicePurgeProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("Purge")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -97,6 +108,7 @@ type storeServiceClient struct {
 	scan      *connect.Client[v1.ScanRequest, v1.ScanResponse]
 	scanTable *connect.Client[v1.ScanTableRequest, v1.ScanTableResponse]
 	write     *connect.Client[v1.WriteRequest, v1.WriteResponse]
+	purge     *connect.Client[v1.PurgeRequest, v1.PurgeResponse]
 }
 
 // Get calls keelson.v1.StoreService.Get.
@@ -135,6 +147,15 @@ func (c *storeServiceClient) Write(ctx context.Context, req *v1.WriteRequest) (*
 	return nil, err
 }
 
+// Purge calls keelson.v1.StoreService.Purge.
+func (c *storeServiceClient) Purge(ctx context.Context, req *v1.PurgeRequest) (*v1.PurgeResponse, error) {
+	response, err := c.purge.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StoreServiceHandler is an implementation of the keelson.v1.StoreService service.
 type StoreServiceHandler interface {
 	Get(context.Context, *v1.GetRequest) (*v1.GetResponse, error)
@@ -143,6 +164,9 @@ type StoreServiceHandler interface {
 	// appears exactly once.
 	ScanTable(context.Context, *v1.ScanTableRequest) (*v1.ScanTableResponse, error)
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
+	// Purge erases the items, the workflows and the stored replies of a partition key. A repeated request ID still does not
+	// execute again. If its reply had a counter or a handler's output, it fails with already_exists.
+	Purge(context.Context, *v1.PurgeRequest) (*v1.PurgeResponse, error)
 }
 
 // NewStoreServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -176,6 +200,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Write")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServicePurgeHandler := connect.NewUnaryHandlerSimple(
+		StoreServicePurgeProcedure,
+		svc.Purge,
+		connect.WithSchema(storeServiceMethods.ByName("Purge")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/keelson.v1.StoreService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StoreServiceGetProcedure:
@@ -186,6 +216,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceScanTableHandler.ServeHTTP(w, r)
 		case StoreServiceWriteProcedure:
 			storeServiceWriteHandler.ServeHTTP(w, r)
+		case StoreServicePurgeProcedure:
+			storeServicePurgeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -209,4 +241,8 @@ func (UnimplementedStoreServiceHandler) ScanTable(context.Context, *v1.ScanTable
 
 func (UnimplementedStoreServiceHandler) Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.StoreService.Write is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) Purge(context.Context, *v1.PurgeRequest) (*v1.PurgeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.StoreService.Purge is not implemented"))
 }

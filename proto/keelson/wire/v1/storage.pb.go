@@ -31,7 +31,9 @@ type ManifestRecord struct {
 	HasDamage  bool        `protobuf:"varint,3,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
 	LostRanges []*KeyRange `protobuf:"bytes,4,rep,name=lost_ranges,json=lostRanges,proto3" json:"lost_ranges,omitempty"`
 	// The numbers of the files with damage that are not in the quarantine yet.
-	DamagedFiles  []uint64 `protobuf:"varint,5,rep,packed,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`
+	DamagedFiles []uint64 `protobuf:"varint,5,rep,packed,name=damaged_files,json=damagedFiles,proto3" json:"damaged_files,omitempty"`
+	// The numbers of the files that hold deleted rows whose bytes must leave the disk.
+	ErasedFiles   []uint64 `protobuf:"varint,10,rep,packed,name=erased_files,json=erasedFiles,proto3" json:"erased_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *ManifestRecord) GetLostRanges() []*KeyRange {
 func (x *ManifestRecord) GetDamagedFiles() []uint64 {
 	if x != nil {
 		return x.DamagedFiles
+	}
+	return nil
+}
+
+func (x *ManifestRecord) GetErasedFiles() []uint64 {
+	if x != nil {
+		return x.ErasedFiles
 	}
 	return nil
 }
@@ -287,7 +296,7 @@ var File_keelson_wire_v1_storage_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x1dkeelson/wire/v1/storage.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\"\xf0\x01\n" +
+	"\x1dkeelson/wire/v1/storage.proto\x12\x0fkeelson.wire.v1\x1a\x1dkeelson/wire/v1/replica.proto\"\x93\x02\n" +
 	"\x0eManifestRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12B\n" +
 	"\n" +
@@ -297,7 +306,9 @@ const file_keelson_wire_v1_storage_proto_rawDesc = "" +
 	"has_damage\x18\x03 \x01(\bR\thasDamage\x12:\n" +
 	"\vlost_ranges\x18\x04 \x03(\v2\x19.keelson.wire.v1.KeyRangeR\n" +
 	"lostRanges\x12#\n" +
-	"\rdamaged_files\x18\x05 \x03(\x04R\fdamagedFiles\"\x9d\x01\n" +
+	"\rdamaged_files\x18\x05 \x03(\x04R\fdamagedFiles\x12!\n" +
+	"\ferased_files\x18\n" +
+	" \x03(\x04R\verasedFiles\"\x9d\x01\n" +
 	"\x11ManifestPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x1f\n" +
 	"\bprogress\x18\x02 \x01(\fH\x00R\bprogress\x88\x01\x01\x12<\n" +

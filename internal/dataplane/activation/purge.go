@@ -1,0 +1,186 @@
+package activation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A purge deletes the items and the workflows of a partition key in one log entry, by key range and whatever their size
+// is. Two kinds of record stay. Without kindSender, a transfer whose acknowledgement was lost would store its messages
+// again. Request records lose their replies, in that entry and by the job of erasure.go.
+
+// MethodPurge is the value of wire.Invocation.Method for a keelsonv1.PurgeRequest.
+const MethodPurge = "Purge"
+
+// maxPurgeIndexBytes bounds the deletes of schedule and listing entries in one log entry. An entry that a failover leaves
+// behind is harmless.
+const maxPurgeIndexBytes = 4 << 20
+
+// purgeTargets holds what has entries in the schedule or the listing, or is in memory.
+type purgeTargets struct {
+	workflowTypes []string
+	outboxes      []storedOutbox
+}
+
+func validatePurge(primary *primaryState, body *keelsonv1.PurgeRequest) error {
+	err := errors.Join(kv.ValidatePartitionKey("partition key", body.PartitionKey), kv.ValidateKey("request ID", body.RequestId))
+	if err == nil && keys.FindPartitionIndex(body.PartitionKey, primary.GetTable().PartitionCount) != primary.GetID().GetIndex() {
+		return fmt.Errorf("key %.64q is not in partition %v", body.PartitionKey, primary.GetID())
+	}
+	return err
+}
+
+func (s *Service) handlePurge(primary *primaryState, request *wire.Request, body *keelsonv1.PurgeRequest, respond partition.Responder) error {
+	if err := validatePurge(primary, body); err != nil {
+		return err
+	}
+	if primary.GetClusterVersion() < id.ClusterVersion3 {
+		respond(kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION, "a purge needs cluster version 3; run `keelson cluster finalize-upgrade`"))
+		return nil
+	}
+	operation := kv.Operation{
+		PartitionKey: body.PartitionKey, RequestID: body.RequestId, BodyHash: kv.HashBody(&wire.Invocation{Method: MethodPurge}),
+		Session: request.Session, Retry: request.Retry, IsDeleteOnly: true,
+	}
+	hasOperation := s.config.Items.RequireOperation(primary.Primary, &operation)
+	targets, hasTargets := s.findPurgeTargets(primary, body.PartitionKey)
+	batch, nextRequestID, hasReplies := kv.EraseReplies(primary.Primary, body.PartitionKey, "")
+	if !hasOperation || !hasTargets || !hasReplies {
+		return errNotLoaded
+	}
+	// A repeated purge waits too, because the primary of the first attempt may have stopped.
+	respondAfterErasure := func(response *wire.Response) {
+		if response.Code == wire.Code_CODE_OK {
+			s.awaitReplyErasure(primary, kv.RespondAfter(proto.CloneOf(response), respond))
+		} else {
+			respond(response)
+		}
+	}
+	if s.config.Items.AdmitOperation(primary.Primary, &operation, respondAfterErasure) {
+		s.storeErasureJobs(primary, &batch, body.PartitionKey, nextRequestID)
+		s.proposePurge(primary, &operation, targets, batch, respondAfterErasure)
+	}
+	return nil
+}
+
+// findPurgeTargets also names the rows of proposePurge.
+func (s *Service) findPurgeTargets(primary *primaryState, workflowID string) (targets purgeTargets, isLoaded bool) {
+	isLoaded = s.requireCounters(primary)
+	for _, kind := range [...]keys.Kind{kindControl, kindState, kindOutbox} {
+		prefix := keys.AppendKeyPrefix(nil, primary.GetID().GetTable(), workflowID, kind)
+		query := partition.Query{Range: keys.Range{Start: prefix, End: keys.MakePrefixEnd(prefix)}}
+		if kind == kindState {
+			query.Summarize = summarizeState
+		}
+		isLoaded = primary.TryScan(query, func(key, value []byte) bool {
+			if workflowType, suffix := splitName(key[len(prefix):]); kind == kindOutbox {
+				targets.outboxes = append(targets.outboxes, decodeOutbox(instanceKey{workflowType, workflowID}, suffix, value))
+			} else {
+				targets.workflowTypes = append(targets.workflowTypes, workflowType)
+			}
+			return true
+		}) && isLoaded
+	}
+	// The first step of a workflow may have read an item.
+	for workflow := range primary.instanceList.iterateValues() {
+		if workflow.key.workflowID == workflowID {
+			targets.workflowTypes = append(targets.workflowTypes, workflow.key.workflowType)
+		}
+	}
+	slices.Sort(targets.workflowTypes)
+	targets.workflowTypes = slices.Compact(targets.workflowTypes)
+	for _, workflowType := range targets.workflowTypes {
+		stored := s.readStoredInstance(primary, instanceKey{workflowType, workflowID})
+		isLoaded = stored != nil && s.requireTimers(stored) && isLoaded
+	}
+	return targets, isLoaded
+}
+
+// readStoredInstance returns an instance that is not in the live table and only serves reads, or nil after a miss.
+func (s *Service) readStoredInstance(primary *primaryState, key instanceKey) *instance {
+	if !s.requireInstanceRows(primary, key) {
+		return nil
+	}
+	stored := &instance{primary: primary, key: key}
+	stored.control = s.readControl(stored)
+	return stored
+}
+
+func (s *Service) proposePurge(primary *primaryState, operation *kv.Operation, targets purgeTargets, batch partition.Batch, respond partition.Responder) {
+	result := &keelsonv1.PurgeResponse{}
+	var deletes partition.Batch
+	var workflows []*instance
+	for _, workflowType := range targets.workflowTypes {
+		workflow := s.loadInstance(primary, instanceKey{workflowType, operation.PartitionKey})
+		if workflow.control.isStored() {
+			result.WorkflowCount++
+		}
+		s.resetWorkflow(workflow, &deletes)
+		workflows = append(workflows, workflow)
+	}
+	for _, stored := range targets.outboxes {
+		deletes.Delete(makeOutboxEntry(primary, stored.key, stored.control.WakeTime))
+		result.UndeliveredEffectCount += stored.control.Tail - stored.control.Head
+	}
+	if result.UndeliveredEffectCount > 0 {
+		s.addEffectCount(primary, &batch, -int64(result.UndeliveredEffectCount))
+	}
+	purged := listPurgedRanges(primary, operation.PartitionKey)
+	s.disownDiscardedDeliveries(primary, purged)
+	batch = append(batch, takeMutations(&deletes, maxPurgeIndexBytes)...)
+	for _, keyRange := range purged {
+		batch.DeleteRange(keyRange.Start, keyRange.End)
+	}
+	response := makeBodyResponse(result)
+	s.config.Items.RecordResult(primary.Primary, &batch, operation, response)
+	primary.Propose(batch, kv.RespondAfter(response, respond))
+	for len(deletes) > 0 {
+		primary.Propose(takeMutations(&deletes, maxPurgeIndexBytes), nil)
+	}
+	for _, workflow := range workflows {
+		s.advanceWorkflow(workflow)
+	}
+}
+
+// listPurgedRanges names the records that stay, so a purge also covers any kind that is added later.
+func listPurgedRanges(primary *primaryState, partitionKey string) keys.RangeSet {
+	makePrefix := func(kind keys.Kind) []byte {
+		return keys.AppendKeyPrefix(nil, primary.GetID().GetTable(), partitionKey, kind)
+	}
+	purged := keys.RangeSet{{Start: makePrefix(0), End: makePrefix(0xff)}}
+	for _, kind := range [...]keys.Kind{keys.KindRequest, kindSender} {
+		purged = purged.Remove(keys.Range{Start: makePrefix(kind), End: makePrefix(kind + 1)})
+	}
+	return purged
+}
+
+// takeMutations removes and returns the leading mutations of source, up to the one that reaches maxBytes.
+func takeMutations(source *partition.Batch, maxBytes int) partition.Batch {
+	whole := *source
+	for len(*source) > 0 && len(whole)-len(*source) < maxBytes {
+		_, *source = source.SplitFirst()
+	}
+	return slices.Clip(whole[:len(whole)-len(*source)])
+}
+
+// resetWorkflow fences a workflow, and deletes its state, its timers and its control record. The caller deletes the inbox
+// and the dead letters, proposes batch, and advances the workflow. Calls that wait then find a new workflow.
+func (s *Service) resetWorkflow(workflow *instance, batch *partition.Batch) {
+	workflow.idleLink.unlinkEntry()
+	s.fenceActivation(workflow, ReasonEnded)
+	next := workflow.control
+	s.discardTimers(workflow, batch, &next, func(string) bool { return true })
+	s.deleteState(workflow, batch)
+	s.saveControl(workflow, batch, initialControl)
+	workflow.lossCount = 0
+}

@@ -1,0 +1,82 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// A purge keeps each request ID for its retention, so that no request executes twice, and erases what its reply tells.
+// Session records do not name their partition key. They are erased together, once their retention has ended.
+
+const (
+	// Bounds on the request records of one call of EraseReplies.
+	maxErasedReplyCount, maxErasedReplyBytes = 1024, 1 << 20
+
+	erasedResultMessage = "the request was applied, and a purge has erased its result"
+	erasedErrorMessage  = "the request failed, and a purge has erased the reason"
+)
+
+// EraseReplies returns a batch that rewrites a slice of the request records of partitionKey, from firstRequestID on. It must
+// be proposed in the same event. nextRequestID is empty after the last slice.
+func EraseReplies(primary partition.Primary, partitionKey, firstRequestID string) (batch partition.Batch, nextRequestID string, isLoaded bool) {
+	prefix := keys.AppendKeyPrefix(nil, primary.GetID().GetTable(), partitionKey, keys.KindRequest)
+	erased := keys.Range{Start: append(slices.Clip(prefix), firstRequestID...), End: keys.MakePrefixEnd(prefix)}
+	query := partition.Query{Range: erased, RowLimit: maxErasedReplyCount, ByteLimit: maxErasedReplyBytes}
+	var puts partition.Batch
+	var rowCount, byteCount int
+	isLoaded = primary.TryScan(query, func(key, stored []byte) bool {
+		const bodyHashBytes = 8
+		puts.Put(key, stored[:bodyHashBytes], eraseReply(stored[bodyHashBytes:]))
+		rowCount++
+		if byteCount += len(key) + len(stored); rowCount < maxErasedReplyCount && byteCount < maxErasedReplyBytes {
+			return true
+		}
+		erased.End = keys.MakeSuccessor(key)
+		nextRequestID = string(erased.End[len(prefix):])
+		return false
+	})
+	// Only a range deletion makes the store erase the bytes of the earlier records.
+	batch.DeleteRange(erased.Start, erased.End)
+	return append(batch, puts...), nextRequestID, isLoaded
+}
+
+// eraseReply keeps a reply without any user's data, such as the version of a put, and the code of an error.
+func eraseReply(encoded []byte) []byte {
+	reply := &wire.Response{}
+	err := reply.UnmarshalVTUnsafe(encoded)
+	switch {
+	case err != nil:
+	case reply.Code != wire.Code_CODE_OK && reply.Code != wire.Code_CODE_ALREADY_EXISTS:
+		encoded, err = MakeError(reply.Code, erasedErrorMessage).MarshalVT()
+	case len(reply.Call.GetOutput())+len(reply.Write.GetCounters()) > 0:
+		encoded, err = MakeError(wire.Code_CODE_ALREADY_EXISTS, erasedResultMessage).MarshalVT()
+	}
+	if err != nil {
+		panic(fmt.Errorf("erase deduplication record: %w", err))
+	}
+	return encoded
+}
+
+// GetSessionBound returns an issue time above that of every first attempt so far. It is rounded up, so that purges share
+// it. RequireOperation must have succeeded.
+func (s *Service) GetSessionBound(primary partition.Primary) id.Time {
+	return (s.loadDeduplicationState(primary).clock.getIssueTime(primary)/maxClockSkew + 2) * maxClockSkew
+}
+
+// EraseSessions returns a batch that erases the session records below bound, and must be the next one that the primary
+// proposes. It returns nil while their retention lasts.
+func (s *Service) EraseSessions(primary partition.Primary, bound id.Time) (batch partition.Batch, isLoaded bool) {
+	state := s.loadDeduplicationState(primary)
+	if state == nil || max(state.horizon, state.clock.advanceHorizon(primary, primary.GetAge())) < bound {
+		return nil, state != nil
+	}
+	state.horizon = max(state.horizon, bound)
+	batch.DeleteRange(keys.MakeSessionErasureStart(primary.GetRange()), appendTimeKey(nil, primary, keys.KindSession, state.horizon))
+	batch.Put(makeBoundsKey(primary), state.encodeBounds())
+	return batch, true
+}

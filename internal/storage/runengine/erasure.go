@@ -1,0 +1,97 @@
+package runengine
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+)
+
+// A range deletion only clips segments. Its rows stay in the clipped extents, and older copies of them stay in dead
+// extents, which belong to no segment although their file still exists. EraseFiles has those files rewritten:
+//
+//   - A commit lists the partition's files that have an extent in the deleted range, or any dead extent. The manifest
+//     stores that list.
+//   - A shared file can have a dead extent of a partition that has no segment in it. EraseFiles therefore adds every file
+//     with a dead extent that is small enough to be a shared one.
+
+// erasureState is guarded by Engine.mutex.
+type erasureState struct {
+	deletionCount uint64
+	// files holds the listed files until their deletion.
+	files map[uint64]*dataFile
+}
+
+func (f *dataFile) hasDeadExtent() bool { return f.usedBytes > f.liveExtentBytes }
+
+// recordErasureLocked precedes the removal of deleted from the current version of p.
+func (e *Engine) recordErasureLocked(p *partitionState, deleted keys.RangeSet) {
+	for _, keyRange := range deleted {
+		if !keyRange.NeedsErasure() {
+			continue
+		}
+		e.erasure.deletionCount++
+		for member := range p.current.iterateSegments {
+			if source := member.extent; source.file.hasDeadExtent() && !source.file.isHeld || source.index.Range.Overlaps(keyRange) {
+				e.erasure.files[source.file.number] = source.file
+			}
+		}
+		for _, running := range p.merges {
+			running.erased = running.erased.Add(keyRange)
+		}
+	}
+}
+
+// recordMergeErasureLocked lists the files to which a merge has written rows that were deleted meanwhile.
+func (e *Engine) recordMergeErasureLocked(job *mergeJob) {
+	for _, written := range job.segments {
+		if _, hasOverlap := job.erased.FindOverlap(written.Range); hasOverlap {
+			e.erasure.deletionCount++
+			e.erasure.files[written.extent.file.number] = written.extent.file
+		}
+	}
+}
+
+// GetErasureStatus implements engine.Engine.
+func (e *Engine) GetErasureStatus() partition.ErasureStatus {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return partition.ErasureStatus{DeletionCount: e.erasure.deletionCount, IsPending: len(e.erasure.files) > 0 || e.manifest.needsErasure.Load()}
+}
+
+// EraseFiles implements engine.Engine.
+func (e *Engine) EraseFiles() {
+	// The last extent of a shared file begins below its limit, and ends with a row of any size.
+	const maxRowBytes = 8 << 20
+	maxSharedBytes := e.options.Tuning.MaxSharedFileBytes + 2*e.options.Tuning.MaxExtentBytes + maxRowBytes
+	for _, partitionID := range e.ListPartitions() {
+		e.mutex.Lock()
+		if p := e.partitions[partitionID]; p != nil {
+			for member := range p.current.iterateSegments {
+				if file := member.extent.file; file.sizeBytes <= maxSharedBytes && file.hasDeadExtent() {
+					e.erasure.files[file.number] = file
+				}
+			}
+		}
+		e.mutex.Unlock()
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, number := range e.erasure.listFileNumbers() {
+		e.markSparseLocked(e.erasure.files[number])
+	}
+	// The bounds of the segments in earlier records are keys.
+	e.manifest.needsErasure.Store(true)
+	e.requestSyncLocked(0)
+}
+
+func (s *erasureState) listFileNumbers() []uint64 { return slices.Sorted(maps.Keys(s.files)) }
+
+func (r *recovery) loadErasedFiles(numbers []uint64) {
+	for _, number := range numbers {
+		if file := r.listedFiles[number]; file != nil && file.referenceCount > 0 {
+			r.erasure.files[number] = file
+		}
+	}
+}

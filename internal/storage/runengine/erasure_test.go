@@ -1,0 +1,84 @@
+package runengine
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/dilworth-freight/keelson/internal/base/keys"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+)
+
+func (f *fixture) listFilesWith(secrets []string) []string {
+	return slices.DeleteFunc(f.disk.ListPaths(), func(path string) bool {
+		return !slices.ContainsFunc(secrets, func(secret string) bool { return bytes.Contains(f.disk.GetContent(path), []byte(secret)) })
+	})
+}
+
+// TestErasureRemovesEveryCopy deletes a partition key whose rows merges have copied, also in the middle of a merge.
+func TestErasureRemovesEveryCopy(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, seed uint64) {
+		f := newFixture(t, seed, 40)
+		f.options.Tuning.MinDeadBytes <<= seed % 2 * 20
+		f.openEngine()
+		model := f.models[0]
+		prefix := model.prefixes[1]
+		var secrets []string
+		for index := 0; index < 8 || len(f.listFilesWith(secrets)) == 0; index++ {
+			// Compression leaves a random string intact where it first occurs in a block.
+			sortKey, value := f.drawIncompressibleValue(24), f.drawIncompressibleValue(16)
+			secrets = append(secrets, sortKey[8:], value)
+			f.commitChanges(modelChange{model: model, puts: rowMap{string(prefix) + sortKey: "", string(prefix): value}})
+			f.runRandomOperations(6)
+			f.syncEngine()
+		}
+		isDeleted := false
+		deleteKey := func() {
+			if !isDeleted {
+				isDeleted = true
+				f.commitChanges(modelChange{model: model, Change: engine.Change{Deleted: keys.RangeSet{{Start: prefix, End: keys.MakePrefixEnd(prefix)}}}})
+			}
+		}
+		if seed%3 == 0 {
+			f.restartEngine(true)
+		}
+		f.disk.intercept = func(operation diskOperation) error {
+			if operation.kind == operationRead && seed%4 < 2 {
+				deleteKey()
+			}
+			return nil
+		}
+		f.engine.requestRangeMerge(model.id, f.drawRange(model))
+		f.runMaintenance()
+		f.disk.intercept = nil
+		deleteKey()
+		if f.syncEngine(); seed%3 == 1 {
+			f.restartEngine(true)
+		}
+		f.engine.EraseFiles()
+		f.finishMaintenance()
+		if paths := f.listFilesWith(secrets); len(paths) > 0 {
+			t.Fatalf("the files %q hold deleted rows", paths)
+		}
+		testutil.RequireValue(t, "IsPending", f.engine.GetErasureStatus().IsPending, false)
+		f.checkAllRows()
+		f.checkNoLeak()
+	})
+}
+
+func TestErasureRewritesOnlyAffectedFiles(t *testing.T) {
+	const itemCount, valueBytes, fileBytes = 1000, 16 << 10, 1 << 20
+	f := newItemFixture(t, Tuning{MaxFileBytes: fileBytes}, itemCount, func(int) int { return valueBytes })
+	f.restartEngine(true)
+	sessions := keys.Range{Start: f.model.prefixes[0], End: append(slices.Clone(f.model.prefixes[0]), 1)}
+	f.commitChanges(modelChange{model: f.model, Change: engine.Change{Deleted: keys.RangeSet{sessions}}})
+	testutil.RequireValue(t, "the status after a routine deletion", f.engine.GetErasureStatus(), partition.ErasureStatus{})
+	f.commitChanges(modelChange{model: f.model, Change: engine.Change{Deleted: keys.RangeSet{keys.MakeKeyRange([]byte(f.makeKey(500)))}}})
+	f.engine.EraseFiles()
+	f.finishMaintenance()
+	if mergedBytes := f.engine.GetStatistics().MergedBytes; mergedBytes == 0 || mergedBytes > fileBytes {
+		t.Fatalf("the erasure has written %d bytes, expected one file of at most %d", mergedBytes, fileBytes)
+	}
+}

@@ -1,0 +1,52 @@
+package main
+
+// These mutants remove the rules of expiry and erasure.
+var _ = registerMutants([]mutant{
+	{name: "expiry-not-logged", focus: "expiry,clock", edits: []edit{
+		{"dataplane/kv/ttl.go", "primary.ProposeExpiry(now)", ""},
+		{"dataplane/kv/read.go", "r.awaitExpiry()\n\t\treturn true\n\t}\n\tr.hasResult = true", "found = false\n\t}\n\tr.hasResult = true"},
+	}},
+	{name: "horizon-lost-at-restart", focus: "expiry", edits: []edit{{
+		"dataplane/replica/recovery.go", "ExpiryHorizon: saved.ExpiryHorizon,", "",
+	}}},
+	{name: "snapshot-keeps-expired-items", focus: "expiry", edits: []edit{{
+		storePath + "read.go", "r.horizon.CoversRow(row.Key, row.Value)", "false",
+	}}},
+	{name: "expired-item-exposes-older-value", focus: "expiry", edits: []edit{{
+		enginePath + "commit.go", "deleteIfExpired(&row, horizon)", "if horizon.CoversRow(row.Key, row.Value) {\ncontinue\n}",
+	}}},
+	{name: "expiry-follows-unsettled-step", test: "TestAcceptedWrongTimeExpiresNothing", edits: []edit{{
+		"cluster/clustertime/settling.go", " - max(c.unsettledStep, 0)", "",
+	}}},
+	{name: "lifetime-starts-at-wrong-time", test: "TestAcceptedWrongTimeExpiresNothing", edits: []edit{{
+		"dataplane/replica/expiry.go", "return p.GetTime() + lag", "return p.GetTime()",
+	}}},
+	{
+		name: "horizon-ignores-versions", testPackage: "dataplane/kv", test: "TestWrongTimeDeletesNothingThatIsWrittenAfterItsCorrection",
+		edits: []edit{{"dataplane/partition/expiry.go", "item.Version < bound.Version && ", ""}},
+	},
+	{name: "idle-partition-keeps-expired-items", test: "TestIdlePartitionFreesExpiredItemsAndThenLogsNothing", edits: []edit{{
+		"node/nodecore/maintenance.go", "n.expireItems()", "",
+	}}},
+	{name: "purge-forgets-request-ids", focus: "expiry", edits: []edit{{
+		"dataplane/kv/purge.go", "append(batch, puts...)", "batch",
+	}}},
+	{name: "purge-forgets-senders", testPackage: "dataplane/activation", test: "TestRepeatedTransferAfterPurgeStoresNothing", edits: []edit{{
+		"dataplane/activation/purge.go", "keys.KindRequest, kindSender}", "keys.KindRequest}",
+	}}},
+	{name: "purge-keeps-session-records", test: "TestPurgedBytesLeaveEveryFile", edits: []edit{{
+		"dataplane/activation/schedule.go", "s.startErasure(primary)", "",
+	}}},
+	{name: "wal-segments-not-retired", test: "TestPurgedBytesLeaveEveryFile", edits: []edit{{
+		"storage/wal/retire.go", "s.retiredEnd.Store(uint64(l.end))", "",
+	}}},
+	{name: "erasure-ignores-dead-extents", testPackage: "storage/runengine", test: "TestErasureRemovesEveryCopy", edits: []edit{{
+		enginePath + "erasure.go", "return f.usedBytes > f.liveExtentBytes", "return false",
+	}}},
+	{name: "erasure-ignores-running-merge", testPackage: "storage/runengine", test: "TestErasureRemovesEveryCopy", edits: []edit{{
+		enginePath + "merge.go", "e.recordMergeErasureLocked(job)", "",
+	}}},
+	{name: "erasure-forgotten-at-restart", testPackage: "storage/runengine", test: "TestErasureRemovesEveryCopy", edits: []edit{{
+		enginePath + "erasure.go", "r.erasure.files[number] = file", "",
+	}}},
+})
