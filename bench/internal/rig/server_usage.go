@@ -46,27 +46,32 @@ func ReadUsage(pid int, directory string) (usage Usage, err error) {
 	transfers, transfersErr := process.IO()
 	_, peakBytes, residentErr := ReadResidentBytes(pid)
 	memory, memoryErr := system.Meminfo()
-	totalBytes, totalErr := MeasureDirectory(directory, "*")
-	if err := errors.Join(timesErr, transfersErr, residentErr, memoryErr, totalErr); err != nil {
+	dataBytes, logBytes, sizeErr := MeasureDataDirectory(directory)
+	if err := errors.Join(timesErr, transfersErr, residentErr, memoryErr, sizeErr); err != nil {
 		return usage, fmt.Errorf("read the usage of process %d: %w", pid, err)
 	}
 	usage = Usage{
 		UserSeconds: float64(times.UTime) / ticksPerSecond, SystemSeconds: float64(times.STime) / ticksPerSecond,
 		ReadBytes: float64(transfers.ReadBytes), WrittenBytes: float64(transfers.WriteBytes),
 		PeakResidentBytes: float64(peakBytes), MemoryBytes: min(float64(*memory.MemTotal)*bytesPerKiB, readMemoryLimit(process)),
+		DataBytes: dataBytes, LogBytes: logBytes,
 	}
+	usage.Machine.SentPacketCount, err = CountSentPackets()
+	return usage, errors.Join(err, usage.Machine.readDevice(directory))
+}
+
+// MeasureDataDirectory returns the size of a server's files without its WAL, and the size of the WAL.
+func MeasureDataDirectory(directory string) (dataBytes, logBytes float64, _ error) {
+	totalBytes, totalErr := MeasureDirectory(directory, "*")
 	logDirectories, err := filepath.Glob(filepath.Join(directory, "*", "wal"))
 	// MongoDB's WAL is its journal. Its oplog counts as data.
 	journalDirectories, journalErr := filepath.Glob(filepath.Join(directory, "journal"))
-	err = errors.Join(err, journalErr)
+	err = errors.Join(err, totalErr, journalErr)
 	for _, logDirectory := range append(logDirectories, journalDirectories...) {
-		logBytes, logErr := MeasureDirectory(logDirectory, "*")
-		usage.LogBytes, err = usage.LogBytes+float64(logBytes), errors.Join(err, logErr)
+		byteCount, logErr := MeasureDirectory(logDirectory, "*")
+		logBytes, err = logBytes+float64(byteCount), errors.Join(err, logErr)
 	}
-	usage.DataBytes = float64(totalBytes) - usage.LogBytes
-	var packetErr error
-	usage.Machine.SentPacketCount, packetErr = CountSentPackets()
-	return usage, errors.Join(err, packetErr, usage.Machine.readDevice(directory))
+	return float64(totalBytes) - logBytes, logBytes, err
 }
 
 func (m *MachineUsage) readDevice(directory string) error {

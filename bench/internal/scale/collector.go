@@ -26,13 +26,17 @@ type collector struct {
 	duration, uploadTimeout, reportWindow time.Duration
 	generatorCount                        int
 	faultTexts, managerAddresses          []string
+	// stopped, if not nil, is closed if the load ends before duration.
+	stopped <-chan struct{}
+	// report is set by collectRun.
+	report *Report
 }
 
 // NewCommand returns the root command of the scenario runner.
 func NewCommand() *cobra.Command {
 	command := &cobra.Command{Use: "scale", Short: "Run a scenario on a cluster of many machines", SilenceUsage: true}
 	command.AddCommand(newPreloadCommand(), newLoadCommand(), newCollectCommand(), newLocalCommand())
-	command.AddCommand(newObserveCommand(), newGenerateCommand())
+	command.AddCommand(newObserveCommand(), newGenerateCommand(), newMachineCommand())
 	for name := range trackingDescriptions {
 		command.AddCommand(newTrackingCommand(name))
 	}
@@ -91,9 +95,10 @@ func (c *collector) collectRun(ctx context.Context, output io.Writer) error {
 	}
 	defer m.client.Close()
 	m.runSamplers(ctx)
+	duration := min(c.duration, time.Since(c.start).Truncate(time.Second)+time.Second)
 	select {
 	case <-merger.complete:
-	case <-time.After(time.Until(m.end) + c.uploadTimeout):
+	case <-time.After(c.uploadTimeout):
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -101,10 +106,12 @@ func (c *collector) collectRun(ctx context.Context, output io.Writer) error {
 	defer merger.mutex.Unlock()
 	merger.history.Primaries = append(merger.history.Primaries, m.primaries...)
 	report := &Report{
-		Title: c.title, Duration: c.duration, Statuses: m.statuses, ManagerCPU: m.cpu, Result: merger.result, VerifiedKeyCount: merger.verifiedKeyCount,
+		Billing: merger.billing, Machines: merger.machines,
+		Title: c.title, Duration: duration, Statuses: m.statuses, ManagerCPU: m.cpu, Result: merger.result, VerifiedKeyCount: merger.verifiedKeyCount,
 		FailedGeneratorCount: merger.failureCount + max(c.generatorCount-merger.recordCount, 0), GeneratorFailures: merger.failures,
 		Check: checker.Check(&merger.history, checker.Options{SkipLedger: true, PictureDirectory: c.outputDirectory}),
 	}
+	c.report = report
 	report.analyzeFaults(faults, victims, merger.affected)
 	return errors.Join(report.writeText(output, c.reportWindow), report.writeFiles(c.outputDirectory), report.checkRun())
 }
@@ -116,6 +123,7 @@ func (c *collector) newMonitor(ctx context.Context, faults []Fault) (*monitor, [
 		return nil, nil, err
 	}
 	m := &monitor{client: native, start: c.start, end: c.start.Add(c.duration), managerAddresses: c.managerAddresses, quorumSampleTime: math.MaxInt64}
+	m.stopped = c.stopped
 	if len(faults) > 1 && len(faults[1].Victims) > 0 {
 		m.quorumSampleTime = faults[1].After
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 	"github.com/dilworth-freight/keelson/internal/tools/verify"
@@ -31,6 +32,10 @@ type generator struct {
 	historyRate      int
 	finalTimeout     time.Duration
 	logPatterns      []string
+	// host and dataDirectory, if set, add a MachineLoad to the record.
+	host, dataDirectory string
+	// extendRecord, if not nil, runs beside the load and sets Record.Billing.
+	extendRecord func(context.Context, *Record) error
 }
 
 func newLoadCommand() *cobra.Command {
@@ -65,7 +70,11 @@ func (g *generator) runAndUpload(ctx context.Context) error {
 	}
 	g.plan.ReportWrongAnswer = func(err error) { slog.Error("check failed", "error", err) }
 	record := &Record{}
-	err := g.runLoad(ctx, record)
+	var extension errgroup.Group
+	if g.extendRecord != nil {
+		extension.Go(func() error { return g.extendRecord(ctx, record) })
+	}
+	err := errors.Join(g.runLoad(ctx, record), extension.Wait())
 	if err != nil {
 		record.Failure = err.Error()
 	}
@@ -111,7 +120,7 @@ func (g *generator) runLoad(ctx context.Context, record *Record) error {
 	if err != nil {
 		return err
 	}
-	if record.Result, err = g.runWorkloads(ctx, workload, observed); err != nil {
+	if err := g.measureWorkloads(ctx, workload, observed, record); err != nil {
 		return err
 	}
 	record.Affected = recorder.calls
@@ -160,6 +169,27 @@ func areAllVoters(layout client.Layout, names []string) bool {
 		}
 	}
 	return true
+}
+
+// measureWorkloads sets record.Result and record.Machines.
+func (g *generator) measureWorkloads(ctx context.Context, workload loadgen.Workload, targets []loadgen.Target, record *Record) (err error) {
+	var begin machineCounters
+	var sampler errgroup.Group
+	sampler.Go(func() (err error) {
+		if g.host != "" && wait.SleepUntil(ctx, g.plan.Start) {
+			begin, err = readMachineCounters(g.host)
+		}
+		return err
+	})
+	if record.Result, err = g.runWorkloads(ctx, workload, targets); err != nil || g.host == "" {
+		return err
+	}
+	if err := sampler.Wait(); err != nil {
+		return err
+	}
+	load, err := measureMachineLoad(g.host, g.dataDirectory, begin)
+	record.Machines = []MachineLoad{load}
+	return err
 }
 
 // runWorkloads runs the main workload and the workflow steps at the same time, and merges their results.

@@ -181,8 +181,7 @@ func (l *localCluster) createData(ctx context.Context) error {
 		return err
 	}
 	start := time.Now()
-	for _, replicaCount := range []uint32{4, 5} {
-		request := &keelsonv1.CreateTableRequest{Name: fmt.Sprint("replicas-", replicaCount), PartitionCount: uint32(l.partitionCount / 5), ReplicaCount: replicaCount}
+	for _, request := range listTables(l.partitionCount)[1:] {
 		if _, err := l.admin.GetAdmin().CreateTable(ready, request); err != nil {
 			return err
 		}

@@ -174,15 +174,12 @@ func (l *localCluster) listRack(rack string) []*devcluster.Process {
 }
 
 func (l *localCluster) findManagerLeader(ctx context.Context) (*devcluster.Process, error) {
-	response, err := l.admin.GetAdmin().ListManagers(ctx, &keelsonv1.ListManagersRequest{})
-	for _, member := range response.GetManagers() {
-		for _, process := range l.cluster.ListProcesses(devcluster.RoleManager) {
-			if member.Leader && member.Address == process.Address {
-				return process, nil
-			}
-		}
+	address, err := findLeaderAddress(ctx, l.admin.GetAdmin())
+	if err != nil {
+		return nil, err
 	}
-	return nil, errors.Join(errors.New("the manager has no leader"), err)
+	members := l.cluster.ListProcesses(devcluster.RoleManager)
+	return members[slices.IndexFunc(members, func(member *devcluster.Process) bool { return member.Address == address })], nil
 }
 
 func (l *localCluster) runScenario(ctx context.Context, name string, plan func(context.Context, *localCluster) (localScenario, error)) error {
@@ -220,12 +217,7 @@ func (l *localCluster) runScenario(ctx context.Context, name string, plan func(c
 	group.Go(func() error { return c.collectRun(ctx, l.output) })
 	group.Go(func() error { return l.runGenerators(ctx, slices.Concat(load, scenario.loadFlags)...) })
 	for _, step := range scenario.steps {
-		group.Go(func() error {
-			if !wait.SleepUntil(ctx, start.Add(step.after)) {
-				return ctx.Err()
-			}
-			return step.action(ctx)
-		})
+		group.Go(func() error { return runSteps(ctx, start, step) })
 	}
 	return group.Wait()
 }

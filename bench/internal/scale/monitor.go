@@ -53,6 +53,8 @@ type monitor struct {
 	tables           []string
 	quorumSampleTime time.Duration
 	managerAddresses []string
+	// stopped, if not nil, is closed to end the sampling before end.
+	stopped <-chan struct{}
 
 	mutex     sync.Mutex
 	statuses  []StatusSample
@@ -77,7 +79,12 @@ func (m *monitor) runSamplers(ctx context.Context) {
 
 func (m *monitor) repeatSample(ctx context.Context, interval time.Duration, sample func()) {
 	for next := m.start; !next.After(m.end) && wait.SleepUntil(ctx, next); {
-		sample()
+		select {
+		case <-m.stopped:
+			return
+		default:
+			sample()
+		}
 		next = m.start.Add(time.Since(m.start).Truncate(interval) + interval)
 	}
 }

@@ -26,6 +26,8 @@ type dataSet struct {
 	plan          loadgen.Plan
 	cluster       loadgen.Cluster
 	workflowCount uint64
+	// isInShare, if not nil, selects the keys of the preload in place of the generator's index.
+	isInShare func(key string) bool
 }
 
 func (d *dataSet) bindFlags(command *cobra.Command) {
@@ -73,6 +75,9 @@ func (d *dataSet) preloadShare(ctx context.Context, output io.Writer) error {
 		workloads = append(workloads, d.getWorkflowParameters())
 	}
 	pass := loadgen.KeyPassOptions{Concurrency: d.plan.Concurrency, GeneratorIndex: d.plan.GeneratorIndex, GeneratorCount: d.plan.GeneratorCount}
+	if d.isInShare != nil {
+		pass = loadgen.KeyPassOptions{Concurrency: d.plan.Concurrency, IsSelected: d.isInShare}
+	}
 	for _, parameters := range workloads {
 		start := time.Now()
 		workload, err := loadgen.NewWorkload(parameters)
@@ -82,7 +87,7 @@ func (d *dataSet) preloadShare(ctx context.Context, output io.Writer) error {
 		if err := loadgen.Preload(ctx, workload, []loadgen.Target{loadgen.NewNativeTarget(native)}, pass); err != nil {
 			return err
 		}
-		fmt.Fprintf(output, "preloaded share %d of %s in %.1f s\n", pass.GeneratorIndex, parameters.Name, time.Since(start).Seconds())
+		fmt.Fprintf(output, "preloaded share %d of %s in %.1f s\n", d.plan.GeneratorIndex, parameters.Name, time.Since(start).Seconds())
 	}
 	ctx, cancel := context.WithTimeout(ctx, markerTimeout)
 	defer cancel()

@@ -30,8 +30,10 @@ type Record struct {
 	Affected []AffectedCalls  `json:"affected"`
 	History  *checker.History `json:"history"`
 	// VerifiedKeyCount is the number of keys whose acknowledged writes were read back after the run.
-	VerifiedKeyCount int64  `json:"verified_key_count"`
-	Failure          string `json:"failure"`
+	VerifiedKeyCount int64         `json:"verified_key_count"`
+	Failure          string        `json:"failure"`
+	Billing          Billing       `json:"billing"`
+	Machines         []MachineLoad `json:"machines"`
 }
 
 // uploadRecord makes one attempt, because the collector would count a repeated record twice.
@@ -71,6 +73,8 @@ type recordMerger struct {
 	affected         []AffectedCalls
 	history          checker.History
 	verifiedKeyCount int64
+	billing          Billing
+	machines         []MachineLoad
 	recordCount      int
 	failureCount     int
 	failures         []string
@@ -120,6 +124,9 @@ func (m *recordMerger) mergeRecord(body []byte) error {
 		m.affected[index].mergeCalls(calls)
 	}
 	m.verifiedKeyCount += record.VerifiedKeyCount
+	m.billing.Charges = append(m.billing.Charges, record.Billing.Charges...)
+	m.billing.Entries = append(m.billing.Entries, record.Billing.Entries...)
+	m.machines = append(m.machines, record.Machines...)
 	if record.History != nil {
 		m.history.Merge(record.History)
 	}

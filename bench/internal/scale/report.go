@@ -30,6 +30,8 @@ type Report struct {
 	Statuses             []StatusSample         `json:"statuses"`
 	ManagerCPU           map[string][]CPUSample `json:"manager_cpu"`
 	VerifiedKeyCount     int64                  `json:"verified_key_count"`
+	Machines             []MachineLoad          `json:"machines"`
+	Billing              Billing                `json:"-"`
 	// Result is nil if no generator ran.
 	Result *loadgen.Result `json:"result"`
 }
@@ -143,6 +145,10 @@ func (r *Report) writeText(output io.Writer, window time.Duration) error {
 		summary := r.Result.Summarize()
 		fmt.Fprintf(table, "%d generators: %d calls succeeded, %d of them after more than %v; %d errors; %d wrong answers\n", r.Result.GeneratorCount,
 			summary.SuccessCount, summary.Latency.CountAbove(affectedDeadline), affectedDeadline, summary.ErrorCount, r.Result.WrongAnswerCount)
+		for _, class := range r.Result.ListClasses() {
+			fmt.Fprintln(table, formatLatency(r.Result, class, 0, r.Duration, window))
+		}
+		writeMachineLoads(table, r.Machines, summary.SuccessCount)
 		for _, message := range r.Result.Errors[:min(len(r.Result.Errors), 3)] {
 			fmt.Fprintf(table, "error: %q\n", message)
 		}

@@ -88,9 +88,10 @@ func (p *Plan) ResolveFlags() error {
 		p.Epoch = p.Start
 	}
 	p.Shared = p.GeneratorCount > 1
-	p.RateChanges, err = parseRateChanges(p.rateChanges)
-	if err != nil {
-		return err
+	if len(p.rateChanges) > 0 {
+		if p.RateChanges, err = parseRateChanges(p.rateChanges); err != nil {
+			return err
+		}
 	}
 	for _, phase := range p.Phases {
 		if phase != PhasePreload && phase != PhaseRun && phase != PhaseVerify {

@@ -30,6 +30,8 @@ type KeyPassOptions struct {
 	Concurrency int
 	// The pass visits the keys whose index modulo GeneratorCount is GeneratorIndex. The default is all keys.
 	GeneratorIndex, GeneratorCount int
+	// IsSelected, if not nil, restricts the pass to the partition keys for which it returns true.
+	IsSelected func(key string) bool
 }
 
 // Preload writes the initial data of workload. It retries after an overload, and stops at any other error.
@@ -93,10 +95,11 @@ func VerifyWrites(ctx context.Context, workload Workload, targets []Target, conc
 		return 0, fmt.Errorf("workload %q does not record its writes", workload.GetParameters().Name)
 	}
 	parameters := tracking.Parameters
-	parameters.KeyCount = uint64(len(tracking.shipments))
+	parameters.KeyCount += maxArrivalCount
+	owned := KeyPassOptions{Concurrency: concurrency, GeneratorIndex: int(parameters.OwnerIndex), GeneratorCount: int(parameters.OwnerCount)}
 	var verifiedCount atomic.Int64
-	err := visitKeys(ctx, parameters, targets, KeyPassOptions{Concurrency: concurrency}, func(ctx context.Context, w *worker, index uint64) error {
-		if tracking.shipments[index].newestEvent.Load() == 0 {
+	err := visitKeys(ctx, parameters, targets, owned, func(ctx context.Context, w *worker, index uint64) error {
+		if tracking.getHistory(index).newestEvent.Load() == 0 {
 			return nil
 		}
 		if err := tracking.getStatus(ctx, w, index); err != nil {
@@ -130,6 +133,9 @@ func visitKeys(
 				index := (visitCount.Add(1)-1)*stride + uint64(options.GeneratorIndex)
 				if index >= parameters.KeyCount {
 					return nil
+				}
+				if options.IsSelected != nil && !options.IsSelected(parameters.formatKey(index)) {
+					continue
 				}
 				keyContext := w.getContext(ctx, time.Now(), keyTimeout)
 				err := visit(keyContext, w, index)

@@ -54,13 +54,22 @@ func newTrackingWorkload(parameters Parameters, exponent float64) *trackingWorkl
 		Parameters: parameters,
 		popularity: newZipf(parameters.KeyCount, exponent),
 		getEpoch:   sync.OnceValue(time.Now),
-		shipments:  make([]shipmentHistory, parameters.KeyCount+maxArrivalCount),
+		shipments:  make([]shipmentHistory, (parameters.KeyCount+maxArrivalCount)/max(parameters.OwnerCount, 1)+1),
 	}
 	t.eventSequence.Store(rand.Uint64())
 	if !parameters.Epoch.IsZero() {
 		t.getEpoch = func() time.Time { return parameters.Epoch }
 	}
 	return t
+}
+
+// getHistory returns an empty history for a shipment of another owner, which only a preload writes.
+func (t *trackingWorkload) getHistory(index uint64) *shipmentHistory {
+	ownerCount := max(t.OwnerCount, 1)
+	if index%ownerCount != t.OwnerIndex {
+		return &shipmentHistory{}
+	}
+	return &t.shipments[index/ownerCount]
 }
 
 func formatEventKey(number uint64) string {
@@ -95,7 +104,7 @@ func (t *trackingWorkload) preloadEvents(ctx context.Context, w *worker, index u
 		t.addPut(w, formatEventKey(uint64(number)))
 	}
 	if end == t.getPreloadedEventCount(index) {
-		return w.commitWrite(ctx, t.addPut(w, statusSortKey), &t.shipments[index].status)
+		return w.commitWrite(ctx, t.addPut(w, statusSortKey), &t.getHistory(index).status)
 	}
 	_, err := w.target.Write(ctx, &w.writeRequest)
 	return err
@@ -128,7 +137,7 @@ func (t *trackingWorkload) executeOperation(ctx context.Context, w *worker) (Cla
 
 func (t *trackingWorkload) getStatus(ctx context.Context, w *worker, index uint64) error {
 	key := t.formatKey(index)
-	history := &t.shipments[index].status
+	history := &t.getHistory(index).status
 	minVersion := history.getVersion()
 	item, err := w.getItem(ctx, t.Table, key, statusSortKey)
 	if err != nil {
@@ -138,7 +147,7 @@ func (t *trackingWorkload) getStatus(ctx context.Context, w *worker, index uint6
 }
 
 func (t *trackingWorkload) writeEvent(ctx context.Context, w *worker, index uint64) error {
-	shipment := &t.shipments[index]
+	shipment := t.getHistory(index)
 	number := uint64(time.Now().UnixMicro())<<eventSequenceBits | t.eventSequence.Add(1)%(1<<eventSequenceBits)
 	key, eventKey := t.formatKey(index), formatEventKey(number)
 	w.beginWrite(t.Table, key)
@@ -171,7 +180,7 @@ func drawRequestID(source *rand.PCG) string {
 
 func (t *trackingWorkload) scanEvents(ctx context.Context, w *worker, index uint64) error {
 	key := t.formatKey(index)
-	newestEvent := t.shipments[index].newestEvent.Load()
+	newestEvent := t.getHistory(index).newestEvent.Load()
 	request := &w.scanRequest
 	request.Table = t.Table
 	request.PartitionKey = key
