@@ -26,6 +26,7 @@ type Checkpoint struct {
 	index, term uint64
 	content     *wire.ConsensusSnapshot
 	encodeState func() []byte
+	snapshot    *raftpb.Snapshot
 	// prefix is a ConsensusRecord with only the member ID and the snapshot.
 	prefix []byte
 }
@@ -34,8 +35,8 @@ type Checkpoint struct {
 // bounds the log to a multiple of the state's size.
 func (m *Member) StartCheckpoint() *Checkpoint {
 	threshold := max(cmp.Or(m.config.CheckpointBytes, defaultCheckpointBytes), 2*m.log.checkpointBytes)
-	if m.err != nil || m.check != nil || m.log.started != nil || m.applied == m.log.checkpointIndex ||
-		m.log.end-m.log.checkpointEnd < id.Position(threshold) {
+	isDue := m.applied != m.log.checkpointIndex && m.log.end-m.log.checkpointEnd >= id.Position(threshold)
+	if m.err != nil || m.check != nil || m.log.started != nil || !isDue && !m.log.needsSnapshot {
 		return nil
 	}
 	m.log.started = &Checkpoint{
@@ -48,7 +49,8 @@ func (m *Member) StartCheckpoint() *Checkpoint {
 // Encode uses nothing that the Member changes.
 func (c *Checkpoint) Encode() {
 	c.content.State = c.encodeState()
-	prefix := encodeCheckpointPrefix(c.memberID, encodeSnapshot(c.content, c.index, c.term))
+	c.snapshot = encodeSnapshot(c.content, c.index, c.term)
+	prefix := encodeCheckpointPrefix(c.memberID, c.snapshot)
 	c.prefix = slices.Grow(prefix, len(prefix)/checkpointSlackDivisor)
 	c.content = nil
 	c.encodeState = nil
@@ -66,6 +68,9 @@ func (m *Member) FinishCheckpoint(now time.Duration, checkpoint *Checkpoint) {
 		mustSucceed(m.log.Compact(m.log.checkpointIndex))
 	}
 	m.log.checkpointIndex = checkpoint.index
+	if m.log.needsSnapshot {
+		m.log.snapshot, m.log.needsSnapshot = checkpoint.snapshot, false
+	}
 }
 
 // encodeCheckpointPrefix accepts a nil snapshot, for a member without a group.
@@ -80,6 +85,7 @@ func encodeCheckpointPrefix(memberID uint64, snapshot *raftpb.Snapshot) []byte {
 // writeCheckpoint writes a snapshot of the applied state at once.
 func (m *Member) writeCheckpoint(snapshot *raftpb.Snapshot) {
 	m.appendCheckpoint(encodeCheckpointPrefix(m.id, snapshot), m.applied)
+	m.log.snapshot = snapshot
 }
 
 // appendCheckpoint writes one record that replaces all earlier ones: prefix, and the entries after index.
@@ -92,4 +98,5 @@ func (m *Member) appendCheckpoint(prefix []byte, index uint64) {
 	m.log.checkpointEnd = m.log.end
 	m.log.checkpointBytes = len(prefix)
 	m.log.started = nil
+	m.log.snapshot = nil
 }

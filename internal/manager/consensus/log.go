@@ -33,6 +33,9 @@ type raftLog struct {
 	checkpointIndex uint64
 	// started is the checkpoint that the owner is encoding, or nil.
 	started *Checkpoint
+	// needsSnapshot makes a checkpoint due. snapshot is nil, or that of the latest checkpoint.
+	needsSnapshot bool
+	snapshot      *raftpb.Snapshot
 }
 
 type pendingWrite struct {
@@ -44,8 +47,15 @@ type pendingWrite struct {
 	releaseBefore id.Position
 }
 
-// Snapshot implements raft.Storage with a snapshot of the current state, which lists the newest learner.
-func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) { return l.member.buildSnapshot(), nil }
+// Snapshot implements raft.Storage. A checkpoint encodes the state beside the event loop, and Raft asks again at the next
+// heartbeat. The snapshot must list the newest learner, which would otherwise ignore it.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
+	if l.snapshot == nil || !proto.Equal(l.snapshot.Metadata.ConfState, buildConfState(l.member.membership)) {
+		l.needsSnapshot = true
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return l.snapshot, nil
+}
 
 // Recovery collects a member's state from the records of its log. The zero value is an empty log.
 type Recovery struct {
@@ -136,11 +146,6 @@ func (m *Member) installSnapshot(snapshot *raftpb.Snapshot) error {
 	m.log.checkpointIndex = m.applied
 	m.setMembership(content.Membership)
 	return m.log.ApplySnapshot(&raftpb.Snapshot{Metadata: snapshot.Metadata})
-}
-
-func (m *Member) buildSnapshot() *raftpb.Snapshot {
-	content := &wire.ConsensusSnapshot{Group: m.group, Membership: m.membership, State: m.config.Application.CaptureState()()}
-	return encodeSnapshot(content, m.applied, mustGet(m.log.Term(m.applied)))
 }
 
 func encodeSnapshot(content *wire.ConsensusSnapshot, index, term uint64) *raftpb.Snapshot {
