@@ -137,6 +137,8 @@ type Host struct {
 	// Work lists. An idle replica is in none of them.
 	dirty, unsynced, scheduled []*replica
 	deadline                   time.Duration
+	// spareScheduled is the memory that Tick exchanges with scheduled.
+	spareScheduled []*replica
 
 	// congested holds the nodes whose bulk queue was full since the last Tick.
 	congested map[id.Node]bool
@@ -257,7 +259,7 @@ func (h *Host) Tick() {
 	}
 	clear(h.congested)
 	scheduled := h.scheduled
-	h.scheduled = make([]*replica, 0, len(scheduled))
+	h.scheduled = h.spareScheduled
 	h.deadline = 0
 	for _, r := range scheduled {
 		deadline := r.deadline
@@ -268,6 +270,8 @@ func (h *Host) Tick() {
 			r.handleTick()
 		}
 	}
+	clear(scheduled)
+	h.spareScheduled = scheduled[:0]
 }
 
 // HandleDisconnect reports that messages in flight to node may be lost.
