@@ -66,15 +66,15 @@ func TestConditionalOwnerWritesOnlyItsShipments(t *testing.T) {
 	if err := executeAndVerify(t.Context(), workload, target, 500); err != nil {
 		t.Fatal(err)
 	}
-	requestIDs := map[string]bool{}
+	requestIDs, writtenKeys := map[string]bool{}, map[string]bool{}
 	for _, write := range target.writes {
 		if write.RequestId == "" || requestIDs[write.RequestId] || len(write.Conditions) != 1 {
 			t.Fatalf("write %v lacks a new request ID or a condition", write)
 		}
-		requestIDs[write.RequestId] = true
+		requestIDs[write.RequestId], writtenKeys[write.PartitionKey] = true, true
 	}
 	for index := range workload.KeyCount {
-		if isWritten := workload.shipments[index].newestEvent.Load() != 0; isWritten != (index%3 == 1) {
+		if isWritten := writtenKeys[workload.formatKey(index)]; isWritten != (index%3 == 1) {
 			t.Errorf("owner 1 of 3: shipment %d has written = %v", index, isWritten)
 		}
 	}
