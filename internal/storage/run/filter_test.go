@@ -108,3 +108,21 @@ func FuzzEveryItemMatches(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkFindBlocks searches more indexes than the processor's caches hold.
+func BenchmarkFindBlocks(b *testing.B) {
+	const keyCount, indexCount = 6000, 4000
+	var itemKeys [][]byte
+	for partitionKey := range keyCount {
+		itemKeys = append(itemKeys, makeItemKey(partitionKey, "status"))
+	}
+	original, _ := buildItemIndex(itemKeys, DefaultBlockBytes, false)
+	indexes := slices.Repeat([]Index{*original}, indexCount)
+	for position := range indexes {
+		indexes[position].blocks = bytes.Clone(original.blocks)
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	for b.Loop() {
+		indexes[random.IntN(indexCount)].FindBlocks(keys.Range{Start: itemKeys[random.IntN(keyCount)]})
+	}
+}

@@ -188,5 +188,27 @@ func (x *Index) countBlocksBelow(key []byte, minCount int, isInclusive bool) int
 	if minCount == x.CountBlocks() || isAbove(minCount) {
 		return minCount
 	}
-	return minCount + sort.Search(x.CountBlocks()-minCount, func(offset int) bool { return isAbove(minCount + offset) })
+	// Hashes are uniform, so the result is near its interpolation. A search there touches few cache lines.
+	low, high := minCount+1, x.CountBlocks()
+	for position, step := x.interpolateBlock(hash, minCount), 4; low <= position && position < high; step *= 2 {
+		if isAbove(position) {
+			high, position = position, position-step
+		} else {
+			low, position = position+1, position+step
+		}
+	}
+	return low + sort.Search(high-low, func(offset int) bool { return isAbove(low + offset) })
+}
+
+// interpolateBlock estimates the number of the block of hash, from firstBlock on.
+func (x *Index) interpolateBlock(hash uint64, firstBlock int) int {
+	lastBlock := x.CountBlocks() - 1
+	blocksPerHash := float64(lastBlock-firstBlock) / (float64(x.getFirstHash(lastBlock)-x.getFirstHash(firstBlock)) + 1)
+	estimate := firstBlock
+	// The second step corrects the first.
+	for range 2 {
+		distance := (float64(hash) - float64(x.getFirstHash(estimate))) * blocksPerHash
+		estimate = int(min(max(float64(estimate)+distance, float64(firstBlock)), float64(lastBlock)))
+	}
+	return estimate
 }
