@@ -214,6 +214,14 @@ func (e *Engine) AppendCursors(cursors []engine.Cursor, partitionID id.Partition
 	return cursors
 }
 
+// GetKeyFilter implements engine.Engine. There is none until the conversion has ended.
+func (e *Engine) GetKeyFilter(partitionID id.Partition) engine.KeyFilter {
+	if runs := e.runs.Load(); runs != nil && e.pebble.Load() == nil {
+		return runs.GetKeyFilter(partitionID)
+	}
+	return nil
+}
+
 // OpenSnapshot implements engine.Engine.
 func (e *Engine) OpenSnapshot(partitionID id.Partition, query *partition.Query) (cursors []engine.Cursor) {
 	e.closeMutex.RLock()

@@ -52,6 +52,9 @@ type Engine interface {
 
 	// The following methods do not block.
 
+	// GetKeyFilter returns the filter of the partition's present rows, or nil. It is nil until ReleaseDamage has covered the
+	// DamageLog, so that no replica takes a lost row for absent.
+	GetKeyFilter(partitionID id.Partition) KeyFilter
 	// IsCongested reports whether background work is so far behind that the node should refuse new client writes.
 	IsCongested() bool
 	// AreReadsStalled reports whether reads have been running for longer than timeout without any of them ending.
@@ -99,6 +102,12 @@ type Cursor interface {
 	ReadRows() (rows []partition.Mutation, pending partition.DiskRead, err error)
 	// Close must not be called while a DiskRead is being performed.
 	Close()
+}
+
+// KeyFilter describes one state of a partition. It is immutable, and retains memory but no file.
+type KeyFilter interface {
+	// MayContain returns false only if key has no row. It does not block.
+	MayContain(key []byte) bool
 }
 
 // Usage is what an engine occupies.

@@ -159,6 +159,9 @@ func (e *Engine) RunMaintenance() (hasWorked, isPending bool, err error) { retur
 // IsCongested implements engine.Engine. A backlog reaches the caller as a Commit that blocks.
 func (e *Engine) IsCongested() bool { return false }
 
+// GetKeyFilter implements engine.Engine. Pebble's filters are not resident.
+func (e *Engine) GetKeyFilter(id.Partition) engine.KeyFilter { return nil }
+
 // ListExpiringPartitions implements engine.Engine. An item with an expiry time stays here only until its conversion.
 func (e *Engine) ListExpiringPartitions(id.Time) []id.Partition { return nil }
 

@@ -50,12 +50,13 @@ type BlockDecoder struct {
 	rows               []partition.Mutation
 }
 
-// Reset prepares d for a pool. It keeps only buffers of a usual size, and no pointer that the collector would follow.
-func (d *BlockDecoder) Reset() {
-	const maxKeptRowCount, maxKeptBytes = 128, 32 << 10
+// Reset prepares d for a pool. It keeps only the buffers of maxRowCount rows, and no pointer that the collector would follow.
+func (d *BlockDecoder) Reset(maxRowCount int) {
+	const maxBytesPerRow = 128
+	maxKeptBytes := maxRowCount * maxBytesPerRow
 	clear(d.rows)
 	d.rows = d.rows[:0]
-	if cap(d.rows) > maxKeptRowCount || cap(d.keys) > maxKeptBytes {
+	if cap(d.rows) > maxRowCount || cap(d.keys) > maxKeptBytes {
 		d.rows, d.keys = nil, nil
 	}
 	if cap(d.payload) > maxKeptBytes {

@@ -78,7 +78,11 @@ type cursorPosition struct {
 	deletedRange keys.Range
 }
 
-var cursorPool = sync.Pool{New: func() any { return &runCursor{} }}
+// Queries need many cursors with few rows each, and merges and snapshots few cursors with whole blocks.
+var (
+	cursorPools      [readForMerge + 1]sync.Pool
+	maxKeptRowCounts = [...]int{readForQuery: 256, readForSnapshot: 4096, readForMerge: 4096}
+)
 
 // AppendCursors implements engine.Engine.
 func (e *Engine) AppendCursors(cursors []engine.Cursor, partitionID id.Partition, query *partition.Query) []engine.Cursor {
@@ -110,17 +114,13 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 	lookup, firstCursor := run.MakeLookup(query.Range), len(cursors)
 	for index := range pinned.runs {
 		segments := pinned.runs[index].findSegments(query.Range)
-		match := matchSegments(segments, &lookup)
-		if match == run.MatchNoItem {
-			p.policy.absentItemCount.Add(1)
-		}
-		if match != run.MatchPossible {
+		if !pinned.needsRead(segments, &lookup) {
 			continue
 		}
 		cursor := e.newCursor(partitionID, segments, query.Range, purpose)
 		cursor.isReverse, cursor.isExtra = query.Reverse, len(cursors) > firstCursor
 		if lookup.IsOneItem() {
-			cursor.absentItemCount = &p.policy.absentItemCount
+			cursor.absentItemCount = pinned.absentItemCount
 		}
 		cursor.horizon = pinned.horizon
 		cursor.pinned = pinned
@@ -131,7 +131,10 @@ func (e *Engine) appendPinnedCursors(cursors []engine.Cursor, partitionID id.Par
 }
 
 func (e *Engine) newCursor(partitionID id.Partition, segments []segment, keyRange keys.Range, purpose readPurpose) *runCursor {
-	c := cursorPool.Get().(*runCursor)
+	c, _ := cursorPools[purpose].Get().(*runCursor)
+	if c == nil {
+		c = &runCursor{}
+	}
 	c.engine, c.partitionID, c.segments, c.keyRange, c.purpose = e, partitionID, segments, keyRange, purpose
 	c.windowBytes = minWindowBytes
 	if purpose == readForMerge {
@@ -149,9 +152,9 @@ func (c *runCursor) Close() {
 		c.engine.releaseVersion(c.pinned)
 	}
 	c.buffer.release()
-	c.cursorPosition = cursorPosition{}
-	c.decoder.Reset()
-	cursorPool.Put(c)
+	c.cursorPosition = cursorPosition{purpose: c.purpose}
+	c.decoder.Reset(maxKeptRowCounts[c.purpose])
+	cursorPools[c.purpose].Put(c)
 }
 
 // ReadRows implements engine.Cursor.

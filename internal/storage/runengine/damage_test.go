@@ -303,3 +303,16 @@ func TestTransientErrorChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyFilterWaitsForReleaseOfDamage(t *testing.T) {
+	f := newItemFixture(t, Tuning{}, 1, func(int) int { return 100 })
+	key := []byte(f.makeKey(0))
+	testutil.RequireValue(t, "MayContain of an intact row", f.engine.GetKeyFilter(f.model.id).MayContain(key), true)
+	f.closeEngine()
+	removeFile(f.fixture, f.disk.listDataPaths()[0], 0)
+	f.allowsDamage = true
+	f.openEngine()
+	testutil.RequireValue(t, "the filter before the release", f.engine.GetKeyFilter(f.model.id), nil)
+	f.recordDamage()
+	testutil.RequireValue(t, "MayContain of a lost row", f.engine.GetKeyFilter(f.model.id).MayContain(key), false)
+}

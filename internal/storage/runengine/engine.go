@@ -119,6 +119,10 @@ func (e *Engine) getPartitionLocked(partitionID id.Partition) *partitionState {
 func (e *Engine) getVersion(partitionID id.Partition) *version {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	return e.getVersionLocked(partitionID)
+}
+
+func (e *Engine) getVersionLocked(partitionID id.Partition) *version {
 	if p := e.partitions[partitionID]; p != nil {
 		return p.current
 	}

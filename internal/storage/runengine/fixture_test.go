@@ -394,6 +394,10 @@ func (f *fixture) checkQuery(model *partitionModel, query *partition.Query) {
 	for {
 		expected, damaged := model.getRows(), f.getDamage(model)
 		sequence := f.damage.GetSequence()
+		_, exists := expected[string(query.Start)]
+		if filter := f.engine.GetKeyFilter(model.id); filter != nil && exists && !filter.MayContain(query.Start) && !damaged.Contains(query.Start) {
+			f.t.Fatalf("the key filter rejects the existing key %.80x", query.Start)
+		}
 		actual, err := readCursors(f.engine.AppendCursors(nil, model.id, query), query)
 		if f.allowsDamage && errors.Is(err, engine.ErrStale) {
 			continue

@@ -51,6 +51,8 @@ type version struct {
 	progress       []byte
 	horizon        partition.Horizon
 	referenceCount atomic.Int32
+	// absentItemCount is that of the partition.
+	absentItemCount *atomic.Int64
 }
 
 // emptyVersion has no files, so its reference count has no meaning.
@@ -196,6 +198,7 @@ func (v *version) iterateSegments(yield func(*segment) bool) {
 func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []byte) {
 	previous := p.current
 	next := &version{runs: runs, progress: progress, horizon: decodeHorizon(progress)}
+	next.absentItemCount = &p.policy.absentItemCount
 	next.referenceCount.Store(1)
 	for added := range next.iterateSegments {
 		added.extent.file.referenceCount++

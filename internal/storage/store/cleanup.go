@@ -41,6 +41,7 @@ func (s *Shard) ContinueCleanup() (hasMore bool) {
 // removeCommittedJobs also removes each partition whose drop the engine has. Rows leave the cache with their jobs, so it
 // must not run within an event that reads.
 func (s *Shard) removeCommittedJobs() (hasMore bool) {
+	s.releaseKeyFilters()
 	for count := 0; len(s.jobs) > 0 && s.jobs[0].layer.Load() == nil; count++ {
 		if count == maxCleanupCount {
 			return true

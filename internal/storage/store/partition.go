@@ -4,6 +4,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/engine"
 	"github.com/dilworth-freight/keelson/internal/storage/rowcache"
 )
 
@@ -28,6 +29,8 @@ type partitionStore struct {
 	horizon partition.Horizon
 	// isShared is true if GetCache has returned the partition since its last drop.
 	isShared bool
+	// keyFilter is nil unless the partition is in Shard.filtered.
+	keyFilter engine.KeyFilter
 }
 
 // Get implements partition.Cache.
@@ -43,10 +46,10 @@ func (p *partitionStore) Get(key []byte) (value []byte, found, isCached bool) {
 		if job := p.jobs[index]; job.table != nil {
 			row, isCached = job.table.getRow(key)
 		} else if job.replaced.Contains(key) {
-			break
+			return nil, false, false
 		}
 	}
-	return row.Value, row.Operation == partition.OperationPut, isCached
+	return row.Value, row.Operation == partition.OperationPut, isCached || p.lacksKey(key)
 }
 
 // AddRow implements partition.Cache.

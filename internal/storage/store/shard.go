@@ -36,6 +36,8 @@ type Shard struct {
 	uncommittedBytes atomic.Int64
 	// jobs is in order, and holds all that are not committed.
 	jobs []*commitJob
+	// filtered holds the partitions that have a key filter.
+	filtered []*partitionStore
 
 	acknowledgement damageAcknowledgement
 }

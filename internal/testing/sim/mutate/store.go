@@ -80,6 +80,12 @@ var _ = registerMutants([]mutant{
 	{name: "damaged-file-deleted-before-repair", focus: "damage", edits: []edit{{
 		enginePath + "damage.go", "isRequested || state.repairedSequence == e.common.Damage.GetSequence()", "true",
 	}}},
+	{name: "key-filter-outlives-job", edits: []edit{{
+		storePath + "cleanup.go", "s.releaseKeyFilters()", "",
+	}}},
+	{name: "key-filter-ignores-damage", test: "TestKeyFilterWaitsForReleaseOfDamage", testPackage: "storage/runengine", edits: []edit{{
+		enginePath + "keyfilter.go", "e.common.Damage.GetSequence() > e.damage.releasedSequence", "false",
+	}}},
 	{name: "cache-not-updated", edits: []edit{{
 		storePath + "shard.go", "p.UpdateRow(mutation.Key, mutation.Value, isAbsent)", "",
 	}}},
