@@ -5,6 +5,7 @@ go 1.26.0
 require (
 	github.com/cockroachdb/pebble/v2 v2.1.7
 	github.com/dilworth-freight/keelson v0.0.0
+	github.com/google/pprof v0.0.0-20261213200306-ca7c90aa472b
 	github.com/lni/dragonboat/v4 v4.0.0-20221229082114-168790480b9e
 	github.com/prometheus/common v0.72.0
 	github.com/prometheus/procfs v0.22.0

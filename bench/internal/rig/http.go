@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -44,7 +45,8 @@ func SaveCPUProfile(ctx context.Context, address string, duration time.Duration,
 }
 
 // FetchCounters returns the Prometheus counters of the server with the HTTP address, summed over their labels.
-func FetchCounters(ctx context.Context, address string) (map[string]float64, error) {
+// It adds the gauges with gaugeNames.
+func FetchCounters(ctx context.Context, address string, gaugeNames ...string) (map[string]float64, error) {
 	page, err := FetchPage(ctx, address, "/metrics")
 	if err != nil {
 		return nil, err
@@ -56,6 +58,8 @@ func FetchCounters(ctx context.Context, address string) (map[string]float64, err
 		for _, metric := range family.GetMetric() {
 			if counter := metric.GetCounter(); counter != nil {
 				counters[name] += counter.GetValue()
+			} else if slices.Contains(gaugeNames, name) {
+				counters[name] += metric.GetGauge().GetValue()
 			}
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
@@ -245,6 +246,8 @@ type trackingRun struct {
 	generatorOutput
 	rate       int
 	begin, end *usageSample
+	// storageShare is the part of the profiled node's CPU time that isStorageFunction selects.
+	storageShare float64
 }
 
 func (b *trackingBenchmark) measureRate(ctx context.Context, rate int) (*trackingRun, error) {
@@ -276,11 +279,16 @@ func (b *trackingBenchmark) startRun(ctx context.Context, rate int, loadDuration
 		return nil, nil, err
 	}
 	var profileErr error
+	path := fmt.Sprintf("%s-%d-node.prof", b.profilePath, rate)
 	if b.profilePath != "" {
-		const maxProfileDuration = time.Minute
-		path := fmt.Sprintf("%s-%d-node.prof", b.profilePath, rate)
-		profileErr = rig.SaveCPUProfile(ctx, b.servers[len(b.servers)-1].httpAddress, min(b.duration, maxProfileDuration), path)
+		// The end of a long run is nearest to the steady state.
+		profileDuration := min(b.duration, time.Minute)
+		wait.SleepUntil(generators.running, plan.Start.Add(b.duration-profileDuration))
+		profileErr = rig.SaveCPUProfile(ctx, b.servers[len(b.servers)-1].httpAddress, profileDuration, path)
 	}
 	run.end, err = b.sampleUsage(generators.running, plan.Start.Add(b.duration), b.servers)
+	if b.profilePath != "" && profileErr == nil {
+		run.storageShare, profileErr = rig.MeasureProfileShare(path, isStorageFunction)
+	}
 	return generators, run, errors.Join(err, profileErr)
 }

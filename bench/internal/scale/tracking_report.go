@@ -16,6 +16,7 @@ const (
 	maxP99 loadgen.Milliseconds = 20
 	// logCounterName is missing in releases before 0.3.0.
 	logCounterName = "keelson_wal_written_bytes_total"
+	indexGaugeName = "keelson_store_index_bytes"
 )
 
 func (b *trackingBenchmark) writeLine(format string, arguments ...any) {
@@ -48,7 +49,7 @@ func (b *trackingBenchmark) writeCounters(run *trackingRun) {
 	b.writeLine("counters of the nodes for 1,000 operations:")
 	for _, name := range slices.Sorted(maps.Keys(run.end.servers[len(run.end.servers)-1].counters)) {
 		increase := usageInterval{run.begin, run.end}.sumIncrease(func(u serverUsage) float64 { return u.counters[name] })
-		if increase > 0 && !strings.HasPrefix(name, "process_") {
+		if increase > 0 && name != indexGaugeName && !strings.HasPrefix(name, "process_") {
 			b.writeLine("  %s %.6g", name, 1000*increase/b.countOperations(run))
 		}
 	}
@@ -106,6 +107,23 @@ func (b *trackingBenchmark) writeStorage(run *trackingRun, nodes usageInterval) 
 	dataBytes, memoryBytes := nodes.end.sumUsage(getDataBytes)/nodeCount, nodes.end.servers[0].MemoryBytes
 	b.writeLine("a node: %.2f GB of data, %.1f times its %.0f MiB; %.2f GB of WAL; peak resident %.0f MiB", dataBytes/1e9, dataBytes/memoryBytes,
 		memoryBytes/mebibyte, nodes.end.sumUsage(func(u serverUsage) float64 { return u.LogBytes })/nodeCount/1e9, peakBytes/mebibyte)
+	if indexBytes := nodes.end.sumUsage(func(u serverUsage) float64 { return u.counters[indexGaugeName] }); indexBytes > 0 {
+		countCold := func(name string) float64 {
+			return nodes.sumIncrease(func(u serverUsage) float64 { return u.counters["keelson_store_cold_"+name+"_total"] })
+		}
+		b.writeLine("disk reads: %.2f a cold get, %.2f a cold scan; indexes and filters %.2f%% of the data",
+			countCold("get_reads")/countCold("gets"), countCold("scan_reads")/countCold("scans"), 100*indexBytes/nodeCount/dataBytes)
+	}
+	if b.profilePath != "" {
+		seconds := nodes.sumIncrease(func(u serverUsage) float64 { return u.UserSeconds + u.SystemSeconds })
+		b.writeLine("storage %.1f µs/op, by its %.0f%% of one node's profile", 1e6*run.storageShare*seconds/count, 100*run.storageShare)
+	}
+}
+
+// isStorageFunction selects the engines, the write buffers, the row cache and the loads, but not the WAL.
+func isStorageFunction(name string) bool {
+	return strings.Contains(name, "/internal/storage/") && !strings.Contains(name, "/storage/wal.") ||
+		strings.Contains(name, "cockroachdb/pebble") || strings.Contains(name, "nodeserver.(*diskReader)")
 }
 
 // writeComparison prints a line for each of several runs, and repeats the figures of the highest rate that holds.

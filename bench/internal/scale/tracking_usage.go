@@ -58,7 +58,7 @@ func newObserveCommand() *cobra.Command {
 type serverUsage struct {
 	rig.Usage
 	server
-	// counters are a node's Prometheus counters.
+	// counters are a node's Prometheus counters, and indexGaugeName.
 	counters map[string]float64
 }
 
@@ -84,7 +84,7 @@ func (b *trackingBenchmark) sampleUsage(ctx context.Context, sampleTime time.Tim
 			usage := &sample.servers[index]
 			usage.server = member
 			if usage.Usage, err = b.readUsage(ctx, member); err == nil && member.httpAddress != "" {
-				usage.counters, err = rig.FetchCounters(ctx, member.httpAddress)
+				usage.counters, err = rig.FetchCounters(ctx, member.httpAddress, indexGaugeName)
 			}
 			if err != nil {
 				return fmt.Errorf("sample the usage of %s: %w", member.name, err)
