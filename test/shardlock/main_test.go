@@ -30,6 +30,8 @@ const (
 	keyCount, itemsPerKey, valueBytes = 192, 4, 16 << 10
 	partitionCount                    = 4
 	stepTimeout                       = 2 * time.Minute
+	// The event loop leaves the read of such a value to a blocking call.
+	largeValueBytes = 128 << 10
 )
 
 // traceTool is the executable of "go tool trace".
@@ -66,6 +68,10 @@ func startIdleScenario(t *testing.T, options harness.Options) *scenario {
 	cluster := harness.Start(t, options)
 	s := &scenario{Cluster: cluster, t: t, store: cluster.NewClient()}
 	s.writeData(keyCount)
+	s.visitKeys(partitionCount, func(ctx context.Context, key string, index int) error {
+		_, err := s.store.Put(ctx, "large-"+key, "0", makeValue(index, largeValueBytes))
+		return err
+	})
 	return s
 }
 
@@ -103,8 +109,8 @@ func (s *scenario) visitKeys(count int, visit func(ctx context.Context, key stri
 
 var errWrongAnswer = errors.New("wrong answer")
 
-func makeValue(index int) []byte {
-	value := make([]byte, valueBytes)
+func makeValue(index, size int) []byte {
+	value := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
 	return value
 }
@@ -116,7 +122,7 @@ func (s *scenario) writeData(count int) {
 	s.visitKeys(count, func(ctx context.Context, key string, index int) error {
 		write := client.Write{PartitionKey: key, RequestID: fmt.Sprint("round-", s.round), Conditions: []client.Condition{{SortKey: "absent"}}}
 		for item := range itemsPerKey {
-			write.Mutations = append(write.Mutations, client.Put(fmt.Sprint(item), makeValue(index)))
+			write.Mutations = append(write.Mutations, client.Put(fmt.Sprint(item), makeValue(index, valueBytes)))
 		}
 		_, err := s.store.Write(ctx, write)
 		return err
@@ -131,10 +137,17 @@ func (s *scenario) readData() {
 		if err := errors.Join(getErr, scanErr); err != nil {
 			return err
 		}
-		if len(page.Items) != itemsPerKey || !bytes.Equal(item.Value, makeValue(index)) || !bytes.Equal(page.Items[1].Value, item.Value) {
+		if len(page.Items) != itemsPerKey || !bytes.Equal(item.Value, makeValue(index, valueBytes)) || !bytes.Equal(page.Items[1].Value, item.Value) {
 			return fmt.Errorf("%w for key %s", errWrongAnswer, key)
 		}
 		return nil
+	})
+	s.visitKeys(partitionCount, func(ctx context.Context, key string, index int) error {
+		item, err := s.store.Get(ctx, "large-"+key, "0")
+		if err == nil && !bytes.Equal(item.Value, makeValue(index, largeValueBytes)) {
+			return fmt.Errorf("%w for key large-%s", errWrongAnswer, key)
+		}
+		return err
 	})
 	s.visitKeys(1, func(ctx context.Context, _ string, _ int) error {
 		_, err := s.store.ListWorkflows(ctx, &keelsonv1.ListRequest{})
