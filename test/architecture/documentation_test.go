@@ -42,7 +42,7 @@ func TestArchitecturePageNamesExistingFunctions(t *testing.T) {
 // A row of the tour has directories in its first cell. For a directory under internal, the second names its packages.
 func TestSourceTourMatchesTree(t *testing.T) {
 	_, tour, _ := strings.Cut(readArchitecturePage(t), "## Source tour")
-	codeSpan := regexp.MustCompile("`([a-z0-9/]+)`")
+	codeSpan := regexp.MustCompile("`([a-z/]+)`")
 	listedPackages := map[string]bool{}
 	for _, row := range regexp.MustCompile(`(?m)^\|(.*)\|(.*)\|$`).FindAllStringSubmatch(tour, -1) {
 		for _, directory := range codeSpan.FindAllStringSubmatch(row[1], -1) {

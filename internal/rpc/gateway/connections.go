@@ -53,12 +53,12 @@ func (l *connectionLimiter) recordState(connection net.Conn, state http.ConnStat
 		return
 	}
 	switch state {
-	case http.StateNew, http.StateIdle, http.StateHijacked: // Only http2server hijacks, and it reports the later states.
+	case http.StateNew, http.StateIdle:
 		l.connections[connection] = l.idle.PushBack(idleConnection{connection, time.Now()})
 	case http.StateActive:
 		l.connections[connection] = nil
 		l.activeCount.Add(1)
-	case http.StateClosed:
+	case http.StateHijacked, http.StateClosed:
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,13 +22,15 @@ import (
 
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/base/descriptors"
-	"github.com/dilworth-freight/keelson/internal/rpc/http2server"
 	"github.com/dilworth-freight/keelson/internal/rpc/security"
 	"github.com/dilworth-freight/keelson/proto/keelson/v1/keelsonv1connect"
 )
 
 const (
-	maxHeaderBytes = 16 << 10
+	maxStreamsPerConnection = 1024
+	maxHeaderBytes          = 16 << 10
+	maxHTTP2FrameBytes      = 64 << 10
+	http2ReceiveWindowBytes = 1 << 20
 	// headerTimeout also bounds the TLS handshake.
 	headerTimeout = 5 * time.Second
 	// bodyTimeout bounds the transfer of a request, and of a response that is charged to the memory budget.
@@ -86,45 +87,47 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	limiter := newConnectionLimiter(descriptors.GetBudget().HTTPConnections)
 	server := &http.Server{
-		Handler:           limiter.reserveForProbes(g.guardOrigin(g.makeRouter())),
+		Handler:           limiter.reserveForProbes(coalesceHTTP2(g.guardOrigin(g.makeRouter()))),
 		ConnState:         limiter.recordState,
+		ConnContext:       storeConnection,
+		Protocols:         &http.Protocols{},
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
 		WriteTimeout:      maxCallTimeout + bodyTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreamsPerConnection, MaxReadFrameSize: maxHTTP2FrameBytes, WriteByteTimeout: bodyTimeout,
+			MaxReceiveBufferPerConnection: http2ReceiveWindowBytes, MaxReceiveBufferPerStream: http2ReceiveWindowBytes,
+		},
 		// Remotes can cause these messages at any rate, with failed handshakes for example.
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
 	}
-	http2Server := http2server.Attach(server)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(config.Security == nil)
 	if config.Security != nil {
-		listener = tls.NewListener(listener, config.Security.MakeServerTLS("h2", "http/1.1"))
+		listener = tls.NewListener(coalescingListener{listener}, config.Security.MakeServerTLS("h2", "http/1.1"))
+	} else {
+		listener = coalescingListener{bufferedListener{listener}}
 	}
 
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	select {
 	case err := <-served:
-		stopServers(ctx, server, http2Server)
-		return fmt.Errorf("serve HTTP on %v: %w", listener.Addr(), err)
+		return errors.Join(fmt.Errorf("serve HTTP on %v: %w", listener.Addr(), err), server.Close())
 	case <-ctx.Done():
 	}
-	stopServers(ctx, server, http2Server)
+	shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(shutdown) != nil {
+		_ = server.Close() // Its only error is that of the listener, which is closed already.
+	}
 	if err := <-served; !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
-}
-
-func stopServers(ctx context.Context, server *http.Server, http2Server *http2server.Server) {
-	shutdown, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
-	defer cancel()
-	var stopped sync.WaitGroup
-	stopped.Go(func() { http2Server.Shutdown(shutdown) })
-	if server.Shutdown(shutdown) != nil {
-		_ = server.Close() // Its only error is that of the listener, which is closed already.
-	}
-	stopped.Wait()
 }
 
 func (g *gateway) makeRouter() http.Handler {

@@ -34,15 +34,8 @@ func (g *gateway) mountServices(router *http.ServeMux) []string {
 	mountUnary := func(path string, handler http.Handler) {
 		router.Handle(path, g.requireIdentity(g.limitCall(handler), nil))
 	}
-	storePath, store := keelsonv1connect.NewStoreServiceHandler(g, options)
-	mountUnary(storePath, store)
-	mountUnary(keelsonv1connect.StoreServiceGetProcedure, newUnaryHandler(g.Get, store))
-	mountUnary(keelsonv1connect.StoreServiceScanProcedure, newUnaryHandler(g.Scan, store))
-	mountUnary(keelsonv1connect.StoreServiceWriteProcedure, newUnaryHandler(g.Write, store))
-	workflowPath, workflows := keelsonv1connect.NewWorkflowServiceHandler(g, options)
-	mountUnary(workflowPath, workflows)
-	mountUnary(keelsonv1connect.WorkflowServiceCallProcedure, newUnaryHandler(g.Call, workflows))
-	mountUnary(keelsonv1connect.WorkflowServiceSendProcedure, newUnaryHandler(g.Send, workflows))
+	mountUnary(keelsonv1connect.NewStoreServiceHandler(g, options))
+	mountUnary(keelsonv1connect.NewWorkflowServiceHandler(g, options))
 	methods := keelsonv1.File_keelson_v1_admin_proto.Services().ByName("AdminService").Methods()
 	for index := range methods.Len() {
 		mountUnary(g.makeAdminHandler(methods.Get(index), options))
