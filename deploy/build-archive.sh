@@ -28,13 +28,14 @@ cp "$repository"/proto/keelson/v1/*.proto "$staging_directory/$name/proto/keelso
 
 # A link to a file that only the source tree has becomes plain text.
 link_pattern='\[([^][]*)\]\(([^):#[:space:]"]+)(#[^)]*)?\)'
+fence_pattern='^`\{3\}'
 find "$staging_directory/$name" -name '*.md' | while IFS= read -r page; do
   text=$(<"$page")
   while IFS= read -r link; do
     if [[ $link =~ $link_pattern && ! -e ${page%/*}/${BASH_REMATCH[2]} ]]; then
       text=${text//"$link"/"${BASH_REMATCH[1]}"}
     fi
-  done < <(sed '/^[`][`][`]/,/^[`][`][`]/d' "$page" | grep -oE "$link_pattern")
+  done < <(sed "/$fence_pattern/,/$fence_pattern/d" "$page" | grep -oE "$link_pattern")
   printf '%s\n' "$text" >"$page"
 done
 

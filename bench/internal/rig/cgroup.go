@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -88,12 +87,7 @@ func (g *MemoryGroup) SetLimit(limitBytes int64) error {
 
 // Close removes the cgroup, whose processes must have exited.
 func (g *MemoryGroup) Close() error {
-	// The teardown process of a killed node stays in the group until it has freed the node's memory.
-	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
-		if err := os.Remove(g.directory); !errors.Is(err, unix.EBUSY) || time.Now().After(deadline) {
-			return err
-		}
-	}
+	return os.Remove(g.directory)
 }
 
 // EvictDirectory drops the files under directory from the page cache. A cached page stays charged to the cgroup that

@@ -31,7 +31,6 @@ import (
 	"github.com/dilworth-freight/keelson/internal/node/workerhub"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport/transportmetrics"
-	"github.com/dilworth-freight/keelson/internal/storage/aio"
 	"github.com/dilworth-freight/keelson/internal/storage/conversion"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
 	"github.com/dilworth-freight/keelson/internal/storage/pebbleengine"
@@ -184,11 +183,6 @@ func (n *node) servePorts(ctx context.Context) error {
 		return nil
 	} else if err != nil {
 		return err
-	}
-	if stopTeardownProcess, err := aio.StartTeardownProcess(); err != nil {
-		n.logger.Warn("the teardown process did not start, so peers will notice a crash later", "error", err)
-	} else {
-		defer func() { _ = stopTeardownProcess() }() // It also ends with this process.
 	}
 	if err := n.attachDiskReader(); err != nil {
 		return err

@@ -3,6 +3,7 @@ package aio_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,7 +13,27 @@ import (
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
-func TestEachRequestReturnsOnceWithItsBytesOrAFailure(t *testing.T) {
+func openQueue(t *testing.T) *aio.Queue {
+	queue, err := aio.Open()
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, queue.Close()) })
+	return queue
+}
+
+func TestEachRequestReturnsOnceWithItsBytesOrAFailure(t *testing.T) { checkReads(t, openQueue(t)) }
+
+func TestIdleQueueHasNoContextAndReadsAgain(t *testing.T) {
+	queue := openQueue(t)
+	checkReads(t, queue)
+	testutil.WaitUntil(t, time.Minute, "the context's ring is unmapped", func() bool {
+		mappings, err := os.ReadFile("/proc/self/maps")
+		return err == nil && !bytes.Contains(mappings, []byte("[aio]"))
+	})
+	testutil.RequireValue(t, "the number of finished reads", len(queue.ReapReads(nil)), 0)
+	checkReads(t, queue)
+}
+
+func checkReads(t *testing.T, queue *aio.Queue) {
 	const pageCount = aio.Depth + 40
 	file, _, err := wal.DirectFS{}.OpenFile(filepath.Join(t.TempDir(), "data"))
 	testutil.RequireNoError(t, err)
@@ -26,9 +47,6 @@ func TestEachRequestReturnsOnceWithItsBytesOrAFailure(t *testing.T) {
 	if !isDirect {
 		t.Skip("the temporary directory does not support direct I/O")
 	}
-	queue, err := aio.Open()
-	testutil.RequireNoError(t, err)
-	defer queue.Close()
 
 	var requests []*aio.Request
 	for page := range pageCount {
