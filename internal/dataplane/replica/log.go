@@ -116,6 +116,7 @@ func (l *entryLog) addEntry(entry *wire.Entry, position id.Position) {
 		if err := configuration.UnmarshalVT(entry.Payload); err != nil {
 			panic(fmt.Errorf("decode configuration entry %d: %w", index, err))
 		}
+		shareEqualParts(configuration, l.findConfiguration(index))
 		l.configurations = append(l.configurations, configurationEntry{index, configuration})
 	}
 }

@@ -1,0 +1,24 @@
+package replica
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+// shareEqualParts points decoded at the equal members and table of previous, which may be nil. Neither kind is ever
+// modified, and their copies would be a fifth of an idle replica's memory.
+func shareEqualParts(decoded, previous *wire.Configuration) {
+	if proto.Equal(decoded.Table, previous.GetTable()) {
+		decoded.Table = previous.GetTable()
+	}
+	for _, voters := range [][]*wire.Member{decoded.OldVoters, decoded.NewVoters} {
+		for index, voter := range voters {
+			for _, earlier := range previous.GetNewVoters() {
+				if earlier.NodeId == voter.NodeId && proto.Equal(earlier, voter) {
+					voters[index] = earlier
+				}
+			}
+		}
+	}
+}
