@@ -210,7 +210,9 @@ func (n *node) servePorts(ctx context.Context) error {
 	for queue := range n.queues {
 		go runTask(n.queues[queue].runTasks)
 	}
-	go tuning.RunMemoryMonitor(running, uint64(n.config.MemoryBytes/5))
+	go runTask(func(ctx context.Context) error {
+		return transport.RunTimer(ctx, tuning.NewMemoryMonitor(uint64(n.config.MemoryBytes/5)))
+	})
 	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.handleTick) })
 	go runTask(n.hub.Run)
 	go runTask(func(ctx context.Context) error {

@@ -1,7 +1,6 @@
 package tuning
 
 import (
-	"context"
 	"runtime/debug"
 	"time"
 )
@@ -15,19 +14,14 @@ func ConfigureHeap(heapBytes int64) {
 	debug.SetGCPercent(maxGarbagePercent)
 }
 
-// RunMemoryMonitor keeps the garbage near garbageBytes, and returns that of an idle process, until ctx ends.
-func RunMemoryMonitor(ctx context.Context, garbageBytes uint64) {
-	ticker := time.NewTicker(memoryCheckInterval)
-	defer ticker.Stop()
+// NewMemoryMonitor returns the function of a timer, which keeps the garbage near garbageBytes and returns that of an
+// idle process.
+func NewMemoryMonitor(garbageBytes uint64) (checkMemory func() (delay time.Duration)) {
 	var memory idleMemoryReleaser
 	garbage := garbageLimiter{limitBytes: garbageBytes, percent: maxGarbagePercent}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			memory.releaseIfIdle()
-			garbage.adjustPercent()
-		}
+	return func() time.Duration {
+		memory.releaseIfIdle()
+		garbage.adjustPercent()
+		return memoryCheckInterval
 	}
 }
