@@ -29,7 +29,8 @@ func (h agentHost) GetHealth() agent.Health {
 	return agent.Health{
 		DurablePosition: h.log.GetDurable(), Stalled: h.IsDiskStalled(), Full: h.IsDiskFull(), UsedBytes: h.space.usedBytes.Load(),
 		Warnings:    slices.Concat(h.listDamageWarnings(), h.listRollbackWarnings(), h.driver.ListWarnings()),
-		Quarantined: h.listQuarantinedFiles(), HasSuffixes: h.hasSuffixes.Load(), SyncDuration: h.getSustainedSyncDuration(),
+		Quarantined: h.listQuarantinedFiles(), HasSuffixes: h.hasSuffixes.Load(),
+		SyncDuration: h.commit.getSustainedSyncDuration(h.driver.GetTime()),
 	}
 }
 

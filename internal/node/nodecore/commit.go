@@ -17,6 +17,8 @@ const (
 	// A disk is judged by sustainedSyncCount consecutive syncs, and an idle period of maxSyncGap discards them.
 	sustainedSyncCount = 3
 	maxSyncGap         = 3 * time.Second
+	// Two syncs suffice once they have taken sustainedPairDuration together, even if the second has not ended.
+	sustainedPairDuration = 600 * time.Millisecond
 )
 
 // groupCommit is the state of the WAL's syncs. Each sync covers the records that all shards appended during the previous one.
@@ -29,7 +31,7 @@ type groupCommit struct {
 	syncStart atomic.Int64
 	// syncDuration is that of the last sync that made progress.
 	syncDuration atomic.Int64
-	// sustainedDuration is the minimum of recentDurations, the latest of which ended at syncEnd.
+	// sustainedDuration is the judgement of recentDurations, the latest of which ended at syncEnd.
 	sustainedDuration, syncEnd atomic.Int64
 	// recentDurations belongs to the caller of FinishSync.
 	recentDurations [sustainedSyncCount]time.Duration
@@ -99,15 +101,26 @@ func (c *groupCommit) recordSync(start, end time.Duration) {
 	}
 	copy(recent[1:], recent)
 	recent[0] = max(end-start, 1)
-	c.sustainedDuration.Store(int64(slices.Min(recent)))
+	c.sustainedDuration.Store(int64(max(slices.Min(recent), judgeSyncPair(recent[0], recent[1]))))
+}
+
+func judgeSyncPair(first, second time.Duration) (sustainedDuration time.Duration) {
+	if first+second < sustainedPairDuration {
+		return 0
+	}
+	return min(first, second)
 }
 
 // getSustainedSyncDuration returns the shortest duration of the latest syncs, or 0 if there were too few recently.
-func (n *Node) getSustainedSyncDuration() time.Duration {
-	if n.driver.GetTime()-time.Duration(n.commit.syncEnd.Load()) > maxSyncGap {
+func (c *groupCommit) getSustainedSyncDuration(now time.Duration) time.Duration {
+	if now-time.Duration(c.syncEnd.Load()) > maxSyncGap {
 		return 0
 	}
-	return time.Duration(n.commit.sustainedDuration.Load())
+	duration := time.Duration(c.sustainedDuration.Load())
+	if start := time.Duration(c.syncStart.Load()); start != 0 {
+		duration = max(duration, judgeSyncPair(time.Duration(c.syncDuration.Load()), now-start))
+	}
+	return duration
 }
 
 // GetSyncDuration returns the duration of the last sync that made progress.
