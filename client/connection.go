@@ -44,7 +44,7 @@ type connection struct {
 	conn *transport.Conn
 	// receivers is scratch space of the reading goroutine.
 	receivers []chan<- callEvent
-	limiter   callLimiter
+	limiters  limiterSet
 
 	mutex          sync.Mutex
 	flushScheduled atomic.Bool
@@ -181,7 +181,7 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 		if len(c.pending.slots) > initialPendingCapacity {
 			c.pending.slots = nil // After a burst, this frees the memory and shortens the next scans.
 		}
-		c.limiter.advanceTick(false)
+		c.limiters.advanceTick(false)
 		c.idleTickCount++
 		c.monitored = c.idleTickCount < idleTicks && !c.closed
 		return c.monitored
@@ -199,7 +199,7 @@ func (c *connection) checkPendingCalls() (monitored bool) {
 		}
 	}
 	c.mutex.Unlock()
-	c.limiter.advanceTick(silentTicks > silenceTicks)
+	c.limiters.advanceTick(silentTicks > silenceTicks)
 	if silentTicks%pingTicks == 0 {
 		c.conn.Send(wire.FrameType_FRAME_TYPE_REQUEST, &wire.Request{Locate: true})
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// minCallLimit is the lowest limit of calls in flight to a node that sheds load.
-	minCallLimit = 16
+	// These are the lowest limits of calls in flight to a node that sheds load.
+	minCallLimit, minLargeCallLimit = 16, 1
 	// limitIncrement is what an accepted call adds to a limit above the threshold. A shed call subtracts 1.
 	limitIncrement = 1.0 / 16
 	// thresholdDecay is the factor on the threshold for each tick with a shed call.
@@ -25,12 +25,15 @@ const (
 	waitDivisor      = 2
 )
 
-// callLimiter bounds the calls in flight on one connection while the node sheds load. Without it, the node spends its
+// callLimiter bounds one kind of calls in flight on a connection while the node sheds load. Without it, the node spends its
 // CPU on refusals, and an open loop accumulates goroutines until every call misses its deadline. journal/overload.md
 // has the measurements.
 type callLimiter struct {
 	// isActive changes under mutex. While it is false, calls take neither a slot nor the mutex.
-	isActive atomic.Bool
+	isActive        atomic.Bool
+	isForLargeCalls bool
+	// shedReason is the node's latest.
+	shedReason atomic.Pointer[string]
 
 	mutex sync.Mutex
 	// A node sheds until its queue is empty, which takes limit to its minimum. Below threshold, which is about half
@@ -107,15 +110,19 @@ func (l *callLimiter) finishCall(hasSlot bool, result callResult) {
 	}
 	switch {
 	case result == resultShed:
+		minLimit := float64(minCallLimit)
+		if l.isForLargeCalls {
+			minLimit = minLargeCallLimit
+		}
 		if !l.isActive.Swap(true) {
-			l.limit = minCallLimit
+			l.limit = minLimit
 			l.threshold = 0
 		} else if l.ticksSinceShed > 0 {
 			l.threshold = max(l.limit/2, l.threshold*thresholdDecay)
 		}
 		l.ticksSinceShed = 0
 		if hasSlot {
-			l.limit = max(l.limit-1, minCallLimit)
+			l.limit = max(l.limit-1, minLimit)
 		}
 	case result == resultAccepted && hasSlot && l.limit >= l.threshold:
 		l.limit += limitIncrement

@@ -124,45 +124,45 @@ func (o *operation) runAttempt(now time.Time) (finished bool, _ error) {
 	if connected.wouldIgnoreExpiry(o.request.Write) {
 		return true, o.makeError(ErrConditionFailed, kv.ErrExpiryUnsupported.Error())
 	}
-	if o.isLimited() && connected.limiter.isActive.Load() && !o.retry.IsUncertain() {
-		return o.sendWithSlot(target, connected, now)
+	if limiter := connected.limiters.findLimiter(o); limiter != nil && limiter.isActive.Load() && !o.retry.IsUncertain() {
+		return o.sendWithSlot(target, connected, now, limiter)
 	}
-	return o.sendAttempt(target, connected, now, false)
+	return o.sendAttempt(target, connected, now, nil)
 }
 
-// isLimited reports whether the request takes part in callLimiter. The duration of the other requests, and their
-// refusals, depend on workers or the manager and not on the node's load.
+// isLimited reports whether the request takes part in callLimiter at any size. The duration of the other requests, and
+// their refusals, depend on workers or the manager and not on the node's load.
 func (o *operation) isLimited() bool {
 	return o.request.Call == nil && o.request.Workflow == nil && o.request.Admin == nil
 }
 
 // sendWithSlot is sendAttempt for a node that sheds load.
-func (o *operation) sendWithSlot(target *peer, connected *connection, now time.Time) (finished bool, _ error) {
-	hasSlot := connected.limiter.acquireSlot(o.ctx, now, o.deadline.Sub(now))
+func (o *operation) sendWithSlot(target *peer, connected *connection, now time.Time, limiter *callLimiter) (finished bool, _ error) {
+	hasSlot := limiter.acquireSlot(o.ctx, now, o.deadline.Sub(now))
 	now = time.Now()
 	if o.isInterrupted(now) {
-		connected.limiter.finishCall(hasSlot, resultUnanswered)
+		limiter.finishCall(hasSlot, resultUnanswered)
 		return true, o.makeInterruptionError()
 	}
 	if !hasSlot {
-		return true, o.makeError(ErrResourceExhausted, "not sent: node "+target.address+" is overloaded")
+		return true, o.makeError(ErrResourceExhausted, "not sent: node "+target.address+" is overloaded: "+*limiter.shedReason.Load())
 	}
-	return o.sendAttempt(target, connected, now, true)
+	return o.sendAttempt(target, connected, now, limiter)
 }
 
 func (o *operation) isInterrupted(now time.Time) bool {
 	return !now.Before(o.deadline) || o.ctx.Err() != nil || o.cluster.lifetime.Err() != nil
 }
 
-// sendAttempt is the part of runAttempt that has a connection. If hasSlot is set, it releases the slot.
-func (o *operation) sendAttempt(target *peer, connected *connection, now time.Time, hasSlot bool) (finished bool, _ error) {
+// sendAttempt is the part of runAttempt that has a connection. It releases a slot of limiter, unless that is nil.
+func (o *operation) sendAttempt(target *peer, connected *connection, now time.Time, limiter *callLimiter) (finished bool, _ error) {
 	remaining := o.deadline.Sub(now)
 	o.request.Partition = uint64(o.partition)
 	o.request.TimeoutMs = uint32(min(remaining/time.Millisecond+1, math.MaxUint32))
 	o.applyPartitionLead()
 	o.retry.PrepareAttempt(&o.request, o.cluster.getLocalTime(now))
 	if err := connected.startCall(o.ctx, &o.request, o.events); err != nil {
-		connected.limiter.finishCall(hasSlot, resultUnanswered)
+		connected.limiters.finishCall(o, limiter, resultUnanswered)
 		if o.request.SizeVT() > transport.MaxClientFrameBytes {
 			return true, o.makeError(ErrInvalidArgument, describeOversizedRequest(&o.request))
 		}
@@ -170,7 +170,7 @@ func (o *operation) sendAttempt(target *peer, connected *connection, now time.Ti
 		o.waitForRetry(target)
 		return false, nil
 	}
-	if !o.waitForResponse(target, connected, remaining, hasSlot) {
+	if !o.waitForResponse(target, connected, remaining, limiter) {
 		o.retry.AbandonAttempt()
 		return false, nil
 	}

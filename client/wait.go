@@ -69,7 +69,7 @@ func (o *operation) leaveSearch() {
 }
 
 // waitForResponse reports whether o.response has arrived. If not, the call is abandoned and the next attempt is due.
-func (o *operation) waitForResponse(target *peer, connected *connection, remaining time.Duration, hasSlot bool) bool {
+func (o *operation) waitForResponse(target *peer, connected *connection, remaining time.Duration, limiter *callLimiter) bool {
 	// A plain receive is much cheaper than a select on a context that many goroutines share. The monitor
 	// watches the context instead, except when the deadline is too close for its resolution.
 	var event callEvent
@@ -90,7 +90,7 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 	}
 	o.resetResponse()
 	isAnswered := event.kind == callAnswered && connected.decodeResponse(event.payload, &o.response) == nil
-	connected.limiter.finishCall(hasSlot, o.classifyResult(isAnswered))
+	connected.limiters.finishCall(o, limiter, o.classifyResult(isAnswered))
 	if isAnswered {
 		return true
 	}
@@ -106,7 +106,7 @@ func (o *operation) waitForResponse(target *peer, connected *connection, remaini
 
 func (o *operation) classifyResult(isAnswered bool) callResult {
 	switch {
-	case !isAnswered || !o.isLimited():
+	case !isAnswered:
 		return resultUnanswered
 	case o.response.Code == wire.Code_CODE_OVERLOADED:
 		return resultShed
