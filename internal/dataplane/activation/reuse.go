@@ -23,6 +23,7 @@ func (l *freeList[T]) takeObject() *T {
 		return new(T)
 	}
 	taken := (*l)[last]
+	(*l)[last] = nil // The object may never be released.
 	*l = (*l)[:last]
 	return taken
 }
