@@ -42,6 +42,8 @@ import (
 const (
 	// handoverTimeout bounds the wait for the manager to move the primaries at shutdown.
 	handoverTimeout = 30 * time.Second
+	// closeTimeout bounds the wait for the connections to close after that.
+	closeTimeout = time.Second
 
 	minShardCount, maxShardCount = 4, 16
 	// minBytesPerShard limits the shards of a small node, because each must have memory for the largest page.
@@ -184,12 +186,13 @@ func (n *node) servePorts(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	stopClosing := transport.CloseNewConnections(listener)
 	if err := n.attachDiskReader(); err != nil {
 		return err
 	}
 	n.createFrontEnds()
 	n.createBackupService()
-	if err := n.recoverCore(); err != nil {
+	if err := errors.Join(n.recoverCore(), stopClosing()); err != nil {
 		return err
 	}
 	transportConfig := n.connectControlPlane()
@@ -215,7 +218,10 @@ func (n *node) servePorts(ctx context.Context) error {
 	})
 	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.handleTick) })
 	go runTask(n.hub.Run)
+	closed := make(chan struct{})
 	go runTask(func(ctx context.Context) error {
+		defer close(closed)
+		defer n.mesh.Close()
 		return transport.Serve(ctx, listener, transportConfig, n.serveConnection)
 	})
 	serving, stopServing := context.WithCancel(running)
@@ -226,6 +232,12 @@ func (n *node) servePorts(ctx context.Context) error {
 	n.handOverPrimaries(running)
 	stopServing()
 	frontEnds.Wait()
+	// The kernel closes the sockets of an exiting process only after its memory and its AIO context.
+	stop()
+	select {
+	case <-closed:
+	case <-time.After(closeTimeout):
+	}
 	// Everything acknowledged is in the WAL, so a clean exit needs no further disk work.
 	return nil
 }

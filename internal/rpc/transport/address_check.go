@@ -28,19 +28,41 @@ func VerifyAddress(ctx context.Context, listener net.Listener, address string, l
 	token := "keelson address check " + rand.Text() + "\n"
 	waiting, confirm := context.WithCancel(ctx)
 	defer confirm()
-	var acceptor sync.WaitGroup
-	acceptor.Go(func() { acceptToken(waiting, listener, token, confirm) })
+	stopAccepting := startAccepting(listener, func(connection net.Conn) {
+		received := make([]byte, len(token))
+		// Any failure leaves received different from token.
+		_ = connection.SetDeadline(time.Now().Add(addressCheckTimeout))
+		_, _ = io.ReadFull(connection, received)
+		if string(received) == token {
+			confirm()
+		}
+	})
 	err := repeatToken(waiting, address, token, logger)
-	confirm()
-	// The deadline interrupts Accept, and leaves the later connections in the backlog.
-	tcpListener := listener.(*net.TCPListener)
-	err = errors.Join(err, tcpListener.SetDeadline(time.Now()))
-	acceptor.Wait()
-	return errors.Join(err, tcpListener.SetDeadline(time.Time{}), ctx.Err())
+	return errors.Join(err, stopAccepting(), ctx.Err())
 }
 
-// acceptToken calls confirm when a connection begins with token. It answers no connection.
-func acceptToken(ctx context.Context, listener net.Listener, token string, confirm func()) {
+// CloseNewConnections closes each connection of listener until stopClosing is called. In the backlog of a server that is
+// not ready, a client would wait for its silence timeout before it asks another.
+func CloseNewConnections(listener net.Listener) (stopClosing func() error) {
+	return startAccepting(listener, func(net.Conn) {})
+}
+
+func startAccepting(listener net.Listener, handle func(net.Conn)) (stopAccepting func() error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var acceptor sync.WaitGroup
+	acceptor.Go(func() { acceptConnections(ctx, listener, handle) })
+	return func() error {
+		cancel()
+		// The deadline interrupts Accept, and leaves the later connections in the backlog.
+		tcpListener := listener.(*net.TCPListener)
+		err := tcpListener.SetDeadline(time.Now())
+		acceptor.Wait()
+		return errors.Join(err, tcpListener.SetDeadline(time.Time{}))
+	}
+}
+
+// acceptConnections closes each connection after handle.
+func acceptConnections(ctx context.Context, listener net.Listener, handle func(net.Conn)) {
 	for ctx.Err() == nil {
 		connection, err := listener.Accept()
 		if err != nil {
@@ -52,13 +74,7 @@ func acceptToken(ctx context.Context, listener net.Listener, token string, confi
 		}
 		go func() {
 			defer connection.Close()
-			received := make([]byte, len(token))
-			// Any failure leaves received different from token.
-			_ = connection.SetDeadline(time.Now().Add(addressCheckTimeout))
-			_, _ = io.ReadFull(connection, received)
-			if string(received) == token {
-				confirm()
-			}
+			handle(connection)
 		}()
 	}
 }
