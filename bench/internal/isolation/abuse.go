@@ -47,7 +47,8 @@ func findAbuser(name string) (abuser, error) {
 
 // measureAbuser runs an abuser in a process of its own, on a new table that it then drops.
 func (b *benchmark) measureAbuser(ctx context.Context, name, table string, baseline classLatencies) error {
-	if _, err := b.admin.CreateTable(ctx, &keelsonv1.CreateTableRequest{Name: table, PartitionCount: partitionCount}); err != nil {
+	request := &keelsonv1.CreateTableRequest{Name: table, PartitionCount: partitionCount, Settings: &b.abuserSettings}
+	if _, err := b.admin.CreateTable(ctx, request); err != nil {
 		return err
 	}
 	executable, err := os.Executable()

@@ -40,6 +40,7 @@ var abusers = []abuser{
 	{"unread-responses", "2,000 connections ask for a page of 4 MiB and never read", (*abuse).leaveResponsesUnread},
 	{"idle-connections", "6,000 connections to the HTTP ports send nothing", (*abuse).openIdleConnections},
 	{"new-clients", "64 callers create a client for each get", (*abuse).createClients},
+	{"table-churn", "one caller creates tables, writes 50,000 items to each and drops it", (*abuse).createAndDropTables},
 	{"http-reads", "512 callers get small items over HTTP", (*abuse).getOverHTTP},
 	{"workflow-calls", "2,048 callers run steps", (*abuse).callWorkflows},
 	{"slow-calls", "400 calls with inputs of 1 MB take 2 s each", (*abuse).callSlowHandlers},
@@ -161,6 +162,18 @@ func (a *abuse) createClients() error {
 			return err
 		}
 		return errors.Join(getError(store.Get(a.ctx, formatKey(sequence), "")), store.Close())
+	})
+}
+
+func (a *abuse) createAndDropTables() error {
+	return a.startCallers(1, func(store *client.Client, _ int) error {
+		// The benchmark drops a.table, so this must be another.
+		table, value := a.table+"-temporary", makeValue(100)
+		_, err := store.GetAdmin().CreateTable(a.ctx, &keelsonv1.CreateTableRequest{Name: table, PartitionCount: partitionCount})
+		for index := 0; index < 50 && err == nil; index++ {
+			_, err = store.SelectTable(table).Write(a.ctx, makeWrite(index, 0, maxWriteElements, value))
+		}
+		return errors.Join(err, getError(store.GetAdmin().DropTable(a.ctx, &keelsonv1.DropTableRequest{Table: table})))
 	})
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
 	"github.com/dilworth-freight/keelson/client"
 	"github.com/dilworth-freight/keelson/internal/tools/devcluster"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
 const (
@@ -35,6 +36,7 @@ type benchmark struct {
 	nodeCoreCount, memoryMiB         int
 	shipmentCount, rate, stepRate    int
 	duration                         time.Duration
+	abuserSettings                   keelsonv1.TableSettings
 	isIsolated                       bool
 
 	output                              io.Writer
@@ -66,8 +68,10 @@ func NewCommand() *cobra.Command {
 	flags.IntVar(&b.shipmentCount, "shipments", 100_000, "preloaded shipments of the victim, which has a tenth as many workflows")
 	flags.IntVar(&b.rate, "rate", 9000, "tracking operations/s of the victim")
 	flags.IntVar(&b.stepRate, "step-rate", 1000, "workflow steps/s of the victim")
+	flags.Uint32Var(&b.abuserSettings.NodeOperationsPerSecond, "node-operations-per-second", 0, "quota of each abuser's table")
+	flags.Int64Var(&b.abuserSettings.NodeBytesPerSecond, "node-bytes-per-second", 0, "quota of each abuser's table")
 	flags.DurationVarP(&b.duration, "duration", "d", 10*time.Second, "length of each measurement")
-	flags.StringVar(&b.profilePrefix, "cpu-profile", "", "write each node's CPU profiles to PREFIX-SCENARIO-NODE.prof")
+	flags.StringVar(&b.profilePrefix, "profile", "", "write each node's profiles to PREFIX-SCENARIO-NODE.cpu and .heap")
 	flags.BoolVar(&b.isIsolated, "isolated", false, "")
 	flags.Lookup("isolated").Hidden = true
 	command.AddCommand(newAbuseCommand(), newExitingWorkerCommand())

@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/bench/internal/rig"
@@ -23,8 +25,9 @@ const (
 	restartScenario = "restart"
 	// startDelay covers the start of a generator, its connections and its warmup.
 	startDelay = 1500 * time.Millisecond
-	// A bursty load has twice its rate for burstDuration, and then almost none for as long.
+	// A bursty load has twice its rate for burstDuration, and then pauseRate for as long.
 	burstDuration = 100 * time.Millisecond
+	pauseRate     = 100
 	// maxRestartDelay is what a planned restart may add to a p99, in milliseconds.
 	maxRestartDelay = 10
 )
@@ -75,7 +78,7 @@ func (b *benchmark) preloadVictim(ctx context.Context) error {
 func (b *benchmark) formatBursts(rate int) string {
 	var changes []string
 	for start := time.Duration(0); start < b.duration; start += 2 * burstDuration {
-		changes = append(changes, fmt.Sprintf("%v=%d,%v=1", start, 2*rate, start+burstDuration))
+		changes = append(changes, fmt.Sprintf("%v=%d,%v=%d", start, 2*rate, start+burstDuration, pauseRate))
 	}
 	return strings.Join(changes, ",")
 }
@@ -99,10 +102,12 @@ func (b *benchmark) measureVictim(ctx context.Context, name string, isBursty boo
 			return err
 		})
 	}
-	if b.profilePrefix != "" && wait.Sleep(ctx, startDelay) {
+	wait.Sleep(ctx, startDelay)
+	earlierCPUTime, earlierStealTime := b.sumNodeCPUTime(), b.sumStealTime()
+	if b.profilePrefix != "" && name != restartScenario {
 		for index, address := range b.httpEndpoints {
 			group.Go(func() error {
-				return rig.SaveCPUProfile(ctx, address, b.duration, fmt.Sprintf("%s-%s-%d.prof", b.profilePrefix, name, index))
+				return b.saveProfiles(ctx, address, fmt.Sprintf("%s-%s-%d", b.profilePrefix, name, index))
 			})
 		}
 	}
@@ -112,8 +117,37 @@ func (b *benchmark) measureVictim(ctx context.Context, name string, isBursty boo
 	after, err := b.admin.GetStatus(ctx, &keelsonv1.GetStatusRequest{})
 	return &measurement{
 		name: name, result: results[0], verdictCount: after.GetNodeFailuresTotal() - before.NodeFailuresTotal,
+		nodeCores:            max(b.sumNodeCPUTime()-earlierCPUTime, 0).Seconds() / time.Since(start).Seconds(),
+		stolenCores:          (b.sumStealTime() - earlierStealTime) / time.Since(start).Seconds(),
 		reconfigurationCount: after.GetReconfigurationsTotal() - before.ReconfigurationsTotal,
 	}, errors.Join(err, results[0].MergeResult(results[1]))
+}
+
+func (b *benchmark) saveProfiles(ctx context.Context, address, prefix string) error {
+	cpuErr := rig.SaveCPUProfile(ctx, address, b.duration, prefix+".cpu")
+	heap, err := rig.FetchPage(ctx, address, "/debug/pprof/heap?gc=1")
+	return errors.Join(cpuErr, err, os.WriteFile(prefix+".heap", heap, 0o644))
+}
+
+// sumStealTime returns the seconds for which a hypervisor has withheld the nodes' cores.
+func (b *benchmark) sumStealTime() (seconds float64) {
+	if system, err := procfs.NewDefaultFS(); err == nil {
+		statistics, _ := system.Stat() // The figure is only a hint.
+		for _, core := range b.nodeCores {
+			seconds += statistics.CPU[int64(core)].Steal
+		}
+	}
+	return seconds
+}
+
+// sumNodeCPUTime leaves out the processes that have ended.
+func (b *benchmark) sumNodeCPUTime() (total time.Duration) {
+	for _, node := range b.cluster.ListProcesses(devcluster.RoleNode) {
+		if used, err := rig.ReadCPUTime(node.GetPID()); err == nil {
+			total += used
+		}
+	}
+	return total
 }
 
 // measureRestarts measures a bursty victim alone, and then while each node restarts once.
@@ -142,7 +176,7 @@ func (b *benchmark) measureRestarts(ctx context.Context) error {
 	if err := errors.Join(err, group.Wait()); err != nil {
 		return err
 	}
-	limits := &goal{baseline: alone.getP99s(), factor: 1, increment: maxRestartDelay, allowsReconfigurations: true}
+	limits := &goal{baseline: alone.getP99s(), factor: 1, increment: maxRestartDelay, hasRestarts: true}
 	measured.writeRow(b.output, limits, fmt.Sprintf("%d restarts", restartCount))
 	return nil
 }
