@@ -42,9 +42,11 @@ type fixture struct {
 	client *client.Client
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startWithPartitions(t, 8) }
+
+func startWithPartitions(t *testing.T, partitionCount int) *fixture {
 	cluster := harness.Start(t, harness.Options{
-		Shape:     devcluster.Shape{ManagerCount: 1, NodeCount: 1, RackCount: 1, PartitionCount: 8, ReplicaCount: 1},
+		Shape:     devcluster.Shape{ManagerCount: 1, NodeCount: 1, RackCount: 1, PartitionCount: partitionCount, ReplicaCount: 1},
 		NodeFlags: []string{"--memory", strconv.Itoa(memoryBytes)},
 	})
 	return &fixture{cluster, t, cluster.ListNodes()[0], cluster.NewClient(client.WithDefaultTimeout(waitTimeout))}

@@ -26,6 +26,8 @@ const (
 type budget struct {
 	// member is nil for transfers.
 	member                   *poolMember
+	usage                    *tableUsage
+	isForCalls               bool
 	taskBytes, reservedBytes int
 	// estimateBytes rises at once and falls slowly. It is 0 while no size is known.
 	estimateBytes int
@@ -63,7 +65,8 @@ func (s *Service) isCongested(target *budget, limitBytes int) bool {
 }
 
 func (s *Service) hasRoom(target *budget) bool {
-	return target.taskBytes+target.reservedBytes < MaxBudgetBytes && !s.isCongested(target, maxQueuedBytesToReserve)
+	return target.taskBytes+target.reservedBytes < MaxBudgetBytes && !s.isCongested(target, maxQueuedBytesToReserve) &&
+		s.isAdmitted(target)
 }
 
 // reserveBudget reports whether the work may load its rows or send its task. If not, work is resumed later through entry.
@@ -78,6 +81,9 @@ func (s *Service) reserveBudget(held *reservation, target *budget, entry *link[w
 			held.byteCount = initialEstimateBytes
 		}
 		target.reservedBytes += held.byteCount
+		if !target.isForCalls {
+			s.config.Scheduler.ChargeWork(target.usage.tableID, Usage{TaskCount: 1})
+		}
 		return true
 	}
 	target.waiters.pushEntry(entry, work)
@@ -99,7 +105,7 @@ func (s *Service) releaseReservation(held *reservation) {
 func (s *Service) chargeTask(started *task, held *reservation, byteCount int) {
 	started.budget, started.size = held.budget, byteCount+taskOverheadBytes
 	started.budget.taskBytes += started.size
-	started.budget.recordSize(started.size)
+	s.chargeOutput(started.budget, 0, started.size)
 	s.releaseReservation(held)
 }
 

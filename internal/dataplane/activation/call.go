@@ -20,7 +20,10 @@ const (
 )
 
 // tableUsage is shared by the pools of one table.
-type tableUsage struct{ poolCount, callBytes int }
+type tableUsage struct {
+	tableID              id.Table
+	poolCount, callBytes int
+}
 
 // hasRoomForCall lets a table take no more than it leaves free, and a method no more than its table could still add. One
 // method can therefore take a third of the limit, and there is room for the next, however many hang.

@@ -90,9 +90,9 @@ type poolMember struct {
 
 func newPoolMember(owner *worker, target *pool, definition *keelsonv1.WorkflowType) *poolMember {
 	m := &poolMember{worker: owner, pool: target, definition: definition, calls: make([]budget, 1+len(definition.GetMethods()))}
-	m.messages.member, m.reads.member = m, m
+	m.messages, m.reads = budget{member: m, usage: target.usage}, budget{member: m, usage: target.usage}
 	for index := range m.calls {
-		m.calls[index].member = m
+		m.calls[index] = budget{member: m, usage: target.usage, isForCalls: index > 0}
 	}
 	return m
 }
@@ -129,6 +129,7 @@ func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
 			s.tables[identifier.table] = &tableUsage{}
 		}
 		result = &pool{poolID: identifier, usage: s.tables[identifier.table]}
+		result.transfers.usage = result.usage
 		result.usage.poolCount++
 		s.pools[identifier] = result
 		s.poolList.pushEntry(&result.link, result)
@@ -137,6 +138,7 @@ func (s *Service) loadPool(primary *primaryState, key poolKey) *pool {
 			candidate.joinPool(result)
 		}
 	}
+	result.usage.tableID = primary.GetID().GetTable()
 	return result
 }
 

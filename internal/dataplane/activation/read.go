@@ -39,7 +39,7 @@ func (s *Service) handleRead(read *itemRead) {
 	}
 	size := result.SizeVT() + taskOverheadBytes
 	if read.reservation.budget != nil {
-		read.reservation.budget.recordSize(size)
+		s.chargeOutput(read.reservation.budget, len(result.Scan.GetItems()), size)
 	}
 	s.releaseReservation(&read.reservation)
 	read.sender.unmeasuredBytes += size

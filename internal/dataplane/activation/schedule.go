@@ -27,9 +27,11 @@ import (
 // An entry is deleted by the log entry that finishes its work. Visiting an entry twice is harmless.
 
 const (
-	// queueBatchSize bounds the entries that one scan of a queue starts.
-	queueBatchSize = 256
-	dueTimeBytes   = 8
+	// One scan of a queue passes at most queueBatchSize entries, and starts at most maxStartedEntries.
+	queueBatchSize, maxStartedEntries = 256, 32
+	// rowsPerEntry approximates the rows that the start of an entry reads.
+	rowsPerEntry = 6
+	dueTimeBytes = 8
 	// expectedDueEntries sizes the first load of a scan. Most scans find few entries due.
 	expectedDueEntries = 8
 	// maxQueuesPerSlice bounds the queues that a new primary finds in one event.
@@ -247,8 +249,8 @@ func (s *Service) removeQueue(target *queue) {
 	s.releasePool(target.pool)
 }
 
-// runQueue starts the work of up to queueBatchSize due entries.
-func (s *Service) runQueue(target *queue) {
+// runQueue starts the work of up to maxStartedEntries due entries. isRetry is true after a load, whose rows must be used.
+func (s *Service) runQueue(target *queue, isRetry bool) {
 	if target.isLoading {
 		return
 	}
@@ -280,7 +282,12 @@ func (s *Service) runQueue(target *queue) {
 		s.delayQueue(target, sweepInterval)
 		return
 	}
+	if delay, isAdmitted := s.config.Scheduler.AdmitWork(target.pool.usage.tableID, false); !isAdmitted && !isRetry {
+		s.delayQueue(target, delay)
+		return
+	}
 	entries, cursor, isLoaded := s.readDueEntries(target, now)
+	s.config.Scheduler.ChargeWork(target.pool.usage.tableID, Usage{ReadRows: rowsPerEntry * len(entries)})
 	if !isLoaded {
 		s.suspendQueue(target)
 		return
@@ -306,7 +313,7 @@ func (s *Service) runQueue(target *queue) {
 func (s *Service) readDueEntries(target *queue, now id.Time) (entries [][]byte, cursor []byte, isLoaded bool) {
 	query := partition.Query{RowLimit: expectedDueEntries}
 	query.Range = keys.Range{Start: target.cursor, End: keys.MakePrefixEnd(target.cursor[:target.prefixLength])}
-	scannedCount, entryLimit := 0, queueBatchSize
+	scannedCount, entryLimit := 0, maxStartedEntries
 	if target.receiver != nil {
 		entryLimit = target.receiver.countRoom(s.config.Now())
 	}
@@ -337,7 +344,7 @@ func (s *Service) suspendQueue(target *queue) {
 		if target.heapIndex >= 0 {
 			heap.Remove(&s.timedQueues, target.heapIndex)
 		}
-		s.runQueue(target)
+		s.runQueue(target, true)
 	})
 }
 

@@ -77,6 +77,8 @@ type Config struct {
 	Entropy io.Reader
 	// MeasureWorkerQueue returns the bytes that wait for a worker's connection. It is nil if sending never waits.
 	MeasureWorkerQueue func(worker WorkerID) int
+	// Scheduler is nil if all work may start at once.
+	Scheduler Scheduler
 	// IdleTimeout is the time after which an idle workflow is deactivated. 0 means 30 s.
 	IdleTimeout time.Duration
 	// MaxIdleActivations bounds the idle workflows in memory. 0 means 32,768.
@@ -178,6 +180,9 @@ func NewService(config Config) *Service {
 	if config.MaxCallBytes == 0 {
 		config.MaxCallBytes = defaultMaxCallBytes
 	}
+	if config.Scheduler == nil {
+		config.Scheduler = unlimitedScheduler{}
+	}
 	s := &Service{
 		config:     config,
 		primaries:  map[id.Partition]*primaryState{},
@@ -275,7 +280,7 @@ func (s *Service) Tick() {
 		s.runDeferredWork()
 	}
 	for count := len(s.timedQueues); count > 0 && len(s.timedQueues) > 0 && s.timedQueues[0].deadline <= now; count-- {
-		s.runQueue(heap.Pop(&s.timedQueues).(*queue))
+		s.runQueue(heap.Pop(&s.timedQueues).(*queue), false)
 	}
 	for workflow := range s.idleInstances.iterateValues() {
 		if workflow.idleSince+s.config.IdleTimeout > now {

@@ -61,6 +61,7 @@ func (s *Service) handleResult(sender *worker, result *keelsonv1.TaskResult) {
 		s.finishRun(finished, result.Error)
 	} else {
 		workflow.step = nil
+		s.chargeResult(finished, result)
 		s.finishStep(finished, result)
 		s.freeTasks.releaseObject(finished)
 	}

@@ -15,6 +15,9 @@ import (
 // A table's settings are part of each configuration. A primary therefore has them before it serves, they are constant
 // during its term, and a manager rebuild recovers them. A change reconfigures each partition with the same primary.
 
+// minNodeBytesPerSecond lets a table pay for the largest page in about a minute.
+const minNodeBytesPerSecond = 64 << 10
+
 func (l *Leader) handleUpdateTable(call *adminCall, request *keelsonv1.UpdateTableRequest) {
 	t := call.requireTable(request.Table)
 	if t == nil {
@@ -63,6 +66,11 @@ func getSettings(info *wire.Table) *keelsonv1.TableSettings {
 
 // acceptSettings reports whether a table may have settings, which may be nil. Otherwise it responds with the reason.
 func (c *adminCall) acceptSettings(settings *keelsonv1.TableSettings, version id.ClusterVersion) bool {
+	if rate := settings.GetNodeBytesPerSecond(); rate != 0 && rate < minNodeBytesPerSecond {
+		c.respondWithError(wire.Code_CODE_INVALID_ARGUMENT,
+			"node_bytes_per_second is %d; it must be 0 or at least %d", rate, minNodeBytesPerSecond)
+		return false
+	}
 	if proto.Size(settings) > 0 && version < id.ClusterVersion3 {
 		c.respondWithError(wire.Code_CODE_FAILED_PRECONDITION,
 			"table settings need cluster version 3, but it is %d; run `keelson cluster finalize-upgrade`", version)

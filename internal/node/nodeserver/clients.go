@@ -61,9 +61,9 @@ func (c *clientConnection) handleFrames(frames []transport.Frame) {
 	}
 	if shed := n.loop.submitRequests(requests); len(shed) > 0 {
 		n.metrics.shedRequests.Add(float64(len(shed)))
-		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "too many requests are queued")
+		response := kv.MakeError(wire.Code_CODE_OVERLOADED, "")
 		for _, r := range shed {
-			response.Id = r.request.Id
+			response.Id, response.Message = r.request.Id, r.shedReason
 			c.conn.Respond(response)
 			r.releaseToPool()
 		}

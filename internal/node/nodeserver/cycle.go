@@ -83,11 +83,11 @@ func (t *loopThread) readSources(start time.Duration) (hadWork bool) {
 func (t *loopThread) runShards() (hadWork bool) {
 	start := t.node.getMonotonicTime()
 	for _, runner := range t.node.shards {
-		deadline, resumeTime := runner.getDeadline(), runner.queue.resumeTime
-		if deadline != 0 && deadline <= start || resumeTime != 0 && resumeTime <= start {
+		if deadline := runner.getDeadline(); deadline != 0 && deadline <= start {
 			t.scheduleShard(runner)
 		}
 	}
+	t.beginCycle(start)
 	for now := start; len(t.shards) > 0 && now-start <= maxPhaseDuration; now = t.node.getMonotonicTime() {
 		runner := t.takeShard()
 		t.takeRequests(runner, &t.slice, now)
@@ -137,7 +137,9 @@ func (t *loopThread) flushOutput() {
 func (t *loopThread) awaitCycle(start time.Duration, hadWork bool) (isNeeded bool) {
 	wallTime := time.Now()
 	now := wallTime.Sub(t.node.startTime)
-	t.interval = t.pacer.GetInterval(wallTime)
+	if t.interval = t.pacer.GetInterval(wallTime); t.isCutOff.Load() {
+		t.interval = 0
+	}
 	t.pacer.RecordCycle(now - start)
 	delay := t.pollTime + t.interval - now
 	if delay <= 0 && t.waiter != waiterSleeping && (t.hasWork() || t.activeCount > 1 || t.interval != 0) {

@@ -1,22 +1,62 @@
 package nodeserver
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
-	// maxQueueDelay is the age of a table's oldest request for a shard above which new ones are shed.
+	// maxQueueDelay is the age of a flow's oldest request for a shard above which new ones are shed.
 	maxQueueDelay = 50 * time.Millisecond
 	// maxRequestsPerSlice bounds the requests that a shard executes before the next shard's time slice.
 	maxRequestsPerSlice = 64
 	// maxSliceDuration is the duration of a time slice above which the shard's next time slice has fewer requests. Work that was accepted
 	// earlier waits for the shard's lock during a time slice, and a workflow does so for each step (journal/request-dispatch.md).
 	maxSliceDuration = time.Millisecond
+	// maxOrdinaryScanLimit is the highest limit of a scan outside flowLarge.
+	maxOrdinaryScanLimit = 100
+	// sizeSmoothing is the inverse weight of one response in the recent size.
+	sizeSmoothing = 4
+	// A request waits for a rateLimiter for at most its timeout divided by timeoutDivisor.
+	timeoutDivisor = 4
 )
+
+// The reasons for shedding a request.
+const (
+	shedByQueue = "too many requests are queued"
+	shedByShare = "the table's large operations exceed its share of the node"
+	shedByQuota = "the table exceeds its quota"
+)
+
+// dispatcher is the part of an eventLoop that divides the node among tables. The loop's mutex guards what is not atomic.
+type dispatcher struct {
+	shares tableShares
+	// latestShare is that of the latest request.
+	latestShare *tableShare
+	hotKeys     hotKeyDetector
+	// hotKeyContention has a hot key as one user, and all other keys as the other.
+	hotKeyContention contentionDetector
+	cycleNumber      atomic.Uint64
+	// isCutOff is true if work waits for the next cycle's quantum.
+	isCutOff atomic.Bool
+}
+
+// dispatchState is the part of a clientRequest that the dispatcher sets.
+type dispatchState struct {
+	queue *flowQueue
+	// isMetered is true if the request has reserved delays, for sharedCoreCount, that its response corrects.
+	isMetered       bool
+	sharedCoreCount int
+	reserved        delays
+	startTime, cost time.Duration
+	shedReason      string
+}
 
 // submitRequests queues requests, and returns those that it sheds in the same slice. Reading only decodes, so the queue
 // shows the real backlog, and overload is shed before any work is spent on it (journal/request-dispatch.md).
@@ -25,16 +65,11 @@ func (l *eventLoop) submitRequests(requests []*clientRequest) (shed []*clientReq
 	shed = requests[:0]
 	l.mutex.Lock()
 	for _, queued := range requests {
-		queue, index := &queued.runner.queue, findQueueIndex(queued.request)
-		l.recordTable(queued.request, now)
-		queued.table = &queue.tables[index]
-		waiting, maxBytes := queued.table.requests, l.node.config.MemoryBytes/16
-		if len(waiting) > 0 && (now-waiting[0].arrivalTime > maxQueueDelay || l.queuedBytes > maxBytes) ||
-			queue.occupied != 0 && l.queuedBytes > 2*maxBytes {
+		if queued.shedReason = l.admitRequest(queued, now); queued.shedReason != "" {
 			shed = append(shed, queued)
 			continue
 		}
-		queue.addRequest(index, queued)
+		queued.runner.queue.addRequest(queued)
 		l.queuedBytes += queued.byteCount
 		l.scheduleShard(queued.runner)
 	}
@@ -57,16 +92,104 @@ func (l *eventLoop) scheduleShards(shards shardSet) {
 	l.unlockAndWake()
 }
 
+func (r *clientRequest) measureRequest() usage {
+	return measureRequest(r.request, int(r.byteCount-requestOverheadBytes))
+}
+
+// chargeResponse replaces the reserved size of the response by its real one. It runs under the shard's lock.
+func (r *clientRequest) chargeResponse(response *wire.Response) {
+	if !r.isMetered {
+		return
+	}
+	queue, requested := r.queue, r.measureRequest()
+	used := requested
+	used.addResponse(response)
+	updateAverage := func(average *atomic.Int64, sample int64) { average.Add((sample - average.Load()) / sizeSmoothing) }
+	updateAverage(&queue.responseCost, int64(used.cost-requested.cost))
+	updateAverage(&queue.responseBytes, int64(used.byteCount-requested.byteCount))
+	actual := queue.share.computeDelays(used, r.sharedCoreCount)
+	now := time.Duration(r.runner.lock.lockTime.Load())
+	queue.share.addDelays(&queue.flow.limiter, now, delays{actual.flow - r.reserved.flow, actual.quota - r.reserved.quota})
+}
+
 // The callers of the remaining methods of eventLoop in this file hold its mutex.
 
-// recordTable detects that tables share the node. Any node answers a locate request, at nearly no cost.
-func (l *eventLoop) recordTable(request *wire.Request, now time.Duration) {
-	if table := id.Partition(request.Partition).GetTable(); table != l.latestTable && !request.Locate {
-		if l.latestTable != 0 {
-			l.contentionEnd = now + contentionDuration
-		}
-		l.latestTable = table
+// admitRequest sets the request's dispatchState, or returns the reason for shedding it.
+func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) (shedReason string) {
+	used := r.measureRequest()
+	queue := l.classifyRequest(r, used.cost, now)
+	r.dispatchState = dispatchState{queue: queue, startTime: now, cost: used.cost, sharedCoreCount: l.countSharedCores(now)}
+	// A flow may take as much memory as it leaves free.
+	if len(queue.requests) > 0 && now-queue.requests[0].startTime > maxQueueDelay ||
+		queue.flow.queuedBytes > l.node.config.MemoryBytes/8-l.queuedBytes {
+		return shedByQueue
 	}
+	if r.isMetered = r.sharedCoreCount != 0 || queue.share.hasQuota(); !r.isMetered {
+		return ""
+	}
+	maxStartTime := now + maxDelay
+	if timeout := time.Duration(r.request.TimeoutMs) * time.Millisecond; timeout != 0 {
+		maxStartTime = min(maxStartTime, now+timeout/timeoutDivisor)
+	}
+	flowTime, quotaTime := queue.flow.limiter.getNextTime(), queue.share.quota.getNextTime()
+	if quotaTime > maxStartTime {
+		return shedByQuota
+	} else if flowTime > maxStartTime {
+		return shedByShare
+	}
+	used.cost += time.Duration(queue.responseCost.Load())
+	used.byteCount += int(queue.responseBytes.Load())
+	r.startTime, r.cost = max(now, flowTime, quotaTime), used.cost
+	r.reserved = queue.share.computeDelays(used, r.sharedCoreCount)
+	queue.share.addDelays(&queue.flow.limiter, now, r.reserved)
+	return ""
+}
+
+func (l *eventLoop) classifyRequest(r *clientRequest, cost, now time.Duration) *flowQueue {
+	request, table := r.request, id.Partition(r.request.Partition).GetTable()
+	if l.latestShare == nil || l.latestShare.table != table {
+		l.latestShare = l.shares.findShare(table)
+	}
+	if request.Locate || l.latestShare == &l.shares.other {
+		return l.shares.other.getQueue(flowOrdinary, r.runner.index)
+	}
+	l.shares.contention.recordUser(uint64(table), now)
+	isLongScan := request.Scan != nil && cmp.Or(request.Scan.Limit, kv.DefaultScanItems) > maxOrdinaryScanLimit
+	if cost > maxSmallCost || isLongScan || request.ScanTable != nil {
+		return l.latestShare.getQueue(flowLarge, r.runner.index)
+	}
+	kind := flowOrdinary
+	if l.hotKeys.recordRequest(request) {
+		kind = flowHotKey
+	}
+	l.hotKeyContention.recordUser(1+uint64(kind), now)
+	return l.latestShare.getQueue(kind, r.runner.index)
+}
+
+func (l *eventLoop) getQuantum() time.Duration {
+	return quantumPerCore * time.Duration(l.node.coreCount)
+}
+
+func (l *eventLoop) getCycleLimit(now time.Duration) cycleLimit {
+	if l.shares.contention.isContended(now) || l.hotKeyContention.isContended(now) {
+		return cycleLimit{l.cycleNumber.Load(), l.getQuantum()}
+	}
+	return cycleLimit{}
+}
+
+// beginCycle renews the quanta, and schedules the shards whose requests have waited for that or for their start time.
+// The oldest request comes first, because the first shard can use all of a flow's quantum.
+func (l *eventLoop) beginCycle(now time.Duration) {
+	l.cycleNumber.Add(1)
+	l.isCutOff.Store(false)
+	for _, runner := range l.node.shards {
+		if resumeTime := runner.queue.resumeTime; resumeTime != 0 && resumeTime <= now {
+			l.scheduleShard(runner)
+		}
+	}
+	slices.SortStableFunc(l.shards, func(a, b *shardRunner) int {
+		return cmp.Compare(cmp.Or(a.queue.resumeTime, noDeadline), cmp.Or(b.queue.resumeTime, noDeadline))
+	})
 }
 
 func (l *eventLoop) scheduleShard(runner *shardRunner) {
@@ -86,49 +209,37 @@ func (l *eventLoop) takeShard() *shardRunner {
 
 // takeRequests fills slice.
 func (l *eventLoop) takeRequests(runner *shardRunner, slice *timeSlice, now time.Duration) {
-	runner.queue.takeSlice(slice, now)
-	for _, queued := range slice.requests {
-		l.queuedBytes -= queued.byteCount
-	}
+	l.queuedBytes -= runner.queue.takeSlice(slice, now, l.getCycleLimit(now))
 }
 
 // finishSlice follows the time slice that began at start.
 func (l *eventLoop) finishSlice(runner *shardRunner, slice *timeSlice, start time.Duration) {
-	if len(slice.requests) > 0 {
-		var pauseFactor int
-		if start < l.contentionEnd {
-			// With all shards that share its core, a table gets half of that core.
-			pauseFactor = 2 * max(len(l.node.shards)/l.node.coreCount, 1)
-		}
-		slice.table.chargeSlice(slice, start, pauseFactor)
+	limit, queue := l.getCycleLimit(start), &runner.queue
+	if slice.queue != nil {
+		slice.queue.chargeSlice(slice, limit)
 	}
-	runner.queue.isScheduled = false
-	if runner.queue.selectTable(start) >= 0 || runner.lock.inbox.hasEvents.Load() {
+	queue.isScheduled = false
+	if queue.selectQueue(start, limit) != nil || runner.lock.inbox.hasEvents.Load() {
 		l.scheduleShard(runner)
+	} else if queue.resumeTime != 0 && queue.resumeTime <= start {
+		l.isCutOff.Store(true)
 	}
 }
 
 // timeSlice is the requests that a thread runs in one hold of a shard's lock.
 type timeSlice struct {
 	requests []*clientRequest
-	table    *tableQueue
-	duration time.Duration
-	// estimatedBytes is the expected size of the requests with their responses.
-	estimatedBytes int64
-}
-
-func (s *timeSlice) estimateBytes() {
-	if len(s.requests) > 0 {
-		s.estimatedBytes = int64(len(s.requests)) * s.table.averageBytes
-	}
+	queue    *flowQueue
+	// cost is estimated, and duration is measured.
+	cost, duration time.Duration
+	loadCount      int
 }
 
 func (s *timeSlice) executeRequests(runner *shardRunner) {
-	start := runner.node.getMonotonicTime()
+	start, earlierLoadCount := runner.node.getMonotonicTime(), len(runner.output.loads)
 	for _, queued := range s.requests {
 		queued.executeOnShard()
 	}
-	s.estimateBytes()
 	clear(s.requests)
-	s.duration = runner.node.getMonotonicTime() - start
+	s.duration, s.loadCount = runner.node.getMonotonicTime()-start, len(runner.output.loads)-earlierLoadCount
 }

@@ -10,6 +10,7 @@ import (
 func TestTurnLimitFollowsRequestDuration(t *testing.T) {
 	var queue requestQueue
 	var slice timeSlice
+	source := new(tableShare).getQueue(flowOrdinary, 0)
 	for _, phase := range []struct {
 		requestDuration time.Duration
 		sliceCount      int
@@ -22,13 +23,13 @@ func TestTurnLimitFollowsRequestDuration(t *testing.T) {
 	} {
 		var requestCount int
 		for range phase.sliceCount {
-			for len(queue.tables[0].requests) < 2*maxRequestsPerSlice {
-				queue.addRequest(0, &clientRequest{})
+			for len(source.requests) < 2*maxRequestsPerSlice {
+				queue.addRequest(&clientRequest{dispatchState: dispatchState{queue: source}})
 			}
-			queue.takeSlice(&slice, 0)
+			queue.takeSlice(&slice, 0, cycleLimit{})
 			requestCount = len(slice.requests)
 			slice.duration = time.Duration(requestCount) * phase.requestDuration
-			slice.table.chargeSlice(&slice, 0, 0)
+			source.chargeSlice(&slice, cycleLimit{})
 		}
 		testutil.RequireValue(t, "the size of a time slice with requests of "+phase.requestDuration.String(), requestCount, phase.expectedCount)
 	}

@@ -1,133 +1,200 @@
 package nodeserver
 
 import (
-	"math/bits"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// Tables share a shard by cost. Each has its own queue, which is shed by its own age, and the next time slice goes to
-// the table that has cost least. Most of the cost of a large message arises after its time slice: in a confirmation, a
-// load, the replication or a socket. It is therefore estimated from the table's recent message sizes, and while other
-// tables use the node, the table pauses for long enough to leave them half of it. journal/isolation.md has the figures.
+// Flows share a node by cost. Each has its own queue in each shard, which is shed by its own age, and the next time slice
+// goes to the one that has cost least. While several use the node, each starts at most a quantum of work in a cycle. Cycles
+// then stay short for the others, and the node does not idle. journal/isolation.md has the figures.
+
+// quantumPerCore is the estimated cost that a flow may start in one cycle.
+const quantumPerCore = 250 * time.Microsecond
+
+// burstQuantumCount lets a flow that usually needs less than its quantum catch up at once after a stall.
+const burstQuantumCount = 32
+
+// hotKeyLead is the number of requests by which a hot key exceeds all other keys of the node together.
+const hotKeyLead = 128
+
+// flowKind divides the requests of a table.
+type flowKind int
 
 const (
-	// tableQueueCount is the number of queues of a shard. Tables whose IDs are congruent modulo it share one.
-	tableQueueCount = 64
-	// costPerByte approximates the processor time for copying and sending one byte of a request or a response.
-	costPerByte = time.Nanosecond
-	// maxPauseCredit is the part of an idle period that shortens the next pauses.
-	maxPauseCredit = 8 * time.Millisecond
-	// contentionDuration is the time for which a node counts as shared after requests for two tables.
-	contentionDuration = time.Second
-	// sizeSmoothing is the inverse weight of one response in tableQueue.averageBytes.
-	sizeSmoothing = 4
+	flowOrdinary flowKind = iota
+	// flowLarge has the requests that are large, or that ask for many items.
+	flowLarge
+	flowHotKey
+	flowKindCount
 )
+
+// flow is one kind of requests of one table. The event loop's mutex guards it, except for limiter.
+type flow struct {
+	limiter     rateLimiter
+	debt        cycleDebt
+	queuedBytes int64
+	queues      [maxShardCount]*flowQueue
+}
+
+// cycleDebt is the cost of the started work that the quanta of the cycles have not paid for.
+type cycleDebt struct {
+	cycleNumber uint64
+	cost        time.Duration
+}
+
+// cycleLimit is the cost that a flow may start in each cycle on average. A quantum of 0 means no limit.
+type cycleLimit struct {
+	cycleNumber uint64
+	quantum     time.Duration
+}
+
+func (c cycleLimit) addCost(debt *cycleDebt, cost time.Duration) {
+	if c.quantum != 0 {
+		*debt = cycleDebt{c.cycleNumber, max(debt.cost-time.Duration(c.cycleNumber-debt.cycleNumber)*c.quantum, 0) + cost}
+	}
+}
+
+func (c cycleLimit) isReached(debt *cycleDebt) bool {
+	c.addCost(debt, 0)
+	return c.quantum != 0 && debt.cost >= burstQuantumCount*c.quantum
+}
+
+// flowQueue holds one flow's requests for a shard.
+type flowQueue struct {
+	share    *tableShare
+	flow     *flow
+	requests []*clientRequest
+	// sliceLimit is the number of requests that fit into maxSliceDuration, or 0 before the first time slice.
+	sliceLimit int
+	// virtualTime is the sum of the queue's costs. It does not fall behind the shard's while the queue is empty.
+	virtualTime time.Duration
+	// The recent size of a response, which a request reserves. They change under the shard's lock.
+	responseCost, responseBytes atomic.Int64
+}
+
+func (s *tableShare) getQueue(kind flowKind, shardIndex int) *flowQueue {
+	owner := &s.flows[kind]
+	if owner.queues[shardIndex] == nil {
+		owner.queues[shardIndex] = &flowQueue{share: s, flow: owner}
+	}
+	return owner.queues[shardIndex]
+}
 
 // requestQueue holds the requests of a shard. The event loop's mutex guards it.
 type requestQueue struct {
 	// isScheduled is true while the shard is in eventLoop.shards or has its time slice.
 	isScheduled bool
-	// occupied has a bit for each of tables that has requests.
-	occupied uint64
-	// virtualTime is that of the table of the latest time slice, at its start.
+	// occupied has the queues with requests.
+	occupied []*flowQueue
+	// virtualTime is that of the queue of the latest time slice, at its start.
 	virtualTime time.Duration
-	// resumeTime is the end of the earliest pause if all queued requests wait for one, and otherwise 0.
+	// resumeTime is when a later cycle can run a request if the present one cannot, and otherwise 0.
 	resumeTime time.Duration
-	tables     [tableQueueCount]tableQueue
 }
 
-// tableQueue holds one table's requests for a shard.
-type tableQueue struct {
-	requests []*clientRequest
-	// sliceLimit is the number of requests that fit into maxSliceDuration, or 0 before the first time slice.
-	sliceLimit int
-	// virtualTime is the sum of the table's costs. It does not fall behind the shard's while the table is idle.
-	virtualTime time.Duration
-	pauseEnd    time.Duration
-	// averageBytes is the recent size of a request with its response. The shard's lock guards it.
-	averageBytes int64
-}
-
-func findQueueIndex(request *wire.Request) int {
-	return int(id.Partition(request.Partition).GetTable() % tableQueueCount)
-}
-
-func (q *requestQueue) addRequest(index int, request *clientRequest) {
-	table := &q.tables[index]
-	if len(table.requests) == 0 {
-		q.occupied |= 1 << index
-		table.virtualTime = max(table.virtualTime, q.virtualTime)
-	}
-	table.requests = append(table.requests, request)
-}
-
-// selectTable returns the index of the table whose time slice is next, or -1. It sets resumeTime.
-func (q *requestQueue) selectTable(now time.Duration) int {
-	selected := -1
+// selectQueue returns the queue whose time slice is next, or nil. It sets resumeTime.
+func (q *requestQueue) selectQueue(now time.Duration, limit cycleLimit) (selected *flowQueue) {
 	q.resumeTime = 0
-	for rest := q.occupied; rest != 0; rest &= rest - 1 {
-		index := bits.TrailingZeros64(rest)
-		if table := &q.tables[index]; table.pauseEnd > now {
-			if q.resumeTime == 0 || table.pauseEnd < q.resumeTime {
-				q.resumeTime = table.pauseEnd
+	for _, candidate := range q.occupied {
+		if startTime := candidate.requests[0].startTime; startTime > now || limit.isReached(&candidate.flow.debt) {
+			if q.resumeTime == 0 || startTime < q.resumeTime {
+				q.resumeTime = startTime
 			}
-		} else if selected < 0 || table.virtualTime < q.tables[selected].virtualTime {
-			selected = index
+		} else if selected == nil || candidate.virtualTime < selected.virtualTime {
+			selected = candidate
 		}
 	}
-	if selected >= 0 {
+	if selected != nil {
 		q.resumeTime = 0
 	}
 	return selected
 }
 
-// takeSlice moves the requests of the next time slice, if there are any, to slice.
-func (q *requestQueue) takeSlice(slice *timeSlice, now time.Duration) {
-	slice.requests = slice.requests[:0]
-	index := q.selectTable(now)
-	if index < 0 {
-		return
+func (q *requestQueue) addRequest(request *clientRequest) {
+	target := request.queue
+	if len(target.requests) == 0 {
+		q.occupied = append(q.occupied, target)
+		target.virtualTime = max(target.virtualTime, q.virtualTime)
 	}
-	table := &q.tables[index]
-	count := min(len(table.requests), max(table.sliceLimit, 1))
-	slice.table = table
-	slice.requests = append(slice.requests, table.requests[:count]...)
-	table.requests = fifo.DropPrefix(table.requests, count)
-	if len(table.requests) == 0 {
-		q.occupied &^= 1 << index
-	}
-	q.virtualTime = max(q.virtualTime, table.virtualTime)
+	target.requests = append(target.requests, request)
+	target.flow.queuedBytes += request.byteCount
 }
 
-// chargeSlice accounts for a finished time slice. The table pauses for pauseFactor times the cost of its bytes.
-func (q *tableQueue) chargeSlice(slice *timeSlice, now time.Duration, pauseFactor int) {
-	cost, charge := slice.duration, slice.duration
-	if pauseFactor != 0 {
-		byteCost := time.Duration(slice.estimatedBytes) * costPerByte
-		cost = max(cost, byteCost)
-		// One large response must not multiply the cost of a full time slice of small requests that follows it.
-		byteCost = min(byteCost, max(byteCost/time.Duration(len(slice.requests)), maxSliceDuration))
-		q.pauseEnd = max(q.pauseEnd, now-maxPauseCredit) + byteCost*time.Duration(pauseFactor)
-		charge = max(charge, byteCost)
+// takeSlice moves the requests of the next time slice, if there are any, to slice. It returns their size.
+func (q *requestQueue) takeSlice(slice *timeSlice, now time.Duration, limit cycleLimit) (byteCount int64) {
+	source := q.selectQueue(now, limit)
+	*slice = timeSlice{requests: slice.requests[:0], queue: source}
+	if source == nil {
+		return 0
 	}
-	q.virtualTime += charge
+	for _, queued := range source.requests[:min(len(source.requests), max(source.sliceLimit, 1))] {
+		if queued.startTime > now || limit.isReached(&source.flow.debt) {
+			break
+		}
+		slice.requests = append(slice.requests, queued)
+		slice.cost += queued.cost
+		limit.addCost(&source.flow.debt, queued.cost)
+		byteCount += queued.byteCount
+	}
+	source.flow.queuedBytes -= byteCount
+	if source.requests = fifo.DropPrefix(source.requests, len(slice.requests)); len(source.requests) == 0 {
+		index := slices.Index(q.occupied, source)
+		q.occupied = slices.Delete(q.occupied, index, index+1)
+	}
+	q.virtualTime = max(q.virtualTime, source.virtualTime)
+	return byteCount
+}
+
+// chargeSlice accounts for a finished time slice.
+func (q *flowQueue) chargeSlice(slice *timeSlice, limit cycleLimit) {
+	cost := max(slice.cost, slice.duration) + time.Duration(slice.loadCount)*costPerLoad
+	q.virtualTime += cost
+	limit.addCost(&q.flow.debt, cost-slice.cost)
 	// The limit spares a time slice the reading of the clock between its requests.
-	if requestCount := len(slice.requests); cost > maxSliceDuration {
-		q.sliceLimit = max(int(time.Duration(requestCount)*maxSliceDuration/cost), 1)
-	} else if cost <= maxSliceDuration/2 {
+	if requestCount := len(slice.requests); slice.duration > maxSliceDuration {
+		q.sliceLimit = max(int(time.Duration(requestCount)*maxSliceDuration/slice.duration), 1)
+	} else if slice.duration <= maxSliceDuration/2 {
 		q.sliceLimit = min(max(q.sliceLimit, 2*requestCount), maxRequestsPerSlice)
 	}
 }
 
-// recordResponse runs under the shard's lock.
-func (q *tableQueue) recordResponse(requestBytes int64, response *wire.Response) {
-	byteCount := requestBytes + int64(len(response.Get.GetItem().GetValue())+response.ScanTable.SizeVT())
-	for _, item := range response.Scan.GetItems() {
-		byteCount += int64(len(item.SortKey) + len(item.Value))
+// hotKeyDetector finds a partition key that has most of the recent requests, by Boyer and Moore's majority vote.
+type hotKeyDetector struct {
+	candidateHash uint64
+	lead          int
+}
+
+func (d *hotKeyDetector) recordRequest(request *wire.Request) (isHot bool) {
+	var key string
+	switch {
+	case request.Get != nil:
+		key = request.Get.PartitionKey
+	case request.Write != nil:
+		key = request.Write.PartitionKey
+	case request.Scan != nil:
+		key = request.Scan.PartitionKey
+	case request.Call != nil:
+		key = request.Call.Id
+	case request.Send != nil:
+		key = request.Send.Id
+	default:
+		return false
 	}
-	q.averageBytes += (byteCount - q.averageBytes) / sizeSmoothing
+	switch hash := xxh3.HashString(key) ^ request.Partition; {
+	case hash == d.candidateHash:
+		d.lead = min(d.lead+1, 8*hotKeyLead)
+		return d.lead >= hotKeyLead
+	case d.lead > 0:
+		d.lead--
+	default:
+		d.candidateHash, d.lead = hash, 1
+	}
+	return false
 }

@@ -1,69 +1,122 @@
 package nodeserver
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/activation"
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// tableLoad is a closed loop of requests for one table, and its results.
+// tableLoad is a closed loop of requests, and its results. The callers use all shards in turn.
 type tableLoad struct {
+	table                      id.Table
+	settings                   *keelsonv1.TableSettings
+	hasOneKey                  bool
 	callerCount, responseBytes int
-	requestDuration, thinkTime time.Duration
+	// laterDuration is the processor time that a request takes after its cycle's time slices.
+	requestDuration, laterDuration, thinkTime time.Duration
 
-	responseCount, shedCount int
-	maxDelay, nextTime       time.Duration
+	queuedCount, responseCount, shedCount int
+	maxDelay, nextTime                    time.Duration
 }
 
-// runTableLoads runs the dispatcher of a node with one core and one shard for 10 s of simulated time. A response's bytes
-// take their processor time after the time slice, as those of a confirmed read do.
-func runTableLoads(loads ...*tableLoad) {
-	runner := &shardRunner{}
-	loop := &eventLoop{node: &node{shards: []*shardRunner{runner}, coreCount: 1, config: Config{MemoryBytes: 1 << 30}}}
-	loop.pacer = tuning.NewPacer(1)
-	responses := make([]*wire.Response, len(loads))
-	for index, load := range loads {
-		item := &keelsonv1.Item{Value: make([]byte, load.responseBytes)}
-		responses[index] = &wire.Response{Scan: &keelsonv1.ScanResponse{Items: []*keelsonv1.Item{item}}}
+// loadSimulation runs the dispatcher of a node with one core in simulated time.
+type loadSimulation struct {
+	*eventLoop
+	now    time.Duration
+	owners map[*clientRequest]*tableLoad
+	value  []byte
+}
+
+func newLoadSimulation() *loadSimulation {
+	n := &node{coreCount: 1, config: Config{MemoryBytes: 1 << 30}}
+	for index := range minShardCount {
+		n.shards = append(n.shards, &shardRunner{node: n, index: index})
 	}
+	n.loop = &eventLoop{node: n, pacer: tuning.NewPacer(1)}
+	return &loadSimulation{n.loop, time.Second, map[*clientRequest]*tableLoad{}, make([]byte, 4<<20)}
+}
+
+// runTableLoads runs loads for 10 s.
+func runTableLoads(loads ...*tableLoad) {
+	s := newLoadSimulation()
+	for _, load := range loads {
+		s.shares.registerTable(&wire.Table{Id: uint64(load.table), Settings: load.settings})
+	}
+	for ; s.now < 11*time.Second; s.now += 50 * time.Microsecond {
+		for _, load := range loads {
+			s.submitLoad(load)
+		}
+		s.runCycle()
+	}
+}
+
+func (s *loadSimulation) submitLoad(load *tableLoad) {
+	for s.now >= load.nextTime && load.queuedCount < load.callerCount {
+		keyIndex := load.responseCount + load.queuedCount + 1
+		if load.hasOneKey {
+			keyIndex = 0
+		}
+		request := &clientRequest{
+			runner: s.node.shards[keyIndex%minShardCount], arrivalTime: s.now, byteCount: requestOverheadBytes,
+			request: &wire.Request{Partition: uint64(id.MakePartition(load.table, 0)), Get: &keelsonv1.GetRequest{PartitionKey: strconv.Itoa(keyIndex)}},
+		}
+		if len(s.submitRequests([]*clientRequest{request})) > 0 {
+			load.shedCount++
+			return
+		}
+		if load.thinkTime != 0 && load.nextTime != 0 {
+			request.arrivalTime = load.nextTime // It has waited in its socket since then.
+		}
+		s.owners[request] = load
+		load.queuedCount++
+	}
+}
+
+func (s *loadSimulation) runCycle() {
 	var slice timeSlice
-	for now := time.Second; now < 11*time.Second; now += 50 * time.Microsecond {
-		for index, load := range loads {
-			for now >= load.nextTime && load.callerCount > len(runner.queue.tables[index+1].requests) {
-				request := &wire.Request{Partition: uint64(id.MakePartition(id.Table(index+1), 0))}
-				if len(loop.submitRequests([]*clientRequest{{runner: runner, request: request, arrivalTime: now}})) > 0 {
-					load.shedCount++
-					break
-				}
-			}
-		}
-		start := now
-		loop.shards = loop.shards[:0]
-		loop.takeRequests(runner, &slice, start)
-		slice.duration = 0
-		slice.estimateBytes()
+	var laterDuration time.Duration
+	s.beginCycle(s.now)
+	for end := s.now + maxPhaseDuration; len(s.shards) > 0 && s.now <= end; {
+		start, runner := s.now, s.takeShard()
+		s.takeRequests(runner, &slice, start)
+		runner.lock.lockTime.Store(int64(start))
 		for _, queued := range slice.requests {
-			index := findQueueIndex(queued.request) - 1
-			load := loads[index]
+			load := s.owners[queued]
+			delete(s.owners, queued)
+			load.queuedCount--
 			load.responseCount++
-			load.maxDelay = max(load.maxDelay, start-queued.arrivalTime)
+			if start > 2*time.Second {
+				load.maxDelay = max(load.maxDelay, start-queued.arrivalTime)
+			}
 			slice.duration += load.requestDuration
-			now += load.requestDuration + time.Duration(load.responseBytes)*costPerByte
-			load.nextTime = now + load.thinkTime
-			queued.table.recordResponse(0, responses[index])
+			laterDuration += load.laterDuration
+			s.now += load.requestDuration + time.Duration(load.responseBytes)*costPerReadByte
+			load.nextTime = s.now + load.thinkTime
+			queued.chargeResponse(&wire.Response{Get: &keelsonv1.GetResponse{Item: &keelsonv1.Item{Value: s.value[:load.responseBytes]}}})
 		}
-		loop.finishSlice(runner, &slice, start)
+		runner.lock.lockTime.Store(0)
+		s.finishSlice(runner, &slice, start)
+	}
+	s.now += laterDuration
+}
+
+func requireBetween[T int | time.Duration](t *testing.T, description string, value, minimum, maximum T) {
+	t.Helper()
+	if value < minimum || value > maximum {
+		t.Errorf("%s is %v, expected %v to %v", description, value, minimum, maximum)
 	}
 }
 
 func TestTablesShareTimeAndNotRequestCount(t *testing.T) {
-	cheap := &tableLoad{callerCount: 64, requestDuration: 10 * time.Microsecond}
-	expensive := &tableLoad{callerCount: 64, requestDuration: 5 * time.Millisecond}
+	cheap := &tableLoad{table: 1, callerCount: 2048, requestDuration: 10 * time.Microsecond}
+	expensive := &tableLoad{table: 65, callerCount: 64, requestDuration: 5 * time.Millisecond}
 	runTableLoads(cheap, expensive)
 	for _, load := range []*tableLoad{cheap, expensive} {
 		if used := time.Duration(load.responseCount) * load.requestDuration; used < 4*time.Second {
@@ -74,24 +127,78 @@ func TestTablesShareTimeAndNotRequestCount(t *testing.T) {
 	testutil.RequireValue(t, "whether the expensive table was shed", expensive.shedCount > 0, true)
 }
 
-func TestLargePagesTakeHalfOfSharedNodeAndAllOfUnsharedOne(t *testing.T) {
+func TestLargePagesTakePartOfSharedNodeAndAllOfUnsharedOne(t *testing.T) {
 	const pageBytes = 4 << 20
-	const pageCost = pageBytes * costPerByte
-	alone := &tableLoad{callerCount: 8, responseBytes: pageBytes}
+	const pageCost = pageBytes * costPerReadByte
+	alone := &tableLoad{table: 1, callerCount: 8, responseBytes: pageBytes}
 	runTableLoads(alone)
-	if used := time.Duration(alone.responseCount) * pageCost; used < 9500*time.Millisecond {
-		t.Errorf("the only table got %v of 10 s", used)
-	}
+	requireBetween(t, "the time of the only table", time.Duration(alone.responseCount)*pageCost, 9500*time.Millisecond, time.Minute)
 
-	scans := &tableLoad{callerCount: 8, responseBytes: pageBytes}
-	gets := &tableLoad{callerCount: 1, responseBytes: 100, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
+	scans := &tableLoad{table: 1, callerCount: 8, responseBytes: pageBytes}
+	gets := &tableLoad{table: 2, callerCount: 1, responseBytes: 100, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
 	runTableLoads(scans, gets)
-	if used := time.Duration(scans.responseCount) * pageCost; used < 4*time.Second || used > 5500*time.Millisecond {
-		t.Errorf("the scans got %v of 10 s", used)
+	requireBetween(t, "the time of the scans", time.Duration(scans.responseCount)*pageCost, 8*time.Second/largeSpacing, 11*time.Second/largeSpacing)
+	testutil.RequireValue(t, "the shed count", gets.shedCount+scans.shedCount, 0)
+	requireBetween(t, "the longest wait of a get", gets.maxDelay, 0, 2*pageCost)
+}
+
+func TestFloodLeavesCyclesShortAndTheNodeBusy(t *testing.T) {
+	for name, flood := range map[string]*tableLoad{"another table": {table: 2}, "a hot key": {table: 1, hasOneKey: true}} {
+		flood.callerCount, flood.requestDuration, flood.laterDuration = 2048, time.Microsecond, 9*time.Microsecond
+		gets := &tableLoad{table: 1, callerCount: 1, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
+		runTableLoads(flood, gets)
+		requireBetween(t, "the longest wait beside "+name, gets.maxDelay, 0, 2*time.Millisecond)
+		requireBetween(t, "the response count of "+name, flood.responseCount, 850_000, 1_000_000)
 	}
-	testutil.RequireValue(t, "the shed count of the gets", gets.shedCount, 0)
-	// The first three pages run before their size is known.
-	if gets.maxDelay >= 4*pageCost {
-		t.Errorf("a get waited for %v; a page takes %v", gets.maxDelay, pageCost)
+}
+
+func TestQuotaLimitsOnlyItsTable(t *testing.T) {
+	byCount := &tableLoad{table: 1, callerCount: 500, settings: &keelsonv1.TableSettings{NodeOperationsPerSecond: 100}}
+	bySize := &tableLoad{table: 2, callerCount: 4, responseBytes: 50_000, settings: &keelsonv1.TableSettings{NodeBytesPerSecond: 1e6}}
+	unlimited := &tableLoad{table: 3, callerCount: 1}
+	runTableLoads(byCount, bySize, unlimited)
+	requireBetween(t, "the response count at 100 operations/s", byCount.responseCount, 990, 1010)
+	requireBetween(t, "the response count at 20 responses/s", bySize.responseCount, 195, 205)
+	requireBetween(t, "the response count without a quota", unlimited.responseCount, 190_000, 200_000)
+	testutil.RequireValue(t, "whether callers beyond a wait of 1 s were shed", byCount.shedCount > 0, true)
+	requireBetween(t, "the longest wait", byCount.maxDelay, 0, maxDelay+time.Millisecond)
+}
+
+func TestScheduledWorkOfEveryShardGetsItsPartOfAQuota(t *testing.T) {
+	s := newLoadSimulation()
+	s.shares.registerTable(&wire.Table{Id: 1, Settings: &keelsonv1.TableSettings{NodeOperationsPerSecond: 100}})
+	var taskCounts [minShardCount]int
+	for ; s.now < 11*time.Second; s.now += time.Millisecond {
+		s.beginCycle(s.now)
+		for index, runner := range s.node.shards {
+			runner.lock.lockTime.Store(int64(s.now))
+			if _, isAdmitted := runner.AdmitWork(1, false); isAdmitted {
+				runner.ChargeWork(1, activation.Usage{TaskCount: 1})
+				taskCounts[index]++
+			}
+		}
 	}
+	for _, count := range taskCounts {
+		requireBetween(t, "the task count of a shard", count, 245, 255)
+	}
+}
+
+func TestScheduledWorkWaitsForTheNextCycle(t *testing.T) {
+	s := newLoadSimulation()
+	s.shares.registerTable(&wire.Table{Id: 1})
+	s.shares.registerTable(&wire.Table{Id: 2})
+	startTasks := func(table id.Table) (count int) {
+		for ; count < 10_000; count++ {
+			if _, isAdmitted := s.node.shards[0].AdmitWork(table, false); !isAdmitted {
+				break
+			}
+			s.node.shards[0].ChargeWork(table, activation.Usage{TaskCount: 1})
+		}
+		return count
+	}
+	burstCount := startTasks(1)
+	requireBetween(t, "the task count of the first cycle", burstCount, 16, 128)
+	testutil.RequireValue(t, "the task count of another table", startTasks(2), burstCount)
+	s.beginCycle(s.now)
+	requireBetween(t, "the task count of the second cycle", startTasks(1), 1, 4)
 }

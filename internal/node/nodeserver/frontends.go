@@ -50,6 +50,7 @@ func (n *node) configureWorkflows(runner *shardRunner, shardCount int) activatio
 		ShardIndex:         uint8(runner.index),
 		Output:             n.hub.NewOutput(func(target workerhub.Flusher) { runner.output.addFlusher(target) }),
 		MeasureWorkerQueue: n.hub.MeasureWorkerQueue,
+		Scheduler:          runner,
 		Entropy:            rand.Reader,
 		MaxCallBytes:       int(n.config.MemoryBytes/4) / shardCount,
 		MaxIdleActivations: int(n.config.MemoryBytes/bytesPerIdleActivation) / shardCount,

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
-	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/node/tuning"
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
@@ -58,9 +57,7 @@ type eventLoop struct {
 	urgentSources, clientSources fifo.Queue[*transport.Source]
 	shards                       []*shardRunner
 	queuedBytes                  int64
-	// latestTable is that of the latest request. Until contentionEnd, several tables use the node.
-	latestTable   id.Table
-	contentionEnd time.Duration
+	dispatcher
 	// deferred is the output that waits for the end of a paced cycle's execution, since deferTime.
 	deferred  peerOutput
 	deferTime time.Duration

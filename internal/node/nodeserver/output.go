@@ -56,6 +56,7 @@ func (o *output) flushAndRelease() {
 func (o *output) flushMessages() {
 	n := o.node
 	for _, started := range o.startedPrimaries {
+		n.loop.shares.registerTable(started.configuration.Table)
 		n.logPrimaryStart(started)
 	}
 	if o.responseCount > 0 {

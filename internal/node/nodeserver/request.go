@@ -43,7 +43,6 @@ type clientRequest struct {
 	conn    *transport.Conn
 	runner  *shardRunner
 	request *wire.Request
-	table   *tableQueue
 	// latency is set if the request is a sample.
 	latency prometheus.Observer
 	id      uint64
@@ -51,6 +50,7 @@ type clientRequest struct {
 	respond     partition.Responder
 	arrivalTime time.Duration
 	byteCount   int64
+	dispatchState
 
 	payload  []byte
 	get      keelsonv1.GetRequest
@@ -186,9 +186,9 @@ func (r *clientRequest) recordLatency() {
 	}
 	switch {
 	case r.request.Get != nil || r.request.Scan != nil:
-		r.runner.shard.RecordLatency(nodecore.RequestRead, out.responseTime-r.arrivalTime)
+		r.runner.shard.RecordLatency(nodecore.RequestRead, out.responseTime-r.startTime)
 	case r.request.Call == nil && r.request.ScanTable == nil:
-		r.runner.shard.RecordLatency(nodecore.RequestWrite, out.responseTime-r.arrivalTime)
+		r.runner.shard.RecordLatency(nodecore.RequestWrite, out.responseTime-r.startTime)
 	}
 }
 
@@ -202,7 +202,7 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 		r.latency.Observe((n.getMonotonicTime() - r.arrivalTime).Seconds())
 	}
 	r.recordLatency()
-	r.table.recordResponse(r.byteCount, response)
+	r.chargeResponse(response)
 	response.Id = r.id
 	r.conn.Respond(response)
 	out := r.runner.output

@@ -18,6 +18,12 @@ func addSettingFlags(flags *pflag.FlagSet) (settings *keelsonv1.TableSettings, l
 	addTTLFlag(flags, &settings.DefaultTtl, "default-ttl", "new items expire after this `duration`")
 	fieldsByFlag["workflow-retention"] = "workflow_retention"
 	addTTLFlag(flags, &settings.WorkflowRetention, "workflow-retention", "completed and cancelled workflows are deleted after this `duration`")
+	fieldsByFlag["node-operations-per-second"] = "node_operations_per_second"
+	flags.Uint32Var(&settings.NodeOperationsPerSecond, "node-operations-per-second", 0,
+		"quota of requests, messages, timers and deliveries on each node; 0 removes it")
+	fieldsByFlag["node-bytes-per-second"] = "node_bytes_per_second"
+	flags.Var((*byteSize)(&settings.NodeBytesPerSecond), "node-bytes-per-second",
+		"quota of bytes read and written on each node, such as 10MiB; 0 removes it")
 
 	return settings, func() (fields []string) {
 		flags.Visit(func(flag *pflag.Flag) {

@@ -27,6 +27,10 @@ type TableSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Timers, messages and effects are held.
 	WorkflowsPaused bool `protobuf:"varint,1,opt,name=workflows_paused,json=workflowsPaused,proto3" json:"workflows_paused,omitempty"`
+	// The quota: the requests, messages, timers, deliveries and item reads that each node starts in a second, and their
+	// bytes in both directions. 0 means no limit. A request waits for at most 1 s, and otherwise gets resource_exhausted.
+	NodeOperationsPerSecond uint32 `protobuf:"varint,10,opt,name=node_operations_per_second,json=nodeOperationsPerSecond,proto3" json:"node_operations_per_second,omitempty"`
+	NodeBytesPerSecond      int64  `protobuf:"varint,11,opt,name=node_bytes_per_second,json=nodeBytesPerSecond,proto3" json:"node_bytes_per_second,omitempty"`
 	// The time to live of items that are written without an expiry of their own. Stored items keep theirs.
 	DefaultTtl *durationpb.Duration `protobuf:"bytes,2,opt,name=default_ttl,json=defaultTtl,proto3" json:"default_ttl,omitempty"`
 	// A completed or cancelled workflow is deleted with its dead letters, this long after its end and its last dead letter.
@@ -73,6 +77,20 @@ func (x *TableSettings) GetWorkflowsPaused() bool {
 		return x.WorkflowsPaused
 	}
 	return false
+}
+
+func (x *TableSettings) GetNodeOperationsPerSecond() uint32 {
+	if x != nil {
+		return x.NodeOperationsPerSecond
+	}
+	return 0
+}
+
+func (x *TableSettings) GetNodeBytesPerSecond() int64 {
+	if x != nil {
+		return x.NodeBytesPerSecond
+	}
+	return 0
 }
 
 func (x *TableSettings) GetDefaultTtl() *durationpb.Duration {
@@ -171,9 +189,12 @@ var File_keelson_v1_table_settings_proto protoreflect.FileDescriptor
 const file_keelson_v1_table_settings_proto_rawDesc = "" +
 	"\n" +
 	"\x1fkeelson/v1/table_settings.proto\x12\n" +
-	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\x8f\x02\n" +
+	"keelson.v1\x1a\x1egoogle/protobuf/duration.proto\"\xff\x02\n" +
 	"\rTableSettings\x12)\n" +
-	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPaused\x12:\n" +
+	"\x10workflows_paused\x18\x01 \x01(\bR\x0fworkflowsPaused\x12;\n" +
+	"\x1anode_operations_per_second\x18\n" +
+	" \x01(\rR\x17nodeOperationsPerSecond\x121\n" +
+	"\x15node_bytes_per_second\x18\v \x01(\x03R\x12nodeBytesPerSecond\x12:\n" +
 	"\vdefault_ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"defaultTtl\x12H\n" +
 	"\x12workflow_retention\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x11workflowRetention\x12\x1c\n" +

@@ -75,6 +75,16 @@ func (m *TableSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.NodeBytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeBytesPerSecond))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.NodeOperationsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeOperationsPerSecond))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.WorkflowRetention != nil {
 		size, err := (*durationpb.Duration)(m.WorkflowRetention).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -174,6 +184,12 @@ func (m *TableSettings) SizeVT() (n int) {
 	if m.WorkflowRetention != nil {
 		l = (*durationpb.Duration)(m.WorkflowRetention).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NodeOperationsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeOperationsPerSecond))
+	}
+	if m.NodeBytesPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeBytesPerSecond))
 	}
 	if m.Restoring {
 		n += 3
@@ -327,6 +343,44 @@ func (m *TableSettings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeOperationsPerSecond", wireType)
+			}
+			m.NodeOperationsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeOperationsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeBytesPerSecond", wireType)
+			}
+			m.NodeBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeBytesPerSecond |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restoring", wireType)
@@ -647,6 +701,44 @@ func (m *TableSettings) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeOperationsPerSecond", wireType)
+			}
+			m.NodeOperationsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeOperationsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeBytesPerSecond", wireType)
+			}
+			m.NodeBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeBytesPerSecond |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restoring", wireType)
