@@ -5,6 +5,10 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/dilworth-freight/keelson/internal/base/id"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 // makeFullLimiter returns an active limiter whose minCallLimit slots are taken.
@@ -113,4 +117,29 @@ func TestLimitReturnsToHalfAfterShedding(t *testing.T) {
 			t.Fatalf("limit = %v after %d calls with result %d, expected %v", l.limit, step.callCount, step.result, step.expectedLimit)
 		}
 	}
+}
+
+func TestShedCallLimitsOnlyItsTableAndSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		makeCall := func(table id.Table, inputBytes int) *operation {
+			return &operation{partition: id.MakePartition(table, 0), request: wire.Request{Send: &keelsonv1.SendRequest{Input: make([]byte, inputBytes)}}}
+		}
+		var limiters limiterSet
+		large := makeCall(1, 100_000)
+		limiters.finishCall(large, nil, resultShed)
+		if limiters.findLimiter(makeCall(1, 10)) != nil || limiters.findLimiter(makeCall(2, 100_000)) != nil {
+			t.Fatal("a small call or another table's has a limiter")
+		}
+		limiter := limiters.findLimiter(large)
+		checkWaiter(t, startWaiter(t.Context(), limiter, time.Minute), "granted")
+		waiter := startWaiter(t.Context(), limiter, time.Minute)
+		limiters.finishCall(large, limiter, resultShed)
+		checkWaiter(t, waiter, "waiting")
+		time.Sleep(time.Duration(large.request.SizeVT()) * shedDelayPerByte)
+		checkWaiter(t, waiter, "granted")
+		limiters.advanceTick(true)
+		if limiters.findLimiter(large) != nil {
+			t.Fatal("an inactive limiter remains")
+		}
+	})
 }
