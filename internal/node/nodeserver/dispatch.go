@@ -42,7 +42,9 @@ type dispatcher struct {
 	hotKeys     hotKeyDetector
 	// hotKeyContention has a hot key as one user, and all other keys as the other.
 	hotKeyContention contentionDetector
-	cycleNumber      atomic.Uint64
+	// grantedCost is the sum of the quanta of all cycles, the latest of which began at cycleStart.
+	grantedCost atomic.Int64
+	cycleStart  time.Duration
 	// isCutOff is true if work waits for the next cycle's quantum.
 	isCutOff atomic.Bool
 }
@@ -108,7 +110,7 @@ func (r *clientRequest) chargeResponse(response *wire.Response) {
 	updateAverage(&queue.responseCost, int64(used.cost-requested.cost))
 	updateAverage(&queue.responseBytes, int64(used.byteCount-requested.byteCount))
 	actual := queue.share.computeDelays(used, r.sharedCoreCount)
-	now := time.Duration(r.runner.lock.lockTime.Load())
+	now := r.runner.getLockTime()
 	queue.share.addDelays(&queue.flow.limiter, now, delays{actual.flow - r.reserved.flow, actual.quota - r.reserved.quota})
 }
 
@@ -166,13 +168,9 @@ func (l *eventLoop) classifyRequest(r *clientRequest, cost, now time.Duration) *
 	return l.latestShare.getQueue(kind, r.runner.index)
 }
 
-func (l *eventLoop) getQuantum() time.Duration {
-	return quantumPerCore * time.Duration(l.node.coreCount)
-}
-
 func (l *eventLoop) getCycleLimit(now time.Duration) cycleLimit {
 	if l.shares.contention.isContended(now) || l.hotKeyContention.isContended(now) {
-		return cycleLimit{l.cycleNumber.Load(), l.getQuantum()}
+		return l.getSharedLimit()
 	}
 	return cycleLimit{}
 }
@@ -180,7 +178,8 @@ func (l *eventLoop) getCycleLimit(now time.Duration) cycleLimit {
 // beginCycle renews the quanta, and schedules the shards whose requests have waited for that or for their start time.
 // The oldest request comes first, because the first shard can use all of a flow's quantum.
 func (l *eventLoop) beginCycle(now time.Duration) {
-	l.cycleNumber.Add(1)
+	l.grantedCost.Add(int64(max(quantumPerCore, (now-l.cycleStart)/minShareDivisor)) * int64(l.node.coreCount))
+	l.cycleStart = now
 	l.isCutOff.Store(false)
 	for _, runner := range l.node.shards {
 		if resumeTime := runner.queue.resumeTime; resumeTime != 0 && resumeTime <= now {

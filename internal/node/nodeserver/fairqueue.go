@@ -15,14 +15,17 @@ import (
 // goes to the one that has cost least. While several use the node, each starts at most a quantum of work in a cycle. Cycles
 // then stay short for the others, and the node does not idle. journal/isolation.md has the figures.
 
-// quantumPerCore is the estimated cost that a flow may start in one cycle.
-const quantumPerCore = 250 * time.Microsecond
-
-// burstQuantumCount lets a flow that usually needs less than its quantum catch up at once after a stall.
-const burstQuantumCount = 32
-
-// hotKeyLead is the number of requests by which a hot key exceeds all other keys of the node together.
-const hotKeyLead = 128
+const (
+	// quantumPerCore is the estimated cost that a flow may start in one cycle.
+	quantumPerCore = 250 * time.Microsecond
+	// The quantum is at least the time since the previous cycle divided by minShareDivisor. Otherwise other threads that
+	// take the loop's processor would reduce every flow to a few requests a second.
+	minShareDivisor = 4
+	// burstPerCore lets a flow that usually needs less than its quantum catch up at once after a stall.
+	burstPerCore = 8 * time.Millisecond
+	// hotKeyLead is the number of requests by which a hot key exceeds all other keys of the node together.
+	hotKeyLead = 128
+)
 
 // flowKind divides the requests of a table.
 type flowKind int
@@ -43,27 +46,28 @@ type flow struct {
 	queues      [maxShardCount]*flowQueue
 }
 
-// cycleDebt is the cost of the started work that the quanta of the cycles have not paid for.
-type cycleDebt struct {
-	cycleNumber uint64
-	cost        time.Duration
-}
+// cycleDebt is the value of dispatcher.grantedCost that pays for all the work that a flow has started.
+type cycleDebt time.Duration
 
-// cycleLimit is the cost that a flow may start in each cycle on average. A quantum of 0 means no limit.
-type cycleLimit struct {
-	cycleNumber uint64
-	quantum     time.Duration
+// cycleLimit lets a flow owe burstCost beyond grantedCost. The zero value is no limit.
+type cycleLimit struct{ grantedCost, burstCost time.Duration }
+
+// getOwedCost allows for grantedCost to wrap around, which takes months on a node with many cores.
+func (c cycleLimit) getOwedCost(debt *cycleDebt) time.Duration {
+	if owed := time.Duration(*debt) - c.grantedCost; owed > 0 && owed < time.Hour {
+		return owed
+	}
+	return 0
 }
 
 func (c cycleLimit) addCost(debt *cycleDebt, cost time.Duration) {
-	if c.quantum != 0 {
-		*debt = cycleDebt{c.cycleNumber, max(debt.cost-time.Duration(c.cycleNumber-debt.cycleNumber)*c.quantum, 0) + cost}
+	if c.burstCost != 0 {
+		*debt = cycleDebt(c.grantedCost + c.getOwedCost(debt) + cost)
 	}
 }
 
 func (c cycleLimit) isReached(debt *cycleDebt) bool {
-	c.addCost(debt, 0)
-	return c.quantum != 0 && debt.cost >= burstQuantumCount*c.quantum
+	return c.burstCost != 0 && c.getOwedCost(debt) >= c.burstCost
 }
 
 // flowQueue holds one flow's requests for a shard.
@@ -154,9 +158,9 @@ func (q *requestQueue) takeSlice(slice *timeSlice, now time.Duration, limit cycl
 
 // chargeSlice accounts for a finished time slice.
 func (q *flowQueue) chargeSlice(slice *timeSlice, limit cycleLimit) {
-	cost := max(slice.cost, slice.duration) + time.Duration(slice.loadCount)*costPerLoad
-	q.virtualTime += cost
-	limit.addCost(&q.flow.debt, cost-slice.cost)
+	loadCost := time.Duration(slice.loadCount) * costPerLoad
+	q.virtualTime += max(slice.cost, slice.duration) + loadCost
+	limit.addCost(&q.flow.debt, loadCost)
 	// The limit spares a time slice the reading of the clock between its requests.
 	if requestCount := len(slice.requests); slice.duration > maxSliceDuration {
 		q.sliceLimit = max(int(time.Duration(requestCount)*maxSliceDuration/slice.duration), 1)

@@ -196,6 +196,7 @@ func TestScheduledWorkWaitsForTheNextCycle(t *testing.T) {
 		}
 		return count
 	}
+	s.beginCycle(s.now)
 	burstCount := startTasks(1)
 	requireBetween(t, "the task count of the first cycle", burstCount, 16, 128)
 	testutil.RequireValue(t, "the task count of another table", startTasks(2), burstCount)

@@ -52,6 +52,7 @@ func (b *peerBatch) takeMessage() *wire.PeerMessage {
 
 func (b *peerBatch) deliverToShard(runner *shardRunner) {
 	for _, message := range b.byShard[runner.index] {
+		runner.recordReplication(message)
 		runner.shard.HandleMessage(b.peer, message)
 	}
 	b.releaseReference()

@@ -138,6 +138,15 @@ func (l *eventLoop) countSharedCores(now time.Duration) int {
 	return 0
 }
 
+// recordReplication counts a table as a user of a node that has only its secondaries. It runs under the shard's lock.
+func (r *shardRunner) recordReplication(message *wire.PeerMessage) {
+	if len(message.Entries) > 0 && message.Entries[0].GetKind() == wire.EntryKind_ENTRY_KIND_WRITE {
+		r.node.loop.shares.contention.recordUser(uint64(id.Partition(message.Partition).GetTable()), r.getLockTime())
+	}
+}
+
+func (r *shardRunner) getLockTime() time.Duration { return time.Duration(r.lock.lockTime.Load()) }
+
 // workflowShare is what a table's workflows have used of one shard.
 type workflowShare struct {
 	debt cycleDebt
@@ -145,14 +154,14 @@ type workflowShare struct {
 	resumeTime, quotaTime time.Duration
 }
 
-// getShardLimit returns the limit of a table's scheduled work on one shard. It also protects that table's requests.
-func (l *eventLoop) getShardLimit() cycleLimit {
-	return cycleLimit{l.cycleNumber.Load(), l.getQuantum() / time.Duration(len(l.node.shards))}
+// getSharedLimit returns the limit of a shared node. Scheduled work always has it, which protects its own table's requests.
+func (l *eventLoop) getSharedLimit() cycleLimit {
+	return cycleLimit{time.Duration(l.grantedCost.Load()), burstPerCore * time.Duration(l.node.coreCount)}
 }
 
 // AdmitWork implements activation.Scheduler.
 func (r *shardRunner) AdmitWork(table id.Table, isCall bool) (delay time.Duration, isAdmitted bool) {
-	l, now := r.node.loop, time.Duration(r.lock.lockTime.Load())
+	l, now := r.node.loop, r.getLockTime()
 	state := &l.shares.findShare(table).workflowShards[r.index]
 	if delay = state.resumeTime - now; !isCall {
 		delay = max(delay, state.quotaTime-now)
@@ -160,7 +169,7 @@ func (r *shardRunner) AdmitWork(table id.Table, isCall bool) (delay time.Duratio
 	if delay > 0 || isCall {
 		return delay, delay <= 0
 	}
-	if l.getShardLimit().isReached(&state.debt) {
+	if l.getSharedLimit().isReached(&state.debt) {
 		l.isCutOff.Store(true)
 		return 0, false
 	}
@@ -169,12 +178,12 @@ func (r *shardRunner) AdmitWork(table id.Table, isCall bool) (delay time.Duratio
 
 // ChargeWork implements activation.Scheduler.
 func (r *shardRunner) ChargeWork(table id.Table, work activation.Usage) {
-	l, now := r.node.loop, time.Duration(r.lock.lockTime.Load())
+	l, now := r.node.loop, r.getLockTime()
 	l.shares.contention.recordUser(uint64(table), now)
 	share, used := l.shares.findShare(table), measureWork(work)
 	state := &share.workflowShards[r.index]
 	if !work.IsForCall {
-		l.getShardLimit().addCost(&state.debt, used.cost)
+		l.getSharedLimit().addCost(&state.debt, used.cost*time.Duration(len(r.node.shards))) // The shards divide the quantum.
 	}
 	added := share.computeDelays(used, l.countSharedCores(now))
 	share.addDelays(&share.workflows, now, added)
