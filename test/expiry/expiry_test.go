@@ -157,13 +157,32 @@ func TestItemsAndWorkflowsExpireAndWrongClocksDeleteNothing(t *testing.T) {
 	testutil.RequireNoError(t, f.checkSortKeys("shipment", remaining...))
 }
 
+func TestRestoreKeepsExpiryTimesAndPurges(t *testing.T) {
+	f := startFixture(t)
+	url := "file://" + t.TempDir()
+	expireTime := time.Date(2200, 1, 31, 0, 0, 0, 0, time.UTC)
+	f.writeItems("shipment", client.PutWithExpireTime("dated", nil, expireTime), client.PutWithTTL("short", nil, time.Millisecond))
+	f.writeItems("customer", client.Put("name", nil))
+	f.runCommand("backup", "create", url)
+	f.WaitUntil(cleanupTimeout, "the item has expired", func() error { return f.checkSortKeys("shipment", "dated") })
+	f.runCommand("purge", "customer", "--yes")
+	f.runCommand("backup", "create", url)
+	f.runCommand("backup", "restore", url, "--table", "restored")
+
+	f.store = f.store.SelectTable("restored")
+	testutil.RequireNoError(t, errors.Join(f.checkSortKeys("shipment", "dated"), f.checkSortKeys("customer")))
+	item, err := f.store.Get(t.Context(), "shipment", "dated")
+	testutil.RequireNoError(t, err)
+	testutil.RequireValue(t, "the restored expiry time", item.ExpireTime, expireTime)
+}
+
 func TestIdleReplicasFreeExpiredItems(t *testing.T) {
 	f := startFixture(t, "--log-retention", "1MiB", "--scrub-rate", "4MiB")
 	secret, value := rand.Text(), make([]byte, 512<<10)
 	_, _ = rand.Read(value)
 	// Of the items, at least the one with the longest time to live is flushed before it expires.
 	for ttl := 4 * time.Second; len(f.listFilesWith("*.run", secret)) < len(f.ListNodes()); ttl += time.Second {
-		f.writeItems("shipment", client.PutWithTTL("", append(value, secret...), ttl))
+		f.writeItems("shipment", client.PutWithTTL("", slices.Concat(value, []byte(secret)), ttl))
 		time.Sleep(time.Second)
 	}
 	f.waitForErasure("*.run", secret)
@@ -194,6 +213,10 @@ func TestPurgedBytesLeaveEveryFile(t *testing.T) {
 	f.requireText(f.postJSON("StoreService/Purge", `{"partitionKey": "customer"}`), "{}")
 	testutil.RequireNoError(t, errors.Join(f.checkSortKeys("customer"), f.checkSortKeys("other", "kept")))
 	f.StartProcesses(down)
+	// A purge that no write follows is flushed only after half a minute.
+	marker := rand.Text()
+	f.writeItems("marker", client.Put("", []byte(marker)))
+	f.flushStores(marker)
 	f.waitForErasure("*", secrets...)
 	f.WaitUntil(cleanupTimeout, "no erasure is pending", func() error {
 		if isPending, err := down.ReadMetric("keelson_erasure_pending"); err != nil || isPending != 0 {

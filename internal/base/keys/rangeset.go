@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
@@ -53,37 +54,45 @@ func (s RangeSet) Add(added Range) RangeSet {
 		return s
 	}
 	merged := Range{Start: bytes.Clone(added.Start), End: bytes.Clone(added.End)}
-	var before, after RangeSet
-	for _, existing := range s {
-		switch {
-		case bytes.Compare(existing.End, merged.Start) < 0:
-			before = append(before, existing)
-		case bytes.Compare(existing.Start, merged.End) > 0:
-			after = append(after, existing)
-		default:
-			merged.Start = slices.MinFunc([][]byte{existing.Start, merged.Start}, bytes.Compare)
-			merged.End = slices.MaxFunc([][]byte{existing.End, merged.End}, bytes.Compare)
-		}
+	first := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].End, added.Start) >= 0 })
+	end := sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].Start, added.End) > 0 })
+	if first < end {
+		merged.Start = slices.MinFunc([][]byte{s[first].Start, merged.Start}, bytes.Compare)
+		merged.End = slices.MaxFunc([][]byte{s[end-1].End, merged.End}, bytes.Compare)
 	}
-	return append(append(before, merged), after...)
+	return slices.Concat(s[:first], RangeSet{merged}, s[end:])
 }
 
 // Remove returns the keys of s that are not in removed. It copies the bounds of removed.
-func (s RangeSet) Remove(removed Range) RangeSet {
-	var rest RangeSet
+func (s RangeSet) Remove(removed Range) RangeSet { return s.Subtract(RangeSet{}.Add(removed)) }
+
+// Subtract returns the keys of s that are not in removed, in linear time. The result shares the bounds of both.
+func (s RangeSet) Subtract(removed RangeSet) (rest RangeSet) {
 	for _, existing := range s {
-		if existing.Intersect(removed).IsEmpty() {
+		for _, hole := range removed.ListOverlapping(existing) {
+			if bytes.Compare(existing.Start, hole.Start) < 0 {
+				rest = append(rest, Range{Start: existing.Start, End: hole.Start})
+			}
+			existing.Start = hole.End
+		}
+		if !existing.IsEmpty() {
 			rest = append(rest, existing)
-			continue
-		}
-		if bytes.Compare(existing.Start, removed.Start) < 0 {
-			rest = append(rest, Range{Start: existing.Start, End: bytes.Clone(removed.Start)})
-		}
-		if bytes.Compare(existing.End, removed.End) > 0 {
-			rest = append(rest, Range{Start: bytes.Clone(removed.End), End: existing.End})
 		}
 	}
 	return rest
+}
+
+// ListOverlapping returns the ranges of s that share a key with keyRange. A nil End means the single key Start.
+func (s RangeSet) ListOverlapping(keyRange Range) RangeSet {
+	rest := s[sort.Search(len(s), func(index int) bool { return bytes.Compare(s[index].End, keyRange.Start) > 0 }):]
+	switch {
+	case keyRange.End == nil && len(rest) > 0 && rest[0].Contains(keyRange.Start):
+		return rest[:1]
+	case keyRange.IsEmpty():
+		return nil
+	default:
+		return rest[:sort.Search(len(rest), func(index int) bool { return bytes.Compare(rest[index].Start, keyRange.End) >= 0 })]
+	}
 }
 
 // FindOverlap returns the lowest range of keys that are in both s and keyRange.
@@ -98,9 +107,7 @@ func (s RangeSet) FindOverlap(keyRange Range) (overlap Range, found bool) {
 }
 
 // Contains reports whether key is in s.
-func (s RangeSet) Contains(key []byte) bool {
-	return slices.ContainsFunc(s, func(existing Range) bool { return existing.Contains(key) })
-}
+func (s RangeSet) Contains(key []byte) bool { return len(s.ListOverlapping(Range{Start: key})) > 0 }
 
 // Covers reports whether every key of keyRange is in s.
 func (s RangeSet) Covers(keyRange Range) bool {

@@ -16,6 +16,9 @@ import (
 //   - A shared file can have a dead extent of a partition that has no segment in it. EraseFiles therefore adds every file
 //     with a dead extent that is small enough to be a shared one.
 
+// A file with more than maxHoleCount deleted ranges is rewritten at once, because each adds a segment to every version.
+const maxHoleCount = 1024
+
 // erasureState is guarded by Engine.mutex.
 type erasureState struct {
 	deletionCount uint64
@@ -27,26 +30,29 @@ func (f *dataFile) hasDeadExtent() bool { return f.usedBytes > f.liveExtentBytes
 
 // recordErasureLocked precedes the removal of deleted from the current version of p.
 func (e *Engine) recordErasureLocked(p *partitionState, deleted keys.RangeSet) {
-	for _, keyRange := range deleted {
-		if !keyRange.NeedsErasure() {
-			continue
+	erased := slices.DeleteFunc(slices.Clone(deleted), func(keyRange keys.Range) bool { return !keyRange.NeedsErasure() })
+	if len(erased) == 0 {
+		return
+	}
+	e.erasure.deletionCount++
+	for member := range p.current.iterateSegments {
+		file := member.extent.file
+		if file.hasDeadExtent() && !file.isHeld || len(erased.ListOverlapping(member.extent.index.Range)) > 0 {
+			e.erasure.files[file.number] = file
 		}
-		e.erasure.deletionCount++
-		for member := range p.current.iterateSegments {
-			if source := member.extent; source.file.hasDeadExtent() && !source.file.isHeld || source.index.Range.Overlaps(keyRange) {
-				e.erasure.files[source.file.number] = source.file
-			}
+		if file.holeCount += len(erased.ListOverlapping(member.Range)); file.holeCount > maxHoleCount && !file.isSparse {
+			e.markSparseLocked(file)
 		}
-		for _, running := range p.merges {
-			running.erased = running.erased.Add(keyRange)
-		}
+	}
+	for _, running := range p.merges {
+		running.erased = append(running.erased, erased...)
 	}
 }
 
 // recordMergeErasureLocked lists the files to which a merge has written rows that were deleted meanwhile.
 func (e *Engine) recordMergeErasureLocked(job *mergeJob) {
 	for _, written := range job.segments {
-		if _, hasOverlap := job.erased.FindOverlap(written.Range); hasOverlap {
+		if slices.ContainsFunc(job.erased, written.Overlaps) {
 			e.erasure.deletionCount++
 			e.erasure.files[written.extent.file.number] = written.extent.file
 		}

@@ -68,6 +68,23 @@ func TestErasureRemovesEveryCopy(t *testing.T) {
 	})
 }
 
+func TestManyPurgesLeaveFewSegments(t *testing.T) {
+	const itemCount, batchSize = 8 * maxHoleCount, 128
+	f := newItemFixture(t, Tuning{}, itemCount, func(int) int { return 8 })
+	for first := 0; first < itemCount; first += batchSize {
+		change := modelChange{model: f.model}
+		for index := first; index < first+batchSize; index += 2 {
+			change.Deleted = change.Deleted.Add(keys.MakeKeyRange([]byte(f.makeKey(index))))
+		}
+		f.commitChanges(change)
+		f.finishMaintenance()
+	}
+	f.checkAllRows()
+	if count := len(f.engine.getVersion(f.model.id).runs[0].segments); count > maxHoleCount+1 {
+		t.Fatalf("the base run has %d segments, expected at most %d", count, maxHoleCount+1)
+	}
+}
+
 func TestErasureRewritesOnlyAffectedFiles(t *testing.T) {
 	const itemCount, valueBytes, fileBytes = 1000, 16 << 10, 1 << 20
 	f := newItemFixture(t, Tuning{MaxFileBytes: fileBytes}, itemCount, func(int) int { return valueBytes })

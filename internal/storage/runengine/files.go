@@ -40,6 +40,8 @@ type dataFile struct {
 	sizeBytes, usedBytes, liveBytes int64
 	// liveExtentBytes is the whole size of the extents of those segments.
 	liveExtentBytes int64
+	// holeCount counts the erased ranges that have clipped them.
+	holeCount int
 	// isSparse files get no further extent, and their segments are rewritten.
 	isSparse bool
 	// isHeld is true during a writer's batch, whose extents count as used before they are live.

@@ -36,7 +36,7 @@ type mergeJob struct {
 	// input is pinned.
 	input *version
 	// erased holds the deleted ranges that need an erasure. Engine.mutex guards it.
-	erased keys.RangeSet
+	erased []keys.Range
 	// remaining is the part of keyRange that no commit has deleted since the start. Engine.mutex guards it.
 	remaining     keys.RangeSet
 	isCancelled   atomic.Bool
@@ -45,9 +45,7 @@ type mergeJob struct {
 }
 
 func (j *mergeJob) recordDeletion(deleted keys.RangeSet) {
-	for _, keyRange := range deleted {
-		j.remaining = j.remaining.Remove(keyRange)
-	}
+	j.remaining = j.remaining.Subtract(deleted)
 	// This ends the merge of a dropped partition, whose files it pins.
 	j.isCancelled.Store(!slices.ContainsFunc(j.input.runs, func(input sortedRun) bool {
 		return j.includesRun(input.sequence) &&

@@ -83,10 +83,7 @@ func (s segment) clipTo(keyRange keys.Range) (segment, bool) {
 // appendRemainder appends the parts of s that are outside removed.
 func (s segment) appendRemainder(segments []segment, removed keys.RangeSet) []segment {
 	start := s.Start
-	for _, hole := range removed {
-		if !hole.Overlaps(s.Range) {
-			continue
-		}
+	for _, hole := range removed.ListOverlapping(s.Range) {
 		if before, exists := s.clipTo(keys.Range{Start: start, End: hole.Start}); exists {
 			segments = append(segments, before)
 		}

@@ -27,10 +27,9 @@ type layeredRead struct {
 	partitionID id.Partition
 	query       partition.Query
 	horizon     partition.Horizon
-	// copied holds the rows of the active memtable in the order of the query, and activeDeleted its range deletions.
-	copied        partition.Batch
-	activeDeleted keys.RangeSet
-	layers        []*layer
+	// copied holds the rows of the active memtable in the order of the query.
+	copied partition.Batch
+	layers []*layer
 	// scratch is nil unless the read has started and not ended.
 	scratch *readScratch
 	isDone  bool
@@ -49,7 +48,7 @@ var scratchPool = sync.Pool{New: func() any { return &readScratch{} }}
 func (p *partitionStore) BeginRead(query *partition.Query) partition.Read {
 	read := &layeredRead{db: p.shard.db, partitionID: p.id, query: *query, horizon: p.horizon}
 	if query.End != nil && p.active != nil && !read.copyRows(p.active) {
-		read.copied, read.activeDeleted = nil, nil
+		read.copied = nil
 		p.shard.freezePartition(p)
 	}
 	read.layers = p.appendLayers(nil)
@@ -62,7 +61,9 @@ func (r *layeredRead) copyRows(table *memtable) (isCopied bool) {
 	if len(table.unordered) > maxOrderedRows || canContainSessions(r.query.Range) {
 		return false
 	}
-	r.activeDeleted = table.deleted
+	if len(table.deleted.ListOverlapping(r.query.Range)) > 0 {
+		return false // Until the engine has the deletion, a scan passes over its rows.
+	}
 	isCopied = true
 	var rowCount, putCount int
 	table.visitRange(r.query.Range, r.query.Reverse, func(row partition.Mutation) bool {
@@ -91,10 +92,10 @@ func (r *layeredRead) startMerge(rows *partition.Rows, cursors []engine.Cursor) 
 		s.active.Rows = s.rows
 		s.merger.AddSource(&s.active, nil)
 	}
-	hidden := r.activeDeleted
+	var hidden keys.RangeSet
 	for _, pending := range r.layers {
 		s.merger.AddSource(&layerCursor{layer: pending, query: &r.query}, hidden)
-		for _, deleted := range pending.deleted {
+		for _, deleted := range pending.deleted.ListOverlapping(r.query.Range) {
 			hidden = hidden.Add(deleted)
 		}
 	}

@@ -17,6 +17,9 @@ import (
 // memtableOverheadBytes is the memory of a memtable without rows, and of its job.
 const memtableOverheadBytes = 512
 
+// maxRangeDeletionRecords is the size from which a range deletion freezes its memtable.
+const maxRangeDeletionRecords = 256
+
 // Shard implements partition.Store and partition.DamageLog for a set of partitions. The caller serializes all calls,
 // those of its caches included, and uses the same Shard for a partition at all times.
 type Shard struct {
@@ -81,8 +84,9 @@ func (s *Shard) Apply(partitionID id.Partition, batch partition.Batch, progress 
 		case isSessionRange(mutation.GetRange()):
 			table.deleteRange(mutation.GetRange())
 		default:
-			// Until the engine has the deletion, its space is in use and a scan passes over its rows.
-			needsFreeze = true
+			// Each range deletion visits all records, so only a small memtable gathers those of several purges.
+			needsFreeze = table.recordCount+len(table.deleted) > maxRangeDeletionRecords
+			table.deletesOlderRows = true
 			table.deleteRange(mutation.GetRange())
 			p.Clear()
 		}

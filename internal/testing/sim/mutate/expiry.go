@@ -37,7 +37,7 @@ var _ = registerMutants([]mutant{
 	{name: "purge-keeps-session-records", test: "TestPurgedBytesLeaveEveryFile", edits: []edit{{
 		"dataplane/activation/schedule.go", "s.startErasure(primary)", "",
 	}}},
-	{name: "wal-segments-not-retired", test: "TestPurgedBytesLeaveEveryFile", edits: []edit{{
+	{name: "wal-segments-not-retired", testPackage: "storage/wal", test: "TestRetiredRecordsLeaveEveryFile", edits: []edit{{
 		"storage/wal/retire.go", "s.retiredEnd.Store(uint64(l.end))", "",
 	}}},
 	{name: "erasure-ignores-dead-extents", testPackage: "storage/runengine", test: "TestErasureRemovesEveryCopy", edits: []edit{{
