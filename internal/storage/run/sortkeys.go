@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	maxSortKeyRangeCount = 16
+	maxSortKeyRangeCount = 8
 	// Sort keys are truncated to maxSortKeyBoundBytes, which keeps their order.
 	maxSortKeyBoundBytes = 60
 	// The ranges of an extent take at most minSortKeyRangeBytes plus its size over sortKeyRangeDivisor.
@@ -45,7 +45,7 @@ func (r sortKeyRanges) overlapsBounds(low, high []byte) bool {
 // common prefix.
 type sortKeyCollector struct {
 	ranges []collectedRange
-	// latest is the index of the range that received the last sort key, unless ranges have been joined since.
+	// latest is the result of the last findRange, at which the next one begins.
 	latest int
 }
 
@@ -63,26 +63,28 @@ type sortKeyBound struct {
 func (b *sortKeyBound) getKey() []byte        { return b.data[:b.length] }
 func (b *sortKeyBound) setKey(sortKey []byte) { b.length = uint8(copy(b.data[:], sortKey)) }
 
+// isSimilar reports whether sortKey seems to belong to the same sequence as b. A gap inside a sequence would reject few
+// keys, and every lookup would have to pass over it.
+func (b *sortKeyBound) isSimilar(sortKey []byte) bool {
+	return len(sortKey) == int(b.length) && 2*measureCommonPrefix(b.getKey(), sortKey) >= len(sortKey)
+}
+
 func (c *sortKeyCollector) addSortKey(sortKey []byte) {
 	sortKey = truncateSortKey(sortKey)
 	if c.findRange(sortKey) {
 		return
 	}
 	position := c.latest
-	if len(c.ranges) == maxSortKeyRangeCount && position > 0 {
-		// This has the result of the insertion below, and is the usual case for ascending sort keys.
-		previous := &c.ranges[position-1].high
-		if measureCommonPrefix(previous.getKey(), sortKey) >= c.ranges[c.findNarrowestGap()].sharedLength {
-			previous.setKey(sortKey)
-			c.measureGap(position)
-			c.latest--
-			return
-		}
+	switch {
+	case position > 0 && c.ranges[position-1].high.isSimilar(sortKey):
+		c.ranges[position-1].high.setKey(sortKey)
+	case position < len(c.ranges) && c.ranges[position].low.isSimilar(sortKey):
+		c.ranges[position].low.setKey(sortKey)
+	default:
+		var bound sortKeyBound
+		bound.setKey(sortKey)
+		c.ranges = slices.Insert(c.ranges, position, collectedRange{low: bound, high: bound})
 	}
-	var added collectedRange
-	added.low.setKey(sortKey)
-	added.high = added.low
-	c.ranges = slices.Insert(c.ranges, position, added)
 	c.measureGap(position)
 	c.measureGap(position + 1)
 	if len(c.ranges) > maxSortKeyRangeCount {
