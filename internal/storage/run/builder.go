@@ -53,6 +53,7 @@ type Builder struct {
 	payload    []byte
 	hashLimit  int
 	compressed []byte
+	offered    [2]offeredBlock
 	// size is the length of the finished blocks.
 	size                         int64
 	blocks, separators, suffixes []byte
@@ -65,7 +66,7 @@ func (b *Builder) Reset(salt uint64, blockBytes int) {
 		filterHashes: b.filterHashes[:0], payload: b.payload[:0], compressed: b.compressed,
 		blocks: b.blocks[:0], separators: b.separators[:0], suffixes: b.suffixes[:0],
 		itemHashes: b.itemHashes[:0], sortKeys: sortKeyCollector{ranges: b.sortKeys.ranges[:0]},
-		expiry: expirySampler{samples: b.expiry.samples[:0]},
+		expiry: expirySampler{samples: b.expiry.samples[:0]}, offered: b.offered,
 	}
 }
 
@@ -169,8 +170,11 @@ func (b *Builder) selectBlock(key []byte, shared int) (isFirst bool) {
 	return isFirst
 }
 
-func (b *Builder) finishBlock() {
-	codec, content := byte(codecRaw), b.payload
+func (b *Builder) compressBlock() (codec byte, content []byte) {
+	if compressed := b.findOfferedBlock(); compressed != nil {
+		return codecMinLZ, compressed
+	}
+	codec, content = codecRaw, b.payload
 	if compressed := minlz.TryEncode(b.compressed, b.payload, minlz.LevelFastest); compressed != nil {
 		b.compressed = compressed
 		if len(compressed) <= len(content)-len(content)/minSavedDivisor {
@@ -180,12 +184,17 @@ func (b *Builder) finishBlock() {
 		// TryEncode would otherwise allocate for every incompressible block.
 		b.compressed = slices.Grow(b.compressed[:0], max(minlz.MaxEncodedLen(len(content)), 0))
 	}
+	return codec, content
+}
+
+func (b *Builder) finishBlock() {
+	b.payloadBytes += int64(len(b.payload))
+	codec, content := b.compressBlock()
 	start := len(b.Output)
 	b.Output = append(append(binary.LittleEndian.AppendUint64(b.Output, 0), codec), content...)
 	block := b.Output[start:]
 	binary.LittleEndian.PutUint64(block, hashBlock(b.salt, len(b.blocks)/blockEntryBytes, block))
 	b.size += int64(len(block))
-	b.payloadBytes += int64(len(b.payload))
 	b.blocks = binary.LittleEndian.AppendUint32(b.blocks, uint32(b.size))
 	b.payload = b.payload[:0]
 }

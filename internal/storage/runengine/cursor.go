@@ -51,6 +51,8 @@ type cursorPosition struct {
 	absentItemCount *atomic.Int64
 	// isExtra is true until the first read if the query also has a cursor of a newer run.
 	isExtra bool
+	// output is the builder of a merge if this is its oldest input, and otherwise nil.
+	output *run.Builder
 	// segments have not been opened.
 	segments []segment
 
@@ -239,7 +241,11 @@ func (c *runCursor) locateBlock(blockNumber int) int {
 func (c *runCursor) decodeBlock(blockNumber int) ([]partition.Mutation, error) {
 	block := c.buffer.data[c.locateBlock(blockNumber):c.locateBlock(blockNumber+1)]
 	bounds := run.Bounds{Start: c.clipped.Start, End: c.clipped.End, IsOneKey: c.clipped.End == nil}
-	return c.decoder.DecodeBlock(c.extent.index, blockNumber, block, bounds)
+	rows, err := c.decoder.DecodeBlock(c.extent.index, blockNumber, block, bounds)
+	if c.output != nil && err == nil {
+		c.output.OfferBlock(&c.decoder, block)
+	}
+	return rows, err
 }
 
 // suspectBlock makes the next read a careful one of the next block alone.

@@ -181,7 +181,9 @@ func (e *Engine) writeMerge(job *mergeJob, writer *extentWriter) error {
 			cursor := e.newCursor(job.partition.id, input.findSegments(job.keyRange), job.keyRange, readForMerge)
 			cursor.horizon = job.input.horizon
 			merger.AddSource(cursor, nil)
-			older = job.input.runs[index+1:]
+			if older = job.input.runs[index+1:]; len(older) == 0 || !job.includesRun(older[0].sequence) {
+				cursor.output = &writer.builder
+			}
 		}
 	}
 	err := writer.beginOutput(outputPlan{

@@ -59,6 +59,9 @@ var _ = registerMutants([]mutant{
 	{name: "item-filter-lacks-key", edits: []edit{{
 		"storage/run/builder.go", "append(b.itemHashes, xxh3.Hash(key))", "append(b.itemHashes[:0], xxh3.Hash(key))",
 	}}},
+	{name: "changed-block-reused", edits: []edit{{
+		"storage/run/reuse.go", "bytes.Equal(offered.payload, b.payload)", "bytes.HasPrefix(offered.payload, b.payload[:len(b.payload)/2])",
+	}}},
 	{name: "merge-ignores-concurrent-deletion", edits: []edit{{
 		enginePath + "commit.go", "running.recordDeletion(deleted)", "_ = running",
 	}}},
