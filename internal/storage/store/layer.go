@@ -24,15 +24,17 @@ type layer struct {
 
 	sortOnce sync.Once
 	isSorted atomic.Bool
-	rows     []partition.Mutation
+	// A sorted memtable has addresses, and a sorted chunk has rows.
+	addresses []rowAddress
+	rows      []partition.Mutation
 }
 
-// getRows returns the puts and deletes in key order. The first call takes time.
-func (l *layer) getRows() []partition.Mutation {
+// sortRows prepares getRow, and returns the number of puts and deletes. The first call takes time.
+func (l *layer) sortRows() (rowCount int) {
 	l.sortOnce.Do(func() {
 		switch {
 		case l.table != nil:
-			l.rows = l.table.sortRows()
+			l.addresses = l.table.sortRows()
 		case l.extent != nil:
 			l.rows = slices.Collect(run.DecodePortable(l.extent).IterateMutations())
 		default:
@@ -40,10 +42,36 @@ func (l *layer) getRows() []partition.Mutation {
 		}
 		l.isSorted.Store(true)
 	})
-	return l.rows
+	return len(l.addresses) + len(l.rows)
 }
 
-func (l *layer) iterateRows(yield func(partition.Mutation) bool) { slices.Values(l.getRows())(yield) }
+// getRow takes an index in key order.
+func (l *layer) getRow(index int) partition.Mutation {
+	if l.table != nil {
+		return l.table.getRecord(l.addresses[index]).getMutation()
+	}
+	return l.rows[index]
+}
+
+func (l *layer) iterateRows(yield func(partition.Mutation) bool) {
+	for index := range l.sortRows() {
+		if !yield(l.getRow(index)) {
+			return
+		}
+	}
+}
+
+// findRows returns the indexes of keyRange. A nil End means the single key Start.
+func (l *layer) findRows(keyRange keys.Range) (start, end int) {
+	rowCount := l.sortRows()
+	start = sort.Search(rowCount, func(index int) bool { return bytes.Compare(l.getRow(index).Key, keyRange.Start) >= 0 })
+	return start, start + sort.Search(rowCount-start, func(offset int) bool {
+		if keyRange.End == nil {
+			return !bytes.Equal(l.getRow(start+offset).Key, keyRange.Start)
+		}
+		return bytes.Compare(l.getRow(start+offset).Key, keyRange.End) >= 0
+	})
+}
 
 // layerCursor is an engine.Cursor. It presents the sorting of its layer as a partition.DiskRead, to keep that out of the
 // driver's loop.
@@ -51,44 +79,34 @@ type layerCursor struct {
 	layer     *layer
 	query     *partition.Query
 	isStarted bool
-	// unread is in key order.
-	unread, reversed []partition.Mutation
+	// The rows from start to end are unread.
+	start, end int
+	rows       []partition.Mutation
 }
 
 func (c *layerCursor) ReadRows() ([]partition.Mutation, partition.DiskRead, error) {
-	const reversedRowCount = 32
+	const maxRowCount = 32
 	if !c.layer.isSorted.Load() {
 		return nil, c, nil
 	}
 	if !c.isStarted {
 		c.isStarted = true
-		c.unread = selectRows(c.layer.rows, c.query.Range)
+		c.start, c.end = c.layer.findRows(c.query.Range)
 	}
-	if !c.query.Reverse {
-		rows := c.unread
-		c.unread = nil
-		return rows, nil, nil
-	}
-	start := max(len(c.unread)-reversedRowCount, 0)
-	c.reversed = append(c.reversed[:0], c.unread[start:]...)
-	c.unread = c.unread[:start]
-	slices.Reverse(c.reversed)
-	return c.reversed, nil, nil
-}
-
-// selectRows takes rows in key order. A nil End means the single key Start.
-func selectRows(rows []partition.Mutation, keyRange keys.Range) []partition.Mutation {
-	rows = rows[sort.Search(len(rows), func(index int) bool { return bytes.Compare(rows[index].Key, keyRange.Start) >= 0 }):]
-	return rows[:sort.Search(len(rows), func(index int) bool {
-		if keyRange.End == nil {
-			return !bytes.Equal(rows[index].Key, keyRange.Start)
+	for c.rows = c.rows[:0]; c.start < c.end && len(c.rows) < maxRowCount; {
+		if c.query.Reverse {
+			c.end--
+			c.rows = append(c.rows, c.layer.getRow(c.end))
+		} else {
+			c.rows = append(c.rows, c.layer.getRow(c.start))
+			c.start++
 		}
-		return bytes.Compare(rows[index].Key, keyRange.End) >= 0
-	})]
+	}
+	return c.rows, nil, nil
 }
 
 func (c *layerCursor) Close()                                    {}
-func (c *layerCursor) Execute()                                  { c.layer.getRows() }
+func (c *layerCursor) Execute()                                  { c.layer.sortRows() }
 func (c *layerCursor) GetBufferBytes() int                       { return 0 }
 func (c *layerCursor) BeginTransfer() (partition.Transfer, bool) { return partition.Transfer{}, false }
 func (c *layerCursor) FinishTransfer(int)                        {}

@@ -3,7 +3,9 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"sync"
+	"unsafe"
 
 	"github.com/google/btree"
 	"github.com/zeebo/xxh3"
@@ -185,7 +187,7 @@ func (m *memtable) appendRecord(key []byte, valueLength, spareBytes int) (rowAdd
 	size := (rowHeaderBytes + len(key) + valueLength + spareBytes + 3) &^ 3
 	index := m.openChunk
 	if index >= len(m.chunks) || len(m.chunks[index])+size > cap(m.chunks[index]) {
-		chunkBytes := max(size, int(min(max(m.sizeBytes/2, minChunkBytes), maxChunkBytes)))
+		chunkBytes := min(1<<bits.Len(uint(max(int(m.sizeBytes/4), size, minChunkBytes)-1)), maxChunkBytes)
 		index = len(m.chunks)
 		if size > maxChunkBytes/8 {
 			chunkBytes = size
@@ -207,12 +209,23 @@ func (m *memtable) appendRecord(key []byte, valueLength, spareBytes int) (rowAdd
 	return rowAddress(index<<chunkOffsetBits | offset>>2), record
 }
 
-// chunkPool holds chunks of maxChunkBytes, which would otherwise be a fifth of a busy node's garbage.
-var chunkPool = sync.Pool{New: func() any { return new([maxChunkBytes]byte) }}
+// chunkPools hold the first bytes of chunks, by the binary logarithm of their size. Chunks would otherwise be a fifth of a
+// busy node's garbage.
+var chunkPools [chunkOffsetBits + 3]sync.Pool
+
+// findChunkPool returns nil for the size of a record that has a chunk of its own.
+func findChunkPool(size int) *sync.Pool {
+	if size > maxChunkBytes || size&(size-1) != 0 {
+		return nil
+	}
+	return &chunkPools[bits.TrailingZeros(uint(size))]
+}
 
 func allocateChunk(size int) []byte {
-	if size == maxChunkBytes {
-		return chunkPool.Get().(*[maxChunkBytes]byte)[:0]
+	if pool := findChunkPool(size); pool != nil {
+		if first, found := pool.Get().(*byte); found {
+			return unsafe.Slice(first, size)[:0]
+		}
 	}
 	return make([]byte, 0, size)
 }
@@ -220,8 +233,8 @@ func allocateChunk(size int) []byte {
 // releaseChunks ends the use of the memtable and of all keys and values that it has returned.
 func (m *memtable) releaseChunks() {
 	for _, chunk := range m.chunks {
-		if cap(chunk) == maxChunkBytes {
-			chunkPool.Put((*[maxChunkBytes]byte)(chunk[:maxChunkBytes]))
+		if pool := findChunkPool(cap(chunk)); pool != nil {
+			pool.Put(unsafe.SliceData(chunk))
 		}
 	}
 	m.chunks = nil

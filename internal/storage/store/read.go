@@ -15,6 +15,7 @@ import (
 const (
 	// Bounds on the work that one scan does on the active memtable under the shard's lock. Beyond them it freezes that.
 	maxOrderedRows, maxCopiedRows, maxCopiedBytes = 4096, 2048, 256 << 10
+	maxReusedCopyBytes                            = 16 << 10
 	// maxSteppedBytes is the size of a result beyond which a read leaves the driver's loop.
 	maxSteppedBytes = 128 << 10
 	// maxReservedSnapshotBytes bounds the memory that a snapshot takes before it has found any rows.
@@ -25,34 +26,45 @@ const (
 type layeredRead struct {
 	db          *DB
 	partitionID id.Partition
-	query       partition.Query
+	query       *partition.Query
 	horizon     partition.Horizon
+	// readState is nil once the read is done.
+	*readState
+}
+
+// readState is the memory of a layeredRead.
+type readState struct {
 	// copied holds the rows of the active memtable in the order of the query.
 	copied partition.Batch
 	layers []*layer
-	// scratch is nil unless the read has started and not ended.
-	scratch *readScratch
-	isDone  bool
+
+	// The remaining fields are in use while isMerging is true.
+	isMerging bool
+	merger    engine.Merger
+	cursors   []engine.Cursor
+	rows      []partition.Mutation
+	active    engine.SliceCursor
 }
 
-type readScratch struct {
-	merger  engine.Merger
-	cursors []engine.Cursor
-	rows    []partition.Mutation
-	active  engine.SliceCursor
-}
+var readStatePool = sync.Pool{New: func() any { return &readState{} }}
 
-var scratchPool = sync.Pool{New: func() any { return &readScratch{} }}
+func (p *partitionStore) makeRead(query *partition.Query) layeredRead {
+	return layeredRead{db: p.shard.db, partitionID: p.id, query: query, horizon: p.horizon, readState: readStatePool.Get().(*readState)}
+}
 
 // BeginRead implements partition.Cache.
 func (p *partitionStore) BeginRead(query *partition.Query) partition.Read {
-	read := &layeredRead{db: p.shard.db, partitionID: p.id, query: *query, horizon: p.horizon}
+	read := p.makeRead(query)
 	if query.End != nil && p.active != nil && !read.copyRows(p.active) {
 		read.copied = nil
 		p.shard.freezePartition(p)
 	}
 	read.layers = p.appendLayers(nil)
-	return read
+	if query.End == nil {
+		// The key is not cached, so no memtable above the newest chunk that covers it has a row. That spares the sort.
+		read.layers = slices.DeleteFunc(read.layers, func(pending *layer) bool { return pending.table != nil })
+	}
+	return &read
 }
 
 // copyRows returns false if the copy would take too long. Puts hide whatever is below them, so the query ends at the
@@ -84,9 +96,10 @@ func (r *layeredRead) copyRows(table *memtable) (isCopied bool) {
 
 // startMerge takes the engine's cursors.
 func (r *layeredRead) startMerge(rows *partition.Rows, cursors []engine.Cursor) {
-	rows.ResetFor(&r.query)
-	s := r.scratch
-	s.merger.Reset(&r.query)
+	rows.ResetFor(r.query)
+	s := r.readState
+	s.isMerging = true
+	s.merger.Reset(r.query)
 	if len(r.copied) > 0 {
 		s.rows = slices.AppendSeq(s.rows[:0], r.copied.IterateMutations())
 		s.active.Rows = s.rows
@@ -94,7 +107,7 @@ func (r *layeredRead) startMerge(rows *partition.Rows, cursors []engine.Cursor) 
 	}
 	var hidden keys.RangeSet
 	for _, pending := range r.layers {
-		s.merger.AddSource(&layerCursor{layer: pending, query: &r.query}, hidden)
+		s.merger.AddSource(&layerCursor{layer: pending, query: r.query}, hidden)
 		for _, deleted := range pending.deleted.ListOverlapping(r.query.Range) {
 			hidden = hidden.Add(deleted)
 		}
@@ -107,16 +120,16 @@ func (r *layeredRead) startMerge(rows *partition.Rows, cursors []engine.Cursor) 
 // mergeRows continues the result until it is complete, has maxBytes, or needs the reads that it appends to pending.
 func (r *layeredRead) mergeRows(rows *partition.Rows, pending *[]partition.DiskRead, maxBytes int) (partition.Step, error) {
 	for pendingCount := len(*pending); rows.ByteCount < maxBytes; {
-		row, err := r.scratch.merger.ReadRow(pending)
+		row, err := r.merger.ReadRow(pending)
 		if err == nil && len(*pending) > pendingCount && r.admitReads(rows, (*pending)[pendingCount:]) {
 			return partition.StepPending, nil
 		}
 		if row != nil && r.horizon.CoversRow(row.Key, row.Value) {
 			continue
 		}
-		if row == nil || row.Operation == partition.OperationPut && !rows.AddRow(&r.query, row.Key, row.Value) {
+		if row == nil || row.Operation == partition.OperationPut && !rows.AddRow(r.query, row.Key, row.Value) {
 			*pending = (*pending)[:pendingCount]
-			r.releaseScratch()
+			r.closeMerge()
 			return partition.StepDone, err
 		}
 	}
@@ -126,33 +139,40 @@ func (r *layeredRead) mergeRows(rows *partition.Rows, pending *[]partition.DiskR
 // admitReads ends the result and returns false if one of reads is too large for the query.
 func (r *layeredRead) admitReads(rows *partition.Rows, reads []partition.DiskRead) bool {
 	for _, read := range reads {
-		if !rows.AdmitBytes(&r.query, read.GetBufferBytes()) {
+		if !rows.AdmitBytes(r.query, read.GetBufferBytes()) {
 			return false
 		}
 	}
 	return true
 }
 
-func (r *layeredRead) releaseScratch() {
-	s := r.scratch
-	r.scratch = nil
+func (s *readState) closeMerge() {
+	s.isMerging = false
 	s.merger.Close()
 	clear(s.cursors)
 	clear(s.rows)
 	s.rows, s.active.Rows = s.rows[:0], nil
-	scratchPool.Put(s)
+}
+
+func (r *layeredRead) releaseState() {
+	if cap(r.copied) > maxReusedCopyBytes {
+		r.copied = nil
+	}
+	r.copied, r.layers = r.copied[:0], nil
+	readStatePool.Put(r.readState)
+	r.readState = nil
 }
 
 func (r *layeredRead) advanceMerge(rows *partition.Rows, pending *[]partition.DiskRead, maxBytes int) (partition.Step, error) {
-	for !r.isDone {
-		if r.scratch == nil {
-			r.scratch = scratchPool.Get().(*readScratch)
-			r.scratch.cursors = r.db.engine.AppendCursors(r.scratch.cursors[:0], r.partitionID, &r.query)
-			r.startMerge(rows, r.scratch.cursors)
+	for r.readState != nil {
+		if !r.isMerging {
+			r.cursors = r.db.engine.AppendCursors(r.cursors[:0], r.partitionID, r.query)
+			r.startMerge(rows, r.cursors)
 		}
 		step, err := r.mergeRows(rows, pending, maxBytes)
-		if !errors.Is(err, engine.ErrStale) {
-			r.isDone = step == partition.StepDone && err == nil
+		if step == partition.StepDone && err == nil {
+			r.releaseState()
+		} else if !errors.Is(err, engine.ErrStale) {
 			return step, err
 		}
 	}
@@ -198,14 +218,15 @@ type snapshotRead struct {
 // BeginSnapshot implements partition.Cache.
 func (p *partitionStore) BeginSnapshot(query *partition.Query) partition.Read {
 	p.shard.freezePartition(p)
-	snapshot := &snapshotRead{read: layeredRead{db: p.shard.db, partitionID: p.id, query: *query, horizon: p.horizon, layers: p.appendLayers(nil)}}
+	snapshot := &snapshotRead{read: p.makeRead(new(*query))}
+	snapshot.read.layers = p.appendLayers(snapshot.read.layers)
 	p.shard.db.pushJob(&commitJob{snapshot: snapshot, change: engine.Change{Partition: p.id}})
 	return snapshot
 }
 
 // openCursors is called by the reader, and before the partition's next commit.
 func (s *snapshotRead) openCursors() {
-	s.openOnce.Do(func() { s.cursors = s.read.db.engine.OpenSnapshot(s.read.partitionID, &s.read.query) })
+	s.openOnce.Do(func() { s.cursors = s.read.db.engine.OpenSnapshot(s.read.partitionID, s.read.query) })
 }
 
 func (s *snapshotRead) Execute(rows *partition.Rows) bool {
@@ -214,7 +235,6 @@ func (s *snapshotRead) Execute(rows *partition.Rows) bool {
 	if cap(rows.Puts) == 0 && r.query.VisitRow == nil {
 		rows.Puts = make(partition.Batch, 0, min(r.query.ByteLimit+r.query.ByteLimit/8, maxReservedSnapshotBytes))
 	}
-	r.scratch = scratchPool.Get().(*readScratch)
 	r.startMerge(rows, s.cursors)
 	err := executeSteps(func(pending *[]partition.DiskRead) (partition.Step, error) {
 		return r.mergeRows(rows, pending, math.MaxInt)
