@@ -143,9 +143,10 @@ func (l *load) Finish() {
 	if !l.loader.isStopped {
 		l.completeRound()
 	}
+	budget := l.loader.budget
 	l.releaseReference()
-	l.loader.budget.small.admitLoads()
-	l.loader.budget.large.admitLoads()
+	budget.small.admitLoads()
+	budget.large.admitLoads()
 }
 
 func (l *load) completeRound() {
@@ -183,19 +184,23 @@ func (l *Loader) offerToCache(part *loadPart) {
 	}
 }
 
+// releaseReference may end the lifetime of l, which may be nil.
 func (l *load) releaseReference() {
-	for released := l; released != nil; released = released.parent {
+	for released := l; released != nil; {
 		released.referenceCount--
 		if released.referenceCount > 0 {
 			return
 		}
 		released.setCharge(0)
+		loader, parent := released.loader, released.parent
 		for index := range released.parts {
 			if part := &released.parts[index]; part.row != nil {
-				l.loader.unpinRow(part.row)
+				loader.unpinRow(part.row)
 			} else if part.keyRange != nil {
-				l.loader.unpinRange(part.keyRange)
+				loader.unpinRange(part.keyRange)
 			}
 		}
+		loader.host.GetRangePool().loads.releaseValue(released)
+		released = parent
 	}
 }

@@ -156,7 +156,8 @@ func (l *Loader) LoadMisses(done partition.LoadCompletion) {
 	if l.isStopped || !l.HasMisses() {
 		panic("LoadMisses on a stopped primary or without a miss")
 	}
-	started := &load{loader: l, done: done, err: l.missError, parent: l.current, referenceCount: 1, runningIndex: len(l.running)}
+	started := l.host.GetRangePool().loads.takeValue()
+	*started = load{loader: l, done: done, err: l.missError, parent: l.current, referenceCount: 1, runningIndex: len(l.running)}
 	if started.parent != nil {
 		started.parent.referenceCount++
 	}

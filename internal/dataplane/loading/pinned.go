@@ -42,7 +42,8 @@ func (l *Loader) pinRow(key []byte) *pinnedRow {
 		if l.rows == nil {
 			l.rows = map[string]*pinnedRow{}
 		}
-		row = &pinnedRow{key: key}
+		row = l.host.GetRangePool().rows.takeValue()
+		row.key = key
 		l.rows[string(key)] = row
 	}
 	row.referenceCount++
@@ -53,6 +54,7 @@ func (l *Loader) unpinRow(row *pinnedRow) {
 	row.referenceCount--
 	if row.referenceCount == 0 {
 		delete(l.rows, string(row.key))
+		l.host.GetRangePool().rows.releaseValue(row)
 	}
 }
 

@@ -7,14 +7,38 @@ const (
 	maxReusedRangeBytes, maxFreeRangeBytes = 64 << 10, 1 << 20
 	// rangeOverheadBytes and rowOverheadBytes approximate the memory of a pinnedRange and of an element of its rows.
 	rangeOverheadBytes, rowOverheadBytes = 160, 56
+	maxFreeCount                         = 64
 )
 
-// RangePool reuses the memory of loaded ranges, which is most of what a cold scan would allocate. The Loaders of one
+// RangePool reuses the memory of loads and their ranges, which is most of what a cold read would allocate. The Loaders of one
 // shard share it. The zero value is empty.
 type RangePool struct {
 	ranges    []*pinnedRange
 	byteCount int
 	sparePuts partition.SpareBuffer
+	loads     freeList[load]
+	rows      freeList[pinnedRow]
+}
+
+// freeList holds up to maxFreeCount zero values.
+type freeList[T any] []*T
+
+func (l *freeList[T]) takeValue() *T {
+	last := len(*l) - 1
+	if last < 0 {
+		return new(T)
+	}
+	taken := (*l)[last]
+	(*l)[last] = nil
+	*l = (*l)[:last]
+	return taken
+}
+
+func (l *freeList[T]) releaseValue(released *T) {
+	if len(*l) < maxFreeCount {
+		*released = *new(T)
+		*l = append(*l, released)
+	}
 }
 
 func (p *RangePool) takeRange() *pinnedRange {
