@@ -24,9 +24,12 @@ const (
 	// The number of windows from one trial to the next. It doubles with each result that confirms the present mode.
 	minTrialPeriod, maxPacedTrialPeriod, maxTrialPeriod = 8, 64, 256
 	// Pacing is harmful if it lowers the request rate by more than harmfulLoss, and harmless if by less than harmlessLoss,
-	// each with a margin of standard deviations. Trials accumulate until one of the two is shown.
+	// each with a margin of standard deviations. Trials accumulate until one of the two is shown. An estimate above harmfulLoss
+	// is never harmless.
 	harmfulLoss, harmfulMargin   = 0.05, 3
 	harmlessLoss, harmlessMargin = 0.15, 1.5
+	// Pacing starts only after minStartTrials, because the rate of waiting callers varies far more than a Poisson process's.
+	minStartTrials = 4
 	// With maxRequestsPerRead, the clients batch by themselves.
 	maxRequestsPerRead = 8
 
@@ -62,6 +65,7 @@ type Pacer struct {
 	trialPeriod, decidedPeriod int64
 	// The sums of the request rates in the undecided trials, and in the windows before them.
 	pacedSum, unpacedSum float64
+	trialCount           int
 	// batchIndex is the last window that followed one with requests to batch.
 	batchIndex int64
 
@@ -161,10 +165,12 @@ func (p *Pacer) finishTrial(rate float64) {
 	if p.isPaced {
 		pacedRate, unpacedRate = unpacedRate, pacedRate
 	}
+	p.trialCount++
 	p.pacedSum += pacedRate
 	p.unpacedSum += unpacedRate
 	loss, deviation := p.unpacedSum-p.pacedSum, math.Sqrt(p.unpacedSum+p.pacedSum)
-	isHarmless := loss+harmlessMargin*deviation < harmlessLoss*p.unpacedSum
+	isHarmless := loss+harmlessMargin*deviation < harmlessLoss*p.unpacedSum && loss < harmfulLoss*p.unpacedSum &&
+		(p.isPaced || p.trialCount >= minStartTrials)
 	if !isHarmless && loss-harmfulMargin*deviation <= harmfulLoss*p.unpacedSum {
 		p.trialPeriod = minTrialPeriod
 		return
@@ -181,7 +187,7 @@ func (p *Pacer) finishTrial(rate float64) {
 func (p *Pacer) setMode(isPaced bool, trialPeriod int64) {
 	p.isPaced = isPaced
 	p.trialPeriod, p.decidedPeriod = trialPeriod, trialPeriod
-	p.pacedSum, p.unpacedSum = 0, 0
+	p.pacedSum, p.unpacedSum, p.trialCount = 0, 0, 0
 }
 
 // RecordCycle gives background work the time that paced cycles do not need.

@@ -44,6 +44,13 @@ func TestOnlyBusyNodeWithIndependentRequestsIsPaced(t *testing.T) {
 	getOpenRate := func(time.Duration) float64 { return 5000 }
 	getClosedRate := func(interval time.Duration) float64 { return 16 / (time.Millisecond + 2*interval).Seconds() }
 	getSlowRate := func(interval time.Duration) float64 { return 10 / (3*time.Millisecond + interval).Seconds() }
+	// Pacing costs these callers 12%, and their rate varies by as much from one window to the next.
+	var stepIndex int
+	getNoisyRate := func(interval time.Duration) float64 {
+		stepIndex++
+		noise := rand.New(rand.NewPCG(3, uint64(stepIndex/25))).NormFloat64()
+		return 30_000 * (1 + 0.1*noise) * (1 - 0.12*float64(min(interval, 1)))
+	}
 	busy, closed := modelLoad{getOpenRate, 0.6, false}, modelLoad{getClosedRate, 0.9, false}
 	for name, test := range map[string]struct {
 		loads              []modelLoad
@@ -55,6 +62,7 @@ func TestOnlyBusyNodeWithIndependentRequestsIsPaced(t *testing.T) {
 		"slow open loop":              {[]modelLoad{{func(time.Duration) float64 { return 1500 }, 0.6, false}}, 0.85, 1},
 		"slow closed loop":            {[]modelLoad{busy, {getSlowRate, 0.9, false}}, 0, 0.03},
 		"closed loop":                 {[]modelLoad{closed}, 0, 0.01},
+		"noisy closed loop":           {[]modelLoad{{getNoisyRate, 0.4, false}}, 0, 0.1},
 		"closed loop after open loop": {[]modelLoad{busy, closed}, 0, 0.01},
 		"open loop after closed loop": {[]modelLoad{closed, busy}, 0.85, 1},
 	} {
