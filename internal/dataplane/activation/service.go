@@ -311,7 +311,7 @@ func (s *Service) beginBatch() *partition.Batch {
 }
 
 func proposeBatch(primary *primaryState, batch *partition.Batch, done partition.Completion) {
-	primary.Propose(append(make(partition.Batch, 0, len(*batch)), *batch...), done)
+	primary.Propose(*batch, done)
 }
 
 func convertDuration(duration time.Duration) id.Time { return id.Time(duration.Microseconds()) }

@@ -3,7 +3,6 @@
 package kv
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -85,5 +84,5 @@ func (s *Service) HandleWrite(primary partition.Primary, request *wire.Request, 
 	r.write.Version = primary.GetNextVersion()
 	r.write.Counters = counters
 	s.RecordResult(primary, &s.batchBuffer, &operation, &r.response)
-	primary.Propose(bytes.Clone(s.batchBuffer), r.done)
+	primary.Propose(s.batchBuffer, r.done)
 }

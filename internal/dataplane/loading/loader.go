@@ -169,7 +169,7 @@ func (l *Loader) LoadMisses(done partition.LoadCompletion) {
 	l.budget.submitLoad(started)
 }
 
-// ApplyBatch must receive every change of the partition's applied data. It retains batch.
+// ApplyBatch must receive every change of the partition's applied data.
 func (l *Loader) ApplyBatch(batch partition.Batch) {
 	if len(l.rows) == 0 && len(l.ranges) == 0 {
 		return

@@ -61,7 +61,7 @@ func (l *Loader) unpinRow(row *pinnedRow) {
 func (l *Loader) updateRows(mutation partition.Mutation) {
 	if mutation.Operation != partition.OperationDeleteRange {
 		if row := l.rows[string(mutation.Key)]; row != nil {
-			row.setValue(pinComplete, mutation.Value, mutation.Operation == partition.OperationPut)
+			row.setValue(pinComplete, bytes.Clone(mutation.Value), mutation.Operation == partition.OperationPut)
 		}
 		return
 	}
@@ -127,6 +127,7 @@ func (l *Loader) unpinRange(pinned *pinnedRange) {
 func (r *pinnedRange) recordMutation(mutation partition.Mutation) {
 	isRange := mutation.Operation == partition.OperationDeleteRange
 	if isRange && r.covered.Overlaps(mutation.GetRange()) || !isRange && r.covered.Contains(mutation.Key) {
+		mutation.Key, mutation.Value = bytes.Clone(mutation.Key), bytes.Clone(mutation.Value)
 		r.mutations = append(r.mutations, mutation)
 	}
 }

@@ -28,7 +28,7 @@ type Reader interface {
 // No method waits for the disk unless it says so.
 type Store interface {
 	GetCache(partition id.Partition) Cache
-	// Apply executes batch, which may be empty, and saves progress.
+	// Apply executes batch, which may be empty, and saves progress. It retains neither.
 	Apply(partition id.Partition, batch Batch, progress *wire.Progress)
 	// ReplaceRange replaces the content of keyRange with the puts in batch, which are in key order, and saves progress.
 	ReplaceRange(partition id.Partition, keyRange keys.Range, batch Batch, progress *wire.Progress)
@@ -95,7 +95,7 @@ type Primary interface {
 	// ProposeExpiry appends an entry that deletes the items with an expiry time up to expiryTime, which is positive. It
 	// may be called during a scan, and after a miss.
 	ProposeExpiry(expiryTime id.Time)
-	// Propose appends batch to the log and takes ownership of it. done, which may be nil, runs after the batch has
+	// Propose appends a copy of batch to the log. done, which may be nil, runs after the batch has
 	// committed and is applied. Completions of Propose run in log order.
 	Propose(batch Batch, done Completion)
 	// Confirm runs done after a quorum has confirmed this primary in a round that began after the call.

@@ -68,7 +68,7 @@ func (r *replica) compactLog(oldPosition, limitPosition id.Position) {
 	index := min(r.checkpoint.applied, r.getTruncationLimit(), max(min(r.getUnheldIndex(r.retain), l.findLastIndexBefore(oldPosition)), l.findLastIndexBefore(limitPosition)))
 	isTruncated := index > l.getBaseIndex()
 	if isTruncated {
-		r.host.cachedBytes -= l.evictThrough(index)
+		r.evictThrough(index)
 		l.advanceBase(l.makeBase(index))
 	}
 	if isTruncated || r.statePosition < oldPosition {

@@ -149,6 +149,7 @@ type Host struct {
 	serviceLoadCount int
 	serviceLoadDelay time.Duration
 	rangePool        loading.RangePool
+	entryPool        entryPool
 	loadBudget       *loading.Budget
 	// cachedBytes is the payload size of the entries in memory.
 	cachedBytes int

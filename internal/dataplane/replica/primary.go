@@ -221,7 +221,7 @@ func (p *Primary) evictEntries() {
 			}
 		}
 	}
-	h.cachedBytes -= r.log.evictThrough(through)
+	r.evictThrough(through)
 }
 
 func (p *Primary) handleApplied(entry *wire.Entry) {
@@ -294,7 +294,7 @@ func (p *Primary) stopServing() {
 	p.state = primaryStopped
 	p.replica.primary = nil
 	p.addUnappliedBytes(-p.unappliedBytes)
-	p.host.cachedBytes -= p.replica.log.evictThrough(p.replica.getApplied())
+	p.replica.evictThrough(p.replica.getApplied())
 	for _, completion := range p.completions {
 		completion.done(false)
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
@@ -247,7 +248,8 @@ func (r *replica) updateKeyRange() {
 	}
 }
 
-func (r *replica) appendEntry(entry *wire.Entry) {
+func (r *replica) appendEntry(source *wire.Entry) {
+	entry := r.host.entryPool.copyEntry(source)
 	if r.releasedQuarantine != nil {
 		r.releasedQuarantine = nil
 		r.writeState(false)
@@ -315,7 +317,7 @@ func (r *replica) applyCommitted() {
 	}
 	r.fetcher.maybeInstallChunk()
 	if r.primary == nil {
-		h.cachedBytes -= r.log.evictThrough(r.getApplied())
+		r.evictThrough(r.getApplied())
 	}
 	if r.copy != nil && !r.copy.isComplete && r.hasAllData() {
 		r.copy.isComplete = true
@@ -339,7 +341,7 @@ func (r *replica) applyEntry(entry *wire.Entry) {
 	case wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
 	}
 	if len(r.damage.ranges) > 0 {
-		r.applyToDamage(batch)
+		r.applyToDamage(slices.Clone(batch))
 	}
 	r.progress.AppliedIndex++
 	r.host.config.Store.Apply(r.partition, batch, r.getSavedProgress())

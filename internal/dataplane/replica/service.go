@@ -56,6 +56,9 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 	if p.loader.HasMisses() {
 		panic("partition " + p.replica.partition.String() + ": proposal after a read of a row that is not loaded")
 	}
+	if len(batch) > MaxCopiedPayloadBytes {
+		batch = slices.Clone(batch)
+	}
 	index := p.appendEntry(wire.EntryKind_ENTRY_KIND_WRITE, batch)
 	if done != nil {
 		p.completions = append(p.completions, indexedCompletion{index, done})

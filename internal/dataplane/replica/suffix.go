@@ -99,7 +99,7 @@ func (r *replica) saveSuffix(entries []*wire.Entry, resume func()) {
 		return
 	}
 	environment := r.host.environment
-	suffix := &wire.Suffix{Partition: uint64(r.partition), Entries: slices.Clone(entries)}
+	suffix := proto.CloneOf(&wire.Suffix{Partition: uint64(r.partition), Entries: entries})
 	var isSaved bool
 	environment.StartLoad(functionLoad{
 		class: partition.LoadBackground,

@@ -3,6 +3,7 @@ package nodeserver
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,6 +18,8 @@ type peerBatch struct {
 	byShard [maxShardCount][]*wire.PeerMessage
 	unused  []*wire.PeerMessage
 	peer    replica.Peer
+	// encoded holds the small payloads of the messages' entries.
+	encoded []byte
 	// byteCounts has the memory of each shard's messages.
 	byteCounts [maxShardCount]int
 	// deliver is the method deliverToShard.
@@ -25,8 +28,12 @@ type peerBatch struct {
 	referenceCount atomic.Int32
 }
 
-// messageOverheadBytes approximates the memory of a decoded message apart from its payload.
-const messageOverheadBytes = 256
+const (
+	// messageOverheadBytes approximates the memory of a decoded message apart from its payload.
+	messageOverheadBytes = 256
+	// maxEncodedBytes bounds peerBatch.encoded.
+	maxEncodedBytes = 64 << 10
+)
 
 var peerBatchPool sync.Pool
 
@@ -38,6 +45,7 @@ func acquirePeerBatch() *peerBatch {
 	}
 	b.referenceCount.Store(1)
 	clear(b.byteCounts[:])
+	b.encoded = b.encoded[:0]
 	return b
 }
 
@@ -48,6 +56,28 @@ func (b *peerBatch) takeMessage() *wire.PeerMessage {
 	message := b.unused[len(b.unused)-1]
 	b.unused = b.unused[:len(b.unused)-1]
 	return message
+}
+
+// decodeMessage allocates only the bytes that a shard retains.
+func (b *peerBatch) decodeMessage(message *wire.PeerMessage, encoded []byte) error {
+	start := len(b.encoded)
+	if start+len(encoded) > maxEncodedBytes {
+		return message.UnmarshalVT(encoded)
+	}
+	b.encoded = append(b.encoded, encoded...)
+	if err := message.UnmarshalVTUnsafe(b.encoded[start:]); err != nil {
+		return err
+	}
+	if message.Chunk != nil || message.Base != nil {
+		message.Reset()
+		return message.UnmarshalVT(encoded)
+	}
+	for _, entry := range message.Entries {
+		if len(entry.Payload) > replica.MaxCopiedPayloadBytes {
+			entry.Payload = slices.Clone(entry.Payload)
+		}
+	}
+	return nil
 }
 
 func (b *peerBatch) deliverToShard(runner *shardRunner) {
@@ -89,7 +119,7 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 			err = transport.ErrProtocol
 		case n.core.IsActive():
 			message := batch.takeMessage()
-			err = message.UnmarshalVT(frame.Payload)
+			err = batch.decodeMessage(message, frame.Payload)
 			index := n.findShard(message.Partition).index
 			batch.byShard[index] = append(batch.byShard[index], message)
 			batch.byteCounts[index] += len(frame.Payload) + messageOverheadBytes

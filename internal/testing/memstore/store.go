@@ -2,6 +2,7 @@ package memstore
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -33,7 +34,7 @@ func (s *Store) Clone() *Store {
 
 // Apply implements partition.Store.
 func (s *Store) Apply(partitionID id.Partition, batch partition.Batch, progress *wire.Progress) {
-	s.Rows.ApplyBatch(batch, nil)
+	s.Rows.ApplyBatch(slices.Clone(batch), nil)
 	encoded, err := progress.MarshalVT()
 	if err != nil {
 		panic(err)

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -334,6 +335,7 @@ func (d *nodeDatabase) observeWrite(partitionID id.Partition, batch partition.Ba
 
 func (s *shardStore) Apply(partitionID id.Partition, batch partition.Batch, progress *wire.Progress) {
 	s.Shard.Apply(partitionID, batch, progress)
+	batch = slices.Clone(batch)
 	s.database.recordCall(partitionID, progress, batch)
 	s.database.observeWrite(partitionID, batch, true)
 }
