@@ -18,6 +18,11 @@ func (a Admin) GetStatus(ctx context.Context, request *keelsonv1.GetStatusReques
 	return invokeMethod[keelsonv1.GetStatusResponse](ctx, a.client, destination{}, "GetStatus", request)
 }
 
+// GetTraffic calls AdminService.GetTraffic.
+func (a Admin) GetTraffic(ctx context.Context, request *keelsonv1.GetTrafficRequest) (*keelsonv1.GetTrafficResponse, error) {
+	return invokeMethod[keelsonv1.GetTrafficResponse](ctx, a.client, destination{}, "GetTraffic", request)
+}
+
 // GetPartitionMap calls AdminService.GetPartitionMap.
 func (a Admin) GetPartitionMap(ctx context.Context, request *keelsonv1.GetPartitionMapRequest) (*keelsonv1.GetPartitionMapResponse, error) {
 	return invokeMethod[keelsonv1.GetPartitionMapResponse](ctx, a.client, destination{}, "GetPartitionMap", request)

@@ -53,12 +53,19 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} does not complete operations."
           runbook: docs/operations.md#a-disk-is-full-stalled-or-corrupt
-      - alert: KeelsonStoreRetired
-        expr: keelson_retired_stores > 0
-        for: 1m
+      - alert: KeelsonProblem
+        # The range bridges a change of the manager leader. The severity is a label of the metric.
+        expr: max by (kind, severity, runbook) (max_over_time(keelson_problems{severity!="info"}[1m])) > 0
+        for: 2m
+        annotations:
+          summary: "`keelson status` describes a problem of the kind {{ $labels.kind }}."
+          runbook: "{{ $labels.runbook }}"
+      - alert: KeelsonDamageFound
+        # A repair takes seconds, but the disk may be failing.
+        expr: increase(keelson_damaged_files_total[1h]) + increase(keelson_scrub_divergences_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} found its data old or corrupt, and is being rebuilt."
+          summary: "{{ $labels.instance }} has found damaged data."
           runbook: docs/operations.md#a-disk-is-full-stalled-or-corrupt
       - alert: KeelsonOverload
         expr: rate(keelson_requests_shed_total[5m]) > 0

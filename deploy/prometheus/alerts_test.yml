@@ -49,7 +49,12 @@ tests:
       - {series: keelson_manager_is_leader, values: 1+0x70}
       - {series: keelson_disk_full, values: 1+0x70}
       - {series: keelson_disk_stalled, values: 1+0x70}
-      - {series: keelson_retired_stores, values: 1+0x70}
+      - {series: 'keelson_problems{kind="quarantine", severity="warning", instance="a"}', values: 1+0x68 stale}
+      - {series: 'keelson_problems{kind="quarantine", severity="warning", instance="b"}', values: _x69 1 1}
+      - {series: 'keelson_problems{kind="clock", severity="warning"}', values: 1+0x60 0+0x10}
+      - {series: 'keelson_problems{kind="upgrade", severity="info"}', values: 1+0x70}
+      - {series: keelson_damaged_files_total, values: 0+0x30 1+0x40}
+      - {series: keelson_scrub_divergences_total, values: 0+0x70}
       - {series: keelson_requests_shed_total, values: 0+1x70}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -57,7 +62,8 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelsonDiskFull"}', value: 1}
           - {labels: '{alertname="KeelsonDiskStalled"}', value: 1}
-          - {labels: '{alertname="KeelsonStoreRetired"}', value: 1}
+          - {labels: '{alertname="KeelsonProblem"}', value: 1}
+          - {labels: '{alertname="KeelsonDamageFound"}', value: 1}
           - {labels: '{alertname="KeelsonOverload"}', value: 1}
   - name: one failing sink beside a working one, late timers and parked workflows
     interval: 1m

@@ -27,6 +27,7 @@ const (
 var purePackages = []string{
 	"base/fifo", "base/id", "base/invariants", "base/keys", "base/quorum",
 	"cluster/clustertime", "cluster/highwater", "cluster/liveness", "cluster/retry", "cluster/routing", "cluster/routing/relay",
+	"cluster/problem", "cluster/traffic",
 	"dataplane/activation", "dataplane/kv", "dataplane/loading", "dataplane/partition", "dataplane/replica", "dataplane/shard",
 	"manager/consensus", "manager/manager", "manager/managercore", "manager/placement",
 	"node/agent", "node/nodecore", "node/quarantinedstore", "storage/run",

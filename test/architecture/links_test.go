@@ -7,13 +7,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 )
 
 var (
 	codeBlockPattern    = regexp.MustCompile("(?s)```.*?```")
 	markdownLinkPattern = regexp.MustCompile(`\]\(([^):\s]+)\)`)
-	runbookLinkPattern  = regexp.MustCompile(`runbook: (\S+)`)
+	runbookLinkPattern  = regexp.MustCompile(`runbook: ([^"\s]+)`)
 	headingPattern      = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuationPattern  = regexp.MustCompile(`[^\w -]`)
 )
@@ -60,4 +61,13 @@ func TestManualLinksResolve(t *testing.T) {
 		}
 	}
 	checkLinks(t, "../../deploy/prometheus/alerts.yml", "../..", runbookLinkPattern)
+}
+
+func TestEachKindOfProblemHasRunbook(t *testing.T) {
+	for _, kind := range problem.ListKinds() {
+		runbook := kind.MakeProblem("").Runbook
+		if name, anchor, _ := strings.Cut(runbook, "#"); !hasAnchor(readProse(t, filepath.Join("../..", name)), anchor) {
+			t.Errorf("the runbook %s of %q does not exist", runbook, kind)
+		}
+	}
 }

@@ -21,6 +21,7 @@ func TestCommands(t *testing.T) {
 	t.Run("workflows", cluster.checkWorkflows)
 	t.Run("curl", cluster.checkCurl)
 	t.Run("alert metrics", cluster.checkAlertMetrics)
+	t.Run("top", cluster.checkTop)
 	t.Run("tables", cluster.checkTables)
 	t.Run("partitions", cluster.checkPartitions)
 	t.Run("membership", cluster.checkMembership)
@@ -141,6 +142,14 @@ func (c *devCluster) checkAlertMetrics(t *testing.T) {
 			t.Errorf("no process exports the metric %s", name)
 		}
 	}
+}
+
+func (c *devCluster) checkTop(t *testing.T) {
+	lines := strings.Repeat(`{"partition_key":"hot-shipment","value":""}`+"\n"+`{"partition_key":"other","value":""}`+"\n", 200)
+	testutil.WaitUntil(t, waitTimeout, "top names the hot key", func() bool {
+		c.runWithInput(t, lines, "import").requireSuccess(t)
+		return strings.Contains(c.getOutput(t, "top"), "hot-shipment")
+	})
 }
 
 func (c *devCluster) checkTables(t *testing.T) {

@@ -62,6 +62,8 @@ func (l *Leader) dispatchInvocation(call *adminCall, invocation *wire.Invocation
 	switch invocation.Method {
 	case "GetStatus":
 		call.respondWithResult(l.GetStatus(l.now))
+	case "GetTraffic":
+		invokeHandler(call, body, l.handleGetTraffic)
 	case "GetPartitionMap":
 		invokeHandler(call, body, l.handleGetPartitionMap)
 	case "ListOperations":

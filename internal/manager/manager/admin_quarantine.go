@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -80,6 +81,7 @@ func (l *Leader) listStoreEntries(n *node, store *quarantinedStore) (entries []q
 		entry := l.makeQuarantineEntry(n, kindStore, name, replica)
 		entry.store = id.Store(store.StoreId)
 		entry.Reason = cmp.Or(l.explainQuarantinedReplica(replica), storeReason)
+		entry.SizeBytes = store.SizeBytes
 		entries = append(entries, entry)
 	}
 	if store.Incomplete || len(entries) == 0 {
@@ -236,8 +238,8 @@ func (l *Leader) requestDeletion(entry quarantineEntry) {
 	}
 }
 
-// summarizeQuarantine adds the count of quarantined data and its warnings to status.
-func (l *Leader) summarizeQuarantine(status *keelsonv1.GetStatusResponse) {
+// summarizeQuarantine adds the count of quarantined data to status, and its problems.
+func (l *Leader) summarizeQuarantine(problems *problem.List, status *keelsonv1.GetStatusResponse) {
 	var holders, blockers []string
 	for _, n := range l.nodes {
 		if n.countQuarantined() == 0 {
@@ -251,14 +253,11 @@ func (l *Leader) summarizeQuarantine(status *keelsonv1.GetStatusResponse) {
 			}
 		}
 	}
-	slices.Sort(holders)
-	slices.Sort(blockers)
 	if len(holders) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("Nodes with quarantined data: %d, including %q. `keelson quarantine list` describes it.",
-			len(holders), holders[:min(len(holders), maxNamedNodeCount)]))
+		problems.Addf(problem.Quarantine, "Nodes with quarantined data: %s. `keelson quarantine list` describes it.", formatSample(holders))
 	}
 	if len(blockers) > 0 {
-		status.Warnings = append(status.Warnings, fmt.Sprintf("Quarantined replicas that block a repair: %d, including %q. "+
-			"Add a node, or run `keelson quarantine delete`.", len(blockers), blockers[:min(len(blockers), maxNamedNodeCount)]))
+		problems.Addf(problem.Quarantine, "Quarantined replicas that block a repair: %s. Add a node, or run `keelson quarantine delete`.",
+			formatSample(blockers))
 	}
 }

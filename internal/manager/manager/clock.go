@@ -1,12 +1,11 @@
 package manager
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -135,8 +134,8 @@ func (l *Leader) handleAcceptTime(call *adminCall, _ *keelsonv1.AcceptTimeReques
 	call.respondWithResult(&keelsonv1.AcceptTimeResponse{StepSeconds: convertTime(step).Seconds()})
 }
 
-// describeClocks adds the cluster's time and the warnings about wall clocks to status.
-func (l *Leader) describeClocks(status *keelsonv1.GetStatusResponse) {
+// describeClocks adds the cluster's time to status, and the problems of wall clocks.
+func (l *Leader) describeClocks(problems *problem.List, status *keelsonv1.GetStatusResponse) {
 	reading := l.clock.EncodeReading(l.now)
 	status.ClusterTime = reading.GetTime()
 	status.UnsettledClockStepSeconds = convertTime(id.Time(reading.GetUnsettledStep())).Seconds()
@@ -150,9 +149,9 @@ func (l *Leader) describeClocks(status *keelsonv1.GetStatusResponse) {
 		if reading.GetPresentTime() != 0 {
 			users = "the timers from before the outage"
 		}
-		status.Warnings = append(status.Warnings, fmt.Sprintf("Most nodes' clocks are %v %s the cluster's time, which %s use. It steps to them in %v. "+
+		problems.Addf(problem.Clock, "Most nodes' clocks are %v %s the cluster's time, which %s use. It steps to them in %v. "+
 			"If they are wrong, correct them first. If they are right, `keelson cluster accept-time` ends the wait.",
-			step.Abs().Round(time.Second), direction, users, max(l.clock.GetAcceptTime()-l.now, 0).Round(time.Second)))
+			step.Abs().Round(time.Second), direction, users, max(l.clock.GetAcceptTime()-l.now, 0).Round(time.Second))
 		return
 	}
 	var names []string
@@ -162,8 +161,7 @@ func (l *Leader) describeClocks(status *keelsonv1.GetStatusResponse) {
 		}
 	}
 	if len(names) > 0 {
-		slices.Sort(names)
-		status.Warnings = append(status.Warnings, fmt.Sprintf("Nodes with a clock that differs from the cluster's time by more than %v: %d, including %q.",
-			clustertime.StepThreshold, len(names), names[:min(len(names), maxNamedNodeCount)]))
+		problems.Addf(problem.Clock, "Nodes with a clock that differs from the cluster's time by more than %v: %s.",
+			clustertime.StepThreshold, formatSample(names))
 	}
 }

@@ -96,7 +96,7 @@ func (l *Leader) updateNode(n *node, heartbeat *wire.Heartbeat) {
 	n.syncDuration = time.Duration(heartbeat.SyncDuration)
 	n.isFull = heartbeat.DiskFull
 	n.usedBytes = heartbeat.UsedBytes
-	n.warnings = heartbeat.Warnings
+	n.warnings, n.warningKinds, n.traffic = heartbeat.Warnings, heartbeat.WarningKinds, heartbeat.Traffic
 	n.quarantine.files = heartbeat.Quarantined
 	n.quarantine.hasSuffixes = heartbeat.HasSuffixes
 	n.awaitsDownVoters = heartbeat.AwaitsDownVoters

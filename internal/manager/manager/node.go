@@ -41,7 +41,8 @@ type node struct {
 	hasHeartbeat                            bool
 	isActive, isStopping, isStalled, isFull bool
 	usedBytes                               uint64
-	warnings                                []string
+	warnings, warningKinds                  []string
+	traffic                                 *wire.TrafficReport
 	softwareVersion                         string
 	maxClusterVersion                       id.ClusterVersion
 	heartbeatTime, stoppingSince            time.Duration

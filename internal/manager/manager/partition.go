@@ -22,10 +22,11 @@ type partitionState struct {
 	// task is nil while the partition needs nothing.
 	task *task
 	// countedPrimary is the node whose PrimaryCount includes this partition: its primary, or the intended one.
-	countedPrimary *node
-	health         health
-	redundancy     redundancy
-	isDirty        bool
+	countedPrimary  *node
+	health          health
+	redundancy      redundancy
+	isDirty         bool
+	isRackDependent bool
 	// These are true while the partition is in attemptWindow.waiting and in stallLimiter.waiting.
 	isWaiting, isStallWaiting bool
 	// repairPriority is the partition's list in the repairQueue, or 0.
@@ -310,21 +311,25 @@ func (l *Leader) updateHealth(p *partitionState) {
 		l.failoverTime = l.now
 	}
 	p.setHealth(next)
+	isRackDependent := l.dependsOnOneRack(p)
+	adjustCount(&p.table.rackDependentCount, p.isRackDependent, isRackDependent)
+	p.isRackDependent = isRackDependent
 	p.setCountedPrimary(l.nodesByID[intended])
 }
 
-func (p *partitionState) setHealth(next health) {
-	adjust := func(count *int, before, after bool) {
-		if before && !after {
-			*count--
-		} else if after && !before {
-			*count++
-		}
+func adjustCount(count *int, before, after bool) {
+	if before && !after {
+		*count--
+	} else if after && !before {
+		*count++
 	}
-	adjust(&p.table.unavailableCount, p.health.isUnavailable(), next.isUnavailable())
-	adjust(&p.table.underReplicatedCount, p.health.isUnderReplicated, next.isUnderReplicated)
-	adjust(&p.table.resizingCount, p.health.isResizing, next.isResizing)
-	adjust(&p.table.updatingCount, p.health.isUpdating, next.isUpdating)
+}
+
+func (p *partitionState) setHealth(next health) {
+	adjustCount(&p.table.unavailableCount, p.health.isUnavailable(), next.isUnavailable())
+	adjustCount(&p.table.underReplicatedCount, p.health.isUnderReplicated, next.isUnderReplicated)
+	adjustCount(&p.table.resizingCount, p.health.isResizing, next.isResizing)
+	adjustCount(&p.table.updatingCount, p.health.isUpdating, next.isUpdating)
 	p.health = next
 }
 

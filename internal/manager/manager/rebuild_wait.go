@@ -298,16 +298,6 @@ func (l *Leader) listAwaitedNames() []string {
 	return names
 }
 
-// describeRebuildWait replaces the warnings, because the others follow from records that are not recovered yet.
-func (l *Leader) describeRebuildWait(status *keelsonv1.GetStatusResponse) {
-	if !l.isRebuildWaiting() || status.RebuildRequired {
-		return
-	}
-	status.RebuildWaiting = true
-	status.RebuildAwaitedNodes = l.listAwaitedNames()
-	status.Warnings = l.listRebuildBlockers(&keelsonv1.ContinueRebuildRequest{})
-}
-
 func formatNames(names []string) string {
 	if len(names) <= maxFormattedNameCount {
 		return strings.Join(names, ", ")

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -13,10 +14,6 @@ import (
 const (
 	defaultOperationLimit = 100
 	maxOperationLimit     = 10_000
-	// maxNamedNodeCount bounds the nodes that one warning names.
-	maxNamedNodeCount = 5
-	// maxNodeWarningCount bounds the warnings that the status takes from heartbeats.
-	maxNodeWarningCount = 10
 )
 
 // GetStatus returns the cluster's status, or nil before the Leader's first command is applied.
@@ -48,13 +45,21 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 		status.PartitionCount += t.info.PartitionCount
 		status.PartitionsWithoutPrimary += uint32(t.unavailableCount)
 		status.PartitionsUnderReplicated += uint32(t.underReplicatedCount)
+		status.PartitionsOnTooFewRacks += uint32(t.rackDependentCount)
 	}
 	l.summarizeOperations(status)
-	status.Warnings = append(l.listWarnings(status), l.listStoreListWarnings()...)
-	l.describeRebuildWait(status)
-	l.summarizeQuarantine(status)
-	l.describeClocks(status)
-	return status
+	var problems problem.List
+	// While a rebuild waits, most problems would follow from records that are not recovered yet.
+	if status.RebuildWaiting = l.isRebuildWaiting() && !status.RebuildRequired; status.RebuildWaiting {
+		status.RebuildAwaitedNodes = l.listAwaitedNames()
+		problems.Add(problem.ManagerState, l.listRebuildBlockers(&keelsonv1.ContinueRebuildRequest{})...)
+	} else {
+		l.addClusterProblems(&problems, status)
+		l.addNodeProblems(&problems)
+	}
+	l.summarizeQuarantine(&problems, status)
+	l.describeClocks(&problems, status)
+	return problems.AppendTo(status)
 }
 
 // summarizeOperations assumes that the queued copies resemble the active ones and run as many at a time.
@@ -80,57 +85,6 @@ func (l *Leader) summarizeOperations(status *keelsonv1.GetStatusResponse) {
 		secondsPerRound = float64(status.CopyTotalBytes) / bytesPerSecond
 	}
 	status.CopySecondsLeft += secondsPerRound * float64(status.CopiesQueued) / float64(status.CopiesActive)
-}
-
-func (l *Leader) listWarnings(status *keelsonv1.GetStatusResponse) []string {
-	warnings := slices.Concat(l.listUpgradeWarnings(), l.listDropWarnings())
-	if l.isOutdated {
-		warnings = append(warnings, "The manager's state is older than the replicas', so it reconfigures nothing. "+
-			"Stop all manager members, start them with empty data directories, and run `keelson manager rebuild`.")
-	} else if status.RebuildRequired {
-		warnings = append(warnings, fmt.Sprintf("A node has seen manager generation %x, which is above this manager's %s. "+
-			"Stop any other manager of this cluster, then run `keelson manager rebuild`.", uint64(l.highestGeneration), status.Generation))
-	}
-	if l.isRebuildStarting() || status.PartitionsRebuilding > 0 {
-		warnings = append(warnings, fmt.Sprintf("A manager rebuild is in progress; the configuration of %d known partitions is not recovered yet.",
-			status.PartitionsRebuilding))
-	} else if !l.isBootstrapped && l.options.BootstrapPartitionCount > 0 {
-		warnings = append(warnings, fmt.Sprintf("The default table is created once %d nodes are up; %d are.",
-			max(l.options.BootstrapNodeCount, l.options.BootstrapReplicaCount), l.countEligibleNodes()))
-	}
-	if l.areStallsWidespread() {
-		warnings = append(warnings, fmt.Sprintf("Primaries have stalled on many nodes, so the cluster or its network is probably overloaded. "+
-			"At most %d are replaced at a time.", maxWidespreadStallCount))
-	}
-	warnAboutNodes := func(problem string, matches func(*node) bool) {
-		var names []string
-		for _, n := range l.nodes {
-			if n.isRegistered() && !n.record.Down && matches(n) {
-				names = append(names, n.getName())
-			}
-		}
-		slices.Sort(names)
-		if len(names) > 0 {
-			warnings = append(warnings, fmt.Sprintf("Nodes with %s: %d, including %q.", problem, len(names), names[:min(len(names), maxNamedNodeCount)]))
-		}
-	}
-	warnAboutNodes("a full disk", func(n *node) bool { return n.isFull })
-	warnAboutNodes("a full disk and a quarantined store, which may take the space that their repair needs",
-		func(n *node) bool { return n.isFull && len(n.quarantinedStores) > 0 })
-	warnAboutNodes("a stalled disk", func(n *node) bool { return n.isStalled })
-	warnAboutNodes("a disk that is much slower than those of their peers", func(n *node) bool { return n.isSlow })
-	limit := len(warnings) + maxNodeWarningCount
-	for _, n := range l.nodes {
-		if n.condition.isReachable {
-			for _, warning := range n.warnings[:min(len(n.warnings), limit-len(warnings))] {
-				warnings = append(warnings, n.getName()+": "+warning)
-			}
-		}
-	}
-	if status.CopiesQueued > 0 && status.CopiesActive == 0 {
-		warnings = append(warnings, fmt.Sprintf("%d partitions need a copy, and none is in progress. They may lack a quorum or a node to copy to.", status.CopiesQueued))
-	}
-	return warnings
 }
 
 func (l *Leader) handleGetPartitionMap(call *adminCall, request *keelsonv1.GetPartitionMapRequest) {

@@ -29,6 +29,7 @@ type table struct {
 	underReplicatedCount int
 	resizingCount        int
 	updatingCount        int
+	rackDependentCount   int
 	// loadedCount is the number of records that a new Leader has copied from State.
 	loadedCount int
 	// All partitions before placementIndex are placed.

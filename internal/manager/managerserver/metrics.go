@@ -5,9 +5,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/manager/managercore"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
+
+var problemsDescription = prometheus.NewDesc("keelson_problems", "Problems that the status lists.", []string{"kind", "severity", "runbook"}, nil)
 
 // statusCollector exports the cluster's status on the leader, and keelson_manager_is_leader on every member.
 type statusCollector struct{ server *server }
@@ -40,6 +43,15 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		prometheus.CounterValue, float64(status.ReconfigurationsTotal))
 	emitMetric("keelson_node_failures_total", "Verdicts that a node is down in this manager generation.",
 		prometheus.CounterValue, float64(status.NodeFailuresTotal))
+	emitGauge("keelson_partitions_on_too_few_racks", "Partitions that would lose their quorum with one rack.", status.PartitionsOnTooFewRacks)
+	counts := map[string]float64{}
+	for _, listed := range status.Problems {
+		counts[listed.Kind]++
+	}
+	for _, kind := range problem.ListKinds() {
+		labels := kind.MakeProblem("")
+		metrics <- prometheus.MustNewConstMetric(problemsDescription, prometheus.GaugeValue, counts[labels.Kind], labels.Kind, labels.Severity, labels.Runbook)
+	}
 }
 
 func getStatus(now time.Duration, member *managercore.Member) *keelsonv1.GetStatusResponse {

@@ -14,6 +14,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
 	"github.com/dilworth-freight/keelson/internal/cluster/highwater"
 	"github.com/dilworth-freight/keelson/internal/cluster/liveness"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/cluster/routing"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -54,8 +55,10 @@ type Health struct {
 	UsedBytes       uint64
 	// SyncDuration is as in wire.Heartbeat.
 	SyncDuration time.Duration
-	// Warnings are shown in the cluster's status. They are not modified later.
-	Warnings []string
+	// Problems are shown in the cluster's status.
+	Problems problem.List
+	// Traffic is not modified later. It may be nil.
+	Traffic *wire.TrafficReport
 	// Quarantined lists the files that the store has set aside.
 	Quarantined []*wire.QuarantinedData
 	// HasSuffixes is true if the directory may hold saved suffixes.

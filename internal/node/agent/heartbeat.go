@@ -172,7 +172,11 @@ func (a *Agent) sendHeartbeat() {
 		MaxClusterVersion: uint32(id.NewestClusterVersion), StoreListVersion: a.storeList.saved,
 		RecoveredPosition: uint64(a.identity.RecoveredPosition), DurablePosition: uint64(health.DurablePosition),
 		Active: a.IsActive(), Stopping: a.heartbeat.stopping,
-		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Warnings: health.Warnings,
+		DiskStalled: health.Stalled, DiskFull: health.Full, UsedBytes: health.UsedBytes, Traffic: health.Traffic,
+	}
+	for _, reported := range health.Problems {
+		heartbeat.Warnings = append(heartbeat.Warnings, reported.Message)
+		heartbeat.WarningKinds = append(heartbeat.WarningKinds, reported.Kind)
 	}
 	heartbeat.ManagerContactDuration = int64(a.managers.getContactDuration(a.now))
 	heartbeat.CleanStop = a.cleanStop.message

@@ -2,10 +2,10 @@ package nodecore
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/node/agent"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -26,9 +26,14 @@ func (h agentHost) SetNodeAddress(node id.Node, address string) {
 }
 
 func (h agentHost) GetHealth() agent.Health {
+	problems := h.driver.ListProblems()
+	h.addDamageProblems(&problems)
+	if h.rollbackGuard.isEnabled.Load() && h.GetClusterVersion() == id.ClusterVersion1 {
+		problems.Add(problem.Quarantine, rollbackGuardWarning)
+	}
 	return agent.Health{
 		DurablePosition: h.log.GetDurable(), Stalled: h.IsDiskStalled(), Full: h.IsDiskFull(), UsedBytes: h.space.usedBytes.Load(),
-		Warnings:    slices.Concat(h.listDamageWarnings(), h.listRollbackWarnings(), h.driver.ListWarnings()),
+		Problems: problems, Traffic: h.driver.GetTraffic(),
 		Quarantined: h.listQuarantinedFiles(), HasSuffixes: h.hasSuffixes.Load(),
 		SyncDuration: h.commit.getSustainedSyncDuration(h.driver.GetTime()),
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -121,20 +122,18 @@ func formatPartitionName(report replica.DamageReport) string {
 	return fmt.Sprintf("%s/%d", report.TableName, report.Partition.GetIndex())
 }
 
-// listDamageWarnings returns sentences for the cluster's status.
-func (n *Node) listDamageWarnings() []string {
-	warnings := n.damage.listWarnings()
+func (n *Node) addDamageProblems(problems *problem.List) {
+	n.damage.addProblems(problems)
 	if _, exists := n.database.MeasureQuarantine(); exists && n.IsDiskFull() {
-		warnings = append(warnings, "The disk is full, so quarantined files block the repair. `keelson quarantine delete` frees their space.")
+		problems.Add(problem.Quarantine, "The disk is full, so quarantined files block the repair. `keelson quarantine delete` frees their space.")
 	}
-	return warnings
 }
 
-func (t *damageTracker) listWarnings() (warnings []string) {
+func (t *damageTracker) addProblems(problems *problem.List) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.reports) == 0 {
-		return nil
+		return
 	}
 	var damaged, lost []string
 	for _, partitionID := range slices.Sorted(maps.Keys(t.reports)) {
@@ -145,13 +144,12 @@ func (t *damageTracker) listWarnings() (warnings []string) {
 		}
 	}
 	if len(damaged) > 0 {
-		warnings = append(warnings, fmt.Sprintf("Stored data is damaged and is being fetched from other replicas, in %s.", formatPartitionNames(damaged)))
+		problems.Addf(problem.Damage, "Stored data is damaged and is being fetched from other replicas, in %s.", formatPartitionNames(damaged))
 	}
 	if len(lost) > 0 {
-		warnings = append(warnings, fmt.Sprintf(
-			"Key ranges are damaged on every replica of %s; calls for them fail until `keelson partition discard-lost` gives them up.", formatPartitionNames(lost)))
+		problems.Addf(problem.LostRange,
+			"Key ranges are damaged on every replica of %s; calls for them fail until `keelson partition discard-lost` gives them up.", formatPartitionNames(lost))
 	}
-	return warnings
 }
 
 func formatPartitionNames(names []string) string {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/storage/datadir"
@@ -68,8 +69,9 @@ type Driver interface {
 	SendToNode(node id.Node, message *wire.ControlMessage)
 	SendToManager(address string, message *wire.ControlMessage)
 	SetNodeAddress(node id.Node, address string)
-	// ListWarnings returns the driver's part of agent.Health.Warnings.
-	ListWarnings() []string
+	// ListProblems and GetTraffic return the driver's part of agent.Health.
+	ListProblems() problem.List
+	GetTraffic() *wire.TrafficReport
 
 	// HandleActivation is called on QueueControl before the node becomes active.
 	HandleActivation()

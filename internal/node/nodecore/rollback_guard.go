@@ -69,10 +69,3 @@ func (n *Node) updateRollbackGuard() {
 	}
 	g.isEnabled.Store(isNeeded)
 }
-
-func (n *Node) listRollbackWarnings() []string {
-	if n.rollbackGuard.isEnabled.Load() && n.GetClusterVersion() == id.ClusterVersion1 {
-		return []string{rollbackGuardWarning}
-	}
-	return nil
-}

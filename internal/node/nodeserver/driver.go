@@ -1,7 +1,6 @@
 package nodeserver
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -66,10 +65,6 @@ func (d coreDriver) SendToManager(address string, message *wire.ControlMessage) 
 }
 
 func (d coreDriver) SetNodeAddress(node id.Node, address string) { d.control.SetAddress(node, address) }
-
-func (d coreDriver) ListWarnings() []string {
-	return slices.Concat(d.hub.ListStuckHandlers(), d.config.Security.ListWarnings(), d.backups.ListWarnings())
-}
 
 // HandleActivation does nothing, because the server asks the core whether it is active.
 func (d coreDriver) HandleActivation() {}

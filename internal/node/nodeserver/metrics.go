@@ -1,22 +1,25 @@
 package nodeserver
 
 import (
+	"sync"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/dilworth-freight/keelson/internal/cluster/traffic"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/storage/runengine"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
-// latencySampleInterval is the mean number of requests per latency sample.
-const latencySampleInterval = 16
-
 type metrics struct {
-	get, scan, write, call, send prometheus.Observer
-	syncDuration                 prometheus.Observer
-	shedRequests                 prometheus.Counter
+	latencies    [len(traffic.Operations)]prometheus.Observer
+	samplerMutex sync.Mutex
+	sampler      traffic.Sampler
+	syncDuration prometheus.Observer
+	shedRequests prometheus.Counter
 }
 
 func newMetrics(n *node) *metrics {
@@ -64,9 +67,12 @@ func newMetrics(n *node) *metrics {
 		func() float64 { return float64(n.loop.pacedCycleCount.Load()) })
 	addCounter("keelson_blocked_cycles_total", "Cycles of the event loop that blocked, so that another thread took over.",
 		func() float64 { return float64(n.loop.blockedCycleCount.Load()) })
+	var latencies [len(traffic.Operations)]prometheus.Observer
+	for index, name := range traffic.Operations {
+		latencies[index] = latency.WithLabelValues(name)
+	}
 	return &metrics{
-		get: latency.WithLabelValues("get"), scan: latency.WithLabelValues("scan"), write: latency.WithLabelValues("write"),
-		call: latency.WithLabelValues("call"), send: latency.WithLabelValues("send"),
+		latencies:    latencies,
 		syncDuration: factory.NewHistogram(prometheus.HistogramOpts{Name: "keelson_wal_sync_duration_seconds", Help: "Duration of a group commit.", Buckets: buckets}),
 		shedRequests: factory.NewCounter(prometheus.CounterOpts{Name: "keelson_requests_shed_total", Help: "Requests refused because of overload."}),
 	}
@@ -122,20 +128,12 @@ func sumStatistic[T int | uint64](n *node, getValue func(replica.Statistics) T) 
 	}
 }
 
-// findLatencyHistogram returns nil for a request whose latency is not measured.
-func (m *metrics) findLatencyHistogram(request *wire.Request) prometheus.Observer {
-	switch {
-	case request.Get != nil:
-		return m.get
-	case request.Scan != nil:
-		return m.scan
-	case request.Write != nil:
-		return m.write
-	case request.Call != nil:
-		return m.call
-	case request.Send != nil:
-		return m.send
-	default:
-		return nil
+// recordSample ignores the requests that are not in traffic.Operations.
+func (m *metrics) recordSample(request *wire.Request, latency time.Duration) {
+	if operation := traffic.FindOperation(request); operation >= 0 {
+		m.latencies[operation].Observe(latency.Seconds())
+		m.samplerMutex.Lock()
+		defer m.samplerMutex.Unlock()
+		m.sampler.AddSample(request, latency)
 	}
 }

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/traffic"
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
@@ -43,8 +43,6 @@ type clientRequest struct {
 	conn    *transport.Conn
 	runner  *shardRunner
 	request *wire.Request
-	// latency is set if the request is a sample.
-	latency prometheus.Observer
 	id      uint64
 	// respond is the method sendResponse.
 	respond     partition.Responder
@@ -76,7 +74,6 @@ func acquireRequest() *clientRequest {
 func (r *clientRequest) releaseToPool() {
 	r.conn = nil
 	r.request = nil
-	r.latency = nil
 	requestPool.Put(r)
 }
 
@@ -145,10 +142,6 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 // executeOnShard runs under the lock of the request's shard.
 func (r *clientRequest) executeOnShard() {
 	runner := r.runner
-	// A counter would sample only one operation type of a client that alternates between two.
-	if rand.N(latencySampleInterval) == 0 {
-		r.latency = r.runner.node.metrics.findLatencyHistogram(r.request)
-	}
 	if err := r.authorizeCaller(); err != nil {
 		r.sendResponse(kv.MakeError(wire.Code_CODE_PERMISSION_DENIED, err.Error()))
 	} else if r.request.Write != nil && r.wouldMissDeadline() {
@@ -198,8 +191,9 @@ func (r *clientRequest) sendResponse(response *wire.Response) {
 	if response.Code == wire.Code_CODE_OVERLOADED {
 		n.metrics.shedRequests.Inc()
 	}
-	if r.latency != nil {
-		r.latency.Observe((n.getMonotonicTime() - r.arrivalTime).Seconds())
+	// A counter would sample only one operation type of a client that alternates between two.
+	if rand.N(traffic.SampleInterval) == 0 && response.Code != wire.Code_CODE_NOT_PRIMARY {
+		n.metrics.recordSample(r.request, n.getMonotonicTime()-r.arrivalTime)
 	}
 	r.recordLatency()
 	r.chargeResponse(response)

@@ -58,7 +58,8 @@ type DB struct {
 	signalCommit func()
 	workers      workerSet
 	// shardBudget is the memory of each shard, in bytes.
-	shardBudget atomic.Int64
+	shardBudget     atomic.Int64
+	isShortOfMemory atomic.Bool
 	// chunkBytes is the size of the chunks that the engine does not have yet.
 	chunkBytes atomic.Int64
 
@@ -173,6 +174,7 @@ func (db *DB) RebalanceMemory() (diskBytes uint64) {
 			"engine_bytes", usage.MemoryBytes, "store_bytes", db.options.MemoryBytes)
 	}
 	db.totalBudget = budget
+	db.isShortOfMemory.Store(budget == minBudget)
 	db.shardBudget.Store(db.totalBudget / int64(max(len(db.shards), 1)))
 	return usage.DiskBytes
 }
@@ -185,3 +187,6 @@ func (db *DB) failOnError(operation string, err error) {
 		panic(err)
 	}
 }
+
+// IsShortOfMemory reports whether the engine leaves the shards only their minimum. It does not block.
+func (db *DB) IsShortOfMemory() bool { return db.isShortOfMemory.Load() }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
 	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
 	"github.com/dilworth-freight/keelson/internal/node/nodecore"
@@ -16,12 +17,13 @@ type nodeDriver struct{ *node }
 // taskQueue holds the tasks of one nodecore.Queue. The first one is running.
 type taskQueue []func() error
 
-func (d nodeDriver) GetWallTime() id.Time    { return d.getWallTime() }
-func (d nodeDriver) GetTime() time.Duration  { return d.process.getTime() }
-func (d nodeDriver) StopNode(cause error)    { d.stopOnError(cause) }
-func (d nodeDriver) FailProcess(cause error) { d.stopOnError(cause) }
-func (d nodeDriver) RequestSync()            { d.requestSync() }
-func (d nodeDriver) ListWarnings() []string  { return nil }
+func (d nodeDriver) GetWallTime() id.Time            { return d.getWallTime() }
+func (d nodeDriver) GetTime() time.Duration          { return d.process.getTime() }
+func (d nodeDriver) StopNode(cause error)            { d.stopOnError(cause) }
+func (d nodeDriver) FailProcess(cause error)         { d.stopOnError(cause) }
+func (d nodeDriver) RequestSync()                    { d.requestSync() }
+func (d nodeDriver) ListProblems() problem.List      { return nil }
+func (d nodeDriver) GetTraffic() *wire.TrafficReport { return nil }
 
 // AreReadsStalled returns false, because a simulated disk stalls its syncs together with its reads.
 func (d nodeDriver) AreReadsStalled(time.Duration) bool { return false }

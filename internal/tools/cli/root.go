@@ -109,7 +109,7 @@ func newRootCommand() *cobra.Command {
 		newWorkflowCommand(connection))
 	addGroup(root, "Servers and membership", newDevCommand(connection), newNodeCommand(connection), newManagerCommand(connection),
 		newExampleWorkerCommand(connection))
-	addGroup(root, "Administration", newStatusCommand(connection), newTableCommand(connection), newPartitionCommand(connection),
+	addGroup(root, "Administration", newStatusCommand(connection), newTopCommand(connection), newTableCommand(connection), newPartitionCommand(connection),
 		newBackupCommand(connection), newQuarantineCommand(connection), newSuffixCommand(connection), newClusterCommand(connection), newCertCommand(connection))
 	addGroup(root, "Measurement", loadgen.NewCommand(), verify.NewCommand(func() verify.Connection {
 		return verify.Connection{NewClient: connection.newClient, Table: connection.table, JSON: connection.json, Worker: connection.makeWorkerConfig()}

@@ -60,7 +60,10 @@ func (s *commandSession) checkFullyReplicated() (waitState, error) {
 
 func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.ListOperationsResponse) [][]any {
 	var warnings [][]any
-	for _, warning := range status.Warnings {
+	for index, warning := range status.Warnings {
+		if index < len(status.Problems) {
+			warning += " See " + status.Problems[index].Runbook
+		}
 		warnings = append(warnings, []any{"Warning", warning})
 	}
 	if status.Generation == "" {
@@ -68,6 +71,7 @@ func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.Lis
 	}
 	rows := [][]any{
 		{"Cluster", fmt.Sprintf("%s, manager generation %s", status.ClusterId, status.Generation)},
+		{"Manager", formatManagers(status.Managers)},
 		{"Nodes", fmt.Sprintf("%d, %d down, %d draining", status.NodeCount, status.NodesDown, status.NodesDraining)},
 		{"Tables", status.TableCount},
 		{"Partitions", fmt.Sprintf("%d, %d without a primary, %d under-replicated",
@@ -102,4 +106,20 @@ func formatReconfiguration(change *keelsonv1.Reconfiguration) string {
 func formatCopy(replicaCopy *keelsonv1.Copy) string {
 	return fmt.Sprintf("%s to %s: %s", replicaCopy.Reason, replicaCopy.Node,
 		formatCopyProgress(replicaCopy.CopiedBytes, replicaCopy.TotalBytes, replicaCopy.SecondsLeft))
+}
+
+func formatManagers(members []*keelsonv1.ManagerInfo) string {
+	leader, unreachableCount := "", 0
+	for _, member := range members {
+		if member.Leader {
+			leader = member.Address
+		}
+		if !member.Reachable {
+			unreachableCount++
+		}
+	}
+	if leader == "" {
+		return "see `keelson manager list`" // The leader runs an earlier release.
+	}
+	return fmt.Sprintf("%d members, %d unreachable, leader %s", len(members), unreachableCount, leader)
 }

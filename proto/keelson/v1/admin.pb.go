@@ -146,7 +146,7 @@ type GetStatusResponse struct {
 	PartitionsRebuilding uint32 `protobuf:"varint,17,opt,name=partitions_rebuilding,json=partitionsRebuilding,proto3" json:"partitions_rebuilding,omitempty"`
 	// The manager's state is missing or outdated. RebuildManager repairs it.
 	RebuildRequired bool `protobuf:"varint,18,opt,name=rebuild_required,json=rebuildRequired,proto3" json:"rebuild_required,omitempty"`
-	// Conditions that need an operator's attention, one sentence each.
+	// The messages of problems.
 	Warnings []string `protobuf:"bytes,19,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// Copies completed in this generation.
 	CopiesTotal uint64 `protobuf:"varint,20,opt,name=copies_total,json=copiesTotal,proto3" json:"copies_total,omitempty"`
@@ -169,9 +169,14 @@ type GetStatusResponse struct {
 	// The part of the accepted steps that expiry does not follow yet. It is 0 an hour after the last step.
 	UnsettledClockStepSeconds float64 `protobuf:"fixed64,49,opt,name=unsettled_clock_step_seconds,json=unsettledClockStepSeconds,proto3" json:"unsettled_clock_step_seconds,omitempty"`
 	// Quarantined replicas, stores and files. ListQuarantine describes them.
-	QuarantinedCount uint32 `protobuf:"varint,42,opt,name=quarantined_count,json=quarantinedCount,proto3" json:"quarantined_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	QuarantinedCount uint32     `protobuf:"varint,42,opt,name=quarantined_count,json=quarantinedCount,proto3" json:"quarantined_count,omitempty"`
+	Problems         []*Problem `protobuf:"bytes,50,rep,name=problems,proto3" json:"problems,omitempty"`
+	// Replicated partitions that would lose their quorum with one rack.
+	PartitionsOnTooFewRacks uint32 `protobuf:"varint,51,opt,name=partitions_on_too_few_racks,json=partitionsOnTooFewRacks,proto3" json:"partitions_on_too_few_racks,omitempty"`
+	// The manager's members, as their leader sees them.
+	Managers      []*ManagerInfo `protobuf:"bytes,52,rep,name=managers,proto3" json:"managers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -412,6 +417,27 @@ func (x *GetStatusResponse) GetQuarantinedCount() uint32 {
 		return x.QuarantinedCount
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetPartitionsOnTooFewRacks() uint32 {
+	if x != nil {
+		return x.PartitionsOnTooFewRacks
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetManagers() []*ManagerInfo {
+	if x != nil {
+		return x.Managers
+	}
+	return nil
 }
 
 type GetPartitionMapRequest struct {
@@ -3113,8 +3139,9 @@ type QuarantineInfo struct {
 	Reason    string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	LastIndex uint64 `protobuf:"varint,8,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The copy is complete, so ForceRecover can use it.
-	Consistent bool   `protobuf:"varint,9,opt,name=consistent,proto3" json:"consistent,omitempty"`
-	SizeBytes  uint64 `protobuf:"varint,10,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Consistent bool `protobuf:"varint,9,opt,name=consistent,proto3" json:"consistent,omitempty"`
+	// For a partition of a store, the size of the whole store.
+	SizeBytes uint64 `protobuf:"varint,10,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The partition lacks a replica, and only this data keeps the node from taking it.
 	BlocksRepair  bool `protobuf:"varint,11,opt,name=blocks_repair,json=blocksRepair,proto3" json:"blocks_repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4416,9 +4443,8 @@ var File_keelson_v1_admin_proto protoreflect.FileDescriptor
 const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
-	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xb0\n" +
-	"\n" +
+	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1bkeelson/v1/monitoring.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\xd4\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -4456,7 +4482,10 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\fcluster_time\x18( \x01(\x03R\vclusterTime\x12;\n" +
 	"\x1apending_clock_step_seconds\x18) \x01(\x01R\x17pendingClockStepSeconds\x12?\n" +
 	"\x1cunsettled_clock_step_seconds\x181 \x01(\x01R\x19unsettledClockStepSeconds\x12+\n" +
-	"\x11quarantined_count\x18* \x01(\rR\x10quarantinedCount\".\n" +
+	"\x11quarantined_count\x18* \x01(\rR\x10quarantinedCount\x12/\n" +
+	"\bproblems\x182 \x03(\v2\x13.keelson.v1.ProblemR\bproblems\x12<\n" +
+	"\x1bpartitions_on_too_few_racks\x183 \x01(\rR\x17partitionsOnTooFewRacks\x123\n" +
+	"\bmanagers\x184 \x03(\v2\x17.keelson.v1.ManagerInfoR\bmanagers\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +
 	"\x17GetPartitionMapResponse\x12\x16\n" +
@@ -4751,9 +4780,11 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x17PARTITION_HEALTH_MOVING\x10\x02\x12%\n" +
 	"!PARTITION_HEALTH_UNDER_REPLICATED\x10\x03\x12\x1f\n" +
 	"\x1bPARTITION_HEALTH_NO_PRIMARY\x10\x04\x12\x1e\n" +
-	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xa5\x18\n" +
+	"\x1aPARTITION_HEALTH_NO_QUORUM\x10\x052\xf2\x18\n" +
 	"\fAdminService\x12H\n" +
-	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12Z\n" +
+	"\tGetStatus\x12\x1c.keelson.v1.GetStatusRequest\x1a\x1d.keelson.v1.GetStatusResponse\x12K\n" +
+	"\n" +
+	"GetTraffic\x12\x1d.keelson.v1.GetTrafficRequest\x1a\x1e.keelson.v1.GetTrafficResponse\x12Z\n" +
 	"\x0fGetPartitionMap\x12\".keelson.v1.GetPartitionMapRequest\x1a#.keelson.v1.GetPartitionMapResponse\x12W\n" +
 	"\x0eListOperations\x12!.keelson.v1.ListOperationsRequest\x1a\".keelson.v1.ListOperationsResponse\x12N\n" +
 	"\vCreateTable\x12\x1e.keelson.v1.CreateTableRequest\x1a\x1f.keelson.v1.CreateTableResponse\x12K\n" +
@@ -4881,121 +4912,128 @@ var file_keelson_v1_admin_proto_goTypes = []any{
 	(*RebuildManagerResponse)(nil),    // 68: keelson.v1.RebuildManagerResponse
 	(*ContinueRebuildRequest)(nil),    // 69: keelson.v1.ContinueRebuildRequest
 	(*ContinueRebuildResponse)(nil),   // 70: keelson.v1.ContinueRebuildResponse
-	(*TableSettings)(nil),             // 71: keelson.v1.TableSettings
-	(*CreateBackupRequest)(nil),       // 72: keelson.v1.CreateBackupRequest
-	(*SetBackupScheduleRequest)(nil),  // 73: keelson.v1.SetBackupScheduleRequest
-	(*GetBackupStatusRequest)(nil),    // 74: keelson.v1.GetBackupStatusRequest
-	(*CancelBackupRequest)(nil),       // 75: keelson.v1.CancelBackupRequest
-	(*ListBackupsRequest)(nil),        // 76: keelson.v1.ListBackupsRequest
-	(*VerifyBackupRequest)(nil),       // 77: keelson.v1.VerifyBackupRequest
-	(*RestoreBackupRequest)(nil),      // 78: keelson.v1.RestoreBackupRequest
-	(*CreateBackupResponse)(nil),      // 79: keelson.v1.CreateBackupResponse
-	(*SetBackupScheduleResponse)(nil), // 80: keelson.v1.SetBackupScheduleResponse
-	(*GetBackupStatusResponse)(nil),   // 81: keelson.v1.GetBackupStatusResponse
-	(*CancelBackupResponse)(nil),      // 82: keelson.v1.CancelBackupResponse
-	(*ListBackupsResponse)(nil),       // 83: keelson.v1.ListBackupsResponse
-	(*VerifyBackupResponse)(nil),      // 84: keelson.v1.VerifyBackupResponse
-	(*RestoreBackupResponse)(nil),     // 85: keelson.v1.RestoreBackupResponse
+	(*Problem)(nil),                   // 71: keelson.v1.Problem
+	(*TableSettings)(nil),             // 72: keelson.v1.TableSettings
+	(*GetTrafficRequest)(nil),         // 73: keelson.v1.GetTrafficRequest
+	(*CreateBackupRequest)(nil),       // 74: keelson.v1.CreateBackupRequest
+	(*SetBackupScheduleRequest)(nil),  // 75: keelson.v1.SetBackupScheduleRequest
+	(*GetBackupStatusRequest)(nil),    // 76: keelson.v1.GetBackupStatusRequest
+	(*CancelBackupRequest)(nil),       // 77: keelson.v1.CancelBackupRequest
+	(*ListBackupsRequest)(nil),        // 78: keelson.v1.ListBackupsRequest
+	(*VerifyBackupRequest)(nil),       // 79: keelson.v1.VerifyBackupRequest
+	(*RestoreBackupRequest)(nil),      // 80: keelson.v1.RestoreBackupRequest
+	(*GetTrafficResponse)(nil),        // 81: keelson.v1.GetTrafficResponse
+	(*CreateBackupResponse)(nil),      // 82: keelson.v1.CreateBackupResponse
+	(*SetBackupScheduleResponse)(nil), // 83: keelson.v1.SetBackupScheduleResponse
+	(*GetBackupStatusResponse)(nil),   // 84: keelson.v1.GetBackupStatusResponse
+	(*CancelBackupResponse)(nil),      // 85: keelson.v1.CancelBackupResponse
+	(*ListBackupsResponse)(nil),       // 86: keelson.v1.ListBackupsResponse
+	(*VerifyBackupResponse)(nil),      // 87: keelson.v1.VerifyBackupResponse
+	(*RestoreBackupResponse)(nil),     // 88: keelson.v1.RestoreBackupResponse
 }
 var file_keelson_v1_admin_proto_depIdxs = []int32{
-	7,  // 0: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
-	8,  // 1: keelson.v1.ListOperationsResponse.copies:type_name -> keelson.v1.Copy
-	71, // 2: keelson.v1.TableInfo.settings:type_name -> keelson.v1.TableSettings
-	71, // 3: keelson.v1.CreateTableRequest.settings:type_name -> keelson.v1.TableSettings
-	9,  // 4: keelson.v1.CreateTableResponse.table:type_name -> keelson.v1.TableInfo
-	9,  // 5: keelson.v1.ListTablesResponse.tables:type_name -> keelson.v1.TableInfo
-	9,  // 6: keelson.v1.SetReplicasResponse.table:type_name -> keelson.v1.TableInfo
-	71, // 7: keelson.v1.UpdateTableRequest.settings:type_name -> keelson.v1.TableSettings
-	9,  // 8: keelson.v1.UpdateTableResponse.table:type_name -> keelson.v1.TableInfo
-	20, // 9: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
-	34, // 10: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
-	0,  // 11: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
-	37, // 12: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
-	7,  // 13: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
-	8,  // 14: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
-	47, // 15: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
-	52, // 16: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
-	56, // 17: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
-	60, // 18: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
-	1,  // 19: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
-	3,  // 20: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
-	5,  // 21: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
-	10, // 22: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
-	12, // 23: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
-	14, // 24: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
-	16, // 25: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
-	18, // 26: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
-	72, // 27: keelson.v1.AdminService.CreateBackup:input_type -> keelson.v1.CreateBackupRequest
-	73, // 28: keelson.v1.AdminService.SetBackupSchedule:input_type -> keelson.v1.SetBackupScheduleRequest
-	74, // 29: keelson.v1.AdminService.GetBackupStatus:input_type -> keelson.v1.GetBackupStatusRequest
-	75, // 30: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
-	76, // 31: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
-	77, // 32: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
-	78, // 33: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
-	21, // 34: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
-	23, // 35: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
-	25, // 36: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
-	27, // 37: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
-	33, // 38: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
-	31, // 39: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
-	29, // 40: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
-	36, // 41: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
-	39, // 42: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
-	43, // 43: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
-	41, // 44: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
-	48, // 45: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
-	50, // 46: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
-	53, // 47: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
-	55, // 48: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
-	58, // 49: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
-	45, // 50: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
-	61, // 51: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
-	63, // 52: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
-	65, // 53: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
-	67, // 54: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
-	69, // 55: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
-	2,  // 56: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
-	4,  // 57: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
-	6,  // 58: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
-	11, // 59: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
-	13, // 60: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
-	15, // 61: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
-	17, // 62: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
-	19, // 63: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
-	79, // 64: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
-	80, // 65: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
-	81, // 66: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
-	82, // 67: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
-	83, // 68: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
-	84, // 69: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
-	85, // 70: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
-	22, // 71: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
-	24, // 72: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
-	26, // 73: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
-	28, // 74: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
-	35, // 75: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
-	32, // 76: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
-	30, // 77: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
-	38, // 78: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
-	40, // 79: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
-	44, // 80: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
-	42, // 81: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
-	49, // 82: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
-	51, // 83: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
-	54, // 84: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
-	57, // 85: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
-	59, // 86: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
-	46, // 87: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
-	62, // 88: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
-	64, // 89: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
-	66, // 90: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
-	68, // 91: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
-	70, // 92: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
-	56, // [56:93] is the sub-list for method output_type
-	19, // [19:56] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	71, // 0: keelson.v1.GetStatusResponse.problems:type_name -> keelson.v1.Problem
+	60, // 1: keelson.v1.GetStatusResponse.managers:type_name -> keelson.v1.ManagerInfo
+	7,  // 2: keelson.v1.ListOperationsResponse.reconfigurations:type_name -> keelson.v1.Reconfiguration
+	8,  // 3: keelson.v1.ListOperationsResponse.copies:type_name -> keelson.v1.Copy
+	72, // 4: keelson.v1.TableInfo.settings:type_name -> keelson.v1.TableSettings
+	72, // 5: keelson.v1.CreateTableRequest.settings:type_name -> keelson.v1.TableSettings
+	9,  // 6: keelson.v1.CreateTableResponse.table:type_name -> keelson.v1.TableInfo
+	9,  // 7: keelson.v1.ListTablesResponse.tables:type_name -> keelson.v1.TableInfo
+	9,  // 8: keelson.v1.SetReplicasResponse.table:type_name -> keelson.v1.TableInfo
+	72, // 9: keelson.v1.UpdateTableRequest.settings:type_name -> keelson.v1.TableSettings
+	9,  // 10: keelson.v1.UpdateTableResponse.table:type_name -> keelson.v1.TableInfo
+	20, // 11: keelson.v1.ListNodesResponse.nodes:type_name -> keelson.v1.NodeInfo
+	34, // 12: keelson.v1.PlanUpgradeResponse.batches:type_name -> keelson.v1.UpgradeBatch
+	0,  // 13: keelson.v1.DescribePartitionResponse.health:type_name -> keelson.v1.PartitionHealth
+	37, // 14: keelson.v1.DescribePartitionResponse.replicas:type_name -> keelson.v1.ReplicaInfo
+	7,  // 15: keelson.v1.DescribePartitionResponse.reconfiguration:type_name -> keelson.v1.Reconfiguration
+	8,  // 16: keelson.v1.DescribePartitionResponse.copy:type_name -> keelson.v1.Copy
+	47, // 17: keelson.v1.ListQuarantineResponse.entries:type_name -> keelson.v1.QuarantineInfo
+	52, // 18: keelson.v1.ListSuffixesResponse.suffixes:type_name -> keelson.v1.SuffixInfo
+	56, // 19: keelson.v1.GetSuffixResponse.changes:type_name -> keelson.v1.SuffixChange
+	60, // 20: keelson.v1.ListManagersResponse.managers:type_name -> keelson.v1.ManagerInfo
+	1,  // 21: keelson.v1.AdminService.GetStatus:input_type -> keelson.v1.GetStatusRequest
+	73, // 22: keelson.v1.AdminService.GetTraffic:input_type -> keelson.v1.GetTrafficRequest
+	3,  // 23: keelson.v1.AdminService.GetPartitionMap:input_type -> keelson.v1.GetPartitionMapRequest
+	5,  // 24: keelson.v1.AdminService.ListOperations:input_type -> keelson.v1.ListOperationsRequest
+	10, // 25: keelson.v1.AdminService.CreateTable:input_type -> keelson.v1.CreateTableRequest
+	12, // 26: keelson.v1.AdminService.ListTables:input_type -> keelson.v1.ListTablesRequest
+	14, // 27: keelson.v1.AdminService.SetReplicas:input_type -> keelson.v1.SetReplicasRequest
+	16, // 28: keelson.v1.AdminService.UpdateTable:input_type -> keelson.v1.UpdateTableRequest
+	18, // 29: keelson.v1.AdminService.DropTable:input_type -> keelson.v1.DropTableRequest
+	74, // 30: keelson.v1.AdminService.CreateBackup:input_type -> keelson.v1.CreateBackupRequest
+	75, // 31: keelson.v1.AdminService.SetBackupSchedule:input_type -> keelson.v1.SetBackupScheduleRequest
+	76, // 32: keelson.v1.AdminService.GetBackupStatus:input_type -> keelson.v1.GetBackupStatusRequest
+	77, // 33: keelson.v1.AdminService.CancelBackup:input_type -> keelson.v1.CancelBackupRequest
+	78, // 34: keelson.v1.AdminService.ListBackups:input_type -> keelson.v1.ListBackupsRequest
+	79, // 35: keelson.v1.AdminService.VerifyBackup:input_type -> keelson.v1.VerifyBackupRequest
+	80, // 36: keelson.v1.AdminService.RestoreBackup:input_type -> keelson.v1.RestoreBackupRequest
+	21, // 37: keelson.v1.AdminService.ListNodes:input_type -> keelson.v1.ListNodesRequest
+	23, // 38: keelson.v1.AdminService.DrainNode:input_type -> keelson.v1.DrainNodeRequest
+	25, // 39: keelson.v1.AdminService.UndrainNode:input_type -> keelson.v1.UndrainNodeRequest
+	27, // 40: keelson.v1.AdminService.RemoveNode:input_type -> keelson.v1.RemoveNodeRequest
+	33, // 41: keelson.v1.AdminService.PlanUpgrade:input_type -> keelson.v1.PlanUpgradeRequest
+	31, // 42: keelson.v1.AdminService.FinalizeUpgrade:input_type -> keelson.v1.FinalizeUpgradeRequest
+	29, // 43: keelson.v1.AdminService.AcceptTime:input_type -> keelson.v1.AcceptTimeRequest
+	36, // 44: keelson.v1.AdminService.DescribePartition:input_type -> keelson.v1.DescribePartitionRequest
+	39, // 45: keelson.v1.AdminService.MovePrimary:input_type -> keelson.v1.MovePrimaryRequest
+	43, // 46: keelson.v1.AdminService.ForceRecover:input_type -> keelson.v1.ForceRecoverRequest
+	41, // 47: keelson.v1.AdminService.DiscardLostRanges:input_type -> keelson.v1.DiscardLostRangesRequest
+	48, // 48: keelson.v1.AdminService.ListQuarantine:input_type -> keelson.v1.ListQuarantineRequest
+	50, // 49: keelson.v1.AdminService.DeleteQuarantine:input_type -> keelson.v1.DeleteQuarantineRequest
+	53, // 50: keelson.v1.AdminService.ListSuffixes:input_type -> keelson.v1.ListSuffixesRequest
+	55, // 51: keelson.v1.AdminService.GetSuffix:input_type -> keelson.v1.GetSuffixRequest
+	58, // 52: keelson.v1.AdminService.DeleteSuffix:input_type -> keelson.v1.DeleteSuffixRequest
+	45, // 53: keelson.v1.AdminService.InitCluster:input_type -> keelson.v1.InitClusterRequest
+	61, // 54: keelson.v1.AdminService.ListManagers:input_type -> keelson.v1.ListManagersRequest
+	63, // 55: keelson.v1.AdminService.AddManager:input_type -> keelson.v1.AddManagerRequest
+	65, // 56: keelson.v1.AdminService.RemoveManager:input_type -> keelson.v1.RemoveManagerRequest
+	67, // 57: keelson.v1.AdminService.RebuildManager:input_type -> keelson.v1.RebuildManagerRequest
+	69, // 58: keelson.v1.AdminService.ContinueRebuild:input_type -> keelson.v1.ContinueRebuildRequest
+	2,  // 59: keelson.v1.AdminService.GetStatus:output_type -> keelson.v1.GetStatusResponse
+	81, // 60: keelson.v1.AdminService.GetTraffic:output_type -> keelson.v1.GetTrafficResponse
+	4,  // 61: keelson.v1.AdminService.GetPartitionMap:output_type -> keelson.v1.GetPartitionMapResponse
+	6,  // 62: keelson.v1.AdminService.ListOperations:output_type -> keelson.v1.ListOperationsResponse
+	11, // 63: keelson.v1.AdminService.CreateTable:output_type -> keelson.v1.CreateTableResponse
+	13, // 64: keelson.v1.AdminService.ListTables:output_type -> keelson.v1.ListTablesResponse
+	15, // 65: keelson.v1.AdminService.SetReplicas:output_type -> keelson.v1.SetReplicasResponse
+	17, // 66: keelson.v1.AdminService.UpdateTable:output_type -> keelson.v1.UpdateTableResponse
+	19, // 67: keelson.v1.AdminService.DropTable:output_type -> keelson.v1.DropTableResponse
+	82, // 68: keelson.v1.AdminService.CreateBackup:output_type -> keelson.v1.CreateBackupResponse
+	83, // 69: keelson.v1.AdminService.SetBackupSchedule:output_type -> keelson.v1.SetBackupScheduleResponse
+	84, // 70: keelson.v1.AdminService.GetBackupStatus:output_type -> keelson.v1.GetBackupStatusResponse
+	85, // 71: keelson.v1.AdminService.CancelBackup:output_type -> keelson.v1.CancelBackupResponse
+	86, // 72: keelson.v1.AdminService.ListBackups:output_type -> keelson.v1.ListBackupsResponse
+	87, // 73: keelson.v1.AdminService.VerifyBackup:output_type -> keelson.v1.VerifyBackupResponse
+	88, // 74: keelson.v1.AdminService.RestoreBackup:output_type -> keelson.v1.RestoreBackupResponse
+	22, // 75: keelson.v1.AdminService.ListNodes:output_type -> keelson.v1.ListNodesResponse
+	24, // 76: keelson.v1.AdminService.DrainNode:output_type -> keelson.v1.DrainNodeResponse
+	26, // 77: keelson.v1.AdminService.UndrainNode:output_type -> keelson.v1.UndrainNodeResponse
+	28, // 78: keelson.v1.AdminService.RemoveNode:output_type -> keelson.v1.RemoveNodeResponse
+	35, // 79: keelson.v1.AdminService.PlanUpgrade:output_type -> keelson.v1.PlanUpgradeResponse
+	32, // 80: keelson.v1.AdminService.FinalizeUpgrade:output_type -> keelson.v1.FinalizeUpgradeResponse
+	30, // 81: keelson.v1.AdminService.AcceptTime:output_type -> keelson.v1.AcceptTimeResponse
+	38, // 82: keelson.v1.AdminService.DescribePartition:output_type -> keelson.v1.DescribePartitionResponse
+	40, // 83: keelson.v1.AdminService.MovePrimary:output_type -> keelson.v1.MovePrimaryResponse
+	44, // 84: keelson.v1.AdminService.ForceRecover:output_type -> keelson.v1.ForceRecoverResponse
+	42, // 85: keelson.v1.AdminService.DiscardLostRanges:output_type -> keelson.v1.DiscardLostRangesResponse
+	49, // 86: keelson.v1.AdminService.ListQuarantine:output_type -> keelson.v1.ListQuarantineResponse
+	51, // 87: keelson.v1.AdminService.DeleteQuarantine:output_type -> keelson.v1.DeleteQuarantineResponse
+	54, // 88: keelson.v1.AdminService.ListSuffixes:output_type -> keelson.v1.ListSuffixesResponse
+	57, // 89: keelson.v1.AdminService.GetSuffix:output_type -> keelson.v1.GetSuffixResponse
+	59, // 90: keelson.v1.AdminService.DeleteSuffix:output_type -> keelson.v1.DeleteSuffixResponse
+	46, // 91: keelson.v1.AdminService.InitCluster:output_type -> keelson.v1.InitClusterResponse
+	62, // 92: keelson.v1.AdminService.ListManagers:output_type -> keelson.v1.ListManagersResponse
+	64, // 93: keelson.v1.AdminService.AddManager:output_type -> keelson.v1.AddManagerResponse
+	66, // 94: keelson.v1.AdminService.RemoveManager:output_type -> keelson.v1.RemoveManagerResponse
+	68, // 95: keelson.v1.AdminService.RebuildManager:output_type -> keelson.v1.RebuildManagerResponse
+	70, // 96: keelson.v1.AdminService.ContinueRebuild:output_type -> keelson.v1.ContinueRebuildResponse
+	59, // [59:97] is the sub-list for method output_type
+	21, // [21:59] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_keelson_v1_admin_proto_init() }
@@ -5004,6 +5042,7 @@ func file_keelson_v1_admin_proto_init() {
 		return
 	}
 	file_keelson_v1_backup_proto_init()
+	file_keelson_v1_monitoring_proto_init()
 	file_keelson_v1_table_settings_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -35,6 +35,8 @@ const (
 const (
 	// AdminServiceGetStatusProcedure is the fully-qualified name of the AdminService's GetStatus RPC.
 	AdminServiceGetStatusProcedure = "/keelson.v1.AdminService/GetStatus"
+	// AdminServiceGetTrafficProcedure is the fully-qualified name of the AdminService's GetTraffic RPC.
+	AdminServiceGetTrafficProcedure = "/keelson.v1.AdminService/GetTraffic"
 	// AdminServiceGetPartitionMapProcedure is the fully-qualified name of the AdminService's
 	// GetPartitionMap RPC.
 	AdminServiceGetPartitionMapProcedure = "/keelson.v1.AdminService/GetPartitionMap"
@@ -140,6 +142,8 @@ const (
 // AdminServiceClient is a client for the keelson.v1.AdminService service.
 type AdminServiceClient interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// GetTraffic returns the request rates and latencies of all nodes, and the busiest tables, partitions and keys.
+	GetTraffic(context.Context, *v1.GetTrafficRequest) (*v1.GetTrafficResponse, error)
 	// GetPartitionMap returns one byte of health for each partition of a table.
 	GetPartitionMap(context.Context, *v1.GetPartitionMapRequest) (*v1.GetPartitionMapResponse, error)
 	// ListOperations returns the reconfigurations and copies in progress.
@@ -223,6 +227,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceGetStatusProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		getTraffic: connect.NewClient[v1.GetTrafficRequest, v1.GetTrafficResponse](
+			httpClient,
+			baseURL+AdminServiceGetTrafficProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetTraffic")),
 			connect.WithClientOptions(opts...),
 		),
 		getPartitionMap: connect.NewClient[v1.GetPartitionMapRequest, v1.GetPartitionMapResponse](
@@ -447,6 +457,7 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
 	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	getTraffic        *connect.Client[v1.GetTrafficRequest, v1.GetTrafficResponse]
 	getPartitionMap   *connect.Client[v1.GetPartitionMapRequest, v1.GetPartitionMapResponse]
 	listOperations    *connect.Client[v1.ListOperationsRequest, v1.ListOperationsResponse]
 	createTable       *connect.Client[v1.CreateTableRequest, v1.CreateTableResponse]
@@ -488,6 +499,15 @@ type adminServiceClient struct {
 // GetStatus calls keelson.v1.AdminService.GetStatus.
 func (c *adminServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetTraffic calls keelson.v1.AdminService.GetTraffic.
+func (c *adminServiceClient) GetTraffic(ctx context.Context, req *v1.GetTrafficRequest) (*v1.GetTrafficResponse, error) {
+	response, err := c.getTraffic.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -821,6 +841,8 @@ func (c *adminServiceClient) ContinueRebuild(ctx context.Context, req *v1.Contin
 // AdminServiceHandler is an implementation of the keelson.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
+	// GetTraffic returns the request rates and latencies of all nodes, and the busiest tables, partitions and keys.
+	GetTraffic(context.Context, *v1.GetTrafficRequest) (*v1.GetTrafficResponse, error)
 	// GetPartitionMap returns one byte of health for each partition of a table.
 	GetPartitionMap(context.Context, *v1.GetPartitionMapRequest) (*v1.GetPartitionMapResponse, error)
 	// ListOperations returns the reconfigurations and copies in progress.
@@ -900,6 +922,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(adminServiceMethods.ByName("GetStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetTrafficHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetTrafficProcedure,
+		svc.GetTraffic,
+		connect.WithSchema(adminServiceMethods.ByName("GetTraffic")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceGetPartitionMapHandler := connect.NewUnaryHandlerSimple(
@@ -1122,6 +1150,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		switch r.URL.Path {
 		case AdminServiceGetStatusProcedure:
 			adminServiceGetStatusHandler.ServeHTTP(w, r)
+		case AdminServiceGetTrafficProcedure:
+			adminServiceGetTrafficHandler.ServeHTTP(w, r)
 		case AdminServiceGetPartitionMapProcedure:
 			adminServiceGetPartitionMapHandler.ServeHTTP(w, r)
 		case AdminServiceListOperationsProcedure:
@@ -1205,6 +1235,10 @@ type UnimplementedAdminServiceHandler struct{}
 
 func (UnimplementedAdminServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.GetStatus is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetTraffic(context.Context, *v1.GetTrafficRequest) (*v1.GetTrafficResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelson.v1.AdminService.GetTraffic is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) GetPartitionMap(context.Context, *v1.GetPartitionMapRequest) (*v1.GetPartitionMapResponse, error) {

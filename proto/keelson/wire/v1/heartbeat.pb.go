@@ -107,6 +107,9 @@ type Heartbeat struct {
 	SoftwareVersion     string   `protobuf:"bytes,18,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	// Conditions on the node that the status should show, one sentence each.
 	Warnings []string `protobuf:"bytes,19,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The keelson.v1.Problem.kind of each warning.
+	WarningKinds []string       `protobuf:"bytes,21,rep,name=warning_kinds,json=warningKinds,proto3" json:"warning_kinds,omitempty"`
+	Traffic      *TrafficReport `protobuf:"bytes,22,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	// The latest processes that were activated on this directory's store. Empty if the store does not record them.
 	ActivatedIncarnations []uint64 `protobuf:"fixed64,40,rep,packed,name=activated_incarnations,json=activatedIncarnations,proto3" json:"activated_incarnations,omitempty"`
 	// Rises with each heartbeat of the process.
@@ -301,6 +304,20 @@ func (x *Heartbeat) GetWarnings() []string {
 	return nil
 }
 
+func (x *Heartbeat) GetWarningKinds() []string {
+	if x != nil {
+		return x.WarningKinds
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetTraffic() *TrafficReport {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
 func (x *Heartbeat) GetActivatedIncarnations() []uint64 {
 	if x != nil {
 		return x.ActivatedIncarnations
@@ -399,6 +416,190 @@ func (x *Heartbeat) GetSyncDuration() int64 {
 	return 0
 }
 
+// TrafficReport summarizes the sampled requests of a node's last seconds. It is empty if there were none.
+type TrafficReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requests a second that one sample stands for.
+	RatePerSample float32 `protobuf:"fixed32,1,opt,name=rate_per_sample,json=ratePerSample,proto3" json:"rate_per_sample,omitempty"`
+	// Package traffic defines the order of the operations and the buckets.
+	Latencies     []*LatencyHistogram `protobuf:"bytes,2,rep,name=latencies,proto3" json:"latencies,omitempty"`
+	Tables        []*SampledRate      `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
+	Partitions    []*SampledRate      `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Keys          []*SampledRate      `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficReport) Reset() {
+	*x = TrafficReport{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficReport) ProtoMessage() {}
+
+func (x *TrafficReport) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
+func (*TrafficReport) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TrafficReport) GetRatePerSample() float32 {
+	if x != nil {
+		return x.RatePerSample
+	}
+	return 0
+}
+
+func (x *TrafficReport) GetLatencies() []*LatencyHistogram {
+	if x != nil {
+		return x.Latencies
+	}
+	return nil
+}
+
+func (x *TrafficReport) GetTables() []*SampledRate {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
+func (x *TrafficReport) GetPartitions() []*SampledRate {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *TrafficReport) GetKeys() []*SampledRate {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type LatencyHistogram struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Counts        []uint32               `protobuf:"varint,1,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyHistogram) Reset() {
+	*x = LatencyHistogram{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyHistogram) ProtoMessage() {}
+
+func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
+func (*LatencyHistogram) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LatencyHistogram) GetCounts() []uint32 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
+type SampledRate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For a table, its first partition.
+	Partition         uint64  `protobuf:"fixed64,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Key               string  `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	RequestsPerSecond float32 `protobuf:"fixed32,3,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SampledRate) Reset() {
+	*x = SampledRate{}
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampledRate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampledRate) ProtoMessage() {}
+
+func (x *SampledRate) ProtoReflect() protoreflect.Message {
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampledRate.ProtoReflect.Descriptor instead.
+func (*SampledRate) Descriptor() ([]byte, []int) {
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SampledRate) GetPartition() uint64 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *SampledRate) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SampledRate) GetRequestsPerSecond() float32 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -434,7 +635,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +647,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[1]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +660,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{1}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HeartbeatResponse) GetClusterId() uint64 {
@@ -589,7 +790,7 @@ type CleanStop struct {
 
 func (x *CleanStop) Reset() {
 	*x = CleanStop{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +802,7 @@ func (x *CleanStop) String() string {
 func (*CleanStop) ProtoMessage() {}
 
 func (x *CleanStop) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[2]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +815,7 @@ func (x *CleanStop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CleanStop.ProtoReflect.Descriptor instead.
 func (*CleanStop) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{2}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CleanStop) GetIncarnation() uint64 {
@@ -654,7 +855,7 @@ type ReplicaAdmission struct {
 
 func (x *ReplicaAdmission) Reset() {
 	*x = ReplicaAdmission{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +867,7 @@ func (x *ReplicaAdmission) String() string {
 func (*ReplicaAdmission) ProtoMessage() {}
 
 func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[3]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +880,7 @@ func (x *ReplicaAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaAdmission.ProtoReflect.Descriptor instead.
 func (*ReplicaAdmission) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{3}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaAdmission) GetPartitions() []uint64 {
@@ -723,7 +924,7 @@ type QuarantinedData struct {
 
 func (x *QuarantinedData) Reset() {
 	*x = QuarantinedData{}
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +936,7 @@ func (x *QuarantinedData) String() string {
 func (*QuarantinedData) ProtoMessage() {}
 
 func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
-	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[4]
+	mi := &file_keelson_wire_v1_heartbeat_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +949,7 @@ func (x *QuarantinedData) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinedData.ProtoReflect.Descriptor instead.
 func (*QuarantinedData) Descriptor() ([]byte, []int) {
-	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{4}
+	return file_keelson_wire_v1_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuarantinedData) GetName() string {
@@ -776,7 +977,7 @@ var File_keelson_wire_v1_heartbeat_proto protoreflect.FileDescriptor
 
 const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\x8a\n" +
+	"\x1fkeelson/wire/v1/heartbeat.proto\x12\x0fkeelson.wire.v1\x1a\x1bkeelson/wire/v1/clock.proto\x1a keelson/wire/v1/store_list.proto\"\xe9\n" +
 	"\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
@@ -802,7 +1003,9 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"used_bytes\x18\x10 \x01(\x04R\tusedBytes\x122\n" +
 	"\x15quarantined_store_ids\x18\x11 \x03(\x06R\x13quarantinedStoreIds\x12)\n" +
 	"\x10software_version\x18\x12 \x01(\tR\x0fsoftwareVersion\x12\x1a\n" +
-	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x125\n" +
+	"\bwarnings\x18\x13 \x03(\tR\bwarnings\x12#\n" +
+	"\rwarning_kinds\x18\x15 \x03(\tR\fwarningKinds\x128\n" +
+	"\atraffic\x18\x16 \x01(\v2\x1e.keelson.wire.v1.TrafficReportR\atraffic\x125\n" +
 	"\x16activated_incarnations\x18( \x03(\x06R\x15activatedIncarnations\x12\x1a\n" +
 	"\bsequence\x18) \x01(\x04R\bsequence\x12)\n" +
 	"\x10awaits_readiness\x18* \x01(\bR\x0fawaitsReadiness\x12,\n" +
@@ -817,7 +1020,21 @@ const file_keelson_wire_v1_heartbeat_proto_rawDesc = "" +
 	"\fhas_suffixes\x18\x9c\x01 \x01(\bR\vhasSuffixes\x12O\n" +
 	"\x12store_list_version\x18\x1e \x01(\v2!.keelson.wire.v1.StoreListVersionR\x10storeListVersion\x128\n" +
 	"\x18manager_contact_duration\x18F \x01(\x03R\x16managerContactDuration\x12$\n" +
-	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\"\xd6\x05\n" +
+	"\rsync_duration\x18\x94\x01 \x01(\x03R\fsyncDuration\"\x9e\x02\n" +
+	"\rTrafficReport\x12&\n" +
+	"\x0frate_per_sample\x18\x01 \x01(\x02R\rratePerSample\x12?\n" +
+	"\tlatencies\x18\x02 \x03(\v2!.keelson.wire.v1.LatencyHistogramR\tlatencies\x124\n" +
+	"\x06tables\x18\x03 \x03(\v2\x1c.keelson.wire.v1.SampledRateR\x06tables\x12<\n" +
+	"\n" +
+	"partitions\x18\x04 \x03(\v2\x1c.keelson.wire.v1.SampledRateR\n" +
+	"partitions\x120\n" +
+	"\x04keys\x18\x05 \x03(\v2\x1c.keelson.wire.v1.SampledRateR\x04keys\"*\n" +
+	"\x10LatencyHistogram\x12\x16\n" +
+	"\x06counts\x18\x01 \x03(\rR\x06counts\"m\n" +
+	"\vSampledRate\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\x06R\tpartition\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x02R\x11requestsPerSecond\"\xd6\x05\n" +
 	"\x11HeartbeatResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -874,34 +1091,42 @@ func file_keelson_wire_v1_heartbeat_proto_rawDescGZIP() []byte {
 }
 
 var file_keelson_wire_v1_heartbeat_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_keelson_wire_v1_heartbeat_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_keelson_wire_v1_heartbeat_proto_goTypes = []any{
 	(Admission)(0),            // 0: keelson.wire.v1.Admission
 	(*Heartbeat)(nil),         // 1: keelson.wire.v1.Heartbeat
-	(*HeartbeatResponse)(nil), // 2: keelson.wire.v1.HeartbeatResponse
-	(*CleanStop)(nil),         // 3: keelson.wire.v1.CleanStop
-	(*ReplicaAdmission)(nil),  // 4: keelson.wire.v1.ReplicaAdmission
-	(*QuarantinedData)(nil),   // 5: keelson.wire.v1.QuarantinedData
-	(*ClockSample)(nil),       // 6: keelson.wire.v1.ClockSample
-	(*StoreListVersion)(nil),  // 7: keelson.wire.v1.StoreListVersion
-	(*ClusterTime)(nil),       // 8: keelson.wire.v1.ClusterTime
-	(*LeaderClock)(nil),       // 9: keelson.wire.v1.LeaderClock
+	(*TrafficReport)(nil),     // 2: keelson.wire.v1.TrafficReport
+	(*LatencyHistogram)(nil),  // 3: keelson.wire.v1.LatencyHistogram
+	(*SampledRate)(nil),       // 4: keelson.wire.v1.SampledRate
+	(*HeartbeatResponse)(nil), // 5: keelson.wire.v1.HeartbeatResponse
+	(*CleanStop)(nil),         // 6: keelson.wire.v1.CleanStop
+	(*ReplicaAdmission)(nil),  // 7: keelson.wire.v1.ReplicaAdmission
+	(*QuarantinedData)(nil),   // 8: keelson.wire.v1.QuarantinedData
+	(*ClockSample)(nil),       // 9: keelson.wire.v1.ClockSample
+	(*StoreListVersion)(nil),  // 10: keelson.wire.v1.StoreListVersion
+	(*ClusterTime)(nil),       // 11: keelson.wire.v1.ClusterTime
+	(*LeaderClock)(nil),       // 12: keelson.wire.v1.LeaderClock
 }
 var file_keelson_wire_v1_heartbeat_proto_depIdxs = []int32{
-	6, // 0: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
-	3, // 1: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	5, // 2: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
-	7, // 3: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
-	0, // 4: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
-	8, // 5: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
-	9, // 6: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
-	4, // 7: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
-	3, // 8: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: keelson.wire.v1.Heartbeat.traffic:type_name -> keelson.wire.v1.TrafficReport
+	9,  // 1: keelson.wire.v1.Heartbeat.clock:type_name -> keelson.wire.v1.ClockSample
+	6,  // 2: keelson.wire.v1.Heartbeat.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	8,  // 3: keelson.wire.v1.Heartbeat.quarantined:type_name -> keelson.wire.v1.QuarantinedData
+	10, // 4: keelson.wire.v1.Heartbeat.store_list_version:type_name -> keelson.wire.v1.StoreListVersion
+	3,  // 5: keelson.wire.v1.TrafficReport.latencies:type_name -> keelson.wire.v1.LatencyHistogram
+	4,  // 6: keelson.wire.v1.TrafficReport.tables:type_name -> keelson.wire.v1.SampledRate
+	4,  // 7: keelson.wire.v1.TrafficReport.partitions:type_name -> keelson.wire.v1.SampledRate
+	4,  // 8: keelson.wire.v1.TrafficReport.keys:type_name -> keelson.wire.v1.SampledRate
+	0,  // 9: keelson.wire.v1.HeartbeatResponse.admission:type_name -> keelson.wire.v1.Admission
+	11, // 10: keelson.wire.v1.HeartbeatResponse.cluster_time:type_name -> keelson.wire.v1.ClusterTime
+	12, // 11: keelson.wire.v1.HeartbeatResponse.leader_clock:type_name -> keelson.wire.v1.LeaderClock
+	7,  // 12: keelson.wire.v1.HeartbeatResponse.replica_admission:type_name -> keelson.wire.v1.ReplicaAdmission
+	6,  // 13: keelson.wire.v1.ReplicaAdmission.clean_stop:type_name -> keelson.wire.v1.CleanStop
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_keelson_wire_v1_heartbeat_proto_init() }
@@ -917,7 +1142,7 @@ func file_keelson_wire_v1_heartbeat_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelson_wire_v1_heartbeat_proto_rawDesc), len(file_keelson_wire_v1_heartbeat_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,98 @@
+// Package problem names the conditions that need an operator. The status, the metric keelson_problems, its alert and the
+// dashboard all show one list of them, so they agree.
+package problem
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+)
+
+// Kind groups the problems that have one runbook.
+type Kind string
+
+// The kinds.
+const (
+	Backup        Kind = "backup"
+	Clock         Kind = "clock"
+	Credentials   Kind = "credentials"
+	Damage        Kind = "damage"
+	DiskFull      Kind = "disk_full"
+	DiskSlow      Kind = "disk_slow"
+	LostRange     Kind = "lost_range"
+	ManagerMember Kind = "manager_member"
+	ManagerState  Kind = "manager_state"
+	// NodesNeeded is an operation that waits for nodes.
+	NodesNeeded Kind = "nodes_needed"
+	// Other is a warning of a node that runs another release.
+	Other         Kind = "other"
+	Overload      Kind = "overload"
+	Quarantine    Kind = "quarantine"
+	RackSpread    Kind = "rack_spread"
+	RepairBlocked Kind = "repair_blocked"
+	StorageDebt   Kind = "storage_debt"
+	StoreReplaced Kind = "store_replaced"
+	StuckHandler  Kind = "stuck_handler"
+	Upgrade       Kind = "upgrade"
+)
+
+const critical, warning, info = "critical", "warning", "info"
+
+var descriptions = map[Kind]struct{ severity, runbook string }{
+	Backup:        {warning, "operations.md#a-backup-is-overdue"},
+	Clock:         {warning, "operations.md#the-clocks-differ-from-the-clusters-time"},
+	Credentials:   {warning, "security.md#renewal-and-revocation"},
+	Damage:        {warning, "operations.md#a-disk-is-full-stalled-or-corrupt"},
+	DiskFull:      {critical, "operations.md#a-disk-is-full-stalled-or-corrupt"},
+	DiskSlow:      {warning, "operations.md#a-disk-is-full-stalled-or-corrupt"},
+	LostRange:     {critical, "damage.md#a-range-that-every-replica-has-lost"},
+	ManagerMember: {warning, "operations.md#replace-a-manager-member"},
+	ManagerState:  {critical, "operations.md#the-manager-has-no-leader"},
+	NodesNeeded:   {warning, "operations.md#a-node-is-down"},
+	Other:         {warning, "operations.md#runbooks"},
+	Overload:      {warning, "operations.md#a-node-is-overloaded"},
+	Quarantine:    {warning, "operations.md#the-status-names-quarantined-data"},
+	RackSpread:    {warning, "operations.md#partitions-span-too-few-racks"},
+	RepairBlocked: {warning, "operations.md#repair-is-slow"},
+	StorageDebt:   {warning, "operations.md#storage-is-behind"},
+	StoreReplaced: {warning, "directories.md#a-volume-was-not-mounted"},
+	StuckHandler:  {warning, "operations.md#a-handler-is-stuck"},
+	Upgrade:       {info, "operations.md#upgrade"},
+}
+
+// ListKinds returns all kinds in alphabetical order.
+func ListKinds() []Kind { return slices.Sorted(maps.Keys(descriptions)) }
+
+// MakeProblem returns a problem of kind k, or of Other if k is unknown.
+func (k Kind) MakeProblem(message string) *keelsonv1.Problem {
+	if _, isKnown := descriptions[k]; !isKnown {
+		k = Other
+	}
+	return &keelsonv1.Problem{Kind: string(k), Severity: descriptions[k].severity, Message: message, Runbook: "docs/" + descriptions[k].runbook}
+}
+
+// List collects problems.
+type List []*keelsonv1.Problem
+
+// Add appends one problem for each message.
+func (l *List) Add(kind Kind, messages ...string) {
+	for _, message := range messages {
+		*l = append(*l, kind.MakeProblem(message))
+	}
+}
+
+// Addf appends one problem with a formatted message.
+func (l *List) Addf(kind Kind, format string, arguments ...any) {
+	l.Add(kind, fmt.Sprintf(format, arguments...))
+}
+
+// AppendTo adds the problems to status, and their messages to its warnings. It returns status.
+func (l List) AppendTo(status *keelsonv1.GetStatusResponse) *keelsonv1.GetStatusResponse {
+	for _, added := range l {
+		status.Problems = append(status.Problems, added)
+		status.Warnings = append(status.Warnings, added.Message)
+	}
+	return status
+}

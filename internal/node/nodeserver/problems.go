@@ -1,0 +1,25 @@
+package nodeserver
+
+import (
+	"github.com/dilworth-freight/keelson/internal/cluster/problem"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
+)
+
+func (d coreDriver) ListProblems() (problems problem.List) {
+	problems.Add(problem.StuckHandler, d.hub.ListStuckHandlers()...)
+	problems.Add(problem.Credentials, d.config.Security.ListWarnings()...)
+	problems.Add(problem.Backup, d.backups.ListWarnings()...)
+	if d.engine.IsCongested() {
+		problems.Add(problem.StorageDebt, "Merges are so far behind that writes are refused.")
+	}
+	if d.database.IsShortOfMemory() {
+		problems.Add(problem.StorageDebt, "The indexes leave too little of --memory for the caches.")
+	}
+	return problems
+}
+
+func (d coreDriver) GetTraffic() *wire.TrafficReport {
+	d.metrics.samplerMutex.Lock()
+	defer d.metrics.samplerMutex.Unlock()
+	return d.metrics.sampler.GetReport(d.getMonotonicTime())
+}
