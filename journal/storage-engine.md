@@ -36,6 +36,7 @@ These were decided by reasoning. The alternatives were not built.
 - **A flush is not synced.** It frees its memory when it is written. Only a checkpoint, or a replaced file after 2 s, causes a sync, so
   one journal commit of the file system serves tens of flushes, and a file that is merged sooner is never synced.
 - **Eager merging follows reads, not the role.** The engine counts a partition's queries, so it needs no news of failovers.
+  [merge-policy.md](merge-policy.md) has since replaced the fixed rules of this entry.
 - **Damage removes only the damaged extent's range,** and the loss is in the same manifest record. The plan removed the range from every run, but
   one block of a small run spans about 1% of a partition, and the other runs may hold the last intact copy of those keys.
 - **Each partition has its own memtable, apart from the row cache.** Before, dirty rows were pinned in the cache, and a retry or a snapshot
@@ -94,7 +95,7 @@ docs/performance.md has the figures of commit `b3d5e24`. What it leaves out:
 - The comparison with 0.2.0 failed. Its preload of 2 million shipments did not end in 420 s, so it ran on 400,000 without a cgroup, mostly from the page cache. There its
   p99 was 3 to 40 ms at 10,000 to 15,000 ops/s, and it wrote 9 to 14 bytes a byte with the WAL, against 4.0 in the sustained run.
 - With a request ID and a condition an operation needs 1.1 to 1.4 disk reads instead of 0.5 to 0.7. The condition names an absent item, so it reads every run that has the
-  partition key. At 60,000 ops/s that is more than the disk gives. Whole item keys in the filters of small runs, and the highest sort key of each block, are untried.
+  partition key. At 60,000 ops/s that is more than the disk gives. [absent-items.md](absent-items.md) has the remedy.
 
 ## What failed, and wrong guesses
 
