@@ -111,7 +111,7 @@ func TestRecoveryIsInfiniteWithoutNormalLatency(t *testing.T) {
 			Duration: 3 * time.Second, Interval: time.Second,
 			Series: map[loadgen.Class][]loadgen.IntervalStatistics{loadgen.ClassRead: test.series},
 		}
-		if seconds := findRecoverySeconds(result, time.Second, loadgen.Milliseconds(test.normalP99)); seconds != test.expected {
+		if seconds := rig.FindRecoverySeconds(result, time.Second, loadgen.Milliseconds(test.normalP99)); seconds != test.expected {
 			t.Errorf("%s: recovery time = %v s, expected %v s", name, seconds, test.expected)
 		}
 	}

@@ -5,13 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dilworth-freight/keelson/bench/internal/chart"
+	"github.com/dilworth-freight/keelson/bench/internal/rig"
 	"github.com/dilworth-freight/keelson/internal/tools/loadgen"
 )
 
@@ -90,26 +90,8 @@ func (s *clusterSession) measureOverload(ctx context.Context) error {
 		100*float64(during.SuccessCount+during.ErrorCount)/(end-begin).Seconds()/peak.Throughput)
 	s.recordFigure(Figure{Name: "overload, p99 before it", Unit: "ms"}, float64(p99Before))
 	normalP99 := max(2*p99Before, maxP99)
-	s.recordFigure(Figure{Name: "overload, time until p99 is normal", Unit: "s"}, findRecoverySeconds(m.Result, end, normalP99))
+	s.recordFigure(Figure{Name: "overload, time until p99 is normal", Unit: "s"}, rig.FindRecoverySeconds(m.Result, end, normalP99))
 	return s.writeTimeline("overload", m.Result)
-}
-
-// findRecoverySeconds returns the time after end from which the rest of the run has a p99 of at most normalP99 in its
-// first interval and as a whole. It returns infinity if there is no such time, or if normalP99 is infinite, which means
-// that operations failed before the overload.
-func findRecoverySeconds(result *loadgen.Result, end time.Duration, normalP99 loadgen.Milliseconds) float64 {
-	if math.IsInf(float64(normalP99), 1) {
-		return math.Inf(1)
-	}
-	for offset := end; offset < result.Duration; offset += result.Interval {
-		if result.SummarizeRange(offset, offset+result.Interval).SuccessCount == 0 {
-			continue // An interval without operations has a p99 of 0.
-		}
-		if max(result.GetWorstP99(offset, offset+result.Interval), result.GetWorstP99(offset, result.Duration)) <= normalP99 {
-			return (offset - end).Seconds()
-		}
-	}
-	return math.Inf(1)
 }
 
 // countReconfigurations returns the manager's total. A live node that is declared dead raises it.

@@ -52,6 +52,7 @@ type trackingBenchmark struct {
 	eventsPerWrite, preloadConcurrency int
 	shareIndex, shareCount             int
 	loadShareIndex, loadShareCount     int
+	overloadRate                       int
 	rates                              []int
 	warmup, duration, timeout          time.Duration
 	isConditional, isPreloadOnly       bool
@@ -88,6 +89,7 @@ func newTrackingCommand(name string) *cobra.Command {
 	} else {
 		flags.StringVar(&b.mongodBinary, "mongod", "", "mongod executable of a replica set to measure instead; --memory-mib is its cache")
 		sources = append(sources, "mongod")
+		flags.IntVar(&b.overloadRate, "overload-rate", 0, "offered operations/s in the middle third of each run")
 	}
 	flags.StringVar(&b.binary, "keelson", "", "keelson executable of a cluster to start on this machine")
 	flags.StringSliceVarP(&b.endpoints, "endpoints", "e", nil, "native addresses of the nodes of a running cluster, with `scale observe` beside each server")
@@ -133,8 +135,8 @@ func (b *trackingBenchmark) validateFlags() error {
 	switch {
 	case min(b.nodeCount, b.partitionCount, b.generatorCount, b.clientCount, b.eventsPerWrite, b.preloadConcurrency) < 1:
 		return errors.New("--nodes, --partitions, --generators, --clients, --events-per-write and --preload-concurrency must be positive")
-	case b.nodeCoreCount < 0 || b.cgroupMiB < 0 || b.warmup < 0:
-		return errors.New("--node-cores, --cgroup-mib and --warmup must not be negative")
+	case b.nodeCoreCount < 0 || b.cgroupMiB < 0 || b.warmup < 0 || b.overloadRate < 0:
+		return errors.New("--node-cores, --cgroup-mib, --warmup and --overload-rate must not be negative")
 	case b.shareIndex < 0 || b.shareIndex >= b.shareCount:
 		return fmt.Errorf("--preload-share %d is not an index below --preload-shares %d", b.shareIndex, b.shareCount)
 	case b.loadShareIndex < 0 || b.loadShareIndex >= b.loadShareCount:
@@ -232,6 +234,7 @@ func (b *trackingBenchmark) measureCluster(ctx context.Context) error {
 		}
 		b.writeCounters(run)
 		b.writeRun(run)
+		b.writeOverload(run.Result)
 		if err := run.Result.CheckAnswers(); err != nil {
 			return err
 		}
@@ -264,7 +267,7 @@ func (b *trackingBenchmark) measureRate(ctx context.Context, rate int) (*trackin
 // startRun starts a load that lasts for loadDuration or until ctx is cancelled, and returns after --duration of it.
 func (b *trackingBenchmark) startRun(ctx context.Context, rate int, loadDuration time.Duration) (*generatorGroup, *trackingRun, error) {
 	plan := b.newGeneratorPlan()
-	plan.Rate, plan.Duration = float64(rate), loadDuration
+	plan.Rate, plan.OverloadFactor, plan.Duration = float64(rate), float64(b.overloadRate)/float64(rate), loadDuration
 	plan.OwnerIndex, plan.OwnerCount = uint64(b.loadShareIndex)*plan.OwnerCount, uint64(b.loadShareCount)*plan.OwnerCount
 	plan.Start = time.Now().Add(startDelay + b.warmup).Round(0)
 	if b.profilePath != "" {

@@ -32,7 +32,7 @@ type generatorPlan struct {
 	// EventsPerWrite is 0 for a measurement, and positive for the preload.
 	EventsPerWrite            int
 	ShareIndex, ShareCount    int
-	Rate                      float64
+	Rate, OverloadFactor      float64
 	Start                     time.Time
 	Warmup, Duration, Timeout time.Duration
 	Victims                   []string
@@ -238,6 +238,7 @@ func (p *generatorPlan) runLoad(ctx context.Context, workload loadgen.Workload, 
 	cpuBefore, beforeErr := rig.ReadCPUTime(os.Getpid())
 	result, err := loadgen.Run(ctx, workload, counted, loadgen.Options{
 		Rate: p.Rate, Concurrency: p.Concurrency, Start: p.Start, Warmup: p.Warmup, Duration: p.Duration, Timeout: p.Timeout, Stop: stop,
+		RateChanges: p.listRateChanges(),
 		ReportProgress: func(elapsed time.Duration, successCount, errorCount int64) {
 			if elapsed >= nextReport {
 				nextReport += progressInterval
