@@ -25,7 +25,8 @@ const (
 	restartScenario = "restart"
 	// startDelay covers the start of a generator, its connections and its warmup.
 	startDelay = 1500 * time.Millisecond
-	// A bursty load has twice its rate for burstDuration, and then pauseRate for as long.
+	// A bursty load has pauseRate for burstDuration. For as long, it then has the rate that loads the nodes as usual
+	// while one of them is down.
 	burstDuration = 100 * time.Millisecond
 	pauseRate     = 100
 	// maxRestartDelay is what a planned restart may add to a p99, in milliseconds.
@@ -78,7 +79,7 @@ func (b *benchmark) preloadVictim(ctx context.Context) error {
 func (b *benchmark) formatBursts(rate int) string {
 	var changes []string
 	for start := time.Duration(0); start < b.duration; start += 2 * burstDuration {
-		changes = append(changes, fmt.Sprintf("%v=%d,%v=%d", start, 2*rate, start+burstDuration, pauseRate))
+		changes = append(changes, fmt.Sprintf("%v=%d,%v=%d", start, rate*(nodeCount-1)/nodeCount+1, start+burstDuration, pauseRate))
 	}
 	return strings.Join(changes, ",")
 }
@@ -150,6 +151,17 @@ func (b *benchmark) sumNodeCPUTime() (total time.Duration) {
 	return total
 }
 
+// waitForNode returns when the next node may restart.
+func waitForNode(ctx context.Context, node *devcluster.Process) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for {
+		if _, err := rig.FetchPage(ctx, node.HTTPAddress, "/readyz"); err == nil || !wait.Sleep(ctx, 50*time.Millisecond) {
+			return err
+		}
+	}
+}
+
 // measureRestarts measures a bursty victim alone, and then while each node restarts once.
 func (b *benchmark) measureRestarts(ctx context.Context) error {
 	alone, err := b.measureVictim(ctx, "bursts", true)
@@ -165,7 +177,7 @@ func (b *benchmark) measureRestarts(ctx context.Context) error {
 			if time.Since(start) > b.duration {
 				break
 			}
-			if err := errors.Join(node.Stop(ctx), node.Start(), b.waitUntilReady(ctx)); err != nil {
+			if err := errors.Join(node.Stop(ctx), node.Start(), waitForNode(ctx, node)); err != nil {
 				return err
 			}
 			restartCount++
