@@ -91,9 +91,11 @@ func (l *connectionLimiter) freeSlot() bool {
 	return hasSlot || evicted != nil
 }
 
+func (l *connectionLimiter) getMaxActiveCount() int64 { return int64(l.limit - l.limit/8) }
+
 // reserveForProbes refuses all but health checks while nearly all connections have a request in progress.
 func (l *connectionLimiter) reserveForProbes(next http.Handler) http.Handler {
-	maxActiveCount := int64(l.limit - l.limit/8)
+	maxActiveCount := l.getMaxActiveCount()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if l.activeCount.Load() <= maxActiveCount || isProbe(request) {
 			next.ServeHTTP(writer, request)

@@ -70,6 +70,8 @@ type gateway struct {
 	// lifetime ends the streams, which would otherwise delay the shutdown.
 	lifetime              context.Context
 	callSlots, bodyMemory *semaphore.Weighted
+	maxActiveConnections  int64
+	shares                tableShares
 	calls                 *prometheus.CounterVec
 }
 
@@ -78,14 +80,16 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.BodyMemoryBytes = cmp.Or(config.BodyMemoryBytes, bodyMemoryBytes)
 	g := &gateway{
 		Config: config, lifetime: ctx,
-		callSlots: semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: semaphore.NewWeighted(cmp.Or(config.BodyMemoryBytes, bodyMemoryBytes)),
+		callSlots: semaphore.NewWeighted(maxConcurrentCalls), bodyMemory: semaphore.NewWeighted(config.BodyMemoryBytes),
 		calls: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "keelson_gateway_calls_total", Help: "Calls on the HTTP port, by result code.",
 		}, []string{"code"}),
 	}
 	limiter := newConnectionLimiter(descriptors.GetBudget().HTTPConnections)
+	g.maxActiveConnections = limiter.getMaxActiveCount()
 	server := &http.Server{
 		Handler:           limiter.reserveForProbes(coalesceHTTP2(g.guardOrigin(g.makeRouter()))),
 		ConnState:         limiter.recordState,

@@ -32,6 +32,7 @@ type callState struct {
 	remoteAddress           string
 	budget                  *semaphore.Weighted
 	readBytes, chargedBytes int64
+	holdsConnection         bool
 }
 
 type callStateKey struct{}
@@ -55,6 +56,7 @@ func (g *gateway) limitCall(next http.Handler) http.Handler {
 		}
 		defer g.callSlots.Release(1)
 		state := &callState{ReadCloser: request.Body, writer: writer, remoteAddress: request.RemoteAddr, budget: g.bodyMemory}
+		state.holdsConnection = request.ProtoMajor == 1
 		defer state.releaseMemory()
 		// A declared length is charged at once. Otherwise concurrent bodies would use up the budget with their first
 		// parts, and all fail.

@@ -129,6 +129,11 @@ func (g *gateway) forwardRequest(ctx context.Context, request *wire.Request) (*w
 	if change := describeRepeatableChange(request); denial == nil && change != "" {
 		return nil, g.refuseWithoutRequestID(ctx, change)
 	}
+	weight := g.weighCall(getCallState(ctx))
+	if err := g.shares.acquireShare(table, weight); err != nil {
+		return nil, g.countError(err)
+	}
+	defer g.shares.releaseShare(table, weight)
 	response, err := executeCall(ctx, g, denial, request, (*client.Client).Do)
 	if err != nil || request.IsMutation() {
 		return response, err
