@@ -11,6 +11,8 @@ const (
 	smallBufferBytes  = 4 << 10
 	mediumBufferBytes = 16 << 10
 	largeBufferBytes  = 64 << 10
+	// shortQueueReserveBytes of the budget are for queues of one chunk, so remotes that do not read cannot stop the others.
+	shortQueueReserveBytes = 2 << 20
 )
 
 // chunk is a buffer of whole frames.
@@ -69,8 +71,15 @@ func (q *sendQueue) addChunk(frameLength int) bool {
 	if len(movedData)+frameLength <= mediumBufferBytes {
 		capacity = mediumBufferBytes
 	}
-	if !q.budget.TryAcquire(int64(capacity)) {
+	var reservedBytes int64
+	if q.queuedBytes+frameLength > largeBufferBytes {
+		reservedBytes = shortQueueReserveBytes
+	}
+	if !q.budget.TryAcquire(int64(capacity) + reservedBytes) {
 		return false
+	}
+	if reservedBytes != 0 {
+		q.budget.Release(reservedBytes)
 	}
 	added := chunk{acquireBuffer(capacity), int64(capacity)}
 	if movedData != nil {

@@ -28,3 +28,12 @@ func TestChunkOfClientGrowsWithItsOutput(t *testing.T) {
 	testutil.RequireValue(t, "queuedBytes", queue.queuedBytes, 0)
 	testutil.RequireValue(t, "the availability of the whole budget", queue.budget.TryAcquire(budgetBytes), true)
 }
+
+func TestUnreadOutputLeavesRoomForShortQueues(t *testing.T) {
+	const budgetBytes, payloadBytes = 16 << 20, 10_000
+	budget, payload := semaphore.NewWeighted(budgetBytes), testutil.RawMessage(make([]byte, payloadBytes))
+	unread, other := sendQueue{budget: budget}, sendQueue{budget: budget}
+	for unread.appendFrame(requestType, payload, payloadBytes, budgetBytes) {
+	}
+	testutil.RequireValue(t, "the acceptance of another queue's frame", other.appendFrame(requestType, payload, payloadBytes, budgetBytes), true)
+}
