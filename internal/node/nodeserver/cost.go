@@ -14,7 +14,7 @@ const (
 	costPerCommit                       = 15 * time.Microsecond
 	costPerTask, costPerLoad            = 30 * time.Microsecond, 30 * time.Microsecond
 	costPerReadRow, costPerWrittenRow   = 500 * time.Nanosecond, 5 * time.Microsecond
-	costPerReadByte, costPerWrittenByte = time.Nanosecond, 8 * time.Nanosecond
+	costPerReadByte, costPerWrittenByte = 2 * time.Nanosecond, 8 * time.Nanosecond
 	// maxSmallCost is the cost above which an operation is large.
 	maxSmallCost = 100 * time.Microsecond
 )

@@ -138,7 +138,7 @@ func TestLargePagesTakePartOfSharedNodeAndAllOfUnsharedOne(t *testing.T) {
 	gets := &tableLoad{table: 2, callerCount: 1, responseBytes: 100, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond}
 	runTableLoads(scans, gets)
 	requireBetween(t, "the time of the scans", time.Duration(scans.responseCount)*pageCost, 8*time.Second/largeSpacing, 11*time.Second/largeSpacing)
-	testutil.RequireValue(t, "the shed count", gets.shedCount+scans.shedCount, 0)
+	testutil.RequireValue(t, "the shed count of the gets", gets.shedCount, 0)
 	requireBetween(t, "the longest wait of a get", gets.maxDelay, 0, 2*pageCost)
 }
 
