@@ -1,6 +1,12 @@
 package loading
 
-import "github.com/dilworth-freight/keelson/internal/base/fifo"
+import (
+	"slices"
+
+	"github.com/dilworth-freight/keelson/internal/base/fairshare"
+	"github.com/dilworth-freight/keelson/internal/base/fifo"
+	"github.com/dilworth-freight/keelson/internal/base/id"
+)
 
 // The size of a load is unknown until it has run. A load therefore reserves an allowance and stops there. If that was
 // too little, the event's next round reserves more. Large loads have a queue of their own, so they delay no small one.
@@ -13,7 +19,9 @@ const (
 	smallLoadBytes, maxLoadBytes = 64 << 10, 4 << 20
 	allowanceGrowth              = 8
 	// maxWaitingLargeLoads is the length of the queue at which clients' requests for large loads are shed.
-	maxWaitingLargeLoads = 256
+	maxWaitingLargeLoads = 16
+	// A table with a small part of a queue's last shareWindowLoads waits first in it, and is not shed.
+	shareWindowLoads = 512
 	// DefaultBudgetBytes is the budget of a driver that sets none.
 	DefaultBudgetBytes = 128 << 20
 )
@@ -44,6 +52,7 @@ type loadQueue struct {
 	runningCount          int
 	// continued is a stack of loads whose events have bytes of this queue. They precede those in waiting.
 	continued, waiting []*load
+	shares             fairshare.Tracker
 }
 
 func (q *loadQueue) hasRoom(candidate *load) bool {
@@ -63,6 +72,7 @@ func (b *Budget) submitLoad(submitted *load) {
 		}
 	}
 	submitted.queue = queue
+	queue.shares.AddUsage(submitted.loader.table, 1, shareWindowLoads)
 	switch {
 	case len(queue.continued) == 0 && (isContinued || len(queue.waiting) == 0) && queue.hasRoom(submitted):
 		submitted.startLoad()
@@ -72,7 +82,11 @@ func (b *Budget) submitLoad(submitted *load) {
 		// A long wait must not hold the memory of small loads. Later rounds read those rows again.
 		parent.releaseReference()
 		submitted.parent = nil
-		queue.waiting = append(queue.waiting, submitted)
+		position := len(queue.waiting)
+		if queue.shares.IsLight(submitted.loader.table) {
+			position = 0
+		}
+		queue.waiting = slices.Insert(queue.waiting, position, submitted)
 	}
 }
 
@@ -102,5 +116,11 @@ func (q *loadQueue) admitLoads() {
 func (l *Loader) IsQueueFull() bool {
 	last, large := l.current, &l.budget.large
 	return last != nil && last.nextAllowance != 0 && !last.followsLargeLoad && last.queue != large &&
-		len(large.waiting) >= maxWaitingLargeLoads
+		len(large.waiting) >= maxWaitingLargeLoads && !large.shares.IsLight(l.table)
 }
+
+// SetTable names the table whose share of the Budget the loads use.
+func (l *Loader) SetTable(table id.Table) { l.table = table }
+
+// IsLight reports whether the table has a small part of the shard's recent small loads.
+func (l *Loader) IsLight() bool { return l.budget.small.shares.IsLight(l.table) }

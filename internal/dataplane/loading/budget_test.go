@@ -147,3 +147,23 @@ func TestStoppedLoaderReturnsItsBudget(t *testing.T) {
 	testutil.RequireValue(t, "the started loads", len(d.loads), 0)
 	testutil.RequireValue(t, "the used bytes", d.budget.GetUsedBytes(), 0)
 }
+
+func TestLargeLoadOfAnotherTablePassesAFullQueue(t *testing.T) {
+	d := newColdDisk(1, 1<<20)
+	for index := range 8 * maxWaitingLargeLoads {
+		d.runEvent(func() bool { return d.getRow(fmt.Sprint("large", index)) })
+	}
+	for len(d.budget.large.waiting) < maxWaitingLargeLoads {
+		d.finishRound()
+	}
+	other := &coldDisk{loader: New(d, d, d.budget)}
+	other.loader.SetTable(2)
+	other.runEvent(func() bool {
+		testutil.RequireValue(t, "whether the other table's load is shed", other.loader.IsQueueFull(), false)
+		return other.getRow("large")
+	})
+	for range 3 {
+		d.finishRound()
+	}
+	testutil.RequireValue(t, "the other table's finished events", other.finishedCount, 1)
+}

@@ -14,6 +14,7 @@ package loading
 import (
 	"bytes"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 )
 
@@ -30,6 +31,7 @@ type Host interface {
 
 // Loader is the partition.Reader of one primary's applied data.
 type Loader struct {
+	table   id.Table
 	cache   partition.Cache
 	host    Host
 	budget  *Budget

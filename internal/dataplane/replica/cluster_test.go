@@ -23,6 +23,7 @@ var (
 
 // testNode drives one Host. The WAL position of a record is its index in records.
 type testNode struct {
+	diskState                DiskState
 	suffixes                 []*wire.Suffix
 	failsSuffixSave          bool
 	cluster                  *testCluster
@@ -110,7 +111,7 @@ func (n *testNode) SaveSuffix(suffix *wire.Suffix) bool {
 	return !n.failsSuffixSave
 }
 
-func (n *testNode) GetDiskState() DiskState              { return DiskReady }
+func (n *testNode) GetDiskState() DiskState              { return n.diskState }
 func (n *testNode) GetClusterVersion() id.ClusterVersion { return id.NewestClusterVersion }
 func (n *testNode) GetSyncDuration() time.Duration       { return 0 }
 func (n *testNode) ReserveCopyBandwidth(CopyDirection, int) time.Duration {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/fairshare"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/cluster/clustertime"
@@ -121,6 +122,8 @@ type Statistics struct {
 // Host holds the replicas of one shard of a node. It is not safe for concurrent use. The driver calls SetTime, then
 // any number of handlers, then Flush.
 type Host struct {
+	writeShares fairshare.Tracker
+
 	config      Config
 	environment Environment
 	replicas    map[id.Partition]*replica

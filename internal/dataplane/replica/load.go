@@ -80,7 +80,7 @@ func (p *Primary) ShedMisses() *partition.LoadError {
 	h := p.host
 	loadCount := h.serviceLoadCount + h.loadBudget.CountWaitingSmallLoads()
 	hasRoom := loadCount < minShedLoads || loadCount < maxServiceLoads && h.serviceLoadDelay <= maxLoadDelay
-	if (hasRoom || p.loader.IsRetrying()) && !p.loader.IsQueueFull() {
+	if (hasRoom || p.loader.IsRetrying() || p.loader.IsLight()) && !p.loader.IsQueueFull() {
 		return nil
 	}
 	p.loader.DiscardMisses()

@@ -153,3 +153,15 @@ func TestRewriteIncludesEntriesAppendedDuringItsRead(t *testing.T) {
 	c.requireValue(1, "first", "1")
 	c.requireValue(1, "second", "2")
 }
+
+func TestCongestedDiskShedsOnlyTheTablesThatWriteMost(t *testing.T) {
+	c := newTestCluster(t)
+	primary := c.nodes[0].getPrimary()
+	c.putValue(0, "a", "value")
+	c.nodes[0].diskState = DiskCongested
+	code, _ := primary.CheckCapacity()
+	testutil.RequireValue(t, "the code of the only table", code, wire.Code_CODE_OVERLOADED)
+	primary.host.writeShares.AddUsage(primary.GetID().GetTable()+1, 1<<20, writeShareBytes)
+	code, _ = primary.CheckCapacity()
+	testutil.RequireValue(t, "its code beside a table that writes more", code, wire.Code_CODE_OK)
+}

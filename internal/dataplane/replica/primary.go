@@ -89,6 +89,7 @@ func (r *replica) startPrimary(promotion *wire.ReplicaCommand) {
 			Table: command.Table, RecoveryCount: command.RecoveryCount, Forks: r.makeForks(promotion),
 		},
 	}
+	p.loader.SetTable(r.partition.GetTable())
 	r.primary = p
 	p.loader.SetHorizon(r.progress.ExpiryHorizon)
 	p.updateMembers()

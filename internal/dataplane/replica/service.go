@@ -16,6 +16,8 @@ const (
 	maxHostUnappliedBytes      = 32 << 20
 	maxPartitionUnappliedBytes = 16 << 20
 	maxWaitingReads            = 16 << 10
+	// A congested disk refuses only the tables that have a large part of the last writeShareBytes.
+	writeShareBytes = 4 << 20
 	// Above minShedBytes of unapplied entries, a partition sheds writes while its oldest one exceeds maxReplicationDelay.
 	minShedBytes        = 256 << 10
 	maxReplicationDelay = 200 * time.Millisecond
@@ -56,6 +58,7 @@ func (p *Primary) Propose(batch partition.Batch, done partition.Completion) {
 	if p.loader.HasMisses() {
 		panic("partition " + p.replica.partition.String() + ": proposal after a read of a row that is not loaded")
 	}
+	p.host.writeShares.AddUsage(p.GetID().GetTable(), len(batch), writeShareBytes)
 	if len(batch) > MaxCopiedPayloadBytes {
 		batch = slices.Clone(batch)
 	}
@@ -97,7 +100,7 @@ func (p *Primary) CheckDeleteCapacity() (wire.Code, string) { return p.checkWrit
 func (p *Primary) checkWriteCapacity(isDeleteOnly bool) (wire.Code, string) {
 	h := p.host
 	diskState := h.environment.GetDiskState()
-	if isDeleteOnly && diskState == DiskFull {
+	if isDeleteOnly && diskState == DiskFull || diskState == DiskCongested && h.writeShares.IsLight(p.GetID().GetTable()) {
 		diskState = DiskReady
 	}
 	switch {
