@@ -203,3 +203,16 @@ func TestScheduledWorkWaitsForTheNextCycle(t *testing.T) {
 	s.beginCycle(s.now)
 	requireBetween(t, "the task count of the second cycle", startTasks(1), 1, 4)
 }
+
+func TestDebtEndsWithItsQuota(t *testing.T) {
+	s := newLoadSimulation()
+	runner := s.node.shards[0]
+	s.shares.registerTable(&wire.Table{Id: 1, Settings: &keelsonv1.TableSettings{NodeBytesPerSecond: 1e5}})
+	runner.ChargeWork(1, activation.Usage{ReadBytes: 4e6})
+	_, isAdmitted := runner.AdmitWork(1, false)
+	testutil.RequireValue(t, "the admission in debt", isAdmitted, false)
+	s.shares.registerTable(&wire.Table{Id: 1, SettingsRevision: 1})
+	s.beginCycle(s.now)
+	_, isAdmitted = runner.AdmitWork(1, false)
+	testutil.RequireValue(t, "the admission without the quota", isAdmitted, true)
+}

@@ -18,8 +18,10 @@ import (
 const (
 	// maxIdleCredit is the part of an idle period that shortens the next delays.
 	maxIdleCredit = 32 * time.Millisecond
-	// maxDelay bounds the wait of a request, beyond which it is shed, and the debt of operations that were underestimated.
+	// maxDelay bounds the wait of a request, beyond which it is shed.
 	maxDelay = time.Second
+	// These bound the delay after operations that were larger than expected.
+	maxFlowDebt, maxQuotaDebt = 2 * time.Second, 2 * time.Minute
 	// contentionDuration is the time for which a node counts as shared after work of two users.
 	contentionDuration = time.Second
 )
@@ -97,8 +99,8 @@ func (s *tableShare) computeDelays(used usage, sharedCoreCount int) (result dela
 }
 
 func (s *tableShare) addDelays(limiter *rateLimiter, now time.Duration, added delays) {
-	limiter.addDelay(now, added.flow, now+2*maxDelay)
-	s.quota.addDelay(now, added.quota, noDeadline)
+	limiter.addDelay(now, added.flow, now+maxFlowDebt)
+	s.quota.addDelay(now, added.quota, now+maxQuotaDebt)
 }
 
 // tableShares holds the share of each table that has had a primary in this process. It is goroutine-safe.
@@ -117,7 +119,11 @@ func (s *tableShares) registerTable(info *wire.Table) {
 	}
 	for share := s.findShare(table); ; {
 		previous := share.info.Load()
-		if previous.GetSettingsRevision() > info.SettingsRevision || share.info.CompareAndSwap(previous, info) {
+		if previous != nil && previous.SettingsRevision >= info.SettingsRevision {
+			return
+		}
+		if share.info.CompareAndSwap(previous, info) {
+			share.quota.nextTime.Store(0) // A debt ends with its quota.
 			return
 		}
 	}
@@ -162,12 +168,14 @@ func (l *eventLoop) getSharedLimit() cycleLimit {
 // AdmitWork implements activation.Scheduler.
 func (r *shardRunner) AdmitWork(table id.Table, isCall bool) (delay time.Duration, isAdmitted bool) {
 	l, now := r.node.loop, r.getLockTime()
-	state := &l.shares.findShare(table).workflowShards[r.index]
+	share := l.shares.findShare(table)
+	state := &share.workflowShards[r.index]
+	state.quotaTime = min(state.quotaTime, share.quota.getNextTime())
 	if delay = state.resumeTime - now; !isCall {
 		delay = max(delay, state.quotaTime-now)
 	}
 	if delay > 0 || isCall {
-		return delay, delay <= 0
+		return min(delay, maxDelay), delay <= 0
 	}
 	if l.getSharedLimit().isReached(&state.debt) {
 		l.isCutOff.Store(true)
