@@ -159,6 +159,10 @@ func (d *disaster) checkItems(c *cluster) {
 func TestCutLosesAndRepeatsNoMessage(t *testing.T) {
 	t.Parallel()
 	store, c := openDirectory(t), startCluster(t, 1, 3)
+	// With more partitions than concurrent tasks, many messages cross the cut.
+	c.requireSuccess("table", "drop", "default", "--yes")
+	c.requireSuccess("table", "create", "default", "--partitions", "96")
+	c.client = c.newTableClient("default")
 	r := &relay{t: t, keysByHop: map[hop][]string{}}
 	r.startWorker(c)
 	for token := range tokenCount {

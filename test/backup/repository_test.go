@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
@@ -111,12 +112,16 @@ func TestIncrementalBackupIsSmall(t *testing.T) {
 	t.Parallel()
 	store, c, items := openDirectory(t), startCluster(t, 1, 3, "--log-retention", "4MiB", "--memory", "64MiB"), make(itemSet, 2000)
 	items.changeItems(t, c.client, 1, 4096)
-	c.requireSuccess("table", "create", "other", "--partitions", "1")
 	full := c.createBackup(store.url)
 	for index, disturb := range []func(){
 		func() { c.Restart(c.ListNodes()...) },
-		// The writes to another table make the WAL release the changes.
-		func() { make(itemSet, 100).changeItems(t, c.newTableClient("other"), 1, 128<<10) },
+		// These writes make the WAL release the changes, so the backup has to compare rows.
+		func() {
+			runConcurrently(t, 200, func(index int) error {
+				_, err := c.client.Put(t.Context(), formatItemKey(index), "temporary", make([]byte, 128<<10))
+				return cmp.Or(err, c.client.Delete(t.Context(), formatItemKey(index), "temporary"))
+			})
+		},
 	} {
 		items.changeItems(t, c.client, 125+index, 4096)
 		items.changeItems(t, c.client, 490+index, 0)

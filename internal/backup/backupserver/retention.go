@@ -88,6 +88,10 @@ func (t *task) releasePartition(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	kept := slices.Concat(listRestoredObjects(list), list.NextBase.GetChunks(), list.NextBase.GetPatches())
-	return t.directory.DeleteUnreferenced(ctx, t.request.OldestSequence, append(kept, t.request.Oldest.Objects))
+	return t.directory.DeleteUnreferenced(ctx, t.request.OldestSequence, append(listKeptObjects(list), t.request.Oldest.Objects))
+}
+
+// listKeptObjects includes the incomplete base, which a later backup may have completed.
+func listKeptObjects(list *wire.ObjectList) []*wire.ObjectReference {
+	return slices.Concat(listRestoredObjects(list), list.NextBase.GetChunks(), list.NextBase.GetPatches())
 }

@@ -52,3 +52,13 @@ func TestTaskRefusesDirectoryThatIsNotShared(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	requireRefusal(repositoryID + 1)
 }
+
+func TestObjectsOfIncompleteBaseAreKeptButNotRestored(t *testing.T) {
+	makeObjects := func(sizeBytes uint64) []*wire.ObjectReference { return []*wire.ObjectReference{{SizeBytes: sizeBytes}} }
+	list := &wire.ObjectList{
+		Base: &wire.BackupBase{Chunks: makeObjects(1), Patches: makeObjects(2)}, Log: makeObjects(4),
+		NextBase: &wire.BackupBase{Chunks: makeObjects(8), Patches: makeObjects(16)},
+	}
+	testutil.RequireEqual(t, sumObjectBytes(listKeptObjects(list)), 31)
+	testutil.RequireEqual(t, sumObjectBytes(listRestoredObjects(list)), 7)
+}
