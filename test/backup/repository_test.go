@@ -55,6 +55,10 @@ func checkDamageIsNamedAndRefused(t *testing.T, store objectStore) {
 		items.requireItems(t, c.newTableClient(table))
 	}
 
+	claimCount := len(store.listObjects(t, "restores/"))
+	c.requireFailure("need as many nodes", "backup", "restore", store.url, "--table", "refused", "--replicas", "5")
+	testutil.RequireValue(t, "the claims after a refused restore", len(store.listObjects(t, "restores/")), claimCount)
+
 	testutil.RequireNoError(t, store.bucket.Delete(t.Context(), chunk))
 	c.createBackup(store.url, "--full")
 	c.requireSuccess("backup", "verify", store.url)

@@ -3,6 +3,7 @@ package backupserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"time"
@@ -36,11 +37,7 @@ func (s *Service) requestRestore(ctx context.Context, request *keelsonv1.Restore
 		Name: cmp.Or(request.Table, summary.Backup.Table), PartitionCount: summary.Backup.PartitionCount,
 		ReplicaCount: cmp.Or(request.ReplicaCount, summary.Backup.ReplicaCount), Settings: makeRestoredSettings(backupID, manifest.Settings),
 	}
-	table, err := s.ensureRestoredTable(ctx, creation, func() (uint32, error) {
-		var generation id.Generation
-		s.config.ReadRouting(func(table *routing.Table) { generation = id.Generation(table.GetGeneration()) })
-		return source.ClaimVersionEpoch(ctx, manifest, generation)
-	})
+	table, err := s.ensureRestoredTable(ctx, creation, source, manifest)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +65,9 @@ func makeRestoredSettings(backupID repository.BackupID, backedUp *keelsonv1.Tabl
 	return settings
 }
 
-func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.CreateTableRequest, claimEpoch func() (uint32, error)) (*keelsonv1.TableInfo, error) {
+func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.CreateTableRequest,
+	source *repository.Repository, manifest *wire.BackupManifest,
+) (*keelsonv1.TableInfo, error) {
 	connected, err := s.config.GetClient()
 	if err != nil {
 		return nil, err
@@ -87,10 +86,15 @@ func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.C
 	default:
 		return existing, nil
 	}
-	if origin.VersionEpoch, err = claimEpoch(); err != nil {
+	var generation id.Generation
+	s.config.ReadRouting(func(table *routing.Table) { generation = id.Generation(table.GetGeneration()) })
+	if origin.VersionEpoch, err = source.ClaimVersionEpoch(ctx, manifest, generation); err != nil {
 		return nil, markFinal(err)
 	}
 	created, err := connected.GetAdmin().CreateTable(ctx, creation)
+	if err != nil && !client.IsOutcomeUnknown(err) {
+		err = errors.Join(err, source.ReleaseVersionEpoch(context.WithoutCancel(ctx), origin.VersionEpoch, generation))
+	}
 	return created.GetTable(), err
 }
 

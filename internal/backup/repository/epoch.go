@@ -50,7 +50,7 @@ func (r *Repository) ClaimVersionEpoch(ctx context.Context, manifest *wire.Backu
 			return 0, NewError(client.ErrResourceExhausted, "the restores from %s have claimed all %d ranges of versions; "+
 				"delete the newest objects in %s, if no client has used their tables", r.url, blockLimit, claimDirectory)
 		}
-		err := r.writeBytes(ctx, fmt.Sprintf("%s%04d", claimDirectory, block), []byte(manifest.BackupId), true)
+		err := r.writeBytes(ctx, formatClaimName(block), []byte(manifest.BackupId), true)
 		if errors.Is(err, errExists) {
 			first = block + 1
 		} else if err != nil {
@@ -59,3 +59,13 @@ func (r *Repository) ClaimVersionEpoch(ctx context.Context, manifest *wire.Backu
 	}
 	return uint32(first * blockSize), nil
 }
+
+// ReleaseVersionEpoch reverses a ClaimVersionEpoch whose table has certainly not been created.
+func (r *Repository) ReleaseVersionEpoch(ctx context.Context, epoch uint32, generation id.Generation) (err error) {
+	for offset := range countReachableBlocks(generation) {
+		err = errors.Join(err, r.deleteObject(ctx, formatClaimName(uint64(epoch)/blockSize+offset)))
+	}
+	return err
+}
+
+func formatClaimName(block uint64) string { return fmt.Sprintf("%s%04d", claimDirectory, block) }

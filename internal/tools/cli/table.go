@@ -86,8 +86,13 @@ func newTableListCommand(connection *connectionFlags) *cobra.Command {
 			rows := [][]any{{"NAME", "PARTITIONS", "REPLICAS", "WITHOUT PRIMARY", "UNDER-REPLICATED", "RESIZING"}}
 			for _, table := range response.Tables {
 				name := table.Name
-				if table.Dropping {
+				switch {
+				case table.Dropping:
 					name += " (being dropped)"
+				case table.Settings.GetRestoring():
+					name += " (being restored)"
+				case table.Settings.GetWorkflowsPaused():
+					name += " (workflows paused)"
 				}
 				rows = append(rows, []any{name, table.PartitionCount, table.ReplicaCount, table.PartitionsWithoutPrimary,
 					table.PartitionsUnderReplicated, table.PartitionsResizing})
