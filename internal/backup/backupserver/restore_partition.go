@@ -6,27 +6,29 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"time"
 
-	"github.com/dilworth-freight/keelson/client"
-	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 const (
-	// maxEntryBytes bounds the time for which one entry of a restore holds a shard.
-	maxEntryBytes = 128 << 10
-	// maxUncommittedEntries is the window of one partition.
-	maxUncommittedEntries = 8
+	// The sizes of the rows of one entry. They bound the time for which it holds a shard and the WAL.
+	maxBatchBytes, maxExtentBytes = 128 << 10, 2 << 20
+	// maxUncommittedBatches is the window of one partition. One extent is uncommitted while the next is encoded.
+	maxUncommittedBatches = 8
 	overloadRetryDelay    = 20 * time.Millisecond
 )
 
-// restorePosition is the value of the keys.KindRestoreProgress record. Each entry of a restore stores it with its rows.
+// restorePosition is the value of the keys.KindRestoreProgress record. Each batch stores it with its rows. An extent does
+// not: it may be applied again, because no batch has followed it.
 type restorePosition struct{ objectIndex, offset int }
 
 func (p restorePosition) encodeRecord() []byte {
@@ -65,13 +67,13 @@ func (t *task) restorePartition(ctx context.Context) error {
 	if err == nil {
 		err = t.service.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) (err error) {
 			for isDue := true; err == nil && r.position.objectIndex < len(objects) && isDue; isDue = time.Now().Before(deadline) {
-				err = r.proposeObject(ctx, objects[r.position.objectIndex], buffers)
+				err = r.proposeObject(ctx, objects[r.position.objectIndex], r.position.objectIndex < len(list.Base.GetChunks()), buffers)
 			}
 			return err
 		})
 	}
-	if err == nil && len(objects) == 0 {
-		err = r.proposeRows(ctx, nil) // The entry carries the age.
+	if err == nil {
+		err = r.proposeBatch(ctx, nil)
 	}
 	if r.position.objectIndex < len(objects) {
 		t.result.Progress = min(float64(sumObjectBytes(objects[:r.position.objectIndex]))/float64(sumObjectBytes(objects)), maxIncompleteProgress)
@@ -79,21 +81,33 @@ func (t *task) restorePartition(ctx context.Context) error {
 	return cmp.Or(err, r.waitForCommits(0))
 }
 
-func (r *partitionRestore) proposeObject(ctx context.Context, object *wire.ObjectReference, buffers *transferBuffers) error {
-	if err := r.directory.ReadObject(ctx, object, &buffers.Buffers, validateBatch); err != nil {
+// proposeObject continues at the position. The rows of a chunk are puts in key order.
+func (r *partitionRestore) proposeObject(ctx context.Context, object *wire.ObjectReference, isChunk bool, buffers *transferBuffers) error {
+	if err := r.directory.ReadObject(ctx, object, &buffers.Buffers, func(content []byte) error { return r.convertRows(content, isChunk) }); err != nil {
 		return err
 	}
 	r.result.TransferredBytes += object.SizeBytes
-	for index, rest := r.position.objectIndex, partition.Batch(buffers.Content[r.position.offset:]); r.position.objectIndex == index; {
-		rows := rest
-		for len(rest) > 0 && len(rows)-len(rest) < maxEntryBytes {
+	ownRecords := keys.MakeOwnRecordRange(r.keyRange)
+	for index, rest := r.position.objectIndex, partition.Batch(buffers.Content[r.position.offset:]); len(rest) > 0; {
+		first, _ := rest.SplitFirst()
+		rows, maxBytes, isExtent := rest, maxBatchBytes, isChunk && len(buffers.Content) > maxBatchBytes && !ownRecords.Contains(first.Key)
+		if isExtent {
+			maxBytes = min(maxExtentBytes, r.service.chunkBytes/2)
+		}
+		for len(rest) > 0 && len(rows)-len(rest) < maxBytes {
 			_, rest = rest.SplitFirst()
 		}
 		rows = rows[:len(rows)-len(rest)]
 		if r.position.offset += len(rows); len(rest) == 0 {
 			r.position = restorePosition{objectIndex: index + 1}
 		}
-		if err := r.proposeRows(ctx, rows); err != nil {
+		var err error
+		if isExtent {
+			err = r.proposeExtent(ctx, rows, &buffers.encoder)
+		} else {
+			err = r.proposeBatch(ctx, rows)
+		}
+		if err != nil {
 			return err
 		}
 		r.service.paceTransfer(ctx, len(rows))
@@ -101,17 +115,50 @@ func (r *partitionRestore) proposeObject(ctx context.Context, object *wire.Objec
 	return nil
 }
 
-// proposeRows appends an entry with rows of the backup, and the position that follows them.
-func (r *partitionRestore) proposeRows(ctx context.Context, rows partition.Batch) error {
+// convertRows moves the rows of an object to the table, and fails unless the partition can store them.
+func (r *partitionRestore) convertRows(rows partition.Batch, isChunk bool) error {
+	if err := validateBatch(rows); err != nil {
+		return err
+	}
+	moveToTable(rows, r.backupID.Table, r.partitionID.GetTable())
+	var previousKey []byte
+	for row := range rows.IterateMutations() {
+		if !r.keyRange.Contains(row.Key) || row.Operation == partition.OperationDeleteRange && bytes.Compare(row.Value, r.keyRange.End) > 0 {
+			return fmt.Errorf("it has a key outside the partition's range %v", r.keyRange)
+		}
+		if isChunk && (row.Operation != partition.OperationPut || bytes.Compare(previousKey, row.Key) >= 0) {
+			return errors.New("its rows are not ascending puts")
+		}
+		previousKey = row.Key
+	}
+	return nil
+}
+
+// proposeBatch appends an entry with rows and the position that follows them.
+func (r *partitionRestore) proposeBatch(ctx context.Context, rows partition.Batch) error {
 	const positionBytes = 64
 	batch := append(make(partition.Batch, 0, len(rows)+positionBytes), rows...)
-	moveToTable(batch, r.backupID.Table, r.partitionID.GetTable())
-	for mutation := range batch.IterateMutations() {
-		if !r.keyRange.Contains(mutation.Key) || mutation.Operation == partition.OperationDeleteRange && bytes.Compare(mutation.Value, r.keyRange.End) > 0 {
-			return repository.NewError(client.ErrDataLoss, "the backup has a key outside the partition's range %v", r.keyRange)
-		}
-	}
 	batch.Put(keys.AppendPartitionPrefix(nil, r.keyRange, keys.KindRestoreProgress), r.position.encodeRecord())
+	return r.proposeEntry(ctx, maxUncommittedBatches, func(done partition.Completion) { r.primary.Propose(batch, done) })
+}
+
+func (r *partitionRestore) proposeExtent(ctx context.Context, rows partition.Batch, encoder *run.PortableEncoder) error {
+	encoder.Reset(rand.Uint64(), len(rows))
+	first, _ := rows.SplitFirst()
+	var lastKey []byte
+	for row := range rows.IterateMutations() {
+		encoder.AddPut(row.Key, row.Value)
+		lastKey = row.Key
+	}
+	payload := mustMarshal(&wire.Chunk{StartKey: first.Key, EndKey: keys.MakeSuccessor(lastKey), Extent: encoder.Finish()})
+	return r.proposeEntry(ctx, 1, func(done partition.Completion) { r.primary.ProposeExtent(payload, done) })
+}
+
+// proposeEntry runs propose in the shard, once fewer than window entries are uncommitted and the node has capacity.
+func (r *partitionRestore) proposeEntry(ctx context.Context, window int, propose func(done partition.Completion)) error {
+	if err := r.waitForCommits(window - 1); err != nil {
+		return err
+	}
 	commit := make(chan error, 1)
 	for {
 		var code wire.Code
@@ -119,7 +166,7 @@ func (r *partitionRestore) proposeRows(ctx context.Context, rows partition.Batch
 		err := r.runInShard(func(_ *shard.Shard, finish func(error)) {
 			if code, message = r.primary.CheckCapacity(); code == wire.Code_CODE_OK {
 				r.primary.RaiseAge(id.Time(r.request.Partition.GetLastEntry().GetAge()))
-				r.primary.Propose(batch, convertCompletion(func(err error) { commit <- err }))
+				propose(convertCompletion(func(err error) { commit <- err }))
 			}
 			finish(nil)
 		})
@@ -128,7 +175,7 @@ func (r *partitionRestore) proposeRows(ctx context.Context, rows partition.Batch
 			return err
 		case code == wire.Code_CODE_OK:
 			r.commits = append(r.commits, commit)
-			return r.waitForCommits(maxUncommittedEntries - 1)
+			return ctx.Err()
 		case code != wire.Code_CODE_OVERLOADED || !wait.Sleep(ctx, overloadRetryDelay):
 			return errors.New(message)
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/dataplane/kv"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/dataplane/shard"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
@@ -161,7 +162,8 @@ func (s *Service) reconnectRepository(ctx context.Context, location *keelsonv1.B
 // transferBuffers is the memory of one transfer slot.
 type transferBuffers struct {
 	repository.Buffers
-	output partition.Batch
+	output  partition.Batch
+	encoder run.PortableEncoder
 }
 
 // runTransfers runs transfer with the memory of a slot, and the end of its slice.

@@ -113,4 +113,9 @@ func sumObjectBytes(objects []*wire.ObjectReference) (byteCount uint64) {
 	return byteCount
 }
 
-func validateBatch(content []byte) error { return partition.Batch(content).ValidateMutations() }
+func validateBatch(content []byte) error {
+	if len(content) == 0 {
+		return errors.New("it has no rows")
+	}
+	return partition.Batch(content).ValidateMutations()
+}

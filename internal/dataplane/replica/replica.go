@@ -336,8 +336,14 @@ func (r *replica) applyEntry(entry *wire.Entry) {
 		r.applyExpiry(entry)
 	case wire.EntryKind_ENTRY_KIND_HOLD:
 		r.applyLogHold(entry)
+	case wire.EntryKind_ENTRY_KIND_EXTENT:
+		if r.installExtentEntry(entry) {
+			return
+		}
+		batch = ConvertExtentEntry(entry)
 	case wire.EntryKind_ENTRY_KIND_CONFIG_CHANGE:
 		r.fetcher.resetBackoff()
+		r.progress.Restoring = r.progress.Restoring && r.getConfiguration().GetTable().GetSettings().GetRestoring()
 	case wire.EntryKind_ENTRY_KIND_CONFIG_FINAL:
 	}
 	if len(r.damage.ranges) > 0 {

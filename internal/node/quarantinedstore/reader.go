@@ -10,6 +10,7 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/dataplane/replica"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -90,10 +91,12 @@ func (r *Reader) applyEntry(entry *wire.Entry) error {
 		bound, _ := partition.DecodeItem(entry.Payload)
 		r.horizon = r.horizon.AddBound(bound)
 	}
-	if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
+	batch := partition.Batch(entry.Payload)
+	if entry.Kind == wire.EntryKind_ENTRY_KIND_EXTENT {
+		batch = replica.ConvertExtentEntry(entry)
+	} else if entry.Kind != wire.EntryKind_ENTRY_KIND_WRITE {
 		return nil
 	}
-	batch := partition.Batch(entry.Payload)
 	if err := batch.ValidateMutations(); err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ type commitJob struct {
 	partition *partitionStore
 	sizeBytes int64
 	snapshot  *snapshotRead
+	// isFetched is true for a chunk that HasChunkBacklog limits. Admission control limits all other jobs.
+	isFetched bool
 	// sequence orders the jobs of all shards.
 	sequence uint64
 }
@@ -54,6 +56,7 @@ func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, data
 		Partition: p.id, ByteCount: int(dataBytes), Progress: append([]byte{}, p.progress...),
 		IsDropped: p.isDropped, IsChunk: submitted.table == nil, IsCopying: p.isCopying,
 	}}
+	job.isFetched = job.change.IsChunk && !p.isRestoring
 	job.layer.Store(submitted)
 	p.jobs = append(p.jobs, job)
 	s.jobs = append(s.jobs, job)
@@ -156,7 +159,7 @@ func (j *commitJob) releaseLayer() {
 
 // getBacklog returns the counter of the job's size. Chunks have their own, so that a copy causes no refusal of a write.
 func (j *commitJob) getBacklog() *atomic.Int64 {
-	if j.change.IsChunk {
+	if j.isFetched {
 		return &j.partition.shard.db.chunkBytes
 	}
 	return &j.partition.shard.uncommittedBytes

@@ -25,6 +25,8 @@ type partitionStore struct {
 	// progress is the encoded latest progress. It is meaningful if isWritten is set and isDropped is not.
 	progress                        []byte
 	isWritten, isDropped, isCopying bool
+	// isRestoring is true while chunks arrive through the log.
+	isRestoring bool
 	// horizon is that of the progress.
 	horizon partition.Horizon
 	// isShared is true if GetCache has returned the partition since its last drop.

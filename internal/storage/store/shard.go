@@ -127,7 +127,9 @@ func (p *partitionStore) setProgress(progress *wire.Progress) {
 	p.progress = slices.Grow(p.progress[:0], size)[:size]
 	p.isWritten, p.isDropped = true, progress == nil
 	p.horizon = progress.GetExpiryHorizon()
-	p.isCopying = len(progress.GetCopyCursor()) > 0 && (len(progress.DamagedRanges) == 0 || len(progress.ActualCopyCursor) > 0)
+	p.isRestoring = progress.GetRestoring()
+	p.isCopying = p.isRestoring ||
+		len(progress.GetCopyCursor()) > 0 && (len(progress.DamagedRanges) == 0 || len(progress.ActualCopyCursor) > 0)
 	_, err := progress.MarshalToSizedBufferVT(p.progress)
 	p.shard.db.failOnError("encode progress", err)
 }

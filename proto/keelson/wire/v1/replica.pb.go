@@ -88,6 +88,8 @@ const (
 	EntryKind_ENTRY_KIND_SCRUB EntryKind = 3
 	// The payload is a LogHold. From cluster version 3 on.
 	EntryKind_ENTRY_KIND_HOLD EntryKind = 4
+	// The payload is a Chunk, whose extent replaces its range. Only while the table is being restored.
+	EntryKind_ENTRY_KIND_EXTENT EntryKind = 5
 	// The payload is a partition.Horizon with one bound. From cluster version 3 on.
 	EntryKind_ENTRY_KIND_EXPIRY EntryKind = 8
 )
@@ -100,6 +102,7 @@ var (
 		2: "ENTRY_KIND_CONFIG_FINAL",
 		3: "ENTRY_KIND_SCRUB",
 		4: "ENTRY_KIND_HOLD",
+		5: "ENTRY_KIND_EXTENT",
 		8: "ENTRY_KIND_EXPIRY",
 	}
 	EntryKind_value = map[string]int32{
@@ -108,6 +111,7 @@ var (
 		"ENTRY_KIND_CONFIG_FINAL":  2,
 		"ENTRY_KIND_SCRUB":         3,
 		"ENTRY_KIND_HOLD":          4,
+		"ENTRY_KIND_EXTENT":        5,
 		"ENTRY_KIND_EXPIRY":        8,
 	}
 )
@@ -1032,6 +1036,8 @@ type Progress struct {
 	// The first key of the next scrub entry. Empty means the start of the partition.
 	ScrubCursor []byte     `protobuf:"bytes,6,opt,name=scrub_cursor,json=scrubCursor,proto3" json:"scrub_cursor,omitempty"`
 	LogHolds    []*LogHold `protobuf:"bytes,30,rep,name=log_holds,json=logHolds,proto3" json:"log_holds,omitempty"`
+	// Extent entries have been applied, and more may follow.
+	Restoring bool `protobuf:"varint,31,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	// The ranges whose rows are arbitrary until they are fetched again. Release 0.1.0 ignores this field, so while it is
 	// set, copy_cursor is the start of the first range, and actual_copy_cursor takes its place.
 	DamagedRanges    []*KeyRange `protobuf:"bytes,20,rep,name=damaged_ranges,json=damagedRanges,proto3" json:"damaged_ranges,omitempty"`
@@ -1119,6 +1125,13 @@ func (x *Progress) GetLogHolds() []*LogHold {
 		return x.LogHolds
 	}
 	return nil
+}
+
+func (x *Progress) GetRestoring() bool {
+	if x != nil {
+		return x.Restoring
+	}
+	return false
 }
 
 func (x *Progress) GetDamagedRanges() []*KeyRange {
@@ -1656,7 +1669,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\rtable_dropped\x18\x06 \x01(\bR\ftableDropped\x12;\n" +
 	"\n" +
 	"quarantine\x18\a \x01(\v2\x1b.keelson.wire.v1.QuarantineR\n" +
-	"quarantine\"\xa2\x03\n" +
+	"quarantine\"\xc0\x03\n" +
 	"\bProgress\x12\x1d\n" +
 	"\n" +
 	"copy_epoch\x18\x01 \x01(\x04R\tcopyEpoch\x12#\n" +
@@ -1667,7 +1680,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"copy_index\x18\x04 \x01(\x04R\tcopyIndex\x12!\n" +
 	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12!\n" +
 	"\fscrub_cursor\x18\x06 \x01(\fR\vscrubCursor\x125\n" +
-	"\tlog_holds\x18\x1e \x03(\v2\x18.keelson.wire.v1.LogHoldR\blogHolds\x12@\n" +
+	"\tlog_holds\x18\x1e \x03(\v2\x18.keelson.wire.v1.LogHoldR\blogHolds\x12\x1c\n" +
+	"\trestoring\x18\x1f \x01(\bR\trestoring\x12@\n" +
 	"\x0edamaged_ranges\x18\x14 \x03(\v2\x19.keelson.wire.v1.KeyRangeR\rdamagedRanges\x12,\n" +
 	"\x12actual_copy_cursor\x18\x15 \x01(\fR\x10actualCopyCursor\x12%\n" +
 	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\"@\n" +
@@ -1721,13 +1735,14 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x1dQUARANTINE_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aQUARANTINE_REASON_CONFLICT\x10\x01\x12\x1f\n" +
 	"\x1bQUARANTINE_REASON_ABANDONED\x10\x02\x12\x1e\n" +
-	"\x1aQUARANTINE_REASON_IMPORTED\x10\x03*\x9e\x01\n" +
+	"\x1aQUARANTINE_REASON_IMPORTED\x10\x03*\xb5\x01\n" +
 	"\tEntryKind\x12\x14\n" +
 	"\x10ENTRY_KIND_WRITE\x10\x00\x12\x1c\n" +
 	"\x18ENTRY_KIND_CONFIG_CHANGE\x10\x01\x12\x1b\n" +
 	"\x17ENTRY_KIND_CONFIG_FINAL\x10\x02\x12\x14\n" +
 	"\x10ENTRY_KIND_SCRUB\x10\x03\x12\x13\n" +
 	"\x0fENTRY_KIND_HOLD\x10\x04\x12\x15\n" +
+	"\x11ENTRY_KIND_EXTENT\x10\x05\x12\x15\n" +
 	"\x11ENTRY_KIND_EXPIRY\x10\b*\xec\x04\n" +
 	"\x0fPeerMessageType\x12!\n" +
 	"\x1dPEER_MESSAGE_TYPE_UNSPECIFIED\x10\x00\x12\x1c\n" +
