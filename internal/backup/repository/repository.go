@@ -50,7 +50,7 @@ type Repository struct {
 	key       []byte
 }
 
-// NewError returns an error that no repetition can remove.
+// NewError returns a *client.Error.
 func NewError(code client.Code, format string, arguments ...any) error {
 	return &client.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
@@ -185,18 +185,21 @@ func (r *Repository) writeBytes(ctx context.Context, name string, data []byte, m
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	content := bytes.NewReader(data)
-	options := &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: mustBeNew}
-	// fileblob syncs nothing, and a summary must never be visible before its content is durable.
+	options := &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: mustBeNew && r.directory == ""}
+	// fileblob syncs nothing, and its IfNotExist is atomic only within one process. Its rename leaves a link as it is.
 	options.BeforeWrite = func(convert func(any) bool) error {
 		var file *os.File
 		if !convert(&file) {
 			return nil
 		}
 		_, err := content.WriteTo(file)
-		return errors.Join(err, file.Sync())
+		if err = errors.Join(err, file.Sync()); err != nil || !mustBeNew {
+			return err
+		}
+		return os.Link(file.Name(), filepath.Join(r.directory, name))
 	}
 	err := r.bucket.Upload(ctx, name, content, options)
-	if mustBeNew && gcerrors.Code(err) == gcerrors.FailedPrecondition {
+	if mustBeNew && (gcerrors.Code(err) == gcerrors.FailedPrecondition || errors.Is(err, os.ErrExist)) {
 		return errExists
 	}
 	for path := name; err == nil && r.directory != "" && path != "."; {
@@ -242,6 +245,9 @@ func (r *Repository) readBytes(ctx context.Context, name string, buffer []byte, 
 
 // listNames returns the names below end of the objects in directory, in order and without the directory.
 func (r *Repository) listNames(ctx context.Context, directory, end string) (names []string, _ error) {
+	if r.directory != "" {
+		return listFiles(filepath.Join(r.directory, directory), end)
+	}
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	for iterator := r.bucket.List(&blob.ListOptions{Prefix: directory}); ; {
@@ -254,6 +260,21 @@ func (r *Repository) listNames(ctx context.Context, directory, end string) (name
 		}
 		names = append(names, strings.TrimPrefix(object.Key, directory))
 	}
+}
+
+// listFiles replaces the listing of fileblob, which takes an unreadable directory for an empty one, and fails if a file is
+// renamed meanwhile.
+func listFiles(path, end string) (names []string, _ error) {
+	entries, err := os.ReadDir(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if entry.Name() < end {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, nil
 }
 
 func (r *Repository) deleteObject(ctx context.Context, name string) error {
