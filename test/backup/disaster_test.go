@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -184,4 +185,33 @@ func TestCutLosesAndRepeatsNoMessage(t *testing.T) {
 		}
 		previousVersion = version
 	}
+}
+
+func TestRestoreSurvivesLossOfDiskAndResumesAfterCancellation(t *testing.T) {
+	t.Parallel()
+	store, c, items := openDirectory(t), startCluster(t, 1, 3, "--memory", "64MiB"), make(itemSet, 4000)
+	items.changeItems(t, c.client, 1, 16<<10)
+	c.createBackup(store.url)
+	items.changeItems(t, c.client, 3, 0)
+	items.changeItems(t, c.client, 4, 1024)
+	c.createBackup(store.url)
+	c.requireSuccess("table", "drop", "default", "--yes")
+
+	c.requireSuccess("backup", "restore", store.url, "--wait=false")
+	c.requireSuccess("backup", "cancel")
+	c.WaitUntilHealthy()
+	wiped := c.ListNodes()[0]
+	c.Kill(wiped)
+	c.WipeData(wiped)
+	c.StartProcesses(wiped)
+	// On a slow machine the restore can end before its cancellation.
+	if _, err := c.runCommand("backup", "restore", store.url); err != nil && !strings.Contains(err.Error(), "already exists") {
+		t.Fatal(err)
+	}
+	c.WaitUntilHealthy()
+	runConcurrently(t, partitionCount, func(index int) error {
+		_, err := c.runCommand("partition", "move-primary", strconv.Itoa(index), wiped.Name)
+		return err
+	})
+	items.requireItems(t, c.newTableClient("default"))
 }

@@ -88,6 +88,9 @@ func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.C
 	}
 	var generation id.Generation
 	s.config.ReadRouting(func(table *routing.Table) { generation = id.Generation(table.GetGeneration()) })
+	if generation == 0 {
+		return nil, errors.New("the node has no routing table yet")
+	}
 	if origin.VersionEpoch, err = source.ClaimVersionEpoch(ctx, manifest, generation); err != nil {
 		return nil, markFinal(err)
 	}

@@ -105,13 +105,9 @@ func (s *Service) HandleRequest(request *wire.Request, respond func(*wire.Respon
 		defer s.requestSlots.Release(1)
 		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, taskTimeout))
 		defer cancel()
-		switch version := s.config.GetClusterVersion(); {
-		case version < id.ClusterVersion3:
-			respond(kv.MakeError(wire.Code_CODE_FAILED_PRECONDITION,
-				fmt.Sprintf("backups need cluster version 3, but it is %d; run `keelson cluster finalize-upgrade`", version)))
-		case request.Admin != nil:
+		if request.Admin != nil {
 			respond(s.serveAdminCall(ctx, request.Admin))
-		default:
+		} else {
 			respond(s.serveTask(ctx, id.Partition(request.Partition), request.Workflow.Body))
 		}
 	}()

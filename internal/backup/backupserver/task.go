@@ -30,7 +30,9 @@ func (s *Service) sendTask(ctx context.Context, tableName string, index uint32, 
 		return nil, err
 	}
 	body, err := sender.InvokePartition(ctx, routing.ResolveTableName(tableName), index, taskMethod, mustMarshal(request))
-	if err != nil {
+	if errors.Is(err, client.ErrResourceExhausted) {
+		return nil, repository.NewError(client.ErrUnavailable, "%v", err) // The node is overloaded.
+	} else if err != nil {
 		return nil, err
 	}
 	result := &wire.BackupTaskResult{}
@@ -65,6 +67,10 @@ func (s *Service) serveTask(ctx context.Context, partitionID id.Partition, body 
 
 func (t *task) executeRequest(ctx context.Context) (err error) {
 	request := t.request
+	if version := t.service.config.GetClusterVersion(); version < id.ClusterVersion3 {
+		return repository.NewError(client.ErrConditionFailed,
+			"backups need cluster version 3, but it is %d; run `keelson cluster finalize-upgrade`", version)
+	}
 	if request.TableId != 0 && request.TableId != t.table.Id {
 		return fmt.Errorf("table %q has the ID %010x, expected %010x", t.table.Name, t.table.Id, request.TableId)
 	}
