@@ -23,9 +23,12 @@ func startSeaweedFS(t *testing.T) objectStore {
 	}
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "s3.json")
-	testutil.RequireNoError(t, os.WriteFile(configPath, fmt.Appendf(nil,
+	testutil.RequireNoError(t, os.WriteFile(configPath, fmt.Appendf(
+		nil,
 		`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin", "Read", "Write", "List"]}]}`,
-		accessKeyID, secretKey), 0o600))
+		accessKeyID,
+		secretKey,
+	), 0o600))
 	arguments := []string{
 		"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.config=" + configPath,
 		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-master.telemetry=false", "-s3.port.iceberg=0",

@@ -73,7 +73,10 @@ func (s *Service) dispatchAdminCall(ctx context.Context, invocation *wire.Invoca
 		return nil, markFinal(err)
 	}
 	result, err := s.sendTask(ctx, request.GetTable(), 0, &wire.BackupTask{
-		Type: wire.BackupTask_TYPE_CONTROL, RepositoryId: repositoryID, AdminMethod: invocation.Method, AdminBody: mustMarshal(request),
+		Type:         wire.BackupTask_TYPE_CONTROL,
+		RepositoryId: repositoryID,
+		AdminMethod:  invocation.Method,
+		AdminBody:    mustMarshal(request),
 	})
 	return result.GetAdminBody(), err
 }
@@ -96,7 +99,12 @@ func (s *Service) prepareTableRequest(ctx context.Context, request tableRequest)
 		return 0, nil
 	}
 	if longestSeconds > maxSeconds {
-		return 0, repository.NewError(client.ErrInvalidArgument, "keep_seconds or interval_seconds is %d; the limit is %d", longestSeconds, uint64(maxSeconds))
+		return 0, repository.NewError(
+			client.ErrInvalidArgument,
+			"keep_seconds or interval_seconds is %d; the limit is %d",
+			longestSeconds,
+			uint64(maxSeconds),
+		)
 	}
 	_, repositoryID, err = s.connectRepository(ctx, location, true)
 	return repositoryID, err
@@ -121,7 +129,10 @@ func decodeRequest(body []byte, request repository.Message) error {
 	return nil
 }
 
-func bindContext[Request, Response any](ctx context.Context, handle func(context.Context, Request) (Response, error)) func(Request) (Response, error) {
+func bindContext[Request, Response any](
+	ctx context.Context,
+	handle func(context.Context, Request) (Response, error),
+) func(Request) (Response, error) {
 	return func(request Request) (Response, error) { return handle(ctx, request) }
 }
 

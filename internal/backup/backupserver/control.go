@@ -34,7 +34,10 @@ func (t *term) updateControl(change func(control *wire.BackupControl) error) (*w
 
 // findRunningJob returns nil if there is none.
 func findRunningJob(control *wire.BackupControl) *wire.BackupJobRecord {
-	if count := len(control.Jobs); count > 0 && control.Jobs[count-1].Job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING {
+	if count := len(
+		control.Jobs,
+	); count > 0 &&
+		control.Jobs[count-1].Job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING {
 		return control.Jobs[count-1]
 	}
 	return nil
@@ -167,7 +170,8 @@ func (c controlCall) getStatus(*keelsonv1.GetBackupStatusRequest) (*keelsonv1.Ge
 	response := &keelsonv1.GetBackupStatusResponse{Schedule: describeSchedule(c.control.Schedule)}
 	for _, record := range c.control.Jobs {
 		described := proto.CloneOf(record.Job)
-		if running := c.runningJob.Load(); running != nil && running.number == described.Number && record == findRunningJob(c.control) {
+		if running := c.runningJob.Load(); running != nil && running.number == described.Number &&
+			record == findRunningJob(c.control) {
 			running.describeProgress(described)
 		}
 		response.Jobs = append(response.Jobs, described)

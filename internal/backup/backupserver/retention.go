@@ -81,7 +81,11 @@ func countExpired(backups []repository.BackupID, summaries []*wire.BackupSummary
 }
 
 func (t *task) releasePartition(ctx context.Context) error {
-	if _, err := t.holdLog(t.request.RepositoryId, t.request.Partition.GetLastEntry().GetIndex()); err != nil || t.request.Oldest == nil {
+	if _, err := t.holdLog(
+		t.request.RepositoryId,
+		t.request.Partition.GetLastEntry().GetIndex(),
+	); err != nil ||
+		t.request.Oldest == nil {
 		return err
 	}
 	list, err := readObjectList(ctx, t.directory, t.request.Oldest.Objects)

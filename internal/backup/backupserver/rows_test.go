@@ -76,7 +76,8 @@ func TestPatchesHoldExactlyTheDifferences(t *testing.T) {
 			}
 			builder.passStoredRows(covered.End, true)
 			for mutation := range builder.patch.IterateMutations() {
-				if value, exists := stored[string(mutation.Key)]; exists == (mutation.Operation == partition.OperationPut) && value == string(mutation.Value) {
+				if value, exists := stored[string(mutation.Key)]; exists == (mutation.Operation == partition.OperationPut) &&
+					value == string(mutation.Value) {
 					t.Fatalf("mutation %v changes nothing", mutation)
 				}
 			}
@@ -104,7 +105,10 @@ func TestMoveReplacesEveryTableID(t *testing.T) {
 
 func TestRangeDeletionBeyondSessionsIsBackedUp(t *testing.T) {
 	keyRange := keys.MakePartitionRange(id.MakePartition(1, 0), 1)
-	deletion := partition.Mutation{Operation: partition.OperationDeleteRange, Key: keys.AppendPartitionPrefix(nil, keyRange, keys.KindSession)}
+	deletion := partition.Mutation{
+		Operation: partition.OperationDeleteRange,
+		Key:       keys.AppendPartitionPrefix(nil, keyRange, keys.KindSession),
+	}
 	deletion.Value = keys.MakeSuccessor(deletion.Key)
 	testutil.RequireEqual(t, isMutationBackedUp(deletion), false)
 	deletion.Value = keyRange.End

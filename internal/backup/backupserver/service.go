@@ -103,7 +103,10 @@ func (s *Service) HandleRequest(request *wire.Request, respond func(*wire.Respon
 	}
 	go func() {
 		defer s.requestSlots.Release(1)
-		ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, taskTimeout))
+		ctx, cancel := context.WithTimeout(
+			context.Background(),
+			cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, taskTimeout),
+		)
 		defer cancel()
 		if request.Admin != nil {
 			respond(s.serveAdminCall(ctx, request.Admin))
@@ -114,7 +117,11 @@ func (s *Service) HandleRequest(request *wire.Request, respond func(*wire.Respon
 }
 
 // openRepository returns a cached repository if there is one.
-func (s *Service) openRepository(ctx context.Context, location *keelsonv1.BackupLocation, mayCreate bool) (*repository.Repository, error) {
+func (s *Service) openRepository(
+	ctx context.Context,
+	location *keelsonv1.BackupLocation,
+	mayCreate bool,
+) (*repository.Repository, error) {
 	key := locationKey{location.GetUrl(), string(location.GetEncryptionKey())}
 	s.repositoryMutex.Lock()
 	opened := s.repositories[key]
@@ -136,7 +143,11 @@ func (s *Service) openRepository(ctx context.Context, location *keelsonv1.Backup
 }
 
 // connectRepository is openRepository that also checks the key, and returns the repository's ID.
-func (s *Service) connectRepository(ctx context.Context, location *keelsonv1.BackupLocation, mayCreate bool) (*repository.Repository, uint64, error) {
+func (s *Service) connectRepository(
+	ctx context.Context,
+	location *keelsonv1.BackupLocation,
+	mayCreate bool,
+) (*repository.Repository, uint64, error) {
 	opened, err := s.openRepository(ctx, location, mayCreate)
 	if err != nil {
 		return nil, 0, err
@@ -146,11 +157,20 @@ func (s *Service) connectRepository(ctx context.Context, location *keelsonv1.Bac
 }
 
 // reconnectRepository refuses a directory that only has the path of the one in which a job began.
-func (s *Service) reconnectRepository(ctx context.Context, location *keelsonv1.BackupLocation, expectedID uint64) (*repository.Repository, error) {
+func (s *Service) reconnectRepository(
+	ctx context.Context,
+	location *keelsonv1.BackupLocation,
+	expectedID uint64,
+) (*repository.Repository, error) {
 	opened, repositoryID, err := s.connectRepository(ctx, location, false)
 	if err == nil && repositoryID != expectedID {
-		err = repository.NewError(client.ErrConditionFailed,
-			"%s holds repository %016x, expected %016x; every node must have the same directory mounted", location.Url, repositoryID, expectedID)
+		err = repository.NewError(
+			client.ErrConditionFailed,
+			"%s holds repository %016x, expected %016x; every node must have the same directory mounted",
+			location.Url,
+			repositoryID,
+			expectedID,
+		)
 	}
 	return opened, err
 }

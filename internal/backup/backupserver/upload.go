@@ -89,7 +89,10 @@ func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error)
 	}
 	u.result.Progress = 1
 	if err == nil && u.list.Base == nil {
-		u.result.Progress = min(keys.MeasurePartitionFraction(u.list.NextBase.Cursor, u.table.PartitionCount), maxIncompleteProgress)
+		u.result.Progress = min(
+			keys.MeasurePartitionFraction(u.list.NextBase.Cursor, u.table.PartitionCount),
+			maxIncompleteProgress,
+		)
 	}
 	return err
 }
@@ -131,7 +134,11 @@ func (u *upload) continueReplacement(ctx context.Context) error {
 	}
 	next := u.list.NextBase
 	elapsedFraction := float64(u.lastEntry.Age-next.StartAge) / float64(replacementDuration.Microseconds())
-	dueBytes := 2*sumObjectBytes(u.listLogAfter(next.StartIndex)) + uint64(elapsedFraction*float64(sumObjectBytes(u.list.Base.Chunks)))
+	dueBytes := 2*sumObjectBytes(
+		u.listLogAfter(next.StartIndex),
+	) + uint64(
+		elapsedFraction*float64(sumObjectBytes(u.list.Base.Chunks)),
+	)
 	for {
 		if err := u.uploadChunk(ctx); err != nil || u.list.NextBase == nil || sumObjectBytes(next.Chunks) >= dueBytes {
 			return err
@@ -188,7 +195,12 @@ func (u *upload) uploadChunk(ctx context.Context) error {
 }
 
 // appendObject uploads batch unless it is empty, and keeps its memory for the next one.
-func (u *upload) appendObject(ctx context.Context, objects *[]*wire.ObjectReference, batch partition.Batch, lastIndex uint64) error {
+func (u *upload) appendObject(
+	ctx context.Context,
+	objects *[]*wire.ObjectReference,
+	batch partition.Batch,
+	lastIndex uint64,
+) error {
 	if u.buffers.output = batch; len(batch) == 0 {
 		return nil
 	}
@@ -232,7 +244,8 @@ func (u *upload) uploadCut(ctx context.Context) error {
 	mark, err := u.markCut(u.request.CutEpoch)
 	u.result.CutEpoch = mark.Epoch
 	cutIndex := mark.Version % (1 << partition.VersionIndexBits)
-	if err != nil || mark.Epoch != u.request.CutEpoch || u.list.Base == nil || cutIndex < max(u.list.Base.EndIndex, u.lastEntry.Index) {
+	if err != nil || mark.Epoch != u.request.CutEpoch || u.list.Base == nil ||
+		cutIndex < max(u.list.Base.EndIndex, u.lastEntry.Index) {
 		return err
 	}
 	u.result.Progress, u.result.Partition.CutVersion = 1, mark.Version

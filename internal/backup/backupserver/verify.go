@@ -42,7 +42,9 @@ func (s *Service) verifyPage(ctx context.Context, request *keelsonv1.VerifyBacku
 	case v.page.Manifest != nil:
 		return v.response, v.recordProblem(v.listPartitions(ctx, backupID.Table))
 	default:
-		return v.response, v.recordProblem(v.verifyObjects(ctx, source.GetPartitionDirectory(backupID.Table, v.page.PartitionIndex)))
+		return v.response, v.recordProblem(
+			v.verifyObjects(ctx, source.GetPartitionDirectory(backupID.Table, v.page.PartitionIndex)),
+		)
 	}
 }
 
@@ -79,7 +81,13 @@ func (v *verification) listPartitions(ctx context.Context, table id.Table) error
 	}
 	first := int(v.page.PartitionIndex)
 	for index := first; index < min(first+partitionsPerGroup, len(manifest.Partitions)); index++ {
-		v.addPage(&wire.VerificationPage{BackupId: v.page.BackupId, PartitionIndex: uint32(index), Objects: manifest.Partitions[index].Objects})
+		v.addPage(
+			&wire.VerificationPage{
+				BackupId:       v.page.BackupId,
+				PartitionIndex: uint32(index),
+				Objects:        manifest.Partitions[index].Objects,
+			},
+		)
 	}
 	return nil
 }

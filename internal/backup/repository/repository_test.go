@@ -108,7 +108,9 @@ func TestSelectionNeedsNameAmongSeveralTables(t *testing.T) {
 
 func TestRestoresClaimDisjointVersions(t *testing.T) {
 	r, generation := openDirectory(t, nil), id.Generation(0).MakeNext(1)
-	manifest := &wire.BackupManifest{Partitions: []*wire.PartitionBackup{{LastEntry: &wire.EntryIdentity{Number: uint64(id.MakeNumber(generation, 1))}}}}
+	manifest := &wire.BackupManifest{
+		Partitions: []*wire.PartitionBackup{{LastEntry: &wire.EntryIdentity{Number: uint64(id.MakeNumber(generation, 1))}}},
+	}
 	// The first epoch is that of the original.
 	epochs := make([]uint32, 9)
 	var group errgroup.Group

@@ -25,8 +25,10 @@ func newBackupScheduleCommand(connection *connectionFlags) *cobra.Command {
 
 func newBackupUnscheduleCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
-		Use: "unschedule", Short: "Remove a table's schedule; its backups stay", Example: "  keelson backup unschedule --table shipments",
-		Args: requireArguments,
+		Use:     "unschedule",
+		Short:   "Remove a table's schedule; its backups stay",
+		Example: "  keelson backup unschedule --table shipments",
+		Args:    requireArguments,
 		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			return s.setBackupSchedule(&keelsonv1.SetBackupScheduleRequest{Table: s.table})
 		}),
@@ -51,14 +53,21 @@ func formatBackupSchedule(table string, schedule *keelsonv1.BackupSchedule) stri
 
 func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
-		Use: "status", Short: "Show a table's schedule, and its latest backups and restores", Example: "  keelson backup status --table shipments",
-		Args: requireArguments,
+		Use:     "status",
+		Short:   "Show a table's schedule, and its latest backups and restores",
+		Example: "  keelson backup status --table shipments",
+		Args:    requireArguments,
 		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			response, err := invokeMethod(s, s.admin.GetBackupStatus, &keelsonv1.GetBackupStatusRequest{Table: s.table})
 			if err != nil {
 				return err
 			}
-			if err := s.printResult(response, "%s", formatBackupSchedule(s.table, response.Schedule)); err != nil || s.json || len(response.Jobs) == 0 {
+			if err := s.printResult(
+				response,
+				"%s",
+				formatBackupSchedule(s.table, response.Schedule),
+			); err != nil || s.json ||
+				len(response.Jobs) == 0 {
 				return err
 			}
 			rows := [][]any{{"JOB", "TYPE", "STATE", "PROGRESS", "TRANSFERRED", "BACKUP", "URL", "ERROR"}}
@@ -67,8 +76,19 @@ func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
 				if job.Restore {
 					jobType = "restore"
 				}
-				rows = append(rows, []any{job.Number, jobType, formatEnum(job.State, "BACKUP_JOB_STATE_"), fmt.Sprintf("%d%%", int(100*job.Progress)),
-					humanize.IBytes(job.TransferredBytes), job.BackupId, job.Url, job.Error})
+				rows = append(
+					rows,
+					[]any{
+						job.Number,
+						jobType,
+						formatEnum(job.State, "BACKUP_JOB_STATE_"),
+						fmt.Sprintf("%d%%", int(100*job.Progress)),
+						humanize.IBytes(job.TransferredBytes),
+						job.BackupId,
+						job.Url,
+						job.Error,
+					},
+				)
 			}
 			return s.printRows(rows)
 		}),
@@ -77,7 +97,10 @@ func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
 
 func newBackupCancelCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
-		Use: "cancel", Short: "Stop a table's running backup or restore", Example: "  keelson backup cancel --table shipments", Args: requireArguments,
+		Use:     "cancel",
+		Short:   "Stop a table's running backup or restore",
+		Example: "  keelson backup cancel --table shipments",
+		Args:    requireArguments,
 		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			response, err := invokeMethod(s, s.admin.CancelBackup, &keelsonv1.CancelBackupRequest{Table: s.table})
 			switch {
