@@ -32,3 +32,14 @@ failed handler, which means "not applied". The client therefore trusts a code on
 Every write has a request ID, because a retry may reach another gateway, which cannot continue the first one's session.
 
 With client and worker in one Node.js process, 50 callers and TLS, 5,000 calls took 3.2 s on a busy machine (one run).
+
+## A dashboard that states only what it knows
+
+The page replaced a panel's children whenever any differed. While primaries moved, that replaced every node's button each second, between the press and the release of a click.
+Patching with `morphdom` was one call; a framework would have been a rewrite. A patched button can keep an old listener, so buttons now carry their target as data, and one listener writes it
+to the URL's fragment. That also made the URLs shareable. A fragment is never sent to the server, so a customer's key appears in no access log.
+
+One failed call had left its panel empty, which read as "None in progress", and a failed status left the old counts dimmed. Each panel now polls by itself and says "Unknown" with the cause.
+The plots had shown one node's `/metrics`; they now use the leader's sum of all nodes, which deleted the parser of the Prometheus format.
+
+Against the earlier page, the six new or extended browser tests that were run failed, and they pass now. The tests with 100 and 1,000 nodes use synthetic responses in a real browser.

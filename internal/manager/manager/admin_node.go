@@ -24,7 +24,7 @@ func (l *Leader) listNodes() *keelsonv1.ListNodesResponse {
 		}
 		info := &keelsonv1.NodeInfo{
 			Name: n.getName(), Rack: n.Rack, Address: n.record.Address, HttpAddress: n.record.HttpAddress, State: n.describeState(),
-			Draining: n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE, DiskFull: n.isFull,
+			Draining: n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE, Drained: l.isDrainComplete(n, n.record.Drain), DiskFull: n.isFull,
 			ReplicaCount: uint32(len(n.partitions)), PrimaryCount: uint32(l.countPrimaries(n)), PeerCount: uint32(n.CountPeers()),
 			UsedBytes: n.usedBytes, SoftwareVersion: n.softwareVersion,
 			StoreId: fmt.Sprintf("%016x", n.record.StoreId), Incarnation: fmt.Sprintf("%016x", n.record.Incarnation),
@@ -68,9 +68,15 @@ func (l *Leader) handleDrainNode(call *adminCall, request *keelsonv1.DrainNodeRe
 			}
 		}
 	}
-	response.Complete = len(n.partitions) == 0 ||
-		request.KeepReplicas && response.PrimaryCount == 0 && n.PrimaryCount == 0 && len(response.Blockers) == 0
+	response.Complete = l.isDrainComplete(n, mode)
 	call.respondWithResult(response)
+}
+
+func (l *Leader) isDrainComplete(n *node, mode wire.DrainMode) bool {
+	if mode == wire.DrainMode_DRAIN_MODE_PRIMARIES && n.PrimaryCount == 0 && l.countPrimaries(n) == 0 {
+		return !slices.ContainsFunc(n.partitions, func(p *partitionState) bool { return l.explainDrainBlocker(p, n) != "" })
+	}
+	return mode != wire.DrainMode_DRAIN_MODE_NONE && len(n.partitions) == 0
 }
 
 func (l *Leader) setDrainMode(n *node, mode wire.DrainMode) {

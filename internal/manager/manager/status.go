@@ -40,6 +40,9 @@ func (l *Leader) GetStatus(now time.Duration) *keelsonv1.GetStatusResponse {
 		if n.record.Drain != wire.DrainMode_DRAIN_MODE_NONE {
 			status.NodesDraining++
 		}
+		if l.isDrainComplete(n, n.record.Drain) {
+			status.NodesDrained++
+		}
 	}
 	for _, t := range l.tables {
 		status.PartitionCount += t.info.PartitionCount

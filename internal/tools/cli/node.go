@@ -40,7 +40,9 @@ func formatNodeState(node *keelsonv1.NodeInfo) string {
 	if node.DownSeconds > 0 {
 		state += " for " + formatSeconds(node.DownSeconds)
 	}
-	if node.Draining {
+	if node.Drained {
+		state += ", drained"
+	} else if node.Draining {
 		state += ", draining"
 	}
 	if node.DiskFull {

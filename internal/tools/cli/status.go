@@ -72,7 +72,8 @@ func formatStatus(status *keelsonv1.GetStatusResponse, operations *keelsonv1.Lis
 	rows := [][]any{
 		{"Cluster", fmt.Sprintf("%s, manager generation %s", status.ClusterId, status.Generation)},
 		{"Manager", formatManagers(status.Managers)},
-		{"Nodes", fmt.Sprintf("%d, %d down, %d draining", status.NodeCount, status.NodesDown, status.NodesDraining)},
+		{"Nodes", fmt.Sprintf("%d, %d down, %d draining, %d drained",
+			status.NodeCount, status.NodesDown, status.NodesDraining-status.NodesDrained, status.NodesDrained)},
 		{"Tables", status.TableCount},
 		{"Partitions", fmt.Sprintf("%d, %d without a primary, %d under-replicated",
 			status.PartitionCount, status.PartitionsWithoutPrimary, status.PartitionsUnderReplicated)},

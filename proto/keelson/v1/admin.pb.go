@@ -174,7 +174,9 @@ type GetStatusResponse struct {
 	// Replicated partitions that would lose their quorum with one rack.
 	PartitionsOnTooFewRacks uint32 `protobuf:"varint,51,opt,name=partitions_on_too_few_racks,json=partitionsOnTooFewRacks,proto3" json:"partitions_on_too_few_racks,omitempty"`
 	// The manager's members, as their leader sees them.
-	Managers      []*ManagerInfo `protobuf:"bytes,52,rep,name=managers,proto3" json:"managers,omitempty"`
+	Managers []*ManagerInfo `protobuf:"bytes,52,rep,name=managers,proto3" json:"managers,omitempty"`
+	// Those of nodes_draining whose drain is complete.
+	NodesDrained  uint32 `protobuf:"varint,53,opt,name=nodes_drained,json=nodesDrained,proto3" json:"nodes_drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +440,13 @@ func (x *GetStatusResponse) GetManagers() []*ManagerInfo {
 		return x.Managers
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetNodesDrained() uint32 {
+	if x != nil {
+		return x.NodesDrained
+	}
+	return 0
 }
 
 type GetPartitionMapRequest struct {
@@ -1471,7 +1480,9 @@ type NodeInfo struct {
 	// The number of nodes with which it shares a partition.
 	PeerCount uint32 `protobuf:"varint,14,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
 	// Changes when the process restarts.
-	Incarnation   string `protobuf:"bytes,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation string `protobuf:"bytes,15,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The node is draining, and its drain is complete.
+	Drained       bool `protobuf:"varint,16,opt,name=drained,proto3" json:"drained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1620,13 @@ func (x *NodeInfo) GetIncarnation() string {
 		return x.Incarnation
 	}
 	return ""
+}
+
+func (x *NodeInfo) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
 }
 
 type ListNodesRequest struct {
@@ -4444,7 +4462,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16keelson/v1/admin.proto\x12\n" +
 	"keelson.v1\x1a\x17keelson/v1/backup.proto\x1a\x1bkeelson/v1/monitoring.proto\x1a\x1fkeelson/v1/table_settings.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xd4\v\n" +
+	"\x10GetStatusRequest\"\xf9\v\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1e\n" +
@@ -4485,7 +4503,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x11quarantined_count\x18* \x01(\rR\x10quarantinedCount\x12/\n" +
 	"\bproblems\x182 \x03(\v2\x13.keelson.v1.ProblemR\bproblems\x12<\n" +
 	"\x1bpartitions_on_too_few_racks\x183 \x01(\rR\x17partitionsOnTooFewRacks\x123\n" +
-	"\bmanagers\x184 \x03(\v2\x17.keelson.v1.ManagerInfoR\bmanagers\".\n" +
+	"\bmanagers\x184 \x03(\v2\x17.keelson.v1.ManagerInfoR\bmanagers\x12#\n" +
+	"\rnodes_drained\x185 \x01(\rR\fnodesDrained\".\n" +
 	"\x16GetPartitionMapRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\"1\n" +
 	"\x17GetPartitionMapResponse\x12\x16\n" +
@@ -4554,7 +4573,7 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x19\n" +
 	"\btable_id\x18\x02 \x01(\tR\atableId\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x13\n" +
-	"\x11DropTableResponse\"\xd1\x03\n" +
+	"\x11DropTableResponse\"\xeb\x03\n" +
 	"\bNodeInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
@@ -4573,7 +4592,8 @@ const file_keelson_v1_admin_proto_rawDesc = "" +
 	"\fdown_seconds\x18\r \x01(\x01R\vdownSeconds\x12\x1d\n" +
 	"\n" +
 	"peer_count\x18\x0e \x01(\rR\tpeerCount\x12 \n" +
-	"\vincarnation\x18\x0f \x01(\tR\vincarnation\"\x12\n" +
+	"\vincarnation\x18\x0f \x01(\tR\vincarnation\x12\x18\n" +
+	"\adrained\x18\x10 \x01(\bR\adrained\"\x12\n" +
 	"\x10ListNodesRequest\"?\n" +
 	"\x11ListNodesResponse\x12*\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x14.keelson.v1.NodeInfoR\x05nodes\"K\n" +

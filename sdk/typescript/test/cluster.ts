@@ -20,6 +20,7 @@ export interface ClusterProcess {
 
 export interface Cluster {
   nodes: ClusterProcess[];
+  managers: ClusterProcess[];
   endpoints: string[];
   /** Runs the CLI against the cluster and returns its output. */
   runCommand(...args: string[]): string;
@@ -43,6 +44,7 @@ export async function startCluster(): Promise<Cluster> {
   const nodes = processes.filter(({ role }) => role === "node");
   return {
     nodes,
+    managers: processes.filter(({ role }) => role === "manager"),
     endpoints: nodes.map((node) => node.http_address),
     runCommand: (...args) =>
       execFileSync(binary, [...args, "--endpoints", nodes.map((node) => node.address).join(",")], { encoding: "utf8" }),

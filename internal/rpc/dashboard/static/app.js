@@ -10,32 +10,547 @@ var HttpError = class extends Error {
   }
   status;
 };
-function storeToken(token) {
+function storeToken(text) {
+  const token = text.trim();
+  if (!/^[!-~]{1,1024}$/.test(token)) return false;
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+  return true;
 }
-async function sendRequest(path, body) {
+async function callMethod(name, request) {
   const headers = new Headers({ "Content-Type": "application/json", "Connect-Timeout-Ms": `${REQUEST_TIMEOUT_MS}` });
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   if (token) headers.set("Authorization", `Bearer ${token}`);
-  const response = await fetch(path, {
-    method: body ? "POST" : "GET",
+  const response = await fetch(`keelson.v1.${name}`, {
+    method: "POST",
     headers,
-    body: JSON.stringify(body),
-    signal: AbortSignal.timeout(2 * REQUEST_TIMEOUT_MS)
+    body: JSON.stringify(request),
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS + 1e3)
   });
-  if (response.ok) return response;
+  if (response.ok) return response.json();
   const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
   throw new HttpError(response.status, isJson ? (await response.json()).message : await response.text());
-}
-async function callMethod(name, request) {
-  return (await sendRequest(`keelson.v1.${name}`, request)).json();
-}
-async function fetchMetrics() {
-  return (await sendRequest("metrics")).text();
 }
 function decodeBase64(text = "") {
   return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
 }
+
+// ../../../../node_modules/morphdom/dist/morphdom-esm.js
+var DOCUMENT_FRAGMENT_NODE = 11;
+function morphAttrs(fromNode, toNode) {
+  var toNodeAttrs = toNode.attributes;
+  var attr;
+  var attrName;
+  var attrNamespaceURI;
+  var attrValue;
+  var fromValue;
+  if (toNode.nodeType === DOCUMENT_FRAGMENT_NODE || fromNode.nodeType === DOCUMENT_FRAGMENT_NODE) {
+    return;
+  }
+  for (var i = toNodeAttrs.length - 1; i >= 0; i--) {
+    attr = toNodeAttrs[i];
+    attrName = attr.name;
+    attrNamespaceURI = attr.namespaceURI;
+    attrValue = attr.value;
+    if (attrNamespaceURI) {
+      attrName = attr.localName || attrName;
+      fromValue = fromNode.getAttributeNS(attrNamespaceURI, attrName);
+      if (fromValue !== attrValue) {
+        if (attr.prefix === "xmlns") {
+          attrName = attr.name;
+        }
+        fromNode.setAttributeNS(attrNamespaceURI, attrName, attrValue);
+      }
+    } else {
+      fromValue = fromNode.getAttribute(attrName);
+      if (fromValue !== attrValue) {
+        fromNode.setAttribute(attrName, attrValue);
+      }
+    }
+  }
+  var fromNodeAttrs = fromNode.attributes;
+  for (var d = fromNodeAttrs.length - 1; d >= 0; d--) {
+    attr = fromNodeAttrs[d];
+    attrName = attr.name;
+    attrNamespaceURI = attr.namespaceURI;
+    if (attrNamespaceURI) {
+      attrName = attr.localName || attrName;
+      if (!toNode.hasAttributeNS(attrNamespaceURI, attrName)) {
+        fromNode.removeAttributeNS(attrNamespaceURI, attrName);
+      }
+    } else {
+      if (!toNode.hasAttribute(attrName)) {
+        fromNode.removeAttribute(attrName);
+      }
+    }
+  }
+}
+var range;
+var NS_XHTML = "http://www.w3.org/1999/xhtml";
+var doc = typeof document === "undefined" ? void 0 : document;
+var HAS_TEMPLATE_SUPPORT = !!doc && "content" in doc.createElement("template");
+var HAS_RANGE_SUPPORT = !!doc && doc.createRange && "createContextualFragment" in doc.createRange();
+function createFragmentFromTemplate(str) {
+  var template = doc.createElement("template");
+  template.innerHTML = str;
+  return template.content.childNodes[0];
+}
+function createFragmentFromRange(str) {
+  if (!range) {
+    range = doc.createRange();
+    range.selectNode(doc.body);
+  }
+  var fragment = range.createContextualFragment(str);
+  return fragment.childNodes[0];
+}
+function createFragmentFromWrap(str) {
+  var fragment = doc.createElement("body");
+  fragment.innerHTML = str;
+  return fragment.childNodes[0];
+}
+function toElement(str) {
+  str = str.trim();
+  if (HAS_TEMPLATE_SUPPORT) {
+    return createFragmentFromTemplate(str);
+  } else if (HAS_RANGE_SUPPORT) {
+    return createFragmentFromRange(str);
+  }
+  return createFragmentFromWrap(str);
+}
+function compareNodeNames(fromEl, toEl) {
+  var fromNodeName = fromEl.nodeName;
+  var toNodeName = toEl.nodeName;
+  var fromCodeStart, toCodeStart;
+  if (fromNodeName === toNodeName) {
+    return true;
+  }
+  fromCodeStart = fromNodeName.charCodeAt(0);
+  toCodeStart = toNodeName.charCodeAt(0);
+  if (fromCodeStart <= 90 && toCodeStart >= 97) {
+    return fromNodeName === toNodeName.toUpperCase();
+  } else if (toCodeStart <= 90 && fromCodeStart >= 97) {
+    return toNodeName === fromNodeName.toUpperCase();
+  } else {
+    return false;
+  }
+}
+function createElementNS(name, namespaceURI) {
+  return !namespaceURI || namespaceURI === NS_XHTML ? doc.createElement(name) : doc.createElementNS(namespaceURI, name);
+}
+function moveChildren(fromEl, toEl) {
+  var curChild = fromEl.firstChild;
+  while (curChild) {
+    var nextChild = curChild.nextSibling;
+    toEl.appendChild(curChild);
+    curChild = nextChild;
+  }
+  return toEl;
+}
+function syncBooleanAttrProp(fromEl, toEl, name) {
+  if (fromEl[name] !== toEl[name]) {
+    fromEl[name] = toEl[name];
+    if (fromEl[name]) {
+      fromEl.setAttribute(name, "");
+    } else {
+      fromEl.removeAttribute(name);
+    }
+  }
+}
+var specialElHandlers = {
+  OPTION: function(fromEl, toEl) {
+    var parentNode = fromEl.parentNode;
+    if (parentNode) {
+      var parentName = parentNode.nodeName.toUpperCase();
+      if (parentName === "OPTGROUP") {
+        parentNode = parentNode.parentNode;
+        parentName = parentNode && parentNode.nodeName.toUpperCase();
+      }
+      if (parentName === "SELECT" && !parentNode.hasAttribute("multiple")) {
+        if (fromEl.hasAttribute("selected") && !toEl.selected) {
+          fromEl.setAttribute("selected", "selected");
+          fromEl.removeAttribute("selected");
+        }
+        parentNode.selectedIndex = -1;
+      }
+    }
+    syncBooleanAttrProp(fromEl, toEl, "selected");
+  },
+  /**
+   * The "value" attribute is special for the <input> element since it sets
+   * the initial value. Changing the "value" attribute without changing the
+   * "value" property will have no effect since it is only used to the set the
+   * initial value.  Similar for the "checked" attribute, and "disabled".
+   */
+  INPUT: function(fromEl, toEl) {
+    syncBooleanAttrProp(fromEl, toEl, "checked");
+    syncBooleanAttrProp(fromEl, toEl, "disabled");
+    if (fromEl.value !== toEl.value) {
+      fromEl.value = toEl.value;
+    }
+    if (!toEl.hasAttribute("value")) {
+      fromEl.removeAttribute("value");
+    }
+  },
+  TEXTAREA: function(fromEl, toEl) {
+    var newValue = toEl.value;
+    if (fromEl.value !== newValue) {
+      fromEl.value = newValue;
+    }
+    var firstChild = fromEl.firstChild;
+    if (firstChild) {
+      var oldValue = firstChild.nodeValue;
+      if (oldValue == newValue || !newValue && oldValue == fromEl.placeholder) {
+        return;
+      }
+      firstChild.nodeValue = newValue;
+    }
+  },
+  SELECT: function(fromEl, toEl) {
+    if (!toEl.hasAttribute("multiple")) {
+      var selectedIndex = -1;
+      var i = 0;
+      var curChild = fromEl.firstChild;
+      var optgroup;
+      var nodeName;
+      while (curChild) {
+        nodeName = curChild.nodeName && curChild.nodeName.toUpperCase();
+        if (nodeName === "OPTGROUP") {
+          optgroup = curChild;
+          curChild = optgroup.firstChild;
+          if (!curChild) {
+            curChild = optgroup.nextSibling;
+            optgroup = null;
+          }
+        } else {
+          if (nodeName === "OPTION") {
+            if (curChild.hasAttribute("selected")) {
+              selectedIndex = i;
+              break;
+            }
+            i++;
+          }
+          curChild = curChild.nextSibling;
+          if (!curChild && optgroup) {
+            curChild = optgroup.nextSibling;
+            optgroup = null;
+          }
+        }
+      }
+      fromEl.selectedIndex = selectedIndex;
+    }
+  }
+};
+var ELEMENT_NODE = 1;
+var DOCUMENT_FRAGMENT_NODE$1 = 11;
+var TEXT_NODE = 3;
+var COMMENT_NODE = 8;
+function noop() {
+}
+function defaultGetNodeKey(node) {
+  if (node) {
+    return node.getAttribute && node.getAttribute("id") || node.id;
+  }
+}
+function morphdomFactory(morphAttrs2) {
+  return function morphdom2(fromNode, toNode, options) {
+    if (!options) {
+      options = {};
+    }
+    if (typeof toNode === "string") {
+      if (fromNode.nodeName === "#document" || fromNode.nodeName === "HTML") {
+        var toNodeHtml = toNode;
+        toNode = doc.createElement("html");
+        toNode.innerHTML = toNodeHtml;
+      } else if (fromNode.nodeName === "BODY") {
+        var toNodeBody = toNode;
+        toNode = doc.createElement("html");
+        toNode.innerHTML = toNodeBody;
+        var bodyElement = toNode.querySelector("body");
+        if (bodyElement) {
+          toNode = bodyElement;
+        }
+      } else {
+        toNode = toElement(toNode);
+      }
+    } else if (toNode.nodeType === DOCUMENT_FRAGMENT_NODE$1) {
+      toNode = toNode.firstElementChild;
+    }
+    var getNodeKey = options.getNodeKey || defaultGetNodeKey;
+    var onBeforeNodeAdded = options.onBeforeNodeAdded || noop;
+    var onNodeAdded = options.onNodeAdded || noop;
+    var onBeforeElUpdated = options.onBeforeElUpdated || noop;
+    var onElUpdated = options.onElUpdated || noop;
+    var onBeforeNodeDiscarded = options.onBeforeNodeDiscarded || noop;
+    var onNodeDiscarded = options.onNodeDiscarded || noop;
+    var onBeforeElChildrenUpdated = options.onBeforeElChildrenUpdated || noop;
+    var skipFromChildren = options.skipFromChildren || noop;
+    var addChild = options.addChild || function(parent, child) {
+      return parent.appendChild(child);
+    };
+    var childrenOnly = options.childrenOnly === true;
+    var fromNodesLookup = /* @__PURE__ */ Object.create(null);
+    var keyedRemovalList = [];
+    function addKeyedRemoval(key) {
+      keyedRemovalList.push(key);
+    }
+    function walkDiscardedChildNodes(node, skipKeyedNodes) {
+      if (node.nodeType === ELEMENT_NODE) {
+        var curChild = node.firstChild;
+        while (curChild) {
+          var key = void 0;
+          if (skipKeyedNodes && (key = getNodeKey(curChild))) {
+            addKeyedRemoval(key);
+          } else {
+            onNodeDiscarded(curChild);
+            if (curChild.firstChild) {
+              walkDiscardedChildNodes(curChild, skipKeyedNodes);
+            }
+          }
+          curChild = curChild.nextSibling;
+        }
+      }
+    }
+    function removeNode(node, parentNode, skipKeyedNodes) {
+      if (onBeforeNodeDiscarded(node) === false) {
+        return;
+      }
+      if (parentNode) {
+        parentNode.removeChild(node);
+      }
+      onNodeDiscarded(node);
+      walkDiscardedChildNodes(node, skipKeyedNodes);
+    }
+    function indexTree(node) {
+      if (node.nodeType === ELEMENT_NODE || node.nodeType === DOCUMENT_FRAGMENT_NODE$1) {
+        var curChild = node.firstChild;
+        while (curChild) {
+          var key = getNodeKey(curChild);
+          if (key) {
+            fromNodesLookup[key] = curChild;
+          }
+          indexTree(curChild);
+          curChild = curChild.nextSibling;
+        }
+      }
+    }
+    indexTree(fromNode);
+    function handleNodeAdded(el) {
+      onNodeAdded(el);
+      var curChild = el.firstChild;
+      while (curChild) {
+        var nextSibling = curChild.nextSibling;
+        var key = getNodeKey(curChild);
+        if (key) {
+          var unmatchedFromEl = fromNodesLookup[key];
+          if (unmatchedFromEl && compareNodeNames(curChild, unmatchedFromEl)) {
+            curChild.parentNode.replaceChild(unmatchedFromEl, curChild);
+            morphEl(unmatchedFromEl, curChild);
+          } else {
+            handleNodeAdded(curChild);
+          }
+        } else {
+          handleNodeAdded(curChild);
+        }
+        curChild = nextSibling;
+      }
+    }
+    function cleanupFromEl(fromEl, curFromNodeChild, curFromNodeKey) {
+      while (curFromNodeChild) {
+        var fromNextSibling = curFromNodeChild.nextSibling;
+        if (curFromNodeKey = getNodeKey(curFromNodeChild)) {
+          addKeyedRemoval(curFromNodeKey);
+        } else {
+          removeNode(
+            curFromNodeChild,
+            fromEl,
+            true
+            /* skip keyed nodes */
+          );
+        }
+        curFromNodeChild = fromNextSibling;
+      }
+    }
+    function morphEl(fromEl, toEl, childrenOnly2) {
+      var toElKey = getNodeKey(toEl);
+      if (toElKey) {
+        delete fromNodesLookup[toElKey];
+      }
+      if (!childrenOnly2) {
+        var beforeUpdateResult = onBeforeElUpdated(fromEl, toEl);
+        if (beforeUpdateResult === false) {
+          return;
+        } else if (beforeUpdateResult instanceof HTMLElement) {
+          fromEl = beforeUpdateResult;
+          indexTree(fromEl);
+        }
+        morphAttrs2(fromEl, toEl);
+        onElUpdated(fromEl);
+        if (onBeforeElChildrenUpdated(fromEl, toEl) === false) {
+          return;
+        }
+      }
+      if (fromEl.nodeName !== "TEXTAREA") {
+        morphChildren(fromEl, toEl);
+      } else {
+        specialElHandlers.TEXTAREA(fromEl, toEl);
+      }
+    }
+    function morphChildren(fromEl, toEl) {
+      var skipFrom = skipFromChildren(fromEl, toEl);
+      var curToNodeChild = toEl.firstChild;
+      var curFromNodeChild = fromEl.firstChild;
+      var curToNodeKey;
+      var curFromNodeKey;
+      var fromNextSibling;
+      var toNextSibling;
+      var matchingFromEl;
+      outer: while (curToNodeChild) {
+        toNextSibling = curToNodeChild.nextSibling;
+        curToNodeKey = getNodeKey(curToNodeChild);
+        while (!skipFrom && curFromNodeChild) {
+          fromNextSibling = curFromNodeChild.nextSibling;
+          if (curToNodeChild.isSameNode && curToNodeChild.isSameNode(curFromNodeChild)) {
+            curToNodeChild = toNextSibling;
+            curFromNodeChild = fromNextSibling;
+            continue outer;
+          }
+          curFromNodeKey = getNodeKey(curFromNodeChild);
+          var curFromNodeType = curFromNodeChild.nodeType;
+          var isCompatible = void 0;
+          if (curFromNodeType === curToNodeChild.nodeType) {
+            if (curFromNodeType === ELEMENT_NODE) {
+              if (curToNodeKey) {
+                if (curToNodeKey !== curFromNodeKey) {
+                  if (matchingFromEl = fromNodesLookup[curToNodeKey]) {
+                    if (fromNextSibling === matchingFromEl) {
+                      isCompatible = false;
+                    } else {
+                      fromEl.insertBefore(matchingFromEl, curFromNodeChild);
+                      if (curFromNodeKey) {
+                        addKeyedRemoval(curFromNodeKey);
+                      } else {
+                        removeNode(
+                          curFromNodeChild,
+                          fromEl,
+                          true
+                          /* skip keyed nodes */
+                        );
+                      }
+                      curFromNodeChild = matchingFromEl;
+                      curFromNodeKey = getNodeKey(curFromNodeChild);
+                    }
+                  } else {
+                    isCompatible = false;
+                  }
+                }
+              } else if (curFromNodeKey) {
+                isCompatible = false;
+              }
+              isCompatible = isCompatible !== false && compareNodeNames(curFromNodeChild, curToNodeChild);
+              if (isCompatible) {
+                morphEl(curFromNodeChild, curToNodeChild);
+              }
+            } else if (curFromNodeType === TEXT_NODE || curFromNodeType == COMMENT_NODE) {
+              isCompatible = true;
+              if (curFromNodeChild.nodeValue !== curToNodeChild.nodeValue) {
+                curFromNodeChild.nodeValue = curToNodeChild.nodeValue;
+              }
+            }
+          }
+          if (isCompatible) {
+            curToNodeChild = toNextSibling;
+            curFromNodeChild = fromNextSibling;
+            continue outer;
+          }
+          if (curFromNodeKey) {
+            addKeyedRemoval(curFromNodeKey);
+          } else {
+            removeNode(
+              curFromNodeChild,
+              fromEl,
+              true
+              /* skip keyed nodes */
+            );
+          }
+          curFromNodeChild = fromNextSibling;
+        }
+        if (curToNodeKey && (matchingFromEl = fromNodesLookup[curToNodeKey]) && compareNodeNames(matchingFromEl, curToNodeChild)) {
+          if (!skipFrom) {
+            addChild(fromEl, matchingFromEl);
+          }
+          morphEl(matchingFromEl, curToNodeChild);
+        } else {
+          var onBeforeNodeAddedResult = onBeforeNodeAdded(curToNodeChild);
+          if (onBeforeNodeAddedResult !== false) {
+            if (onBeforeNodeAddedResult) {
+              curToNodeChild = onBeforeNodeAddedResult;
+            }
+            if (curToNodeChild.actualize) {
+              curToNodeChild = curToNodeChild.actualize(fromEl.ownerDocument || doc);
+            }
+            addChild(fromEl, curToNodeChild);
+            handleNodeAdded(curToNodeChild);
+          }
+        }
+        curToNodeChild = toNextSibling;
+        curFromNodeChild = fromNextSibling;
+      }
+      cleanupFromEl(fromEl, curFromNodeChild, curFromNodeKey);
+      var specialElHandler = specialElHandlers[fromEl.nodeName];
+      if (specialElHandler) {
+        specialElHandler(fromEl, toEl);
+      }
+    }
+    var morphedNode = fromNode;
+    var morphedNodeType = morphedNode.nodeType;
+    var toNodeType = toNode.nodeType;
+    if (!childrenOnly) {
+      if (morphedNodeType === ELEMENT_NODE) {
+        if (toNodeType === ELEMENT_NODE) {
+          if (!compareNodeNames(fromNode, toNode)) {
+            onNodeDiscarded(fromNode);
+            morphedNode = moveChildren(fromNode, createElementNS(toNode.nodeName, toNode.namespaceURI));
+          }
+        } else {
+          morphedNode = toNode;
+        }
+      } else if (morphedNodeType === TEXT_NODE || morphedNodeType === COMMENT_NODE) {
+        if (toNodeType === morphedNodeType) {
+          if (morphedNode.nodeValue !== toNode.nodeValue) {
+            morphedNode.nodeValue = toNode.nodeValue;
+          }
+          return morphedNode;
+        } else {
+          morphedNode = toNode;
+        }
+      }
+    }
+    if (morphedNode === toNode) {
+      onNodeDiscarded(fromNode);
+    } else {
+      if (toNode.isSameNode && toNode.isSameNode(morphedNode)) {
+        return;
+      }
+      morphEl(morphedNode, toNode, childrenOnly);
+      if (keyedRemovalList) {
+        for (var i = 0, len = keyedRemovalList.length; i < len; i++) {
+          var elToRemove = fromNodesLookup[keyedRemovalList[i]];
+          if (elToRemove) {
+            removeNode(elToRemove, elToRemove.parentNode, false);
+          }
+        }
+      }
+    }
+    if (!childrenOnly && morphedNode !== fromNode && fromNode.parentNode) {
+      if (morphedNode.actualize) {
+        morphedNode = morphedNode.actualize(fromNode.ownerDocument || doc);
+      }
+      fromNode.parentNode.replaceChild(morphedNode, fromNode);
+    }
+    return morphedNode;
+  };
+}
+var morphdom = morphdomFactory(morphAttrs);
+var morphdom_esm_default = morphdom;
 
 // src/format.ts
 function escapeText(text) {
@@ -79,18 +594,15 @@ function updateContent(id, ...children) {
   const parent = getElement(id);
   const next = parent.cloneNode(false);
   setContent(next, ...children);
-  if (!next.isEqualNode(parent)) parent.replaceChildren(...next.childNodes);
+  const focused = document.activeElement;
+  morphdom_esm_default(parent, next, { onBeforeElUpdated: (present, updated) => !present.isEqualNode(updated) });
+  if (focused !== document.activeElement && focused instanceof HTMLElement) focused.focus({ preventScroll: true });
 }
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   if (className) element.className = className;
   setContent(element, ...children);
   return element;
-}
-function createButton(className, onClick, ...children) {
-  const button = createElement("button", className, ...children);
-  button.addEventListener("click", onClick);
-  return button;
 }
 function createSvgElement(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -109,6 +621,29 @@ function createPropertyList(properties) {
   );
   return createElement("dl", "", ...items);
 }
+function createTruncationNote(name, shownCount, totalCount) {
+  if (Number(totalCount ?? 0) <= shownCount) return void 0;
+  return createElement("div", "muted", `Showing ${shownCount} of ${formatCount(totalCount)} ${name}.`);
+}
+
+// src/view.ts
+function getView() {
+  return Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+}
+function showView(view) {
+  const { table } = getView();
+  location.hash = new URLSearchParams({ ...table && { table }, ...view }).toString();
+}
+function createViewButton(className, view, ...children) {
+  const button = createElement("button", className, ...children);
+  button.id = new URLSearchParams(view).toString();
+  button.dataset.view = JSON.stringify(view);
+  return button;
+}
+document.addEventListener("click", ({ target }) => {
+  const view = target instanceof Element && target.closest("button")?.dataset.view;
+  if (view) showView(JSON.parse(view));
+});
 
 // src/overview.ts
 var MAX_LABELLED_NODE_COUNT = 40;
@@ -124,17 +659,44 @@ function renderVerdict(severity, text) {
   getElement("verdict").className = `badge ${severity}`;
   updateContent("verdict", text);
 }
-function renderWarnings(warnings) {
-  updateContent("warnings", ...warnings.map((warning) => createElement("p", "notice", warning)));
+function createProblemNotice({ message, severity, runbook }) {
+  const reference = runbook && createElement("span", "muted", ` See ${runbook}`);
+  return createElement("p", `notice ${severity === "critical" ? "unavailable" : ""}`, message, reference);
+}
+function renderUnknownStatus(error) {
+  const lacksLeader = /no manager leader|manager leader did not answer/.test(formatError(error));
+  const problem = lacksLeader ? {
+    message: "There is no manager leader. Primaries keep serving, but nothing fails over.",
+    runbook: "docs/operations.md#the-manager-has-no-leader"
+  } : { message: `The cluster's status cannot be read: ${formatError(error)}` };
+  renderVerdict(lacksLeader ? "unavailable" : "absent", lacksLeader ? "No manager leader" : "No current data");
+  updateContent("warnings", createProblemNotice(problem));
+  updateContent("tiles");
+}
+function renderOutages(tables) {
+  const buttons = tables.filter((table) => table.partitionsWithoutPrimary && !table.dropping).map(
+    ({ name = "", partitionsWithoutPrimary, partitionCount }) => createViewButton(
+      "badge unavailable",
+      { table: name },
+      `Table ${name}: ${formatCount(partitionsWithoutPrimary)} of ${formatCount(partitionCount)} partitions unavailable`
+    )
+  );
+  updateContent("outages", ...buttons);
 }
 function renderStatus(status) {
+  const problems = status.problems ?? status.warnings?.map((message) => ({ message })) ?? [];
   if (status.rebuildRequired) renderVerdict("unavailable", "Manager rebuild required");
   else if (!status.generation) renderVerdict("absent", "Not initialized");
   else if (status.partitionsWithoutPrimary) renderVerdict("unavailable", "Partitions unavailable");
   else if (status.partitionsUnderReplicated || status.nodesDown) renderVerdict("degraded", "Degraded");
+  else if (problems.some((problem) => problem.severity !== "info")) renderVerdict("degraded", "Needs attention");
   else renderVerdict("healthy", "Healthy");
-  renderWarnings(status.warnings ?? []);
+  updateContent("warnings", ...problems.map(createProblemNotice));
   updateContent("cluster", `Cluster ${status.clusterId ?? "not initialized"}`);
+  updateContent("tiles", ...status.generation && !status.rebuildWaiting ? createTiles(status) : []);
+}
+function createTiles(status) {
+  const unreachableCount = status.managers?.filter((member) => !member.reachable).length;
   const createTile = (title, count, detail, severity) => createElement(
     "div",
     `tile ${severity || ""}`,
@@ -143,12 +705,17 @@ function renderStatus(status) {
     createElement("span", "muted", detail)
   );
   const timeLeft = status.copySecondsLeft ? `, ${formatSeconds(status.copySecondsLeft)} left` : "";
-  updateContent(
-    "tiles",
+  return [
+    status.managers && createTile(
+      "Manager members",
+      status.managers.length,
+      `${unreachableCount} unreachable, leader ${status.managers.find((member) => member.leader)?.address}`,
+      !!unreachableCount && "degraded"
+    ),
     createTile(
       "Nodes",
       status.nodeCount,
-      `${formatCount(status.nodesDown)} down, ${formatCount(status.nodesDraining)} draining`,
+      `${formatCount(status.nodesDown)} down, ${(status.nodesDraining ?? 0) - (status.nodesDrained ?? 0)} draining, ${formatCount(status.nodesDrained)} drained`,
       !!status.nodesDown && "degraded"
     ),
     createTile("Partitions", status.partitionCount, `tables: ${formatCount(status.tableCount)}`, false),
@@ -176,20 +743,20 @@ function renderStatus(status) {
       `${formatCount(status.copiesQueued)} queued${timeLeft}`,
       !!status.copiesActive && "moving"
     )
-  );
+  ];
 }
 function formatNodeState(node) {
-  return [node.state, node.draining && "draining", node.diskFull && "disk full"].filter(Boolean).join(", ");
+  return [node.state, node.draining && (node.drained ? "drained" : "draining"), node.diskFull && "disk full"].filter(Boolean).join(", ");
 }
 function getNodeSeverity(node) {
   if (node.state === "up" && node.diskFull) return "failing";
-  if (node.state === "up" && node.draining) return "moving";
+  if (node.state === "up" && node.draining) return node.drained ? "absent" : "moving";
   return NODE_SEVERITIES[node.state ?? ""] ?? "absent";
 }
-function renderRacks(nodes2, onSelect) {
+function renderRacks({ nodes = [] }) {
   const compareNames = new Intl.Collator("en", { numeric: true }).compare;
   const racks = /* @__PURE__ */ new Map();
-  for (const node of nodes2.toSorted(
+  for (const node of nodes.toSorted(
     (a, b) => compareNames(a.rack ?? "", b.rack ?? "") || compareNames(a.name ?? "", b.name ?? "")
   )) {
     racks.set(node.rack ?? "", [...racks.get(node.rack ?? "") ?? [], node]);
@@ -201,10 +768,10 @@ function renderRacks(nodes2, onSelect) {
       "muted",
       state === "up" ? `${formatCount(node.primaryCount)} primaries` : state
     );
-    const compact = nodes2.length > MAX_LABELLED_NODE_COUNT;
-    const button = createButton(
+    const compact = nodes.length > MAX_LABELLED_NODE_COUNT;
+    const button = createViewButton(
       `node ${getNodeSeverity(node)} ${compact ? "compact" : ""}`,
-      () => onSelect(node.name ?? ""),
+      { node: node.name ?? "" },
       ...compact ? [] : [node.name, detail]
     );
     button.title = escapeText(`${node.name}: ${state}`);
@@ -216,12 +783,14 @@ function renderRacks(nodes2, onSelect) {
       "muted",
       ` ${members.filter((node) => node.state === "up").length}/${members.length} up`
     );
-    return createElement(
+    const rack = createElement(
       "div",
       "",
       createElement("h3", "", name, summary),
       createElement("div", "nodes", ...members.map(createNodeButton))
     );
+    rack.id = `rack=${encodeURIComponent(name)}`;
+    return rack;
   };
   updateContent("racks", ...[...racks].map(createRack));
 }
@@ -237,7 +806,12 @@ function createCopyProgress(copy) {
   bar.value = Number(copy.copiedBytes ?? 0) / Math.max(Number(copy.totalBytes ?? 0), 1);
   return createElement("span", "", bar, `${formatBytes(copy.copiedBytes)} of ${formatBytes(copy.totalBytes)}`);
 }
-function renderOperations({ reconfigurations = [], copies = [] }) {
+function renderOperations({ reconfigurations = [], copies = [] }, limit) {
+  const renderList = (id, headers, rows) => updateContent(
+    id,
+    createElement("div", "muted", rows.length > limit ? `Showing only the oldest ${limit}.` : ""),
+    createTable(headers, rows.slice(0, limit), "None in progress.")
+  );
   const changeRows = reconfigurations.map((change) => [
     `${change.table}/${change.partition ?? 0}`,
     change.reason,
@@ -245,10 +819,7 @@ function renderOperations({ reconfigurations = [], copies = [] }) {
     formatVoterChange(change),
     formatSeconds(change.elapsedSeconds)
   ]);
-  updateContent(
-    "reconfigurations",
-    createTable(["Partition", "Reason", "Step", "Voters", "Elapsed"], changeRows, "None in progress.")
-  );
+  renderList("reconfigurations", ["Partition", "Reason", "Step", "Voters", "Elapsed"], changeRows);
   const copyRows = copies.map((copy) => [
     `${copy.table}/${copy.partition ?? 0}`,
     copy.reason,
@@ -256,14 +827,31 @@ function renderOperations({ reconfigurations = [], copies = [] }) {
     createCopyProgress(copy),
     copy.secondsLeft ? formatSeconds(copy.secondsLeft) : "unknown"
   ]);
-  updateContent(
-    "copies",
-    createTable(["Partition", "Reason", "To", "Progress", "Time left"], copyRows, "None in progress.")
-  );
+  renderList("copies", ["Partition", "Reason", "To", "Progress", "Time left"], copyRows);
 }
 
 // src/details.ts
 var MAX_SHOWN_STATE_BYTES = 2e3;
+async function describeView({
+  table,
+  node,
+  partition,
+  key,
+  type,
+  id
+}) {
+  try {
+    if (node) return await describeNode(node);
+    if (type && id) return await describeWorkflow(table, type, id);
+    if (key) return await describePartition({ table, partitionKey: key });
+    if (!partition) return [];
+    if (!/^\s*\d{1,9}\s*$/.test(partition))
+      throw new Error(`The partition index "${partition}" is not a non-negative integer.`);
+    return await describePartition({ table, partition: Number(partition) });
+  } catch (error) {
+    return [createElement("p", "notice", `${node ? `Node ${node}` : `Table ${table}`}: ${formatError(error)}`)];
+  }
+}
 async function describePartition(request) {
   const partition = await callMethod("AdminService/DescribePartition", request);
   const change = partition.reconfiguration;
@@ -307,7 +895,7 @@ async function describeWorkflow(table, type, id) {
     outbox.lastError
   ]);
   return [
-    createElement("h3", "", `Workflow ${type}/${id}`),
+    createElement("h3", "", `Workflow ${type}/${id} in table ${table}`),
     createPropertyList({
       Status: formatEnum(workflow.status, "WORKFLOW_STATUS_"),
       "Activation number": workflow.activationNumber,
@@ -319,11 +907,22 @@ async function describeWorkflow(table, type, id) {
       "Last error": workflow.lastError
     }),
     createTable(["Pending", "Method", "Time"], messageRows),
-    createTable(["Destination", "Effects", "Failures", "Last error"], outboxRows)
+    createTruncationNote(
+      "messages and timers",
+      messageRows.length,
+      Number(workflow.inboxCount ?? 0) + Number(workflow.timerCount ?? 0)
+    ),
+    createTable(["Destination", "Effects", "Failures", "Last error"], outboxRows),
+    createTruncationNote(
+      "effects",
+      (workflow.outboxes ?? []).reduce((sum, outbox) => sum + Number(outbox.effectCount ?? 0), 0),
+      workflow.undeliveredEffectCount
+    )
   ];
 }
-function describeNode(node) {
-  if (!node) return ["The node no longer exists."];
+async function describeNode(name) {
+  const node = (await callMethod("AdminService/ListNodes", {})).nodes?.find((listed) => listed.name === name);
+  if (!node) throw new Error("It is not a member of the cluster.");
   return [
     createElement("h3", "", `Node ${node.name}`),
     createPropertyList({
@@ -337,99 +936,6 @@ function describeNode(node) {
       Version: node.softwareVersion
     })
   ];
-}
-
-// src/histogram.ts
-function parseLatencyHistograms(metrics) {
-  const histograms = /* @__PURE__ */ new Map();
-  for (const [, labels = "", count] of metrics.matchAll(/^keelson_request_duration_seconds_bucket\{(.*)\} (\S+)$/gm)) {
-    const operation = /\boperation="([^"]*)"/.exec(labels)?.[1] ?? "all";
-    const bound = Number(/\ble="([^"]*)"/.exec(labels)?.[1]?.replace("+Inf", "Infinity"));
-    const histogram = histograms.get(operation) ?? /* @__PURE__ */ new Map();
-    histograms.set(operation, histogram.set(bound, (histogram.get(bound) ?? 0) + Number(count)));
-  }
-  return histograms;
-}
-function estimateQuantile(quantile, earlier, later) {
-  const countUpTo = (bound) => (later.get(bound) ?? 0) - (earlier?.get(bound) ?? 0);
-  const rank = quantile * countUpTo(Infinity);
-  if (rank <= 0) return void 0;
-  let lowerBound = 0;
-  for (const bound of later.keys()) {
-    if (bound === Infinity) break;
-    if (countUpTo(bound) >= rank) {
-      const lowerCount = countUpTo(lowerBound);
-      return lowerBound + (bound - lowerBound) * (rank - lowerCount) / (countUpTo(bound) - lowerCount);
-    }
-    lowerBound = bound;
-  }
-  return lowerBound;
-}
-
-// src/latency.ts
-var WINDOW_MS = 12e4;
-var PLOT = { left: 44, right: 316, top: 8, bottom: 100 };
-var SERIES = [
-  { label: "p50", quantile: 0.5, color: "moving" },
-  { label: "p99", quantile: 0.99, color: "failing" }
-];
-var LatencyPlots = class {
-  #previous;
-  #samples = /* @__PURE__ */ new Map();
-  addScrape(metrics, timeMs) {
-    const histograms = parseLatencyHistograms(metrics);
-    for (const [operation, histogram] of this.#previous ? histograms : []) {
-      const seconds = SERIES.map(
-        ({ quantile }) => estimateQuantile(quantile, this.#previous?.get(operation), histogram)
-      );
-      const retained = this.#samples.get(operation)?.filter((sample) => sample.timeMs > timeMs - WINDOW_MS) ?? [];
-      this.#samples.set(operation, [...retained, { timeMs, seconds }]);
-    }
-    this.#previous = histograms;
-    const plots = [...this.#samples].flatMap(([operation, samples]) => createPlot(operation, samples, timeMs) ?? []);
-    updateContent(
-      "latency",
-      ...plots.length > 0 ? plots : [createElement("span", "muted", "No requests since this page was opened.")]
-    );
-  }
-};
-function createPlot(operation, samples, nowMs) {
-  const latest = samples.findLast((sample) => sample.seconds[0] !== void 0);
-  if (!latest) return void 0;
-  const highest = Math.max(...samples.flatMap((sample) => sample.seconds.map((seconds) => seconds ?? 0)));
-  const decade = 10 ** Math.floor(Math.log10(highest));
-  const axisMaximum = decade * ([1, 2, 5].find((factor) => factor * decade >= highest) ?? 10);
-  const getY = (seconds) => PLOT.bottom - (PLOT.bottom - PLOT.top) * seconds / axisMaximum;
-  const getX = (timeMs) => PLOT.right - (PLOT.right - PLOT.left) * (nowMs - timeMs) / WINDOW_MS;
-  const grid = [0, axisMaximum / 2, axisMaximum].flatMap((seconds) => [
-    createSvgElement("line", { x1: PLOT.left, x2: PLOT.right, y1: getY(seconds), y2: getY(seconds) }),
-    createSvgElement("text", { x: PLOT.left - 4, y: getY(seconds) + 3, "text-anchor": "end" }, formatSeconds(seconds))
-  ]);
-  const lines = SERIES.map(({ color }, seriesIndex) => {
-    const segments = samples.map((sample, index) => {
-      const seconds = sample.seconds[seriesIndex];
-      if (seconds === void 0) return "";
-      const point = `${getX(sample.timeMs)} ${getY(seconds)}`;
-      return samples[index - 1]?.seconds[seriesIndex] === void 0 ? `M${point}L${point}` : `L${point}`;
-    });
-    return createSvgElement("path", { class: color, d: segments.join("") });
-  });
-  const legend = SERIES.map(
-    ({ label, color }, index) => createElement("span", `badge ${color}`, `${label} ${formatSeconds(latest.seconds[index])}`)
-  );
-  return createElement(
-    "div",
-    "",
-    createElement("div", "row", createElement("h3", "", operation), ...legend),
-    createSvgElement(
-      "svg",
-      { class: "plot", viewBox: "0 0 320 116", role: "img", "aria-label": `Latency of ${operation}` },
-      ...grid,
-      createSvgElement("text", { x: PLOT.left, y: 114 }, `${formatSeconds(WINDOW_MS / 1e3)} ago`),
-      createSvgElement("text", { x: PLOT.right, y: 114, "text-anchor": "end" }, "now"),
-      ...lines
-    )
-  );
 }
 
 // src/partition-map.ts
@@ -447,27 +953,32 @@ var HEALTH_LEVELS = [
 ];
 var FIRST_UNHEALTHY_LEVEL = 3;
 var PartitionMap = class {
-  constructor(onSelect) {
-    this.onSelect = onSelect;
+  #canvas = getElement("map");
+  #health = new Uint8Array();
+  #emptyCaption = "";
+  #zoom;
+  constructor() {
     this.#canvas.addEventListener("click", (event) => {
-      const range = this.#findRange(event);
-      if (range && range.end - range.start === 1) onSelect(range.start);
-      else if (range) this.setZoom(range);
+      const range2 = this.#findRange(event);
+      if (range2 && range2.end - range2.start === 1) showView({ partition: String(range2.start) });
+      else if (range2) this.setZoom(range2);
     });
     this.#canvas.addEventListener("mousemove", (event) => {
-      const range = this.#findRange(event);
-      this.#canvas.title = range ? `${formatRange(range)}: ${this.#getWorstLevel(range)?.label}` : "";
+      const range2 = this.#findRange(event);
+      this.#canvas.title = range2 ? `${formatRange(range2)}: ${this.#getWorstLevel(range2)?.label}` : "";
     });
     getElement("zoom-out").addEventListener("click", () => this.setZoom(void 0));
     window.addEventListener("resize", () => this.#drawCells());
   }
-  onSelect;
-  #canvas = getElement("map");
-  #health = new Uint8Array();
-  #zoom;
-  setZoom(range) {
-    this.#zoom = range;
+  setZoom(range2) {
+    this.#zoom = range2;
     this.#drawCells();
+  }
+  /** Shows caption in place of a map. */
+  clearHealth(caption) {
+    this.#emptyCaption = caption;
+    this.setHealth(new Uint8Array());
+    updateContent("legend");
   }
   setHealth(health) {
     if (health.length !== this.#health.length) this.#zoom = void 0;
@@ -481,12 +992,17 @@ var PartitionMap = class {
       )
     );
     const buttons = levels.slice(FIRST_UNHEALTHY_LEVEL).reverse().flatMap(
-      (level) => level.indexes.slice(0, MAX_LISTED_PARTITION_COUNT).map((index) => createButton(`badge ${level.severity}`, () => this.onSelect(index), String(index)))
+      (level) => level.indexes.slice(0, MAX_LISTED_PARTITION_COUNT).map((index) => createViewButton(`badge ${level.severity}`, { partition: String(index) }, String(index)))
     );
     updateContent(
       "unhealthy",
       buttons.length > 0 ? "Worst first:" : "",
-      ...buttons.slice(0, MAX_LISTED_PARTITION_COUNT)
+      ...buttons.slice(0, MAX_LISTED_PARTITION_COUNT),
+      createTruncationNote(
+        "partitions",
+        MAX_LISTED_PARTITION_COUNT,
+        health.filter((value) => value >= FIRST_UNHEALTHY_LEVEL).length
+      )
     );
     this.#drawCells();
   }
@@ -533,7 +1049,7 @@ var PartitionMap = class {
       context.fillRect(cell % columnCount * cellPixels, Math.floor(cell / columnCount) * cellPixels, side, side);
     }
     const hint = partitionsPerCell > 1 ? `A cell shows the worst of ${partitionsPerCell}; click it to zoom.` : "Click one for details.";
-    updateContent("map-caption", cellCount > 0 ? `${formatRange(visible)}. ${hint}` : "No partitions.");
+    updateContent("map-caption", cellCount > 0 ? `${formatRange(visible)}. ${hint}` : this.#emptyCaption);
     getElement("zoom-out").hidden = !this.#zoom;
   }
 };
@@ -541,67 +1057,144 @@ function formatRange({ start, end }) {
   return end - start === 1 ? `Partition ${start}` : `Partitions ${start} to ${end - 1}`;
 }
 
+// src/traffic.ts
+var WINDOW_MS = 12e4;
+var MAX_SAMPLE_GAP_MS = 5e3;
+var PLOT = { left: 44, right: 316, top: 8, bottom: 100 };
+var SERIES = [
+  { label: "p50", color: "moving" },
+  { label: "p99", color: "failing" }
+];
+function formatRate(requestsPerSecond) {
+  return `${formatCount(Math.round(Number(requestsPerSecond.toPrecision(3))))} requests/s`;
+}
+var TrafficPlots = class {
+  #samples = /* @__PURE__ */ new Map();
+  addReport(traffic, timeMs) {
+    let totalRate = 0;
+    for (const { operation = "", p50Seconds, p99Seconds, requestsPerSecond = 0 } of traffic.operations ?? []) {
+      const seconds = [p50Seconds, p99Seconds].map((value) => Number(value) || void 0);
+      const retained = this.#samples.get(operation)?.filter((sample) => sample.timeMs > timeMs - WINDOW_MS) ?? [];
+      this.#samples.set(operation, [...retained, { timeMs, requestsPerSecond: Number(requestsPerSecond), seconds }]);
+      totalRate += Number(requestsPerSecond);
+    }
+    const nodeCounts = `${formatCount(traffic.reportingNodeCount)} of ${formatCount(traffic.runningNodeCount)}`;
+    updateContent("throughput", `About ${formatRate(totalRate)}, from samples of ${nodeCounts} running nodes.`);
+    updateContent(
+      "latency",
+      ...[...this.#samples].map(([operation, samples]) => createPlot(operation, samples, timeMs))
+    );
+  }
+};
+function createPlot(operation, samples, nowMs) {
+  const latest = samples.at(-1);
+  if (!latest || samples.every((sample) => sample.seconds[0] === void 0)) return void 0;
+  const highest = Math.max(...samples.flatMap((sample) => sample.seconds.map((seconds) => seconds ?? 0)));
+  const decade = 10 ** Math.floor(Math.log10(highest));
+  const axisMaximum = decade * ([1, 2, 5].find((factor) => factor * decade >= highest) ?? 10);
+  const getY = (seconds) => PLOT.bottom - (PLOT.bottom - PLOT.top) * seconds / axisMaximum;
+  const getX = (timeMs) => PLOT.right - (PLOT.right - PLOT.left) * (nowMs - timeMs) / WINDOW_MS;
+  const grid = [0, axisMaximum / 2, axisMaximum].flatMap((seconds) => [
+    createSvgElement("line", { x1: PLOT.left, x2: PLOT.right, y1: getY(seconds), y2: getY(seconds) }),
+    createSvgElement("text", { x: PLOT.left - 4, y: getY(seconds) + 3, "text-anchor": "end" }, formatSeconds(seconds))
+  ]);
+  const lines = SERIES.map(({ color }, seriesIndex) => {
+    const segments = samples.map((sample, index) => {
+      const seconds = sample.seconds[seriesIndex];
+      if (seconds === void 0) return "";
+      const point = `${getX(sample.timeMs)} ${getY(seconds)}`;
+      const previous = samples[index - 1];
+      return previous?.seconds[seriesIndex] === void 0 || sample.timeMs - previous.timeMs > MAX_SAMPLE_GAP_MS ? `M${point}L${point}` : `L${point}`;
+    });
+    return createSvgElement("path", { class: color, d: segments.join("") });
+  });
+  const legend = SERIES.map(
+    ({ label, color }, index) => createElement(
+      "span",
+      `badge ${color}`,
+      `${label} ${latest.seconds[index] ? formatSeconds(latest.seconds[index]) : "\u2013"}`
+    )
+  );
+  return createElement(
+    "div",
+    "",
+    createElement("div", "row", createElement("h3", "", operation), formatRate(latest.requestsPerSecond), ...legend),
+    createSvgElement(
+      "svg",
+      { class: "plot", viewBox: "0 0 320 116", role: "img", "aria-label": `Latency of ${operation}` },
+      ...grid,
+      createSvgElement("text", { x: PLOT.left, y: 114 }, `${formatSeconds(WINDOW_MS / 1e3)} ago`),
+      createSvgElement("text", { x: PLOT.right, y: 114, "text-anchor": "end" }, "now"),
+      ...lines
+    )
+  );
+}
+
 // src/main.ts
 var REFRESH_INTERVAL_MS = 1e3;
+var LISTED_OPERATION_COUNT = 100;
 var tableSelect = getElement("table");
-var partitionMap = new PartitionMap((partition) => showPartition({ partition }));
-var latencyPlots = new LatencyPlots();
-var nodes = [];
-var loadDetails = async () => [];
+var partitionMap = new PartitionMap();
+var trafficPlots = new TrafficPlots();
+var implicitTable = "default";
+function getTable() {
+  return getView().table || implicitTable;
+}
 function getInputValue(id) {
   return getElement(id).value;
 }
-function showDetails(loader) {
-  loadDetails = loader;
-  getElement("details").scrollIntoView({ block: "nearest" });
-  void refreshDetails();
+function makeFailureHandler(...panelIds) {
+  return (error) => {
+    for (const id of panelIds) updateContent(id, createElement("span", "muted", `Unknown: ${formatError(error)}`));
+  };
 }
-function showPartition(selector) {
-  const request = { table: tableSelect.value, ...selector };
-  showDetails(() => describePartition(request));
+async function refreshStatus() {
+  let needsToken = false;
+  try {
+    renderStatus(await callMethod("AdminService/GetStatus", {}));
+  } catch (error) {
+    renderUnknownStatus(error);
+    needsToken = error instanceof HttpError && [401, 403].includes(error.status);
+  }
+  getElement("token-form").hidden = !needsToken;
 }
-async function refreshDetails() {
-  const loader = loadDetails;
-  const content = await loader().catch((error) => [createElement("p", "notice", formatError(error))]);
-  if (loader === loadDetails) updateContent("details", ...content);
+function refreshRacks() {
+  return callMethod("AdminService/ListNodes", {}).then(renderRacks, makeFailureHandler("racks"));
+}
+function refreshOperations() {
+  return callMethod("AdminService/ListOperations", { limit: LISTED_OPERATION_COUNT + 1 }).then(
+    (operations) => renderOperations(operations, LISTED_OPERATION_COUNT),
+    makeFailureHandler("reconfigurations", "copies")
+  );
+}
+function refreshTraffic() {
+  return callMethod("AdminService/GetTraffic", {}).then(
+    (traffic) => trafficPlots.addReport(traffic, performance.now()),
+    makeFailureHandler("throughput", "latency")
+  );
+}
+async function refreshTables() {
+  const { tables = [] } = await callMethod("AdminService/ListTables", {}).catch(() => ({ tables: [] }));
+  const names = tables.map((table) => table.name ?? "");
+  if (!names.includes(implicitTable)) implicitTable = names[0] ?? implicitTable;
+  const options = [.../* @__PURE__ */ new Set([...names, getTable()])].map((name) => createElement("option", "", name));
+  for (const option of options) option.defaultSelected = option.value === getTable();
+  updateContent("table", ...options);
+  renderOutages(tables);
 }
 async function refreshPartitionMap() {
-  const { tables = [] } = await callMethod("AdminService/ListTables", {});
-  const names = tables.map((table2) => table2.name ?? "");
-  const table = [tableSelect.value, "default"].find((name) => names.includes(name)) ?? names[0] ?? "";
-  updateContent("table", ...names.map((name) => createElement("option", "", name)));
-  if (tableSelect.value !== table) tableSelect.value = table;
-  const { health } = table ? await callMethod("AdminService/GetPartitionMap", { table }) : {};
-  if (tableSelect.value === table) partitionMap.setHealth(decodeBase64(health));
-}
-async function refreshCluster() {
-  let failure;
+  const table = getTable();
   try {
-    const [status, nodeList, operations] = await Promise.all([
-      callMethod("AdminService/GetStatus", {}),
-      // A manager without state answers only GetStatus.
-      callMethod("AdminService/ListNodes", {}).catch(() => void 0),
-      callMethod("AdminService/ListOperations", {}).catch(() => void 0),
-      refreshPartitionMap().catch((error) => updateContent("map-caption", formatError(error)))
-    ]);
-    renderStatus(status);
-    nodes = nodeList?.nodes ?? [];
-    renderRacks(nodes, (name) => showDetails(async () => describeNode(nodes.find((node) => node.name === name))));
-    renderOperations(operations ?? {});
+    const { health } = await callMethod("AdminService/GetPartitionMap", { table });
+    if (table === getTable()) partitionMap.setHealth(decodeBase64(health));
   } catch (error) {
-    failure = error;
-    renderVerdict("absent", "No current data");
-    renderWarnings([`The cluster's status cannot be read: ${formatError(error)}`]);
+    if (table === getTable()) partitionMap.clearHealth(`Unknown: ${formatError(error)}`);
   }
-  document.querySelector("main")?.classList.toggle("stale", failure !== void 0);
-  getElement("token-form").hidden = !(failure instanceof HttpError && [401, 403].includes(failure.status));
 }
-async function refreshLatency() {
-  try {
-    latencyPlots.addScrape(await fetchMetrics(), performance.now());
-  } catch (error) {
-    updateContent("latency", `The metrics cannot be read: ${formatError(error)}`);
-  }
+async function refreshDetails() {
+  const { hash } = location;
+  const content = await describeView({ ...getView(), table: getTable() });
+  if (hash === location.hash) updateContent("details", ...content);
 }
 async function refreshPeriodically(refresh) {
   for (; ; ) {
@@ -615,19 +1208,37 @@ function handleSubmit(formId, handler) {
     handler();
   });
 }
-handleSubmit("token-form", () => storeToken(getInputValue("token").trim()));
-handleSubmit("partition-form", () => {
-  const query = getInputValue("partition-query");
-  if (getInputValue("partition-selector") === "key") showPartition({ partitionKey: query });
-  else if (/^\s*\d{1,9}\s*$/.test(query)) showPartition({ partition: Number(query) });
-  else showDetails(() => Promise.reject(new Error(`The partition index "${query}" is not a non-negative integer.`)));
+var viewRefreshes = [refreshTables, refreshPartitionMap, refreshDetails];
+var allRefreshes = [refreshStatus, refreshRacks, refreshOperations, refreshTraffic, ...viewRefreshes];
+var shownTable = getTable();
+handleSubmit("token-form", () => {
+  const isStored = storeToken(getInputValue("token"));
+  updateContent(
+    "token-error",
+    isStored ? "" : "A token has only ASCII letters, digits and punctuation. Paste it again."
+  );
 });
-handleSubmit("workflow-form", () => {
-  const [table, type, id] = [tableSelect.value, getInputValue("workflow-type"), getInputValue("workflow-id")];
-  showDetails(() => describeWorkflow(table, type, id));
+handleSubmit(
+  "partition-form",
+  () => showView({ [getInputValue("partition-selector")]: getInputValue("partition-query") })
+);
+handleSubmit(
+  "workflow-form",
+  () => showView({ type: getInputValue("workflow-type"), id: getInputValue("workflow-id") })
+);
+tableSelect.addEventListener("change", () => showView({ table: tableSelect.value }));
+window.addEventListener("hashchange", () => {
+  if (getView().table && getTable() !== shownTable) partitionMap.clearHealth("Loading.");
+  shownTable = getTable();
+  updateContent("details");
+  if (Object.keys(getView()).some((name) => name !== "table"))
+    getElement("details").scrollIntoView({ block: "nearest" });
+  for (const refresh of viewRefreshes) void refresh();
 });
-tableSelect.addEventListener("change", () => {
-  partitionMap.setZoom(void 0);
-  void refreshCluster();
+document.addEventListener("visibilitychange", async () => {
+  document.body.classList.add("stale");
+  if (document.hidden) return;
+  await Promise.all(allRefreshes.map((refresh) => refresh()));
+  document.body.classList.toggle("stale", document.hidden);
 });
-for (const refresh of [refreshCluster, refreshDetails, refreshLatency]) void refreshPeriodically(refresh);
+for (const refresh of allRefreshes) void refreshPeriodically(refresh);

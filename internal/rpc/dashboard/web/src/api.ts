@@ -1,11 +1,13 @@
 import type * as admin from "@dilworth-freight/keelson/gen/keelson/v1/admin_pb";
+import type * as monitoring from "@dilworth-freight/keelson/gen/keelson/v1/monitoring_pb";
 import type * as workflow from "@dilworth-freight/keelson/gen/keelson/v1/workflow_pb";
 
-export type { admin, workflow };
+export type { admin, monitoring, workflow };
 
 /** The request and response of each method that the dashboard calls. */
 interface Methods {
   "AdminService/GetStatus": [admin.GetStatusRequestJson, admin.GetStatusResponseJson];
+  "AdminService/GetTraffic": [monitoring.GetTrafficRequestJson, monitoring.GetTrafficResponseJson];
   "AdminService/ListNodes": [admin.ListNodesRequestJson, admin.ListNodesResponseJson];
   "AdminService/ListTables": [admin.ListTablesRequestJson, admin.ListTablesResponseJson];
   "AdminService/ListOperations": [admin.ListOperationsRequestJson, admin.ListOperationsResponseJson];
@@ -26,35 +28,30 @@ export class HttpError extends Error {
   }
 }
 
-/** Keeps the bearer token until the browser tab closes. */
-export function storeToken(token: string): void {
+/** Keeps the bearer token until the browser tab closes. It returns false for text that no header can carry. */
+export function storeToken(text: string): boolean {
+  const token = text.trim();
+  if (!/^[!-~]{1,1024}$/.test(token)) return false;
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
-}
-
-async function sendRequest(path: string, body?: object): Promise<Response> {
-  const headers = new Headers({ "Content-Type": "application/json", "Connect-Timeout-Ms": `${REQUEST_TIMEOUT_MS}` });
-  const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
-  if (token) headers.set("Authorization", `Bearer ${token}`);
-  const response = await fetch(path, {
-    method: body ? "POST" : "GET",
-    headers,
-    body: JSON.stringify(body),
-    signal: AbortSignal.timeout(2 * REQUEST_TIMEOUT_MS),
-  });
-  if (response.ok) return response;
-  const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
-  throw new HttpError(response.status, isJson ? (await response.json()).message : await response.text());
+  return true;
 }
 
 export async function callMethod<Name extends keyof Methods>(
   name: Name,
   request: Methods[Name][0],
 ): Promise<Methods[Name][1]> {
-  return (await sendRequest(`keelson.v1.${name}`, request)).json();
-}
-
-export async function fetchMetrics(): Promise<string> {
-  return (await sendRequest("metrics")).text();
+  const headers = new Headers({ "Content-Type": "application/json", "Connect-Timeout-Ms": `${REQUEST_TIMEOUT_MS}` });
+  const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
+  if (token) headers.set("Authorization", `Bearer ${token}`);
+  const response = await fetch(`keelson.v1.${name}`, {
+    method: "POST",
+    headers,
+    body: JSON.stringify(request),
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS + 1000),
+  });
+  if (response.ok) return response.json();
+  const isJson = response.headers.get("Content-Type")?.startsWith("application/json");
+  throw new HttpError(response.status, isJson ? (await response.json()).message : await response.text());
 }
 
 export function decodeBase64(text = ""): Uint8Array {

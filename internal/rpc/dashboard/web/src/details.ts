@@ -1,13 +1,35 @@
 // The look-up panel's views of a partition, a workflow and a node.
 
 import { type admin, callMethod, decodeBase64 } from "./api.js";
-import { type Content, createElement, createPropertyList, createTable } from "./dom.js";
-import { formatBytes, formatCount, formatEnum, formatSeconds } from "./format.js";
+import { type Content, createElement, createPropertyList, createTable, createTruncationNote } from "./dom.js";
+import { formatBytes, formatCount, formatEnum, formatError, formatSeconds } from "./format.js";
 import { createCopyProgress, formatNodeState, formatVoterChange } from "./overview.js";
+import type { View } from "./view.js";
 
 const MAX_SHOWN_STATE_BYTES = 2000;
 
-export async function describePartition(request: admin.DescribePartitionRequestJson): Promise<Content[]> {
+export async function describeView({
+  table,
+  node,
+  partition,
+  key,
+  type,
+  id,
+}: View & { table: string }): Promise<Content[]> {
+  try {
+    if (node) return await describeNode(node);
+    if (type && id) return await describeWorkflow(table, type, id);
+    if (key) return await describePartition({ table, partitionKey: key });
+    if (!partition) return [];
+    if (!/^\s*\d{1,9}\s*$/.test(partition))
+      throw new Error(`The partition index "${partition}" is not a non-negative integer.`);
+    return await describePartition({ table, partition: Number(partition) });
+  } catch (error) {
+    return [createElement("p", "notice", `${node ? `Node ${node}` : `Table ${table}`}: ${formatError(error)}`)];
+  }
+}
+
+async function describePartition(request: admin.DescribePartitionRequestJson): Promise<Content[]> {
   const partition = await callMethod("AdminService/DescribePartition", request);
   const change = partition.reconfiguration;
   const replicaRows = (partition.replicas ?? []).map((replica) => [
@@ -33,7 +55,7 @@ export async function describePartition(request: admin.DescribePartitionRequestJ
   ];
 }
 
-export async function describeWorkflow(table: string, type: string, id: string): Promise<Content[]> {
+async function describeWorkflow(table: string, type: string, id: string): Promise<Content[]> {
   const workflow = await callMethod("WorkflowService/Describe", { table, type, id });
   const state = decodeBase64(workflow.state);
   const messageRows = [
@@ -51,7 +73,7 @@ export async function describeWorkflow(table: string, type: string, id: string):
     outbox.lastError,
   ]);
   return [
-    createElement("h3", "", `Workflow ${type}/${id}`),
+    createElement("h3", "", `Workflow ${type}/${id} in table ${table}`),
     createPropertyList({
       Status: formatEnum(workflow.status, "WORKFLOW_STATUS_"),
       "Activation number": workflow.activationNumber,
@@ -65,12 +87,23 @@ export async function describeWorkflow(table: string, type: string, id: string):
       "Last error": workflow.lastError,
     }),
     createTable(["Pending", "Method", "Time"], messageRows),
+    createTruncationNote(
+      "messages and timers",
+      messageRows.length,
+      Number(workflow.inboxCount ?? 0) + Number(workflow.timerCount ?? 0),
+    ),
     createTable(["Destination", "Effects", "Failures", "Last error"], outboxRows),
+    createTruncationNote(
+      "effects",
+      (workflow.outboxes ?? []).reduce((sum, outbox) => sum + Number(outbox.effectCount ?? 0), 0),
+      workflow.undeliveredEffectCount,
+    ),
   ];
 }
 
-export function describeNode(node: admin.NodeInfoJson | undefined): Content[] {
-  if (!node) return ["The node no longer exists."];
+async function describeNode(name: string): Promise<Content[]> {
+  const node = (await callMethod("AdminService/ListNodes", {})).nodes?.find((listed) => listed.name === name);
+  if (!node) throw new Error("It is not a member of the cluster.");
   return [
     createElement("h3", "", `Node ${node.name}`),
     createPropertyList({

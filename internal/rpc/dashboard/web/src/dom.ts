@@ -1,6 +1,7 @@
 // Strings enter the page only through this module, and only as text nodes.
 
-import { escapeText } from "./format.js";
+import morphdom from "morphdom";
+import { escapeText, formatCount, type JsonNumber } from "./format.js";
 
 export type Content = Node | string | undefined;
 
@@ -17,12 +18,15 @@ export function setContent(parent: Element, ...children: Content[]): void {
   parent.replaceChildren(...children.map((child) => (typeof child === "string" ? escapeText(child) : (child ?? ""))));
 }
 
-/** Replaces the children of an element only if they differ, which keeps the focus and the selection across refreshes. */
+/** Changes only what differs, so that the focus, the selection and a pressed button survive a refresh. */
 export function updateContent(id: string, ...children: Content[]): void {
   const parent = getElement(id);
   const next = parent.cloneNode(false) as HTMLElement;
   setContent(next, ...children);
-  if (!next.isEqualNode(parent)) parent.replaceChildren(...next.childNodes);
+  const focused = document.activeElement;
+  morphdom(parent, next, { onBeforeElUpdated: (present, updated) => !present.isEqualNode(updated) });
+  // An element that has moved among its siblings has lost the focus.
+  if (focused !== document.activeElement && focused instanceof HTMLElement) focused.focus({ preventScroll: true });
 }
 
 export function createElement<Tag extends keyof HTMLElementTagNameMap>(
@@ -34,12 +38,6 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   if (className) element.className = className;
   setContent(element, ...children);
   return element;
-}
-
-export function createButton(className: string, onClick: () => void, ...children: Content[]): HTMLButtonElement {
-  const button = createElement("button", className, ...children);
-  button.addEventListener("click", onClick);
-  return button;
 }
 
 export function createSvgElement(
@@ -67,4 +65,10 @@ export function createPropertyList(properties: Record<string, Content>): HTMLEle
     value ? [createElement("dt", "", name), createElement("dd", "", value)] : [],
   );
   return createElement("dl", "", ...items);
+}
+
+/** Returns a note if a list shows fewer than totalCount elements. */
+export function createTruncationNote(name: string, shownCount: number, totalCount: JsonNumber): Content {
+  if (Number(totalCount ?? 0) <= shownCount) return undefined;
+  return createElement("div", "muted", `Showing ${shownCount} of ${formatCount(totalCount)} ${name}.`);
 }

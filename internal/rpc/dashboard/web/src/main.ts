@@ -1,81 +1,89 @@
-import { type admin, callMethod, decodeBase64, fetchMetrics, HttpError, storeToken } from "./api.js";
-import { describeNode, describePartition, describeWorkflow } from "./details.js";
-import { type Content, createElement, getElement, updateContent } from "./dom.js";
+import { callMethod, decodeBase64, HttpError, storeToken } from "./api.js";
+import { describeView } from "./details.js";
+import { createElement, getElement, updateContent } from "./dom.js";
 import { formatError } from "./format.js";
-import { LatencyPlots } from "./latency.js";
-import { renderOperations, renderRacks, renderStatus, renderVerdict, renderWarnings } from "./overview.js";
+import { renderOperations, renderOutages, renderRacks, renderStatus, renderUnknownStatus } from "./overview.js";
 import { PartitionMap } from "./partition-map.js";
+import { TrafficPlots } from "./traffic.js";
+import { getView, showView } from "./view.js";
 
 const REFRESH_INTERVAL_MS = 1000;
-
-type DetailsLoader = () => Promise<Content[]>;
+const LISTED_OPERATION_COUNT = 100;
 
 const tableSelect = getElement<HTMLSelectElement>("table");
-const partitionMap = new PartitionMap((partition) => showPartition({ partition }));
-const latencyPlots = new LatencyPlots();
-let nodes: admin.NodeInfoJson[] = [];
-let loadDetails: DetailsLoader = async () => [];
+const partitionMap = new PartitionMap();
+const trafficPlots = new TrafficPlots();
+/** The table of a URL that names none. */
+let implicitTable = "default";
+
+function getTable(): string {
+  return getView().table || implicitTable;
+}
 
 function getInputValue(id: string): string {
   return getElement<HTMLInputElement>(id).value;
 }
 
-function showDetails(loader: DetailsLoader): void {
-  loadDetails = loader;
-  getElement("details").scrollIntoView({ block: "nearest" });
-  void refreshDetails();
+/** Returns a handler that replaces the content of panels with the reason why it is unknown. */
+function makeFailureHandler(...panelIds: string[]): (error: unknown) => void {
+  return (error) => {
+    for (const id of panelIds) updateContent(id, createElement("span", "muted", `Unknown: ${formatError(error)}`));
+  };
 }
 
-function showPartition(selector: admin.DescribePartitionRequestJson): void {
-  const request = { table: tableSelect.value, ...selector };
-  showDetails(() => describePartition(request));
+async function refreshStatus(): Promise<void> {
+  let needsToken = false;
+  try {
+    renderStatus(await callMethod("AdminService/GetStatus", {}));
+  } catch (error) {
+    renderUnknownStatus(error);
+    needsToken = error instanceof HttpError && [401, 403].includes(error.status);
+  }
+  getElement("token-form").hidden = !needsToken;
 }
 
-async function refreshDetails(): Promise<void> {
-  const loader = loadDetails;
-  const content = await loader().catch((error) => [createElement("p", "notice", formatError(error))]);
-  if (loader === loadDetails) updateContent("details", ...content);
+function refreshRacks(): Promise<void> {
+  return callMethod("AdminService/ListNodes", {}).then(renderRacks, makeFailureHandler("racks"));
+}
+
+function refreshOperations(): Promise<void> {
+  return callMethod("AdminService/ListOperations", { limit: LISTED_OPERATION_COUNT + 1 }).then(
+    (operations) => renderOperations(operations, LISTED_OPERATION_COUNT),
+    makeFailureHandler("reconfigurations", "copies"),
+  );
+}
+
+function refreshTraffic(): Promise<void> {
+  return callMethod("AdminService/GetTraffic", {}).then(
+    (traffic) => trafficPlots.addReport(traffic, performance.now()),
+    makeFailureHandler("throughput", "latency"),
+  );
+}
+
+async function refreshTables(): Promise<void> {
+  const { tables = [] } = await callMethod("AdminService/ListTables", {}).catch(() => ({ tables: [] }));
+  const names = tables.map((table) => table.name ?? "");
+  if (!names.includes(implicitTable)) implicitTable = names[0] ?? implicitTable;
+  const options = [...new Set([...names, getTable()])].map((name) => createElement("option", "", name));
+  for (const option of options) option.defaultSelected = option.value === getTable();
+  updateContent("table", ...options);
+  renderOutages(tables);
 }
 
 async function refreshPartitionMap(): Promise<void> {
-  const { tables = [] } = await callMethod("AdminService/ListTables", {});
-  const names = tables.map((table) => table.name ?? "");
-  const table = [tableSelect.value, "default"].find((name) => names.includes(name)) ?? names[0] ?? "";
-  updateContent("table", ...names.map((name) => createElement("option", "", name)));
-  if (tableSelect.value !== table) tableSelect.value = table;
-  const { health } = table ? await callMethod("AdminService/GetPartitionMap", { table }) : {};
-  if (tableSelect.value === table) partitionMap.setHealth(decodeBase64(health));
+  const table = getTable();
+  try {
+    const { health } = await callMethod("AdminService/GetPartitionMap", { table });
+    if (table === getTable()) partitionMap.setHealth(decodeBase64(health));
+  } catch (error) {
+    if (table === getTable()) partitionMap.clearHealth(`Unknown: ${formatError(error)}`);
+  }
 }
 
-async function refreshCluster(): Promise<void> {
-  let failure: unknown;
-  try {
-    const [status, nodeList, operations] = await Promise.all([
-      callMethod("AdminService/GetStatus", {}),
-      // A manager without state answers only GetStatus.
-      callMethod("AdminService/ListNodes", {}).catch(() => undefined),
-      callMethod("AdminService/ListOperations", {}).catch(() => undefined),
-      refreshPartitionMap().catch((error) => updateContent("map-caption", formatError(error))),
-    ]);
-    renderStatus(status);
-    nodes = nodeList?.nodes ?? [];
-    renderRacks(nodes, (name) => showDetails(async () => describeNode(nodes.find((node) => node.name === name))));
-    renderOperations(operations ?? {});
-  } catch (error) {
-    failure = error;
-    renderVerdict("absent", "No current data");
-    renderWarnings([`The cluster's status cannot be read: ${formatError(error)}`]);
-  }
-  document.querySelector("main")?.classList.toggle("stale", failure !== undefined);
-  getElement("token-form").hidden = !(failure instanceof HttpError && [401, 403].includes(failure.status));
-}
-
-async function refreshLatency(): Promise<void> {
-  try {
-    latencyPlots.addScrape(await fetchMetrics(), performance.now());
-  } catch (error) {
-    updateContent("latency", `The metrics cannot be read: ${formatError(error)}`);
-  }
+async function refreshDetails(): Promise<void> {
+  const { hash } = location;
+  const content = await describeView({ ...getView(), table: getTable() });
+  if (hash === location.hash) updateContent("details", ...content);
 }
 
 /** Starts the next refresh only after the previous one has ended. A hidden tab sends no requests. */
@@ -93,19 +101,36 @@ function handleSubmit(formId: string, handler: () => void): void {
   });
 }
 
-handleSubmit("token-form", () => storeToken(getInputValue("token").trim()));
-handleSubmit("partition-form", () => {
-  const query = getInputValue("partition-query");
-  if (getInputValue("partition-selector") === "key") showPartition({ partitionKey: query });
-  else if (/^\s*\d{1,9}\s*$/.test(query)) showPartition({ partition: Number(query) });
-  else showDetails(() => Promise.reject(new Error(`The partition index "${query}" is not a non-negative integer.`)));
+const viewRefreshes = [refreshTables, refreshPartitionMap, refreshDetails];
+const allRefreshes = [refreshStatus, refreshRacks, refreshOperations, refreshTraffic, ...viewRefreshes];
+let shownTable = getTable();
+
+handleSubmit("token-form", () => {
+  const isStored = storeToken(getInputValue("token"));
+  updateContent(
+    "token-error",
+    isStored ? "" : "A token has only ASCII letters, digits and punctuation. Paste it again.",
+  );
 });
-handleSubmit("workflow-form", () => {
-  const [table, type, id] = [tableSelect.value, getInputValue("workflow-type"), getInputValue("workflow-id")];
-  showDetails(() => describeWorkflow(table, type, id));
+handleSubmit("partition-form", () =>
+  showView({ [getInputValue("partition-selector")]: getInputValue("partition-query") }),
+);
+handleSubmit("workflow-form", () =>
+  showView({ type: getInputValue("workflow-type"), id: getInputValue("workflow-id") }),
+);
+tableSelect.addEventListener("change", () => showView({ table: tableSelect.value }));
+window.addEventListener("hashchange", () => {
+  if (getView().table && getTable() !== shownTable) partitionMap.clearHealth("Loading.");
+  shownTable = getTable();
+  updateContent("details");
+  if (Object.keys(getView()).some((name) => name !== "table"))
+    getElement("details").scrollIntoView({ block: "nearest" });
+  for (const refresh of viewRefreshes) void refresh();
 });
-tableSelect.addEventListener("change", () => {
-  partitionMap.setZoom(undefined);
-  void refreshCluster();
+document.addEventListener("visibilitychange", async () => {
+  document.body.classList.add("stale");
+  if (document.hidden) return;
+  await Promise.all(allRefreshes.map((refresh) => refresh()));
+  document.body.classList.toggle("stale", document.hidden);
 });
-for (const refresh of [refreshCluster, refreshDetails, refreshLatency]) void refreshPeriodically(refresh);
+for (const refresh of allRefreshes) void refreshPeriodically(refresh);

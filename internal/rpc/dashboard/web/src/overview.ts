@@ -1,8 +1,9 @@
 // The summary tiles, the racks and the lists of reconfigurations and copies.
 
-import type { admin } from "./api.js";
-import { createButton, createElement, createTable, getElement, type Severity, updateContent } from "./dom.js";
-import { escapeText, formatBytes, formatCount, formatSeconds, type JsonNumber } from "./format.js";
+import type { admin, monitoring } from "./api.js";
+import { type Content, createElement, createTable, getElement, type Severity, updateContent } from "./dom.js";
+import { escapeText, formatBytes, formatCount, formatError, formatSeconds, type JsonNumber } from "./format.js";
+import { createViewButton } from "./view.js";
 
 /** Above this count, a node is a square instead of a labelled row. */
 const MAX_LABELLED_NODE_COUNT = 40;
@@ -16,23 +17,60 @@ const NODE_SEVERITIES: Record<string, Severity> = {
   removed: "absent",
 };
 
-export function renderVerdict(severity: Severity, text: string): void {
+function renderVerdict(severity: Severity, text: string): void {
   getElement("verdict").className = `badge ${severity}`;
   updateContent("verdict", text);
 }
 
-export function renderWarnings(warnings: string[]): void {
-  updateContent("warnings", ...warnings.map((warning) => createElement("p", "notice", warning)));
+function createProblemNotice({ message, severity, runbook }: monitoring.ProblemJson): HTMLElement {
+  const reference = runbook && createElement("span", "muted", ` See ${runbook}`);
+  return createElement("p", `notice ${severity === "critical" ? "unavailable" : ""}`, message, reference);
+}
+
+/** Removes every value of the last status. */
+export function renderUnknownStatus(error: unknown): void {
+  const lacksLeader = /no manager leader|manager leader did not answer/.test(formatError(error));
+  const problem = lacksLeader
+    ? {
+        message: "There is no manager leader. Primaries keep serving, but nothing fails over.",
+        runbook: "docs/operations.md#the-manager-has-no-leader",
+      }
+    : { message: `The cluster's status cannot be read: ${formatError(error)}` };
+  renderVerdict(lacksLeader ? "unavailable" : "absent", lacksLeader ? "No manager leader" : "No current data");
+  updateContent("warnings", createProblemNotice(problem));
+  updateContent("tiles");
+}
+
+export function renderOutages(tables: admin.TableInfoJson[]): void {
+  const buttons = tables
+    .filter((table) => table.partitionsWithoutPrimary && !table.dropping)
+    .map(({ name = "", partitionsWithoutPrimary, partitionCount }) =>
+      createViewButton(
+        "badge unavailable",
+        { table: name },
+        `Table ${name}: ${formatCount(partitionsWithoutPrimary)} of ${formatCount(partitionCount)} partitions unavailable`,
+      ),
+    );
+  updateContent("outages", ...buttons);
 }
 
 export function renderStatus(status: admin.GetStatusResponseJson): void {
+  // A leader of an earlier release sends only warnings.
+  const problems: monitoring.ProblemJson[] = status.problems ?? status.warnings?.map((message) => ({ message })) ?? [];
   if (status.rebuildRequired) renderVerdict("unavailable", "Manager rebuild required");
   else if (!status.generation) renderVerdict("absent", "Not initialized");
   else if (status.partitionsWithoutPrimary) renderVerdict("unavailable", "Partitions unavailable");
   else if (status.partitionsUnderReplicated || status.nodesDown) renderVerdict("degraded", "Degraded");
+  else if (problems.some((problem) => problem.severity !== "info")) renderVerdict("degraded", "Needs attention");
   else renderVerdict("healthy", "Healthy");
-  renderWarnings(status.warnings ?? []);
+  updateContent("warnings", ...problems.map(createProblemNotice));
   updateContent("cluster", `Cluster ${status.clusterId ?? "not initialized"}`);
+  // A manager without state sends no counts.
+  updateContent("tiles", ...(status.generation && !status.rebuildWaiting ? createTiles(status) : []));
+}
+
+function createTiles(status: admin.GetStatusResponseJson): Content[] {
+  const unreachableCount = status.managers?.filter((member) => !member.reachable).length;
   const createTile = (title: string, count: JsonNumber, detail: string, severity: Severity | false) =>
     createElement(
       "div",
@@ -42,12 +80,18 @@ export function renderStatus(status: admin.GetStatusResponseJson): void {
       createElement("span", "muted", detail),
     );
   const timeLeft = status.copySecondsLeft ? `, ${formatSeconds(status.copySecondsLeft)} left` : "";
-  updateContent(
-    "tiles",
+  return [
+    status.managers &&
+      createTile(
+        "Manager members",
+        status.managers.length,
+        `${unreachableCount} unreachable, leader ${status.managers.find((member) => member.leader)?.address}`,
+        !!unreachableCount && "degraded",
+      ),
     createTile(
       "Nodes",
       status.nodeCount,
-      `${formatCount(status.nodesDown)} down, ${formatCount(status.nodesDraining)} draining`,
+      `${formatCount(status.nodesDown)} down, ${(status.nodesDraining ?? 0) - (status.nodesDrained ?? 0)} draining, ${formatCount(status.nodesDrained)} drained`,
       !!status.nodesDown && "degraded",
     ),
     createTile("Partitions", status.partitionCount, `tables: ${formatCount(status.tableCount)}`, false),
@@ -75,20 +119,22 @@ export function renderStatus(status: admin.GetStatusResponseJson): void {
       `${formatCount(status.copiesQueued)} queued${timeLeft}`,
       !!status.copiesActive && "moving",
     ),
-  );
+  ];
 }
 
 export function formatNodeState(node: admin.NodeInfoJson): string {
-  return [node.state, node.draining && "draining", node.diskFull && "disk full"].filter(Boolean).join(", ");
+  return [node.state, node.draining && (node.drained ? "drained" : "draining"), node.diskFull && "disk full"]
+    .filter(Boolean)
+    .join(", ");
 }
 
 function getNodeSeverity(node: admin.NodeInfoJson): Severity {
   if (node.state === "up" && node.diskFull) return "failing";
-  if (node.state === "up" && node.draining) return "moving";
+  if (node.state === "up" && node.draining) return node.drained ? "absent" : "moving";
   return NODE_SEVERITIES[node.state ?? ""] ?? "absent";
 }
 
-export function renderRacks(nodes: admin.NodeInfoJson[], onSelect: (name: string) => void): void {
+export function renderRacks({ nodes = [] }: admin.ListNodesResponseJson): void {
   const compareNames = new Intl.Collator("en", { numeric: true }).compare;
   const racks = new Map<string, admin.NodeInfoJson[]>();
   for (const node of nodes.toSorted(
@@ -104,9 +150,9 @@ export function renderRacks(nodes: admin.NodeInfoJson[], onSelect: (name: string
       state === "up" ? `${formatCount(node.primaryCount)} primaries` : state,
     );
     const compact = nodes.length > MAX_LABELLED_NODE_COUNT;
-    const button = createButton(
+    const button = createViewButton(
       `node ${getNodeSeverity(node)} ${compact ? "compact" : ""}`,
-      () => onSelect(node.name ?? ""),
+      { node: node.name ?? "" },
       ...(compact ? [] : [node.name, detail]),
     );
     button.title = escapeText(`${node.name}: ${state}`);
@@ -118,12 +164,14 @@ export function renderRacks(nodes: admin.NodeInfoJson[], onSelect: (name: string
       "muted",
       ` ${members.filter((node) => node.state === "up").length}/${members.length} up`,
     );
-    return createElement(
+    const rack = createElement(
       "div",
       "",
       createElement("h3", "", name, summary),
       createElement("div", "nodes", ...members.map(createNodeButton)),
     );
+    rack.id = `rack=${encodeURIComponent(name)}`;
+    return rack;
   };
   updateContent("racks", ...[...racks].map(createRack));
 }
@@ -145,7 +193,16 @@ export function createCopyProgress(copy: admin.CopyJson): HTMLElement {
   return createElement("span", "", bar, `${formatBytes(copy.copiedBytes)} of ${formatBytes(copy.totalBytes)}`);
 }
 
-export function renderOperations({ reconfigurations = [], copies = [] }: admin.ListOperationsResponseJson): void {
+export function renderOperations(
+  { reconfigurations = [], copies = [] }: admin.ListOperationsResponseJson,
+  limit: number,
+): void {
+  const renderList = (id: string, headers: string[], rows: Content[][]) =>
+    updateContent(
+      id,
+      createElement("div", "muted", rows.length > limit ? `Showing only the oldest ${limit}.` : ""),
+      createTable(headers, rows.slice(0, limit), "None in progress."),
+    );
   const changeRows = reconfigurations.map((change) => [
     `${change.table}/${change.partition ?? 0}`,
     change.reason,
@@ -153,10 +210,7 @@ export function renderOperations({ reconfigurations = [], copies = [] }: admin.L
     formatVoterChange(change),
     formatSeconds(change.elapsedSeconds),
   ]);
-  updateContent(
-    "reconfigurations",
-    createTable(["Partition", "Reason", "Step", "Voters", "Elapsed"], changeRows, "None in progress."),
-  );
+  renderList("reconfigurations", ["Partition", "Reason", "Step", "Voters", "Elapsed"], changeRows);
   const copyRows = copies.map((copy) => [
     `${copy.table}/${copy.partition ?? 0}`,
     copy.reason,
@@ -164,8 +218,5 @@ export function renderOperations({ reconfigurations = [], copies = [] }: admin.L
     createCopyProgress(copy),
     copy.secondsLeft ? formatSeconds(copy.secondsLeft) : "unknown",
   ]);
-  updateContent(
-    "copies",
-    createTable(["Partition", "Reason", "To", "Progress", "Time left"], copyRows, "None in progress."),
-  );
+  renderList("copies", ["Partition", "Reason", "To", "Progress", "Time left"], copyRows);
 }

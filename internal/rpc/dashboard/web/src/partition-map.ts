@@ -1,5 +1,6 @@
-import { createButton, createElement, getElement, type Severity, updateContent } from "./dom.js";
+import { createElement, createTruncationNote, getElement, type Severity, updateContent } from "./dom.js";
 import { formatCount } from "./format.js";
+import { createViewButton, showView } from "./view.js";
 
 /** A larger range puts several partitions in a cell, which takes the color of the worst: no failure is hidden. */
 const MAX_CELL_COUNT = 2500;
@@ -28,12 +29,13 @@ interface IndexRange {
 export class PartitionMap {
   readonly #canvas = getElement<HTMLCanvasElement>("map");
   #health: Uint8Array = new Uint8Array();
+  #emptyCaption = "";
   #zoom: IndexRange | undefined;
 
-  constructor(private readonly onSelect: (index: number) => void) {
+  constructor() {
     this.#canvas.addEventListener("click", (event) => {
       const range = this.#findRange(event);
-      if (range && range.end - range.start === 1) onSelect(range.start);
+      if (range && range.end - range.start === 1) showView({ partition: String(range.start) });
       else if (range) this.setZoom(range);
     });
     this.#canvas.addEventListener("mousemove", (event) => {
@@ -47,6 +49,13 @@ export class PartitionMap {
   setZoom(range: IndexRange | undefined): void {
     this.#zoom = range;
     this.#drawCells();
+  }
+
+  /** Shows caption in place of a map. */
+  clearHealth(caption: string): void {
+    this.#emptyCaption = caption;
+    this.setHealth(new Uint8Array());
+    updateContent("legend");
   }
 
   setHealth(health: Uint8Array): void {
@@ -68,12 +77,17 @@ export class PartitionMap {
       .flatMap((level) =>
         level.indexes
           .slice(0, MAX_LISTED_PARTITION_COUNT)
-          .map((index) => createButton(`badge ${level.severity}`, () => this.onSelect(index), String(index))),
+          .map((index) => createViewButton(`badge ${level.severity}`, { partition: String(index) }, String(index))),
       );
     updateContent(
       "unhealthy",
       buttons.length > 0 ? "Worst first:" : "",
       ...buttons.slice(0, MAX_LISTED_PARTITION_COUNT),
+      createTruncationNote(
+        "partitions",
+        MAX_LISTED_PARTITION_COUNT,
+        health.filter((value) => value >= FIRST_UNHEALTHY_LEVEL).length,
+      ),
     );
     this.#drawCells();
   }
@@ -128,7 +142,7 @@ export class PartitionMap {
       partitionsPerCell > 1
         ? `A cell shows the worst of ${partitionsPerCell}; click it to zoom.`
         : "Click one for details.";
-    updateContent("map-caption", cellCount > 0 ? `${formatRange(visible)}. ${hint}` : "No partitions.");
+    updateContent("map-caption", cellCount > 0 ? `${formatRange(visible)}. ${hint}` : this.#emptyCaption);
     getElement("zoom-out").hidden = !this.#zoom;
   }
 }

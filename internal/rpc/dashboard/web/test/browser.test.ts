@@ -118,7 +118,7 @@ testPage("100000 partitions on 1000 nodes", async (page, url) => {
         elapsedSeconds: 0.004,
       },
     ],
-    copies: Array.from({ length: 100 }, (_, index) => ({
+    copies: Array.from({ length: 101 }, (_, index) => ({
       table: "default",
       partition: 50_000 + index,
       node: `node-${index}`,
@@ -154,6 +154,8 @@ testPage("100000 partitions on 1000 nodes", async (page, url) => {
   await waitForText(page, "#legend", "1 no quorum");
   await waitForText(page, "#racks h3", "rack-7 0/40 up");
   await waitForText(page, "#reconfigurations", "+node-9 −node-281");
+  await waitForText(page, "#copies", "Showing only the oldest 100.");
+  await waitForText(page, "#unhealthy", "Showing 12 of 3,668 partitions.");
   assert.equal(await page.locator("#unhealthy button").first().textContent(), "7");
   const firstCellColor = await page
     .locator("#map")
@@ -175,9 +177,106 @@ testPage("a refused request asks for a token", async (page, url) => {
   );
   await page.goto(url);
   await waitForText(page, "#warnings", "no credential");
-  await page.getByLabel("Token").fill("secret");
+  await page.getByLabel("Token").fill("“secret”");
+  await page.getByRole("button", { name: "Sign in" }).click();
+  await waitForText(page, "#token-error", "Paste it again");
+  await page.getByLabel("Token").fill(" secret ");
   await page.getByRole("button", { name: "Sign in" }).click();
   await waitForText(page, "#verdict", "Healthy");
+});
+
+testPage("a URL restores the table and the look-up", async (page, url) => {
+  cluster.runCommand("table", "create", "parcels", "--partitions", "20");
+  await page.goto(url);
+  await page.getByLabel("Table").selectOption("parcels");
+  await page.getByLabel("Partition key or index").fill("a&b #c");
+  await page.getByRole("button", { name: "Find partition" }).click();
+  await page.reload();
+  await waitForText(page, "#details", "Partition parcels/");
+  await waitForText(page, "#details dd", "a&b #c");
+  await waitForText(page, "#map-caption", "Partitions 0 to 19.");
+  await page.goBack();
+  await page.goBack();
+  await waitForText(page, "#map-caption", "Partitions 0 to 63.");
+  await waitUntil(
+    "the default table is selected",
+    async () => (await page.locator("#table").inputValue()) === "default",
+  );
+});
+
+testPage("a failing call makes only its own panel unknown", async (page, url) => {
+  const panels = {
+    ListNodes: ["#racks", "node-3"],
+    ListOperations: ["#copies", "None in progress."],
+    GetTraffic: ["#throughput", "5 of 5 running nodes"],
+    GetPartitionMap: ["section:has(#map)", "no quorum"],
+  };
+  await page.goto(url);
+  for (const [method, [selector = "", text = ""]] of Object.entries(panels)) {
+    await waitForText(page, selector, text);
+    await page.route(`**/${method}`, (route) => route.fulfill({ status: 503, json: { message: "injected" } }));
+    await waitForText(page, selector, "Unknown: injected");
+    assert.equal(await page.locator(selector, { hasText: text }).count(), 0);
+    await waitForText(page, "#verdict", "Healthy");
+    await page.unroute(`**/${method}`);
+  }
+  await page.route("**/GetStatus", (route) => route.abort());
+  await waitForText(page, "#verdict", "No current data");
+  assert.equal(await page.locator(".tile").count(), 0);
+});
+
+testPage("a refresh keeps the focus and a pressed button", async (page, url) => {
+  for (const nodeCount of [5, 100]) {
+    let primaryCount = 0;
+    await page.route("**/ListNodes", (route) => {
+      const state = ++primaryCount % 2 ? "up" : "down";
+      const nodes = Array.from({ length: nodeCount }, (_, index) => ({
+        name: `n${index}`,
+        rack: "a",
+        state,
+        primaryCount,
+      }));
+      return route.fulfill({ json: { nodes } });
+    });
+    await page.goto(url);
+    const button = page.locator('[id="node=n3"]');
+    await button.hover();
+    await page.mouse.down();
+    const pressedCount = primaryCount;
+    await waitUntil("the racks have been refreshed", async () => primaryCount > pressedCount + 1);
+    assert.equal(await page.evaluate(() => document.activeElement?.id), "node=n3");
+    await button.hover();
+    await page.mouse.up();
+    await waitForText(page, "#details", "Node n3");
+  }
+});
+
+testPage("long names fit a phone", async (page, url) => {
+  const name = "x".repeat(64);
+  await page.route("**/ListNodes", (route) => route.fulfill({ json: { nodes: [{ name, rack: name, state: "up" }] } }));
+  await page.route("**/ListTables", (route) =>
+    route.fulfill({
+      json: { tables: [{ name: "default" }, { name, partitionCount: 9, partitionsWithoutPrimary: 1 }] },
+    }),
+  );
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.goto(`${url}#node=${name}`);
+  for (const selector of ["#outages", "#racks", "#details"]) await waitForText(page, selector, name);
+  await waitForText(page, "#tiles", "Nodes");
+  const overflowing = await page.evaluate(() =>
+    [...document.querySelectorAll("html, section, .tile")]
+      .filter((element) => element.scrollWidth > element.clientWidth)
+      .map((element) => element.textContent),
+  );
+  assert.deepEqual(overflowing, []);
+});
+
+testPage("a finished drain", async (page, url) => {
+  cluster.runCommand("node", "drain", "node-1", "--keep-replicas");
+  await page.goto(url);
+  await waitForText(page, "#racks", "up, drained");
+  await waitForText(page, "#tiles", "0 draining, 1 drained");
+  cluster.runCommand("node", "undrain", "node-1");
 });
 
 testPage("two dead nodes", async (page, url) => {
@@ -186,6 +285,17 @@ testPage("two dead nodes", async (page, url) => {
   for (const node of cluster.nodes.slice(3)) process.kill(node.pid, "SIGKILL");
   await waitForText(page, "#verdict", "Partitions unavailable");
   await waitForText(page, "#tiles", "2 down");
+  await waitForText(page, "#outages", "Table default: ");
   await page.locator("#unhealthy button.unavailable").first().click();
   await waitForText(page, "#details", "Remedy");
+});
+
+testPage("dead manager members", async (page, url) => {
+  await page.goto(url);
+  for (const [index, member] of cluster.managers.slice(0, 2).entries()) {
+    process.kill(member.pid, "SIGKILL");
+    if (index === 0) await waitForText(page, "#tiles", "1 unreachable");
+  }
+  await waitForText(page, "#verdict", "No manager leader");
+  await waitForText(page, "#racks", "Unknown");
 });

@@ -1,46 +1,50 @@
+import type { monitoring } from "./api.js";
 import { createElement, createSvgElement, updateContent } from "./dom.js";
-import { formatSeconds } from "./format.js";
-import { estimateQuantile, type Histogram, parseLatencyHistograms } from "./histogram.js";
+import { formatCount, formatSeconds } from "./format.js";
 
 const WINDOW_MS = 120_000;
+const MAX_SAMPLE_GAP_MS = 5000;
 const PLOT = { left: 44, right: 316, top: 8, bottom: 100 };
 const SERIES = [
-  { label: "p50", quantile: 0.5, color: "moving" },
-  { label: "p99", quantile: 0.99, color: "failing" },
+  { label: "p50", color: "moving" },
+  { label: "p99", color: "failing" },
 ];
 
-/** The latency in seconds of each of SERIES, between two scrapes. */
 interface Sample {
   timeMs: number;
+  requestsPerSecond: number;
+  /** The latency of each of SERIES, or undefined without a request. */
   seconds: (number | undefined)[];
 }
 
-/** Plots the latency quantiles of each operation since the page was opened. */
-export class LatencyPlots {
-  #previous: Map<string, Histogram> | undefined;
+function formatRate(requestsPerSecond: number): string {
+  return `${formatCount(Math.round(Number(requestsPerSecond.toPrecision(3))))} requests/s`;
+}
+
+/** Shows the cluster's throughput, and plots the latency of each operation since the page was opened. */
+export class TrafficPlots {
   readonly #samples = new Map<string, Sample[]>();
 
-  addScrape(metrics: string, timeMs: number): void {
-    const histograms = parseLatencyHistograms(metrics);
-    for (const [operation, histogram] of this.#previous ? histograms : []) {
-      const seconds = SERIES.map(({ quantile }) =>
-        estimateQuantile(quantile, this.#previous?.get(operation), histogram),
-      );
+  addReport(traffic: monitoring.GetTrafficResponseJson, timeMs: number): void {
+    let totalRate = 0;
+    for (const { operation = "", p50Seconds, p99Seconds, requestsPerSecond = 0 } of traffic.operations ?? []) {
+      const seconds = [p50Seconds, p99Seconds].map((value) => Number(value) || undefined);
       const retained = this.#samples.get(operation)?.filter((sample) => sample.timeMs > timeMs - WINDOW_MS) ?? [];
-      this.#samples.set(operation, [...retained, { timeMs, seconds }]);
+      this.#samples.set(operation, [...retained, { timeMs, requestsPerSecond: Number(requestsPerSecond), seconds }]);
+      totalRate += Number(requestsPerSecond);
     }
-    this.#previous = histograms;
-    const plots = [...this.#samples].flatMap(([operation, samples]) => createPlot(operation, samples, timeMs) ?? []);
+    const nodeCounts = `${formatCount(traffic.reportingNodeCount)} of ${formatCount(traffic.runningNodeCount)}`;
+    updateContent("throughput", `About ${formatRate(totalRate)}, from samples of ${nodeCounts} running nodes.`);
     updateContent(
       "latency",
-      ...(plots.length > 0 ? plots : [createElement("span", "muted", "No requests since this page was opened.")]),
+      ...[...this.#samples].map(([operation, samples]) => createPlot(operation, samples, timeMs)),
     );
   }
 }
 
 function createPlot(operation: string, samples: Sample[], nowMs: number): HTMLElement | undefined {
-  const latest = samples.findLast((sample) => sample.seconds[0] !== undefined);
-  if (!latest) return undefined;
+  const latest = samples.at(-1);
+  if (!latest || samples.every((sample) => sample.seconds[0] === undefined)) return undefined;
   const highest = Math.max(...samples.flatMap((sample) => sample.seconds.map((seconds) => seconds ?? 0)));
   const decade = 10 ** Math.floor(Math.log10(highest));
   const axisMaximum = decade * ([1, 2, 5].find((factor) => factor * decade >= highest) ?? 10);
@@ -55,18 +59,25 @@ function createPlot(operation: string, samples: Sample[], nowMs: number): HTMLEl
       const seconds = sample.seconds[seriesIndex];
       if (seconds === undefined) return "";
       const point = `${getX(sample.timeMs)} ${getY(seconds)}`;
-      // An interval without requests is a gap in the line.
-      return samples[index - 1]?.seconds[seriesIndex] === undefined ? `M${point}L${point}` : `L${point}`;
+      // An interval without requests or without reports is a gap in the line.
+      const previous = samples[index - 1];
+      return previous?.seconds[seriesIndex] === undefined || sample.timeMs - previous.timeMs > MAX_SAMPLE_GAP_MS
+        ? `M${point}L${point}`
+        : `L${point}`;
     });
     return createSvgElement("path", { class: color, d: segments.join("") });
   });
   const legend = SERIES.map(({ label, color }, index) =>
-    createElement("span", `badge ${color}`, `${label} ${formatSeconds(latest.seconds[index])}`),
+    createElement(
+      "span",
+      `badge ${color}`,
+      `${label} ${latest.seconds[index] ? formatSeconds(latest.seconds[index]) : "–"}`,
+    ),
   );
   return createElement(
     "div",
     "",
-    createElement("div", "row", createElement("h3", "", operation), ...legend),
+    createElement("div", "row", createElement("h3", "", operation), formatRate(latest.requestsPerSecond), ...legend),
     createSvgElement(
       "svg",
       { class: "plot", viewBox: "0 0 320 116", role: "img", "aria-label": `Latency of ${operation}` },
