@@ -21,6 +21,8 @@ const (
 	maxFaultDuration = 2 * time.Hour
 	// failoverDuration follows the manager's verdict. The removal comes after it, so that it affects no failover.
 	failoverDuration = 10 * time.Second
+	// readBackConcurrency is that of each generator. A repair's load writes some 100,000 shipments.
+	readBackConcurrency = 256
 )
 
 func (b *trackingBenchmark) isVictim(member server) bool {
@@ -165,7 +167,7 @@ func (p *generatorPlan) runFaultLoad(
 	mutex.Lock()
 	output.FaultTime, output.Affected = selectAffectedCalls(calls, verdictTime)
 	mutex.Unlock()
-	output.VerifiedKeyCount, err = loadgen.VerifyWrites(ctx, workload, targets, verifyConcurrency)
+	output.VerifiedKeyCount, err = loadgen.VerifyWrites(ctx, workload, targets, readBackConcurrency)
 	return output, err
 }
 
