@@ -67,8 +67,9 @@ type rangeFetcher struct {
 	deadline time.Duration
 	// chunkBytes is the size of the next request.
 	chunkBytes int
-	// pacedUntil is the earliest time of a copy's next request.
-	pacedUntil time.Duration
+	// A copy sends no request before pacedUntil, and none to a source before its time in delayedUntil.
+	pacedUntil   time.Duration
+	delayedUntil map[id.Node]time.Duration
 	// attempt is the current one. readAhead holds those for the following ranges, in key order.
 	attempt   *fetchAttempt
 	readAhead []*fetchAttempt
@@ -103,7 +104,7 @@ type fetchAttempt struct {
 // startFetcher follows the addition of a missing range.
 func (r *replica) startFetcher() {
 	if r.fetcher == nil {
-		r.fetcher = &rangeFetcher{replica: r, chunkBytes: r.host.config.ChunkBytes}
+		r.fetcher = &rangeFetcher{replica: r, chunkBytes: r.host.config.ChunkBytes, delayedUntil: map[id.Node]time.Duration{}}
 		r.fetcher.delayRequest(0)
 	}
 }
@@ -225,8 +226,9 @@ func (f *rangeFetcher) resetBackoff() {
 	}
 }
 
-// listSources returns the other voters: secondaries, the primary, voters of Old only, and then the silent ones, the
-// latest last. Without a primary, a voter of Old can be the only reachable one that has applied enough entries.
+// listSources returns the other voters: secondaries, the primary, voters of Old only, those that have asked for a delay,
+// and then the silent ones, the latest last. A busy source therefore sends fewer chunks than the others. Without a primary,
+// a voter of Old can be the only reachable one that has applied enough entries.
 func (r *replica) listSources() (sources []address) {
 	h := r.host
 	configuration := r.getConfiguration()
@@ -242,6 +244,8 @@ func (r *replica) listSources() (sources []address) {
 		switch silentUntil := h.fetchers.silentUntil[source.Node]; {
 		case silentUntil > h.now:
 			return silentUntil
+		case r.fetcher.delayedUntil[source.Node] > h.now:
+			return r.fetcher.delayedUntil[source.Node]
 		case !listsReplica(voters, source.replica):
 			return 2
 		case source.Node == id.Node(configuration.PrimaryNodeId):
@@ -262,12 +266,21 @@ func (f *rangeFetcher) sendRequest() {
 		f.skipRange()
 		return
 	}
+	if delay := f.getSourceDelay(attempt); delay > 0 {
+		attempt.requestID = 0
+		f.delayRequest(delay)
+		return
+	}
 	timeout := chunkTimeout
 	if !attempt.isCopy {
 		timeout = retry.DoubleDelay(minRepairTimeout, f.idlePassCount, maxRepairTimeout)
 	}
 	f.requestChunk(attempt)
 	f.delayRequest(timeout)
+}
+
+func (f *rangeFetcher) getSourceDelay(attempt *fetchAttempt) time.Duration {
+	return f.delayedUntil[attempt.sources[0].Node] - f.replica.host.now
 }
 
 func (f *rangeFetcher) requestChunk(attempt *fetchAttempt) {
@@ -442,7 +455,8 @@ func (f *rangeFetcher) maybeInstallChunk() {
 	delay := r.host.environment.ReserveCopyBandwidth(CopyReceived, measureChunk(chunk))
 	if attempt.isCopy {
 		f.resizeChunk(r.host.now - attempt.requestTime)
-		f.pacedUntil = r.host.now + max(delay, min(time.Duration(chunk.DelayMicros)*time.Microsecond, maxSourceDelay))
+		sourceDelay := min(time.Duration(chunk.DelayMicros)*time.Microsecond, maxSourceDelay)
+		f.pacedUntil, f.delayedUntil[attempt.sources[0].Node] = r.host.now+delay, r.host.now+sourceDelay
 		f.advanceAttempt(keyRange.End)
 		r.installCopy(keyRange, attempt.response)
 	} else {

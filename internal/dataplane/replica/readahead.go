@@ -57,7 +57,7 @@ func (f *rangeFetcher) maybeReadAhead() {
 	if count := len(f.readAhead); count > 0 {
 		last = f.readAhead[count-1]
 	}
-	if last.successor != nil && f.canReadAhead() {
+	if last.successor != nil && f.getSourceDelay(last) <= 0 && f.canReadAhead() {
 		f.readAhead = append(f.readAhead, last.successor)
 		f.requestChunk(last.successor)
 		last.successor = nil
