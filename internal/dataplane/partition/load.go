@@ -26,8 +26,10 @@ const (
 	LoadForeground LoadClass = iota
 	// LoadBackground lets a replica catch up.
 	LoadBackground
-	// LoadSnapshot reads a large range, for a copy or a scrub.
+	// LoadSnapshot reads a range, for a copy, a repair or a scrub.
 	LoadSnapshot
+	// LoadLarge is a LoadSnapshot that takes milliseconds of CPU time, and that no client waits for.
+	LoadLarge
 )
 
 // LoadError tells why rows were not loaded. Code and Message are the response to a request that needed them.

@@ -295,6 +295,9 @@ func (f *rangeFetcher) requestChunk(attempt *fetchAttempt) {
 	message.Chunk = &wire.Chunk{StartKey: attempt.target.Start, EndKey: attempt.target.End, MaxBytes: uint32(f.chunkBytes), TotalBytes: 1}
 	if attempt.isCopy {
 		message.Chunk.TotalBytes, message.Chunk.AcceptsExtent = r.copy.totalBytes, h.acceptsExtents()
+		if h.config.ComputeReceiveRate != nil {
+			message.Chunk.BytesPerSecond = h.config.ComputeReceiveRate(attempt.sources[0].Node)
+		}
 	}
 	h.environment.Send(attempt.sources[0].Node, wire.TrafficClass_TRAFFIC_CLASS_BULK, message)
 }
@@ -415,7 +418,7 @@ func (f *rangeFetcher) handleChunk(attempt *fetchAttempt, response *wire.PeerMes
 	var err error
 	keyRange := attempt.getChunkRange()
 	h.environment.StartLoad(functionLoad{
-		class: partition.LoadSnapshot,
+		class: h.selectSnapshotClass(len(response.Chunk.Extent)),
 		read:  func() { err = run.VerifyPortable(response.Chunk.Extent, keyRange) },
 		finish: func() {
 			switch {

@@ -95,6 +95,8 @@ type Config struct {
 	// SendLarge, which may be nil, is Environment.Send for a message that takes too long to copy in the shard. It retains
 	// message until it calls done, on any goroutine.
 	SendLarge func(to id.Node, message *wire.PeerMessage, done func())
+	// ComputeReceiveRate, which is nil if SendLarge is, returns the bytes a second at which source may send such a message.
+	ComputeReceiveRate func(source id.Node) uint64
 	// MaxLagBytes is the distance in the WAL above which a voter that makes progress slows the partition's writes,
 	// so that it does not lose its log to sustained overload. 0 means unlimited.
 	MaxLagBytes id.Position

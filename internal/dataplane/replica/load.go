@@ -99,7 +99,7 @@ func (r *replica) loadSnapshot(query *partition.Query, process func(*partition.R
 	rows := &partition.Rows{}
 	var isComplete bool
 	h.environment.StartLoad(functionLoad{
-		class: partition.LoadSnapshot,
+		class: h.selectSnapshotClass(query.ByteLimit),
 		read: func() {
 			isComplete = read.Execute(rows)
 			process(rows)
@@ -110,6 +110,13 @@ func (r *replica) loadSnapshot(query *partition.Query, process func(*partition.R
 			finish(rows, isComplete && !wasDamaged && !isDamaged && h.damage.sequence == damageSequence)
 		},
 	})
+}
+
+func (h *Host) selectSnapshotClass(byteCount int) partition.LoadClass {
+	if byteCount > h.config.ChunkBytes {
+		return partition.LoadLarge
+	}
+	return partition.LoadSnapshot
 }
 
 // replaceRange is Store.ReplaceRange for a replica that may be the primary.

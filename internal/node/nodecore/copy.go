@@ -1,6 +1,7 @@
 package nodecore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -118,11 +119,11 @@ func (p *copyPacer) learnBaseline() {
 	p.hasExceededFloor = false
 }
 
-// GetCopyRate returns the bytes a second that copies may receive and send, or 0 before the first chunk.
+// GetCopyRate returns the bytes a second that copies may receive and send.
 func (n *Node) GetCopyRate() float64 {
 	n.copyPacer.mutex.Lock()
 	defer n.copyPacer.mutex.Unlock()
-	return n.copyPacer.rate
+	return cmp.Or(n.copyPacer.rate, initialCopyRate)
 }
 
 // requestCopyFlush makes the complete copies durable. Those that complete meanwhile share the next flush.

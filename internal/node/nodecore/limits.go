@@ -31,8 +31,9 @@ type Limits struct {
 
 // ComputeLimits returns the limits of a server.
 func ComputeLimits(node id.Node, shardCount int, memoryBytes, retentionBytes uint64, copyBytesPerSecond int64) Limits {
-	// Each chunk of a copy becomes an extent, so it is as large as the memory and a hold of the shard's lock allow.
-	const minChunkBytes, usualChunkBytes, maxChunkBytes, chunksPerSecond = 16 << 10, 256 << 10, 8 << 20, 16
+	// Each chunk of a copy becomes an extent, so it is as large as the memory allows. With its last row, it still fits the
+	// largest buffer that package transport pools.
+	const minChunkBytes, usualChunkBytes, maxChunkBytes, chunksPerSecond = 16 << 10, 256 << 10, 6 << 20, 16
 	// A shard receives two at a time.
 	chunksPerMemory := uint64(8 * max(shardCount, 8))
 	chunkBytes := min(int64(memoryBytes/chunksPerMemory), maxChunkBytes)

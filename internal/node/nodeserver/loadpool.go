@@ -12,6 +12,8 @@ const (
 	// These bound the concurrent disk reads. More would take the processors from replication when the reads are limited by
 	// the CPU.
 	foregroundLoadersPerCore, backgroundLoadersPerCore = 4, 1
+	// Large loads leave the other cores to requests.
+	coresPerLargeLoader = 2
 )
 
 // shardLoad is a load with the shard that finishes it.
@@ -46,6 +48,8 @@ func (n *node) startLoads(loads []shardLoad) {
 			}
 		case partition.LoadBackground:
 			n.backgroundLoads.addLoad(load)
+		case partition.LoadLarge:
+			n.largeLoads.addLoad(load)
 		case partition.LoadSnapshot:
 			go func() {
 				load.Read()

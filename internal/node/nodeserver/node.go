@@ -73,6 +73,8 @@ type node struct {
 	coreCount int
 	// The I/O pool.
 	foregroundLoads, backgroundLoads loadPool
+	largeLoads                       loadPool
+	sendingLinks, receivingLinks     activeLinks
 	// diskReader is nil if the system has no asynchronous I/O.
 	diskReader *diskReader
 
@@ -210,6 +212,7 @@ func (n *node) servePorts(ctx context.Context) error {
 	n.loop.startThreads(running)
 	n.foregroundLoads.startWorkers(running, foregroundLoadersPerCore*n.coreCount)
 	n.backgroundLoads.startWorkers(running, backgroundLoadersPerCore*n.coreCount)
+	n.largeLoads.startWorkers(running, max(n.coreCount/coresPerLargeLoader, 1))
 	for queue := range n.queues {
 		go runTask(n.queues[queue].runTasks)
 	}

@@ -119,7 +119,11 @@ func (n *node) handlePeerFrames(conn *transport.Conn, frames []transport.Frame) 
 			err = transport.ErrProtocol
 		case n.core.IsActive():
 			message := batch.takeMessage()
-			err = batch.decodeMessage(message, frame.Payload)
+			if conn.GetRemoteHello().TrafficClass == wire.TrafficClass_TRAFFIC_CLASS_COPY {
+				err = decodeLarge(message, frame.Payload)
+			} else {
+				err = batch.decodeMessage(message, frame.Payload)
+			}
 			index := n.findShard(message.Partition).index
 			batch.byShard[index] = append(batch.byShard[index], message)
 			batch.byteCounts[index] += len(frame.Payload) + messageOverheadBytes

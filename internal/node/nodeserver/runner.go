@@ -37,21 +37,13 @@ func (n *node) newShardRunner(attached *nodecore.Shard, config *shard.Config) *s
 		node: n, index: attached.GetIndex(), shard: attached, links: map[transport.Peer]*transport.Link{},
 	}
 	config.Workflows = n.configureWorkflows(runner, n.getShardCount())
-	config.Host.SendLarge = n.sendLarge
+	config.Host.SendLarge, config.Host.ComputeReceiveRate = n.sendLarge, n.computeReceiveRate
 	config.OnPrimaryStart = func(primary *replica.Primary) {
 		runner.output.startedPrimaries = append(runner.output.startedPrimaries, startedPrimary{primary.GetID(), primary.GetConfiguration()})
 		n.backups.StartPrimary(primary)
 	}
 	config.OnPrimaryStop = n.backups.StopPrimary
 	return runner
-}
-
-// sendLarge is replica.Config.SendLarge. The receiver repeats its request if the message is dropped.
-func (n *node) sendLarge(to id.Node, message *wire.PeerMessage, done func()) {
-	go func() {
-		defer done()
-		n.mesh.GetNodeLink(to, wire.TrafficClass_TRAFFIC_CLASS_COPY).Send(wire.FrameType_FRAME_TYPE_PEER, message)
-	}()
 }
 
 // startedPrimary is a log line that waits for the end of its event.

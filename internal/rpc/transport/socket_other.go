@@ -55,3 +55,6 @@ func (*directConn) detachSocket(*socketSet, int32, bool) bool { return false }
 func (*directConn) attachSocket(*socketSet) error             { return errors.ErrUnsupported }
 func (*directConn) takeShortRead() bool                       { return false }
 func (*directConn) releaseInput()                             {}
+
+// SetPacingRate does nothing, because SO_MAX_PACING_RATE is specific to Linux.
+func (c *Conn) SetPacingRate(uint64) {}

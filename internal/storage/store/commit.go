@@ -29,6 +29,8 @@ type commitJob struct {
 	// can finish between two calls of Get in one event.
 	table    *memtable
 	replaced keys.RangeSet
+	// extent is that of the layer, until its memory is released.
+	extent []byte
 	// isRead is true if a read outside the shard has taken the layer, which may then be in use at any later time.
 	isRead    bool
 	partition *partitionStore
@@ -57,6 +59,7 @@ func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, data
 		IsDropped: p.isDropped, IsChunk: submitted.table == nil, IsCopying: p.isCopying,
 	}}
 	job.isFetched = job.change.IsChunk && !p.isRestoring
+	job.extent = submitted.extent
 	job.layer.Store(submitted)
 	p.jobs = append(p.jobs, job)
 	s.jobs = append(s.jobs, job)

@@ -1506,9 +1506,11 @@ type Chunk struct {
 	// The puts as a portable extent of package run.
 	Extent []byte `protobuf:"bytes,7,opt,name=extent,proto3" json:"extent,omitempty"`
 	// CHUNK: the time in microseconds for which the source asks the receiver to delay its next request.
-	DelayMicros   uint64 `protobuf:"varint,8,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DelayMicros uint64 `protobuf:"varint,8,opt,name=delay_micros,json=delayMicros,proto3" json:"delay_micros,omitempty"`
+	// CHUNK_REQUEST: the highest rate at which the packets of an extent are to arrive.
+	BytesPerSecond uint64 `protobuf:"varint,9,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Chunk) Reset() {
@@ -1593,6 +1595,13 @@ func (x *Chunk) GetExtent() []byte {
 func (x *Chunk) GetDelayMicros() uint64 {
 	if x != nil {
 		return x.DelayMicros
+	}
+	return 0
+}
+
+func (x *Chunk) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
 	}
 	return 0
 }
@@ -1720,7 +1729,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\alineage\x18\x19 \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x1f\n" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
 	"doubtToken\x12\x18\n" +
-	"\adamaged\x18\x1b \x01(\bR\adamaged\"\xf1\x01\n" +
+	"\adamaged\x18\x1b \x01(\bR\adamaged\"\x9b\x02\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
@@ -1730,7 +1739,8 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12%\n" +
 	"\x0eaccepts_extent\x18\x06 \x01(\bR\racceptsExtent\x12\x16\n" +
 	"\x06extent\x18\a \x01(\fR\x06extent\x12!\n" +
-	"\fdelay_micros\x18\b \x01(\x04R\vdelayMicros*\x96\x01\n" +
+	"\fdelay_micros\x18\b \x01(\x04R\vdelayMicros\x12(\n" +
+	"\x10bytes_per_second\x18\t \x01(\x04R\x0ebytesPerSecond*\x96\x01\n" +
 	"\x10QuarantineReason\x12!\n" +
 	"\x1dQUARANTINE_REASON_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aQUARANTINE_REASON_CONFLICT\x10\x01\x12\x1f\n" +
