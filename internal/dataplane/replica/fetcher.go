@@ -44,6 +44,8 @@ const (
 	maxRefusalCount = 4
 	// silentSourceDelay is the time for which a node that has not answered is asked last.
 	silentSourceDelay = 5 * time.Minute
+	// disconnectedSourceDelay is the same after a lost connection. Each failed dial renews it.
+	disconnectedSourceDelay = 2 * maxSourceDelay
 	// maxLargeChunks bounds the memory of a Host's attempts whose chunks exceed Config.ChunkBytes.
 	maxLargeChunks = 2
 )

@@ -282,6 +282,7 @@ func (h *Host) Tick() {
 
 // HandleDisconnect reports that messages in flight to node may be lost.
 func (h *Host) HandleDisconnect(node id.Node) {
+	h.fetchers.silentUntil[node] = max(h.fetchers.silentUntil[node], h.now+disconnectedSourceDelay)
 	for _, r := range h.scheduled {
 		if r.primary != nil {
 			r.primary.handleDisconnect(node)
