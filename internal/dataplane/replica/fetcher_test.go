@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/testing/memstore"
+	"github.com/dilworth-freight/keelson/internal/testing/testutil"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -40,15 +42,44 @@ func TestDamagedExtentIsNotInstalled(t *testing.T) {
 	c.requireSameData(0, 2)
 }
 
-func TestSilentSourceCostsOneTimeout(t *testing.T) {
-	c := startRebuildOfNode2(t)
-	c.nodes[1].isCutOff = true
+// countRequestsOfNode2 returns the counts of later chunk requests, by the replica ID of their source.
+func countRequestsOfNode2(c *testCluster) map[uint64]int {
 	requestCounts := map[uint64]int{}
 	c.nodes[2].onSend = func(message *wire.PeerMessage) {
 		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK_REQUEST {
 			requestCounts[message.ToReplica]++
 		}
 	}
+	return requestCounts
+}
+
+func TestSourceThatAsksForDelayIsRelieved(t *testing.T) {
+	c := startRebuildOfNode2(t)
+	c.nodes[1].onSend = func(message *wire.PeerMessage) {
+		if message.Type == wire.PeerMessageType_PEER_MESSAGE_TYPE_CHUNK {
+			message.Chunk.DelayMicros = uint64(maxSourceDelay.Microseconds())
+		}
+	}
+	requestCounts := countRequestsOfNode2(c)
+	c.advanceTime(chunkTimeout)
+	testutil.RequireValue(t, "the count of requests to node 1", requestCounts[c.nodes[1].member.ReplicaId], 1)
+	c.requireSameData(0, 2)
+}
+
+func TestDisconnectedSourceCostsNoTimeout(t *testing.T) {
+	c := startRebuildOfNode2(t)
+	c.nodes[1].isCutOff = true
+	c.nodes[2].host.HandleDisconnect(id.Node(c.nodes[1].member.NodeId))
+	requestCounts := countRequestsOfNode2(c)
+	c.advanceTime(chunkTimeout)
+	testutil.RequireValue(t, "the count of requests to node 1", requestCounts[c.nodes[1].member.ReplicaId], 0)
+	c.requireSameData(0, 2)
+}
+
+func TestSilentSourceCostsOneTimeout(t *testing.T) {
+	c := startRebuildOfNode2(t)
+	c.nodes[1].isCutOff = true
+	requestCounts := countRequestsOfNode2(c)
 	c.advanceTime(2 * chunkTimeout)
 	if requestCounts[c.nodes[1].member.ReplicaId] != 1 || requestCounts[c.nodes[0].member.ReplicaId] < 2 {
 		t.Fatalf("the request counts by replica are %v, expected 1 for node 1 and several for node 0", requestCounts)

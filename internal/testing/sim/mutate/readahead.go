@@ -13,4 +13,7 @@ var _ = registerMutants([]mutant{
 	{name: "read-ahead-leaves-gap", test: "TestStaleAnnouncementLeavesNoGapInCopy", edits: []edit{{
 		readAheadPath, " || !bytes.Equal(f.readAhead[0].target.Start, endKey)", "",
 	}}},
+	{name: "delayed-source-first", test: "TestSourceThatAsksForDelayIsRelieved", testPackage: "dataplane/replica", edits: []edit{{
+		fetcherPath, "case r.fetcher.delayedUntil[source.Node] > h.now:", "case false:",
+	}}},
 })
