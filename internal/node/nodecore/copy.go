@@ -3,6 +3,7 @@ package nodecore
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,13 +14,14 @@ import (
 const (
 	// The rate of each direction, in bytes a second, stays above minCopyRate so that a busy node is repaired too.
 	minCopyRate, initialCopyRate = 8 << 20, 32 << 20
-	// After each copyRatePeriod the rate falls if requests were slow, and otherwise rises if it has delayed a chunk or
-	// half of it was used.
-	copyRatePeriod                     = 250 * time.Millisecond
-	copyRateDecrease, copyRateIncrease = 0.8, 1.1
-	// A request is slow if it is more than slowBucketCount buckets above the usual p99, which is about 1.5 times that.
-	// Requests are slow if over 1% and at least minSlowCount are.
-	slowBucketCount, minSlowCount = 2, 3
+	// After each copyRatePeriod the rate changes by a factor of copyRateStep for each percent by which the slow requests
+	// differ from 1% of all, so that they are 1% on average. It rises only if it has delayed a chunk or half of it was used.
+	copyRatePeriod                  = 250 * time.Millisecond
+	copyRateStep, minCopyRateFactor = 1.03, 0.8
+	// After rampDelay without a decrease, the rate is far below its limit, and rises by rampFactor instead.
+	rampDelay, rampFactor = 3 * time.Second, 1.1
+	// A request is slow if it is more than slowBucketCount buckets above the usual p99, which is 1.7 to 2 times that.
+	slowBucketCount = 3
 	// The usual p99 is the median of the last baselineCount intervals, each of at least minBaselineRequests requests.
 	baselineCount, minBaselineRequests = 5, 200
 	// defaultUsualLatency applies until there is such an interval.
@@ -35,6 +37,8 @@ type copyPacer struct {
 
 	mutex sync.Mutex
 	rate  float64
+	// rampTime is rampDelay after the last decrease.
+	rampTime time.Duration
 	// reservedUntil is, for each replica.CopyDirection, the end of the time that the chunks have paid for.
 	reservedUntil [2]time.Duration
 	periodStart   time.Duration
@@ -72,23 +76,32 @@ func (p *copyPacer) reserveBandwidth(now time.Duration, direction replica.CopyDi
 	return max(*reservedUntil-now, 0)
 }
 
-func (p *copyPacer) adjustRate(now time.Duration) {
-	isSlow := false
+// measureSlowPercent ends a period, and returns the percentage of slow requests in its worst class.
+func (p *copyPacer) measureSlowPercent() (percent float64) {
+	// One slow request among a few is no evidence.
+	const minRequestCount = 100
 	for class, totals := range p.sumLatencies() {
 		state := &p.classes[class]
 		slowCount := totals.countSince(&state.periodTotals, state.getUsualBucket()+slowBucketCount+1)
-		isSlow = isSlow || slowCount >= minSlowCount && 100*slowCount > totals.countSince(&state.periodTotals, 0)
+		percent = max(percent, float64(100*slowCount)/float64(max(totals.countSince(&state.periodTotals, 0), minRequestCount)))
 		state.periodTotals = totals
 	}
+	return percent
+}
+
+func (p *copyPacer) adjustRate(now time.Duration) {
+	factor := max(math.Pow(copyRateStep, 1-p.measureSlowPercent()), minCopyRateFactor)
 	usedRate := float64(max(p.periodBytes[0], p.periodBytes[1])) / max(now-p.periodStart, 1).Seconds()
 	switch {
 	case p.rate == 0 || now >= p.periodStart+maintenanceInterval:
 		p.rate = initialCopyRate
-	case isSlow:
-		// A rate that was not reached would take many periods to have an effect.
-		p.rate = max(min(p.rate, max(usedRate, p.rate*copyRateDecrease))*copyRateDecrease, minCopyRate)
-	case p.hasDelayed || usedRate > p.rate/2:
-		p.rate *= copyRateIncrease
+	case factor < 1:
+		p.rate, p.rampTime = max(p.rate*factor, minCopyRate), now+rampDelay
+	case !p.hasDelayed && usedRate <= p.rate/2:
+	case now >= p.rampTime:
+		p.rate *= rampFactor
+	default:
+		p.rate *= factor
 	}
 	p.periodStart, p.periodBytes, p.hasDelayed = now, [2]int{}, false
 }
