@@ -32,8 +32,8 @@ type Store interface {
 	Apply(partition id.Partition, batch Batch, progress *wire.Progress)
 	// ReplaceRange replaces the content of keyRange with the puts in batch, which are in key order, and saves progress.
 	ReplaceRange(partition id.Partition, keyRange keys.Range, batch Batch, progress *wire.Progress)
-	// InstallExtent is ReplaceRange for puts that are a portable extent, which has passed run.VerifyPortable. It may
-	// pass extent to run.ReleasePortable.
+	// InstallExtent is ReplaceRange for puts that are a portable extent, which has passed run.VerifyPortable. Unless
+	// progress.Restoring is set, it may reuse the memory of extent.
 	InstallExtent(partition id.Partition, keyRange keys.Range, extent []byte, progress *wire.Progress)
 	// HasChunkBacklog reports whether so much of what these two methods took waits for the disk that copies must pause.
 	HasChunkBacklog() bool

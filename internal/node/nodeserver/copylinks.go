@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/storage/run"
+	"github.com/dilworth-freight/keelson/internal/storage/store"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
@@ -59,6 +59,6 @@ func (n *node) sendLarge(to id.Node, message *wire.PeerMessage, done func()) {
 
 // decodeLarge decodes a message of sendLarge. The store releases the memory of its extent.
 func decodeLarge(message *wire.PeerMessage, encoded []byte) error {
-	message.Chunk = &wire.Chunk{Extent: run.AcquirePortable(len(encoded))}
+	message.Chunk = &wire.Chunk{Extent: store.AcquireExtentBuffer(len(encoded))}
 	return message.UnmarshalVT(encoded)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
@@ -15,20 +14,6 @@ import (
 // A portable extent is an extent of puts that one node encodes and another stores. It is followed by its Descriptor:
 // IndexBytes (4 bytes) and IndexChecksum (8), both little-endian.
 const trailerBytes = 12
-
-// portablePool keeps the memory of received extents, which would otherwise be most of a node's garbage during a repair.
-var portablePool sync.Pool
-
-// AcquirePortable returns an empty buffer for a portable extent of up to sizeBytes.
-func AcquirePortable(sizeBytes int) []byte {
-	if pooled, isPooled := portablePool.Get().(*[]byte); isPooled && cap(*pooled) >= sizeBytes {
-		return (*pooled)[:0]
-	}
-	return make([]byte, 0, sizeBytes+sizeBytes/8)
-}
-
-// ReleasePortable takes a portable extent to which nothing else refers.
-func ReleasePortable(portable []byte) { portablePool.Put(&portable) }
 
 // PortableEncoder encodes one portable extent at a time. Its zero value needs Reset.
 type PortableEncoder struct {

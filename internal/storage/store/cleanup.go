@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
-	"github.com/dilworth-freight/keelson/internal/storage/run"
 )
 
 const (
@@ -50,7 +49,7 @@ func (s *Shard) removeCommittedJobs() (hasMore bool) {
 		if job := s.jobs[0]; job.table != nil && !job.isRead {
 			job.table.releaseChunks()
 		} else if job.extent != nil && !job.isRead {
-			run.ReleasePortable(job.extent)
+			releaseExtentBuffer(job.extent)
 		}
 		p := s.jobs[0].partition
 		p.jobs = fifo.DropPrefix(p.jobs, 1)

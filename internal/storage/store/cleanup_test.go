@@ -7,8 +7,10 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
+	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal/memdisk"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 func openQuietShard(t *testing.T) *Shard {
@@ -56,4 +58,19 @@ func TestDroppedPartitionsKeepNoMemory(t *testing.T) {
 	reader.Get(model.prefixes[3])
 	_, found := reader.Get(key)
 	testutil.RequireValue(t, "the presence of a dropped item", found, false)
+}
+
+func TestExtentOfLogEntryIsNotReused(t *testing.T) {
+	shard, model := openQuietShard(t), newPartitionModel(0)
+	var encoder run.PortableEncoder
+	encoder.Reset(0, 0)
+	encoder.AddPut(writeFlushedItem(t, shard, model), nil)
+	extent := encoder.Finish()
+	shard.InstallExtent(model.id, model.keyRange, extent, &wire.Progress{Restoring: true})
+	runCleanup(shard)
+	for range 100 {
+		if buffer := AcquireExtentBuffer(1); &buffer[:1][0] == &extent[0] {
+			t.Fatal("AcquireExtentBuffer returned the extent of a restore, which the log still holds")
+		}
+	}
 }

@@ -29,7 +29,7 @@ type commitJob struct {
 	// can finish between two calls of Get in one event.
 	table    *memtable
 	replaced keys.RangeSet
-	// extent is that of the layer, until its memory is released.
+	// extent is that of a fetched chunk, whose memory is released with the job. That of a restore belongs to a log entry.
 	extent []byte
 	// isRead is true if a read outside the shard has taken the layer, which may then be in use at any later time.
 	isRead    bool
@@ -59,7 +59,9 @@ func (s *Shard) submitLayer(p *partitionStore, submitted *layer, sizeBytes, data
 		IsDropped: p.isDropped, IsChunk: submitted.table == nil, IsCopying: p.isCopying,
 	}}
 	job.isFetched = job.change.IsChunk && !p.isRestoring
-	job.extent = submitted.extent
+	if job.isFetched {
+		job.extent = submitted.extent
+	}
 	job.layer.Store(submitted)
 	p.jobs = append(p.jobs, job)
 	s.jobs = append(s.jobs, job)
