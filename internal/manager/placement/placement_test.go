@@ -254,3 +254,31 @@ func TestBalancingWaitsForInventoryOfTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestNewTableGivesNodesFewPeers(t *testing.T) {
+	for _, size := range []struct{ nodeCount, rackCount, maxPeerCount int }{{15, 5, 4}, {30, 3, 4}, {600, 15, 7}, {1000, 25, 7}, {50, 10, 9}} {
+		for replicaCount := 3; replicaCount <= minCellSize; replicaCount++ {
+			l := newLayout(1)
+			l.addNodes(size.nodeCount, func(index int) int { return index % size.rackCount })
+			l.placeTable(20*size.nodeCount, replicaCount)
+			l.requireSpread(t)
+			l.requireEven(t)
+			// With fewer racks than replicas, a node also has a peer in its own rack.
+			expected := size.maxPeerCount + min(max(replicaCount-size.rackCount, 0), 1)
+			if _, peerCount := measureRange(l.nodes, (*Node).CountPeers); peerCount > expected {
+				t.Errorf("%+v with %d replicas: a node has %d peers, expected at most %d", size, replicaCount, peerCount, expected)
+			}
+		}
+	}
+}
+
+func TestPlacementWithMissingNodesIsSpread(t *testing.T) {
+	for seed := range uint64(300) {
+		l := newLayout(seed)
+		rackCount := 3 + l.random.IntN(12)
+		l.addNodes(rackCount*(5+l.random.IntN(12)), func(index int) int { return index % rackCount })
+		l.nodes = slices.DeleteFunc(l.nodes, func(*Node) bool { return l.random.IntN(5) == 0 })
+		l.placeTable(300, 3+l.random.IntN(3))
+		l.requireSpread(t)
+	}
+}

@@ -8,22 +8,12 @@ import (
 	"github.com/dilworth-freight/keelson/internal/base/id"
 )
 
-// maxCellSize bounds the groups of nodes within which a new table's partitions stay. The difference to PeerLimit
-// leaves room for the peers that repairs add.
-const maxCellSize = 48
-
 // slot counts a node's replicas of the new table, and its primaries of all tables.
 type slot struct {
 	node         *Node
 	rack         int
 	replicaCount int
 	primaryCount int
-}
-
-// cell is a group of nodes that spans the racks.
-type cell struct {
-	slots        []*slot
-	replicaCount int
 }
 
 // PlaceTable returns the nodes of partitionCount further partitions of a new table, with the primary first. It returns
@@ -33,9 +23,8 @@ func PlaceTable(nodes []*Node, table id.Table, partitionCount, replicaCount int,
 	if len(slots) < replicaCount {
 		return nil
 	}
-	cells := make([]cell, (len(slots)+maxCellSize-1)/maxCellSize)
+	cells := divideIntoCells(slots, rackCount)
 	for index := range cells {
-		cells[index].slots = slots[index*len(slots)/len(cells) : (index+1)*len(slots)/len(cells)]
 		for _, s := range cells[index].slots {
 			s.replicaCount = s.node.tableCounts[table]
 			s.primaryCount = s.node.PrimaryCount
