@@ -308,8 +308,11 @@ func (p *Primary) stopServing() {
 }
 
 func (p *Primary) flushMessages() {
-	for _, f := range p.followers {
-		p.sendEntries(f)
+	if slices.ContainsFunc(p.followers, p.acceptsEntries) {
+		needed := p.selectBareQuorum(p.isPromptFollower)
+		for index, f := range p.followers {
+			p.sendEntries(f, !needed.Contains(index+1))
+		}
 	}
 	p.startRound()
 }
@@ -360,6 +363,7 @@ func (p *Primary) handleResponse(from address, message *wire.PeerMessage) {
 	switch message.Type {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED:
 		f.confirmedRound = max(f.confirmedRound, message.Round)
+		f.isRoundOverdue = false
 		p.completeReads()
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED:
 		p.handleAccepted(f, message)
