@@ -27,7 +27,7 @@ type confirmation struct {
 	// round is the latest round that has begun.
 	round uint64
 	reads []waitingRead
-	// targets holds the members that were sent the latest round.
+	// targets holds the members that completed the last round, or every voter.
 	targets quorum.Set
 	// waitStart is the time of the last progress while reads wait, and otherwise 0.
 	waitStart, hedgeDeadline time.Duration
@@ -58,7 +58,6 @@ func (p *Primary) startRound() {
 	if c.waitStart == 0 {
 		p.restartRoundTimers()
 	}
-	c.targets = p.selectBareQuorum(func(f *follower) bool { return !f.isRoundOverdue && f.isReplicating() })
 	p.sendRound()
 	// The primary may be a quorum by itself.
 	p.completeReads()
@@ -94,9 +93,6 @@ func (p *Primary) hedgeRound() {
 		return
 	}
 	if now >= c.hedgeDeadline {
-		for _, f := range p.followers {
-			f.isRoundOverdue = f.confirmedRound < c.round
-		}
 		c.targets = p.quorum.Old | p.quorum.New
 		c.hedgeDeadline = now + min(max(now-c.waitStart, hedgeInterval), maxHedgeInterval)
 		p.sendRound()
@@ -113,6 +109,7 @@ func (p *Primary) completeReads() {
 	if round < c.reads[0].round {
 		return
 	}
+	c.targets = p.selectMembers(func(f *follower) bool { return f.confirmedRound >= round })
 	p.host.meanRoundTime += (min(p.host.now-c.waitStart, hedgeInterval) - p.host.meanRoundTime) / 16
 	c.waitStart = 0
 	if round < c.round {

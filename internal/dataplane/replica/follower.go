@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
@@ -76,10 +75,6 @@ type follower struct {
 	isInDoubt  bool
 
 	confirmedRound uint64
-	// isRoundOverdue is true from a hedge until the follower's next confirmation or acknowledgement.
-	isRoundOverdue bool
-	// receiveTime is the entry of the follower's node in ReceiveTimes.
-	receiveTime *atomic.Int64
 	// wallOffset is its wall clock minus the monotonic time, at cluster version 1.
 	wallOffset id.Time
 
@@ -95,7 +90,7 @@ type inflightAppend struct {
 }
 
 func (p *Primary) makeFollower(target address) *follower {
-	return &follower{address: target, next: p.replica.log.getLastIndex() + 1, receiveTime: p.host.getReceiveTime(target.Node)}
+	return &follower{address: target, next: p.replica.log.getLastIndex() + 1}
 }
 
 func (f *follower) isReplicating() bool { return f.state == followerReplicating }
@@ -135,7 +130,6 @@ func (p *Primary) handleAccepted(f *follower, message *wire.PeerMessage) {
 		return
 	}
 	f.recordPresence()
-	f.isRoundOverdue = false
 	if index > f.match {
 		f.match = index
 		f.deadline = h.now + appendTimeout
@@ -264,7 +258,7 @@ func (p *Primary) tickFollower(f *follower) (isActive bool) {
 	if f.isReplicating() && p.hasExceededStallTimeout(f.waitStart) {
 		p.startProbing(f, f.next-1)
 	}
-	p.sendEntries(f, false)
+	p.sendEntries(f)
 	return true
 }
 

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/fairshare"
@@ -103,8 +102,6 @@ type Config struct {
 	MaxLagBytes id.Position
 	// LoadBytes bounds the memory of the loads of services. 0 selects loading.DefaultBudgetBytes.
 	LoadBytes int
-	// ReceiveTimes is nil if the node has only this Host.
-	ReceiveTimes *ReceiveTimes
 }
 
 // Peer is the authenticated sender of a message.
@@ -164,8 +161,6 @@ type Host struct {
 
 	// meanRoundTime is a moving average of the time for which a primary waits for a confirmation.
 	meanRoundTime time.Duration
-	// receiveTimes caches the entries of Config.ReceiveTimes.
-	receiveTimes map[id.Node]*atomic.Int64
 
 	// replayError describes the first WAL record that Replay could not interpret.
 	replayError error
@@ -203,7 +198,6 @@ func NewHost(config Config) *Host {
 		config.EncoderPool = emptyPool{}
 	}
 	config.MaxChunkBytes = max(config.MaxChunkBytes, config.ChunkBytes)
-	config.ReceiveTimes = cmp.Or(config.ReceiveTimes, &ReceiveTimes{})
 	return &Host{
 		config:        config,
 		environment:   config.Environment,
@@ -211,7 +205,6 @@ func NewHost(config Config) *Host {
 		replicas:      map[id.Partition]*replica{},
 		dropped:       map[id.Partition]droppedPartition{},
 		droppedBases:  map[uint64]*wire.LogBase{},
-		receiveTimes:  map[id.Node]*atomic.Int64{},
 		congested:     map[id.Node]bool{},
 		fetchers:      hostFetchers{silentUntil: map[id.Node]time.Duration{}},
 		absentNumbers: map[id.Partition]id.ConfigurationNumber{},

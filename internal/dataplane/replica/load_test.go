@@ -112,7 +112,7 @@ func TestLoadedEntriesAreSentOnlyAtTheirPosition(t *testing.T) {
 	lagging := primary.followers[1]
 	lagging.state = followerReplicating
 	lagging.next = lagging.match + 2
-	primary.sendEntries(lagging, false)
+	primary.sendEntries(lagging)
 	load := node.takeLoad()
 	lagging.next--
 	node.onSend = func(message *wire.PeerMessage) {

@@ -25,7 +25,6 @@ func (h *Host) HandleMessage(peer Peer, message *wire.PeerMessage) {
 		h.statistics.UnreadableMessages++
 		return
 	}
-	h.getReceiveTime(peer.Node).Store(int64(h.now))
 	from := address{peer, id.Replica(message.FromReplica)}
 	r := h.findReplica(id.Partition(message.Partition))
 	if r == nil || r.isTombstone || r.quarantine != nil || r.id != id.Replica(message.ToReplica) {

@@ -45,7 +45,7 @@ func (p *Primary) acceptsEntries(f *follower) bool {
 }
 
 // sendEntries pipelines entries to f, including those that the primary has not synced yet.
-func (p *Primary) sendEntries(f *follower, isDeferrable bool) {
+func (p *Primary) sendEntries(f *follower) {
 	log := &p.replica.log
 	switch {
 	case !p.acceptsEntries(f):
@@ -56,7 +56,7 @@ func (p *Primary) sendEntries(f *follower, isDeferrable bool) {
 	default:
 		for isSent := true; isSent && f.next <= log.getLastIndex() && f.inflightBytes < maxInflightBytes; {
 			entries, byteCount := log.getCachedEntries(f.next, maxAppendBytes)
-			isSent = p.sendAppend(f, entries, byteCount, isDeferrable)
+			isSent = p.sendAppend(f, entries, byteCount)
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (p *Primary) loadEntries(f *follower) {
 			return
 		}
 		if len(entries) > 0 && f.next == first && p.acceptsEntries(f) {
-			p.sendAppend(f, entries, byteCount, false)
+			p.sendAppend(f, entries, byteCount)
 		}
 		p.replica.markDirty()
 	})
@@ -90,12 +90,11 @@ func (p *Primary) selectLoadClass() partition.LoadClass {
 }
 
 // sendAppend sends the entries from f.next on. It returns false if the follower's queue is full.
-func (p *Primary) sendAppend(f *follower, entries []*wire.Entry, byteCount int, isDeferrable bool) bool {
+func (p *Primary) sendAppend(f *follower, entries []*wire.Entry, byteCount int) bool {
 	h := p.host
 	lastIndex := f.next - 1 + id.Index(len(entries))
 	message := p.makeAppend(f)
 	message.Entries = entries
-	message.Deferrable = isDeferrable
 	if len(f.inflight) == 0 {
 		f.deadline = h.now + appendTimeout
 	}

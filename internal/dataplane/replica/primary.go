@@ -308,11 +308,8 @@ func (p *Primary) stopServing() {
 }
 
 func (p *Primary) flushMessages() {
-	if slices.ContainsFunc(p.followers, p.acceptsEntries) {
-		needed := p.selectBareQuorum(p.isPromptFollower)
-		for index, f := range p.followers {
-			p.sendEntries(f, !needed.Contains(index+1))
-		}
+	for _, f := range p.followers {
+		p.sendEntries(f)
 	}
 	p.startRound()
 }
@@ -363,7 +360,6 @@ func (p *Primary) handleResponse(from address, message *wire.PeerMessage) {
 	switch message.Type {
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_CONFIRMED:
 		f.confirmedRound = max(f.confirmedRound, message.Round)
-		f.isRoundOverdue = false
 		p.completeReads()
 	case wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED:
 		p.handleAccepted(f, message)

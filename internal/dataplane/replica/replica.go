@@ -75,8 +75,6 @@ type replica struct {
 	primaryAddress        address
 	matched, acknowledged id.Index
 	isProbed              bool
-	// awaitedIndex is matched after the latest APPEND that was not deferrable.
-	awaitedIndex id.Index
 
 	// At most one of fetch, primary and copy is set.
 	fetch   *fetch
@@ -217,7 +215,6 @@ func (r *replica) leaveTerm() {
 	r.primaryAddress = address{}
 	r.matched = 0
 	r.acknowledged = 0
-	r.awaitedIndex = 0
 	r.isProbed = false
 	if r.doubt != nil {
 		r.doubt.index = 0

@@ -46,9 +46,6 @@ func (r *replica) handleAppend(message *wire.PeerMessage) {
 	r.stable = max(r.stable, min(id.Index(message.StableIndex), r.commit))
 	r.retain = id.Index(message.RetainIndex)
 	r.isProbed = r.isProbed || message.Probe
-	if !message.Deferrable {
-		r.awaitedIndex = r.matched
-	}
 	if r.isProbed || min(r.matched, r.durableIndex) > r.acknowledged {
 		r.markDirty()
 	}
@@ -73,10 +70,9 @@ func (r *replica) sendAcknowledgement() {
 	if r.matched == 0 || r.promiseEnd > h.durable || (index <= r.acknowledged && !r.isProbed) {
 		return
 	}
-	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.primaryAddress, r.promised)
-	message.Deferrable = r.acknowledged >= r.awaitedIndex && !r.isProbed
 	r.acknowledged = index
 	r.isProbed = false
+	message := r.makeMessage(wire.PeerMessageType_PEER_MESSAGE_TYPE_APPEND_ACCEPTED, r.primaryAddress, r.promised)
 	message.Index = uint64(index)
 	message.DurablePosition = uint64(h.durable)
 	if h.environment.GetClusterVersion() < id.ClusterVersion2 {

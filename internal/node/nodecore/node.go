@@ -72,7 +72,6 @@ type Node struct {
 	clock         clockState
 	// peerHighWaterMarks maps id.Store to *atomic.Uint64. It is outside the shards, whose locks a stalled disk can hold.
 	peerHighWaterMarks   sync.Map
-	receiveTimes         replica.ReceiveTimes
 	copyPacer            copyPacer
 	isCopyFlushScheduled atomic.Bool
 	encoderPool          sync.Pool

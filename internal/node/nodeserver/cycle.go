@@ -121,10 +121,9 @@ func (t *loopThread) flushOutput() {
 	if t.interval == 0 || t.executingCount == 0 || t.deferred.isPending() && now-t.deferTime > t.interval {
 		t.output.peers.moveFrom(&t.deferred)
 		peers, t.output.peers = t.output.peers, peerOutput{}
-		t.held.exchangeLinks(&peers, now, t.interval != 0)
 	}
 	t.mutex.Unlock()
-	if peers.links != nil || peers.isPending() {
+	if peers.links != nil || peers.wakesSyncLoop {
 		peers.flushToNetwork(t.node)
 		t.output.peers = peers
 	}

@@ -61,7 +61,6 @@ type eventLoop struct {
 	// deferred is the output that waits for the end of a paced cycle's execution, since deferTime.
 	deferred  peerOutput
 	deferTime time.Duration
-	held      heldLinks
 
 	// activeCount is the number of threads in a cycle, and executingCount of those that have not reached its output.
 	activeCount, executingCount int
@@ -164,8 +163,7 @@ func (l *eventLoop) unlockAndWake() {
 }
 
 func (l *eventLoop) hasWork() bool {
-	return l.urgentSources.Len() > 0 || l.clientSources.Len() > 0 || len(l.shards) > 0 || l.deferred.isPending() ||
-		len(l.held.links) > 0
+	return l.urgentSources.Len() > 0 || l.clientSources.Len() > 0 || len(l.shards) > 0 || l.deferred.isPending()
 }
 
 func (l *eventLoop) findDeadline() time.Duration {

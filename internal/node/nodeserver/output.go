@@ -87,44 +87,28 @@ func (o *output) flushMessages() {
 
 // peerOutput is the output whose cost does not depend on the number of requests that share it.
 type peerOutput struct {
-	links []*transport.Link
-	// deferrableLinks have frames that may wait for a later packet.
-	deferrableLinks []*transport.Link
-	wakesSyncLoop   bool
+	links         []*transport.Link
+	wakesSyncLoop bool
 }
 
-func (p *peerOutput) isPending() bool {
-	return p.wakesSyncLoop || len(p.links)+len(p.deferrableLinks) > 0
-}
-
-func (p *peerOutput) addLink(link *transport.Link, isDeferrable bool) {
-	if isDeferrable {
-		p.deferrableLinks = appendUnique(p.deferrableLinks, link)
-	} else {
-		p.links = appendUnique(p.links, link)
-	}
-}
+func (p *peerOutput) isPending() bool { return p.wakesSyncLoop || len(p.links) > 0 }
 
 // moveFrom leaves other empty.
 func (p *peerOutput) moveFrom(other *peerOutput) {
 	for _, link := range other.links {
-		p.addLink(link, false)
-	}
-	for _, link := range other.deferrableLinks {
-		p.addLink(link, true)
+		p.links = appendUnique(p.links, link)
 	}
 	p.wakesSyncLoop = p.wakesSyncLoop || other.wakesSyncLoop
-	*other = peerOutput{links: other.links[:0], deferrableLinks: other.deferrableLinks[:0]}
+	*other = peerOutput{links: other.links[:0]}
 }
 
 func (p *peerOutput) flushToNetwork(n *node) {
 	// A follower's sync ends later than this node's, so its entries leave first.
-	p.links = append(p.links, p.deferrableLinks...)
 	for _, link := range p.links {
 		link.Flush()
 	}
 	if p.wakesSyncLoop {
 		n.syncSignal.Notify()
 	}
-	*p = peerOutput{links: p.links[:0], deferrableLinks: p.deferrableLinks[:0]}
+	*p = peerOutput{links: p.links[:0]}
 }

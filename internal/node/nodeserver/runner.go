@@ -111,7 +111,7 @@ func (r *shardRunner) Send(to id.Node, trafficClass wire.TrafficClass, message *
 		link = r.node.mesh.GetLink(peer)
 		r.links[peer] = link
 	}
-	r.output.peers.addLink(link, message.Deferrable && trafficClass == wire.TrafficClass_TRAFFIC_CLASS_DEFAULT)
+	r.output.peers.links = appendUnique(r.output.peers.links, link)
 	return link.Enqueue(wire.FrameType_FRAME_TYPE_PEER, message)
 }
 

@@ -1259,9 +1259,7 @@ type PeerMessage struct {
 	// APPEND_ACCEPTED: set while the sender is in doubt.
 	DoubtToken uint64 `protobuf:"fixed64,26,opt,name=doubt_token,json=doubtToken,proto3" json:"doubt_token,omitempty"`
 	// APPEND_ACCEPTED: the sender has a damaged range. CHUNK_REFUSED: the range of chunk is damaged on the sender.
-	Damaged bool `protobuf:"varint,27,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	// APPEND, APPEND_ACCEPTED: the quorum is expected to form without this message, so it may wait for a shared packet.
-	Deferrable    bool `protobuf:"varint,40,opt,name=deferrable,proto3" json:"deferrable,omitempty"`
+	Damaged       bool `protobuf:"varint,27,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,13 +1490,6 @@ func (x *PeerMessage) GetDamaged() bool {
 	return false
 }
 
-func (x *PeerMessage) GetDeferrable() bool {
-	if x != nil {
-		return x.Deferrable
-	}
-	return false
-}
-
 // Chunk is the content of the key range [start_key, end_key) at one applied index.
 type Chunk struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1705,7 +1696,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\x0eexpiry_horizon\x18\f \x01(\fR\rexpiryHorizon\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xe3\a\n" +
+	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xc3\a\n" +
 	"\vPeerMessage\x124\n" +
 	"\x04type\x18\x01 \x01(\x0e2 .keelson.wire.v1.PeerMessageTypeR\x04type\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\x06R\tpartition\x12\x16\n" +
@@ -1738,10 +1729,7 @@ const file_keelson_wire_v1_replica_proto_rawDesc = "" +
 	"\alineage\x18\x19 \x01(\v2\x18.keelson.wire.v1.LineageR\alineage\x12\x1f\n" +
 	"\vdoubt_token\x18\x1a \x01(\x06R\n" +
 	"doubtToken\x12\x18\n" +
-	"\adamaged\x18\x1b \x01(\bR\adamaged\x12\x1e\n" +
-	"\n" +
-	"deferrable\x18( \x01(\bR\n" +
-	"deferrable\"\x9b\x02\n" +
+	"\adamaged\x18\x1b \x01(\bR\adamaged\"\x9b\x02\n" +
 	"\x05Chunk\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x12\n" +
