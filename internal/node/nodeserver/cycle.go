@@ -135,9 +135,8 @@ func (t *loopThread) flushOutput() {
 
 // awaitCycle returns when the next cycle is due, or false at once if this thread is not needed for it.
 func (t *loopThread) awaitCycle(start time.Duration, hadWork bool) (isNeeded bool) {
-	wallTime := time.Now()
-	now := wallTime.Sub(t.node.startTime)
-	if t.interval = t.pacer.GetInterval(wallTime); t.isCutOff.Load() {
+	now := t.node.getMonotonicTime()
+	if t.interval = t.pacer.GetInterval(t.node.startTime.Add(t.pollTime)); t.isCutOff.Load() {
 		t.interval = 0
 	}
 	t.pacer.RecordCycle(now - start)

@@ -29,7 +29,7 @@ const (
 	harmfulLoss, harmfulMargin   = 0.05, 3
 	harmlessLoss, harmlessMargin = 0.15, 1.5
 	// Pacing starts only after minStartTrials, because the rate of waiting callers varies far more than a Poisson process's.
-	minStartTrials = 4
+	minStartTrials = 7
 	// With maxRequestsPerRead, the clients batch by themselves.
 	maxRequestsPerRead = 8
 
@@ -66,6 +66,8 @@ type Pacer struct {
 	// The sums of the request rates in the undecided trials, and in the windows before them.
 	pacedSum, unpacedSum float64
 	trialCount           int
+	// wasHarmful is the result of the last decision.
+	wasHarmful bool
 	// batchIndex is the last window that followed one with requests to batch.
 	batchIndex int64
 
@@ -108,8 +110,8 @@ func (p *Pacer) CountRequests(count int, isOverlapping bool) {
 	}
 }
 
-// GetInterval returns the least time from the start of one cycle to the next. It samples on demand, so an idle node has
-// no timer for it.
+// GetInterval returns the least time from the start of one cycle to the next. now is the time of the latest poll, up to
+// which the requests have been counted. It samples on demand, so an idle node has no timer for it.
 func (p *Pacer) GetInterval(now time.Time) time.Duration {
 	if index := now.UnixNano() / int64(paceWindow); index != p.window.index {
 		p.startWindow(index, now)
@@ -143,7 +145,10 @@ func (p *Pacer) startWindow(index int64, now time.Time) {
 	p.window.isTrial = index%p.trialPeriod == 0 && canBatch && (p.isPaced || utilization > startUtilization)
 	if p.isPaced != p.window.isTrial {
 		fullInterval := time.Duration(fullCycleRequests * float64(paceWindow) / max(rate, 1))
-		p.window.interval = min(time.Duration(math.Pow(utilization, 1.5)*float64(maxPaceInterval)), max(basePaceInterval, fullInterval))
+		// Packets that cost CPU time outside the process gain more from a longer cycle (journal/packets.md).
+		networkFactor := 2 - min(p.processUtilization/max(utilization, stopUtilization), 1)
+		scaled := time.Duration(min(networkFactor*math.Pow(utilization, 1.5), 1) * float64(maxPaceInterval))
+		p.window.interval = min(scaled, max(basePaceInterval, fullInterval))
 	}
 	if !p.isPaced {
 		p.backgroundShare.Store(maxBackgroundShare)
@@ -172,6 +177,17 @@ func (p *Pacer) finishTrial(rate float64) {
 	isHarmless := loss+harmlessMargin*deviation < harmlessLoss*p.unpacedSum && loss < harmfulLoss*p.unpacedSum &&
 		(p.isPaced || p.trialCount >= minStartTrials)
 	if !isHarmless && loss-harmfulMargin*deviation <= harmfulLoss*p.unpacedSum {
+		p.trialPeriod = minTrialPeriod
+		if p.isPaced && loss-harmlessMargin*deviation <= 0 {
+			// An unpaced window overloads a busy node, so a loss within the noise does not make trials frequent.
+			p.trialPeriod = min(p.decidedPeriod<<min(p.trialCount-1, 3), maxPacedTrialPeriod)
+		}
+		return
+	}
+	// One pause of the process can empty a window, so established pacing ends only at the second harmful result in a row.
+	needsRepetition := p.isPaced && !isHarmless && !p.wasHarmful && p.decidedPeriod == maxPacedTrialPeriod
+	if p.wasHarmful = !isHarmless; needsRepetition {
+		p.setMode(true, p.decidedPeriod)
 		p.trialPeriod = minTrialPeriod
 		return
 	}

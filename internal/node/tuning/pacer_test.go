@@ -51,6 +51,12 @@ func TestOnlyBusyNodeWithIndependentRequestsIsPaced(t *testing.T) {
 		noise := rand.New(rand.NewPCG(3, uint64(stepIndex/25))).NormFloat64()
 		return 30_000 * (1 + 0.1*noise) * (1 - 0.12*float64(min(interval, 1)))
 	}
+	// A pause delays the requests of one window in 11 to the next window.
+	var burstIndex int
+	getBurstyRate := func(time.Duration) float64 {
+		burstIndex++
+		return []float64{1000, 9000, 5000}[min(burstIndex/25%11, 2)]
+	}
 	busy, closed := modelLoad{getOpenRate, 0.6, false}, modelLoad{getClosedRate, 0.9, false}
 	for name, test := range map[string]struct {
 		loads              []modelLoad
@@ -63,6 +69,7 @@ func TestOnlyBusyNodeWithIndependentRequestsIsPaced(t *testing.T) {
 		"slow closed loop":            {[]modelLoad{busy, {getSlowRate, 0.9, false}}, 0, 0.03},
 		"closed loop":                 {[]modelLoad{closed}, 0, 0.01},
 		"noisy closed loop":           {[]modelLoad{{getNoisyRate, 0.4, false}}, 0, 0.1},
+		"bursty open loop":            {[]modelLoad{busy, {getBurstyRate, 0.7, false}}, 0.95, 1},
 		"closed loop after open loop": {[]modelLoad{busy, closed}, 0, 0.01},
 		"open loop after closed loop": {[]modelLoad{closed, busy}, 0.85, 1},
 	} {
