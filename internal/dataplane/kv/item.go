@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"fmt"
+	"unsafe"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
 	"github.com/dilworth-freight/keelson/internal/base/keys"
@@ -68,13 +69,13 @@ func (p *pageBuffer) readPage(reader partition.Reader, table id.Table, request *
 	if !reader.TryScan(partition.Query{Range: p.bounds, Reverse: request.Reverse, RowLimit: p.limit + 1}, p.visit) {
 		return false, nil
 	}
-	// One string holds the sort keys and the token.
+	// One string holds the sort keys and the token. Like the values, it is valid until the next page.
 	tokenStart := len(p.sortKeys)
 	if len(p.nextKey) > 0 {
 		p.token = append(append(p.token[:0], pageTokenPrefix), p.nextKey[len(p.prefix):]...)
 		p.sortKeys = base64.RawURLEncoding.AppendEncode(p.sortKeys, p.token)
 	}
-	sortKeys := string(p.sortKeys)
+	sortKeys := unsafe.String(unsafe.SliceData(p.sortKeys), len(p.sortKeys))
 	p.response.NextPageToken = sortKeys[tokenStart:]
 	start := itemEnd{}
 	for index, end := range p.ends {

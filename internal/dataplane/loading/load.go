@@ -22,6 +22,8 @@ type load struct {
 	parts []loadPart
 	// onlyPart spares the usual load the allocation of parts.
 	onlyPart [1]loadPart
+	// sparePuts is the memory of a row that an earlier use of the load has read.
+	sparePuts partition.Batch
 	// The first readCount parts have been read, and have byteCount bytes.
 	readCount, byteCount int
 
@@ -75,6 +77,7 @@ func (l *load) startLoad() {
 		}
 		if part.query.End == nil {
 			part.row = l.loader.pinRow(part.query.Start)
+			part.result.Puts, l.sparePuts = l.sparePuts, nil
 		} else {
 			part.keyRange = l.loader.pinRange(part.query.Range)
 			part.result.Puts = part.keyRange.puts
@@ -192,15 +195,20 @@ func (l *load) releaseReference() {
 			return
 		}
 		released.setCharge(0)
-		loader, parent := released.loader, released.parent
+		loader, parent, sparePuts := released.loader, released.parent, released.sparePuts
 		for index := range released.parts {
 			if part := &released.parts[index]; part.row != nil {
+				// A row that another load has pinned may refer to this one's result.
+				if part.row.referenceCount == 1 && cap(part.result.Puts) <= maxReusedRowBytes {
+					sparePuts = part.result.Puts[:0]
+				}
 				loader.unpinRow(part.row)
 			} else if part.keyRange != nil {
 				loader.unpinRange(part.keyRange)
 			}
 		}
 		loader.host.GetRangePool().loads.releaseValue(released)
+		released.sparePuts = sparePuts
 		released = parent
 	}
 }

@@ -159,7 +159,10 @@ func (l *Loader) LoadMisses(done partition.LoadCompletion) {
 		panic("LoadMisses on a stopped primary or without a miss")
 	}
 	started := l.host.GetRangePool().loads.takeValue()
-	*started = load{loader: l, done: done, err: l.missError, parent: l.current, referenceCount: 1, runningIndex: len(l.running)}
+	*started = load{
+		loader: l, done: done, err: l.missError, parent: l.current, referenceCount: 1, runningIndex: len(l.running),
+		sparePuts: started.sparePuts,
+	}
 	if started.parent != nil {
 		started.parent.referenceCount++
 	}

@@ -7,7 +7,7 @@ const (
 	maxReusedRangeBytes, maxFreeRangeBytes = 64 << 10, 1 << 20
 	// rangeOverheadBytes and rowOverheadBytes approximate the memory of a pinnedRange and of an element of its rows.
 	rangeOverheadBytes, rowOverheadBytes = 160, 56
-	maxFreeCount                         = 64
+	maxFreeCount, maxReusedRowBytes      = 128, 4 << 10
 )
 
 // RangePool reuses the memory of loads and their ranges, which is most of what a cold read would allocate. The Loaders of one

@@ -18,7 +18,8 @@ type peerBatch struct {
 	byShard [maxShardCount][]*wire.PeerMessage
 	unused  []*wire.PeerMessage
 	peer    replica.Peer
-	// encoded holds the small payloads of the messages' entries.
+	// entries holds the messages' entries, and encoded their small payloads.
+	entries []wire.Entry
 	encoded []byte
 	// byteCounts has the memory of each shard's messages.
 	byteCounts [maxShardCount]int
@@ -31,8 +32,8 @@ type peerBatch struct {
 const (
 	// messageOverheadBytes approximates the memory of a decoded message apart from its payload.
 	messageOverheadBytes = 256
-	// maxEncodedBytes bounds peerBatch.encoded.
-	maxEncodedBytes = 64 << 10
+	// maxEncodedBytes bounds peerBatch.encoded. A message below minEncodedBytes rarely has an entry.
+	minEncodedBytes, maxEncodedBytes = 128, 64 << 10
 )
 
 var peerBatchPool sync.Pool
@@ -61,11 +62,17 @@ func (b *peerBatch) takeMessage() *wire.PeerMessage {
 // decodeMessage allocates only the bytes that a shard retains.
 func (b *peerBatch) decodeMessage(message *wire.PeerMessage, encoded []byte) error {
 	start := len(b.encoded)
-	if start+len(encoded) > maxEncodedBytes {
+	if len(encoded) < minEncodedBytes || start+len(encoded) > maxEncodedBytes {
 		return message.UnmarshalVT(encoded)
 	}
 	b.encoded = append(b.encoded, encoded...)
-	if err := message.UnmarshalVTUnsafe(b.encoded[start:]); err != nil {
+	err := decodeExcept(message, b.encoded[start:], entriesField, func(encodedEntry []byte) error {
+		b.entries = append(b.entries, wire.Entry{})
+		entry := &b.entries[len(b.entries)-1]
+		message.Entries = append(message.Entries, entry)
+		return entry.UnmarshalVTUnsafe(encodedEntry)
+	})
+	if err != nil {
 		return err
 	}
 	if message.Chunk != nil || message.Base != nil {
@@ -100,6 +107,8 @@ func (b *peerBatch) releaseReference() {
 		b.unused = append(b.unused, messages...)
 		b.byShard[index] = messages[:0]
 	}
+	clear(b.entries)
+	b.entries = b.entries[:0]
 	peerBatchPool.Put(b)
 }
 

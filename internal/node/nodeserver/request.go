@@ -55,7 +55,7 @@ type clientRequest struct {
 	envelope wire.Request
 	scan     keelsonv1.ScanRequest
 	session  wire.Session
-	write    keelsonv1.WriteRequest
+	write    reusedWrite
 	call     keelsonv1.CallRequest
 }
 
@@ -96,7 +96,7 @@ func (r *clientRequest) decodeFrame(frame transport.Frame) error {
 	default:
 		r.request = &r.envelope
 		r.payload = append(r.payload[:0], frame.Payload...)
-		err = r.request.UnmarshalVTUnsafe(r.payload)
+		err = r.decodeEnvelope()
 	}
 	if err != nil {
 		return fmt.Errorf("%w: malformed request of %d bytes: %w", transport.ErrProtocol, len(frame.Payload), err)
@@ -104,6 +104,13 @@ func (r *clientRequest) decodeFrame(frame transport.Frame) error {
 	r.id = r.request.Id
 	r.byteCount = int64(len(frame.Payload) + requestOverheadBytes)
 	return nil
+}
+
+func (r *clientRequest) decodeEnvelope() error {
+	if r.envelope.Write == nil {
+		return r.envelope.UnmarshalVTUnsafe(r.payload)
+	}
+	return decodeExcept(&r.envelope, r.payload, writeField, r.write.decodeRequest)
 }
 
 // presetMessages reports whether the only body of the encoded request is a get, a scan, a write or a call. It sets the fields that
@@ -125,9 +132,8 @@ func (r *clientRequest) presetMessages(encoded []byte) bool {
 			r.envelope.Scan = &r.scan
 			r.scan = keelsonv1.ScanRequest{}
 		case field == writeField:
-			clear(r.write.Mutations)
-			r.envelope.Write = &r.write
-			r.write = keelsonv1.WriteRequest{Mutations: r.write.Mutations[:0]}
+			r.envelope.Write = &r.write.request
+			r.write.resetRequest()
 		case field == callField:
 			r.call = keelsonv1.CallRequest{}
 			r.envelope.Call = &r.call

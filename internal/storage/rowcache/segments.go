@@ -3,6 +3,7 @@ package rowcache
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,6 +15,7 @@ const (
 	maxSegmentSize          = recordAlignment << offsetBits
 	// minSegmentCount is the number of segments into which a small budget is divided.
 	minSegmentCount = 32
+	maxSpareCount   = 3
 )
 
 // address locates a record: the index of its segment, above its offset in units of recordAlignment.
@@ -30,10 +32,10 @@ type recordCache struct {
 	queue, freeIndexes []int
 	openIndex          int
 	segmentSize        int
-	// spare is the memory of the last evicted segment.
-	spare []byte
-	index hashIndex
-	size  int64
+	// spares is the memory of evicted segments. An eviction that keeps records opens a segment before it frees one.
+	spares [][]byte
+	index  hashIndex
+	size   int64
 }
 
 func (c *recordCache) setBudget(budget int64) {
@@ -80,11 +82,13 @@ func (c *recordCache) addSegment(size int) (index int) {
 		index = max(len(c.segments), 1)
 		c.segments = append(c.segments, make([][]byte, index+1-len(c.segments))...)
 	}
-	if cap(c.spare) != size {
-		c.spare = make([]byte, 0, size)
+	if size == c.segmentSize && len(c.spares) > 0 {
+		c.segments[index] = c.spares[0]
+		c.spares = slices.Delete(c.spares, 0, 1)
 	}
-	c.segments[index] = c.spare
-	c.spare = nil
+	if cap(c.segments[index]) != size {
+		c.segments[index] = make([]byte, 0, size)
+	}
 	c.queue = append(c.queue, index)
 	c.size += int64(size)
 	return index
@@ -119,7 +123,9 @@ func (c *recordCache) evictOldest(keepsReferenced bool) {
 		offset += len(evicted)
 	}
 	c.segments[index] = nil
-	c.spare = data[:0]
+	if cap(data) == c.segmentSize && len(c.spares) < maxSpareCount {
+		c.spares = append(c.spares, data[:0])
+	}
 	c.freeIndexes = append(c.freeIndexes, index)
 	c.size -= int64(cap(data))
 }

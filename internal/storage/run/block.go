@@ -16,6 +16,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
@@ -74,6 +75,8 @@ func (d *BlockDecoder) DecodeBlock(index *Index, blockNumber int, block []byte, 
 	case codecRaw:
 	case codecMinLZ:
 		var err error
+		// minlz would allocate the exact size of each block that is larger than the earlier ones.
+		d.payload = slices.Grow(d.payload[:0], 4*DefaultBlockBytes)
 		if payload, err = minlz.Decode(d.payload, payload); err != nil {
 			return nil, fmt.Errorf("%w: block %d: %w", ErrInvalid, blockNumber, err)
 		}

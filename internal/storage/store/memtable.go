@@ -18,7 +18,7 @@ const (
 	// A memtable's chunks double from minChunkBytes to maxChunkBytes. A larger record has a chunk of its own.
 	minChunkBytes, maxChunkBytes = 256, 1 << (chunkOffsetBits + 2)
 	chunkOffsetBits              = 13
-	minSlotCount                 = 8
+	minSlotCount, slotBytes      = 8, 8
 	// rowOverheadBytes is the memory of a row in a half-full hash table, and in the tree or the sorted rows.
 	rowOverheadBytes = 48
 	treeDegree       = 16
@@ -170,7 +170,10 @@ func (m *memtable) reserveSlot(key []byte) (slot *uint64, tag uint64) {
 
 func (m *memtable) growSlots() {
 	previous := m.slots
-	m.slots = make([]uint64, max(minSlotCount, 2*len(previous)))
+	slotCount := max(minSlotCount, 2*len(previous))
+	m.slots = unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(allocateChunk(slotBytes*slotCount)))), slotCount)
+	clear(m.slots)
+	defer releaseSlots(previous)
 	mask := uint64(len(m.slots) - 1)
 	for _, slot := range previous {
 		index := slot >> 32
@@ -230,14 +233,25 @@ func allocateChunk(size int) []byte {
 	return make([]byte, 0, size)
 }
 
+func releaseChunk(first *byte, size int) {
+	if pool := findChunkPool(size); pool != nil {
+		pool.Put(first)
+	}
+}
+
+func releaseSlots(slots []uint64) {
+	if len(slots) > 0 {
+		releaseChunk((*byte)(unsafe.Pointer(&slots[0])), slotBytes*len(slots))
+	}
+}
+
 // releaseChunks ends the use of the memtable and of all keys and values that it has returned.
 func (m *memtable) releaseChunks() {
 	for _, chunk := range m.chunks {
-		if pool := findChunkPool(cap(chunk)); pool != nil {
-			pool.Put(unsafe.SliceData(chunk))
-		}
+		releaseChunk(unsafe.SliceData(chunk), cap(chunk))
 	}
-	m.chunks = nil
+	releaseSlots(m.slots)
+	m.chunks, m.slots = nil, nil
 }
 
 // iterateRecords yields the records that are not removed, in the order of their creation.

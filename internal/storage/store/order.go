@@ -54,14 +54,23 @@ func (m *memtable) compareRows(a, b orderedRow) int {
 	return bytes.Compare(m.getOrderedKey(a.at), m.getOrderedKey(b.at))
 }
 
+var freeTreeNodes = btree.NewFreeListG[orderedRow](256)
+
+// releaseOrder follows the last visitRange.
+func (m *memtable) releaseOrder() {
+	if m.tree != nil {
+		m.tree.Clear(true)
+	}
+	m.tree, m.unordered, m.bounds = nil, nil, keys.Range{}
+}
+
 // visitRange visits the puts and deletes of a range without session records, until visit returns false.
 func (m *memtable) visitRange(keyRange keys.Range, reverse bool, visit func(partition.Mutation) bool) {
 	if m.recordCount == len(m.sessions) {
 		return
 	}
 	if m.tree == nil {
-		// The tree never frees a node.
-		m.tree = btree.NewWithFreeListG(treeDegree, func(a, b orderedRow) bool { return m.compareRows(a, b) < 0 }, btree.NewFreeListG[orderedRow](0))
+		m.tree = btree.NewWithFreeListG(treeDegree, func(a, b orderedRow) bool { return m.compareRows(a, b) < 0 }, freeTreeNodes)
 	}
 	for _, at := range m.unordered {
 		m.tree.ReplaceOrInsert(makeOrderedRow(m.getRecord(at).getKey(), at))

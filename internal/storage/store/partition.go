@@ -71,14 +71,16 @@ func (p *partitionStore) AddRange(keyRange keys.Range, rows []partition.Mutation
 
 // appendLayers appends the layers that the engine may lack, newest first. Jobs are committed in order, so the engine has
 // all those before the first committed one.
-func (p *partitionStore) appendLayers(layers []*layer) []*layer {
+func (p *partitionStore) appendLayers(layers []*layer, includesMemtables bool) []*layer {
 	for index := len(p.jobs) - 1; index >= 0; index-- {
 		pending := p.jobs[index].layer.Load()
 		if pending == nil {
 			break
 		}
-		p.jobs[index].isRead = true
-		layers = append(layers, pending)
+		if includesMemtables || pending.table == nil {
+			p.jobs[index].isRead = true
+			layers = append(layers, pending)
+		}
 	}
 	return layers
 }

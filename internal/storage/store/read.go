@@ -59,11 +59,8 @@ func (p *partitionStore) BeginRead(query *partition.Query) partition.Read {
 		read.copied = nil
 		p.shard.freezePartition(p)
 	}
-	read.layers = p.appendLayers(nil)
-	if query.End == nil {
-		// The key is not cached, so no memtable above the newest chunk that covers it has a row. That spares the sort.
-		read.layers = slices.DeleteFunc(read.layers, func(pending *layer) bool { return pending.table != nil })
-	}
+	// A single key is not cached, so no memtable above the newest chunk that covers it has its row.
+	read.layers = p.appendLayers(nil, query.End != nil)
 	return &read
 }
 
@@ -219,7 +216,7 @@ type snapshotRead struct {
 func (p *partitionStore) BeginSnapshot(query *partition.Query) partition.Read {
 	p.shard.freezePartition(p)
 	snapshot := &snapshotRead{read: p.makeRead(new(*query))}
-	snapshot.read.layers = p.appendLayers(snapshot.read.layers)
+	snapshot.read.layers = p.appendLayers(nil, true)
 	p.shard.db.pushJob(&commitJob{snapshot: snapshot, change: engine.Change{Partition: p.id}})
 	return snapshot
 }

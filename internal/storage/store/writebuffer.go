@@ -6,7 +6,6 @@ import (
 
 	"github.com/dilworth-freight/keelson/internal/base/fifo"
 	"github.com/dilworth-freight/keelson/internal/base/id"
-	"github.com/dilworth-freight/keelson/internal/base/keys"
 )
 
 const (
@@ -58,7 +57,7 @@ func (s *Shard) freezePartition(p *partitionStore) {
 	p.active = nil
 	s.activeBytes -= table.sizeBytes
 	s.activeCount--
-	table.tree, table.unordered, table.bounds = nil, nil, keys.Range{}
+	table.releaseOrder()
 	s.submitLayer(p, &layer{deleted: table.deleted, table: table}, table.sizeBytes, table.dataBytes)
 }
 

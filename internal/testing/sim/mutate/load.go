@@ -27,7 +27,7 @@ var _ = registerMutants([]mutant{
 		"storage/store/read.go", "query.End != nil && p.active != nil &&", "false &&",
 	}}},
 	{name: "read-without-uncommitted-layers", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
-		"storage/store/read.go", "read.layers = p.appendLayers(nil)", "",
+		"storage/store/read.go", "read.layers = p.appendLayers(nil, query.End != nil)", "",
 	}}},
 	{name: "snapshot-without-write-back", test: "TestLoadsThatOverlapWritesMatchModel", testPackage: "storage/store", edits: []edit{{
 		"storage/store/read.go", "p.shard.freezePartition(p)\n\tsnapshot :=", "snapshot :=",
