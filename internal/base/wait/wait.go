@@ -3,6 +3,7 @@ package wait
 
 import (
 	"context"
+	"runtime"
 	"time"
 )
 
@@ -18,6 +19,17 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 // SleepUntil is Sleep with a deadline.
 func SleepUntil(ctx context.Context, deadline time.Time) bool {
 	return Sleep(ctx, time.Until(deadline))
+}
+
+// BeginTimeSlice follows the wake-up of a goroutine that will wait for a disk. A woken goroutine inherits the expired time
+// slice of an idle processor. The runtime's monitor would therefore take that processor during the next system call, and
+// then poll every 20 µs for a while (journal/garbage-and-tail-latency.md).
+func BeginTimeSlice() { runtime.Gosched() }
+
+// Pause is time.Sleep followed by BeginTimeSlice.
+func Pause(duration time.Duration) {
+	time.Sleep(duration)
+	BeginTimeSlice()
 }
 
 // Signal is a wake-up that is not lost and does not accumulate. The goroutine that waits receives from it.

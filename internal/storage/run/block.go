@@ -16,7 +16,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
+	"math/bits"
 
 	"github.com/minio/minlz"
 	"github.com/zeebo/xxh3"
@@ -75,8 +75,11 @@ func (d *BlockDecoder) DecodeBlock(index *Index, blockNumber int, block []byte, 
 	case codecRaw:
 	case codecMinLZ:
 		var err error
+		const maxRoundedBytes = 32 << 10
 		// minlz would allocate the exact size of each block that is larger than the earlier ones.
-		d.payload = slices.Grow(d.payload[:0], 4*DefaultBlockBytes)
+		if byteCount, err := minlz.DecodedLen(payload); err == nil && byteCount > cap(d.payload) && byteCount <= maxRoundedBytes {
+			d.payload = make([]byte, 0, 1<<bits.Len(uint(byteCount-1)))
+		}
 		if payload, err = minlz.Decode(d.payload, payload); err != nil {
 			return nil, fmt.Errorf("%w: block %d: %w", ErrInvalid, blockNumber, err)
 		}

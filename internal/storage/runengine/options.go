@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/dilworth-freight/keelson/internal/base/descriptors"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/storage/run"
 	"github.com/dilworth-freight/keelson/internal/storage/wal"
 )
@@ -78,7 +79,7 @@ func (o *Options) setDefaults(directory string) {
 		o.GetTime = func() time.Duration { return time.Since(origin) }
 	}
 	if o.Sleep == nil {
-		o.Sleep = time.Sleep
+		o.Sleep = wait.Pause
 	}
 	if o.MaxOpenFiles == 0 {
 		o.MaxOpenFiles = descriptors.GetBudget().RunFiles

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/base/wait"
 	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/storage/engine"
 )
@@ -106,7 +107,7 @@ func (o Options) withDefaults() Options {
 		o.GetTime = func() time.Duration { return time.Since(origin) }
 	}
 	if o.Sleep == nil {
-		o.Sleep = time.Sleep
+		o.Sleep = wait.Pause
 	}
 	return o
 }

@@ -62,6 +62,7 @@ func (w *workerSet) startWorker(signal wait.Signal, runStep func() (hasWorked, i
 			case <-signal:
 			case <-retry:
 			}
+			wait.BeginTimeSlice()
 		}
 	})
 }
