@@ -81,30 +81,35 @@ func (c checkpoint) scheduleStep(step func() error) {
 	c.node.driver.ScheduleTask(QueueMaintenance, 0, step)
 }
 
-// beginShard notes the applied indexes of a shard, and then writes its data back.
+// beginShard notes the applied indexes and the memtables of a shard. All shards do that before any writes back, so under
+// a load that fills memtables faster than the write-back's steps, the usual flushes finish the checkpoint.
 func (c checkpoint) beginShard(index int) error {
 	if index == len(c.node.shards) {
-		return c.flushDatabase()
+		return c.writeBackShard(0)
 	}
 	s := c.node.shards[index]
 	s.runAction(func() {
 		s.BeginCheckpoint()
 		s.store.BeginWriteBack()
 	})
-	c.scheduleStep(func() error { return c.writeBackShard(s) })
+	c.scheduleStep(func() error { return c.beginShard(index + 1) })
 	return nil
 }
 
 // writeBackShard hands the shard's data to the database in small steps, so that requests meet neither a long
 // hold of the lock nor a burst of background work.
-func (c checkpoint) writeBackShard(s *Shard) error {
+func (c checkpoint) writeBackShard(index int) error {
+	if index == len(c.node.shards) {
+		return c.flushDatabase()
+	}
+	s := c.node.shards[index]
 	var waitForWriteBack func()
 	s.runAction(func() { waitForWriteBack = s.store.ContinueWriteBack() })
 	if waitForWriteBack == nil {
-		return c.beginShard(s.index + 1)
+		return c.writeBackShard(index + 1)
 	}
 	waitForWriteBack()
-	c.scheduleStep(func() error { return c.writeBackShard(s) })
+	c.scheduleStep(func() error { return c.writeBackShard(index) })
 	return nil
 }
 
@@ -124,6 +129,10 @@ func (c checkpoint) truncateLogs() error {
 	oldPosition := c.start - min(c.start, limits.CheckpointBytes/8)
 	oldPosition = max(oldPosition, min(id.Position(n.eraser.releasedPosition.Load()), c.start))
 	limitPosition := c.start - min(c.start, limits.RetentionBytes)
+	if n.CountCheckpoints() == 0 {
+		// The replicas of a restarted node have yet to learn their stable indexes, so the limit would rewrite the whole WAL.
+		limitPosition = 0
+	}
 	flushEnd := n.log.GetEnd()
 	rewriters := make([]*replica.LogRewriter, len(n.shards))
 	for index, s := range n.shards {
@@ -140,7 +149,10 @@ func (c checkpoint) rewriteLogs(rewriters []*replica.LogRewriter, flushEnd id.Po
 		var hasWork bool
 		n.shards[index].runAction(func() { hasWork = rewriter.Continue() })
 		if hasWork {
-			c.scheduleStep(func() error { return c.rewriteLogs(rewriters, flushEnd) })
+			// The rewritten records stay in memory until they are synced.
+			end := n.log.GetEnd()
+			position := end - min(end, id.Position(n.config.Limits.BacklogBytes/2))
+			n.scheduleWhenDurable(position, QueueMaintenance, func() error { return c.rewriteLogs(rewriters, flushEnd) })
 			return nil
 		}
 	}

@@ -80,6 +80,26 @@ func TestCheckpointKeepsSegmentsOfLaggingVoter(t *testing.T) {
 	})
 }
 
+// A restarted replica has yet to learn that it may truncate its log.
+func TestFirstCheckpointAfterRestartRewritesNoLargeLog(t *testing.T) {
+	const putCount, putBytes = 20, 100 << 10
+	runScriptWith(t, 3, func(p *parameters) { p.checkpointBytes = 4 * putCount * putBytes }, func(s *script) {
+		for codeCounts := (map[wire.Code]int{}); codeCounts[wire.Code_CODE_OK] < putCount; s.runFor(100 * time.Millisecond) {
+			s.sendPut(s.primary, putBytes, codeCounts)
+		}
+		restarted := s.secondaries[0]
+		previousEnd := restarted.device.log.GetEnd()
+		s.stopNodes(s.primary, s.secondaries[1], restarted)
+		s.checkpointBytes, s.retentionBytes = 4*putBytes, 8*putBytes
+		s.startNodes(restarted)
+		s.waitUntil("the node ends a checkpoint", func() bool { return restarted.core.CountCheckpoints() > 0 })
+		if growthBytes := restarted.device.log.GetEnd() - previousEnd; growthBytes > putBytes {
+			t.Errorf("the WAL has grown by %d bytes, expected at most %d", growthBytes, putBytes)
+		}
+		s.startNodes(s.primary, s.secondaries[1])
+	})
+}
+
 // Without writes, only the learner's own request starts the flush that makes its copy durable.
 func TestFinishedCopyCausesFlush(t *testing.T) {
 	runScript(t, 4, func(s *script) { s.replaceVoter(s.secondaries[0]) })
