@@ -37,6 +37,14 @@ func formatLatency(result *loadgen.Result, class loadgen.Class, begin, end, wind
 		class, summary.P50, summary.P99, summary.P999, min(window, end-begin).Seconds(), worst.P50, worst.P99, summary.ErrorCount)
 }
 
+func formatMinutes(result *loadgen.Result, class loadgen.Class, duration time.Duration) string {
+	var figures []string
+	for end := time.Minute; end <= duration; end += time.Minute {
+		figures = append(figures, fmt.Sprintf("%.1f", float64(result.SummarizeRange(end-time.Minute, end, class).P99)))
+	}
+	return strings.Join(figures, " ")
+}
+
 // countOperations returns the number of operations of classes that succeeded between the two samples of run.
 // It assumes that every load share had the throughput of this one.
 func (b *trackingBenchmark) countOperations(run *trackingRun, classes ...loadgen.Class) float64 {
@@ -73,6 +81,9 @@ func (b *trackingBenchmark) writeRun(run *trackingRun) {
 	b.writeLine("%.0f ops/s, %s; %d errors, %d wrong answers", summary.Throughput, share, summary.ErrorCount, run.Result.WrongAnswerCount)
 	for _, class := range run.Result.ListClasses() {
 		b.writeLine("%s", formatLatency(run.Result, class, 0, b.duration, time.Minute))
+		if b.duration >= 2*time.Minute {
+			b.writeLine("%-5s p99 of each minute, ms: %s", class, formatMinutes(run.Result, class, b.duration))
+		}
 	}
 	user := all.sumIncrease(func(u serverUsage) float64 { return u.UserSeconds })
 	system := all.sumIncrease(func(u serverUsage) float64 { return u.SystemSeconds })
