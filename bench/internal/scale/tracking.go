@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,12 +38,16 @@ var trackingDescriptions = map[string]string{
 	benchmarkRackLoss: "Measure the calls of the tracking workload that a silent rack affects",
 }
 
+const conditionalSuffix = "-conditional"
+
+var workloadNames = []string{"large", "cold", "large" + conditionalSuffix, "cold" + conditionalSuffix}
+
 // trackingBenchmark measures the tracking workload on data beyond memory, on a cluster that it starts on this machine
 // or on a running one.
 type trackingBenchmark struct {
 	name, binary, directory, profilePath, faultRack string
 	mongodBinary                                    string
-	endpoints, nodeFlags                            []string
+	endpoints, nodeFlags, workloads                 []string
 
 	nodeCount, nodeCoreCount, firstCore, partitionCount, basePort int
 	cgroupMiB, memoryMiB                                          int64
@@ -89,6 +94,7 @@ func newTrackingCommand(name string) *cobra.Command {
 	} else {
 		flags.StringVar(&b.mongodBinary, "mongod", "", "mongod executable of a replica set to measure instead; --memory-mib is its cache")
 		sources = append(sources, "mongod")
+		flags.StringSliceVar(&b.workloads, "workloads", nil, "workload of each of --rates, on one running cluster: "+strings.Join(workloadNames, ", "))
 		flags.IntVar(&b.overloadRate, "overload-rate", 0, "offered operations/s in the middle third of each run")
 	}
 	flags.StringVar(&b.binary, "keelson", "", "keelson executable of a cluster to start on this machine")
@@ -149,6 +155,10 @@ func (b *trackingBenchmark) validateFlags() error {
 		return fmt.Errorf("--rates %v must be positive, and a benchmark with a fault takes one rate", b.rates)
 	case b.isMongoDB() && (b.nodeCount != trackingReplicaCount || b.isConditional || b.profilePath != "" || b.shareCount > 1):
 		return errors.New("--mongod requires --nodes 3, and excludes --conditional, --cpu-profile and --preload-shares")
+	case len(b.workloads) > 0 && (len(b.workloads) != len(b.rates) || b.isMongoDB() || b.isConditional):
+		return errors.New("--workloads needs one name for each of --rates, and excludes --mongod and --conditional")
+	case slices.ContainsFunc(b.workloads, func(name string) bool { return !slices.Contains(workloadNames, name) }):
+		return fmt.Errorf("--workloads %v has a name that is not one of %v", b.workloads, workloadNames)
 	case b.duration < time.Second || b.duration%time.Second != 0:
 		return fmt.Errorf("--duration %v is not a positive number of whole seconds", b.duration)
 	}
@@ -227,7 +237,10 @@ func (b *trackingBenchmark) measureCluster(ctx context.Context) error {
 		return b.measureFault(ctx)
 	}
 	var runs []*trackingRun
-	for _, rate := range b.rates {
+	for index, rate := range b.rates {
+		if len(b.workloads) > 0 {
+			b.name, b.isConditional = strings.CutSuffix("tracking-"+b.workloads[index], conditionalSuffix)
+		}
 		run, err := b.measureRate(ctx, rate)
 		if err != nil {
 			return err

@@ -139,7 +139,7 @@ func isStorageFunction(name string) bool {
 
 // writeComparison prints a line for each of several runs, and repeats the figures of the highest rate that holds.
 func (b *trackingBenchmark) writeComparison(runs []*trackingRun) {
-	if len(runs) < 2 {
+	if len(runs) < 2 || len(b.workloads) > 0 {
 		return
 	}
 	var best *trackingRun
