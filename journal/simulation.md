@@ -225,3 +225,9 @@ The first two ran with `-paths` on 25 machines of 8 cores, in under 9 minutes. T
 `b3d5e24`, each by one run. The smaller samples cover the later changes to merges and tombstones.
 
 This is the first sample of 500,000 without a violation. It bounds the rate at about 6 in a million seeds, with 95% confidence, and only for the faults that the simulator draws.
+
+## A scrub that read a reused entry
+
+Cached log entries were made reusable to save garbage. A scrub read its entry's index only when its snapshot had been hashed, and by then the entry could be another.
+Usually the primary ignored that digest, so the secondary was not compared. In one of about 96,000 seeds the other entry was a later scrub, and an intact replica was
+declared diverged. A released entry is now zeroed, which makes such a use fail in every run.

@@ -101,7 +101,7 @@ func (n *testNode) readRecord(start id.Position) *wire.LogRecord {
 	if int(start) < n.releasedCount {
 		n.cluster.t.Fatalf("read of released position %d", start)
 	}
-	return n.records[start]
+	return proto.CloneOf(n.records[start])
 }
 
 func (n *testNode) SaveSuffix(suffix *wire.Suffix) bool {

@@ -47,6 +47,9 @@ func (p *entryPool) copyEntry(source *wire.Entry) *wire.Entry {
 func (p *entryPool) releaseEntry(entry *wire.Entry) {
 	class := cap(entry.Payload) / payloadClassBytes
 	if cap(entry.Payload) <= MaxCopiedPayloadBytes && p.byteCount < maxFreeEntryBytes {
+		// A use after the release then fails in every run, and not only when the entry has been reused.
+		entry.Number, entry.Index = 0, 0
+		clear(entry.Payload)
 		p.byClass[class] = append(p.byClass[class], entry)
 		p.byteCount += (class + 1) * payloadClassBytes
 	}

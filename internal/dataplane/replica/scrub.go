@@ -79,7 +79,7 @@ func (r *replica) scrubRange(entry *wire.Entry) {
 	if len(scrubRange.StartKey) == 0 {
 		scrubRange.StartKey = r.keyRange.Start
 	}
-	number := r.promised
+	number, index := r.promised, id.Index(entry.Index)
 	replicaID := r.id
 	var digest uint64
 	computeDigest := func(rows *partition.Rows) { digest = hashRows(rows.Puts) }
@@ -94,7 +94,7 @@ func (r *replica) scrubRange(entry *wire.Entry) {
 			r.progress.ScrubCursor = nil
 		}
 		if isIntact {
-			r.reportDigest(id.Index(entry.Index), rows.Covered, digest)
+			r.reportDigest(index, rows.Covered, digest)
 		}
 	})
 }
