@@ -33,7 +33,6 @@ const (
 
 	codecRaw, codecMinLZ = 0, 1
 
-	// Kind 2 is reserved for a put whose value is preceded by its expiry time.
 	kindPut, kindDelete = 0, 1
 	kindBits            = 2
 )
