@@ -103,7 +103,7 @@ func (m *storeModel) comparePartition(partitionID id.Partition, keyRange keys.Ra
 		return errOtherProgress
 	}
 	arbitrary := addRanges(content.lost, findKnownDamage(stored, keyRange, content))
-	isArbitrary := func(row memstore.Row) bool { return arbitrary.Contains(row.Key) }
+	isArbitrary := func(row memstore.Row) bool { return arbitrary.Contains(row.Key) || stored.mayShowExpired(row) }
 	return compareRows(
 		slices.DeleteFunc(listPuts(content.rows[partitionID]), isArbitrary), slices.DeleteFunc(m.rows.List(keyRange), isArbitrary))
 }

@@ -33,8 +33,9 @@ func (m *storeModel) writeExpiring(partitionID id.Partition, keyRange keys.Range
 	}
 	call := m.writeBatches(partitionID, progress, append(batches, deletes)...)
 	if cursor := getCopyCursor(progress); len(horizon) == 0 && len(cursor) > 0 {
-		// A rebuild starts without a horizon, so the rows that it has yet to replace can show expired items.
-		m.markGarbled(partitionID, keys.Range{Start: cursor, End: keyRange.End})
+		stored := m.partitions[partitionID]
+		stored.uncovered = stored.uncovered.Add(keys.Range{Start: cursor, End: keyRange.End})
+		m.partitions[partitionID] = stored
 	}
 	return call
 }
@@ -42,4 +43,9 @@ func (m *storeModel) writeExpiring(partitionID id.Partition, keyRange keys.Range
 // isExpired reports whether a row that the cache may still hold is absent from the model.
 func (c *checkedCache) isExpired(row memstore.Row) bool {
 	return partition.Horizon(c.database.data.partitions[c.partition].progress.GetExpiryHorizon()).CoversRow(row.Key, row.Value)
+}
+
+func (s storedPartition) mayShowExpired(row memstore.Row) bool {
+	_, isExpiring := partition.FindExpiringItem(row.Key, row.Value)
+	return isExpiring && s.uncovered.Contains(row.Key)
 }

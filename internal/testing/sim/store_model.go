@@ -31,6 +31,8 @@ type storedPartition struct {
 	digest uint64
 	// garbled holds the ranges that the store has reported as lost, and that no range deletion has covered since.
 	garbled keys.RangeSet
+	// uncovered holds the ranges that a rebuild has yet to replace. It starts without a horizon, so they can show expired items.
+	uncovered keys.RangeSet
 }
 
 // modelCall is what is needed to undo one call.
@@ -64,6 +66,7 @@ func (m *storeModel) writeBatches(partitionID id.Partition, progress *wire.Progr
 	m.lastSequence++
 	call := modelCall{sequence: m.lastSequence, partition: partitionID, previous: m.partitions[partitionID]}
 	next := storedPartition{progress: cloneProgress(progress), digest: call.previous.digest, garbled: call.previous.garbled}
+	next.uncovered = call.previous.uncovered
 	for _, batch := range batches {
 		m.rows.ApplyBatch(batch, func(previous, row memstore.Row) {
 			next.digest += computeRowHash(row) - computeRowHash(previous)
@@ -72,6 +75,7 @@ func (m *storeModel) writeBatches(partitionID id.Partition, progress *wire.Progr
 		for mutation := range batch.IterateMutations() {
 			if mutation.Operation == partition.OperationDeleteRange {
 				next.garbled = next.garbled.Remove(mutation.GetRange())
+				next.uncovered = next.uncovered.Remove(mutation.GetRange())
 			}
 		}
 	}
