@@ -51,6 +51,9 @@ Half of the operations are puts of 300 bytes. This is one run, of a build shortl
 That node committed 4.5 GB, and its flushes and merges wrote 2.8 bytes for each. After the load had stopped, each node's runs shrank to 24 MiB
 within 160 s, of which 120 are the time to live, without any client.
 
+A second run, of 7 minutes at `c32315a`, levelled off at the same size. The host withheld CPU time in its first five minutes, and the write p99
+of each 30 s was 10 to 22 ms, apart from an [erasure pass](purge.md#bytes-on-disk).
+
 ## Loads without expiry
 
 A read tests one bit of each item. Each commit alternated with its parent on the same machine, with one core a node. Peaks are of 10 s.
@@ -59,8 +62,10 @@ A read tests one bit of each item. Each commit alternated with its parent on the
 |---|---|---|---|---|
 | `kv`, peak, 1,000 ops/s | 130, 129, 137 | 132, 135, 128 | 135, 131, 121 | 141, 139, 125 |
 | `tracking` with 128 MiB, the same | 46, 42, 58 | 51, 44, 48 | 62, 42, 49 | 48, 50, 39 |
+| `tracking`, CPU seconds for the preload and 20 s at 25,000 ops/s | 73.3, 75.7, 74.2 | 75.5, 76.7, 73.1 | 74.7, 77.0, 75.9 | 78.9, 73.9, 82.4 |
 
-No difference exceeds the spread, which for `tracking` would hide a loss of 20%.
+No difference exceeds the spread, but the medians of the last row rose by 2% and 4%, so a loss of that size is not excluded.
+In one profile of that load, the functions of expiry and purges had 0.3% of the samples.
 
 ## Failures
 

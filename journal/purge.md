@@ -29,6 +29,9 @@ the erased message again.
 A pass rewrites each file whose key range includes the key. It does not ask the filters, and punching holes was not tried.
 The tests search every file of every node for a marker.
 
+In one run of [the expiring load](expiry.md#steady-state), 300 keys were purged with `--erasure-delay 30s`. The sampled node, with 770 MiB of runs,
+was done 78 s later. Meanwhile the write p99 of 30 s rose from 13 to 32 ms, and that of reads stayed at 11 ms.
+
 ## Failures
 
 - A write after an uncommitted purge read the old rows: the primary's overlay had no range deletions.
