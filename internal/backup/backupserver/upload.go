@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A base is replaced once its changes have half its size or maxLogObjectCount objects, or are any after maxBaseAge.
-	// That bounds the time of a restore, and the time for which deleted rows stay in new backups.
+	// A base is replaced once its changes have half its size or maxLogObjectCount objects, and after maxBaseAge.
+	// That bounds the time of a restore, and the time for which deleted and expired rows stay in new backups.
 	maxLogObjectCount = 4096
 	maxBaseAge        = 30 * 24 * time.Hour
 	// replacementDuration is the time over which backups spread that upload, so that none of them is late.
@@ -101,7 +101,7 @@ func (u *upload) isBaseOutdated() bool {
 	base := u.list.Base
 	changedBytes := sumObjectBytes(base.Patches) + sumObjectBytes(u.list.Log)
 	return 2*changedBytes > sumObjectBytes(base.Chunks) || len(u.list.Log) >= maxLogObjectCount ||
-		changedBytes > 0 && u.lastEntry.Age-base.StartAge > maxBaseAge.Microseconds()
+		u.lastEntry.Age-base.StartAge > maxBaseAge.Microseconds()
 }
 
 // restartList begins a base at the end of the log. It inherits the uploaded chunks, so that only changes are uploaded.
