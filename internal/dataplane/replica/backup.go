@@ -51,8 +51,9 @@ func (r *replica) applyLogHold(entry *wire.Entry) {
 }
 
 // getUnheldIndex returns the highest index up to limit that no backup needs. It forgets the holds that have ended.
+// A full disk ends all of them, because the next backup can do without the log.
 func (r *replica) getUnheldIndex(limit id.Index) id.Index {
-	if len(r.progress.LogHolds) == 0 || r.quarantine != nil {
+	if len(r.progress.LogHolds) == 0 || r.quarantine != nil || r.host.environment.GetDiskState() >= DiskFull {
 		return limit
 	}
 	age := r.makePrimaryClock().ageOffset + r.host.getMonotonicTime()

@@ -11,8 +11,13 @@ import (
 
 func TestLogHoldLastsUntilItsEnd(t *testing.T) {
 	for name, endHold := range map[string]func(c *testCluster){
-		"release":   func(c *testCluster) { c.nodes[0].getPrimary().HoldLog(1, 0, func(*wire.EntryIdentity) {}) },
-		"duration":  func(c *testCluster) { c.now += 2 * time.Hour },
+		"release":  func(c *testCluster) { c.nodes[0].getPrimary().HoldLog(1, 0, func(*wire.EntryIdentity) {}) },
+		"duration": func(c *testCluster) { c.now += 2 * time.Hour },
+		"full disk": func(c *testCluster) {
+			c.nodes[1].diskState = DiskFull
+			c.nodes[1].runCheckpoint(false)
+			c.nodes[1].diskState = DiskReady
+		},
 		"retention": func(c *testCluster) { c.nodes[1].runCheckpoint(true) },
 	} {
 		t.Run(name, func(t *testing.T) {
