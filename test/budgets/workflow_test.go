@@ -140,25 +140,26 @@ func TestSlowSinkKeepsItsProgress(t *testing.T) {
 }
 
 func TestWaitingMessagesAreReadFromTheDiskAboutOnce(t *testing.T) {
-	const messageCount, inputBytes = 400, 150_000
+	const messageCount, inputBytes = 200, 500_000
 	f := startWithPartitions(t, 1)
 	input := make([]byte, inputBytes)
 	f.runConcurrently(messageCount, 4, func(index int) error { return runAction.Send(t.Context(), f.client, strconv.Itoa(index), input) })
 	countColdReads := func() float64 {
 		return f.readMetric("keelson_store_cold_gets_total") + f.readMetric("keelson_store_cold_scans_total")
 	}
-	earlierCount := countColdReads()
+	earlierCount, startTime := countColdReads(), time.Now()
 	var stepCount atomic.Int64
 	f.startWorker(func(worker *workflow.Worker) {
 		worker.Register(makeType("test", func(*workflow.Step[int]) error {
-			time.Sleep(20 * time.Millisecond)
+			// The first steps are slow, so that all other messages wait.
+			time.Sleep(max(time.Second-time.Since(startTime), 20*time.Millisecond))
 			stepCount.Add(1)
 			return nil
 		}))
 	})
 	f.waitForCount("all messages are handled", &stepCount, messageCount)
 	// A step reads a control record, a state and a message, whose size takes a second round.
-	const maxReadsPerMessage = 6
+	const maxReadsPerMessage = 4
 	count := countColdReads() - earlierCount
 	if t.Logf("%v reads reached the engine", count); count == 0 || count > maxReadsPerMessage*messageCount {
 		t.Errorf("expected 1 to %d reads", maxReadsPerMessage*messageCount)

@@ -122,6 +122,9 @@ func TestReconfigurationDuringLoadsOfResultsNamesNoStuckHandler(t *testing.T) {
 	writeKeys(t, store, fillerCount, 1<<20)
 	var returnCount atomic.Int64
 	startWorker(t, cluster, func(step *workflow.Step[int]) {
+		if step.GetWorkflowID() == "running" {
+			<-t.Context().Done()
+		}
 		step.RequireVersion("item", 0)
 		returnCount.Add(1)
 	})
@@ -141,8 +144,10 @@ func TestReconfigurationDuringLoadsOfResultsNamesNoStuckHandler(t *testing.T) {
 	disk.SetReadDelay(0)
 	testutil.RequireValue(t, "the code of the calls", client.GetCode(callers.Wait()), client.ErrConditionFailed)
 	t.Logf("%d results were fenced", returnCount.Load()-workflowCount)
+	// A node looks for stuck handlers only while a task is unanswered.
+	testutil.RequireNoError(t, handle.Send(t.Context(), store, "running", struct{}{}))
 	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if warnings := strings.Join(cluster.GetStatus().Warnings, "\n"); strings.Contains(warnings, "handler") {
+		if warnings := strings.Join(cluster.GetStatus().Warnings, "\n"); strings.Contains(warnings, "has not returned") {
 			t.Fatalf("the status warns: %s", warnings)
 		}
 	}
