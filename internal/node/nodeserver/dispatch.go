@@ -126,7 +126,9 @@ func (l *eventLoop) admitRequest(r *clientRequest, now time.Duration) (shedReaso
 		queue.flow.queuedBytes > l.node.config.MemoryBytes/8-l.queuedBytes {
 		return shedByQueue
 	}
-	if r.isMetered = r.sharedCoreCount != 0 || queue.share.hasQuota(); !r.isMetered {
+	// The size of large responses must be known before another table arrives.
+	r.isMetered = r.sharedCoreCount != 0 || queue.share.hasQuota() || queue.flow == &queue.share.flows[flowLarge]
+	if !r.isMetered {
 		return ""
 	}
 	maxStartTime := now + maxDelay
