@@ -27,6 +27,8 @@ const (
 	// maxSlowdown is the factor by which an abuser may raise a p99 of the victim.
 	maxSlowdown       = 2
 	abuserClientCount = 8
+	// abuserDelay starts the abuser in the middle of the victim's warmup.
+	abuserDelay = startDelay - 500*time.Millisecond
 	// errorDelay keeps a caller whose operations fail at once from spinning.
 	errorDelay = time.Millisecond
 )
@@ -47,7 +49,7 @@ func findAbuser(name string) (abuser, error) {
 
 // measureAbuser runs an abuser in a process of its own, on a new table that it then drops.
 func (b *benchmark) measureAbuser(ctx context.Context, name, table string, baseline classLatencies) error {
-	request := &keelsonv1.CreateTableRequest{Name: table, PartitionCount: partitionCount, Settings: &b.abuserSettings}
+	request := &keelsonv1.CreateTableRequest{Name: table, PartitionCount: partitionCount}
 	if _, err := b.admin.CreateTable(ctx, request); err != nil {
 		return err
 	}
@@ -66,8 +68,12 @@ func (b *benchmark) measureAbuser(ctx context.Context, name, table string, basel
 	if !lines.Scan() {
 		return fmt.Errorf("the abuser has not started: %w", process.Wait())
 	}
+	// An earlier quota would also slow the abuser's preload.
+	quotaErr := b.setQuota(ctx, table)
+	// A failure of this write means that the abuser has exited, which Wait reports.
+	time.AfterFunc(abuserDelay, func() { _, _ = fmt.Fprintln(input) })
 	measured, err := b.measureVictim(ctx, name, false)
-	err = errors.Join(err, input.Close())
+	err = errors.Join(err, quotaErr, input.Close())
 	lines.Scan()
 	if err := errors.Join(err, process.Wait()); err != nil {
 		return err
@@ -77,17 +83,28 @@ func (b *benchmark) measureAbuser(ctx context.Context, name, table string, basel
 	return err
 }
 
+func (b *benchmark) setQuota(ctx context.Context, table string) error {
+	if b.abuserSettings.SizeVT() == 0 {
+		return nil
+	}
+	return getError(b.admin.UpdateTable(ctx, &keelsonv1.UpdateTableRequest{
+		Table: table, Settings: &b.abuserSettings, Fields: []string{"node_operations_per_second", "node_bytes_per_second"},
+	}))
+}
+
 // abuse is the process of a running abuser. Its goroutines end with the process.
 type abuse struct {
 	ctx                      context.Context
 	table                    string
 	endpoints, httpEndpoints []string
 	clients                  []*client.Client
+	// started is closed when the callers may begin.
+	started                  chan struct{}
 	successCount, errorCount atomic.Int64
 	lastError                atomic.Pointer[error]
 }
 
-// newAbuseCommand prints a line once the load runs, and its rates when the standard input ends.
+// newAbuseCommand prints a line after the preload, starts the load at the first input, and prints its rates at the end of that.
 func newAbuseCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "abuse SCENARIO TABLE ENDPOINTS HTTP_ENDPOINTS", Hidden: true, Args: cobra.ExactArgs(4),
@@ -97,7 +114,7 @@ func newAbuseCommand() *cobra.Command {
 				return err
 			}
 			a := &abuse{
-				ctx: command.Context(), table: arguments[1],
+				ctx: command.Context(), table: arguments[1], started: make(chan struct{}),
 				endpoints: strings.Split(arguments[2], ","), httpEndpoints: strings.Split(arguments[3], ","),
 			}
 			for range abuserClientCount {
@@ -110,8 +127,12 @@ func newAbuseCommand() *cobra.Command {
 			if err := selected.start(a); err != nil {
 				return err
 			}
+			fmt.Fprintln(command.OutOrStdout(), "ready")
+			if _, err := command.InOrStdin().Read(make([]byte, 1)); err != nil {
+				return err
+			}
 			start := time.Now()
-			fmt.Fprintln(command.OutOrStdout(), "started")
+			close(a.started)
 			_, err = io.Copy(io.Discard, command.InOrStdin())
 			fmt.Fprintln(command.OutOrStdout(), a.formatRates(time.Since(start).Seconds()))
 			return err
@@ -132,7 +153,7 @@ func (a *abuse) startCallers(callerCount int, operation func(store *client.Clien
 	var sequence atomic.Int64
 	for index := range callerCount {
 		go func() {
-			for a.ctx.Err() == nil {
+			for <-a.started; a.ctx.Err() == nil; {
 				if err := operation(a.clients[index%len(a.clients)], int(sequence.Add(1))); err != nil {
 					a.errorCount.Add(1)
 					a.lastError.Store(&err)
