@@ -28,6 +28,8 @@ and delays a peer that has to reconnect. Idle native clients keep their slots fo
 
 ## Tables
 
+table-fairness.md has the design that replaced this one.
+
 A shard had one queue, shed by one age. Each table now has its own, and the one that has cost least runs next.
 
 Measured time alone cannot work for scans. A large page is read after its confirmation, outside the request's time slice, and the socket write is later
@@ -66,7 +68,8 @@ being busier than idle ones. Peers without recent syncs do not count. The verdic
 moves only if a quorum of its partition is fast, and the node gets primaries back after the backoff of a stalled one.
 
 With 300 ms added to each sync, the node kept its primaries for the 30 s of `TestSlowDiskLosesItsPrimariesAndKeepsItsVote`, and now loses them in 1.6 s (one run).
-The three syncs take 0.9 s of that, so syncs of 500 ms would miss 2 s.
+The three syncs take 0.9 s of that, so syncs of 500 ms left no margin. Two syncs now suffice once they have taken 600 ms together, and the second counts while
+it runs. With 500 ms added, the primaries moved in 1.91 s in each of three runs before, and in 1.07, 1.22 and 1.31 s in the alternating runs after.
 
 ## Retries in an outage
 

@@ -41,6 +41,6 @@ never read, on three cores of a loaded machine.
 
 ## What remains
 
-- Large loads are served in order, not fairly among tables.
+- Loads of a table with a small part of the recent ones go first (table-fairness.md). Those of several heavy tables are served in order.
 - A step's result that waits for a load is not charged to any budget.
 - The kernel's socket buffers count against a cgroup but not against `--memory`. The default leaves them a quarter of the limit.

@@ -149,3 +149,27 @@ node's profile, accepted requests included.
 - The generator no longer takes a process-wide mutex for each error or each new deadline context.
 - The recovery time was 0 if operations had failed before the overload, because any p99 is within twice an infinite one.
   It is now infinite then, and an interval without a success is not normal.
+
+## Data beyond memory
+
+`scale tracking-large --overload-rate` on three one-core nodes of an 8-core VM, with 4 to 5 GB each: 12,000 ops/s, the overload for 8 or 10 s, and 12,000 again.
+Each row is three consecutive overloads of one cluster. Recovery is the time until the p99 is below 20 ms or twice the usual, in whole seconds.
+
+| `--memory`, cgroup; data | Peak, ops/s | Offered | Timeout | Goodput, thousand ops/s | Recovery, s |
+|---|---|---|---|---|---|
+| 256, 300 MiB; 16 times the cgroup | 52,000, with 1.4% errors | 140,000 | 1 s | 56, 44, 45 | 2, 2, 1 |
+| The same | | 90,000 | 1 s | 53, 48, 47 | 1, 1, 2 |
+| 150, 200 MiB; 19 to 23 times | 29,000 | 90,000 | 5 s | 31, 28, 31 | over 10, 3, 6 |
+| The same | | 90,000 | 1 s | 23, 11, 12 | 2, 5, 5 |
+| The same, repeated | | 90,000 | 1 s | 33, 20, 19 | 1, 6, 4 |
+
+With 150 MiB the goals are missed. During an overload the live heap was 100 MB under a limit near 107, and the collector ran without a pause.
+What fills it was not found. Two guesses were wrong, and neither change was kept:
+
+| Change, at 150 MiB and 1 s | Goodput | Recovery |
+|---|---|---|
+| Clients get 2 ms of reading in each cycle, whatever peers and disk reads have taken, so that no backlog hides in the sockets | 20, 16, 15 | 3, 2, 4 |
+| Small requests may queue in 1/64 of the memory, not 1/16 | 26, 12, 17 | 4, 4, 4 |
+
+A long timeout lengthens the recovery, because clients keep retrying shed calls until then. Failing those earlier would turn a short overload, such as
+that after the loss of a rack, into errors. That is unchanged.

@@ -46,8 +46,12 @@ workers, the node starts again with one effect after a timeout, and doubles.
 | **The worker limits suspects: no limit, then 64, then 1** | |
 
 A limited task asks the node before it starts, because a notification can die with the process. Only started tasks advance, and the culprit is in
-every loss, so it is never behind a healthy step. A message costs 6 exits and a call 4. Sinks and `Run` functions are not isolated: if one of those
-ends the worker during six attempts of one slow message, that workflow is parked.
+every loss, so it is never behind a healthy step. A message costs 6 exits and a call 4.
+
+Sinks and `Run` functions were left out at first, so one that ended its worker did so for ever, and could park a slow message. They cannot hold a limit
+until they end: a `Run` function never does, and 2,048 hanging deliveries would hold the limit of 64 for a quarter of an hour. They are therefore suspects
+for their first 2 s only. A `Run` function is parked after 6 exits. An effect is never given up, so its backoff grows to an hour: 9 exits in the first
+10 minutes. One that ends its worker later than 2 s after its start is still not identified.
 
 ## Many types
 
@@ -62,4 +66,6 @@ Finding a queue searched a slice, and each sweep visited every pool. One partiti
 
 ## What remains
 
-Handlers that call other workflows of their own type synchronously share that type's budget with them, until their timeout.
+Handlers that called workflows of their own type shared one budget with them, and waited until their timeout. Budgets and waiting calls are now
+counted for each method. A method that calls itself still has the problem. Its cure is a depth in each call, which needs a field in the API and a context
+that every SDK passes on.
