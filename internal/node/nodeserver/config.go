@@ -109,3 +109,6 @@ func (c *Config) getClientBytes() int64 {
 
 // getStoreBytes returns the store's part of the memory. The rest is for queues, logs, workflows and garbage.
 func (c *Config) getStoreBytes() int64 { return (c.MemoryBytes - baseMemoryBytes) / 2 }
+
+// getHeapBytes leaves room for the collector's overshoot, and for the mapped pages of the executable, which take 32 MiB.
+func (c *Config) getHeapBytes() int64 { return c.MemoryBytes*7/8 - min(c.MemoryBytes/16, 16<<20) }

@@ -97,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validateFields(); err != nil {
 		return err
 	}
-	tuning.ConfigureHeap(config.MemoryBytes*7/8 - config.getStoreBytes()*pebbleengine.ManualMemoryPercent/100)
+	tuning.ConfigureHeap(config.getHeapBytes() - config.getStoreBytes()*pebbleengine.ManualMemoryPercent/100)
 	directory, err := datadir.Open(config.DataDirectory, datadir.RoleNode, config.Name)
 	if err != nil {
 		return err
