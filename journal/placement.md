@@ -45,3 +45,7 @@ redundancy returns at the speed of many disks instead of one.
 
 The first peer check compared a node's current peers with the limit and ignored that one replica can add two. The
 property test for the repair of a rack found 65 peers.
+
+## Smaller cells
+
+Cells have since shrunk from 48 nodes to between 5 and 8. [Packets on small machines](packets.md) has the gain and the price.
