@@ -41,7 +41,7 @@ A temporary build recorded durations inside the nodes, at 4,000 ops/s and with 1
 
 - **The machines are not idle at that rate.** The mean is 17% idle and 12% stolen, and the slowest has 10% left. With 4 peers, on a fast machine, the node used
   0.36 cores and the tunnel's processes 0.71. That is about 55 µs for each packet sent or received.
-- A cycle reads and executes for at most 2 ms each, so one of 40 ms has lost its core or is writing its packets. Every phase waits for a
+- A cycle reads and executes for at most 2 ms each, so one of 40 ms has lost its core, to the host or to the tunnel with its niceness of -10, or is writing its packets. Every phase waits for a
   cycle, which is why disk reads look slow. The fast machine's confirmations wait for its slow peers.
 - It is not the hedges (under 2% of the rounds), the congestion control (see above), or the loop's priority: niceness -15 gave 96 ms against 94.
   The collector runs once or twice in 5 s, and was not tested apart.
@@ -54,7 +54,7 @@ A temporary build recorded durations inside the nodes, at 4,000 ops/s and with 1
 | Change | Packets from nodes, thousands a second | Other effects | Decision |
 |---|---|---|---|
 | Cells of 5 nodes, so 4 peers instead of 12 (4,000 ops/s, cycles of 3 ms, deferred appends on) | 104 to 83; between nodes 44 to 23 | Idle 27 to 32% | Kept |
-| Constant cycles of 3 ms instead of the pacer's 2 ms with its trials (4,000) | 92 to 84 | Idle 24 to 32%; p99 62 to 143 ms in five runs, against 94 to 365 in four | Approximated, below |
+| Constant cycles of 3 ms instead of the pacer's 2 ms with its trials (4,000) | 92 to 84 | Idle 24 to 32%; p99 62 to 143 ms in five runs, and 1,212 just after the preload, against 94 to 365 in five | Approximated, below |
 | Constant cycles of 2 ms instead of the pacer's 1.7 (2,000) | 62 to 56 | p99 31 to 27 ms; p50 8.0 to 9.5 | The same |
 | Cycles of 5 ms instead of 3 (4,000) | 83 to 81 | p50 14 to 18 ms | No |
 | Ask the followers whose nodes were heard last (4,000, 4 peers) | 83.5 to 83.6 | p99 62 to 85 ms, which is noise | Removed |

@@ -53,6 +53,8 @@ type machine struct {
 	node, manager *devcluster.Process
 	client        *client.Client
 	ledger        memoryLedger
+	// lostHosts, on the collector, are the nodes that have missed the latest barrier.
+	lostHosts []string
 	// epoch is the time from which shipments arrive.
 	epoch time.Time
 }

@@ -76,9 +76,7 @@ func (m *machine) passBarrier(
 		err = m.waitForValue(ctx, name, timeout+m.phaseTimeout, &result)
 		return result, err
 	}
-	if err := retryUntilSuccess(ctx, timeout, func(ctx context.Context) error { return m.checkArrivals(ctx, name) }); err != nil {
-		logProgress("continuing after %v: %v", timeout, err)
-	}
+	m.waitForArrivals(ctx, name, timeout)
 	if prepare != nil {
 		if err := prepare(ctx, &result); err != nil {
 			return result, err
@@ -89,16 +87,26 @@ func (m *machine) passBarrier(
 	return result, errors.Join(ctx.Err(), m.storeValue(ctx, name, "", result))
 }
 
-func (m *machine) checkArrivals(ctx context.Context, name string) error {
+// waitForArrivals updates m.lostHosts, for which it does not wait.
+func (m *machine) waitForArrivals(ctx context.Context, name string, timeout time.Duration) {
 	hasArrived := map[string]bool{}
-	for marker, err := range m.client.ScanAll(ctx, m.formatRunKey(name+"/arrivals"), client.ScanOptions{}) {
-		if err != nil {
-			return err
+	listMissing := func() []string {
+		return slices.DeleteFunc(slices.Clone(m.nodeHosts), func(host string) bool { return hasArrived[host] })
+	}
+	err := retryUntilSuccess(ctx, timeout, func(ctx context.Context) error {
+		for marker, err := range m.client.ScanAll(ctx, m.formatRunKey(name+"/arrivals"), client.ScanOptions{}) {
+			if err != nil {
+				return err
+			}
+			hasArrived[marker.SortKey] = true
 		}
-		hasArrived[marker.SortKey] = true
+		if awaited := slices.DeleteFunc(listMissing(), func(host string) bool { return slices.Contains(m.lostHosts, host) }); len(awaited) > 0 {
+			return fmt.Errorf("%d machines, among them %s, have not reached the barrier %s", len(awaited), awaited[0], name)
+		}
+		return nil
+	})
+	if err != nil {
+		logProgress("continuing after %v: %v", timeout, err)
 	}
-	if missing := slices.DeleteFunc(slices.Clone(m.nodeHosts), func(host string) bool { return hasArrived[host] }); len(missing) > 0 {
-		return fmt.Errorf("%d machines, among them %s, have not reached the barrier %s", len(missing), missing[0], name)
-	}
-	return nil
+	m.lostHosts = listMissing()
 }

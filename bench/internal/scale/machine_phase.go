@@ -16,6 +16,9 @@ import (
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 )
 
+// phaseGapTimeout bounds the wait for the uploads after a phase, and that for a stable cluster before the next.
+const phaseGapTimeout = 3 * time.Minute
+
 // machinePhase is a load on all machines. Each function may be nil, and gets a release whose Start is that of the
 // measurement.
 type machinePhase struct {
@@ -59,7 +62,9 @@ func requireNoErrors(report *Report) error {
 
 func (m *machine) runPhase(ctx context.Context, name string, phase machinePhase) error {
 	released, err := m.passBarrier(ctx, name, time.Minute, func(ctx context.Context, r *release) error {
-		if err := waitUntilStable(ctx, m.client.GetAdmin()); err != nil {
+		bounded, cancel := context.WithTimeout(ctx, phaseGapTimeout)
+		defer cancel()
+		if err := waitUntilStable(bounded, m.client.GetAdmin()); err != nil {
 			logProgress("continuing although %v", err)
 		}
 		return retryUntilSuccess(ctx, readyTimeout, func(ctx context.Context) error {
@@ -134,9 +139,9 @@ func (m *machine) newGenerator(phase machinePhase, released release, faults []st
 }
 
 func (m *machine) collectPhase(ctx context.Context, phase machinePhase, c *collector) error {
-	c.cluster, c.generatorCount = loadgen.Cluster{Endpoints: m.listEndpoints()}, len(m.nodeHosts)
+	c.cluster, c.generatorCount = loadgen.Cluster{Endpoints: m.listEndpoints()}, len(m.nodeHosts)-len(m.lostHosts)
 	c.listenAddress, c.outputDirectory = m.formatAddresses(collectorPortOffset, m.host)[0], filepath.Join(m.outputDirectory, c.title)
-	c.duration, c.reportWindow, c.uploadTimeout = phase.duration, phase.window, readyTimeout
+	c.duration, c.reportWindow, c.uploadTimeout = phase.duration, phase.window, phaseGapTimeout
 	c.managerAddresses = m.formatAddresses(managerPortOffset+1, m.managerHosts...)
 	fmt.Fprintf(m.output, "\n== %s, from %s\n", c.title, c.start.Format(time.RFC3339Nano))
 	err := c.collectRun(ctx, m.output)
