@@ -267,11 +267,11 @@ func (l *Leader) adjustLoads(p *partitionState, delta int) {
 
 func (p *partitionState) setCountedPrimary(n *node) {
 	if p.countedPrimary != nil {
-		p.countedPrimary.PrimaryCount--
+		p.countedPrimary.AddPrimaries(p.id.GetTable(), -1)
 	}
 	p.countedPrimary = n
 	if n != nil {
-		n.PrimaryCount++
+		n.AddPrimaries(p.id.GetTable(), 1)
 	}
 }
 

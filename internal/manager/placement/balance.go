@@ -170,19 +170,20 @@ func (b *balancer) choosePartition(source, target *Node) (best id.Partition, fou
 	return best, found
 }
 
+// movePrimaryTo prefers the table with the largest imbalance, because one table may take all of the load.
 func (b *balancer) movePrimaryTo(target *Node, limits bounds) bool {
 	var best id.Partition
 	candidateCount := 0
-	bestLoad := 0
+	bestLoad, bestSurplus := 0, 0
 	for partition, replicas := range b.mover.ListMovable(target) {
 		b.scanCount++
 		load := replicas[0].PrimaryCount
 		if !limits.permitsMove(load, target.PrimaryCount) {
 			continue
 		}
-		if load > bestLoad {
-			best = partition
-			bestLoad = load
+		surplus := replicas[0].tablePrimaryCounts[partition.GetTable()] - target.tablePrimaryCounts[partition.GetTable()]
+		if candidateCount == 0 || cmp.Or(surplus-bestSurplus, load-bestLoad) > 0 {
+			best, bestLoad, bestSurplus = partition, load, surplus
 		}
 		candidateCount++
 		if candidateCount == maxCandidateCount {

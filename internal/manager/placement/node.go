@@ -29,8 +29,26 @@ type Node struct {
 	PrimaryCount int
 
 	replicaCount int
-	tableCounts  map[id.Table]int
-	peers        []peer
+	// tableCounts divides replicaCount by table, and tablePrimaryCounts divides PrimaryCount.
+	tableCounts, tablePrimaryCounts countsByTable
+	peers                           []peer
+}
+
+type countsByTable map[id.Table]int
+
+func (c *countsByTable) addCount(table id.Table, delta int) {
+	if *c == nil {
+		*c = countsByTable{}
+	}
+	if (*c)[table] += delta; (*c)[table] == 0 {
+		delete(*c, table)
+	}
+}
+
+// AddPrimaries changes the number of n's primaries of table by delta.
+func (n *Node) AddPrimaries(table id.Table, delta int) {
+	n.PrimaryCount += delta
+	n.tablePrimaryCounts.addCount(table, delta)
 }
 
 type peer struct {
@@ -53,13 +71,7 @@ func RemovePartition(table id.Table, nodes []*Node) { adjustLoads(table, nodes, 
 func adjustLoads(table id.Table, nodes []*Node, delta int) {
 	for _, n := range nodes {
 		n.replicaCount += delta
-		if n.tableCounts == nil {
-			n.tableCounts = map[id.Table]int{}
-		}
-		n.tableCounts[table] += delta
-		if n.tableCounts[table] == 0 {
-			delete(n.tableCounts, table)
-		}
+		n.tableCounts.addCount(table, delta)
 		for _, other := range nodes {
 			if other != n {
 				n.adjustPeer(other, delta)
