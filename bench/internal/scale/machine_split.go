@@ -44,7 +44,10 @@ func (m *machine) planSplit() machinePhase {
 			if err == nil {
 				wait.SleepUntil(ctx, r.Start.Add(healTime))
 			}
-			return errors.Join(err, unblock())
+			if err = errors.Join(err, unblock()); m.node == nil {
+				return errors.Join(err, m.waitForCharges(ctx, r))
+			}
+			return err
 		},
 		evaluate: func(report *Report) error {
 			if report.Result.SummarizeRange(splitTime, healTime).ErrorCount == 0 {
@@ -77,9 +80,14 @@ func (m *machine) chargeWorkflows(ctx context.Context, r release, record *Record
 			})
 		})
 	}
-	err := group.Wait()
-	_, barrierErr := m.passBarrier(ctx, name, 2*splitEndTime, nil)
+	err := errors.Join(group.Wait(), m.waitForCharges(ctx, r))
 	wait.Sleep(ctx, deliveryTimeout)
 	record.Billing.Entries = m.ledger.takeEntries()
-	return errors.Join(err, barrierErr)
+	return err
+}
+
+// waitForCharges must be called once on every machine, because the collector may have no generator.
+func (m *machine) waitForCharges(ctx context.Context, r release) error {
+	_, err := m.passBarrier(ctx, fmt.Sprint("charged-", r.Start.Unix()), 2*splitEndTime, nil)
+	return err
 }
