@@ -1,0 +1,75 @@
+# The collector set the p99 of `tracking-large`
+
+## Problem
+
+One-core nodes held 8,000 ops/s at 80 µs an operation, and not 10,000. The profile was flat, and within 10% of the roofline of 74 µs. So the
+question was what makes the tail, not what makes the mean.
+
+## Method
+
+The rig was an 8-core VM: 5 one-core nodes, 3 generator cores, 600,000 to 1.1 million shipments. Five such VMs differed by a factor of 1.5, and
+one of them took 64 and then 88 µs for one binary in consecutive runs. The generators' CPU time moves with it, and shows a slow host. Two methods worked:
+
+- **A different variant on each node of one cluster,** swapped in the next run. It resolves about 3% of a node's CPU time.
+- **An event log.** A temporary build logged responses above 15 ms, long cycles, long syncs, checkpoints and the pacer's trials, beside `gctrace`.
+  A `perf` timeline of all cores showed the same, but its sampling overloaded the rig.
+
+## Cause
+
+A collection takes 20 ms of CPU time to mark and 5 to 10 ms to sweep. Marking follows the pointers of pooled requests, rows and messages; stacks are 5% of it. A
+node has three more processors than cores, so two mark workers share the core equally with the loop, which needs 60 to 70% of it. The
+backlog then takes 100 to 150 ms to drain, with latencies of 50 to 70 ms, also for the partitions whose follower is on that node. Each
+collection delayed about 800 responses beyond 15 ms, and one came every second at `--memory 180MiB`.
+
+A p99 allows 100 slow responses a second on such a node. So a collection must be gentler, or come at most every 15 s.
+
+## Each change
+
+| Change | Garbage of an operation | Collections of a node in 39 s at 10,000 ops/s and `--memory 216MiB` |
+|---|---|---|
+| Before | 2.7 to 2.9 KB | 28, scaled from 8,400 ops/s |
+| Memtable chunks of all sizes, sorts by address, pooled loads and read state | 2.1 to 2.3 KB | 21, scaled likewise |
+| Log entries are reused, and peers' messages are decoded in place | 1.0 KB | 12 |
+| Mutations, loaded rows, sort keys, hash tables, tree nodes and cache segments are reused; with the engine's smaller decoders | 0.38 to 0.44 KB | 5, while the cache still filled |
+| Decompression buffers are powers of two; `--memory 360MiB` | 0.23 KB | 1.4 |
+
+With the last, 0.1% of the responses took the server over 15 ms, and a quarter of those were near a collection. The generators' own queues and collections
+are now most of the p99.
+
+**Reusing entries had a bug.** A scrub read its entry's index after its load, when the entry could belong to another partition, so a comparison could be lost.
+The tests passed, because an entry was rarely reused that soon. Overwriting each released entry failed two tests at once, and the product now always does that. The
+same check of loaded rows, peers' buffers and memtable chunks found nothing.
+
+**The runtime's monitor took 2% of the core.** A goroutine that a timer wakes inherits its processor's time slice, which expired long ago. The monitor then takes the
+processor during the merge's next system call, and polls every 20 µs for 50 rounds; a trace had 40 such events a second. One `Gosched` after the wake-up gave 15 to 17% fewer context
+switches and 3% less CPU time, in both positions.
+
+## Two defects of checkpoints
+
+A preload filled the disk with 3.3 GB of WAL on each node, although `--log-retention` was 1 GiB.
+
+| Defect | Fix | Result |
+|---|---|---|
+| Each step of a write-back waits for the whole commit queue, and each shard listed its memtables only when its turn came. One checkpoint took 31 to 42 s | All shards list theirs first, so the usual flushes do most of the work | 7 to 12 s, and 0.9 to 1.4 GB of WAL |
+| A restarted replica does not know its stable index. With the WAL above its retention, the first checkpoint therefore rewrote every log, and nothing bounded the unsynced records: 3 GB resident on a full disk | The first checkpoint ignores the retention, and rewrites wait for the sync | A simulator schedule covers the first part |
+
+## No gain
+
+| Attempt | Result |
+|---|---|
+| Profile-guided optimization | 3 to 7% more CPU time than the other nodes, in four runs |
+| Huge pages for the whole heap (`MADV_COLLAPSE`) | Within 2%, for up to 40 MiB more. Without it, most nodes that had been idle had no huge pages at all |
+| One mark worker instead of two (two spare processors) | Half the slow responses at 60% utilization, and no difference at 80%. Liveness would share its processor with merges |
+| Cycles 1.5 times as long | 4 to 8% less CPU time near saturation, and no better tail |
+| A second loop thread whenever the first has not waited for 250 µs | `kv` with 128 callers on 8 shared cores: 80,000 and 90,000 ops/s against 106,000 and 119,000 |
+
+## Not built
+
+- **A lower kernel priority for all threads but the loop's.** It would make a collection harmless. But an unprivileged process cannot raise a priority again, so heartbeats
+  would run below every other process of the machine.
+- **Admission to the row cache by frequency.** A row at the edge of the cache is read about four times in 10 minutes, which is too little to rank it.
+
+## `kv` with 128 callers
+
+The pacer accepted a loss of up to 15% from one trial, and the rate of waiting callers is noisy. A model of callers that lose 12% was paced for 60% of the time. Pacing now needs several
+trials and an estimate below 5%.
