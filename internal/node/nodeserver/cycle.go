@@ -8,13 +8,9 @@ import (
 	"github.com/dilworth-freight/keelson/internal/rpc/transport"
 )
 
-const (
-	// maxPhaseDuration bounds the reading of clients in one cycle, and separately the execution, so that overload does
-	// not delay replication and liveness.
-	maxPhaseDuration = 2 * time.Millisecond
-	// A cycle that has work left after minHelpDelay, or after half the pacer's interval, wakes another thread.
-	minHelpDelay = 250 * time.Microsecond
-)
+// maxPhaseDuration bounds the reading of clients in one cycle, and separately the execution, so that overload does
+// not delay replication and liveness.
+const maxPhaseDuration = 2 * time.Millisecond
 
 // loopThread is one goroutine of the eventLoop. Except for runCycles, its methods are called with the loop's mutex, and
 // release it around all work.
@@ -104,7 +100,7 @@ func (t *loopThread) runShards() (hadWork bool) {
 func (t *loopThread) unlockForWork(now time.Duration) {
 	var helper *loopThread
 	hasQueue := t.urgentSources.Len()+t.clientSources.Len()+len(t.shards) > 0
-	if hasQueue && len(t.parked) > 1 && now-t.helpTime > max(minHelpDelay, t.interval/2) {
+	if hasQueue && len(t.parked) > 1 && now-t.helpTime > t.pacer.GetHelpDelay() {
 		t.helpTime = now
 		helper = t.takeParkedThread()
 	}

@@ -33,6 +33,11 @@ const (
 	// With maxRequestsPerRead, the clients batch by themselves.
 	maxRequestsPerRead = 8
 
+	// A cycle that has work left after usualHelpDelay, or after half the interval, wakes another thread. shortHelpDelay
+	// applies without pacing, while the process uses minBusyCores and leaves minIdleCores.
+	usualHelpDelay, shortHelpDelay = 250 * time.Microsecond, 40 * time.Microsecond
+	minBusyCores, minIdleCores     = 0.9, 1.2
+
 	// Background work is limited from busyUtilization on, until the utilization falls below half of that.
 	busyUtilization = 0.6
 	// The share of background work, in thousandths of a core, shrinks with each cycle that exceeds maxCycleTime.
@@ -117,6 +122,17 @@ func (p *Pacer) GetInterval(now time.Time) time.Duration {
 		p.startWindow(index, now)
 	}
 	return p.window.interval
+}
+
+// GetHelpDelay returns the time after which a cycle that has work left wakes another thread. The short delay doubles the
+// CPU time of a request, so it is only for callers that wait for one saturated thread beside idle cores.
+func (p *Pacer) GetHelpDelay() time.Duration {
+	coreCount := float64(p.coreCount)
+	if !p.isPaced && p.window.interval == 0 && p.processUtilization*coreCount >= minBusyCores &&
+		(1-max(p.processUtilization, p.coreUtilization))*coreCount >= minIdleCores {
+		return shortHelpDelay
+	}
+	return max(usualHelpDelay, p.window.interval/2)
 }
 
 func (p *Pacer) startWindow(index int64, now time.Time) {

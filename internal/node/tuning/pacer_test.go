@@ -78,3 +78,21 @@ func TestOnlyBusyNodeWithIndependentRequestsIsPaced(t *testing.T) {
 		}
 	}
 }
+
+func TestHelpDelayIsShortOnlyForSaturatedThreadBesideIdleCores(t *testing.T) {
+	for name, test := range map[string]struct {
+		pacer    *Pacer
+		expected time.Duration
+	}{
+		"saturated thread": {&Pacer{coreCount: 4, processUtilization: 0.3}, shortHelpDelay},
+		"light load":       {&Pacer{coreCount: 4, processUtilization: 0.1}, usualHelpDelay},
+		"busy process":     {&Pacer{coreCount: 4, processUtilization: 0.8}, usualHelpDelay},
+		"busy machine":     {&Pacer{coreCount: 4, processUtilization: 0.3, coreUtilization: 0.9}, usualHelpDelay},
+		"two cores":        {&Pacer{coreCount: 2, processUtilization: 0.5}, usualHelpDelay},
+		"paced":            {&Pacer{coreCount: 4, processUtilization: 0.5, isPaced: true, window: paceSample{interval: time.Millisecond}}, time.Millisecond / 2},
+	} {
+		if delay := test.pacer.GetHelpDelay(); delay != test.expected {
+			t.Errorf("%s: the delay is %v, expected %v", name, delay, test.expected)
+		}
+	}
+}
