@@ -40,8 +40,9 @@ const (
 
 	// Background work is limited from busyUtilization on, until the utilization falls below half of that.
 	busyUtilization = 0.6
-	// The share of background work, in thousandths of a core, shrinks with each cycle that exceeds maxCycleTime.
-	minBackgroundShare, maxBackgroundShare = 50, 400
+	// The share of background work, in thousandths of a core, shrinks with each cycle that exceeds maxCycleTime. Merges
+	// are charged elapsed time, which on a busy core is several times their CPU time, and fall behind with a smaller share.
+	minBackgroundShare, maxBackgroundShare = 200, 400
 	maxCycleTime                           = 2500 * time.Microsecond
 )
 

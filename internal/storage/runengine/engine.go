@@ -42,9 +42,9 @@ type Engine struct {
 	commitWriter *extentWriter
 	// lacksManifest, which does too, is true if the disk was full when the store was created.
 	lacksManifest bool
-	// behindCount and congestedCount are the numbers of partitions with at least behindRunCount and congestedRunCount runs.
-	behindCount, congestedCount atomic.Int32
-	statistics                  counters
+	// These are the numbers of partitions with at least behindRunCount, overdueRunCount and congestedRunCount runs.
+	behindCount, overdueCount, congestedCount atomic.Int32
+	statistics                                counters
 
 	// syncMutex serializes Sync, and guards manifest, unfinishedSync and syncFailure.
 	syncMutex      sync.Mutex

@@ -11,6 +11,8 @@ const (
 	minMergeRate          = 2 << 20
 	mergeRateFactor       = 2.2
 	rateSampleInterval    = time.Second
+	// Merges without any pacing would overload a busy node, so behindSpeedFactor comes first.
+	behindSpeedFactor = 2
 	// rateMemory is the time constant of the rate of commits, which a checkpoint makes uneven.
 	rateMemory = 10 * time.Second
 )
@@ -43,7 +45,7 @@ func (p *mergePacer) sampleRates(now time.Duration, statistics *counters) {
 // merge resumes.
 func (e *Engine) paceMerge(start time.Duration, byteCount int) time.Duration {
 	now := e.options.GetTime()
-	if e.behindCount.Load() > 0 {
+	if e.overdueCount.Load() > 0 {
 		return now
 	}
 	busyTime := min(now-start, maxChargedTime)
@@ -55,6 +57,9 @@ func (e *Engine) paceMerge(start time.Duration, byteCount int) time.Duration {
 	p := &e.merges.pacer
 	if p.sampleRates(now, &e.statistics); p.queryRate >= minContendedQueryRate {
 		reserved = max(reserved, time.Duration(float64(byteCount)/(minMergeRate+mergeRateFactor*p.commitRate)*float64(time.Second)))
+	}
+	if e.behindCount.Load() > 0 {
+		reserved /= behindSpeedFactor
 	}
 	p.resumeTime = max(p.resumeTime, now-busyTime) + reserved
 	delay := p.resumeTime - now

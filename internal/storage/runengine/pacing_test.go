@@ -8,16 +8,15 @@ import (
 )
 
 // measureMergeRate returns the bytes a second that an endless merge writes beside steady commits and queries.
-func measureMergeRate(commitRate, queryRate float64, isBehind bool) float64 {
+func measureMergeRate(commitRate, queryRate float64, runCount int) float64 {
 	const writeTime, duration = time.Millisecond, 5 * time.Minute
 	var now time.Duration
 	e := &Engine{
 		common:  engine.Options{GetBackgroundCores: func() float64 { return 0 }},
 		options: Options{GetTime: func() time.Duration { return now }, Sleep: func(delay time.Duration) { now += delay }},
 	}
-	if isBehind {
-		e.behindCount.Store(1)
-	}
+	e.behindCount.Store(countCrossing(0, runCount, behindRunCount))
+	e.overdueCount.Store(countCrossing(0, runCount, overdueRunCount))
 	writtenBytes := 0
 	for start := now; now < duration; writtenBytes += writeBufferBytes {
 		now += writeTime
@@ -33,14 +32,15 @@ func TestMergesFollowCommitsOnlyWhileQueriesUseTheDisk(t *testing.T) {
 	for _, test := range []struct {
 		name             string
 		queryRate        float64
-		isBehind         bool
+		runCount         int
 		minRate, maxRate float64
 	}{
-		{"contended", 5000, false, 2 * commitRate, 2.6 * commitRate},
-		{"few queries", 50, false, 0.99 * unpacedRate, unpacedRate},
-		{"behind", 5000, true, 0.99 * unpacedRate, unpacedRate},
+		{"contended", 5000, 1, 2 * commitRate, 2.6 * commitRate},
+		{"few queries", 50, 1, 0.99 * unpacedRate, unpacedRate},
+		{"behind", 5000, behindRunCount, 4 * commitRate, 5.2 * commitRate},
+		{"overdue", 5000, overdueRunCount, 0.99 * unpacedRate, unpacedRate},
 	} {
-		if rate := measureMergeRate(commitRate, test.queryRate, test.isBehind); rate < test.minRate || rate > test.maxRate {
+		if rate := measureMergeRate(commitRate, test.queryRate, test.runCount); rate < test.minRate || rate > test.maxRate {
 			t.Errorf("%s: merges wrote %.0f bytes a second, expected %.0f to %.0f", test.name, rate, test.minRate, test.maxRate)
 		}
 	}

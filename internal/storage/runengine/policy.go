@@ -27,8 +27,9 @@ const (
 	deletedRatio = 0.1
 	// maxMergeWidth bounds the read buffers of a merge.
 	maxMergeWidth = 32
-	// From behindRunCount runs in any partition on, merges are not paced. From congestedRunCount on, writes are refused.
-	behindRunCount, congestedRunCount = 40, 96
+	// From behindRunCount runs in any partition on, merges are faster, and from overdueRunCount on they are not paced. From
+	// congestedRunCount on, writes are refused.
+	behindRunCount, overdueRunCount, congestedRunCount = 40, 64, 96
 )
 
 // policyState is what the merge policy knows about a partition besides its version.

@@ -211,6 +211,7 @@ func (e *Engine) installLocked(p *partitionState, runs []sortedRun, progress []b
 	e.scheduleExpiryLocked(p)
 	e.statistics.runCount.Add(int64(len(runs) - len(previous.runs)))
 	e.behindCount.Add(countCrossing(len(previous.runs), len(runs), behindRunCount))
+	e.overdueCount.Add(countCrossing(len(previous.runs), len(runs), overdueRunCount))
 	e.congestedCount.Add(countCrossing(len(previous.runs), len(runs), congestedRunCount))
 	if previous.referenceCount.Add(-1) == 0 {
 		e.releaseFilesLocked(previous)
