@@ -18,6 +18,8 @@ const (
 	// Merging bytesPerRead takes about the time of one read, for the processor and for the disk. A merge of small runs gets
 	// twice that, because it includes the latest flush, which has had no time to cause any read.
 	bytesPerRead, smallBytesPerRead = 7 << 10, 2 * bytesPerRead
+	// maxUnreviewedCount is the longest queue of reviews with which merges keep up.
+	maxUnreviewedCount = 16
 	// A partition without commits is reviewed after every reviewQueryCount queries.
 	reviewQueryCount = 4096
 	// An item filter is worth its memory if it saves a disk read for each bytesPerAbsentItem of committed data. New extents
@@ -104,7 +106,7 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 			return plan, true
 		}
 	}
-	if !hasTier && e.behindCount.Load() == 0 {
+	if !hasTier && e.canMergeForReads() {
 		tier, hasTier = planReadMerge(runs[:count], maxInputBytes)
 	}
 	if len(p.merges) == 0 && p.policy.isCopying && !hasTier {
@@ -116,6 +118,11 @@ func (e *Engine) planMerge(p *partitionState, maxInputBytes int64) (plan mergePl
 		return tier, true
 	}
 	return plan, isNeeded
+}
+
+// canMergeForReads reports whether the paced merges keep up. Merges for reads would otherwise displace those for size.
+func (e *Engine) canMergeForReads() bool {
+	return e.behindCount.Load() == 0 && len(e.unreviewed) <= maxUnreviewedCount
 }
 
 // planRewrite finds the merges that involve the base run or free a sparse file.
@@ -133,7 +140,7 @@ func (e *Engine) planRewrite(p *partitionState) (plan mergePlan, isNeeded bool) 
 		candidate, debt := measureBaseMerge(p.current, keyRange)
 		score := max(float64(debt.smallBytes)/maxSmallRatio/jitter, float64(debt.deletedBytes)/deletedRatio) / float64(debt.baseBytes+1)
 		score = max(score, debt.expiry.computeScore(candidate.inputBytes))
-		if float64(debt.smallBytes) > minSmallRatio*float64(debt.baseBytes) && e.behindCount.Load() == 0 {
+		if float64(debt.smallBytes) > minSmallRatio*float64(debt.baseBytes) && e.canMergeForReads() {
 			score = max(score, debt.extraReadCount*bytesPerRead/jitter/float64(candidate.inputBytes))
 		}
 		if score >= bestScore {
