@@ -19,7 +19,9 @@ func TestAdminAPIWithTLSKeepsExpiryAndPurge(t *testing.T) {
 	c.client = c.newTableClient("default")
 	location := &keelsonv1.BackupLocation{Url: openDirectory(t).url}
 	createBackup := func() {
-		harness.CallAdmin(c.Cluster, keelsonv1connect.AdminServiceClient.CreateBackup, &keelsonv1.CreateBackupRequest{Location: location})
+		harness.CallAdmin(c.Cluster, keelsonv1connect.AdminServiceClient.CreateBackup, &keelsonv1.CreateBackupRequest{
+			Location: location,
+		})
 		c.waitForJob("default", "succeeds", hasSucceeded)
 	}
 	putItem := func(key string, expireTime time.Time) {

@@ -37,9 +37,7 @@ type disaster struct {
 
 var (
 	repeatedWrite = client.Write{
-		PartitionKey: "invoice",
-		RequestID:    "request-1",
-		Mutations:    []client.Mutation{client.Increment("total", 5)},
+		PartitionKey: "invoice", RequestID: "request-1", Mutations: []client.Mutation{client.Increment("total", 5)},
 	}
 	distantTimer = hop{Token: 1000, Delay: 100 * time.Hour}
 )
@@ -132,10 +130,8 @@ func (d *disaster) runRestoredCluster(t *testing.T) {
 	if number := callHop(c, hop{Token: 2000, Delay: time.Hour}); number <= highestActivationNumber {
 		t.Fatalf("the restored table has issued activation number %d, and the original %d", number, highestActivationNumber)
 	}
-	description, err := c.client.DescribeWorkflow(
-		t.Context(),
-		&keelsonv1.DescribeRequest{Type: relayType, Id: distantTimer.getAccount()},
-	)
+	description, err := c.client.DescribeWorkflow(t.Context(),
+		&keelsonv1.DescribeRequest{Type: relayType, Id: distantTimer.getAccount()})
 	testutil.RequireNoError(t, err)
 	if !strings.Contains(description.String(), distantTimer.getSortKey()) {
 		t.Fatalf("the workflow {%v} lacks the timer %q", description, distantTimer.getSortKey())

@@ -55,12 +55,7 @@ type cluster struct {
 
 func startCluster(t *testing.T, managerCount, nodeCount int, nodeFlags ...string) *cluster {
 	started := harness.Start(t, harness.Options{
-		Shape: devcluster.Shape{
-			ManagerCount:   managerCount,
-			NodeCount:      nodeCount,
-			PartitionCount: partitionCount,
-		},
-		NodeFlags: nodeFlags,
+		Shape: devcluster.Shape{ManagerCount: managerCount, NodeCount: nodeCount, PartitionCount: partitionCount}, NodeFlags: nodeFlags,
 	})
 	c := &cluster{Cluster: started, t: t}
 	c.client = c.newTableClient("default")
@@ -99,10 +94,8 @@ type jobOutput struct {
 func (c *cluster) createBackup(arguments ...string) jobOutput {
 	c.t.Helper()
 	var output struct{ Job jobOutput }
-	testutil.RequireNoError(
-		c.t,
-		json.Unmarshal([]byte(c.requireSuccess(append([]string{"backup", "create", "--json"}, arguments...)...)), &output),
-	)
+	text := c.requireSuccess(append([]string{"backup", "create", "--json"}, arguments...)...)
+	testutil.RequireNoError(c.t, json.Unmarshal([]byte(text), &output))
 	return output.Job
 }
 
@@ -159,14 +152,8 @@ func (s itemSet) requireItems(t *testing.T, c *client.Client) {
 	runConcurrently(t, len(s), func(index int) error {
 		item, err := c.Get(t.Context(), formatItemKey(index), "")
 		if expected := s[index]; err == nil && (item.Version != expected.Version || !bytes.Equal(item.Value, expected.Value)) {
-			return fmt.Errorf(
-				"item %d is %.8x at version %d, expected %.8x at version %d",
-				index,
-				item.Value,
-				item.Version,
-				expected.Value,
-				expected.Version,
-			)
+			return fmt.Errorf("item %d is %.8x at version %d, expected %.8x at version %d",
+				index, item.Value, item.Version, expected.Value, expected.Version)
 		}
 		return err
 	})

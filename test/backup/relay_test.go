@@ -61,8 +61,8 @@ func (r *relay) handleHop(step *workflow.Step[struct{}], input hop) (activationN
 	}
 	step.IncrementItem(input.getSortKey(), 1)
 	step.Emit("ledger", input)
-	if next := (hop{Token: input.Token, Number: input.Number + 1}); input.Token < tokenCount &&
-		int64(next.Number) <= cmp.Or(r.lastNumber.Load(), 1<<62) {
+	next := hop{Token: input.Token, Number: input.Number + 1}
+	if input.Token < tokenCount && int64(next.Number) <= cmp.Or(r.lastNumber.Load(), 1<<62) {
 		step.Send(next.getAccount(), executeHop.With(next))
 	}
 	return step.GetActivationNumber(), nil
@@ -85,9 +85,9 @@ func (r *relay) recordCharge(_ context.Context, effect workflow.Effect) error {
 func (r *relay) startWorker(c *cluster) {
 	definition := workflow.NewType[struct{}](relayType)
 	workflow.Handle(definition, executeHop, r.handleHop)
-	worker := workflow.NewWorker(
-		workflow.Config{Endpoints: c.ListEndpoints(), Logger: slog.New(slog.DiscardHandler), DrainTimeout: time.Second},
-	)
+	worker := workflow.NewWorker(workflow.Config{
+		Endpoints: c.ListEndpoints(), Logger: slog.New(slog.DiscardHandler), DrainTimeout: time.Second,
+	})
 	worker.Register(definition)
 	worker.RegisterSink("ledger", r.recordCharge)
 	var group sync.WaitGroup
@@ -99,10 +99,9 @@ func callHop(c *cluster, input hop) (activationNumber uint64) {
 	c.t.Helper()
 	encoded, err := json.Marshal(input)
 	testutil.RequireNoError(c.t, err)
-	response, err := c.client.Call(
-		c.t.Context(),
-		client.Message{Type: relayType, ID: input.getAccount(), Method: "hop", Input: encoded},
-	)
+	response, err := c.client.Call(c.t.Context(), client.Message{
+		Type: relayType, ID: input.getAccount(), Method: "hop", Input: encoded,
+	})
 	testutil.RequireNoError(c.t, err)
 	return response.ActivationNumber
 }

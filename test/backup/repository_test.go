@@ -107,13 +107,11 @@ func TestEncryptionAndSecrets(t *testing.T) {
 		published += string(content)
 	}
 	testutil.RequireValue(t, "the audit log has the call", strings.Contains(published, "SetBackupSchedule"), true)
-	for _, secret := range []string{plaintext, password, secretKey, string(key), hex.EncodeToString(key), base64.RawStdEncoding.EncodeToString(key)} {
-		testutil.RequireValue(
-			t,
-			fmt.Sprintf("a log, a status or an object has %q", secret),
-			strings.Contains(published, secret),
-			false,
-		)
+	for _, secret := range []string{
+		plaintext, password, secretKey, string(key), hex.EncodeToString(key), base64.RawStdEncoding.EncodeToString(key),
+	} {
+		testutil.RequireValue(t, fmt.Sprintf("a log, a status or an object has %q", secret),
+			strings.Contains(published, secret), false)
 	}
 }
 
@@ -136,12 +134,8 @@ func TestIncrementalBackupIsSmall(t *testing.T) {
 		items.changeItems(t, c.client, 490+index, 0)
 		disturb()
 		if incremental := c.createBackup(store.url); incremental.TransferredBytes*20 > full.TransferredBytes {
-			t.Fatalf(
-				"incremental backup %d has %d bytes, and the full one %d",
-				index,
-				incremental.TransferredBytes,
-				full.TransferredBytes,
-			)
+			t.Fatalf("incremental backup %d has %d bytes, and the full one %d",
+				index, incremental.TransferredBytes, full.TransferredBytes)
 		}
 		table := fmt.Sprint("restored-", index)
 		c.requireSuccess("backup", "restore", store.url, "--table", table)

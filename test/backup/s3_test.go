@@ -23,18 +23,17 @@ func startSeaweedFS(t *testing.T) objectStore {
 	}
 	directory := t.TempDir()
 	configPath := filepath.Join(directory, "s3.json")
-	testutil.RequireNoError(t, os.WriteFile(configPath, fmt.Appendf(
-		nil,
+	testutil.RequireNoError(t, os.WriteFile(configPath, fmt.Appendf(nil,
 		`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin", "Read", "Write", "List"]}]}`,
-		accessKeyID,
-		secretKey,
-	), 0o600))
+		accessKeyID, secretKey), 0o600))
 	arguments := []string{
 		"server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-s3", "-s3.config=" + configPath,
 		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-master.telemetry=false", "-s3.port.iceberg=0",
 	}
 	var listeners []net.Listener
-	for _, flagName := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
+	for _, flagName := range []string{
+		"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc",
+	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		testutil.RequireNoError(t, err)
 		listeners = append(listeners, listener)

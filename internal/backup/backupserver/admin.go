@@ -73,10 +73,8 @@ func (s *Service) dispatchAdminCall(ctx context.Context, invocation *wire.Invoca
 		return nil, markFinal(err)
 	}
 	result, err := s.sendTask(ctx, request.GetTable(), 0, &wire.BackupTask{
-		Type:         wire.BackupTask_TYPE_CONTROL,
-		RepositoryId: repositoryID,
-		AdminMethod:  invocation.Method,
-		AdminBody:    mustMarshal(request),
+		Type: wire.BackupTask_TYPE_CONTROL, RepositoryId: repositoryID, AdminMethod: invocation.Method,
+		AdminBody: mustMarshal(request),
 	})
 	return result.GetAdminBody(), err
 }
@@ -99,12 +97,8 @@ func (s *Service) prepareTableRequest(ctx context.Context, request tableRequest)
 		return 0, nil
 	}
 	if longestSeconds > maxSeconds {
-		return 0, repository.NewError(
-			client.ErrInvalidArgument,
-			"keep_seconds or interval_seconds is %d; the limit is %d",
-			longestSeconds,
-			uint64(maxSeconds),
-		)
+		return 0, repository.NewError(client.ErrInvalidArgument,
+			"keep_seconds or interval_seconds is %d; the limit is %d", longestSeconds, uint64(maxSeconds))
 	}
 	_, repositoryID, err = s.connectRepository(ctx, location, true)
 	return repositoryID, err
@@ -130,8 +124,7 @@ func decodeRequest(body []byte, request repository.Message) error {
 }
 
 func bindContext[Request, Response any](
-	ctx context.Context,
-	handle func(context.Context, Request) (Response, error),
+	ctx context.Context, handle func(context.Context, Request) (Response, error),
 ) func(Request) (Response, error) {
 	return func(request Request) (Response, error) { return handle(ctx, request) }
 }
@@ -152,7 +145,9 @@ func invokeHandler[Request any, Pointer interface {
 	return response.MarshalVT()
 }
 
-func (s *Service) listBackups(ctx context.Context, request *keelsonv1.ListBackupsRequest) (*keelsonv1.ListBackupsResponse, error) {
+func (s *Service) listBackups(
+	ctx context.Context, request *keelsonv1.ListBackupsRequest,
+) (*keelsonv1.ListBackupsResponse, error) {
 	source, err := s.openRepository(ctx, request.Location, false)
 	if err == nil {
 		_, err = source.ReadHeader(ctx)

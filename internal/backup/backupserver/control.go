@@ -34,10 +34,8 @@ func (t *term) updateControl(change func(control *wire.BackupControl) error) (*w
 
 // findRunningJob returns nil if there is none.
 func findRunningJob(control *wire.BackupControl) *wire.BackupJobRecord {
-	if count := len(
-		control.Jobs,
-	); count > 0 &&
-		control.Jobs[count-1].Job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING {
+	count := len(control.Jobs)
+	if count > 0 && control.Jobs[count-1].Job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING {
 		return control.Jobs[count-1]
 	}
 	return nil

@@ -108,11 +108,8 @@ func (c *coordinator) updateWarning(control *wire.BackupControl) {
 	}
 	limit := convertSeconds(control.Schedule.IntervalSeconds) + overdueDelay
 	c.warning.Store(&overdueWarning{
-		text: fmt.Sprintf(
-			"table %q has no backup from the last %v; see `keelson backup status --table %[1]s`",
-			c.table.Name,
-			limit,
-		),
+		text: fmt.Sprintf("table %q has no backup from the last %v; see `keelson backup status --table %[1]s`",
+			c.table.Name, limit),
 		startTime: time.Now().Add(limit - time.Duration(int64(c.primary.GetAge())-control.ProtectedAge)*time.Microsecond),
 	})
 }
@@ -152,25 +149,13 @@ func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	j := &job{
-		coordinator:       c,
-		number:            record.Job.Number,
-		cancel:            cancel,
-		record:            record,
-		partitionProgress: make([]int64, c.table.PartitionCount),
+		coordinator: c, number: record.Job.Number, cancel: cancel, record: record, partitionProgress: make([]int64, c.table.PartitionCount),
 	}
 	j.transferredBytes.Store(record.Job.TransferredBytes)
 	c.runningJob.Store(j)
 	defer c.runningJob.Store(nil)
-	logger := c.service.config.Logger.With(
-		"table",
-		c.table.Name,
-		"job",
-		j.number,
-		"restore",
-		record.Job.Restore,
-		"url",
-		record.Job.Url,
-	)
+	logger := c.service.config.Logger.With("table", c.table.Name, "job", j.number,
+		"restore", record.Job.Restore, "url", record.Job.Url)
 	logger.Info("backup job running")
 	jobErr := j.executeRecord(ctx)
 	err := j.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {

@@ -90,18 +90,14 @@ func (b *backupJob) loadManifest(ctx context.Context) (err error) {
 	case record.Checkpoint != nil:
 		err = b.manifests.ReadMessage(ctx, record.Checkpoint, b.manifest)
 	case record.ParentSequence != 0:
-		_, b.manifest, err = b.repository.ReadBackup(
-			ctx,
-			repository.BackupID{Table: b.backupID.Table, Sequence: record.ParentSequence},
-		)
+		parent := repository.BackupID{Table: b.backupID.Table, Sequence: record.ParentSequence}
+		_, b.manifest, err = b.repository.ReadBackup(ctx, parent)
 	}
 	if errors.Is(err, client.ErrDataLoss) {
 		b.manifest, err = nil, nil
 	}
 	b.manifest = &wire.BackupManifest{
-		BackupId:   record.Job.BackupId,
-		Settings:   b.table.Settings,
-		Partitions: b.manifest.GetPartitions(),
+		BackupId: record.Job.BackupId, Settings: b.table.Settings, Partitions: b.manifest.GetPartitions(),
 	}
 	for len(b.manifest.Partitions) < int(b.table.PartitionCount) {
 		b.manifest.Partitions = append(b.manifest.Partitions, &wire.PartitionBackup{})
@@ -134,11 +130,8 @@ func (b *backupJob) uploadBases(ctx context.Context) error {
 				return nil
 			}
 			previous := b.manifest.Partitions[index]
-			result, err := b.runTask(
-				ctx,
-				index,
-				&wire.BackupTask{Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0},
-			)
+			request := &wire.BackupTask{Type: wire.BackupTask_TYPE_PREPARE, Partition: previous, UploadsLog: round > 0}
+			result, err := b.runTask(ctx, index, request)
 			if err == nil {
 				b.manifest.Partitions[index], isComplete[index] = result.Partition, result.Progress == 1
 				b.setProgress(index, baseShare*result.Progress)
@@ -175,11 +168,8 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 		// After a rollback of this record, the random part keeps the mark of an earlier cut from passing for this one's.
 		control.CutEpoch += 1 + uint64(rand.Uint32())
 		epoch, record.NeedsCut = control.CutEpoch, false
-		summary.Age, summary.Backup.Time = int64(
-			b.primary.GetAge(),
-		), timestamppb.New(
-			time.UnixMicro(int64(b.primary.GetPresentTime())),
-		)
+		summary.Age = int64(b.primary.GetAge())
+		summary.Backup.Time = timestamppb.New(time.UnixMicro(int64(b.primary.GetPresentTime())))
 	})
 	if err != nil {
 		return err
@@ -187,11 +177,8 @@ func (b *backupJob) takeCut(ctx context.Context) error {
 	var needsCut atomic.Bool
 	epochs := make([]uint64, b.table.PartitionCount)
 	err = b.visitPartitions(ctx, func(ctx context.Context, index uint32) error {
-		result, err := b.runTask(
-			ctx,
-			index,
-			&wire.BackupTask{Type: wire.BackupTask_TYPE_CUT, Partition: b.manifest.Partitions[index], CutEpoch: epoch},
-		)
+		request := &wire.BackupTask{Type: wire.BackupTask_TYPE_CUT, Partition: b.manifest.Partitions[index], CutEpoch: epoch}
+		result, err := b.runTask(ctx, index, request)
 		if err == nil {
 			b.manifest.Partitions[index], epochs[index] = result.Partition, result.CutEpoch
 			b.setProgress(index, result.Progress)

@@ -21,8 +21,7 @@ import (
 
 // requestRestore creates the table unless an earlier request has, and starts or resumes its job.
 func (s *Service) requestRestore(
-	ctx context.Context,
-	request *keelsonv1.RestoreBackupRequest,
+	ctx context.Context, request *keelsonv1.RestoreBackupRequest,
 ) (*keelsonv1.RestoreBackupResponse, error) {
 	source, repositoryID, err := s.connectRepository(ctx, request.Location, false)
 	if err != nil {
@@ -37,13 +36,9 @@ func (s *Service) requestRestore(
 		return nil, err
 	}
 	creation := &keelsonv1.CreateTableRequest{
-		Name:           cmp.Or(request.Table, summary.Backup.Table),
-		PartitionCount: summary.Backup.PartitionCount,
-		ReplicaCount: cmp.Or(
-			request.ReplicaCount,
-			summary.Backup.ReplicaCount,
-		),
-		Settings: makeRestoredSettings(backupID, manifest.Settings),
+		Name: cmp.Or(request.Table, summary.Backup.Table), PartitionCount: summary.Backup.PartitionCount,
+		ReplicaCount: cmp.Or(request.ReplicaCount, summary.Backup.ReplicaCount),
+		Settings:     makeRestoredSettings(backupID, manifest.Settings),
 	}
 	table, err := s.ensureRestoredTable(ctx, creation, source, manifest)
 	if err != nil {
@@ -54,11 +49,8 @@ func (s *Service) requestRestore(
 		return nil, err
 	}
 	result, err := s.sendTask(ctx, table.Name, 0, &wire.BackupTask{
-		Type:         wire.BackupTask_TYPE_CONTROL,
-		TableId:      tableID,
-		RepositoryId: repositoryID,
-		AdminMethod:  "RestoreBackup",
-		AdminBody:    mustMarshal(request),
+		Type: wire.BackupTask_TYPE_CONTROL, TableId: tableID, RepositoryId: repositoryID,
+		AdminMethod: "RestoreBackup", AdminBody: mustMarshal(request),
 	})
 	if err != nil {
 		return nil, err
@@ -91,18 +83,12 @@ func (s *Service) ensureRestoredTable(ctx context.Context, creation *keelsonv1.C
 		return nil, err
 	case existing == nil:
 	case !existing.Settings.GetRestoring() || existing.Dropping:
-		return nil, repository.NewError(
-			client.ErrAlreadyExists,
-			"table %q already exists; restore under another name, or drop it",
-			existing.Name,
-		)
+		return nil, repository.NewError(client.ErrAlreadyExists,
+			"table %q already exists; restore under another name, or drop it", existing.Name)
 	case existing.Settings.Origin.GetBackupId() != origin.BackupId:
-		return nil, repository.NewError(
-			client.ErrAlreadyExists,
+		return nil, repository.NewError(client.ErrAlreadyExists,
 			"table %q is being restored from backup %s; name that backup to resume, or drop the table",
-			existing.Name,
-			existing.Settings.Origin.GetBackupId(),
-		)
+			existing.Name, existing.Settings.Origin.GetBackupId())
 	default:
 		return existing, nil
 	}
@@ -154,11 +140,8 @@ func (j *job) restoreTable(ctx context.Context) error {
 			if isComplete[index] {
 				return nil
 			}
-			result, err := j.runTask(
-				ctx,
-				index,
-				&wire.BackupTask{Type: wire.BackupTask_TYPE_RESTORE, Partition: manifest.Partitions[index]},
-			)
+			request := &wire.BackupTask{Type: wire.BackupTask_TYPE_RESTORE, Partition: manifest.Partitions[index]}
+			result, err := j.runTask(ctx, index, request)
 			if err == nil {
 				isComplete[index] = result.Progress == 1
 				j.setProgress(index, result.Progress)

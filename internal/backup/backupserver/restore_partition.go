@@ -67,12 +67,8 @@ func (t *task) restorePartition(ctx context.Context) error {
 	if err == nil {
 		err = t.service.runTransfers(ctx, func(buffers *transferBuffers, deadline time.Time) (err error) {
 			for isDue := true; err == nil && r.position.objectIndex < len(objects) && isDue; isDue = time.Now().Before(deadline) {
-				err = r.proposeObject(
-					ctx,
-					objects[r.position.objectIndex],
-					r.position.objectIndex < len(list.Base.GetChunks()),
-					buffers,
-				)
+				isChunk := r.position.objectIndex < len(list.Base.GetChunks())
+				err = r.proposeObject(ctx, objects[r.position.objectIndex], isChunk, buffers)
 			}
 			return err
 		})
@@ -81,35 +77,26 @@ func (t *task) restorePartition(ctx context.Context) error {
 		err = r.proposeBatch(ctx, nil)
 	}
 	if r.position.objectIndex < len(objects) {
-		t.result.Progress = min(
-			float64(sumObjectBytes(objects[:r.position.objectIndex]))/float64(sumObjectBytes(objects)),
-			maxIncompleteProgress,
-		)
+		appliedBytes := sumObjectBytes(objects[:r.position.objectIndex])
+		t.result.Progress = min(float64(appliedBytes)/float64(sumObjectBytes(objects)), maxIncompleteProgress)
 	}
 	return cmp.Or(err, r.waitForCommits(0))
 }
 
 // proposeObject continues at the position. The rows of a chunk are puts in key order.
 func (r *partitionRestore) proposeObject(
-	ctx context.Context,
-	object *wire.ObjectReference,
-	isChunk bool,
-	buffers *transferBuffers,
+	ctx context.Context, object *wire.ObjectReference, isChunk bool, buffers *transferBuffers,
 ) error {
-	if err := r.directory.ReadObject(
-		ctx,
-		object,
-		&buffers.Buffers,
-		func(content []byte) error { return r.convertRows(content, isChunk) },
-	); err != nil {
+	convert := func(content []byte) error { return r.convertRows(content, isChunk) }
+	if err := r.directory.ReadObject(ctx, object, &buffers.Buffers, convert); err != nil {
 		return err
 	}
 	r.result.TransferredBytes += object.SizeBytes
 	ownRecords := keys.MakeOwnRecordRange(r.keyRange)
 	for index, rest := r.position.objectIndex, partition.Batch(buffers.Content[r.position.offset:]); len(rest) > 0; {
 		first, _ := rest.SplitFirst()
-		rows, maxBytes, isExtent := rest, maxBatchBytes, isChunk && len(buffers.Content) > maxBatchBytes &&
-			!ownRecords.Contains(first.Key)
+		rows, maxBytes := rest, maxBatchBytes
+		isExtent := isChunk && len(buffers.Content) > maxBatchBytes && !ownRecords.Contains(first.Key)
 		if isExtent {
 			maxBytes = min(maxExtentBytes, r.service.chunkBytes/2)
 		}

@@ -81,11 +81,8 @@ func countExpired(backups []repository.BackupID, summaries []*wire.BackupSummary
 }
 
 func (t *task) releasePartition(ctx context.Context) error {
-	if _, err := t.holdLog(
-		t.request.RepositoryId,
-		t.request.Partition.GetLastEntry().GetIndex(),
-	); err != nil ||
-		t.request.Oldest == nil {
+	_, err := t.holdLog(t.request.RepositoryId, t.request.Partition.GetLastEntry().GetIndex())
+	if err != nil || t.request.Oldest == nil {
 		return err
 	}
 	list, err := readObjectList(ctx, t.directory, t.request.Oldest.Objects)

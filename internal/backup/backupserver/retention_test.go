@@ -43,12 +43,8 @@ func TestTaskRefusesDirectoryThatIsNotShared(t *testing.T) {
 	service := New(Config{MemoryBytes: 1 << 30, CoreCount: 1})
 	location := &keelsonv1.BackupLocation{Url: "file://" + t.TempDir()}
 	requireRefusal := func(expectedID uint64) {
-		if _, err := service.reconnectRepository(
-			t.Context(),
-			location,
-			expectedID,
-		); err == nil ||
-			!strings.Contains(err.Error(), "same directory") {
+		_, err := service.reconnectRepository(t.Context(), location, expectedID)
+		if err == nil || !strings.Contains(err.Error(), "same directory") {
 			t.Fatalf("the result is %v, expected an error about the directory", err)
 		}
 	}

@@ -106,8 +106,7 @@ func TestMoveReplacesEveryTableID(t *testing.T) {
 func TestRangeDeletionBeyondSessionsIsBackedUp(t *testing.T) {
 	keyRange := keys.MakePartitionRange(id.MakePartition(1, 0), 1)
 	deletion := partition.Mutation{
-		Operation: partition.OperationDeleteRange,
-		Key:       keys.AppendPartitionPrefix(nil, keyRange, keys.KindSession),
+		Operation: partition.OperationDeleteRange, Key: keys.AppendPartitionPrefix(nil, keyRange, keys.KindSession),
 	}
 	deletion.Value = keys.MakeSuccessor(deletion.Key)
 	testutil.RequireEqual(t, isMutationBackedUp(deletion), false)

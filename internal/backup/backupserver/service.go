@@ -103,10 +103,8 @@ func (s *Service) HandleRequest(request *wire.Request, respond func(*wire.Respon
 	}
 	go func() {
 		defer s.requestSlots.Release(1)
-		ctx, cancel := context.WithTimeout(
-			context.Background(),
-			cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, taskTimeout),
-		)
+		timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, taskTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		if request.Admin != nil {
 			respond(s.serveAdminCall(ctx, request.Admin))
@@ -118,9 +116,7 @@ func (s *Service) HandleRequest(request *wire.Request, respond func(*wire.Respon
 
 // openRepository returns a cached repository if there is one.
 func (s *Service) openRepository(
-	ctx context.Context,
-	location *keelsonv1.BackupLocation,
-	mayCreate bool,
+	ctx context.Context, location *keelsonv1.BackupLocation, mayCreate bool,
 ) (*repository.Repository, error) {
 	key := locationKey{location.GetUrl(), string(location.GetEncryptionKey())}
 	s.repositoryMutex.Lock()
@@ -144,9 +140,7 @@ func (s *Service) openRepository(
 
 // connectRepository is openRepository that also checks the key, and returns the repository's ID.
 func (s *Service) connectRepository(
-	ctx context.Context,
-	location *keelsonv1.BackupLocation,
-	mayCreate bool,
+	ctx context.Context, location *keelsonv1.BackupLocation, mayCreate bool,
 ) (*repository.Repository, uint64, error) {
 	opened, err := s.openRepository(ctx, location, mayCreate)
 	if err != nil {
@@ -158,19 +152,13 @@ func (s *Service) connectRepository(
 
 // reconnectRepository refuses a directory that only has the path of the one in which a job began.
 func (s *Service) reconnectRepository(
-	ctx context.Context,
-	location *keelsonv1.BackupLocation,
-	expectedID uint64,
+	ctx context.Context, location *keelsonv1.BackupLocation, expectedID uint64,
 ) (*repository.Repository, error) {
 	opened, repositoryID, err := s.connectRepository(ctx, location, false)
 	if err == nil && repositoryID != expectedID {
-		err = repository.NewError(
-			client.ErrConditionFailed,
+		err = repository.NewError(client.ErrConditionFailed,
 			"%s holds repository %016x, expected %016x; every node must have the same directory mounted",
-			location.Url,
-			repositoryID,
-			expectedID,
-		)
+			location.Url, repositoryID, expectedID)
 	}
 	return opened, err
 }

@@ -25,10 +25,7 @@ type task struct {
 
 // sendTask runs request on the primary of a partition.
 func (s *Service) sendTask(
-	ctx context.Context,
-	tableName string,
-	index uint32,
-	request *wire.BackupTask,
+	ctx context.Context, tableName string, index uint32, request *wire.BackupTask,
 ) (*wire.BackupTaskResult, error) {
 	sender, err := s.config.GetClient()
 	if err != nil {
@@ -105,9 +102,7 @@ func (t *task) executeRequest(ctx context.Context) (err error) {
 
 // readObjectList returns an empty list for a nil reference.
 func readObjectList(
-	ctx context.Context,
-	directory repository.Directory,
-	reference *wire.ObjectReference,
+	ctx context.Context, directory repository.Directory, reference *wire.ObjectReference,
 ) (*wire.ObjectList, error) {
 	list := &wire.ObjectList{}
 	if reference == nil {

@@ -145,22 +145,18 @@ func (t *term) containsEntry(ctx context.Context, identity *wire.EntryIdentity) 
 
 // readSnapshot visits about maxBytes of the rows of keyRange. It returns the first key that it has not covered.
 func (t *term) readSnapshot(
-	keyRange keys.Range,
-	maxBytes int,
-	visit func(key, value []byte),
+	keyRange keys.Range, maxBytes int, visit func(key, value []byte),
 ) (end []byte, appliedIndex uint64, _ error) {
 	err := t.runInShard(func(_ *shard.Shard, finish func(error)) {
 		appliedIndex = uint64(t.primary.GetAppliedIndex())
-		t.primary.ReadSnapshot(
-			&partition.Query{Range: keyRange, ByteLimit: maxBytes, VisitRow: visit},
-			func(rows *partition.Rows, isIntact bool) {
-				if end = rows.Covered.End; isIntact {
-					finish(nil)
-				} else {
-					finish(errors.New("the primary has a damaged key range"))
-				}
-			},
-		)
+		query := &partition.Query{Range: keyRange, ByteLimit: maxBytes, VisitRow: visit}
+		t.primary.ReadSnapshot(query, func(rows *partition.Rows, isIntact bool) {
+			if end = rows.Covered.End; isIntact {
+				finish(nil)
+			} else {
+				finish(errors.New("the primary has a damaged key range"))
+			}
+		})
 	})
 	return end, appliedIndex, err
 }

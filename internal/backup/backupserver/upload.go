@@ -89,10 +89,8 @@ func (u *upload) prepareBase(ctx context.Context, isContinuous bool) (err error)
 	}
 	u.result.Progress = 1
 	if err == nil && u.list.Base == nil {
-		u.result.Progress = min(
-			keys.MeasurePartitionFraction(u.list.NextBase.Cursor, u.table.PartitionCount),
-			maxIncompleteProgress,
-		)
+		fraction := keys.MeasurePartitionFraction(u.list.NextBase.Cursor, u.table.PartitionCount)
+		u.result.Progress = min(fraction, maxIncompleteProgress)
 	}
 	return err
 }
@@ -134,11 +132,8 @@ func (u *upload) continueReplacement(ctx context.Context) error {
 	}
 	next := u.list.NextBase
 	elapsedFraction := float64(u.lastEntry.Age-next.StartAge) / float64(replacementDuration.Microseconds())
-	dueBytes := 2*sumObjectBytes(
-		u.listLogAfter(next.StartIndex),
-	) + uint64(
-		elapsedFraction*float64(sumObjectBytes(u.list.Base.Chunks)),
-	)
+	dueBytes := 2 * sumObjectBytes(u.listLogAfter(next.StartIndex))
+	dueBytes += uint64(elapsedFraction * float64(sumObjectBytes(u.list.Base.Chunks)))
 	for {
 		if err := u.uploadChunk(ctx); err != nil || u.list.NextBase == nil || sumObjectBytes(next.Chunks) >= dueBytes {
 			return err
@@ -196,10 +191,7 @@ func (u *upload) uploadChunk(ctx context.Context) error {
 
 // appendObject uploads batch unless it is empty, and keeps its memory for the next one.
 func (u *upload) appendObject(
-	ctx context.Context,
-	objects *[]*wire.ObjectReference,
-	batch partition.Batch,
-	lastIndex uint64,
+	ctx context.Context, objects *[]*wire.ObjectReference, batch partition.Batch, lastIndex uint64,
 ) error {
 	if u.buffers.output = batch; len(batch) == 0 {
 		return nil

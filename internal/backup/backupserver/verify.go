@@ -25,7 +25,9 @@ type verification struct {
 	response *keelsonv1.VerifyBackupResponse
 }
 
-func (s *Service) verifyPage(ctx context.Context, request *keelsonv1.VerifyBackupRequest) (*keelsonv1.VerifyBackupResponse, error) {
+func (s *Service) verifyPage(
+	ctx context.Context, request *keelsonv1.VerifyBackupRequest,
+) (*keelsonv1.VerifyBackupResponse, error) {
 	source, _, err := s.connectRepository(ctx, request.Location, false)
 	if err != nil {
 		return nil, markFinal(err)
@@ -42,9 +44,8 @@ func (s *Service) verifyPage(ctx context.Context, request *keelsonv1.VerifyBacku
 	case v.page.Manifest != nil:
 		return v.response, v.recordProblem(v.listPartitions(ctx, backupID.Table))
 	default:
-		return v.response, v.recordProblem(
-			v.verifyObjects(ctx, source.GetPartitionDirectory(backupID.Table, v.page.PartitionIndex)),
-		)
+		directory := source.GetPartitionDirectory(backupID.Table, v.page.PartitionIndex)
+		return v.response, v.recordProblem(v.verifyObjects(ctx, directory))
 	}
 }
 
@@ -81,13 +82,9 @@ func (v *verification) listPartitions(ctx context.Context, table id.Table) error
 	}
 	first := int(v.page.PartitionIndex)
 	for index := first; index < min(first+partitionsPerGroup, len(manifest.Partitions)); index++ {
-		v.addPage(
-			&wire.VerificationPage{
-				BackupId:       v.page.BackupId,
-				PartitionIndex: uint32(index),
-				Objects:        manifest.Partitions[index].Objects,
-			},
-		)
+		v.addPage(&wire.VerificationPage{
+			BackupId: v.page.BackupId, PartitionIndex: uint32(index), Objects: manifest.Partitions[index].Objects,
+		})
 	}
 	return nil
 }

@@ -42,11 +42,8 @@ func ParseBackupID(text string) (BackupID, error) {
 	table, tableErr := strconv.ParseUint(tableText, 16, id.TableBits)
 	sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 32)
 	if tableErr != nil || sequenceErr != nil {
-		return BackupID{}, NewError(
-			client.ErrInvalidArgument,
-			"backup ID %.64q is malformed; expected one that `keelson backup list` shows",
-			text,
-		)
+		return BackupID{}, NewError(client.ErrInvalidArgument,
+			"backup ID %.64q is malformed; expected one that `keelson backup list` shows", text)
 	}
 	return BackupID{id.Table(table), sequence}, nil
 }
@@ -78,8 +75,7 @@ func (r *Repository) ReadSummary(ctx context.Context, backupID BackupID) (*wire.
 
 // ReadSummaries returns the intact summaries, in the order of backups, and a problem for each other one.
 func (r *Repository) ReadSummaries(
-	ctx context.Context,
-	backups []BackupID,
+	ctx context.Context, backups []BackupID,
 ) (summaries []*wire.BackupSummary, problems []string, _ error) {
 	results, errs := make([]*wire.BackupSummary, len(backups)), make([]error, len(backups))
 	group, ctx := errgroup.WithContext(ctx)
@@ -116,12 +112,8 @@ func (r *Repository) WriteSummary(ctx context.Context, summary *wire.BackupSumma
 	if err := r.readPlainMessage(ctx, name, existing); err != nil || proto.Equal(existing, summary) {
 		return err
 	}
-	return NewError(
-		client.ErrAlreadyExists,
-		"%s has another backup %s; a copy of this cluster writes to it",
-		r.url,
-		summary.Backup.Id,
-	)
+	return NewError(client.ErrAlreadyExists,
+		"%s has another backup %s; a copy of this cluster writes to it", r.url, summary.Backup.Id)
 }
 
 // DeleteSummary makes a backup cease to exist. It must precede the deletion of the backup's objects.
@@ -155,14 +147,8 @@ func (r *Repository) SelectBackup(ctx context.Context, backupID, tableName strin
 	if backupID != "" {
 		selected, err := ParseBackupID(backupID)
 		if err == nil && !slices.Contains(backups, selected) {
-			err = NewError(
-				client.ErrNotFound,
-				"%s has no backup %s: object %s%s is missing",
-				r.url,
-				selected,
-				summaryDirectory,
-				selected,
-			)
+			err = NewError(client.ErrNotFound,
+				"%s has no backup %s: object %s%s is missing", r.url, selected, summaryDirectory, selected)
 		}
 		return selected, err
 	}
@@ -186,12 +172,8 @@ func (r *Repository) SelectBackup(ctx context.Context, backupID, tableName strin
 	case len(names) == 1:
 		tableName = names[0]
 	case newestByName[tableName] == nil:
-		return BackupID{}, NewError(
-			client.ErrInvalidArgument,
-			"%s has backups of the tables %q; name one of them, or a backup ID",
-			r.url,
-			names,
-		)
+		return BackupID{}, NewError(client.ErrInvalidArgument,
+			"%s has backups of the tables %q; name one of them, or a backup ID", r.url, names)
 	}
 	return ParseBackupID(newestByName[tableName].Id)
 }

@@ -31,9 +31,7 @@ func countReachableBlocks(generation id.Generation) uint64 {
 // ClaimVersionEpoch returns the version epoch for a restore of manifest into a cluster whose manager has generation. No
 // other restore from the repository gets it.
 func (r *Repository) ClaimVersionEpoch(
-	ctx context.Context,
-	manifest *wire.BackupManifest,
-	generation id.Generation,
+	ctx context.Context, manifest *wire.BackupManifest, generation id.Generation,
 ) (uint32, error) {
 	var first uint64
 	for _, backedUp := range manifest.Partitions {

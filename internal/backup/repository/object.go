@@ -94,10 +94,7 @@ func (d Directory) makeCipher(salt []byte) cipher.AEAD {
 
 // WriteObject stores content as a part of the backup with sequence.
 func (d Directory) WriteObject(
-	ctx context.Context,
-	sequence uint64,
-	content []byte,
-	buffers *Buffers,
+	ctx context.Context, sequence uint64, content []byte, buffers *Buffers,
 ) (*wire.ObjectReference, error) {
 	maxSize := saltBytes + s2.MaxEncodedLen(len(content)) + tagBytes
 	buffers.stored = slices.Grow(buffers.stored[:0], maxSize)[:maxSize]
@@ -113,10 +110,7 @@ func (d Directory) WriteObject(
 
 // ReadObject verifies an object, and puts its content into buffers.Content. An error of validate counts as damage.
 func (d Directory) ReadObject(
-	ctx context.Context,
-	reference *wire.ObjectReference,
-	buffers *Buffers,
-	validate func([]byte) error,
+	ctx context.Context, reference *wire.ObjectReference, buffers *Buffers, validate func([]byte) error,
 ) error {
 	name := d.prefix + formatName(reference)
 	stored, err := d.repository.readBytes(ctx, name, buffers.stored, int64(min(reference.GetSizeBytes(), maxObjectBytes)))

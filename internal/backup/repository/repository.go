@@ -40,13 +40,7 @@ const (
 
 // s3Parameters are the query parameters of an s3:// URL. None holds a secret, so a valid URL may be logged.
 var s3Parameters = []string{
-	"region",
-	"endpoint",
-	"use_path_style",
-	"profile",
-	"ssetype",
-	"kmskeyid",
-	"request_checksum_calculation",
+	"region", "endpoint", "use_path_style", "profile", "ssetype", "kmskeyid", "request_checksum_calculation",
 }
 
 // Repository is safe for concurrent use.
@@ -125,12 +119,8 @@ func Open(ctx context.Context, location *keelsonv1.BackupLocation, mayCreate boo
 
 func (r *Repository) makeAbsenceError() error {
 	if r.directory != "" {
-		return NewError(
-			client.ErrNotFound,
-			"%s lacks the object %s; every node must have the same directory mounted",
-			r.url,
-			headerName,
-		)
+		return NewError(client.ErrNotFound,
+			"%s lacks the object %s; every node must have the same directory mounted", r.url, headerName)
 	}
 	return NewError(client.ErrNotFound, "%s lacks the object %s, so it holds no backups", r.url, headerName)
 }
@@ -144,13 +134,8 @@ func (r *Repository) ReadHeader(ctx context.Context) (*wire.RepositoryHeader, er
 	case err != nil:
 		return nil, err
 	case header.FormatVersion != formatVersion:
-		return nil, NewError(
-			client.ErrConditionFailed,
-			"%s has format %d; this release reads format %d",
-			r.url,
-			header.FormatVersion,
-			formatVersion,
-		)
+		return nil, NewError(client.ErrConditionFailed,
+			"%s has format %d; this release reads format %d", r.url, header.FormatVersion, formatVersion)
 	}
 	return header, nil
 }

@@ -34,14 +34,10 @@ func newBackupCommand(connection *connectionFlags) *cobra.Command {
 
 // withLocation adds --key-file to a command whose argument is a URL, and sets its RunE.
 func (c *connectionFlags) withLocation(
-	command *cobra.Command,
-	run func(*commandSession, *keelsonv1.BackupLocation) error,
+	command *cobra.Command, run func(*commandSession, *keelsonv1.BackupLocation) error,
 ) *cobra.Command {
-	keyFile := command.Flags().String(
-		"key-file",
-		"",
-		"encryption key: a `file` of 64 hexadecimal digits, as from \"openssl rand -hex 32\"",
-	)
+	keyFile := command.Flags().String("key-file", "",
+		"encryption key: a `file` of 64 hexadecimal digits, as from \"openssl rand -hex 32\"")
 	command.Args = requireArguments
 	command.RunE = c.withSession(func(s *commandSession, arguments []string) error {
 		location := &keelsonv1.BackupLocation{Url: arguments[0]}
@@ -78,12 +74,8 @@ func newBackupCreateCommand(connection *connectionFlags) *cobra.Command {
 		Example: "  keelson backup create file:///mnt/backups --table shipments",
 	}
 	request := &keelsonv1.CreateBackupRequest{}
-	addSecondsFlag(
-		command,
-		&request.KeepSeconds,
-		"keep",
-		"afterwards, delete the table's backups at URL that are older than this `duration`",
-	)
+	addSecondsFlag(command, &request.KeepSeconds, "keep",
+		"afterwards, delete the table's backups at URL that are older than this `duration`")
 	command.Flags().BoolVar(&request.Full, "full", false, "upload everything again, as after damage to earlier backups")
 	mustWait := addWaitFlag(command)
 	return connection.withLocation(command, func(s *commandSession, location *keelsonv1.BackupLocation) error {
@@ -126,11 +118,8 @@ func (s *commandSession) waitForBackupJob(table string, job *keelsonv1.BackupJob
 		case job.State == keelsonv1.BackupJobState_BACKUP_JOB_STATE_RUNNING:
 			state.blockers = append(state.blockers, job.Error)
 		case job.Restore:
-			return state, fmt.Errorf(
-				"the restore has failed: %s\nTable %q serves nothing. Repeat the command to resume, or drop the table",
-				job.Error,
-				table,
-			)
+			return state, fmt.Errorf("the restore has failed: %s\nTable %q serves nothing. Repeat the command to resume, or drop the table",
+				job.Error, table)
 		case state.done:
 			return state, errors.New(job.Error)
 		default:
@@ -153,8 +142,7 @@ const backupIDUsage = "the backup's `ID`; by default the newest one, of --table 
 
 func newBackupRestoreCommand(connection *connectionFlags) *cobra.Command {
 	command := &cobra.Command{
-		Use:     "restore URL",
-		Short:   "Create a table from a backup, with its workflows paused; --table gives it another name",
+		Use: "restore URL", Short: "Create a table from a backup, with its workflows paused; --table gives it another name",
 		Example: "  keelson backup restore file:///mnt/backups\n  keelson backup restore file:///mnt/backups --table shipments-copy",
 	}
 	request := &keelsonv1.RestoreBackupRequest{}
@@ -168,28 +156,19 @@ func newBackupRestoreCommand(connection *connectionFlags) *cobra.Command {
 			return err
 		}
 		if !*mustWait {
-			return s.printResult(
-				response,
-				"Started the restore; `keelson backup status --table %s` shows its progress",
-				response.Table,
-			)
+			return s.printResult(response, "Started the restore; `keelson backup status --table %s` shows its progress",
+				response.Table)
 		}
 		if response.Job, err = s.waitForBackupJob(response.Table, response.Job); err != nil {
 			return err
 		}
-		if _, err := s.waitForTable(
-			response.Table,
-			"Partitions that serve",
-			(*keelsonv1.TableInfo).GetPartitionsUpdating,
-		); err != nil {
+		_, err = s.waitForTable(response.Table, "Partitions that serve", (*keelsonv1.TableInfo).GetPartitionsUpdating)
+		if err != nil {
 			return err
 		}
-		return s.printResult(
-			response,
+		return s.printResult(response,
 			"Restored table %q as of %s. Its workflows are paused until `keelson table resume-workflows %[1]s`",
-			response.Table,
-			formatBackupTime(response.Backup),
-		)
+			response.Table, formatBackupTime(response.Backup))
 	})
 }
 
@@ -199,10 +178,8 @@ func formatBackupTime(backup *keelsonv1.Backup) string {
 
 func newBackupListCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:     "list URL",
-		Short:   "List the backups at URL, oldest first",
-		Example: "  keelson backup list file:///mnt/backups",
-		Args:    requireArguments,
+		Use: "list URL", Short: "List the backups at URL, oldest first",
+		Example: "  keelson backup list file:///mnt/backups", Args: requireArguments,
 		RunE: connection.withSession(func(s *commandSession, arguments []string) error {
 			request := &keelsonv1.ListBackupsRequest{Location: &keelsonv1.BackupLocation{Url: arguments[0]}}
 			listed := &keelsonv1.ListBackupsResponse{}
@@ -217,10 +194,9 @@ func newBackupListCommand(connection *connectionFlags) *cobra.Command {
 			listed.Backups = slices.DeleteFunc(listed.Backups, func(backup *keelsonv1.Backup) bool {
 				return backup.Table != cmp.Or(s.getExplicitTable(), backup.Table)
 			})
-			slices.SortStableFunc(
-				listed.Backups,
-				func(a, b *keelsonv1.Backup) int { return a.Time.AsTime().Compare(b.Time.AsTime()) },
-			)
+			slices.SortStableFunc(listed.Backups, func(a, b *keelsonv1.Backup) int {
+				return a.Time.AsTime().Compare(b.Time.AsTime())
+			})
 			rows := [][]any{{"ID", "TABLE", "TIME", "PARTITIONS", "SIZE", "UPLOADED", "ENCRYPTED"}}
 			for _, backup := range listed.Backups {
 				rows = append(rows, []any{backup.Id, backup.Table, formatBackupTime(backup), backup.PartitionCount,

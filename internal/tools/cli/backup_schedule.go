@@ -25,8 +25,7 @@ func newBackupScheduleCommand(connection *connectionFlags) *cobra.Command {
 
 func newBackupUnscheduleCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:     "unschedule",
-		Short:   "Remove a table's schedule; its backups stay",
+		Use: "unschedule", Short: "Remove a table's schedule; its backups stay",
 		Example: "  keelson backup unschedule --table shipments",
 		Args:    requireArguments,
 		RunE: connection.withSession(func(s *commandSession, _ []string) error {
@@ -53,8 +52,7 @@ func formatBackupSchedule(table string, schedule *keelsonv1.BackupSchedule) stri
 
 func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:     "status",
-		Short:   "Show a table's schedule, and its latest backups and restores",
+		Use: "status", Short: "Show a table's schedule, and its latest backups and restores",
 		Example: "  keelson backup status --table shipments",
 		Args:    requireArguments,
 		RunE: connection.withSession(func(s *commandSession, _ []string) error {
@@ -62,12 +60,8 @@ func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := s.printResult(
-				response,
-				"%s",
-				formatBackupSchedule(s.table, response.Schedule),
-			); err != nil || s.json ||
-				len(response.Jobs) == 0 {
+			err = s.printResult(response, "%s", formatBackupSchedule(s.table, response.Schedule))
+			if err != nil || s.json || len(response.Jobs) == 0 {
 				return err
 			}
 			rows := [][]any{{"JOB", "TYPE", "STATE", "PROGRESS", "TRANSFERRED", "BACKUP", "URL", "ERROR"}}
@@ -76,19 +70,9 @@ func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
 				if job.Restore {
 					jobType = "restore"
 				}
-				rows = append(
-					rows,
-					[]any{
-						job.Number,
-						jobType,
-						formatEnum(job.State, "BACKUP_JOB_STATE_"),
-						fmt.Sprintf("%d%%", int(100*job.Progress)),
-						humanize.IBytes(job.TransferredBytes),
-						job.BackupId,
-						job.Url,
-						job.Error,
-					},
-				)
+				rows = append(rows, []any{job.Number, jobType, formatEnum(job.State, "BACKUP_JOB_STATE_"),
+					fmt.Sprintf("%d%%", int(100*job.Progress)),
+					humanize.IBytes(job.TransferredBytes), job.BackupId, job.Url, job.Error})
 			}
 			return s.printRows(rows)
 		}),
@@ -97,10 +81,8 @@ func newBackupStatusCommand(connection *connectionFlags) *cobra.Command {
 
 func newBackupCancelCommand(connection *connectionFlags) *cobra.Command {
 	return &cobra.Command{
-		Use:     "cancel",
-		Short:   "Stop a table's running backup or restore",
-		Example: "  keelson backup cancel --table shipments",
-		Args:    requireArguments,
+		Use: "cancel", Short: "Stop a table's running backup or restore",
+		Example: "  keelson backup cancel --table shipments", Args: requireArguments,
 		RunE: connection.withSession(func(s *commandSession, _ []string) error {
 			response, err := invokeMethod(s, s.admin.CancelBackup, &keelsonv1.CancelBackupRequest{Table: s.table})
 			switch {

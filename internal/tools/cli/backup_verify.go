@@ -22,11 +22,8 @@ func newBackupVerifyCommand(connection *connectionFlags) *cobra.Command {
 	backupID := command.Flags().String("backup", "", backupIDUsage)
 	concurrency := command.Flags().Uint16("concurrency", 32, "partitions that the nodes read at a time")
 	return connection.withLocation(command, func(s *commandSession, location *keelsonv1.BackupLocation) error {
-		total, err := invokeMethod(
-			s,
-			s.admin.VerifyBackup,
-			&keelsonv1.VerifyBackupRequest{Location: location, BackupId: *backupID, Table: s.getExplicitTable()},
-		)
+		total, err := invokeMethod(s, s.admin.VerifyBackup,
+			&keelsonv1.VerifyBackupRequest{Location: location, BackupId: *backupID, Table: s.getExplicitTable()})
 		if err == nil {
 			err = s.verifyPages(location, total, max(int(*concurrency), 1))
 		}
@@ -38,21 +35,15 @@ func newBackupVerifyCommand(connection *connectionFlags) *cobra.Command {
 		case len(total.Problems) > 0:
 			return joinProblems(total.Problems)
 		default:
-			return s.printLine(
-				"Backup %s of table %q is intact: %s",
-				total.Backup.Id,
-				total.Backup.Table,
-				humanize.IBytes(total.VerifiedBytes),
-			)
+			return s.printLine("Backup %s of table %q is intact: %s",
+				total.Backup.Id, total.Backup.Table, humanize.IBytes(total.VerifiedBytes))
 		}
 	})
 }
 
 // verifyPages adds the results of all pages to total, whose page tokens are the pending ones.
 func (s *commandSession) verifyPages(
-	location *keelsonv1.BackupLocation,
-	total *keelsonv1.VerifyBackupResponse,
-	concurrency int,
+	location *keelsonv1.BackupLocation, total *keelsonv1.VerifyBackupResponse, concurrency int,
 ) error {
 	type pageResult struct {
 		response *keelsonv1.VerifyBackupResponse
