@@ -91,3 +91,33 @@ handles everything in the socket at once without TLS. The reader now continues w
 | TLS, all buffered records | 0.8 / 0.8 / 0.7 | 36.8 / 41.5 / 37.6 |
 
 By the medians, TLS costs 11% here and 21% in the first table.
+
+## An own HTTP/2 server, built and removed
+
+The goal for `kv` over gRPC is half of the native rate. Two designs were built:
+
+- **528f1bf** replaced the HTTP/2 server of `net/http` with 900 lines on the framer of `golang.org/x/net/http2`: one reading goroutine, and handlers that encode their
+  response under the connection's mutex. All handlers, the port and the memory budget stayed. It passed 138 of h2spec's 145 cases, as `net/http` does, though not the same ones.
+- **f272ff4** also served five unary methods without Connect.
+
+| 128 callers, thousand ops/s | 3 one-core nodes | 3 nodes of 4 cores; the host withheld CPU time in some runs |
+|---|---|---|
+| `net/http` and Connect (kept); in the last column, 0.2.0 | 54.2 / 53.2 / 53.6 | 48.3 / 22.9 / 46.1 |
+| The own server | 79.2 / 80.3 / 77.8 | 70.4 / 72.5 / 53.8 |
+| And no Connect | 88.2 / 90.0 / 88.4 | 52.3 / 76.6 / 26.5 |
+| Native protocol, on the build with the own server | 240 / 240 / 229 | 120 / 122 / 45 |
+
+The server gained 48% by itself, and the bypass of Connect 12%. System calls were then 52% of the profile, with the second hop to the primary.
+That would have met the goal on 4 cores. ed41b7b removes both all the same: streams, flow control and gRPC framing on a public port are plumbing, which this
+project takes from maintained libraries. grpc-go still has the three costs above, so **the goal is missed**.
+
+The small changes were tried again on one-core nodes of a slower host, and again gained nothing: 24.9 / 23.6 / 30.1 thousand ops/s without them,
+27.2 / 22.6 / 25.1 with no flush and no `Date` header, and 31.3 / 22.9 / 25.8 with the stack also grown in one step.
+
+## Stock clients
+
+- A scan page counted only keys and values, so a full one exceeded the 4 MiB that gRPC clients accept. The primary now reserves 56 bytes for each item and 4 KiB for the
+  token. Cutting the page in the gateway was rejected, because it would have to build page tokens too.
+- Errors quoted whole field names and values. The gateway keeps the first and the last 1,200 bytes, because the cause can stand at either end.
+- `inbox` became `inbox_messages` with its old JSON name. Renaming `inbox_count` would have broken more callers. A test checks every public message for such Java collisions.
+- The release archive turns links into the source tree into plain text, since the project has no public URL.

@@ -96,3 +96,22 @@ The full timer test passed both of its runs, with 0.028 and 0.019 cores against 
 
 The floor is 30 switches a second. Two sockets that become ready together still wake two more threads. The hub could skip 8 of its 10 ticks
 while no worker has a task. That was not built, because each task would then have to interrupt its timer.
+
+## After the event loop and the run engine
+
+**Memory.** 100,000 idle replicas took 562 MiB against 532 in 0.2.0. The suspect was the larger `replica` struct, but 37% of the heap was decoded configurations: a replica
+keeps three, each with its own members and table. They now share the equal ones. The largest of three nodes then had 406, 411 and 410 MiB, against 525, 529 and 534 for 0.2.0 at
+the same time. With 2,000 replicas the resident size rose from 40 to 51 MiB meanwhile, probably because the libraries for backups took the executable from 42 to 68 MB.
+
+**CPU time.** `strace` shows the cause of the loss: a beacon takes ten system calls in the event loop, and four in 0.2.0. The nested `epoll` adds four, and the pacer's
+`getrusage`, the raw clock and the deferred discard of peeked input one each. Four clusters of 2,000 partitions ran at once on an 8-core VM, for 15 s after 45 s:
+
+| Build | % of a core | Switches a second |
+|---|---|---|
+| 0.2.0 | 0.136, 0.154, 0.132 | 44, 44, 45 |
+| The event loop | 0.145, 0.195, 0.140 | 39, 44, 44 |
+| The memory monitor on a `timerfd` (kept for its fewer switches) | 0.153, 0.177, 0.143 | 41, 39, 39 |
+| And no `getrusage` for each beacon (not kept) | 0.146, 0.177, 0.137 | 39, 39, 39 |
+
+Neither change has a measurable gain in CPU time, so **the loss remains**: 8 to 15% here, and 25% in `compare -s idle`, which measures 3 s after the last write.
+A first series began after 20 s and showed twice the CPU time of 0.2.0. A profile of that interval had a garbage collection, which an idle node runs once to return its memory.

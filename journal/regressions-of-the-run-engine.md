@@ -32,6 +32,8 @@ One wrong lead: a 7 s profile of `workflow` had 32% in flushes, against none in 
 
 ## Not fixed
 
+Later work on these is in crash-detection-with-aio.md, idle-cost.md, gateway.md and peer-comparison.md.
+
 **The stall after SIGKILL doubled.** The manager's log had the verdict 79 ms after the signal, against 17 ms. A dying process releases its
 address space before its descriptors, and `exit_aio` waits there for RCU grace periods. In a C program that only holds a pipe, the reader saw
 the end 0.2 to 0.3 ms after the signal, and 62 to 83 ms after it if the program had called `io_setup` (six runs each). Creating the

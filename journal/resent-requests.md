@@ -25,3 +25,16 @@ client had the header `Keelson-Outcome`. Now every error of a node has it, and a
 A node's own "not applied" can also describe only a proxy's second attempt. Envoy numbers its attempts, and the gateway
 then says "unknown". A proxy that does not number them can still turn a lost success into a refusal that precedes the
 deduplication, such as overload; a repetition with the same ID returns the true result.
+
+## No header of a proxy counts
+
+Envoy omits the attempt count by default, so that gap was the usual case. A conditional write without an ID, sent twice, was applied and reported as not applied.
+
+| Option | Assessment |
+|---|---|
+| Say "unknown" for every refusal | A caller without a proxy loses a true answer, and so does the history checker |
+| Detect a proxy by its headers | Another guess |
+| A third value, `attempt-not-applied` (chosen) | It says what the node knows. Older TypeScript clients read it as unknown, which is safe |
+
+`not-applied` remains where it holds for every delivery: reads, invalid requests, and the logged result of a request ID. The TypeScript client cannot know of a proxy either. It throws
+`OutcomeUnknownError`, but keeps the node's code and does not retry, so a misspelled table or a full inbox still fails at once.

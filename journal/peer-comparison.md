@@ -1,0 +1,51 @@
+# The comparison with the peers on the run engine
+
+## Data in memory
+
+cf62a2b alternated with 0.2.0 and the peers on an otherwise idle 32-core VM; docs/performance.md has the command. The virtual CPUs waited for the host for
+13 to 24 s in each round of 3,350 s of CPU time. etcd ran only the one-client scenario, just before each round.
+
+| Figure | cf62a2b | 0.2.0 | Peer |
+|---|---|---|---|
+| `kv`, thousand ops/s | 772, 768, 771 | 726, 689, 808 | dragonboat: 174, 246, 226 |
+| `kv-write` | 417, 396, 441 | 387, 412, 432 | dragonboat: 81, 128, 128 |
+| `kv`, 128 callers | 117, 102, 119 | 153, 131, 140 | |
+| Its write p99, ms | 11, 23, 5.9 | 2.2, 3.1, 3.5 | |
+| The same over gRPC, thousand ops/s | 48.7, 42.0, 49.6 | 49.0, 46.5, 49.7 | |
+| `workflow` | 400, 392, 389 | 437, 449, 413 | Restate: 7.2, 7.5, 7.1 |
+| Its CPU time for a step, µs | 25.8, 27.0, 26.0 | 22.8, 22.6, 23.9 | Restate: 1,457, 1,376, 1,475 |
+| One client's write, ms | 0.74, 0.70, 0.67 | 0.69, 0.72, 0.65 | etcd: 1.18, 1.22, 1.07 |
+| Stall after SIGKILL, ms | 44, 46, 51 | 65, 42, 51 | |
+| Stall after SIGSTOP, ms | 344, 303, 375 | 301, 313, 354 | |
+
+- **The ratio of `kv-write` rose from 2.8 to 3.3 only because dragonboat was slower** than its earlier 157,000. Keelson's peaks are within the range of 0.2.0's.
+- **`workflow` is 10% slower than in 0.2.0**, and was 11% faster at 063cb36. It has no profile yet. The warmup was also longer than then.
+- **128 callers** keep 3.5 of the 12 cores busy. A second loop thread after 40 µs instead of 250 gave 128, 130 and 130 thousand ops/s on 6.9 cores, against 114, 112
+  and 116, but gRPC fell from 46, 48 and 47 thousand to 41, 41 and 43. A later commit uses the short delay only while cores are idle, and was not measured on this rig.
+- **gRPC's 42%** is flattered by that loss. It is 35% of the native rate of 0.2.0. gateway.md has the attempts.
+
+### Where the time goes
+
+Profiles of ed505c6 at the peak on one-core nodes: system calls 25%, the first touch of heap pages 8% in `kv-write` and 19% in `kv`, copies 6 to 8%, and the memtable's hash lookups 6.5%.
+The page faults show that a run of 3 s is no steady state. No single cost is the 17 to 23% that the goals lack.
+
+The Go client was profiled and left unchanged. `keelson bench` made 601,000 `kv` ops/s on 3 cores, so at most 5 µs each with its checks. System calls were 16%, the channel
+that wakes a caller 18%, and mutexes 11%. On the comparison's rig the generator has 20 cores, and the servers use 10 of their 12.
+
+## MongoDB
+
+docs/performance.md has the series of beb7110, with `--memory 480MiB` and 8 events in each write of the preload. In its first round the virtual CPUs waited for
+under 1 s, and Keelson held 120,000 ops/s against 4,000. In the other rounds they waited for 300 to 710 s in each system's run. Keelson then held 60,000 and failed calls
+at 90,000, and MongoDB missed the p99 even at 2,000. Those rounds also reused the data after an overload at 150,000 ops/s, so merge debt cannot be excluded
+as a second cause.
+
+An earlier series on a quiet host lost the new build to a mistyped path. It still has the other two, in three alternating runs:
+
+| System | Offered ops/s | Write p99, ms | CPU, µs |
+|---|---|---|---|
+| MongoDB | 1,000 | 8.2, 6.4, 6.4 | 1,949, 2,007, 2,120 |
+| MongoDB | 4,000 | 18, 15, 69 | 1,432, 1,465, 1,525 |
+| 0.2.0, `--memory 320MiB` | 2,000 | 2.0, 3.0, 2.1 | 615, 799, 654 |
+| 0.2.0, the highest rate tried | 16,000 | 8.1, 7.4, 7.8 | 347, 345, 357 |
+
+So MongoDB's limit is about 4,000 ops/s. At that rate Keelson batches almost nothing, and takes six times the CPU time for an operation that it takes at 120,000.
