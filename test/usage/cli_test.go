@@ -186,7 +186,7 @@ func (c *devCluster) checkPartitions(t *testing.T) {
 func (c *devCluster) checkMembership(t *testing.T) {
 	testutil.RequireEqual(t, strings.Count(c.getOutput(t, "manager", "list"), "leader"), 1)
 	requireContains(t, c.getOutput(t, "node", "drain", "node-4"), "Drained node-4")
-	requireContains(t, strings.Join(strings.Fields(c.getOutput(t, "node", "list")), " "), "up, draining 0 0")
+	requireContains(t, strings.Join(strings.Fields(c.getOutput(t, "node", "list")), " "), "up, drained 0 0")
 	c.getOutput(t, "node", "undrain", "node-4")
 	testutil.RequireEqual(t, strings.Contains(c.getOutput(t, "node", "list"), "draining"), false)
 	c.runCommand(t, "node", "drain", "node-9").requireFailure(t, 3, "node-9")
