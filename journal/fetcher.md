@@ -70,8 +70,7 @@ from 63 to 0, and the copy took as long. That fix came after all runs on real ma
 
 ## Left undone
 
-- One copy has one chunk in flight, so its reading, its transfer and its verification alternate. That is the probable limit of
-  the rebuild above. A node's four copies overlap. A source could answer one request with several consecutive chunks, since the receiver holds its applied index anyway.
+- One copy had one chunk in flight. It now [reads ahead](repair-roofline.md#a-rebuild-of-20-gb).
 - A range repair uses chunks of 256 KiB, each of which becomes an extent until the next merge of the base run.
 - Checksums do not run end to end: the source verifies its blocks and computes new checksums. Wrong memory
   between the two is left to the scrub.

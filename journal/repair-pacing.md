@@ -67,6 +67,8 @@ of one run each. The mean is probably raised by the failover itself, and decays 
 
 ## The rate of bytes
 
+[Later measurements](repair-roofline.md) replace this section's controller and reverse its verdict on pacing packets.
+
 With 8.7 GB a node, Pebble's repair failed 4.5% of the writes: a copy's backlog counted as congestion of the store. Chunks now have
 a backlog of their own, which pauses only copies. The fixed 64 MiB/s was too much for 2 cores, and too little for a fast network.
 
@@ -101,7 +103,7 @@ The new builds still had the [long holds of a shard](fetcher.md#a-rebuild-of-20-
 ## Tables and tiny partitions
 
 The queue was one list, so a table of 5 large partitions waited behind 100,000 tiny ones. The table with the fewest learners now goes first. The manager
-knows no sizes, so within one table a large partition still takes its turn.
+knows no sizes, so within one table a large partition took its turn, until it [asked for them](repair-roofline.md#large-and-busy-partitions-first).
 
 Four learners a node bound tiny copies by their round trips. While every queued table's copies take under 0.5 s, a node takes 32. Then the rate of starts was the limit:
 100,000 partitions on the 15 machines were repaired at 104 a second (17,379 in 167 s), on nodes that were a third busy. A period had as few as 8 samples, of which one above three times the very fastest
