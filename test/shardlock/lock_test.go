@@ -14,11 +14,15 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness"
 )
 
+// failoverFrame makes no system call. It wakes the goroutine that writes the log.
+const failoverFrame = "nodeserver.(*node).logPrimaryStart"
+
 // expectedFrames names the I/O that the traces must contain outside the shards, so that the test cannot pass by missing it.
 var expectedFrames = map[string]string{
 	"a read for a request":  "loading.(*load).Read",
 	"a read for a chunk":    "store.(*snapshotRead).Execute",
 	"a read for a catch-up": "replica.(*entryRead).readEntries",
+	"the log of a failover": failoverFrame,
 	"a line of the log":     "cli.(*logQueue).writeLines",
 	"a sync of the engine":  "runengine.(*Engine).Sync",
 }
@@ -68,7 +72,7 @@ func (r *traceReader) recordEvent(event *waitEvent) {
 	defer r.mutex.Unlock()
 	if event.isViolation() {
 		r.violations[event.String()]++
-	} else if event.reason == "system call" {
+	} else if event.reason == "system call" || event.hasFrame(failoverFrame) {
 		maps.DeleteFunc(r.missing, func(_, frame string) bool { return event.hasFrame(frame) })
 	}
 }

@@ -31,9 +31,9 @@ var slowMutexFrames = []string{
 	"log/slog.", "internal/poll.", "sync.(*RWMutex)", "sync.(*WaitGroup).Wait",
 }
 
-// waitEvent is a system call or a wait of one goroutine.
+// waitEvent is a system call or a wait of one goroutine, or its wake-up of another.
 type waitEvent struct {
-	// reason is "system call" or the trace's reason.
+	// reason is "system call", "wake-up" or the trace's reason.
 	reason string
 	// frames holds function names, the innermost first.
 	frames []string
@@ -90,6 +90,8 @@ func parseWaitEvents(text io.Reader, visit func(*waitEvent)) error {
 			event = nil
 			if bytes.Contains(line, []byte("Running->Syscall")) {
 				event = &waitEvent{reason: "system call"}
+			} else if bytes.Contains(line, []byte("Waiting->Runnable")) {
+				event = &waitEvent{reason: "wake-up"}
 			} else if _, reason, found := bytes.Cut(line, []byte("Running->Waiting Reason=")); found {
 				event = &waitEvent{reason: strings.Trim(string(reason), `"`)}
 			}

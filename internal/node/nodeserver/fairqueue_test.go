@@ -15,15 +15,18 @@ import (
 
 // tableLoad is a closed loop of requests, and its results. The callers use all shards in turn.
 type tableLoad struct {
-	table                      id.Table
-	settings                   *keelsonv1.TableSettings
-	hasOneKey                  bool
+	table     id.Table
+	settings  *keelsonv1.TableSettings
+	hasOneKey bool
+	// isBacklogged makes the callers send their next requests before each time slice, and not only before each cycle.
+	isBacklogged               bool
 	callerCount, responseBytes int
 	// laterDuration is the processor time that a request takes after its cycle's time slices.
 	requestDuration, laterDuration, thinkTime time.Duration
 
 	queuedCount, responseCount, shedCount int
-	maxDelay, nextTime                    time.Duration
+	// maxDelay leaves out the first second, in which the sizes of the responses are unknown. maxInitialDelay covers that.
+	maxDelay, maxInitialDelay, nextTime time.Duration
 }
 
 // loadSimulation runs the dispatcher of a node with one core in simulated time.
@@ -53,7 +56,7 @@ func runTableLoads(loads ...*tableLoad) {
 		for _, load := range loads {
 			s.submitLoad(load)
 		}
-		s.runCycle()
+		s.runCycle(loads)
 	}
 }
 
@@ -79,11 +82,16 @@ func (s *loadSimulation) submitLoad(load *tableLoad) {
 	}
 }
 
-func (s *loadSimulation) runCycle() {
+func (s *loadSimulation) runCycle(loads []*tableLoad) {
 	var slice timeSlice
 	var laterDuration time.Duration
 	s.beginCycle(s.now)
 	for end := s.now + maxPhaseDuration; len(s.shards) > 0 && s.now <= end; {
+		for _, load := range loads {
+			if load.isBacklogged {
+				s.submitLoad(load)
+			}
+		}
 		start, runner := s.now, s.takeShard()
 		s.takeRequests(runner, &slice, start)
 		runner.lock.lockTime.Store(int64(start))
@@ -94,6 +102,8 @@ func (s *loadSimulation) runCycle() {
 			load.responseCount++
 			if start > 2*time.Second {
 				load.maxDelay = max(load.maxDelay, start-queued.arrivalTime)
+			} else {
+				load.maxInitialDelay = max(load.maxInitialDelay, start-queued.arrivalTime)
 			}
 			slice.duration += load.requestDuration
 			laterDuration += load.laterDuration
@@ -115,16 +125,20 @@ func requireBetween[T int | time.Duration](t *testing.T, description string, val
 }
 
 func TestTablesShareTimeAndNotRequestCount(t *testing.T) {
-	cheap := &tableLoad{table: 1, callerCount: 2048, requestDuration: 10 * time.Microsecond}
-	expensive := &tableLoad{table: 65, callerCount: 64, requestDuration: 5 * time.Millisecond}
-	runTableLoads(cheap, expensive)
-	for _, load := range []*tableLoad{cheap, expensive} {
-		if used := time.Duration(load.responseCount) * load.requestDuration; used < 4*time.Second {
-			t.Errorf("the table with requests of %v got %v of 10 s", load.requestDuration, used)
+	for _, cheap := range []*tableLoad{
+		{table: 1, callerCount: 2048, requestDuration: 10 * time.Microsecond},
+		{table: 1, callerCount: 64, requestDuration: 10 * time.Microsecond, hasOneKey: true, isBacklogged: true},
+	} {
+		expensive := &tableLoad{table: 65, callerCount: 64, hasOneKey: cheap.hasOneKey, requestDuration: 5 * time.Millisecond}
+		runTableLoads(cheap, expensive)
+		for _, load := range []*tableLoad{cheap, expensive} {
+			if used := time.Duration(load.responseCount) * load.requestDuration; used < 4*time.Second {
+				t.Errorf("the table with requests of %v got %v of 10 s", load.requestDuration, used)
+			}
 		}
+		testutil.RequireValue(t, "the cheap table's shed count", cheap.shedCount, 0)
+		testutil.RequireValue(t, "whether the expensive table was shed", expensive.shedCount > 0, true)
 	}
-	testutil.RequireValue(t, "the cheap table's shed count", cheap.shedCount, 0)
-	testutil.RequireValue(t, "whether the expensive table was shed", expensive.shedCount > 0, true)
 }
 
 func TestLargePagesTakePartOfSharedNodeAndAllOfUnsharedOne(t *testing.T) {
@@ -140,6 +154,13 @@ func TestLargePagesTakePartOfSharedNodeAndAllOfUnsharedOne(t *testing.T) {
 	requireBetween(t, "the time of the scans", time.Duration(scans.responseCount)*pageCost, 8*time.Second/largeSpacing, 11*time.Second/largeSpacing)
 	testutil.RequireValue(t, "the shed count of the gets", gets.shedCount, 0)
 	requireBetween(t, "the longest wait of a get", gets.maxDelay, 0, 2*pageCost)
+	requireBetween(t, "the longest initial wait of a get", gets.maxInitialDelay, 0, time.Duration(scans.callerCount)*pageCost)
+
+	// The first three pages of a shard run before their size is known.
+	scans = &tableLoad{table: 1, callerCount: 8, responseBytes: pageBytes, hasOneKey: true}
+	gets = &tableLoad{table: 2, callerCount: 1, requestDuration: 10 * time.Microsecond, thinkTime: time.Millisecond, hasOneKey: true}
+	runTableLoads(scans, gets)
+	requireBetween(t, "the longest initial wait of a get in one shard", gets.maxInitialDelay, 0, 4*pageCost-1)
 }
 
 func TestFloodLeavesCyclesShortAndTheNodeBusy(t *testing.T) {

@@ -117,16 +117,44 @@ func TestLeaderReachesNodeThroughFollower(t *testing.T) {
 				s.dropMessages()
 				s.runFor(3 * time.Second)
 				var proxied capturedMessage
-				s.dropMessages(proxied.captureMatch(func(_, _ *machine, message any) bool {
-					consensus, _ := message.(*wire.ConsensusMessage)
-					return len(consensus.GetProxiedControl().GetMessage()) > 0
-				}, false))
+				s.dropMessages(proxied.captureMatch(matchProxiedControl, false))
 				if s.runFor(3 * time.Second); proxied.isCaptured() {
 					s.reportViolation("%s still forwards messages 3 s after the link has healed", proxied.from.name)
 				}
 			})
 		})
 	}
+}
+
+// The transfer is held back until the proxies work, so their messages must not count as the leader's own contact.
+func TestLeaderThatHearsOnlyProxiedNodesTransfersLeadership(t *testing.T) {
+	runScriptWithThreeMembers(t, 3, func(s *script) {
+		leader := s.findLeader()
+		isNodeLink := func(from, to *machine, message any) bool {
+			_, isConsensus := message.(*wire.ConsensusMessage)
+			return !isConsensus && (from == leader.machine || to == leader.machine)
+		}
+		var proxied capturedMessage
+		s.network.rewrite = func(message any) {
+			if consensus, isConsensus := message.(*wire.ConsensusMessage); isConsensus {
+				consensus.NodesReachable = false
+			}
+		}
+		s.dropMessages(isNodeLink, proxied.captureMatch(matchProxiedControl, false))
+		s.waitUntil("a follower forwards a message", proxied.isCaptured)
+		if s.runFor(3 * time.Second); s.findLeader() != leader {
+			s.reportViolation("the leadership has moved, although no follower has reported a reachable node")
+		}
+		s.network.rewrite = nil
+		if s.runFor(3 * time.Second); s.findLeader() == leader {
+			s.reportViolation("%s still leads, although it hears the nodes only through followers", leader.name)
+		}
+	})
+}
+
+func matchProxiedControl(_, _ *machine, message any) bool {
+	consensus, _ := message.(*wire.ConsensusMessage)
+	return len(consensus.GetProxiedControl().GetMessage()) > 0
 }
 
 // The former primary has one more entry than the others, which are both in doubt, and reaches only the manager.

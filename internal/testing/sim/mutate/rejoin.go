@@ -24,6 +24,9 @@ var _ = registerMutants([]mutant{
 	{name: "member-change-repeated", test: "TestDelayedAttemptOfMemberChangeTakesNoEffect", edits: []edit{{
 		"manager/managercore/admin.go", "case !isComplete:", "case !isComplete || true:",
 	}}},
+	{name: "proxied-message-is-direct-contact", test: "TestLeaderThatHearsOnlyProxiedNodesTransfersLeadership", edits: []edit{{
+		"manager/managercore/member.go", " && now-m.directContactTime < liveness.IsolationTimeout", "",
+	}}},
 	{name: "balancing-before-inventory", test: "TestBalancingWaitsForInventoryOfTarget", testPackage: "manager/placement", edits: []edit{{
 		"manager/placement/balance.go", " && !target.IsUninspected", "",
 	}}},
