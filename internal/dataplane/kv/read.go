@@ -29,8 +29,9 @@ type pendingRead struct {
 	get  *keelsonv1.GetRequest
 	scan *keelsonv1.ScanRequest
 
-	// isLoading is also true during the wait for an expiry entry, of which a read has at most one.
-	isConfirming, isLoading, hasAwaitedExpiry bool
+	// isLoading is also true during the wait for an expiry entry.
+	isConfirming, isLoading bool
+	expiry                  expiryWait
 	// hasResult is true once response is final.
 	hasResult   bool
 	response    wire.Response
@@ -137,7 +138,7 @@ func (r *pendingRead) readItem() (isLoaded bool) {
 	if found {
 		header, stored = partition.DecodeItem(stored)
 	}
-	if !r.hasAwaitedExpiry && ExpireItem(r.primary, header) {
+	if !r.expiry.isFinal && ExpireItem(r.primary, header) {
 		r.awaitExpiry()
 		return true
 	}
@@ -160,7 +161,7 @@ func (r *pendingRead) readPage() (isLoaded bool) {
 	if r.isConfirming {
 		r.page.maxHeldBytes, r.page.spare = maxHeldPageBytes, nil
 	}
-	if !r.hasAwaitedExpiry {
+	if !r.expiry.isFinal {
 		r.page.expiring, r.page.stopsAtExpiredItem = r.primary, true
 	}
 	isLoaded, err := r.page.readPage(r.primary.GetCommitted(), r.primary.GetID().GetTable(), r.scan)
@@ -182,8 +183,8 @@ func (r *pendingRead) readPage() (isLoaded bool) {
 
 // awaitExpiry reads again once the entry of ExpireItem is applied.
 func (r *pendingRead) awaitExpiry() {
-	r.isLoading, r.hasAwaitedExpiry = true, true
-	r.primary.AddBarrier(func(succeeded bool) {
+	r.isLoading = true
+	r.expiry.awaitEntry(r.primary, func(succeeded bool) {
 		if succeeded {
 			r.finishLoad(nil)
 		} else {

@@ -24,8 +24,9 @@ type tableScan struct {
 	bounds keys.Range
 	// isLastPartition is true if the segment ends with bounds.
 	isLastPartition bool
-	// hasFoundExpiry is set by the first item for which ExpireItem is true. A page waits for one expiry entry at most.
-	hasFoundExpiry bool
+	// hasExpiredItem is true if readPage has stopped at an item for which ExpireItem is true.
+	hasExpiredItem bool
+	expiry         expiryWait
 }
 
 // HandleScanTable reads one page of the items of all partition keys.
@@ -67,10 +68,10 @@ func findRemainingRange(primary partition.Primary, request *keelsonv1.ScanTableR
 
 func (s *tableScan) continueScan(err *partition.LoadError) {
 	if err == nil {
-		hadFoundExpiry := s.hasFoundExpiry
+		s.hasExpiredItem = false
 		page, isLoaded := s.readPage()
-		if s.hasFoundExpiry != hadFoundExpiry {
-			s.primary.AddBarrier(s.finishWait)
+		if s.hasExpiredItem {
+			s.expiry.awaitEntry(s.primary, s.finishWait)
 			return
 		}
 		if isLoaded {
@@ -97,8 +98,8 @@ func (s *tableScan) readPage() (_ *keelsonv1.ScanTableResponse, isLoaded bool) {
 	isLoaded = s.primary.GetCommitted().TryScan(partition.Query{Range: s.bounds, RowLimit: s.limit}, func(key, stored []byte) bool {
 		if prefix := keys.FindItemPrefix(key); prefix != nil {
 			header, value := partition.DecodeItem(stored)
-			if !s.hasFoundExpiry && ExpireItem(s.primary, header) {
-				s.hasFoundExpiry = true
+			if !s.expiry.isFinal && ExpireItem(s.primary, header) {
+				s.hasExpiredItem = true
 				return false
 			}
 			if !bytes.Equal(prefix, groupPrefix) {

@@ -82,6 +82,20 @@ func expireItemIfDue(primary partition.Primary, item partition.ItemHeader) bool 
 	return true
 }
 
+// expiryWait bounds how often a reader of committed state waits for an expiry entry. The zero value has not waited.
+type expiryWait struct {
+	// isFinal is true if the awaited entry covers every item that was due at the start of the read.
+	hasWaited, isFinal bool
+}
+
+// awaitEntry follows an ExpireItem that was true. The entry of an earlier request can have an earlier time, so the reader
+// checks its items once more after that. Any further entry is proposed after the start of the read.
+func (w *expiryWait) awaitEntry(primary partition.Primary, done partition.Completion) {
+	w.isFinal = w.hasWaited || primary.GetHorizon().CoversItem(partition.ItemHeader{ExpireTime: primary.GetExpiryTime()})
+	w.hasWaited = true
+	primary.AddBarrier(done)
+}
+
 // EncodeExpireTime returns the value of Item.ExpireTime.
 func EncodeExpireTime(item partition.ItemHeader) *timestamppb.Timestamp {
 	const microsecondsPerSecond = 1_000_000
