@@ -16,7 +16,7 @@ func (v violations) checkIdempotencyKeys(events []workerEvent) {
 			continue
 		}
 		key, charge := &keyHistory{Key: event.WorkflowID}, [2]string{event.WorkflowID, event.Charge}
-		event.Time = 0
+		event.Time, event.Table = 0, ""
 		if earlier, exists := effectsByKey[event.IdempotencyKey]; exists && earlier != event {
 			v.addViolation(promiseIdempotencyKey, key, "one key names both %+v and %+v", earlier, event)
 		}
@@ -40,21 +40,26 @@ func countRepeatedCharges(recorded *roundRecord) (repeatCount int) {
 	return repeatCount
 }
 
+// findHighestNumbers returns the highest version and activation number that a write or a call has returned before end.
+func findHighestNumbers(key *keyHistory, end time.Duration) (highest result) {
+	for _, current := range key.Operations {
+		for _, tried := range current.Attempts {
+			if tried.End < end {
+				highest.Version = max(highest.Version, tried.Result.Version)
+				highest.ActivationNumber = max(highest.ActivationNumber, tried.Result.ActivationNumber)
+			}
+		}
+	}
+	return highest
+}
+
 // checkRisingNumbers compares the writes and calls that began after a forced recovery with all that ended before its end.
 func (v violations) checkRisingNumbers(recorded *roundRecord) {
 	if !recorded.Rollback.KeepsVersions {
 		return
 	}
 	for _, key := range recorded.Keys {
-		var highest result
-		for _, current := range key.Operations {
-			for _, tried := range current.Attempts {
-				if tried.End < recorded.Rollback.End {
-					highest.Version = max(highest.Version, tried.Result.Version)
-					highest.ActivationNumber = max(highest.ActivationNumber, tried.Result.ActivationNumber)
-				}
-			}
-		}
+		highest := findHighestNumbers(key, recorded.Rollback.End)
 		for _, current := range key.Operations {
 			definite, start, _ := current.summarizeAttempts()
 			if definite == nil || start < recorded.Rollback.End {

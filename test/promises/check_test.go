@@ -40,6 +40,11 @@ const (
 	promiseRisingNumbers  promise = "numbers rise across a forced recovery"
 	promiseEqualReplicas  promise = "replicas are equal"
 	promiseTableDrop      promise = "table drop and creation"
+
+	promiseTableScan       promise = "table scan"
+	promisePause           promise = "paused workflows"
+	promiseExpiry          promise = "expiry and purge"
+	promiseRestoredNumbers promise = "numbers rise across a restore"
 )
 
 // violations holds the descriptions of the violations of each promise.
@@ -59,8 +64,22 @@ func checkRecord(recorded *roundRecord) (found violations, maxRecoveryTime time.
 		if recorded.Rollback.Suffixes != nil {
 			recorded = found.checkSavedSuffixes(recorded)
 		}
+	}
+	for _, backup := range recorded.Backups {
+		if backup.Restored != nil {
+			found.checkRestore(recorded, backup)
+		}
+	}
+	if recorded = addTableScanReads(recorded); recorded.Rollback != nil {
 		recorded = omitUndoneResults(recorded)
 	}
+	for _, scan := range recorded.TableScans {
+		found.checkTableScan(recorded, scan)
+	}
+	for _, key := range recorded.ExpiringKeys {
+		found.checkExpiringKey(recorded, key)
+	}
+	found.checkPauses(recorded)
 	for _, key := range recorded.Keys {
 		found.checkVoterDigests(key)
 		for _, current := range key.Operations {

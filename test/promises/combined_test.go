@@ -29,6 +29,7 @@ type combinedRun struct {
 	// Only the first damagedNodeCount nodes get damaged files, and every key range keeps an intact replica.
 	damagedNodeCount int
 	dropsTables      bool
+	lifecycle        lifecycleMode
 	// exceedsMemory gives each node several times as much data as memory. storageCounters then has the storageMetrics.
 	exceedsMemory   bool
 	storageCounters map[string]counterByProcess
@@ -49,6 +50,11 @@ var combinedRuns = []combinedRun{
 	{name: "Clocks", nodeCount: 5, scenarios: clockScenarios, scenariosPerRound: 3, dropsTables: true},
 	{name: "RecoveriesOn3Nodes", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1},
 	{name: "RecoveriesOn5Nodes", nodeCount: 5, scenarios: recoveryScenarios, scenariosPerRound: 1},
+	{name: "LifecycleWithDailyFaults", nodeCount: 5, scenarios: lifecycleScenarios, scenariosPerRound: 4, lifecycle: restoresUnderFaults},
+	{name: "LifecycleWithStorage", nodeCount: 3, scenarios: storageScenarios, scenariosPerRound: 7, exceedsMemory: true, lifecycle: restoresUnderFaults},
+	{name: "LifecycleWithVolumes", nodeCount: 5, scenarios: volumeScenarios, scenariosPerRound: 3, lifecycle: restoresAfterFaults},
+	{name: "LifecycleWithDamage", nodeCount: 3, scenarios: damageScenarios, scenariosPerRound: 3, damagedNodeCount: 2, lifecycle: restoresAfterFaults},
+	{name: "LifecycleWithRecoveries", nodeCount: 3, scenarios: recoveryScenarios, scenariosPerRound: 1, lifecycle: restoresAfterFaults},
 }
 
 // TestPromisesHoldUnderCombinedFaults interrupts the recovery from each fault of a directory, a file or the clocks

@@ -10,10 +10,11 @@ import (
 	"github.com/dilworth-freight/keelson/test/harness/faultfs"
 )
 
-// recoveryScenarios undo commits on an operator's command. Each records the round's rollback.
+// recoveryScenarios undo commits on an operator's command. Each that can lose one records the round's rollback.
 var recoveryScenarios = []scenario{
 	{"forced recovery", func(f *fixture) { f.forceRecovery(false) }},
 	{"undone forced recovery", func(f *fixture) { f.forceRecovery(true) }},
+	{"cluster recovery", (*fixture).recoverCluster},
 	{"holder returns after the wait", func(f *fixture) { f.returnHolderAfterWait(true) }},
 	{"holder without evidence returns after the wait", func(f *fixture) { f.returnHolderAfterWait(false) }},
 	{"restore of all servers", func(f *fixture) { f.restoreCluster(f.listServers(), func() {}) }},
@@ -81,6 +82,26 @@ func (f *fixture) forceRecovery(isUndone bool) {
 		}
 	}
 	f.endRollback(undone)
+}
+
+// recoverCluster loses two voters for good, one after the other. A survivor was therefore in every quorum, and no
+// acknowledged write may be missing.
+func (f *fixture) recoverCluster() {
+	lost := f.chooseProcesses(f.chooseVoters(), 2)
+	f.faults.CutPowerWithRandomLoss(lost[0])
+	f.requireProgress()
+	f.faults.CutPowerWithRandomLoss(lost[1])
+	f.waitForNodeStates()
+	f.interruptRecovery()
+	f.eraseManagerRandomly()
+	f.runCommand("cluster", "recover", "--lost", lost[0].Name+","+lost[1].Name, "--yes")
+	f.interruptRecovery()
+	f.requireProgress()
+	for _, node := range lost {
+		f.WipeData(node)
+		f.combined.replacedNodes[node.Name] = true
+	}
+	f.StartProcesses(lost...)
 }
 
 // returnHolderAfterWait hides a rollback from every high-water mark, and keeps the only holder of the lost writes down

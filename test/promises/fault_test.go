@@ -86,10 +86,10 @@ func (f *fixture) isolatePrimary() {
 	minority := []*harness.Process{node, f.faults.ChooseProcess(f.ListWorkers())}
 	f.Logf("isolate %v", minority)
 	f.SplitHosts(append(f.ListAddresses(minority...), f.faults.ClientHost.Address), f.ListAddresses(harness.Exclude(f.ListProcesses(), minority...)...))
-	interval := isolation{Start: readMonotonicClock(), Clients: []string{minorityClientName, node.Name}}
+	isolated := isolation{Start: readMonotonicClock(), Clients: []string{minorityClientName, node.Name}}
 	f.holdFault()
-	interval.End = readMonotonicClock()
-	f.load.record.Isolations = append(f.load.record.Isolations, interval)
+	isolated.End = readMonotonicClock()
+	f.load.record.Isolations = append(f.load.record.Isolations, isolated)
 	f.HealNetwork()
 }
 

@@ -29,6 +29,8 @@ type load struct {
 	operationID      atomic.Uint64
 	isStopping       atomic.Bool
 	goroutines       sync.WaitGroup
+	// scannedValues lets the table scans share equal values. Its keys are their hashes.
+	scannedValues sync.Map
 
 	mutex  sync.Mutex
 	record roundRecord
@@ -36,6 +38,10 @@ type load struct {
 	progressTimes map[*keyHistory]time.Duration
 	// versions holds the last version that any client has read, for the conditions of later writes.
 	versions map[[2]string]uint64
+}
+
+func newLoad(prefix string, transports []transport) *load {
+	return &load{prefix: prefix, transports: transports, progressTimes: map[*keyHistory]time.Duration{}, versions: map[[2]string]uint64{}}
 }
 
 // startClients runs goroutinesPerKey closed loops on each key but the bulk keys.
@@ -59,6 +65,23 @@ func (l *load) startClients(seed uint64, goroutinesPerKey int, meanPause time.Du
 func (l *load) stopClients() {
 	l.isStopping.Store(true)
 	l.goroutines.Wait()
+}
+
+// makeResidentStop returns a function that attempts to end the Run function of the last key.
+func (l *load) makeResidentStop() func() error {
+	key := l.record.Keys[len(l.record.Keys)-1]
+	stop := l.newOperation(key, methodCall)
+	stop.Request = request{
+		Table: key.Table, Type: key.WorkflowType, WorkflowID: key.Key, Method: applyMethod, RequestID: stop.ID,
+		Input: encodeJSON(command{ID: stop.ID, Stops: true}),
+	}
+	l.addOperation(key, stop)
+	return func() error {
+		if response := l.runAttempt(key, stop, l.transports[0], recoveryLimit); response.Code != codeOK {
+			return fmt.Errorf("stop workflow %s: %+v", key.Key, response)
+		}
+		return nil
+	}
 }
 
 // repeatRequestIDs repeats some operations of each key that have a result, after all faults of the round.

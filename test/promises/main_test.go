@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -66,8 +67,10 @@ type fixture struct {
 	load      *load
 	// bulkTransports, if there are any, add a saturating load on bulkKeyCount more keys.
 	bulkTransports []transport
-	// combined is nil except in TestPromisesHoldUnderCombinedFaults.
+	// combined is nil in TestPromisesHoldUnderFaults and on busy nodes.
 	combined *combinedRun
+	// backupURL is the repository of the present round.
+	backupURL string
 }
 
 func startFixture(t *testing.T, options harness.Options, workerCount int) *fixture {
@@ -167,7 +170,7 @@ func (f *fixture) runRounds(firstScenarios, laterScenarios []scenario, minDurati
 // startLoad uses one partition key in each partition of both tables, an account in each partition of the default
 // table, and one resident workflow.
 func (f *fixture) startLoad(prefix string, transports []transport) {
-	started := &load{prefix: prefix, transports: transports, progressTimes: map[*keyHistory]time.Duration{}, versions: map[[2]string]uint64{}}
+	started := newLoad(prefix, transports)
 	for _, template := range []keyHistory{{Table: "default"}, {Table: resizedTable}, {Table: "default", WorkflowType: accountType}} {
 		var layout client.Layout
 		f.WaitUntil(recoveryLimit, "table "+template.Table+" has a layout", func() (err error) {
@@ -194,6 +197,9 @@ func (f *fixture) startLoad(prefix string, transports []transport) {
 		f.startCombinedLoad(started)
 	}
 	started.record.Keys = append(started.record.Keys, &keyHistory{Table: "default", Key: prefix + residentType, WorkflowType: residentType})
+	if f.combined != nil && f.combined.lifecycle != noLifecycle {
+		f.startLifecycleLoad(started)
+	}
 	started.startClients(f.Random.Uint64(), goroutinesPerKey, *meanPause)
 	f.t.Cleanup(started.stopClients)
 	f.load = started
@@ -220,7 +226,10 @@ func (f *fixture) finishRound() {
 	f.load.stopClients()
 	f.load.repeatRequestIDs(f.Random)
 	recorded := &f.load.record
-	f.stopResident(recorded.Keys[len(recorded.Keys)-1])
+	if f.combined != nil && f.combined.lifecycle != noLifecycle {
+		f.finishBackups()
+	}
+	f.requireNoError(f.load.makeResidentStop()())
 	f.WaitUntil(drainTimeout, "no workflow has pending work", f.readFinalState)
 	if f.combined != nil {
 		f.readEveryVoter()
@@ -241,6 +250,7 @@ func (f *fixture) finishRound() {
 			}
 		}
 	}
+	countLifecycleEvents(recorded, counts, 1)
 	f.Logf("round checked: longest recovery %v; %v", maxRecoveryTime.Round(time.Millisecond), counts)
 	if f.CheckProcesses(); f.t.Failed() {
 		f.requireNoError(os.WriteFile(filepath.Join(f.Directory, "record.json"), encodeJSON(recorded), 0o600))
@@ -248,50 +258,51 @@ func (f *fixture) finishRound() {
 	}
 }
 
-func (f *fixture) stopResident(key *keyHistory) {
-	stop := f.load.newOperation(key, methodCall)
-	stop.Request = request{
-		Table: key.Table, Type: key.WorkflowType, WorkflowID: key.Key, Method: applyMethod, RequestID: stop.ID,
-		Input: encodeJSON(command{ID: stop.ID, Stops: true}),
-	}
-	f.load.addOperation(key, stop)
-	if response := f.load.runAttempt(key, stop, f.load.transports[0], recoveryLimit); response.Code != codeOK {
-		f.t.Fatalf("stop workflow %s: %+v", key.Key, response)
-	}
-}
-
-// readFinalState reads the items and the worker events. It fails unless the workflows were idle before and after.
+// readFinalState reads the items and the worker events.
 func (f *fixture) readFinalState() error {
 	recorded := &f.load.record
-	stepCount, err := f.countIdleSteps()
+	return f.readWhileIdle(recorded, func() (err error) {
+		for _, key := range recorded.Keys {
+			if key.FinalItems, err = f.scanItems(key); err != nil {
+				return err
+			}
+		}
+		recorded.WorkerEvents, err = f.readWorkerEvents(f.load.prefix, "default")
+		return err
+	})
+}
+
+// readWhileIdle fails unless the workflows of recorded were idle before and after readState.
+func (f *fixture) readWhileIdle(recorded *roundRecord, readState func() error) error {
+	stepCount, err := f.countIdleSteps(recorded)
 	if err != nil {
 		return err
 	}
-	for _, key := range recorded.Keys {
-		if key.FinalItems, err = f.scanItems(key); err != nil {
-			return err
-		}
+	if err := readState(); err != nil {
+		return err
 	}
-	content, err := os.ReadFile(f.eventPath)
-	f.requireNoError(err)
-	recorded.WorkerEvents = nil
-	for line := range bytes.Lines(content) {
-		if bytes.Contains(line, []byte(f.load.prefix)) {
-			recorded.WorkerEvents = append(recorded.WorkerEvents, decodeJSON[workerEvent](line))
-		}
-	}
-	if laterCount, err := f.countIdleSteps(); err != nil || laterCount != stepCount {
+	if laterCount, err := f.countIdleSteps(recorded); err != nil || laterCount != stepCount {
 		return errors.Join(err, fmt.Errorf("the step count changed from %d to %d", stepCount, laterCount))
 	}
 	return nil
 }
 
-func (f *fixture) countIdleSteps() (stepCount uint64, _ error) {
-	for _, key := range f.load.record.Keys {
+func (f *fixture) readWorkerEvents(prefix, table string) (events []workerEvent, _ error) {
+	content, err := os.ReadFile(f.eventPath)
+	for line := range bytes.Lines(content) {
+		if bytes.Contains(line, []byte(prefix)) && bytes.Contains(line, []byte(strconv.Quote(table))) {
+			events = append(events, decodeJSON[workerEvent](line))
+		}
+	}
+	return events, err
+}
+
+func (f *fixture) countIdleSteps(recorded *roundRecord) (stepCount uint64, _ error) {
+	for _, key := range recorded.Keys {
 		if key.WorkflowType == "" {
 			continue
 		}
-		description, err := f.client.DescribeWorkflow(f.t.Context(), &keelsonv1.DescribeRequest{Type: key.WorkflowType, Id: key.Key})
+		description, err := f.client.DescribeWorkflow(f.t.Context(), &keelsonv1.DescribeRequest{Table: key.Table, Type: key.WorkflowType, Id: key.Key})
 		if err != nil || description.InboxCount+description.TimerCount+description.UndeliveredEffectCount > 0 {
 			return 0, errors.Join(err, fmt.Errorf("workflow %s is {%v}", key.Key, description))
 		}

@@ -72,10 +72,14 @@ func (e *example) getResult(operationID string) *result {
 	return &e.operations[operationID].Attempts[0].Result
 }
 
-func (e *example) checkRecord() violations {
+func (e *example) storeSteps() {
 	for index, step := range e.steps {
 		e.account.FinalItems = append(e.account.FinalItems, item{stepPrefix + step.Nonce, encodeJSON(step), uint64(index + 1)})
 	}
+}
+
+func (e *example) checkRecord() violations {
+	e.storeSteps()
 	found, _ := checkRecord(&e.roundRecord)
 	return found
 }
@@ -132,10 +136,10 @@ var recordMutations = []recordMutation{
 	{"lost effect", promiseEffectDelivery, func(e *example) { e.WorkerEvents = e.WorkerEvents[:len(e.WorkerEvents)-1] }},
 	{"reordered effects", promiseEffectDelivery, func(e *example) { slices.Reverse(e.WorkerEvents) }},
 	{"effect of a fenced step", promiseEffectDelivery, func(e *example) {
-		e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "fenced", "key", ""})
+		e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "fenced", "key", "", "default"})
 	}},
 	{"second key", promiseIdempotencyKey, func(e *example) {
-		e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "nonce-1", "key", ""})
+		e.WorkerEvents = append(e.WorkerEvents, workerEvent{0, "account", "nonce-1", "key", "", "default"})
 	}},
 	{"reused key", promiseIdempotencyKey, func(e *example) { e.WorkerEvents[1].IdempotencyKey = e.WorkerEvents[0].IdempotencyKey }},
 }

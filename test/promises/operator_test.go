@@ -170,9 +170,26 @@ func (f *fixture) describePartitions() map[partitionName]*keelsonv1.DescribePart
 	return descriptions
 }
 
+// waitForNodeStates waits until the manager holds exactly the running nodes to be up.
+func (f *fixture) waitForNodeStates() {
+	f.t.Helper()
+	f.WaitUntil(recoveryLimit, "the manager knows which nodes run", func() error {
+		response, err := harness.TryAdmin(f.Cluster, adminClient.ListNodes, &keelsonv1.ListNodesRequest{})
+		for _, node := range f.ListNodes() {
+			isUp := func(listed *keelsonv1.NodeInfo) bool { return listed.Name == node.Name && listed.State == "up" }
+			if err == nil && slices.ContainsFunc(response.Nodes, isUp) != node.IsRunning() {
+				return fmt.Errorf("the nodes are %v", response.Nodes)
+			}
+		}
+		return err
+	})
+}
+
 // listPartitionsWithoutQuorum waits until every partition has a primary, or has had no quorum for stableDuration.
 func (f *fixture) listPartitionsWithoutQuorum(stableDuration time.Duration) (lost []partitionName) {
 	f.t.Helper()
+	// A node that is still starting would otherwise cost its partitions their quorum for all of stableDuration.
+	f.waitForNodeStates()
 	stableSince := time.Now()
 	f.WaitUntil(repairTimeout, "every partition has a primary or no quorum", func() error {
 		lost = nil

@@ -142,6 +142,7 @@ type workerEvent struct {
 	WorkflowID, Nonce, IdempotencyKey string
 	// Charge is the payload of a delivery to chargeSinkName, which has no Nonce.
 	Charge string `json:",omitempty"`
+	Table  string
 }
 
 // isolation is an interval in which Clients reach one node, and that node reaches no other process.
@@ -160,6 +161,12 @@ type roundRecord struct {
 	// Rollback is set if an operator has undone a part of this round's history.
 	Rollback *rollback `json:",omitempty"`
 	Tables   []*tableHistory
+
+	Backups      []*backupRecord
+	TableScans   []*tableScan
+	ExpiringKeys []*expiringKey
+	// Pauses last from the end of a command that pauses the workflows until the start of the next that resumes them.
+	Pauses []interval
 }
 
 // rollback is the interval whose commits a restore or a forced recovery may have undone.

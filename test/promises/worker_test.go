@@ -142,7 +142,10 @@ func runResident(resident *workflow.Resident[accountState], appendEvent func(wor
 		if err != nil || state.IsStopped {
 			return err
 		}
-		if err := appendEvent(workerEvent{WorkflowID: resident.GetWorkflowID(), Nonce: state.Nonce}); err != nil {
+		if resident.GetActivationNumber() > minRestoredNumber {
+			continue // A Run function cannot tell which of the restored tables is its own.
+		}
+		if err := appendEvent(workerEvent{Table: "default", WorkflowID: resident.GetWorkflowID(), Nonce: state.Nonce}); err != nil {
 			return err
 		}
 	}
@@ -171,10 +174,10 @@ func runWorker(name, endpoints, eventPath string) error {
 	})
 	worker.Register(newAccountType(accountType), residents)
 	worker.RegisterSink(sinkName, func(_ context.Context, effect workflow.Effect) error {
-		return appendEvent(workerEvent{WorkflowID: effect.WorkflowID, Nonce: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
+		return appendEvent(workerEvent{Table: effect.Table, WorkflowID: effect.WorkflowID, Nonce: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
 	})
 	worker.RegisterSink(chargeSinkName, func(_ context.Context, effect workflow.Effect) error {
-		return appendEvent(workerEvent{WorkflowID: effect.WorkflowID, Charge: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
+		return appendEvent(workerEvent{Table: effect.Table, WorkflowID: effect.WorkflowID, Charge: string(effect.Payload), IdempotencyKey: effect.IdempotencyKey})
 	})
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
