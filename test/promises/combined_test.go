@@ -74,6 +74,8 @@ func TestPromisesHoldUnderCombinedFaults(t *testing.T) {
 					current.run(f)
 					if run.exceedsMemory {
 						f.requireNoDamage()
+					} else if run.lifecycle != noLifecycle {
+						f.sampleStorageMetrics()
 					}
 					f.finishRepairs()
 					f.requireEveryClient()
@@ -101,6 +103,10 @@ func (run *combinedRun) checkScenarios(t *testing.T, scenarios []scenario) {
 		for _, name := range storageMetrics {
 			run.storageCounters[name] = counterByProcess{}
 		}
+	}
+	if run.lifecycle != noLifecycle {
+		// The faults then also interrupt the erasures that follow purges, and scrubs compare what has expired.
+		nodeFlags = append(nodeFlags, "--erasure-delay", "5s", "--scrub-rate", "1MiB")
 	}
 	f := startFixture(t, harness.Options{
 		Shape: devcluster.Shape{NodeCount: run.nodeCount, PartitionCount: partitionCount}, NetworkFaults: true, DiskFaults: true,

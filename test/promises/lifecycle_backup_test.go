@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -94,6 +93,9 @@ func (f *fixture) restoreBackup(round, source *load, random *rand.Rand, backup *
 		return
 	}
 	backup.Restored = &l.record
+	if !f.combined.exceedsMemory && random.IntN(4) == 0 {
+		f.checkExport(round, random, &l.record)
+	}
 	f.dropTable(table)
 	for _, nested := range l.record.Backups {
 		f.restoreBackup(round, l, random, nested)
@@ -106,16 +108,8 @@ func listBackedUpKeys(recorded *roundRecord) []*keyHistory {
 
 // restoreTable returns once the table serves. It records each read that succeeds meanwhile.
 func (f *fixture) restoreTable(l *load, random *rand.Rand, backupID, table string) bool {
-	hasEarlierAttempt := false
-	isStarted := f.retryUntilSuccess("the restore of table "+table+" starts", func(context.Context) error {
-		_, err := f.tryCommand("backup", "restore", f.backupURL, "--backup", backupID, "--table", table, "--wait=false")
-		if err != nil && hasEarlierAttempt && strings.Contains(err.Error(), "already exists") {
-			return nil
-		}
-		hasEarlierAttempt = true
-		return err
-	})
-	return isStarted && f.retryUntilSuccess("table "+table+" serves", func(context.Context) (err error) {
+	f.retryCreation("backup", "restore", f.backupURL, "--backup", backupID, "--table", table, "--wait=false")
+	return f.retryUntilSuccess("table "+table+" serves", func(context.Context) (err error) {
 		for _, key := range l.record.Keys[:partitionCount] {
 			read := l.newOperation(key, methodScan)
 			read.Request.PartitionKey, read.Request.EndKey = key.Key, "d"

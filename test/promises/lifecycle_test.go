@@ -20,7 +20,8 @@ import (
 // TestLifecyclePromisesHoldUnderFaults is the short form of the Lifecycle runs of TestPromisesHoldUnderCombinedFaults.
 func TestLifecyclePromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
-	scenarios := selectScenarios(basicScenarios, "kill", "pause", "isolate", "power loss")
+	scenarios := append(selectScenarios(basicScenarios, "kill", "pause", "isolate"),
+		scenario{"power loss", func(f *fixture) { f.restartAfterPowerLoss(f.listServers()...) }})
 	run := combinedRun{nodeCount: 3, scenariosPerRound: len(scenarios), lifecycle: restoresUnderFaults}
 	run.checkScenarios(t, scenarios)
 }
@@ -74,6 +75,10 @@ func (f *fixture) startLifecycleLoad(l *load) {
 	f.requireNoError(os.MkdirAll(directory, 0o700))
 	f.backupURL = "file://" + directory
 	loops := slices.Repeat([]func(*load, *rand.Rand){f.useExpiringKey}, expiringClientCount)
+	if f.combined.lifecycle == restoresUnderFaults {
+		f.runCommand("table", "set", resizedTable, "--workflow-retention", workflowRetention.String())
+		loops = append(loops, f.checkRetention)
+	}
 	for _, runIteration := range append(loops, f.cycleBackup, f.cycleSettings, f.scanDefaultTable) {
 		random := rand.New(rand.NewPCG(f.Random.Uint64(), 0))
 		l.goroutines.Go(func() {
@@ -102,6 +107,19 @@ func (f *fixture) retryUntilSuccess(description string, attempt func(ctx context
 func (f *fixture) retryCommand(arguments ...string) {
 	f.retryUntilSuccess("a command succeeds", func(context.Context) error {
 		_, err := f.tryCommand(arguments...)
+		return err
+	})
+}
+
+// retryCreation repeats a command until it, or an earlier attempt, has created its table.
+func (f *fixture) retryCreation(arguments ...string) {
+	hasEarlierAttempt := false
+	f.retryUntilSuccess("a command creates its table", func(context.Context) error {
+		_, err := f.tryCommand(arguments...)
+		if err != nil && hasEarlierAttempt && strings.Contains(err.Error(), "already exists") {
+			return nil
+		}
+		hasEarlierAttempt = true
 		return err
 	})
 }

@@ -31,6 +31,8 @@ type load struct {
 	goroutines       sync.WaitGroup
 	// scannedValues lets the table scans share equal values. Its keys are their hashes.
 	scannedValues sync.Map
+	// These count the checks that need no record.
+	deletedWorkflowCount, importCount atomic.Int64
 
 	mutex  sync.Mutex
 	record roundRecord

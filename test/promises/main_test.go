@@ -10,6 +10,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -240,6 +241,7 @@ func (f *fixture) finishRound() {
 	}
 	counts := map[string]int{
 		"worker events": len(recorded.WorkerEvents), "repeated charges": countRepeatedCharges(recorded), "tables": len(recorded.Tables),
+		"deleted workflows": int(f.load.deletedWorkflowCount.Load()), "imports": int(f.load.importCount.Load()),
 	}
 	for _, key := range recorded.Keys {
 		counts["steps"] += len(listByVersion(key, stepPrefix))
@@ -251,6 +253,7 @@ func (f *fixture) finishRound() {
 		}
 	}
 	countLifecycleEvents(recorded, counts, 1)
+	maps.DeleteFunc(counts, func(_ string, count int) bool { return count == 0 })
 	f.Logf("round checked: longest recovery %v; %v", maxRecoveryTime.Round(time.Millisecond), counts)
 	if f.CheckProcesses(); f.t.Failed() {
 		f.requireNoError(os.WriteFile(filepath.Join(f.Directory, "record.json"), encodeJSON(recorded), 0o600))

@@ -18,8 +18,9 @@ type lifecycleExample struct {
 	shortLived, purged expiringItem
 }
 
-func makeSecondInterval(start time.Duration) interval {
-	return interval{start * time.Second, (start + 1) * time.Second}
+func makeSecondInterval(startSeconds int) interval {
+	start := time.Duration(startSeconds) * time.Second
+	return interval{start, start + time.Second}
 }
 
 func newLifecycleExample() *lifecycleExample {
