@@ -44,6 +44,26 @@ same check of loaded rows, peers' buffers and memtable chunks found nothing.
 processor during the merge's next system call, and polls every 20 µs for 50 rounds; a trace had 40 such events a second. One `Gosched` after the wake-up gave 15 to 17% fewer context
 switches and 3% less CPU time, in both positions.
 
+## Merges fell behind after two minutes
+
+Runs of a minute then held, but the first of 10 minutes did not (3 nodes, data 26 times memory, 81 µs). The read p99 of its minutes was 18, 24, 334 ms and worse, and 95,762 calls failed.
+
+Merges for extra reads asked for more than the paced rate, and they precede those for size. So runs accumulated, and each read cost more. When one partition had 40,
+all merges ran unpaced and overloaded the node. The first guess was the background share, whose minimum of 5% counts elapsed time, disk waits and
+preemption included. Each row is one node of a cluster:
+
+| Variant | Runs of the node's 200 partitions |
+|---|---|
+| Minimum share of 5% | 1,200 to 3,870 in 165 s, then overload |
+| 12% | 1,070 to 3,290 |
+| 20% (chosen) | 1,080 to 2,600: slower, but no cure |
+| 20%, on another VM | 1,000 to 2,450 in 160 s |
+| Merges for reads wait while over 64 partitions await a review | 980 to 1,380 |
+| Over 16 (chosen) | 920 to 1,400, without a trend |
+| Over 4 | 960 to 1,280, without a trend |
+
+A cold scan then needs 2.2 to 2.3 reads at this small `--memory`, against the goal of 1.8. The rate now doubles at 40 runs, and pacing ends at 64; no run reached that again, so this step was not measured.
+
 ## Two defects of checkpoints
 
 A preload filled the disk with 3.3 GB of WAL on each node, although `--log-retention` was 1 GiB.
@@ -73,3 +93,16 @@ A preload filled the disk with 3.3 GB of WAL on each node, although `--log-reten
 
 The pacer accepted a loss of up to 15% from one trial, and the rate of waiting callers is noisy. A model of callers that lose 12% was paced for 60% of the time. Pacing now needs several
 trials and an estimate below 5%.
+
+The rest is one saturated loop thread. On 3 nodes of 4 cores, in three alternating runs:
+
+| A second thread joins after | Thousand ops/s | Server cores | The same over gRPC |
+|---|---|---|---|
+| 250 µs | 114, 112, 116 | 3.5 | 46, 48, 47 |
+| 40 µs | 128, 130, 130 | 6.9 | 41, 41, 43 |
+| Release 0.2.0 | 153, 131, 140 | | |
+
+So the delay is 40 µs only while an unpaced node uses 0.9 cores and leaves 1.2 idle, which the gRPC load should not. That rule was not run on this rig.
+On nodes of 2 cores there is no regression: 72,000 ops/s against 61,000, as medians of three.
+
+Three runs of `kv-write` there suggested that the reuse of entries costs 14%. Seven gave 131,000 ops/s before it and 153,000 after it.

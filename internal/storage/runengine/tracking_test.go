@@ -204,6 +204,25 @@ func TestOnlyExtraReadsCauseEarlyMerges(t *testing.T) {
 	}
 }
 
+func TestExtraReadsCauseNoMergeDuringBacklogOfReviews(t *testing.T) {
+	t.Parallel()
+	const shipmentCount = 300
+	r := newTrackingReplica(t, 0, shipmentCount, trackingShape{isSecondary: true, isUniform: true})
+	for range 3 {
+		r.runFlushInterval(50)
+	}
+	for index := range reviewQueryCount - 1 {
+		events := keys.Range{Start: makeShipmentKey(index%shipmentCount, "event/"), End: makeShipmentKey(index%shipmentCount, "event0")}
+		r.countRows(&partition.Query{Range: events}, 1, &r.scanTime)
+	}
+	for backlogCount, expected := range map[int]bool{maxUnreviewedCount: true, maxUnreviewedCount + 1: false} {
+		r.engine.unreviewed = make([]*partitionState, backlogCount)
+		_, isNeeded := r.engine.planMerge(r.engine.partitions[r.id], math.MaxInt64)
+		r.engine.unreviewed = nil
+		testutil.RequireValue(t, fmt.Sprint("the need for a merge with a backlog of ", backlogCount), isNeeded, expected)
+	}
+}
+
 // BenchmarkTracking runs partitions of the size of those of tracking-large. Use -benchtime 3x, and a TMPDIR in memory.
 func BenchmarkTracking(b *testing.B) {
 	for _, variant := range []struct {
