@@ -326,7 +326,7 @@ func (d *nodeDatabase) recordCall(partitionID id.Partition, progress *wire.Progr
 	d.lastCall = d.lastCall.next
 }
 
-// observeWrite follows each call that saves progress. batch is nil unless isEntry is set.
+// observeWrite follows each call that saves progress. batch counts only if isEntry is set.
 func (d *nodeDatabase) observeWrite(partitionID id.Partition, batch partition.Batch, isEntry bool) {
 	w := d.node.world
 	w.oracle.checkWrite(d.node, partitionID, d.data.partitions[partitionID], batch, isEntry)
@@ -349,8 +349,10 @@ func (s *shardStore) ReplaceRange(partitionID id.Partition, keyRange keys.Range,
 func (s *shardStore) InstallExtent(partitionID id.Partition, keyRange keys.Range, extent []byte, progress *wire.Progress) {
 	s.Shard.InstallExtent(partitionID, keyRange, extent, progress)
 	s.database.node.world.counters["path: extent installed"]++
-	s.database.recordCall(partitionID, progress, makeRangeDeletion(keyRange), run.DecodePortable(extent))
-	s.database.observeWrite(partitionID, nil, false)
+	isEntry := progress.Restoring && progress.AppliedIndex > s.database.data.partitions[partitionID].progress.GetAppliedIndex()
+	batch := append(makeRangeDeletion(keyRange), run.DecodePortable(extent)...)
+	s.database.recordCall(partitionID, progress, batch)
+	s.database.observeWrite(partitionID, batch, isEntry)
 }
 
 func (s *shardStore) SaveProgress(partitionID id.Partition, progress *wire.Progress) {

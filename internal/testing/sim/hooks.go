@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dilworth-freight/keelson/internal/base/id"
+	"github.com/dilworth-freight/keelson/internal/dataplane/partition"
 	"github.com/dilworth-freight/keelson/internal/tools/checker"
 	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -18,6 +19,8 @@ type hooks struct {
 	onLogRelease hook[*node]
 	// onStoreWrite follows each change of a replica's applied data.
 	onStoreWrite hook[replicaQuery]
+	// onCommit follows the first application of each entry of a true history.
+	onCommit hook[commitEvent]
 	// onDeletion precedes the check of each tombstone, overwritten replica and deleted store.
 	onDeletion hook[deletion]
 	onRecord   hook[recordEvent]
@@ -59,6 +62,12 @@ type recordEvent struct {
 	node   *node
 	record *wire.LogRecord
 	end    id.Position
+}
+
+type commitEvent struct {
+	partition *partitionRecord
+	entryID
+	batch partition.Batch
 }
 
 type commandEvent struct {

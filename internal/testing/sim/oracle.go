@@ -210,6 +210,7 @@ func (o *oracle) checkWrite(n *node, partitionID id.Partition, stored storedPart
 			record.entries[index] = entry
 			record.lastIndex = max(record.lastIndex, index)
 			o.checkQuorum(record, index)
+			o.world.hooks.onCommit.notify(commitEvent{record, entryID{number, index}, batch})
 		case entry.batchHash != hash || entry.number != number && !store.isDamaged:
 			o.world.reportViolation("committed entry lost: %s applied entry (%v, %d) of partition %v, but (%v, %d) was applied before",
 				n.name, number, index, partitionID, entry.number, index)

@@ -1,0 +1,34 @@
+package main
+
+const activationPath = "dataplane/activation/"
+
+// These mutants remove the rules of cuts, log holds and extent entries.
+var _ = registerMutants([]mutant{
+	{name: "receiver-ignores-cut-epoch", focus: "backup", edits: []edit{{
+		activationPath + "inbox.go", "enterCutEpoch(primary, request.CutEpoch)", "",
+	}}},
+	{name: "sender-ignores-cut-epoch", focus: "backup", edits: []edit{{
+		activationPath + "delivery.go", "enterCutEpoch(transfer.outbox.primary, response.CutEpoch)", "",
+	}}},
+	{name: "cut-mark-lost-at-failover", focus: "backup", edits: []edit{{
+		activationPath + "require.go", "primary.cutMark = cutMark", "_ = cutMark",
+	}}},
+	{name: "cut-mark-reported-before-commit", focus: "backup", edits: []edit{{
+		activationPath + "cut.go", "mark := state.cutMark", "mark := state.cutMark\ndone(mark, nil)",
+	}}},
+	{name: "checkpoint-ignores-log-hold", focus: "backup", edits: []edit{{
+		"dataplane/replica/checkpoint.go", "r.getUnheldIndex(r.retain)", "r.retain",
+	}}},
+	{name: "log-hold-lost-at-restart", focus: "backup", edits: []edit{{
+		"dataplane/replica/recovery.go", "LogHolds: saved.LogHolds,", "",
+	}}},
+	{name: "backup-reads-damaged-range", focus: "backup,damage", edits: []edit{{
+		"dataplane/replica/backup.go", "{}, done)", "{}, func(rows *partition.Rows, _ bool) { done(rows, true) })",
+	}}},
+	{name: "converted-extent-keeps-rows", focus: "backup,damage", edits: []edit{{
+		"dataplane/replica/ingest.go", "batch.DeleteRange(keyRange.Start, keyRange.End)", "_ = keyRange",
+	}}},
+	{name: "repair-misses-extent-entry", focus: "backup,damage", edits: []edit{{
+		"dataplane/replica/ingest.go", " || len(r.damage.ranges) > 0", "",
+	}}},
+})
