@@ -194,7 +194,7 @@ func TestJSONOutput(t *testing.T) {
 	if err := (output{writer: &printed}).printMessage(&keelsonv1.ScanResponse{Items: []*keelsonv1.Item{item}}); err != nil {
 		t.Fatal(err)
 	}
-	expected := `{"items":[{"expire_time":null,"sort_key":"<\u001b\u009b\u202eé","value":"","version":9223372036854775809}],"next_page_token":""}` + "\n"
+	expected := `{"items":[{"expire_time":null,"sort_key":"<\u001b\u009b\u202eé","value":"","version":"9223372036854775809"}],"next_page_token":""}` + "\n"
 	if printed.String() != expected {
 		t.Errorf("printed %s, expected %s", &printed, expected)
 	}

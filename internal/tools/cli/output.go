@@ -88,7 +88,7 @@ func (o output) printJSON(value any) error {
 	return encoder.Encode(value)
 }
 
-// convertMessage returns the JSON form of message. Unlike protojson, it keeps 64-bit counts as numbers and is stable
+// convertMessage returns the JSON form of message. Unlike protojson, it keeps counts below 2^53 as numbers and is stable
 // across runs. Fields have their .proto names, and zero values are present.
 func convertMessage(message protoreflect.Message) any {
 	if !message.IsValid() {
@@ -136,5 +136,20 @@ func convertElement(field protoreflect.FieldDescriptor, value protoreflect.Value
 	case protoreflect.BytesKind:
 		return append([]byte{}, value.Bytes()...)
 	}
+	if isUnsafeInteger(value) {
+		return value.String()
+	}
 	return value.Interface()
+}
+
+// isUnsafeInteger reports whether a reader that parses numbers as float64, as jq and JavaScript do, could round value.
+func isUnsafeInteger(value protoreflect.Value) bool {
+	const maxSafeInteger = 1<<53 - 1
+	switch integer := value.Interface().(type) {
+	case uint64:
+		return integer > maxSafeInteger
+	case int64:
+		return integer > maxSafeInteger || integer < -maxSafeInteger
+	}
+	return false
 }
