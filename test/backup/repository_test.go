@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -14,7 +15,10 @@ import (
 	"time"
 
 	"github.com/dilworth-freight/keelson/client"
+	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	"github.com/dilworth-freight/keelson/internal/testing/testutil"
+	keelsonv1 "github.com/dilworth-freight/keelson/proto/keelson/v1"
+	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
 )
 
 func TestDamageIsNamedAndRefused(t *testing.T) {
@@ -169,4 +173,65 @@ func TestScheduleDeletesOnlyExpiredObjects(t *testing.T) {
 	}
 	c.requireSuccess("backup", "restore", store.url, "--table", "restored")
 	items.requireItems(t, c.newTableClient("restored"))
+}
+
+func TestBackupReplacesMissingObjectOfItsParent(t *testing.T) {
+	t.Parallel()
+	store, c, items := openDirectory(t), startCluster(t, 1, 3), make(itemSet, 200)
+	items.changeItems(t, c.client, 1, 1024)
+	c.createBackup(store.url)
+	testutil.RequireNoError(t, store.bucket.Delete(t.Context(), store.listObjects(t, "tables/")[0].Key))
+	c.createBackup(store.url)
+	c.requireSuccess("backup", "restore", store.url, "--table", "restored")
+	restored := c.newTableClient("restored")
+	items.requireItems(t, restored)
+
+	// Like jq, encoding/json decodes a number into a float64.
+	var written struct{ Version any }
+	output := c.requireSuccess("put", "key", "", "value", "--table", "restored", "--json")
+	testutil.RequireNoError(t, json.Unmarshal([]byte(output), &written))
+	item, err := restored.Get(t.Context(), "key", "")
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, fmt.Sprint(written.Version), fmt.Sprint(item.Version))
+}
+
+func TestBackupOfAnotherCopyIsNotContinued(t *testing.T) {
+	t.Parallel()
+	store, c := openDirectory(t), startCluster(t, 1, 3)
+	backupID, err := repository.ParseBackupID(c.createBackup(store.url).BackupID)
+	testutil.RequireNoError(t, err)
+	opened, err := repository.Open(t.Context(), &keelsonv1.BackupLocation{Url: store.url}, false)
+	testutil.RequireNoError(t, err)
+	backupID.Sequence++
+	testutil.RequireNoError(t, opened.WriteSummary(t.Context(), &wire.BackupSummary{Backup: &keelsonv1.Backup{Id: backupID.String()}}))
+	for range 2 {
+		c.requireFailure("backup "+backupID.String()+", which this table did not create", "backup", "create", store.url)
+	}
+	c.createBackup(store.url, "--full")
+	c.createBackup(store.url)
+}
+
+func TestRetentionKeepsBackupOfIncompleteRestore(t *testing.T) {
+	t.Parallel()
+	store, c, items := openDirectory(t), startCluster(t, 1, 3), make(itemSet, 200)
+	items.changeItems(t, c.client, 1, 1024)
+	backupID := c.createBackup(store.url).BackupID
+	chunkPath := filepath.Join(strings.TrimPrefix(store.url, "file://"), store.listObjects(t, "tables/")[0].Key)
+	movedPath := filepath.Join(t.TempDir(), "chunk")
+	testutil.RequireNoError(t, os.Rename(chunkPath, movedPath))
+	restoreArguments := []string{"backup", "restore", store.url, "--backup", backupID, "--table", "restored"}
+	c.requireFailure("is missing", restoreArguments...)
+	testutil.RequireNoError(t, os.Rename(movedPath, chunkPath))
+
+	time.Sleep(time.Second)
+	c.createBackup(store.url, "--full", "--keep", "1s")
+	c.requireSuccess(restoreArguments...)
+	items.requireItems(t, c.newTableClient("restored"))
+	c.WaitUntil(timeout, "the restored backup has expired", func() error {
+		c.createBackup(store.url, "--keep", "1s")
+		if strings.Contains(c.requireSuccess("backup", "list", store.url), backupID) {
+			return fmt.Errorf("backup %s is listed", backupID)
+		}
+		return nil
+	})
 }

@@ -133,7 +133,7 @@ type job struct {
 	// record is the latest committed state. It does not change while tasks run.
 	record     *wire.BackupJobRecord
 	repository *repository.Repository
-	// cleanupErr is an error after which the backup is still complete.
+	// cleanupErr is an error after which the job is still complete.
 	cleanupErr error
 
 	// progressSum is the sum of partitionProgress. Both are in units of 1/progressScale.
@@ -167,7 +167,7 @@ func (c *coordinator) runJob(ctx context.Context, record *wire.BackupJobRecord) 
 			control.ProtectedAge = record.Summary.Age
 		}
 		if endJob(record, ""); j.cleanupErr != nil {
-			record.Job.Error = "the backup is complete, but its cleanup has failed: " + classifyError(j.cleanupErr).Message
+			record.Job.Error = "the job is complete, but its cleanup has failed: " + classifyError(j.cleanupErr).Message
 		}
 	})
 	if err == nil && j.record.Job.Error != "" {

@@ -56,6 +56,16 @@ func (b *backupJob) assignSequence(ctx context.Context) error {
 	if len(backups) > 0 {
 		newestSequence = backups[len(backups)-1].Sequence
 	}
+	control, err := b.updateControl(func(*wire.BackupControl) error { return nil })
+	if err != nil {
+		return err
+	}
+	// The backups of two copies would alternate, so the newest one would hold the data of either.
+	if newestSequence > control.LastSequence && !b.record.Full {
+		return repository.NewError(client.ErrConditionFailed, "%s has backup %s, which this table did not create: "+
+			"a copy of this cluster writes there, or this one was rolled back. Use another URL, or take this one over "+
+			"with `keelson backup create --full`", b.record.Job.Url, backups[len(backups)-1])
+	}
 	return b.updateJob(func(control *wire.BackupControl, record *wire.BackupJobRecord) {
 		control.LastSequence = max(control.LastSequence, newestSequence) + 1
 		record.Job.BackupId = repository.BackupID{Table: id.Table(b.table.Id), Sequence: control.LastSequence}.String()

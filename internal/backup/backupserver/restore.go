@@ -118,19 +118,28 @@ func findTable(ctx context.Context, connected *client.Client, name string) (*kee
 	return nil, err
 }
 
-// restoreTable fills every partition, and then lets the table serve. That ends the coordinator's term.
 func (j *job) restoreTable(ctx context.Context) error {
-	if !j.table.Settings.GetRestoring() {
-		return nil
+	backupID, err := repository.ParseBackupID(j.record.Job.BackupId)
+	if err == nil && j.table.Settings.GetRestoring() {
+		err = j.fillPartitions(ctx, backupID)
 	}
-	backupID, parseErr := repository.ParseBackupID(j.record.Job.BackupId)
+	if err == nil {
+		j.cleanupErr = j.repository.UnpinBackup(context.WithoutCancel(ctx), backupID, id.Table(j.table.Id))
+	}
+	return err
+}
+
+// fillPartitions applies a backup, and then lets the table serve. That ends the coordinator's term.
+func (j *job) fillPartitions(ctx context.Context, backupID repository.BackupID) error {
 	connected, err := j.service.config.GetClient()
-	if err = cmp.Or(parseErr, err); err != nil {
+	if err != nil {
 		return err
 	}
 	var manifest *wire.BackupManifest
 	err = j.retryOperation(ctx, func(ctx context.Context) (err error) {
-		_, manifest, err = j.repository.ReadBackup(ctx, backupID)
+		if err = j.repository.PinBackup(ctx, backupID, id.Table(j.table.Id)); err == nil {
+			_, manifest, err = j.repository.ReadBackup(ctx, backupID)
+		}
 		return err
 	})
 	// Each round groups the partitions by their present primaries.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/dilworth-freight/keelson/internal/backup/repository"
 	wire "github.com/dilworth-freight/keelson/proto/keelson/wire/v1"
@@ -12,6 +13,9 @@ import (
 // A backup refers only to objects of its parent, and to objects with a sequence above its parent's. So if no later backup
 // has a parent below the oldest kept one, an object up to that one's sequence is needed only if that one refers to it.
 // That stays true whatever runs later, so the deletion needs no lock, and a superseded coordinator may finish it.
+
+// pinDuration is the time by which an incomplete restore delays the expiry of its backup. It may have been abandoned.
+const pinDuration = 7 * 24 * time.Hour
 
 // releasePartitions follows a complete backup. It frees the logs that the backup covers, and deletes expired backups.
 func (b *backupJob) releasePartitions(ctx context.Context) error {
@@ -39,6 +43,15 @@ func (b *backupJob) deleteExpiredSummaries(ctx context.Context) (oldestSequence 
 	summaries, _, err := b.repository.ReadSummaries(ctx, backups)
 	if err != nil {
 		return 0, nil, err
+	}
+	pinnedIDs, err := b.repository.ListPinnedBackups(ctx)
+	if err != nil {
+		return 0, nil, err
+	}
+	for _, summary := range summaries {
+		if slices.Contains(pinnedIDs, summary.Backup.Id) {
+			summary.Age += pinDuration.Microseconds()
+		}
 	}
 	expiredCount := countExpired(backups, summaries, b.record.Summary.Age-convertSeconds(b.record.KeepSeconds).Microseconds())
 	if expiredCount == 0 {

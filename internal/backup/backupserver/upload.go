@@ -38,7 +38,11 @@ type upload struct {
 func (t *task) uploadPartition(ctx context.Context) error {
 	previous := t.request.Partition
 	list, err := readObjectList(ctx, t.directory, previous.GetObjects())
+	if err == nil && previous.GetObjects() != nil && t.request.Type == wire.BackupTask_TYPE_PREPARE && !t.request.UploadsLog {
+		err = t.directory.CheckPresence(ctx, listKeptObjects(list))
+	}
 	if errors.Is(err, client.ErrDataLoss) {
+		t.service.config.Logger.Warn("earlier backups are damaged; the partition is uploaded again", "table", t.table.Name, "error", err)
 		previous, list, err = nil, &wire.ObjectList{}, nil
 	}
 	if err != nil {

@@ -159,6 +159,17 @@ func (d Directory) ReadMessage(ctx context.Context, reference *wire.ObjectRefere
 	return d.ReadObject(ctx, reference, &Buffers{}, message.UnmarshalVT)
 }
 
+// CheckPresence fails with an *ObjectError if the directory's listing lacks one of references.
+func (d Directory) CheckPresence(ctx context.Context, references []*wire.ObjectReference) error {
+	names, err := d.repository.listNames(ctx, d.prefix, endOfNames)
+	for _, reference := range references {
+		if _, found := slices.BinarySearch(names, formatName(reference)); err == nil && !found {
+			return &ObjectError{d.prefix + formatName(reference), errMissing}
+		}
+	}
+	return err
+}
+
 // DeleteUnreferenced deletes the objects of the backups up to lastSequence, except for kept.
 func (d Directory) DeleteUnreferenced(ctx context.Context, lastSequence uint64, kept []*wire.ObjectReference) error {
 	isKept := map[string]bool{}
