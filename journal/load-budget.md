@@ -44,3 +44,12 @@ never read, on three cores of a loaded machine.
 - Loads of a table with a small part of the recent ones go first (table-fairness.md). Those of several heavy tables are served in order.
 - A step's result that waits for a load is not charged to any budget.
 - The kernel's socket buffers count against a cgroup but not against `--memory`. The default leaves them a quarter of the limit.
+
+## Beyond the budget on a machine that is short of CPU time
+
+With the libraries of backups, the executable's mapped pages grew to 32 MiB, which was the whole eighth that 256 MiB left outside the heap. Two tests then peaked at 257 MiB once each.
+A lower heap limit moved the usual peak from about 248 to 229. The second failure came after that. Huge pages and a paused worker were wrong guesses: neither changed the peak.
+Busy processes on the node's cores did, up to 248 MiB in 25 runs, because values of 1 MiB allocated 40 MiB during one slow mark phase.
+
+Starting the collection earlier gave at most 239 in 40 runs. The largest source of garbage was the decoding of well compressed values, but a pool for those buffers
+gained nothing (244 in 30 runs), and was dropped. From 256 MiB on, the heap limit now leaves the whole 32 MiB besides its eighth.

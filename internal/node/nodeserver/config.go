@@ -111,4 +111,11 @@ func (c *Config) getClientBytes() int64 {
 func (c *Config) getStoreBytes() int64 { return (c.MemoryBytes - baseMemoryBytes) / 2 }
 
 // getHeapBytes leaves room for the collector's overshoot, and for the mapped pages of the executable, which take 32 MiB.
-func (c *Config) getHeapBytes() int64 { return c.MemoryBytes*7/8 - min(c.MemoryBytes/16, 16<<20) }
+func (c *Config) getHeapBytes() int64 { return c.MemoryBytes*7/8 - min(c.getSpareBytes()/4, 32<<20) }
+
+// getSpareBytes returns the part of the budget above that at which a smaller heap would keep the collector running.
+func (c *Config) getSpareBytes() int64 { return max(c.MemoryBytes-128<<20, 0) }
+
+// getGarbageBytes lets a collection start well below the heap's limit. On a machine that is short of CPU time, large values
+// allocate 50 MiB during one.
+func (c *Config) getGarbageBytes() uint64 { return uint64(c.getSpareBytes() / 5) }

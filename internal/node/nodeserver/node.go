@@ -217,7 +217,7 @@ func (n *node) servePorts(ctx context.Context) error {
 		go runTask(n.queues[queue].runTasks)
 	}
 	go runTask(func(ctx context.Context) error {
-		return transport.RunTimer(ctx, tuning.NewMemoryMonitor(uint64(n.config.MemoryBytes/5)))
+		return transport.RunTimer(ctx, tuning.NewMemoryMonitor(n.config.getGarbageBytes()))
 	})
 	go runTask(func(ctx context.Context) error { return n.control.Run(ctx, n.loop.handleTick) })
 	go runTask(n.hub.Run)
