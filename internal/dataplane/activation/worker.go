@@ -135,11 +135,7 @@ func (s *Service) HandleWorkerBatch(workerID WorkerID, batch *keelsonv1.WorkerBa
 		return
 	}
 	isLocal := func(taskID uint64) bool { return GetShardIndex(taskID) == int(s.config.ShardIndex) }
-	for _, result := range batch.Results {
-		if isLocal(result.Id) {
-			s.handleResult(sender, result)
-		}
-	}
+	s.handleResults(sender, batch.Results)
 	for _, read := range batch.Reads {
 		if isLocal(read.TaskId) {
 			s.handleRead(&itemRead{sender: sender, request: read})

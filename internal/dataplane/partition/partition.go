@@ -30,6 +30,8 @@ type Store interface {
 	GetCache(partition id.Partition) Cache
 	// Apply executes batch, which may be empty, and saves progress. It retains neither.
 	Apply(partition id.Partition, batch Batch, progress *wire.Progress)
+	// PrefetchRows is a hint that Apply follows for batches. It changes no data, and retains nothing.
+	PrefetchRows(partition id.Partition, batches []Batch)
 	// ReplaceRange replaces the content of keyRange with the puts in batch, which are in key order, and saves progress.
 	ReplaceRange(partition id.Partition, keyRange keys.Range, batch Batch, progress *wire.Progress)
 	// InstallExtent is ReplaceRange for puts that are a portable extent, which has passed run.VerifyPortable. Unless

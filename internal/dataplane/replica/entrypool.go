@@ -35,6 +35,9 @@ func (p *entryPool) copyEntry(source *wire.Entry) *wire.Entry {
 		copied = &wire.Entry{Payload: append(make([]byte, 0, class*payloadClassBytes), source.Payload...)}
 	default:
 		last := len(p.byClass[class]) - 1
+		if last%prefetchedEntryCount == prefetchedEntryCount-1 {
+			prefetchFreeEntries(p.byClass[class][last+1-prefetchedEntryCount:])
+		}
 		copied, p.byClass[class][last] = p.byClass[class][last], nil
 		p.byClass[class] = p.byClass[class][:last]
 		p.byteCount -= (class + 1) * payloadClassBytes

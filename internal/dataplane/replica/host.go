@@ -155,6 +155,7 @@ type Host struct {
 	serviceLoadDelay time.Duration
 	rangePool        loading.RangePool
 	entryPool        entryPool
+	entryGroup       entryGroup
 	loadBudget       *loading.Budget
 	// cachedBytes is the payload size of the entries in memory.
 	cachedBytes int

@@ -312,7 +312,10 @@ func (r *replica) applyCommitted() {
 	if attempt := r.fetcher.getAttempt(); attempt != nil && attempt.isCopy {
 		limit = min(limit, attempt.firstIndex)
 	}
-	for r.getApplied() < limit {
+	for prefetched := id.Index(0); r.getApplied() < limit; {
+		if r.getApplied() >= prefetched {
+			prefetched = r.prefetchEntries(r.getApplied()+1, limit)
+		}
 		r.applyEntry(r.log.getCachedEntry(r.getApplied() + 1))
 	}
 	r.fetcher.maybeInstallChunk()

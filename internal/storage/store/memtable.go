@@ -84,14 +84,21 @@ type memtable struct {
 	bounds keys.Range
 }
 
+// getChunkFrom returns the record at an address, and the rest of its chunk.
+func (m *memtable) getChunkFrom(at rowAddress) []byte {
+	return m.chunks[at>>chunkOffsetBits][at&(1<<chunkOffsetBits-1)<<2:]
+}
+
 func (m *memtable) getRecord(at rowAddress) rowRecord {
-	data := m.chunks[at>>chunkOffsetBits][at&(1<<chunkOffsetBits-1)<<2:]
+	data := m.getChunkFrom(at)
 	return data[:binary.LittleEndian.Uint32(data)]
 }
 
+func computeTag(key []byte) uint64 { return xxh3.Hash(key)>>32 | 1<<31 }
+
 // findSlot returns the slot of key, which is empty if key has no record, and the tag that it has or needs.
 func (m *memtable) findSlot(key []byte) (slot *uint64, tag uint64) {
-	tag = xxh3.Hash(key)>>32 | 1<<31
+	tag = computeTag(key)
 	for mask, index := uint64(len(m.slots)-1), tag; ; index++ {
 		slot = &m.slots[index&mask]
 		if *slot == 0 || *slot>>32 == tag && bytes.Equal(m.getRecord(rowAddress(*slot)).getKey(), key) {

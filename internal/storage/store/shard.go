@@ -43,6 +43,8 @@ type Shard struct {
 	filtered []*partitionStore
 
 	acknowledgement damageAcknowledgement
+	// prefetchSum keeps the compiler from removing the reads of PrefetchRows.
+	prefetchSum byte
 }
 
 var (

@@ -32,6 +32,9 @@ func (s *Store) Clone() *Store {
 	return &Store{Rows: s.Rows.Clone(), IsCold: s.IsCold, progress: maps.Clone(s.progress)}
 }
 
+// PrefetchRows implements partition.Store.
+func (s *Store) PrefetchRows(id.Partition, []partition.Batch) {}
+
 // Apply implements partition.Store.
 func (s *Store) Apply(partitionID id.Partition, batch partition.Batch, progress *wire.Progress) {
 	s.Rows.ApplyBatch(slices.Clone(batch), nil)
