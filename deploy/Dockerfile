@@ -5,7 +5,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG VERSION
-RUN mkdir /data && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o /keelson \
+RUN mkdir /data && CGO_ENABLED=0 go build -tags grpcnotrace -trimpath -buildvcs=false -o /keelson \
     -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=${VERSION}" ./cmd/keelson
 
 FROM scratch

@@ -19,7 +19,8 @@ staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 mkdir -p "$staging_directory/$name/deploy" "$output_directory"
 
-CGO_ENABLED=0 go -C "$repository" build -buildvcs=false -o "$staging_directory/$name/keelson" \
+# Without grpcnotrace, a dependency links text/template, and the linker then keeps 16 MB of unused methods.
+CGO_ENABLED=0 go -C "$repository" build -tags grpcnotrace -buildvcs=false -o "$staging_directory/$name/keelson" \
   -ldflags "-s -w -X github.com/dilworth-freight/keelson/internal/base/version.release=$version" ./cmd/keelson
 cp -R "$repository"/{*.md,docs} "$staging_directory/$name/"
 cp -R "$repository"/deploy/{kubernetes,prometheus,systemd} "$staging_directory/$name/deploy/"

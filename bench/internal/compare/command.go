@@ -183,7 +183,9 @@ func runIsolatedCopy(ctx context.Context, options *Options, systems []string) er
 			return fmt.Errorf("find the Keelson checkout; run this command inside it, or use --keelson: %w", err)
 		}
 		// The binary is built in its own module, because this module's peers raise the versions of some dependencies.
-		build = exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", filepath.Join(options.OutputDirectory, "keelson"), "./cmd/keelson")
+		// The tag is that of a release.
+		build = exec.CommandContext(ctx, "go", "build", "-tags", "grpcnotrace", "-buildvcs=false",
+			"-o", filepath.Join(options.OutputDirectory, "keelson"), "./cmd/keelson")
 		build.Dir, build.Env = strings.TrimSpace(string(root)), append(os.Environ(), "CGO_ENABLED=0")
 		if output, err := build.CombinedOutput(); err != nil {
 			return fmt.Errorf("build Keelson: %w\n%s", err, output)
