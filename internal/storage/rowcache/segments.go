@@ -43,8 +43,11 @@ func (c *recordCache) setBudget(budget int64) {
 	c.segmentSize = 1 << bits.Len64(uint64(min(budget/minSegmentCount, maxSegmentSize))) >> 1
 }
 
-func (c *recordCache) getRecord(at address) cacheRecord {
-	return makeRecord(c.segments[at>>offsetBits][at&(1<<offsetBits-1)*recordAlignment:])
+func (c *recordCache) getRecord(at address) cacheRecord { return makeRecord(c.getSegmentFrom(at)) }
+
+// getSegmentFrom returns the record at an address, and the rest of its segment.
+func (c *recordCache) getSegmentFrom(at address) []byte {
+	return c.segments[at>>offsetBits][at&(1<<offsetBits-1)*recordAlignment:]
 }
 
 // findRecord returns noAddress if key has no row or, with isRange, no range record.

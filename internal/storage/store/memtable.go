@@ -94,11 +94,11 @@ func (m *memtable) getRecord(at rowAddress) rowRecord {
 	return data[:binary.LittleEndian.Uint32(data)]
 }
 
-func computeTag(key []byte) uint64 { return xxh3.Hash(key)>>32 | 1<<31 }
+func makeTag(hash uint64) uint64 { return hash>>32 | 1<<31 }
 
 // findSlot returns the slot of key, which is empty if key has no record, and the tag that it has or needs.
 func (m *memtable) findSlot(key []byte) (slot *uint64, tag uint64) {
-	tag = computeTag(key)
+	tag = makeTag(xxh3.Hash(key))
 	for mask, index := uint64(len(m.slots)-1), tag; ; index++ {
 		slot = &m.slots[index&mask]
 		if *slot == 0 || *slot>>32 == tag && bytes.Equal(m.getRecord(rowAddress(*slot)).getKey(), key) {

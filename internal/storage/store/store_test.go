@@ -124,6 +124,7 @@ func (m *partitionModel) applyRandomBatch(shard *Shard, random *rand.Rand) parti
 			batch.DeleteRange(keyRange.Start, keyRange.End)
 		}
 	}
+	shard.PrefetchRows(m.id, slices.Repeat([]partition.Batch{batch}, maxPrefetchedRows))
 	shard.Apply(m.id, batch, m.recordBatch(batch))
 	shard.WaitForCapacity()
 	return batch
